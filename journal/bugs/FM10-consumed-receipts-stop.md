@@ -3,3 +3,5 @@
 State: fixed
 
 The account is in [FM4](FM4-confirmed-messages-undeliverable.md). The test is `TestConsumedReceiptsComeHoweverManyMessagesExpiredBetween`.
+
+**Cost.** None beyond that of FM4.

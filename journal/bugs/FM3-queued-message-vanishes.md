@@ -20,4 +20,10 @@ A former host can announce false gaps in sessions that the new host has not used
 
 **Not built.** A gap at once, with no wait. It would always beat the agent's own repeat from its new host, which works today.
 
-**What is left.** The gap for a message that a moved sender left behind comes late if its old host is out of reach, and never if that host is revoked. That has no expected failure.
+**What is left.** The gap comes late if the old host is out of reach, and never if that host leaves the mesh without being heard. One that runs is [asked first](NR1-message-lost-with-a-retired-host.md).
+
+**Why no fix covers all of that.** Take an old host that is cut off and holds "open", and one that is cut off and holds nothing. Every other host has the same disk and inputs in both.
+A gap ahead of "close" is false in the second. Delivering "close" with none makes the gap late in the first. Holding it back until the old host speaks would stop a sender for good once that host is dead, which is the usual reason for a move.
+`TestGapFromAFormerHostThatIsCutOffComesAheadOfLaterMessages` is an expected failure.
+
+**Not tried.** Neighbours could keep a signed note of what a host has queued. That would help where the host was still linked when it took the message, and also [KW8](KW8-queued-on-a-lost-disk.md). Each `queued` would have to wait for a second host's disk.

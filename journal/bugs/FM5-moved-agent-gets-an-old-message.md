@@ -1,6 +1,6 @@
 # FM5: an agent that was moved back got a consumed message again, unmarked
 
-State: partly fixed
+State: fixed
 
 **Found by** a model-run test of messages, on real processes.
 
@@ -8,13 +8,12 @@ State: partly fixed
 
 **Cause.** A new manifest left the inbox of an agent that had gone as it was. The sender also marked a repeat by the number of the receiving incarnation, which two hosts can share.
 
-**Fix.** Any move of an agent puts its inbox in the same doubt as a start does: the runs are marked, and wait for their sender's word. The sender marks all that it has sent before when a lane moves.
+**Fix.** A host delivers nothing that it took before its agent last moved. Such a message keeps its place, and must come again from its sender's host, or becomes a gap.
+Each stored run names the manifest of that move, so the rule also holds for a host that was down meanwhile. The sender marks all that it has sent before when a lane moves.
 
-The simulator then found a kin, about once in 2,000 schedules. If the sender has moved too, its new host cannot speak for the old copy, which came marked, but after a later message. Such a copy now counts as missing
-(`TestMessageThatWaitedWhileBothItsAgentsMovedDoesNotFollowALaterOne`). By our reading it can still come so, to an agent without its cursor, if the receiver's host is down from before its agent leaves until after it is back.
+**Tests.** `TestAgentThatIsMovedBackGetsNothingThatItConsumedElsewhere`, `TestMessageThatWaitedWhileBothItsAgentsMovedDoesNotFollowALaterOne` and `TestMessageThatWaitedOnAStoppedHostDoesNotFollowALaterOne`.
 
-**Test.** `TestAgentThatIsMovedBackGetsNothingThatItConsumedElsewhere`.
+**Cost.** One number in each stored run of the inbox. After a return, waiting messages travel again, and wait for their sender's host if that is down. If it has lost them, they become gaps.
 
-**Cost.** Up to 3 s after a return, if the sender's host is out of reach.
-
-**What is left.** By reading: if both agents are moved while the receiver's first host is down, a receiver with no cursor can get an old message, marked, after a later one. That has no expected failure.
+**Wrong guesses.** We first only marked the old copies, and asked their sender's host. If the sender had moved too, its new host could not speak for them, and one came after a later message about once in 2,000 schedules.
+We then dropped them in that case alone. That missed a sender whose disk was lost, and a receiver's host that saw neither move happen.

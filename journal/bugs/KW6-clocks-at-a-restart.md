@@ -14,6 +14,8 @@ State: partly fixed
 
 **Tests.** `TestNoWallClockHasASayWhenOnlyTheProcessRestarts` and `TestNeighboursThatAreALittleBehindAtARestartPutOffNoExpiry`.
 
+**Cost.** A row for each start, which [FM17](FM17-clock-steps-and-expiry.md) shares. After a reboot, one clock that is under a minute ahead can end a message that much early, and its sender is told.
+
 **What is left, and why no fix is possible.** Take a machine that is off for a minute and comes back with its clock an hour ahead. Take another that is off for an hour and a minute, while its neighbours' clocks fall an hour behind.
 Their disks, clocks and inputs are the same. A message with ten minutes to live must be delivered by the first, and must not be by the second. The host goes by the majority, so it is right whenever only one clock is wrong.
 With one neighbour it ends the message, and its sender is told. With none, or with all clocks behind, it can be late ([mail-limits.md](../mail-limits.md)).

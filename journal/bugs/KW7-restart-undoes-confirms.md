@@ -3,3 +3,5 @@
 State: fixed
 
 It had one cause with [FM4](FM4-confirmed-messages-undeliverable.md), which has the account. The test is `TestEveryConfirmedMessageBetweenGapsEndsConsumed`.
+
+**Cost.** None beyond that of FM4.

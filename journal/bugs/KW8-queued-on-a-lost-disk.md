@@ -7,6 +7,8 @@ State: partly fixed
 **What is fixed.** A message that no host kept could follow later ones when its agent sent it again, though it had already left once. Nothing leaves before it is on disk now ([KW5](KW5-unwritten-message-given-up.md)).
 So after a crash such a message was never `queued` or seen, and is a new one.
 
+**Cost.** None beyond that of KW5: each message waits for one sync.
+
 **Why the rest has no fix.** A host that is cut off takes a message, its agent ends, and the disk is lost. Every disk and process is then exactly as if nothing had been sent. A gap in the one history is a false gap in the other.
 Only a second copy tells them apart, and the receipt for that is `acknowledged`. Withholding `queued` until then would refuse messages for a host that is down, which is promised to work.
 For the same reason nothing keeps the place of such a message, if its agent sends later ones before it repeats it.

@@ -1,9 +1,18 @@
-# NR1: A queued message is lost with no gap when its sender moves and its host is retired
+# NR1: A queued message was lost with no gap when its sender moved and its host was retired
 
-State: open
+State: fixed
 
-Found by a model-run test of messages.
+**Found by** a model-run test of messages, on real processes.
 
-**Cause,** by reading. The manifest ends the old host's links, and a receiver waits only for former hosts that are still in the mesh (`mailbox/moved.go`). `publish` does not wait for that host's messages. No fix was tried.
+**How it showed.** "open" was queued while the receiver's host was down. One manifest moved its sender and retired the old host, which was running. The receiver got "close", and no gap.
 
-**Test.** `queued-message-lost-when-its-host-is-retired.py`, an expected failure.
+**Cause.** Only the old host knew of the message, and the manifest ended its links.
+
+**Fix.** `publish` asks each host that is to be retired, and refuses while one holds a message or a gap that its receiver's host lacks (`mailbox/leftovers.go`).
+The first script is now refused. With the receiver's host started and the manifest published again, it got a gap and "close" in 3 of 3 runs.
+
+**Tests.** `TestHostIsNotRetiredWithAMessageThatOnlyItKnowsOf`, `TestHostMayNotRetireWhileOnlyItKnowsOfAMessage`, `TestHostMayRetireOnceItsGapsHaveReachedTheReceiversHost` and `TestBusyOrDeadHostCanRetire`.
+
+**Cost.** Two more kinds of record. Retiring a host that is down takes 4 s longer. A host cannot be retired while it has something for a host that is down, unless it is revoked, or that receiver is moved or retired.
+
+**Not built.** A refusal for a host that gives no answer. Most such hosts are dead, and revoking one saves no message. That case is in [FM3](FM3-queued-message-vanishes.md), with `manifest install`, which cannot ask.

@@ -26,6 +26,9 @@ func (s adminService) InstallManifest(
 		if err := s.keepsHistory(ctx, chain, longer.Latest()); err != nil {
 			return nil, err
 		}
+		if err := s.keepsMessages(ctx, longer.Latest()); err != nil {
+			return nil, err
+		}
 		stays, err = onLoop(ctx, s.Server, func(n *node.Node) (bool, error) {
 			return longer.Latest().Trusts(n.Env.Self, n.Env.Signer.Public()), cmp.Or(freesCulprit(n, longer.Latest()), overridesTally(n, longer.Latest()))
 		})

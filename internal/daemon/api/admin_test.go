@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -33,4 +36,30 @@ func TestHostTakesNoForcedHandoverThatWouldUndoATally(t *testing.T) {
 	if err := force(saved + 1); err != nil {
 		t.Errorf("a handover after it: %v", err)
 	}
+}
+
+func TestHostIsNotRetiredWithAMessageThatOnlyItKnowsOf(t *testing.T) {
+	t.Parallel()
+	body := sim.Layout("a-b b-c a-c")
+	body.Authorities[0].Voters, body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.AgentID{1}, []manifest.HostID{1}, []manifest.AgentID{1}
+	mesh := hosttest.Start(t, body)
+	mesh.AwaitReady("a", "b", "c")
+	mesh.Stop("c")
+	wantInAnswer(t, mailCaller(t, mesh, "a")("Send", `{"to": "c", "payloads": ["b3Blbg=="], "expiry": "3600s"}`), "QUEUED")
+	draft := mesh.Chain.Latest().Next(time.Now(), "")
+	draft.Agents[0].Host = 1
+	draft.Drop(0)
+	draft.SetTerms(mesh.Chain.Latest())
+	draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+	conn, _ := mesh.Dial("a") // Its own word reaches it, however the machine stalls.
+	admin := client.Service(conn, mesh.Secrets[0].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
+	publish := func() error {
+		_, err := admin.InstallManifest(hosttest.Context(t), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: draft.Encode()}))
+		return err
+	}
+	if err := publish(); connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), "holds messages for c") {
+		t.Fatalf("while the receiver's host is down: %v", err)
+	}
+	mesh.Start("c")
+	hosttest.Eventually(t, "the host is retired", func() bool { return connect.CodeOf(publish()) != connect.CodeFailedPrecondition })
 }

@@ -10,9 +10,6 @@ import (
 // pageGaps is how many new gaps one status tells of.
 const pageGaps = 64
 
-// keptGaps stay apart in any case, for a sender whose host loses its disk before its agent has asked.
-const keptGaps = 256
-
 // Confirm marks everything up to the positions as consumed. That is not on disk until a Sync.
 // After an error the agent must not receive, since it could get again what its cursor has passed.
 func (m *Mailbox) Confirm(cursor []Position) (err error) {
@@ -130,9 +127,9 @@ func reconcile(before, seen, told Mark, fresh []mark.Range) Mark {
 	return mark.New(seen.Sequence, slices.DeleteFunc(append(gaps, first), func(gap mark.Range) bool { return gap.First > gap.Last }))
 }
 
-// setConsumed keeps every gap apart until the sender's host has it on disk, as far as the stream's accounts have room.
+// setConsumed keeps every gap apart until the sender's host is done with it, as far as the stream's accounts have room.
 func (m *Mailbox) setConsumed(s *inStream, to Mark) {
-	to = to.Keep(max(len(to.Settle(s.settled).Gaps), keptGaps))
+	to = to.Settle(s.settled)
 	if more := gapsCost(to) - gapsCost(s.consumed); more > 0 && !m.Limits.fitsSession(s.charged, more, m.agents+len(m.env.Manifest().Hosts)) {
 		to = to.Keep(max(len(s.consumed.Gaps), mark.FewGaps))
 	}

@@ -44,6 +44,7 @@ func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 			w := m.encodeRun(r.stream.Stream, &r.run, r.key)
 			w.Uint(r.place)
 			m.putStart(&w, &r.run)
+			w.Uint(r.since)
 			disk.Put(tableInRuns, runKey(r.id), w)
 		}
 		m.saveIn(r.stream)
@@ -195,6 +196,9 @@ func (m *Mailbox) restore() {
 		lane.restart()
 	}
 	m.withdraw(m.in.list)
+	for _, lane := range m.in.list {
+		m.dropLeftBehind(lane)
+	}
 	m.doubtRestored()
 }
 
@@ -355,6 +359,10 @@ func (m *Mailbox) restoreInRun(key, r *wire.Reader) bool {
 		place = r.Uint()
 	}
 	m.readStart(r, &stored)
+	since := m.env.Chain.AgentSince(stream.To)
+	if r.Left() > 0 {
+		since = r.Uint()
+	}
 	if !ok || r.Finish() != nil {
 		return false
 	}
@@ -362,7 +370,7 @@ func (m *Mailbox) restoreInRun(key, r *wire.Reader) bool {
 	if s == nil {
 		s = m.restoreStream(stream, Mark{}, m.age(stored.deadline)+RepeatWithin, true, 0)
 	}
-	s.runs = append(s.runs, &inRun{run: stored, stream: s, place: place, key: sender, owner: m.ownerOf(stream), synced: true, restored: stored.date != nil})
+	s.runs = append(s.runs, &inRun{run: stored, stream: s, place: place, since: since, key: sender, owner: m.ownerOf(stream), synced: true, restored: stored.date != nil})
 	return true
 }
 

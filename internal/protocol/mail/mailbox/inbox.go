@@ -72,7 +72,7 @@ type inStream struct {
 	consumed   Mark
 	handed     Mark // to the present reader, with only the gaps beyond consumed
 	handedLife uint64
-	// told is how far this channel has carried the mark, and settled how far the sender's host has it on disk.
+	// told is how far this channel has carried the mark, and settled how far the sender's host is done with it.
 	told, settled uint64
 	// former is a host that the sender has left, and that waits to hear that its gaps have come.
 	former *peer
@@ -100,6 +100,8 @@ type inRun struct {
 	owner *account
 	// heard is the latest life in which its sender's host has said that it took it, or 0 if only the disk says.
 	heard uint64
+	// since is that of its lane when it came.
+	since uint64
 	sent  sentFor
 	// restored says that its deadline is from the disk.
 	restored bool
@@ -199,6 +201,7 @@ func (m *Mailbox) admit(from *peer, key Stream, last uint64) *inStream {
 // keep takes charge of a run that has come.
 func (m *Mailbox) keep(r *inRun) {
 	m.own(&r.run)
+	r.since = r.stream.lane.since
 	m.unsaved.taken++
 	m.saveLater()
 	r.charge(m, r.size)

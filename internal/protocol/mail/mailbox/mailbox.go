@@ -52,7 +52,8 @@ type Mailbox struct {
 	// eras remembers those of senders under the present manifest.
 	eras map[AgentID]uint64
 	// formers does the same for the hosts that they have left.
-	formers map[AgentID][]core.HostID
+	formers   map[AgentID][]core.HostID
+	inquiries map[uint64]*inquiry
 
 	out      outbox
 	in       inbox
@@ -71,12 +72,13 @@ type Mailbox struct {
 // New returns the host's mailbox, which reads its disk when the host has started.
 func New(env *core.Env) *Mailbox {
 	m := &Mailbox{
-		Limits:  DefaultLimits,
-		env:     env,
-		eras:    map[AgentID]uint64{},
-		formers: map[AgentID][]core.HostID{},
-		out:     outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}, senders: map[AgentID]*sender{}},
-		in:      inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
+		Limits:    DefaultLimits,
+		env:       env,
+		eras:      map[AgentID]uint64{},
+		formers:   map[AgentID][]core.HostID{},
+		inquiries: map[uint64]*inquiry{},
+		out:       outbox{lanes: map[pair]*outLane{}, streams: map[Stream]*outStream{}, senders: map[AgentID]*sender{}},
+		in:        inbox{lanes: map[pair]*inLane{}, streams: map[Stream]*inStream{}, boxes: map[AgentID]*box{}},
 	}
 	env.Idle.Watch(m.followClocks)
 	m.followTick()

@@ -165,12 +165,12 @@ func (m *Mailbox) followMoves() {
 	}
 }
 
-// dropLeftBehind is for a receiver that has moved. What its sender sent before a move of its own has no place any more:
-// the sender's new host cannot say whether later messages have gone to the receiver elsewhere.
+// dropLeftBehind is for a receiver that has moved. Later messages may go to it elsewhere, and only their sender's host
+// could tell, if it has neither changed nor lost its disk. So a waiting message keeps its place, and must come again.
 func (m *Mailbox) dropLeftBehind(lane *inLane) {
 	for _, s := range lane.streams {
 		for _, r := range s.runs {
-			if r.blank == 0 && !r.handed && max(r.life, r.heard) < m.movedIn(s.From) {
+			if r.blank == 0 && !r.handed && r.since < lane.since {
 				m.miss(r)
 			}
 		}

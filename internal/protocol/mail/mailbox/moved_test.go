@@ -93,15 +93,13 @@ func TestAgentThatIsMovedBackGetsNothingThatItConsumedElsewhere(t *testing.T) {
 		elsewhere := read(mesh, b, here)
 		mesh.Run(2 * time.Second)
 		elsewhere.want(t, "open?", "close")
-		var want []string
 		if !senderIsUp {
 			a.Crash()
-			want = []string{"open?"}
 		}
 		move(t, mesh, here, c)
 		back := read(mesh, c, here)
 		mesh.Run(5 * time.Second)
-		back.want(t, want...)
+		back.want(t)
 	}
 }
 
@@ -207,4 +205,52 @@ func TestMessageThatWaitedWhileBothItsAgentsMovedDoesNotFollowALaterOne(t *testi
 	back := read(mesh, c, here)
 	mesh.Run(15 * time.Second)
 	back.want(t, "gap")
+}
+
+// The receiver's first host learns of both moves from its folder, so it sees neither happen.
+func TestMessageThatWaitedOnAStoppedHostDoesNotFollowALaterOne(t *testing.T) {
+	for name, forget := range map[string]func(mesh *sim.Mesh, a *sim.Host) *sim.Host{
+		"its sender moves": func(mesh *sim.Mesh, a *sim.Host) *sim.Host {
+			a.Crash()
+			move(t, mesh, there, mesh.Host("b"))
+			return mesh.Host("b")
+		},
+		"its sender's disk is lost": func(mesh *sim.Mesh, a *sim.Host) *sim.Host {
+			restart(a, sim.NewDisk())
+			mesh.Run(3 * time.Second)
+			return a
+		},
+	} {
+		mesh := newCrowd()
+		a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+		move(t, mesh, there, a)
+		mustPost(t, a, fromThere(1), 1, "open")
+		mesh.Run(2 * time.Second)
+		c.Crash()
+		sender := forget(mesh, a)
+		move(t, mesh, here, b)
+		mustPost(t, sender, fromThere(2), 1, "close")
+		elsewhere := read(mesh, b, here)
+		mesh.Run(5 * time.Second)
+		move(t, mesh, here, c)
+		c.Start()
+		back := read(mesh, c, here)
+		mesh.Run(20 * time.Second)
+		if !slices.Equal(elsewhere.texts, []string{"close"}) || !slices.Equal(back.story, []string{"gap"}) {
+			t.Errorf("%s: the agent got %q, and then %q", name, elsewhere.story, back.story)
+		}
+	}
+}
+
+func TestMovedReceiverKeepsOverARestartWhatCameAfterItsMove(t *testing.T) {
+	mesh := newCrowd()
+	a, b := mesh.Host("a"), mesh.Host("b")
+	move(t, mesh, here, b)
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(2 * time.Second)
+	a.Crash()
+	restart(b, nil)
+	r := read(mesh, b, here)
+	mesh.Run(5 * time.Second)
+	r.want(t, "open?")
 }

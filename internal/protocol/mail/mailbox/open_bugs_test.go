@@ -36,3 +36,32 @@ func TestQueuedMessageThatGoesWithItsDiskLeavesAGap(t *testing.T) {
 	mesh.Run(time.Minute)
 	r.want(t, "gap")
 }
+
+func TestGapFromAFormerHostThatIsCutOffComesAheadOfLaterMessages(t *testing.T) {
+	mesh := newCrowd()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	move(t, mesh, there, a)
+	mesh.Partition(a.ID)
+	mustPost(t, a, fromThere(1), 1, "open")
+	move(t, mesh, there, b)
+	mustPost(t, b, fromThere(2), 1, "close")
+	r := read(mesh, c, here)
+	mesh.Run(time.Minute)
+	mesh.Heal()
+	mesh.Run(2 * long)
+	r.want(t, "gap", "close")
+}
+
+func TestCursorAloneTellsOfEveryConfirmedMessage(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	want := alternate(t, mesh, 3000)
+	a.Crash()
+	k.pollFor(mesh, 10*time.Second)
+	restart(k.host, sim.NewDisk())
+	a.Start()
+	k.pollFor(mesh, 10*time.Second)
+	if got := consumedOf(mesh); len(got) != len(want) {
+		t.Errorf("the agent got %d of %d messages, and %d are called consumed", len(k.texts), len(want), len(got))
+	}
+}

@@ -32,6 +32,8 @@ type peer struct {
 	epoch int
 	// raised is the life that the other host has named in this one, and toldLife the one that it has been told, if any.
 	raised, toldLife uint64
+	// inquiryAt is when its next inquiry may be answered.
+	inquiryAt time.Duration
 
 	// As the sender's host.
 	lanes   []*outLane
@@ -189,7 +191,7 @@ func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 	r.mayRepeat = r.mayRepeat || r.sentTo != 0 && r.sentTo != p.channel.Life()
 	record.mayRepeat, r.sentTo = r.mayRepeat, p.channel.Life()
 	putRun(w, runHeader{
-		stream: s.Stream, known: s.consumed.Keep(mark.FewGaps), settled: s.settled, brief: s.brief, left: s.lane.left, lifetime: r.deadline - r.takenAt,
+		stream: s.Stream, known: s.consumed.Keep(mark.FewGaps), settled: s.doneWith(), brief: s.brief, left: s.lane.left, lifetime: r.deadline - r.takenAt,
 		present: r.life == p.m.lifeOf(s.From, p.m.life),
 	}, &record)
 }
@@ -279,6 +281,12 @@ func (p *peer) Record(record []byte) error {
 		if stream := readStream(r); r.Finish() == nil {
 			p.takeFarewell(stream.pair())
 		}
+	case kindInquiry:
+		if id, upTo := readStream(r).Session, r.Uint(); r.Finish() == nil {
+			p.answerInquiry(id, upTo)
+		}
+	case kindLeftovers:
+		p.receiveLeftovers(r)
 	default:
 		r.Fail("unknown kind %d", kind)
 	}

@@ -155,16 +155,17 @@ func TestStalledReceiversLeaveRoomForTheOtherAgentsOfTheirHost(t *testing.T) {
 func TestSenderWhoseHostLosesItsDiskLaterIsStillToldWhatWasConsumed(t *testing.T) {
 	mesh := newCrowd()
 	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
-	want := alternate(t, mesh, 20)
-	k.pollFor(mesh, 2*time.Second)
-	mustPost(t, a, toHere(1), 41, "lasts")
+	const gaps, last = 2000, 4001 // Nearly as many as a session may have.
+	want := alternate(t, mesh, gaps)
+	k.pollFor(mesh, 10*time.Second)
+	mustPost(t, a, toHere(1), last, "lasts")
 	k.pollFor(mesh, 2*time.Second)
 	restart(a, sim.NewDisk())
 	mesh.Run(3 * time.Second)
-	for n := range uint64(41) {
+	for n := range uint64(last) {
 		mustPost(t, a, toHere(1), n+1, "again")
 	}
-	if got := consumedOf(mesh); !slices.Equal(got, append(want, 41)) {
-		t.Errorf("these are called consumed: %v", got)
+	if got := consumedOf(mesh); !slices.Equal(got, append(want, last)) {
+		t.Errorf("%d of %d are called consumed", len(got), len(want)+1)
 	}
 }

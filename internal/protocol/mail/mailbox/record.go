@@ -39,6 +39,10 @@ const (
 	kindFarewell
 	// From the sender's host: the life of its running incarnation, where that is above its number.
 	kindLife
+	// From a host that is asked to retire the other: what does only it know of?
+	kindInquiry
+	// The answer: the receivers that have yet to confirm something.
+	kindLeftovers
 )
 
 // The flags of a run's record.
@@ -210,7 +214,7 @@ type runHeader struct {
 	stream Stream
 	// known is how far the sender's host has heard that the stream is consumed.
 	known Mark
-	// settled is how far it has that on disk.
+	// settled is how far it has that on disk, and is asked about it no more.
 	settled uint64
 	// left says that the sender is no longer on that host.
 	brief, left bool

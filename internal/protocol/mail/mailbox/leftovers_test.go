@@ -1,0 +1,121 @@
+package mailbox_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// leftAtA returns the receivers for whose sake host b would not retire host a, in a manifest with some other change.
+func leftAtA(t *testing.T, mesh *sim.Mesh, change func(*manifest.Draft)) (receivers []mailbox.AgentID) {
+	t.Helper()
+	draft := mesh.Chain.Latest().Next(sim.Epoch, "a retirement")
+	draft.Drop(mesh.Host("a").ID)
+	draft.Hosts[mesh.Host("a").ID].Revoked = false
+	if change != nil {
+		change(draft)
+	}
+	draft.SetTerms(mesh.Chain.Latest())
+	draft.Sign(sim.Cheap.NewSigner(mesh.Operator.Signing))
+	chain, err := mesh.Chain.Extend(draft.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	answers := 0
+	mesh.Host("b").Do(func(n *node.Node) {
+		n.Mailbox.Leftovers(chain.Latest(), func(found []mailbox.Leftovers) {
+			answers++
+			for _, each := range found {
+				receivers = append(receivers, each.Receivers...)
+			}
+		})
+	})
+	mesh.Run(5 * time.Second)
+	if answers != 1 {
+		t.Fatalf("there were %d answers", answers)
+	}
+	return receivers
+}
+
+func TestHostMayNotRetireWhileOnlyItKnowsOfAMessage(t *testing.T) {
+	moves := func(d *manifest.Draft) { d.Agents[here].Host = 1 }
+	for name, c := range map[string]struct {
+		expiry        time.Duration
+		down, reading bool
+		change        func(*manifest.Draft)
+		stays         bool
+	}{
+		"it is queued":                    {expiry: long, down: true, stays: true},
+		"it has expired on its way":       {expiry: time.Second, down: true, stays: true},
+		"it is acknowledged":              {expiry: long},
+		"it has expired in the inbox":     {expiry: time.Second},
+		"its receiver leaves that inbox":  {expiry: long, change: moves, stays: true},
+		"its receiver has consumed it":    {expiry: long, change: moves, reading: true},
+		"its receiver is retired as well": {expiry: long, down: true, change: func(d *manifest.Draft) { d.Agents[here].Retired = true }},
+		"the host is revoked":             {expiry: long, down: true, change: func(d *manifest.Draft) { d.Hosts[0].Revoked = true }},
+	} {
+		mesh := newCrowd()
+		if c.down {
+			mesh.Host("c").Crash()
+		} else if c.reading {
+			read(mesh, mesh.Host("c"), here)
+		}
+		if err := post(mesh.Host("a"), toHere(1), 1, "open", c.expiry); err != nil {
+			t.Fatal(err)
+		}
+		mesh.Run(2 * time.Second)
+		if got := leftAtA(t, mesh, c.change); slices.Equal(got, []mailbox.AgentID{here}) != c.stays {
+			t.Errorf("%s: the host stays for %v", name, got)
+		}
+	}
+}
+
+func TestHostMayRetireOnceItsGapsHaveReachedTheReceiversHost(t *testing.T) {
+	mesh := newCrowd()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	move(t, mesh, there, a)
+	c.Crash()
+	mustPost(t, a, fromThere(1), 1, "open")
+	postBrief(t, a, toHere(1), 1, "expires")
+	move(t, mesh, there, b)
+	if got := leftAtA(t, mesh, nil); len(got) != 1 {
+		t.Errorf("the host stays for %v", got)
+	}
+	c.Start()
+	if got := leftAtA(t, mesh, nil); len(got) != 0 {
+		t.Errorf("the host still stays for %v", got)
+	}
+	amend(t, mesh, func(draft *manifest.Draft) { draft.Drop(a.ID) })
+	restart(c, nil)
+	mesh.Run(2 * time.Second)
+	mustPost(t, b, fromThere(2), 1, "close")
+	r := read(mesh, c, here)
+	mesh.Run(20 * time.Second)
+	r.want(t, "gap", "gap", "close")
+}
+
+func TestBusyOrDeadHostCanRetire(t *testing.T) {
+	mesh := newCrowd()
+	a, sent := mesh.Host("a"), uint64(0)
+	var send func()
+	send = func() {
+		if sent++; sent < 300 {
+			postBrief(t, a, toHere(1), sent, "reading")
+			mesh.After(20*time.Millisecond, send)
+		}
+	}
+	send()
+	if got := leftAtA(t, mesh, nil); len(got) != 0 {
+		t.Errorf("the busy host stays for %v", got)
+	}
+	mesh.Run(2 * time.Second)
+	a.Crash()
+	if got := leftAtA(t, mesh, nil); len(got) != 0 {
+		t.Errorf("the dead host stays for %v", got)
+	}
+}
