@@ -81,9 +81,9 @@ func (g *Gateway) review(o *output) alarm {
 	case well && w.refusal != nil:
 		a.id, a.kind, a.why = w.refusal.ID, heldBack, w.refusal.bar
 		w = &wanted{claim: w.refusal, progress: w.progress}
-	case well && w.passed != nil && !w.passed.reached():
-		a.id, a.kind, a.why = w.passed.ID, missed, "it asked for more than the output has, and has expired"
-		w = &wanted{claim: w.passed, progress: w.progress}
+	case well && w.owed != nil && !w.owed.reached():
+		a.id, a.kind, a.why = w.owed.ID, missed, "it asked for more than the output has, and has expired"
+		w = &wanted{claim: w.owed, progress: w.progress}
 	}
 	if o.logged = a; w == nil {
 		return a

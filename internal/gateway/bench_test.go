@@ -84,7 +84,9 @@ type bench struct {
 	// witness, if set, is called under mu with each command that the equipment gets.
 	witness func(at string, c field.Command)
 	// twin is set while another gateway with the same orders holds the outputs.
-	twin    bool
+	twin bool
+	// told holds the outputs to which that one has told of a command.
+	told    map[string]bool
 	reports map[string]func(field.Sample)
 	// unseen holds the saved orders that the gateway gets only if it asks. Nothing answers while cutOff is set.
 	unseen   []*verify.Outcome
@@ -114,7 +116,7 @@ func (b *bench) HostTime() time.Time                { return time.Now().Add(time
 
 func onBench(t *testing.T, tables string, story func(*bench)) {
 	synctest.Test(t, func(t *testing.T) {
-		b := &bench{t: t, path: folderWith(t, benchTables+tables), values: map[string]float64{"frequency": 50}}
+		b := &bench{t: t, path: folderWith(t, benchTables+tables), values: map[string]float64{"frequency": 50}, told: map[string]bool{}}
 		b.start()
 		defer func() { b.stop() }()
 		story(b)
@@ -172,6 +174,13 @@ func (b *bench) Write(line []byte) (n int, err error) {
 
 func (b *bench) hold(what ...any) bool { return !b.othersHold(what...) }
 func (b *bench) release()              {}
+func (b *bench) listen(string) bool    { return true }
+func (b *bench) tell(string)           {}
+
+func (b *bench) heard(cell string) (told bool) {
+	b.with(func() { told, b.told[cell] = b.told[cell], false })
+	return told
+}
 
 func (b *bench) othersHold(...any) (held bool) {
 	b.with(func() { held = b.twin })

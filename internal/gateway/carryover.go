@@ -11,8 +11,10 @@ import (
 // storedEvent is how earlier releases kept a subject. That of version 2 has no order and no outputs, and nothing is taken from it.
 type storedEvent struct {
 	orderRef
-	Manual  bool `json:"manual"`
-	Cleared bool `json:"cleared"`
+	// From is when the most was ordered in this event. Outputs may have orders of earlier ones.
+	From    time.Time `json:"from"`
+	Manual  bool      `json:"manual"`
+	Cleared bool      `json:"cleared"`
 	Outputs map[string]struct {
 		orderRef
 		progress
@@ -34,6 +36,7 @@ func (b *books) decodeEvents(data []byte) (stamped bool, err error) {
 		newest.Manual, newest.Cleared = e.Manual, e.Cleared
 		for key, w := range e.Outputs {
 			o, _ := b.add(w.orderRef)
+			o.Cleared = o.Cleared || (o.Question == e.Question && o.Opened.Before(e.From))
 			o.begin(key, &w.progress)
 			b.Outputs[key] = &memory{Given: w.Given}
 		}

@@ -95,23 +95,43 @@ func TestEditedAddressKeepsWhatItsOutputsHaveDone(t *testing.T) {
 	})
 }
 
+// wantOnePulse gives the orders of one event.
+func (b *bench) wantOnePulse(answer error) {
+	b.t.Helper()
+	b.with(func() { b.answer, b.values["frequency"], b.commands = answer, 48.5, nil })
+	for _, amount := range []string{"30", "60", "60"} {
+		b.automatic("shed", amount)
+		time.Sleep(time.Minute)
+	}
+	var got string
+	b.with(func() { got = strings.Join(b.commands, " ") })
+	if strings.Count(got, "trip") != 1 {
+		b.t.Errorf("the commands are %s", got)
+	}
+}
+
 func TestPulseIsSentOnceInAnEventThoughItsAnswerIsLost(t *testing.T) {
 	for _, answer := range []error{nil, errSilent} {
-		for _, tables := range []string{pulseTables, strings.Replace(pulseTables, `value = 1 }`, `value = 1, confirm = "none" }`, 1)} {
-			onBench(t, tables, func(b *bench) {
-				b.with(func() { b.answer, b.values["frequency"] = answer, 48.5 })
-				for _, amount := range []string{"30", "60", "60"} {
-					b.automatic("shed", amount)
-					time.Sleep(time.Minute)
-				}
-				b.with(func() {
-					if got := strings.Join(b.commands, " "); strings.Count(got, "trip") != 1 {
-						t.Errorf("the commands are %s", got)
-					}
-				})
-			})
-		}
+		onBench(t, strings.Replace(pulseTables, `value = 1 }`, `value = 1, confirm = "none" }`, 1), func(b *bench) { b.wantOnePulse(answer) })
+		onBench(t, pulseTables, func(b *bench) {
+			b.wantOnePulse(nil) // This shows it to be a pulse.
+			b.set("frequency", 50)
+			time.Sleep(time.Minute)
+			b.wantOnePulse(answer)
+		})
 	}
+}
+
+func TestShedWhoseCommandsAreAllLostIsAskedForAndSentAgain(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.with(func() { b.answer, b.deaf, b.values["frequency"] = errSilent, true, 49 })
+		b.automatic("breaker", "open")
+		b.want(validFor+second, "a=1 a=1 a=1", missed)
+		b.wantAsked(0, "breaker")
+		b.with(func() { b.answer, b.deaf = nil, false })
+		b.automatic("breaker", "open")
+		b.want(second, "a=1", "")
+	})
 }
 
 func TestStandbyRepeatsNoPulseAndNoRestoreThoughItCouldNotReachTheDevice(t *testing.T) {
@@ -119,7 +139,8 @@ func TestStandbyRepeatsNoPulseAndNoRestoreThoughItCouldNotReachTheDevice(t *test
 		onBench(t, tables, func(b *bench) {
 			b.with(func() { b.twin, b.answer, b.values["a"] = true, field.ErrNotSent, 1 })
 			b.restart()
-			b.order(order[0], order[1])
+			b.give(b.after(order[0], order[1], true))
+			b.with(func() { b.told["trip"] = true })
 			b.want(5*second, "", missed)
 			b.with(func() { b.twin, b.answer = false, nil })
 			b.want(time.Minute, "", missed)

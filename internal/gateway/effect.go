@@ -2,56 +2,25 @@ package gateway
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 )
 
-// An option that is named for what it does to a breaker needs no closes in its row.
-var (
-	closingName = regexp.MustCompile(`(?i)(^|[^a-z])((re)?(close|connect|energi[sz]e)|restore|unshed)`)
-	openingName = regexp.MustCompile(`(?i)(^|[^a-z])(open|trip|shed|disconnect|curtail)`)
-)
-
-// closes reports whether the row's command for a winner may put load back. Where nothing tells which of two opposed options does, both may.
-func (row *write) closes(winner string) bool {
-	q := row.question
-	switch {
-	case q.restoring():
-		return true
-	case row.saidToClose != nil:
-		return *row.saidToClose
-	case closingName.MatchString(winner):
-		return true
-	case openingName.MatchString(winner):
-		return false
-	case winner == q.otherwise, q.ordered && q.purpose(winner) != "+":
-		return true
-	case q.ordered, q.depth(winner) > 0:
-		return false
-	}
-	return slices.ContainsFunc(q.writes, func(other *write) bool {
-		for option, value := range other.values {
-			sameThing := other.output == row.output || (other.confirm == row.confirm && other.readBack != nil && !other.mayPulse)
-			mine, its := row.values[winner], value
-			if other.output != row.output && sameThing {
-				mine, its = row.shown(mine), other.shown(its)
-			}
-			if option != winner && option != q.otherwise && sameThing && (mine == 0) != (its == 0) {
-				return true
-			}
-		}
-		return false
-	})
+// sharesEquipment reports whether two rows write the same output, or have the same confirm point.
+func (row *write) sharesEquipment(other *write) bool {
+	return other.output == row.output || (other.confirm == row.confirm && row.confirm != "" && row.confirm != noReadBack)
 }
+
+// fixed reports whether a value is one that a pulse could have.
+func (row *write) fixed(value float64) bool { return row.scale == 0 && value != 0 }
 
 // mayReset reports whether a value may be a pulse, which the output does not keep.
 func (row *write) mayReset(value float64) bool {
-	return row.mayPulse && row.scale == 0 && value != 0 && !row.memory.Holds
+	return row.mayPulse && row.fixed(value) && !row.memory.Holds
 }
 
 // pulses reports whether a value is known to be a pulse, with nothing to show whether one has been sent.
 func (row *write) pulses(value float64) bool {
-	return (row.mayReset(value) && row.memory.Pulses) || (row.confirm == noReadBack && row.scale == 0 && value != 0)
+	return (row.mayReset(value) && row.memory.Pulses) || (row.confirm == noReadBack && row.fixed(value))
 }
 
 // exceededBy reports whether an output with a value has more than a claim asks for. The value is one that was written, or else what the read-back shows.

@@ -34,6 +34,16 @@ func (p *plan) lasts(q *question, at time.Time) bool {
 	return !p.newest.Cleared && at.Sub(p.level.Opened) < q.propose.RepeatAfter.Or(defaultRepeatAfter)
 }
 
+// watchedSince reports whether this process has seen that the condition has not ended since it learned of an order.
+// One that was down, paused or without a reading may have missed the calm between two events. It needs the ledger's lock.
+func (q *question) watchedSince(o *order) bool {
+	return q.propose == nil || (q.unbroken.Sub(o.seen) < q.propose.ClearFor.Or(defaultClearFor) && !q.mayHaveCleared())
+}
+
+func (q *question) mayHaveCleared() bool {
+	return max(time.Since(q.held), time.Since(q.held.Round(0))) >= q.propose.ClearFor.Or(defaultClearFor)
+}
+
 // asked returns the gateway's own vote while the condition of propose holds, and otherwise nothing.
 func (q *question) asked() string {
 	if q.propose == nil {
@@ -63,10 +73,10 @@ func (g *Gateway) needOf(q *question) need {
 	g.ledger.mu.Lock()
 	defer g.ledger.mu.Unlock()
 	p := g.planOf(q.subject)
-	n, lasts := need{1 + q.depth(option), p.level}, p.lasts(q, g.clock.Own())
+	n, lasts := need{1 + q.depth(option), p.reach}, p.lasts(q, g.clock.Own())
 	switch {
 	case option == "":
-	case lasts && q.depth(option) > q.depth(p.level.Winner):
+	case lasts && q.depth(option) > q.depth(p.reach.Winner):
 		return n
 	case q.restoring():
 		// Only what a gateway's proposal has shed is restored unasked, and only once.
@@ -79,7 +89,7 @@ func (g *Gateway) needOf(q *question) need {
 		for _, row := range q.writes {
 			w := row.wanted
 			// No proposal within the event sends a pulse again.
-			if w == nil || q.writeTo(row.output, option) != row || (row.mayReset(w.Value) && w.Spent > 0) {
+			if w == nil || q.writeTo(row.output, option) != row || (row.mayReset(w.Value) && w.mayHavePulsed()) {
 				continue
 			}
 			if kind := g.alarmOf(w).kind; kind == mismatched || (kind == missed && g.left(w.order) <= 0) {
@@ -109,10 +119,18 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 	var put need
 	var newest *order
 	for field.Sleep(ctx, lookEvery) {
+		value, err := q.point.read()
+		holds := err == nil && q.propose.holds(value)
 		g.ledger.mu.Lock()
 		order := g.planOf(q.subject).newest
+		if q.mayHaveCleared() {
+			q.unbroken = time.Now()
+		}
+		if holds {
+			q.held = time.Now()
+		}
 		g.ledger.mu.Unlock()
-		if value, err := q.point.read(); err != nil || q.propose.holds(value) || order != newest {
+		if err != nil || holds || order != newest {
 			failsSince, newest = time.Now(), order
 		}
 		if time.Since(failsSince) >= q.propose.ClearFor.Or(defaultClearFor) {

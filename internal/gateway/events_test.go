@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 func TestProposalOrdersOnlyWhatItWasMadeFor(t *testing.T) {
@@ -107,10 +108,10 @@ func TestGatewayRestoresOnceAndOnlyWhatAGatewayHasShed(t *testing.T) {
 		b.wantAsked(0, "")
 		b.wantAsked(2*second, "restore")
 		b.automatic("restore", "restore")
-		b.want(second, "a=0", "")
-		b.set("a", 1) // Its protection trips it.
+		b.want(second, "a=0", unconfirmed) // No row restores the topic.
+		b.set("a", 1)                      // Its protection trips it.
 		b.automatic("restore", "restore")
-		b.want(time.Minute, "", mismatched)
+		b.want(time.Minute, "", mismatched+" "+unconfirmed)
 		b.wantAsked(2*defaultRepeatAfter, "")
 
 		b.order("shed", "30")
@@ -119,7 +120,7 @@ func TestGatewayRestoresOnceAndOnlyWhatAGatewayHasShed(t *testing.T) {
 		b.automatic("restore", "restore")
 		b.want(second, "", heldBack+" "+unconfirmed)
 		b.order("restore", "restore")
-		b.want(second, "a=0", "")
+		b.want(second, "a=0", unconfirmed)
 	})
 }
 
@@ -263,5 +264,75 @@ func TestRoundThatStaysOverdueIsGivenUpAndProposedAgain(t *testing.T) {
 		if err := b.g.ask(ctx, host, b.g.questions["shed"]); err != nil || ctx.Err() != nil || len(host.ids) != 2 {
 			t.Errorf("it has proposed %q: %v, %v", host.ids, err, ctx.Err())
 		}
+	})
+}
+
+func TestGatewayThatCouldNotSeeTheCalmSendsTheNextEventsShed(t *testing.T) {
+	blind := map[string]func(*bench){
+		"dead meter": func(b *bench) {
+			b.set("frequency", 0)
+			time.Sleep(time.Minute)
+		},
+		"meter that is back": func(b *bench) {
+			b.set("frequency", 0)
+			time.Sleep(time.Minute)
+			b.set("frequency", 49.3)
+			time.Sleep(second)
+		},
+		"down": func(b *bench) {
+			b.stop()
+			time.Sleep(time.Minute)
+			b.start()
+		},
+	}
+	for name, calm := range blind {
+		for _, row := range []string{`at = "topic"`, `at = "trip"`, `at = "trip", confirm = "none"`} {
+			t.Run(name+", "+row, func(t *testing.T) {
+				onBench(t, strings.Replace(breakerTables, `at = "a"`, row, 1), func(b *bench) {
+					b.set("frequency", 49.3)
+					b.automatic("breaker", "open")
+					time.Sleep(5 * second)
+					calm(b)
+					b.automatic("breaker", "open")
+					time.Sleep(5 * second)
+					b.with(func() {
+						if len(b.commands) != 2 {
+							t.Errorf("for two events the commands are %v", b.commands)
+						}
+					})
+				})
+			})
+		}
+	}
+}
+
+// The file is as version 3 wrote it: an event of 60 that was over, and then one of 30.
+func TestUpgradeInASagStillAsksForMoreAsItDeepens(t *testing.T) {
+	for _, validity := range []string{"00:00:30", "00:05:00"} {
+		onBench(t, bothTables, func(b *bench) {
+			b.stop()
+			stored := strings.Replace(string(tooltest.Must(os.ReadFile("testdata/two-events-3.json"))), "00:00:30", validity, 1)
+			tooltest.Must(0, os.WriteFile(b.g.ledger.file.Path, []byte(stored), 0o600))
+			b.with(func() { b.values["a"], b.values["frequency"] = 1, 49.3 })
+			time.Sleep(70 * second)
+			b.start()
+			b.wantAsked(5*second, "")
+			b.set("frequency", 48.5)
+			b.wantAsked(second, "shed")
+		})
+	}
+}
+
+func TestGatewayThatCatchesUpOnTwoEventsStillAsksForMore(t *testing.T) {
+	onBench(t, strings.Replace(shedTables, `write =`, "#", 1), func(b *bench) {
+		b.stop()
+		first := b.outcome("shed", "60", false)
+		time.Sleep(time.Minute)
+		b.set("frequency", 48.5)
+		b.start()
+		b.g.enter([]*verify.Outcome{first, b.outcome("shed", "30", false)})
+		b.wantAsked(second, "shed")
+		b.automatic("shed", "60")
+		b.wantAsked(time.Minute, "")
 	})
 }

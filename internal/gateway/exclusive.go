@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
@@ -18,6 +17,11 @@ type machine interface {
 	// hold takes a claim, and returns false if another has it.
 	hold(what ...any) bool
 	othersHold(what ...any) bool
+	// listen has the other gateways tell this one of their commands to a cell. It returns false if they cannot.
+	listen(cell string) bool
+	tell(cell string)
+	// heard reports whether one has told of a command since the last call, though it may have ended meanwhile.
+	heard(cell string) bool
 	release()
 }
 
@@ -94,22 +98,11 @@ func (g *Gateway) becomeWriter(cells []string) error {
 	return nil
 }
 
-// takeOver makes a standby the output's writer if the other has ended. It is for the output's writer.
-func (g *Gateway) takeOver(o *output) {
-	if !o.standby {
-		return
-	}
-	err := g.becomeWriter(o.AllCells())
-	g.ledger.mu.Lock()
-	defer g.ledger.mu.Unlock()
-	o.standby, o.leftAt = errors.Is(err, errStandby), time.Now()
-}
-
 // excludeOthers refuses an output that another gateway on this machine writes for other authorities: neither would know which order is newer.
 func (g *Gateway) excludeOthers() (release func(), err error) {
 	for _, o := range g.outputs {
 		if err := g.becomeWriter(o.AllCells()); errors.Is(err, errStandby) {
-			o.standby = true
+			g.standBy(o)
 			g.log.Warn("output is only read back", "device", o.place.Device, "at", o.At, "why", err)
 		} else if err != nil {
 			return g.owners.machine.release, err

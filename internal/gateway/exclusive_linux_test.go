@@ -30,3 +30,20 @@ func TestTwoGatewaysShareNoOutputUnlessTheyObeyTheSameAuthorities(t *testing.T) 
 	release()
 	tooltest.Must(0, err)
 }
+
+func TestEachStandbyHearsOnceOfACommandThoughItsWriterHasEnded(t *testing.T) {
+	cell, writer, standbys := rand.Text(), thisMachine(), []machine{thisMachine(), thisMachine()}
+	for _, m := range standbys {
+		defer m.release()
+		if !m.listen(cell) || !m.listen(cell+" too") || m.heard(cell) {
+			t.Fatal("it cannot listen, or has heard of a command before any")
+		}
+	}
+	writer.tell(cell)
+	writer.release()
+	for _, m := range standbys {
+		if other, first, again := m.heard(cell+" too"), m.heard(cell), m.heard(cell); other || !first || again {
+			t.Errorf("it has heard of another cell: %v, of this one: %v, and again: %v", other, first, again)
+		}
+	}
+}

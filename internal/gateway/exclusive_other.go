@@ -10,3 +10,6 @@ func thisMachine() machine { return blind{} }
 func (blind) hold(...any) bool       { return true }
 func (blind) othersHold(...any) bool { return false }
 func (blind) release()               {}
+func (blind) listen(string) bool     { return false }
+func (blind) tell(string)            {}
+func (blind) heard(string) bool      { return false }

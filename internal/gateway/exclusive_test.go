@@ -12,14 +12,44 @@ import (
 
 func TestStandbyWritesOnlyOnceTheWriterIsGoneAndHasNotDoneIt(t *testing.T) {
 	onBench(t, shedTables, func(b *bench) {
-		b.order("shed", "60") // It learns that the coils keep their values, and so are no pulses.
-		b.want(5*time.Second, "a=1 b=1 topic=60", unconfirmed)
-		b.with(func() { b.twin, b.values["b"] = true, 0 })
+		b.with(func() { b.twin = true })
 		b.order("shed", "60")
+		b.set("a", 1)
 		b.want(10*time.Second, "", missed)
 		b.with(func() { b.twin = false })
 		b.want(10*time.Second, "b=1", missed) // Nothing can show what became of the topic.
 	})
+}
+
+func TestStandbySendsAFirstShedUnlessTheWriterHasToldOfIt(t *testing.T) {
+	none := strings.Replace(pulseTables, `value = 1 }`, `value = 1, confirm = "none" }`, 1)
+	for _, c := range []struct {
+		tables, at string
+		// waits is how long the writer hangs, and told whether it has sent a command.
+		waits time.Duration
+		told  bool
+		want  int
+	}{
+		{shedTables, "a", 3 * second, false, 1}, {shedTables, "a", time.Minute, false, 1}, {none, "trip", time.Minute, false, 1},
+		{pulseTables, "trip", 3 * second, true, 0}, {pulseTables, "trip", time.Minute, true, 0}, {none, "trip", time.Minute, true, 0},
+	} {
+		onBench(t, c.tables, func(b *bench) {
+			b.with(func() { b.twin, b.values["frequency"] = true, 49.3 })
+			b.restart()
+			b.give(b.after("shed", "30", false))
+			b.with(func() { b.told[c.at] = c.told })
+			time.Sleep(c.waits)
+			b.with(func() { b.twin = false })
+			time.Sleep(5 * second)
+			b.automatic("shed", "30")
+			time.Sleep(5 * second)
+			b.with(func() {
+				if got := strings.Join(b.commands, " "); strings.Count(got, c.at+"=1") != c.want {
+					t.Errorf("after %v, told %v, %s got %q", c.waits, c.told, c.at, got)
+				}
+			})
+		})
+	}
 }
 
 // named is a device whose address stands for others.

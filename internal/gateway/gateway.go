@@ -222,6 +222,9 @@ func (g *Gateway) openLedger() error {
 	for _, o := range g.ledger.Orders {
 		o.end = g.clock.End(o.Opened, o.Expires)
 	}
+	for _, q := range g.questions {
+		q.held, q.unbroken = time.Now(), time.Now()
+	}
 	g.recall()
 	return g.ledger.save() // A copy from before the first order must be known for one too.
 }

@@ -47,9 +47,11 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 		g.ledger.mu.Unlock()
 		return checkEvery
 	}
+	before := *w.progress
+	g.takeAsSent(w)
 	// A new order is written at once, without a read, unless that could lower what is in effect.
 	mayLower := w.raiseOnly && (w.row.scale != 0 || w.hasStageAbove())
-	look := w.row.readBack != nil && (w.Stage != due || w.refused || w.waits || g.doubted(w) || mayLower || !g.inForce(w.order))
+	look := w.row.readBack != nil && (w.Stage != due || w.refused || w.waits || g.doubted(w) || mayLower || !g.maySend(w))
 	g.ledger.mu.Unlock()
 
 	shows := field.Sample{Err: field.ErrWriteOnly}
@@ -60,11 +62,11 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 		return 0
 	}
 	g.ledger.mu.Lock()
-	was, knew := w.Stage, *o.memory
+	was, knew := before.Stage, *o.memory
 	if look {
 		w.learn(shows)
 	}
-	write := g.judge(w, shows, look) && g.mayWrite(w, shows)
+	write := g.judge(w, shows, look) && g.mayWrite(w)
 	if w.Stage == taken && was != taken {
 		g.logOutput(slog.LevelInfo, "output confirmed", w)
 	}
@@ -73,7 +75,7 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 	if !write && (w.Stage == taken || g.left(w.order) <= 0) {
 		pause = checkEvery
 	}
-	changed := write || w.Stage != was || *o.memory != knew || w.Over != w.savedOver
+	changed := write || w.Stage != was || w.Final != before.Final || *o.memory != knew || w.Over != w.savedOver
 	w.savedOver = w.Over
 	g.ledger.mu.Unlock()
 
@@ -89,9 +91,16 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 // doubted reports whether an order is from before this process was the output's writer. It may have been carried out
 // with no record here: nothing tells a snapshot of the whole disk from a gateway that was down.
 func (g *Gateway) doubted(w *wanted) bool {
-	left := w.row.leftAt
-	return w.Opened.Before(g.clock.Began()) || (!left.IsZero() && w.Opened.Before(g.clock.Latest().Add(-time.Since(left))))
+	return w.Opened.Before(g.clock.Began()) || g.openedBefore(w.order, w.row.leftAt)
 }
+
+// openedBefore compares an order's date with a moment of the monotonic clock, which may be zero for none.
+func (g *Gateway) openedBefore(o *order, moment time.Time) bool {
+	return !moment.IsZero() && o.Opened.Before(g.clock.Latest().Add(-time.Since(moment)))
+}
+
+// maySend reports whether an order is in force, and no newer one has come.
+func (g *Gateway) maySend(w *wanted) bool { return g.inForce(w.order) && !w.overtaken }
 
 // learn takes in what a reading says of the output itself.
 func (w *wanted) learn(shows field.Sample) {
@@ -109,7 +118,7 @@ func (w *wanted) learn(shows field.Sample) {
 
 // judge takes in what the read-back shows, if it was looked at, and reports whether a command is called for. It needs the ledger's lock.
 func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool) {
-	row, inForce, doubted := w.row, g.inForce(w.order), g.doubted(w)
+	row, inForce, doubted := w.row, g.maySend(w), g.doubted(w)
 	// A reading from before the command says nothing of it, until the equipment has had its time to change.
 	settled := shows.Err == nil && !shows.Taken.Before(w.tried.Add(row.within))
 	current := shows.Err == nil && (w.Stage == taken || shows.Taken.After(w.tried) || time.Since(w.tried) >= row.within)
@@ -123,6 +132,8 @@ func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 	case w.Stage == taken && shows.Err == nil:
 		w.Trouble = fmt.Sprintf("it had taken, and now reads %v", shows.Value)
 	case w.Stage == taken, w.Stage == barred:
+	case w.Stage == due && w.overtaken:
+		w.Trouble = cmp.Or(w.Trouble, "a newer order came before it could be written")
 	case w.Stage == due && unread && (w.refused || (doubted && time.Since(w.since) < min(row.within, g.left(w.order)/2))):
 	case w.Stage == due && shows.Err != nil && w.raiseOnly && g.mayHaveMore(w):
 		w.waits, w.Trouble = true, "it would lower what may have been written last, and nothing shows that to be gone"
@@ -146,12 +157,11 @@ func (g *Gateway) mayHaveMore(w *wanted) bool {
 	return (given != nil && w.exceededBy(*given, true)) || (w.passed != nil && w.passed.Opened.Before(g.ledger.Whole))
 }
 
-// mayWrite holds back a close or a pulse that may have been carried out already. A shed is sent all the same.
-func (g *Gateway) mayWrite(w *wanted, shows field.Sample) bool {
+// mayWrite holds back an order that may have been carried out already. One that sheds is sent all the same, unless it is a pulse or the state is a copy.
+func (g *Gateway) mayWrite(w *wanted) bool {
 	row := w.row
-	unseen := row.scale == 0 && (row.mayReset(w.Value) || errors.Is(shows.Err, field.ErrWriteOnly))
-	copied := w.Opened.Before(g.ledger.file.Restored)
-	if !row.standby && g.doubted(w) && (w.closes() || row.pulses(w.Value) || (unseen && copied)) {
+	copied, lost := w.Opened.Before(g.ledger.file.Restored), w.Opened.Before(g.ledger.Whole)
+	if !row.standby && g.doubted(w) && (copied || w.closes() || row.pulses(w.Value) || (lost && w.direction() == untold)) {
 		w.Stage, w.Doubted, w.Trouble = barred, true, "it is from before this gateway took the output over, so it may have been carried out already"
 		return false
 	}
@@ -161,10 +171,13 @@ func (g *Gateway) mayWrite(w *wanted, shows field.Sample) bool {
 // closes reports whether a command puts load back, by its row or because it is for less than the output has.
 func (w *wanted) closes() bool {
 	row := w.row
-	if row.shows != nil && row.readBack != nil {
-		return row.closes(w.Winner) || w.exceededBy(*row.shows, false)
+	switch {
+	case w.direction() == closesBreaker:
+		return true
+	case row.shows != nil && row.readBack != nil:
+		return w.exceededBy(*row.shows, false)
 	}
-	return row.closes(w.Winner) || (row.memory.Given != nil && w.exceededBy(*row.memory.Given, true))
+	return row.memory.Given != nil && w.exceededBy(*row.memory.Given, true)
 }
 
 // unlocked reports whether the lockout lets the row be written. One that is set bars the order for good, so that clearing it moves nothing.

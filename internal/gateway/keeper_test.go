@@ -33,9 +33,7 @@ func TestCommandThatHasTakenIsNotRepeatedHoweverItWasAnswered(t *testing.T) {
 
 func TestCommandIsRepeatedOnlyIfTheReadShowsThatItDidNotTake(t *testing.T) {
 	onBench(t, breakerTables, func(b *bench) {
-		b.order("breaker", "open") // It learns that the coil keeps its value, and so is no pulse.
-		b.want(5*second, "a=1", "")
-		b.with(func() { b.answer, b.deaf, b.values["a"] = errSilent, true, 0 })
+		b.with(func() { b.answer, b.deaf = errSilent, true })
 		b.order("breaker", "open")
 		b.want(second, "a=1", missed)
 		b.with(func() { b.answer, b.deaf = nil, false })
@@ -82,7 +80,7 @@ func TestPulseThatTheDeviceHasAnsweredIsNotRepeated(t *testing.T) {
 	})
 }
 
-func TestOlderCopyOfTheStateFolderRepeatsNothingThatMayBeAPulse(t *testing.T) {
+func TestOlderCopyOfTheStateFolderRepeatsNoCommand(t *testing.T) {
 	onBench(t, shedTables, func(b *bench) {
 		state := b.g.mesh.State
 		tooltest.Must(exec.Command("cp", "-a", state, state+".old").CombinedOutput())
@@ -95,7 +93,7 @@ func TestOlderCopyOfTheStateFolderRepeatsNothingThatMayBeAPulse(t *testing.T) {
 		b.start()
 		b.restart()
 		b.give(o)
-		b.want(time.Minute, "topic=60", heldBack+" "+unconfirmed) // An amount can be set twice, but b may be a pulse.
+		b.want(time.Minute, "", heldBack)
 		b.automatic("shed", "30")
 		b.want(second, "a=1", heldBack) // It must not lower the topic's 60.
 		b.order("shed", "60")

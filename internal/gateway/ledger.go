@@ -106,6 +106,8 @@ type progress struct {
 	// Spent is how much of maxCommands is used up, and Accepted counts the commands that the device or broker has accepted.
 	Spent    int `json:"spent,omitempty"`
 	Accepted int `json:"accepted,omitempty"`
+	// Final is set once a command has gone that may be a pulse, and must not be repeated if it is one.
+	Final bool `json:"final,omitempty"`
 	// Trouble says why the value is not known to be in effect. It is empty if nothing has gone wrong.
 	Trouble string `json:"trouble,omitempty"`
 	// Doubted is set if it is barred because it may have been carried out already.

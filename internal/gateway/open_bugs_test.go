@@ -28,3 +28,9 @@ func TestPulseWithNoConfirmIsNotRepeatedAfterALostFolder(t *testing.T) {
 		})
 	})
 }
+
+func TestFirstPulseWithNoConfirmIsNotRepeatedAfterALostAnswer(t *testing.T) {
+	onBench(t, pulseTables, func(b *bench) {
+		b.wantOnePulse(errSilent)
+	})
+}

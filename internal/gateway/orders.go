@@ -105,7 +105,7 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 	}
 	for _, o := range g.outputs {
 		c, w := g.chosen(o), o.wanted
-		if w == nil || (c != nil && ((c.order == w.order && c.bar == w.bar) || c.repeats(w.claim))) {
+		if w == nil || (c != nil && ((c.order == w.order && c.bar == w.bar && c.overtaken == w.overtaken) || c.repeats(w.claim))) {
 			continue
 		}
 		if o.abort(); w.Stage == due && g.left(w.order) > 0 {
@@ -120,7 +120,7 @@ func (g *Gateway) prune() {
 	l, needed := &g.ledger, map[*order]bool{}
 	for _, q := range g.questions {
 		p := g.planOf(q.subject)
-		needed[p.standing], needed[p.first], needed[p.level] = true, true, true
+		needed[p.standing], needed[p.first], needed[p.level], needed[p.reach] = true, true, true, true
 		for _, s := range p.shed {
 			needed[s.first] = true
 		}
@@ -128,6 +128,9 @@ func (g *Gateway) prune() {
 	for _, o := range g.outputs {
 		if o.wanted != nil {
 			needed[o.wanted.order] = true
+		}
+		if c := g.chosen(o); c != nil {
+			needed[c.order] = true
 		}
 	}
 	kinds, counts := map[any]bool{}, map[string]int{}

@@ -37,6 +37,10 @@ type output struct {
 	// standby is set while another gateway is its writer, and leftAt is when that was last so, by the monotonic clock.
 	standby bool
 	leftAt  time.Time
+	// heardUntil is the moment up to which that one may have sent a pulse for an order. It is zero if there has been none.
+	heardUntil time.Time
+	// deaf is set if it cannot be told of that one's commands.
+	deaf bool
 	// abort ends the attempt that is under way, and logged is the last alarm in the log.
 	abort  context.CancelFunc
 	logged alarm
@@ -196,8 +200,7 @@ func (g *Gateway) addReadBack(w *write, c writeConfig) error {
 func (w *write) findUndone(shed *question) {
 	for _, w.guessed = range []bool{false, true} {
 		for _, other := range shed.writes {
-			linked := other.output == w.output || (other.confirm == w.confirm && w.confirm != "" && w.confirm != noReadBack)
-			if (linked || w.guessed) && !slices.Contains(w.undoes, other.output) {
+			if (w.sharesEquipment(other) || w.guessed) && !slices.Contains(w.undoes, other.output) {
 				w.undoes = append(w.undoes, other.output)
 			}
 		}

@@ -19,13 +19,15 @@ type plan struct {
 	newest, standing *order
 	// An event is the orders that answered one spell of one condition. first began it, and level is the first that asked for the most.
 	first, level *order
+	// reach is level, unless an order for less came after that had expired. An event may have ended unseen between the two.
+	reach *order
 	// manual is set from an operator's order to shed until an operator takes any of it back, across events.
 	manual bool
 	// shed holds the outputs that have been ordered to shed, and not to be restored since.
 	shed map[*output]shedding
 	// elsewhere is set if other gateways may have shed on a lower bound, which this one does not act on.
 	elsewhere bool
-	// claims holds the orders that write to each output and that none has superseded, oldest first. Each only adds to those before it.
+	// claims holds the orders that write to each output and that none has undone, oldest first. Each only adds to those before it.
 	claims    map[*output][]*claim
 	conflicts map[*output]conflict
 }
@@ -44,6 +46,8 @@ type claim struct {
 	event *order
 	// raiseOnly is set if more that is in effect must stay.
 	raiseOnly bool
+	// overtaken is set if a newer order has left the output alone. It is then only read back, and if that order may have undone it, only until it has taken.
+	overtaken, mayBeUndone bool
 	// bar is why it must not be written, if it must not.
 	bar string
 	// news is the time from which an order that is not known could overrule it.
@@ -94,16 +98,14 @@ func (p *plan) take(q *question, o *order) {
 	if !followUp || q.deeper(o.ID, o.Winner, p.level.Winner) {
 		p.level = o
 	}
+	if !followUp || q.deeper(o.ID, o.Winner, p.reach.Winner) || (o.Winner != p.reach.Winner && o.Opened.After(p.newest.Expires)) {
+		p.reach = o
+	}
 	p.newest = o
 	barred := unasked && (p.manual || slices.ContainsFunc(claims, func(c *claim) bool { return c.bar == byOperator }))
-	before := p.claims
-	if !barred && !adds {
-		p.claims = map[*output][]*claim{}
-	}
+	before := maps.Clone(p.claims)
+	p.supersede(o, claims, adds, barred)
 	for _, c := range claims {
-		if barred && c.bar == "" { // The part that is not barred supersedes what it undoes.
-			maps.DeleteFunc(p.claims, func(o *output, _ []*claim) bool { return slices.Contains(c.row.undoes, o) })
-		}
 		c.event, c.raiseOnly = p.first, o.onlyAdds() && (q.ordered || followUp || (adds && !o.Opened.After(p.standing.Expires)))
 		p.noteConflict(c, before[c.row.output], adds)
 		p.claims[c.row.output] = append(p.claims[c.row.output], c)
@@ -115,6 +117,47 @@ func (p *plan) take(q *question, o *order) {
 	if !automatic(o.ID) {
 		p.manual = o.Manual || (!q.restoring() && o.Winner != q.otherwise)
 	}
+}
+
+// supersede drops the claims that an order undoes. The rest stay under watch, so that no alarm is lost with an order for other equipment.
+func (p *plan) supersede(o *order, claims []*claim, adds, barred bool) {
+	claims = slices.DeleteFunc(slices.Clone(claims), func(c *claim) bool { return c.bar != "" })
+	for output, earlier := range p.claims {
+		p.claims[output] = slices.DeleteFunc(slices.Clone(earlier), func(old *claim) bool {
+			undone, maybe := old.undoneBy(o, claims)
+			if barred { // Only the part that is not barred supersedes, and only what it undoes.
+				return undone && len(claims) > 0 && !old.row.question.restoring()
+			}
+			if adds && !old.overtaken {
+				return false
+			}
+			old.overtaken, old.mayBeUndone = true, old.mayBeUndone || maybe
+			return undone || old.bar != ""
+		})
+	}
+}
+
+// undoneBy reports whether an order with these claims ends an earlier claim, and if not, whether it may have moved the same equipment.
+func (c *claim) undoneBy(o *order, claims []*claim) (undone, maybe bool) {
+	row, q := c.row, c.row.question
+	written := 0
+	for _, newer := range claims {
+		if newer.row.sharesEquipment(row) || slices.Contains(newer.row.undoes, row.output) {
+			return true, false
+		}
+		if row.guessed && slices.Contains(row.undoes, newer.row.output) {
+			written++
+		}
+	}
+	if o.Question != q.name {
+		return written > 0 && written == len(row.undoes), written > 0
+	}
+	if q.restoring() {
+		return false, false
+	}
+	// An amount is a total, and the choice that asks for nothing takes all back. Other options may be a breaker's two coils.
+	paired := slices.ContainsFunc(q.writes, func(other *write) bool { return other != row && other.sharesEquipment(row) })
+	return q.ordered || o.Winner == q.otherwise, !paired && !q.restorable && len(claims) > 0
 }
 
 // claimsOf returns what an order writes. A gateway's proposal restores only what a gateway's proposal has shed, output by output.
@@ -151,7 +194,11 @@ func (p *plan) mayRestore(c *claim) bool {
 	case len(c.row.undoes) == 0:
 		return p.standing.Question == q.subject
 	case open == 0: // It may be a further stage of restoring.
-		return len(earlier) > 0 && earlier[len(earlier)-1].Question == q.name && q.deeper(c.ID, c.Winner, earlier[len(earlier)-1].Winner)
+		if len(earlier) == 0 {
+			return false
+		}
+		last := earlier[len(earlier)-1]
+		return !last.overtaken && last.Question == q.name && q.deeper(c.ID, c.Winner, last.Winner)
 	}
 	return true
 }

@@ -20,6 +20,14 @@ var (
 	// bothTables restores both breakers, and has no amount.
 	bothTables = strings.NewReplacer(`, { device = "rtu", at = "topic" }`, "",
 		`lockout = "lockout" }`, `lockout = "lockout" }, { device = "rtu", at = "b", when = "restore", value = 0, lockout = "lockout" }`).Replace(restoreTables)
+	// partTables can also restore the second breaker alone.
+	partTables = bothTables + `
+		[question.second]
+		restores = "shed"
+		options = ["restore", "hold"]
+		otherwise = "hold"
+		write = [{ device = "rtu", at = "b", when = "restore", value = 0, lockout = "lockout" }]
+	`
 	amountTables = strings.Replace(shedTables, `"topic"`, `"amount"`, 1)
 )
 
@@ -104,13 +112,7 @@ func TestProposalRestoresNothingThatNoOrderHasShed(t *testing.T) {
 }
 
 func TestOperatorsPartialRestoreFreesNoOtherBreaker(t *testing.T) {
-	onBench(t, bothTables+`
-		[question.second]
-		restores = "shed"
-		options = ["restore", "hold"]
-		otherwise = "hold"
-		write = [{ device = "rtu", at = "b", when = "restore", value = 0, lockout = "lockout" }]
-	`, func(b *bench) {
+	onBench(t, partTables, func(b *bench) {
 		b.order("shed", "60")
 		b.give(b.after("second", "restore", true))
 		b.give(b.after("shed", "60", false))
@@ -119,6 +121,58 @@ func TestOperatorsPartialRestoreFreesNoOtherBreaker(t *testing.T) {
 		b.want(5*second, "b=0", heldBack)
 		b.set("a", 0) // The RTU reboots.
 		b.want(5*second, "", mismatched)
+	})
+}
+
+func TestPartialRestoreEndsTheWatchOfNoOtherBreaker(t *testing.T) {
+	elsewhere := partTables[:strings.LastIndex(partTables, "write =")] // Another gateway has the second breaker.
+	for tables, commands := range map[string]string{partTables: "b=0", elsewhere: ""} {
+		onBench(t, tables, func(b *bench) {
+			b.order("shed", "60")
+			b.want(5*second, "a=1 b=1", "")
+			b.order("second", "restore")
+			b.want(5*second, commands, "")
+			b.set("a", 0)
+			b.want(5*second, "", mismatched)
+		})
+	}
+}
+
+func TestOrderThatIsOvertakenByOneForAnotherBreakerIsMissedAndNotSent(t *testing.T) {
+	onBench(t, partTables, func(b *bench) {
+		b.with(func() { b.answer = field.ErrNotSent })
+		b.order("shed", "30")
+		b.give(b.after("second", "restore", true))
+		b.with(func() { b.answer = nil })
+		b.want(5*second, "b=0", missed)
+	})
+}
+
+func TestSmallerShedClearsNoAlarmOfAMissedRestore(t *testing.T) {
+	onBench(t, bothTables, func(b *bench) {
+		b.automatic("shed", "60")
+		b.want(5*second, "a=1 b=1", "")
+		b.with(func() { b.answer = field.ErrNotSent })
+		b.automatic("restore", "restore")
+		b.want(time.Minute, "", missed)
+		b.with(func() { b.answer = nil })
+		b.automatic("shed", "30")
+		b.give(b.after("restore", "restore", false))
+		b.restart()
+		b.want(time.Minute, "a=0 a=1", missed)
+		b.set("b", 0)
+		b.want(5*second, "", "")
+	})
+}
+
+func TestAmountThatWasMissedInAnEventThatIsOverPagesNoLaterOne(t *testing.T) {
+	onBench(t, strings.Replace(amountTables, `at_least = 60`, `at_least = 100`, 1), func(b *bench) {
+		b.with(func() { b.answer = field.ErrNotSent })
+		b.automatic("shed", "60")
+		b.want(time.Minute, "", missed)
+		b.with(func() { b.answer = nil })
+		b.automatic("shed", "30")
+		b.want(5*second, "a=1 amount=30", "")
 	})
 }
 

@@ -33,7 +33,13 @@ type question struct {
 	depths map[string]int
 	// subject is the question whose orders this one's supersede and are superseded by: itself, or the one that it restores.
 	subject string
-	writes  []*write
+	// restorable is set if another question restores it.
+	restorable bool
+	writes     []*write
+
+	// The ledger's lock guards the rest. held is when the condition of propose was last seen to hold, and
+	// unbroken since when it has been seen so often that no event can have ended.
+	held, unbroken time.Time
 }
 
 func (q *question) restoring() bool { return q.subject != q.name }
@@ -86,8 +92,9 @@ func (g *Gateway) checkRestores(_ string, q *question) error {
 	if err == nil && q.restoring() && restored.restoring() {
 		return fmt.Errorf("restores: %q is itself a question that restores", q.subject)
 	}
-	for _, w := range q.writes {
-		if err == nil && q.restoring() {
+	if err == nil && q.restoring() {
+		restored.restorable = true
+		for _, w := range q.writes {
 			w.findUndone(restored)
 		}
 	}

@@ -128,6 +128,9 @@ func (s *sending) leave(ctx context.Context, peer string) error {
 			err = fmt.Errorf("%w: %s", errLocked, s.w.Trouble)
 		}
 	})
+	if err == nil && ctx.Err() == nil {
+		s.tellStandbys(s.w)
+	}
 	return err
 }
 
@@ -140,10 +143,11 @@ func (s *sending) note(ctx context.Context, err error) bool {
 	defer s.ledger.mu.Unlock()
 	w.standby, w.waits = standby, errors.Is(err, errOvertaken) || errors.Is(err, errLocked)
 	switch {
-	case untouched, errors.Is(err, field.ErrFailed):
-	case row.mayReset(w.Value), row.mayPulse && (err == nil || errors.Is(err, field.ErrOddAnswer)):
-		w.Spent = maxCommands
-	case !standby:
+	case untouched, standby, errors.Is(err, field.ErrFailed):
+	// With no answer, a pulse that was sent looks like a coil whose command was lost. A shed must not be lost.
+	case row.mayPulse && (err == nil || errors.Is(err, field.ErrOddAnswer)), row.mayReset(w.Value) && (s.closes || row.memory.Pulses):
+		w.Spent, w.Final = maxCommands, row.mayReset(w.Value)
+	default:
 		w.Spent++
 	}
 	switch {

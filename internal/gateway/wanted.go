@@ -11,8 +11,8 @@ import (
 type wanted struct {
 	*claim
 	*progress
-	// passed is an earlier claim for more, which the output has not been seen to reach. It may be nil.
-	passed *claim
+	// passed is an earlier claim for more, which the output has not been seen to reach, and owed is one that still calls for an alarm. Each may be nil.
+	passed, owed *claim
 	// refusal is a later claim that is barred, or nil.
 	refusal *claim
 }
@@ -81,14 +81,11 @@ func (g *Gateway) follow(o *output) *wanted {
 	if last := claims[len(claims)-1]; last.order != c.order && last.bar != "" {
 		w.refusal = last
 	}
-	for _, earlier := range claims {
-		if earlier.bar == "" && c.lessThan(earlier) && (w.passed == nil || !earlier.lessThan(w.passed)) {
-			w.passed = earlier
-		}
-	}
-	if w.passed != nil && w.passed.Outputs[o.key()].hasArrived() {
-		w.passed = nil
-	}
+	w.passed = c.unreached(claims)
+	w.owed = c.unreached(slices.DeleteFunc(slices.Clone(claims), func(earlier *claim) bool {
+		late := c.Opened.Sub(earlier.Expires)
+		return earlier.event != c.event && late > 0 && (automatic(earlier.ID) || late > watchFor)
+	}))
 	// Once an event is over, people are free to undo by hand what it did.
 	byHand := slices.ContainsFunc(claims, func(c *claim) bool { return !automatic(c.ID) })
 	old := g.clock.Own().Sub(c.Expires) > watchFor
@@ -96,14 +93,30 @@ func (g *Gateway) follow(o *output) *wanted {
 	if g.left(c.order); c.Over && over && (c.row.question.restoring() || c.row.question.asked() == "") {
 		w.Released = true
 	}
-	if w.Released && (old || w.Stage == taken) { // If only a clock that ran ahead made it old, its alarm comes back.
+	if (w.Released && old) || ((w.Released || c.mayBeUndone) && w.Stage == taken) { // If only a clock that ran ahead made it old, its alarm comes back.
 		return nil
 	}
 	o.wanted = w
 	return w
 }
 
+// unreached returns the greatest of the claims for more than c, unless it has arrived.
+func (c *claim) unreached(claims []*claim) (most *claim) {
+	for _, earlier := range claims {
+		if earlier.bar == "" && c.lessThan(earlier) && (most == nil || !earlier.lessThan(most)) {
+			most = earlier
+		}
+	}
+	if most != nil && most.Outputs[c.row.key()].hasArrived() {
+		return nil
+	}
+	return most
+}
+
 func (p *progress) hasArrived() bool { return p != nil && (p.Stage == taken || p.Accepted > 0) }
+
+// mayHavePulsed reports whether a command must count as carried out, if the output is one that would not show it.
+func (p *progress) mayHavePulsed() bool { return p.Final || p.hasArrived() }
 
 // progressAfter returns where a claim starts. A proposal within an event writes nothing again that has been done for that event.
 func (c *claim) progressAfter(claims []*claim) *progress {
@@ -116,18 +129,22 @@ func (c *claim) progressAfter(claims []*claim) *progress {
 		same := *p
 		same.Released, same.lapsed = false, false
 		blind := row.readBack == nil || p.writeOnly
+		inForce := !c.Opened.After(earlier.Expires)
 		switch {
 		case !c.repeats(earlier):
-		case row.question.restoring(), p.Doubted:
+		case row.question.restoring(), p.Doubted && c.direction() == closesBreaker:
+			return &same
+		case (blind || row.mayReset(p.Value)) && !inForce && !row.question.watchedSince(earlier.order): // It may be a new event, and no read would show that.
+		case p.Doubted && row.pulses(p.Value):
 			return &same
 		case p.Stage == barred:
-		case row.mayReset(p.Value) && (p.Spent > 0 || p.Accepted > 0):
+		case row.mayReset(p.Value) && p.mayHavePulsed():
 			same.Spent = maxCommands
 			return &same
 		case !blind: // It is read first, and written only if it differs.
-			same.Stage, same.Spent, same.Accepted, same.since = sent, 0, 0, time.Now()
+			same.Stage, same.Spent, same.Accepted, same.Final, same.since = sent, 0, 0, false, time.Now()
 			return &same
-		case row.pulses(p.Value), p.Accepted > 0 && (row.scale == 0 || !c.Opened.After(earlier.Expires)):
+		case p.Final, row.pulses(p.Value) && !p.standby, p.Accepted > 0 && (row.scale == 0 || inForce):
 			return &same
 		}
 		break

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// namedTables has a breaker with two coils. It has no row for an option that is left empty.
+func namedTables(opens, closes string, proposes bool) string {
+	tables := strings.NewReplacer(`"open"`, fmt.Sprintf("%q", opens), `"close"`, fmt.Sprintf("%q", closes)).Replace(coilsTables)
+	if closes == "" {
+		tables = strings.NewReplacer(`, "",`, `, "other",`, `choose = ""`, `choose = "other"`, `, { device = "rtu", at = "shut"`, "] #").Replace(tables)
+	}
+	if !proposes {
+		tables = strings.Replace(tables, "propose =", "#", 1)
+	}
+	return tables
+}
+
+// orderWhileDown has an order saved while the gateway is down. A snapshot from before it was carried out looks the same.
+func (b *bench) orderWhileDown(winner string, byHand, folderLost bool) {
+	b.stop()
+	o := b.after("breaker", winner, byHand)
+	if folderLost {
+		tooltest.Must(0, os.RemoveAll(b.g.mesh.State))
+	}
+	time.Sleep(second)
+	b.start()
+	b.give(o)
+}
+
+func TestNoNameLetsACloseInDoubtPass(t *testing.T) {
+	for _, names := range [][2]string{{"shed", "end-shed"}, {"trip", "trip-reset"}, {"open", "shed off"}, {"open-cb", "open-cancel"}, {"off", "on"}} {
+		for _, proposes := range []bool{false, true} {
+			onBench(t, namedTables(names[0], names[1], proposes), func(b *bench) {
+				b.set("position", 1)
+				b.orderWhileDown(names[1], true, false)
+				b.want(10*second, "", heldBack)
+			})
+		}
+	}
+}
+
+func TestNoNameHoldsBackAShedThatTheFileShowsToBeOne(t *testing.T) {
+	for _, c := range []struct {
+		opens, closes string
+		proposes      bool
+	}{
+		{"de-energize", "", true}, {"trip-recloser", "", true}, {"de-energize", "", false}, {"de-energize", "energize", false},
+		{"open-cb", "close-cb", false}, {"shed", "end-shed", false}, {"start", "stop", true},
+	} {
+		onBench(t, namedTables(c.opens, c.closes, c.proposes), func(b *bench) {
+			b.orderWhileDown(c.opens, !c.proposes, false)
+			b.want(10*second, "trip=1", "")
+		})
+	}
+}
+
+func TestCommandThatMayCloseIsHeldBackOnceItsRecordIsLost(t *testing.T) {
+	onBench(t, namedTables("end-shed", "", false), func(b *bench) {
+		b.orderWhileDown("end-shed", true, true)
+		b.want(10*second, "", heldBack)
+	})
+}

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+)
+
+// standBy leaves an output to another gateway. That one may have sent anything until now.
+func (g *Gateway) standBy(o *output) {
+	for _, cell := range o.AllCells() {
+		o.deaf = !g.owners.machine.listen(cell) || o.deaf
+	}
+	o.standby, o.heardUntil = true, time.Now()
+}
+
+// tellStandbys comes just before a command that may be a pulse, since no read would show them that it has gone.
+func (g *Gateway) tellStandbys(w *wanted) {
+	if w.row.fixed(w.Value) {
+		for _, cell := range w.row.AllCells() {
+			g.owners.machine.tell(cell)
+		}
+	}
+}
+
+// takeOver makes a standby the output's writer if the other has ended. It is for the output's writer.
+func (g *Gateway) takeOver(o *output) {
+	if !o.standby {
+		return
+	}
+	err, heard := g.becomeWriter(o.AllCells()), o.deaf
+	for _, cell := range o.AllCells() {
+		heard = g.owners.machine.heard(cell) || heard
+	}
+	g.ledger.mu.Lock()
+	defer g.ledger.mu.Unlock()
+	o.standby, o.leftAt = errors.Is(err, errStandby), time.Now()
+	if heard {
+		o.heardUntil = time.Now().Add(tally.ClockAllowance) // The order may be dated by a clock that is ahead.
+	}
+}
+
+// takeAsSent counts a pulse that another gateway may have sent for an order as this one's own. It needs the ledger's lock.
+func (g *Gateway) takeAsSent(w *wanted) {
+	row := w.row
+	unseen := row.mayReset(w.Value) || (row.readBack == nil && row.fixed(w.Value))
+	if unseen && (w.Stage == due || w.Stage == sent) && w.bar == "" && g.doubted(w) && g.openedBefore(w.order, row.heardUntil) {
+		w.Stage, w.Spent, w.Final, w.standby, row.memory.Given = sent, maxCommands, true, true, &w.Value
+	}
+}
