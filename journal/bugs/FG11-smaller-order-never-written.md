@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** The earlier state was kept for any smaller follow-up.
 - **Fix.** The larger order is kept only until it has taken. The smaller one is then read first, and written if the output has less.
 - **Test.** `TestSmallerOrderIsWrittenOnceTheLargerIsGone`.
+- **Cost.** One read before the smaller order is written.

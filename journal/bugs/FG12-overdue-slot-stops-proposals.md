@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** `Decide` waits for as long as its round is overdue.
 - **Fix.** The gateway gives a round up 5 s after its deadline, and proposes under a new id. A second order within an event moves nothing twice.
 - **Test.** `TestRoundThatStaysOverdueIsGivenUpAndProposedAgain`.
+- **Cost.** The round that was given up may still be saved, so one need can have two orders.

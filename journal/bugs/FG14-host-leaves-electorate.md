@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** The actuator went by an old manifest, and waited for reports that had ceased.
 - **Fix.** It asks for the number of the host's newest manifest every second, and reads the slots after each change.
 - **Test.** "a manifest is taken though no round follows" in `TestNoOldOrderPassesForANewOne`.
+- **Cost.** One local call a second.

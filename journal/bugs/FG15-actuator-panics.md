@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** Evidence was judged before any manifest had been loaded.
 - **Fix.** Without a manifest, evidence cannot be judged.
 - **Test.** "a result that comes before the manifests is not judged" in `TestNoOldOrderPassesForANewOne`.
+- **Cost.** None.

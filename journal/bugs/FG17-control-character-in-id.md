@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** The id went into a user property as it was.
 - **Fix.** What is not printable is replaced there. A JSON payload has the exact id.
 - **Test.** `TestMQTTCommandArrivesWhateverItsIdAndDoesNotConfirmItself`.
+- **Cost.** Outside a JSON payload, a device sees such an id changed.

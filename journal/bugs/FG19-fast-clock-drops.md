@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** A date that had passed released the output and closed the order, on disk. A restore was dated by the same clock.
 - **Fix.** A date ends an order only while it has passed: see [FG18](FG18-slow-clock-revives.md). The start is dated anew each time, from the present less the time elapsed.
 - **Test.** `TestClockThatIsAheadForAMomentLosesNoOrder`, `TestNoOldOrderPassesForANewOne`.
+- **Cost.** An order that seems expired is kept until its time has elapsed.

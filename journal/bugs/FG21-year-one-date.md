@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** That date is the zero time, which meant no date.
 - **Fix.** It is an unreadable value.
 - **Test.** `TestPayloadGivesAValueWithItsAgeOrAnError`.
+- **Cost.** None.

@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** A reply with no events was taken for a batch.
 - **Fix.** The follower attaches again.
 - **Test.** `TestReplyThatHoldsNothingOnlyMakesAFollowerAskAgain`.
+- **Cost.** None.

@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** The walk through the newest rounds stopped at an expired one, and ranges have no subject.
 - **Fix.** The walk goes on. `Last` is empty if a range lies between.
 - **Test.** "a start finds an order behind one that has expired" in `TestNoOldOrderPassesForANewOne`, and `TestMergingLeavesWhatMaySupersedeAndNamesNoOvertakenOrderAsTheLast`.
+- **Cost.** A start may read more slots.

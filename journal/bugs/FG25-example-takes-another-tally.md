@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** It never compared the outcome with its proposal.
 - **Fix.** It compares the id, the body and the options.
 - **Test.** `TestExampleAuthorityTakesNoOtherRoundsTally`.
+- **Cost.** None.

@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** A converter's exception 11 did not count as silence, so each dead unit kept its own turn.
 - **Fix.** Exceptions 10 and 11 count.
 - **Test.** `TestUnitsThatAConverterAnswersForLeaveTheLinkToTheSoundOnes`.
+- **Cost.** A unit that comes back is noticed later.

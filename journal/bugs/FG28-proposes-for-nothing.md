@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** `otherwise` counted as a need.
 - **Fix.** It does not.
 - **Test.** `TestConditionWithBothEndsKeepsItsStagesInOrder`.
+- **Cost.** None.

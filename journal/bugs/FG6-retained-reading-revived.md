@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** The copy that each subscription gets went on with the last connection's run of messages.
 - **Fix.** A lost connection ends the run.
 - **Test.** `TestRetainedValueThatEachNewConnectionBringsNeverCounts`.
+- **Cost.** A live meter that publishes only retained values counts from its third message after each new connection.

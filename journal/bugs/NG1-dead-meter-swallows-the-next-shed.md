@@ -1,9 +1,10 @@
 # NG1: With a dead meter, the next sag's shed is never sent
 
-State: open
+State: fixed
 
 Found by a model-run test of the gateway, after it was changed to work from the set of saved orders. Version 3 did not have it.
 
-**Cause.** No event ends without a reading (`events.go`), so the new order counts as a follow-up, and inherits the progress of the last. No fix was tried.
-
-**Test.** `dead-meter-swallows-the-next-shed.py`, an expected failure.
+- **Cause.** No event ends without a reading, so the new order counted as a follow-up, and inherited the progress of the last. A gateway that was down or paused through the calm had the same fault.
+- **Fix.** An output that no read can show inherits from an expired order only if this process has watched the condition ever since.
+- **Test.** `TestGatewayThatCouldNotSeeTheCalmSendsTheNextEventsShed`.
+- **Cost.** After a restart or 10 s without a reading, a long event's next proposal can send a trip pulse once more. A meter that is frozen in a sag still hides the calm.

@@ -1,9 +1,11 @@
 # NG2: A close that is named like a shed is repeated after a restore of the state
 
-State: open
+State: fixed
 
 Found by a model-run test of the gateway, after it was changed to work from the set of saved orders. Version 3 did not have it.
 
-**Cause.** `effect.go` takes any name with shed, trip or open in it for a shed, before it looks at the rows. No fix was tried.
-
-**Test.** `close-named-like-a-shed-is-repeated.py`, an expected failure.
+- **Cause.** Any name with shed, trip or open in it passed for a shed, before the rows were looked at.
+- **Fix.** Only the bare verb frees a command. The rest follows from the rows, and of two options that nothing tells apart, both close. A copied state folder again holds back every unfinished order, as in version 3.
+- **Test.** `TestNoNameLetsACloseInDoubtPass`, `TestCommandThatMayCloseIsHeldBackOnceItsRecordIsLost`, `TestOlderCopyOfTheStateFolderRepeatsNoCommand`.
+- **Cost.** If only operators order a pair such as `start` and `stop`, both are held back after a restart, unless the rows have `closes`.
+- **Not done.** To ignore names altogether would hold back `open` after every restart, wherever no gateway proposes it.

@@ -1,9 +1,10 @@
 # NG6: A standby that takes over never sends a coil's first shed
 
-State: open
+State: fixed
 
 Found by a model-run test of the gateway, after it was changed to work from the set of saved orders. Version 3 did not have it.
 
-**Cause.** `send.go` spends all commands in a standby if the coil may be a pulse. `TestStandbyWritesOnly...` covered this, and was weakened to teach the coil first. No fix was tried.
-
-**Test.** `standby-never-sends-a-first-shed.py`, an expected failure.
+- **Cause.** No read tells a pulse that the writer has sent from a coil that it has not written, so a standby took every first command as sent. The test that covered this had been changed to teach it the coil first.
+- **Fix.** Just before such a command the writer connects to a socket of each standby. The connection waits there, though the writer dies or the standby is paused. A standby that has none sends the shed.
+- **Test.** `TestStandbyWritesOnlyOnceTheWriterIsGoneAndHasNotDoneIt` is version 3's again. `TestStandbySendsAFirstShedUnlessTheWriterHasToldOfIt` and `TestEachStandbyHearsOnceOfACommandThoughItsWriterHasEnded` are new.
+- **Cost.** Eight local connections before each such command. If the writer's first command to a coil is lost and it then dies, the standby pages and does not send. A writer of version 3 tells nothing, so its standby may repeat its pulse.
