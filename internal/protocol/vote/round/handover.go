@@ -22,8 +22,8 @@ type termPromises struct {
 	starts map[uint64]signedStarts
 	// signed is the last slot in which it has endorsed or committed.
 	signed uint64
-	// locked is, for each term, the last slot in which a peer has shown it a lock. It may have endorsed that and lost its disk.
-	locked map[uint64]uint64
+	// locked is the last slot that lay ahead when a peer showed it a lock there. It may have endorsed that and lost its disk.
+	locked tally.Slot
 	// atStart is the newest term when this host had caught up, or 0 before that.
 	atStart uint64
 	// knownAtStart is the newest term whose start was on this host's disk.
@@ -40,7 +40,7 @@ func (s signedStarts) Put(w *wire.Writer) {
 }
 
 func (a *authority) loadPromises() {
-	a.promises = termPromises{stops: map[uint64]uint64{}, starts: map[uint64]signedStarts{}, locked: map[uint64]uint64{}}
+	a.promises = termPromises{stops: map[uint64]uint64{}, starts: map[uint64]signedStarts{}}
 	a.env.ScanRows(stopTable, a.id, 0, func(term uint64, value []byte) bool {
 		a.promises.stops[term] = wire.NewReader(value).Uint()
 		return true
@@ -53,6 +53,16 @@ func (a *authority) loadPromises() {
 	a.promises.knownAtStart = max(a.terms.first(), a.terms.starts.Last().Term)
 	a.promises.signed, _ = a.env.GetNumber(markTable, core.RowKey(a.id, markSigned))
 	a.promises.noStop, _ = a.env.GetNumber(markTable, core.RowKey(a.id, markNoStop))
+	a.promises.locked, _ = tally.Decode(a.env.Disk.Get(markTable, core.RowKey(a.id, markLocked)), tally.ReadSlot)
+}
+
+// lockedIn notes a lock that a peer has shown. The rounds of slots that lie ahead are not stored, so a restart would forget it.
+func (a *authority) lockedIn(slot tally.Slot) {
+	known := a.promises.locked
+	if slot.Number >= a.currentSlot() && cmp.Or(cmp.Compare(slot.Term, known.Term), cmp.Compare(slot.Number, known.Number)) > 0 {
+		a.promises.locked = slot
+		a.env.Disk.Put(markTable, core.RowKey(a.id, markLocked), tally.Encode(slot))
+	}
 }
 
 // signedIn notes an endorsement or a commitment. Ballots and view changes decide nothing, so they do not stand in a stop's way.
@@ -178,8 +188,8 @@ func (a *authority) mayStop(old seat) bool {
 // knowsUnused reports whether this host has made up for a lost disk, and has found no lock or outcome of the term from a slot on.
 // Clocks that were ahead leave such slots, and a stop before one would undo its tally.
 func (a *authority) knowsUnused(from tally.Slot) bool {
-	last := a.history.Record(a.history.LastDecided(endOfTime))
-	return a.history.LacksFewIDs() && from.Number > a.promises.locked[from.Term] &&
+	last, locked := a.history.Record(a.history.LastDecided(endOfTime)), a.promises.locked
+	return a.history.LacksFewIDs() && a.history.Recalls() && (locked.Term != from.Term || locked.Number < from.Number) &&
 		(last == nil || last.Slot.Number < from.Number || last.Slot.Term != from.Term)
 }
 

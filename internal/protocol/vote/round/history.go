@@ -48,7 +48,7 @@ func (o openSlots) Wants(round *history.OpenRound) bool {
 
 func (o openSlots) Hear(from core.HostID, round *history.OpenRound) {
 	if round.Lock != nil {
-		o.a.promises.locked[round.Slot.Term] = max(o.a.promises.locked[round.Slot.Term], round.Slot.Number)
+		o.a.lockedIn(round.Slot)
 	}
 	sl, _ := o.a.hear(from, round.Value)
 	if sl != nil && sl.Slot == round.Slot && sl.Wants(round.Lock) {

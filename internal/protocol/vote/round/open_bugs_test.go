@@ -7,23 +7,11 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
-
-// savesIn returns the term in which a host saves a round that it opens in the next slot, or 0.
-func (w *world) savesIn(host int) uint64 {
-	w.nextSlot()
-	opened, err := w.try(host, question(w.Now().String()))
-	w.Run(period)
-	if err != nil || w.known(host, opened.Motion.Slot.Number).State != round.Saved {
-		return 0
-	}
-	return opened.Motion.Slot.Term
-}
 
 func TestOutsiderReadsATallyWhileAMoveToOtherHostsWaits(t *testing.T) {
 	body := sim.Layout(complete(9))
@@ -53,19 +41,10 @@ func TestLastTallyOfARetiredAuthorityVerifiesAfterItsKeysAreRotated(t *testing.T
 	}
 }
 
-// Host 2 alone still holds the tally, and is down while host 1 makes up for its disk.
-func TestVoterWithANewDiskSignsNoStopBeforeATallyWhoseHolderIsSilent(t *testing.T) {
-	w := newWorld(t, 4)
-	w.Partition(3)
-	backups := []*sim.Disk{w.Hosts[0].Disk.Copy(), w.Hosts[1].Disk.Copy()}
-	w.setClocks(4 * time.Hour)
-	w.want(round.Saved, w.propose(0), period/8, 0, 1, 2)
-	w.setClocks(0)
-	w.Hosts[2].Crash()
-	w.restart(0, backups[0]) // As a liar would, it shows nothing.
-	w.restart(1, sim.NewDisk())
-	w.Heal()
-	w.Run(5 * period)
+func restored(backup *sim.Disk) *sim.Disk { return backup }
+
+func TestRestoredVoterSignsNoStopBeforeATallyWhoseHolderIsSilent(t *testing.T) {
+	w := farTallyOfASilentHolder(t, restored)
 	w.publish(0, changeRules)
 	w.Run(5 * period)
 	if w.savesIn(0) == 2 {
@@ -89,23 +68,9 @@ func TestCutOffVoterCallsNoRoundOfAFormerQuorumSaved(t *testing.T) {
 	}
 }
 
-// Term 2 has begun among hosts 0 to 2. Host 3 has not heard, and host 1 is then restored from a backup. Host 0 is the liar.
-func TestTermGetsNoSecondStart(t *testing.T) {
-	w := newWorld(t, 4)
-	w.Partition(3)
-	backups := []*sim.Disk{w.Hosts[0].Disk.Copy(), w.Hosts[1].Disk.Copy()}
-	w.publish(0, changeRules)
-	w.wantTerm(2)
-	first := sure(tally.Decode(w.Hosts[1].Node.Rounds.Boundaries()[0], tally.ReadBoundaries)).Last()
-	w.Hosts[2].Crash()
-	w.restart(0, backups[0])
-	w.restart(1, backups[1])
-	w.Heal()
-	w.Run(10 * period)
-	for _, b := range w.Hosts[3].Node.Rounds.Boundaries() {
-		if second := sure(tally.Decode(b, tally.ReadBoundaries)).Last(); second != first {
-			t.Errorf("bug: term 2 began in slot %d, and again in %d", first.Start, second.Start)
-		}
+func TestRestoredVoterHelpsToCertifyNoSecondStart(t *testing.T) {
+	if first, second := twoStarts(t, restored); second != 0 {
+		t.Errorf("bug: term 2 began in slot %d, and again in %d", first, second)
 	}
 }
 

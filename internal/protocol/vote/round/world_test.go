@@ -215,3 +215,14 @@ func callIn(packet []byte) *round.Call {
 	call, _ := round.DecodeCall(message.Payload)
 	return call
 }
+
+// savesIn returns the term in which a host saves a round that it opens in the next slot, or 0.
+func (w *world) savesIn(host int) uint64 {
+	w.nextSlot()
+	opened, err := w.try(host, question(w.Now().String()))
+	w.Run(period)
+	if err != nil || w.known(host, opened.Motion.Slot.Number).State != round.Saved {
+		return 0
+	}
+	return opened.Motion.Slot.Term
+}
