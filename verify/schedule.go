@@ -37,6 +37,9 @@ func (n *Network) Schedule(authority string) (Schedule, error) {
 	return Schedule{authority: a, life: deadline + a.MaxValidity, uncapped: uncapped}, nil
 }
 
+// Deadline returns how long a round of the newest term may take.
+func (s Schedule) Deadline() time.Duration { return s.authority.Deadline }
+
 // InForce returns the oldest slot whose tally may still be in force at a time under the manifest's cap, and the slot of that time.
 func (s Schedule) InForce(now time.Time) (oldest, present uint64) {
 	return s.authority.SlotAt(now.Add(-s.life)), s.authority.SlotAt(now)

@@ -34,13 +34,27 @@ func (a *Actuator) Current(ctx context.Context, since time.Time) error {
 		return err
 	}
 	s, err := a.awaitSurvey(ctx, from)
-	if err == nil && time.Since(s.began) > justNow { // Its answers are no newer than its question. The next has less to ask.
+	if err == nil && s.age() > justNow { // Its answers are no newer than its question. The next has less to ask.
 		_, err = a.awaitSurvey(ctx, from)
 	}
 	if err != nil {
 		return err
 	}
+	if s.age() > a.slowestAnswer() {
+		return a.noWord()
+	}
 	return a.readLatest(ctx, from)
+}
+
+// slowestAnswer is how long the voters' word may take, and still be news. Over slow links it takes a part of what a round does.
+func (a *Actuator) slowestAnswer() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return max(justNow, a.schedule.Deadline()/2)
+}
+
+func (a *Actuator) noWord() error {
+	return fmt.Errorf("the host has no word from the voters of %q", a.config.Authority)
 }
 
 // readLatest takes the newest rounds that the host holds, back to a slot. It does not wait for the mesh, as a listing does for seconds if voters are down.
@@ -98,10 +112,13 @@ type survey struct {
 	err     error
 }
 
+// age takes the wall clock too, since only that counts a suspension.
+func (s *survey) age() time.Duration { return max(time.Since(s.began), time.Since(s.began.Round(0))) }
+
 func (a *Actuator) awaitSurvey(ctx context.Context, from uint64) (*survey, error) {
 	a.mu.Lock()
 	s := a.lastSurvey
-	if s == nil || s.from > from || max(time.Since(s.began), time.Since(s.began.Round(0))) > justNow/2 {
+	if s == nil || s.from > from || s.age() > justNow/2 {
 		if a.nextSurvey == nil {
 			a.nextSurvey = &survey{from: from, done: make(chan struct{})}
 		}
@@ -113,7 +130,7 @@ func (a *Actuator) awaitSurvey(ctx context.Context, from uint64) (*survey, error
 	select {
 	case <-s.done:
 	case <-ctx.Done():
-		return nil, fmt.Errorf("the host has no word from the voters of %q", a.config.Authority)
+		return nil, a.noWord()
 	}
 	if s.err == nil && s.unknown >= from {
 		return nil, fmt.Errorf("the outcome of slot %d of %q is not known", s.unknown, a.config.Authority)
@@ -160,12 +177,7 @@ func (a *Actuator) list(ctx context.Context, from uint64) (unknown uint64, err e
 			}
 		}
 		a.take(ctx, results)
-		for _, r := range slices.Backward(results) {
-			if r.GetState() != client.Open && !holdsNoTally(r) && !a.isKnown(r.GetSlot()) {
-				unknown = r.GetSlot()
-				break
-			}
-		}
+		unknown = max(unknown, a.newestUnknown(results))
 		end := from + uint64(len(results))
 		if len(results) < slotsAtOnce && end <= owed {
 			return owed, nil
@@ -173,6 +185,22 @@ func (a *Actuator) list(ctx context.Context, from uint64) (unknown uint64, err e
 			return unknown, nil
 		}
 	}
+}
+
+// newestUnknown returns the last of the listed slots in which a tally may have been saved unseen, or 0.
+//
+// A host asks nobody about a round whose deadline has not come, and says that it is open though it has been cut off since. That counts only if
+// a slot from there on shows it to be in touch: by a round that has just opened, or by the voters' word that there is none.
+func (a *Actuator) newestUnknown(results []*client.Result) uint64 {
+	inTouch := false
+	for _, r := range slices.Backward(results) {
+		open := r.GetState() == client.Open
+		inTouch = inTouch || (open && r.GetMotion() == nil) || a.clock.Own().Sub(r.GetMotion().GetOpened().AsTime()) < justNow
+		if (!open || !inTouch) && !holdsNoTally(r) && !a.isKnown(r.GetSlot()) {
+			return r.GetSlot()
+		}
+	}
+	return 0
 }
 
 // isKnown reports whether a slot's outcome has been verified, or it holds no tally.

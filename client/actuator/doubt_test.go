@@ -99,6 +99,27 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				t.Errorf("%d reports", len(r.lapsed))
 			}
 		},
+		"a listing that takes as long as the host's wait for silent voters is no news": func(t *testing.T, s *ticking) {
+			s.takes = 6 * time.Second
+			r := s.start()
+			time.Sleep(5 * time.Second)
+			if r.Current(t.Context(), h.older.GetMotion().GetOpened().AsTime()) == nil {
+				t.Error("it counts")
+			}
+		},
+		"a round that has long been open may be saved, unless the host is in touch": func(t *testing.T, s *ticking) {
+			open := &client.Result{Slot: h.newer.GetSlot(), State: client.Open, Motion: h.newer.GetMotion()}
+			s.listed = []*client.Result{open}
+			r := s.start()
+			s.until(h.newer)
+			for _, inTouch := range []bool{false, true} {
+				time.Sleep(1500 * time.Millisecond)
+				if err := r.Current(t.Context(), h.older.GetMotion().GetOpened().AsTime()); (err == nil) != inTouch {
+					t.Errorf("in touch: %v, and the answer is %v", inTouch, err)
+				}
+				s.with(func() { s.listed = append(s.listed, &client.Result{Slot: open.Slot + 100, State: client.Open}) })
+			}
+		},
 		"a start finds an order behind one that has expired, with no listing": func(_ *testing.T, s *ticking) {
 			s.until(h.brief)
 			time.Sleep(3 * time.Second)

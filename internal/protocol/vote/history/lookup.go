@@ -391,6 +391,7 @@ func (k *lookup) finish() {
 	k.survey.stop()
 	k.timeout.Stop()
 	var empty Spans
+	heard := slices.ContainsFunc(k.electorates, func(a tally.Agreement) bool { return a.IsQuorum(k.answered(a)) })
 	for i := range k.unknown.All() {
 		result := &k.results[i]
 		own, held := k.Held(result.Slot)
@@ -401,7 +402,7 @@ func (k *lookup) finish() {
 			*result = k.archivedResult(slot)
 		case !k.mayBeOpen(i, k.began) && k.vouched(i):
 			*result, empty = k.emptyResult(slot), append(empty, Span{slot, slot + 1})
-		case result.Motion == nil && k.mayBeOpen(i, k.began.Add(-justEnded)): // The answers are no newer than the question.
+		case heard && result.Motion == nil && k.mayBeOpen(i, k.began.Add(-justEnded)): // The answers are no newer than the question.
 			result.State, result.Reason = InProgress, "no round is known yet, but one could still be saved in this slot"
 		}
 	}

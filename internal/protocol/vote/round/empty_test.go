@@ -193,3 +193,17 @@ func TestUnusedSlotBeforeABlackoutIsEmptyOnceAllAreBackOrAnHourHasPassed(t *test
 		wantStates(t, w.slots(2, unused, 1), round.Empty)
 	}
 }
+
+func TestHostThatIsCutOffDoesNotSayThatASlotIsStillOpen(t *testing.T) {
+	w := newWorld(t, 4)
+	w.nextSlot()
+	if state := w.slots(3, w.slot(), 1)[0].State; state != round.InProgress {
+		t.Errorf("with the voters' word the slot reads %v", state)
+	}
+	w.Partition(3)
+	slot := w.propose(0)
+	w.want(round.Saved, slot, period/4, 0)
+	if state := w.slots(3, slot, 1)[0].State; state != round.CatchingUp {
+		t.Errorf("a saved slot reads %v", state)
+	}
+}
