@@ -113,11 +113,7 @@ func (a *Agent) once(ctx context.Context, request *qmeshv1.Call) (*qmeshv1.Reply
 	var reply *qmeshv1.Reply
 	var unanswered error
 	err := a.conn.retry(ctx, func() error {
-		try := &qmeshv1.Call{Request: request.GetRequest(), KeepWaiting: request.GetKeepWaiting()}
-		if deadline, set := ctx.Deadline(); set && request.GetPropose() != nil {
-			try.GiveUpMs = uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
-		}
-		c, err := a.start(ctx, try, 1)
+		c, err := a.start(ctx, &qmeshv1.Call{Request: request.GetRequest(), KeepWaiting: request.GetKeepWaiting()}, 1)
 		if err != nil {
 			return err
 		}
@@ -144,6 +140,12 @@ func (a *Agent) start(ctx context.Context, request *qmeshv1.Call, unread int) (c
 		return call{}, err
 	}
 	request.Credential = a.credential
+	if request.GetPropose() != nil {
+		request.WrittenMs = s.hostTime()
+		if deadline, set := ctx.Deadline(); set {
+			request.GiveUpMs = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
+		}
+	}
 	return s.start(request, unread)
 }
 

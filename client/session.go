@@ -41,6 +41,7 @@ type session struct {
 	lastID uint64
 	unsent []*qmeshv1.Call
 	calls  map[uint64]chan *qmeshv1.Reply
+	clock  hostClock
 }
 
 type sessionStream = connect.BidiStreamForClient[qmeshv1.Calls, qmeshv1.Replies]
@@ -101,10 +102,11 @@ func (s *session) read(stream *sessionStream) error {
 		if err != nil {
 			return err
 		}
+		s.mu.Lock()
+		s.clock = hostClock{batch.GetClockMs(), steadyNow()}
 		if first {
 			close(s.accepted)
 		}
-		s.mu.Lock()
 		for _, reply := range batch.GetReplies() {
 			s.deliver(reply)
 		}
@@ -123,6 +125,13 @@ func (s *session) deliver(reply *qmeshv1.Reply) {
 		close(replies)
 		delete(s.calls, reply.GetId())
 	}
+}
+
+// hostTime returns the least that the host's clock can show.
+func (s *session) hostTime() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.clock.earliest(steadyNow())
 }
 
 // call is one request in a session.

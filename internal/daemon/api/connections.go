@@ -43,6 +43,8 @@ type connection struct {
 	end   context.CancelFunc
 	payer atomic.Pointer[share]
 	reads atomic.Int64
+	// taken counts the bytes read, and dealtWith those before the latest Read.
+	taken, dealtWith atomic.Int64
 }
 
 func newDoor(listener net.Listener) *door {
@@ -107,6 +109,7 @@ func (c *connection) giveTo(owner *share) error {
 
 // Read slows a payer that is in debt before anything that it sent is looked at.
 func (c *connection) Read(p []byte) (int, error) {
+	c.dealtWith.Store(c.taken.Load())
 	payer := c.payer.Load()
 	if c.reads.Add(1) > freeReads || payer != c.door.strangers {
 		if payer.wait(c.life) != nil {
@@ -114,6 +117,7 @@ func (c *connection) Read(p []byte) (int, error) {
 		}
 	}
 	n, err := c.Conn.Read(p)
+	c.taken.Add(int64(n))
 	c.payer.Load().charge(readPrice + time.Duration(n)*bytePrice)
 	return n, err
 }

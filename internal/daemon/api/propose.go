@@ -52,7 +52,10 @@ type proposalQueue struct {
 
 func (s agentService) Propose(ctx context.Context, r *connect.Request[qmeshv1.ProposeRequest]) (*connect.Response[qmeshv1.ProposeResponse], error) {
 	p := &proposal{who: callerOf(ctx), request: r.Msg}
-	// A motion whose proposer has left must not open later.
+	// A motion whose proposer has left must not open later. If this host has been paused, the word of that waits behind the call.
+	if !connectionOf(ctx).catchUp(ctx, catchUpLimit) {
+		return nil, errGone
+	}
 	defer s.loop.Do(func(*node.Node) { p.cancel() })
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ProposeResponse, error)) {
 		p.done = done
@@ -190,7 +193,8 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 		return nil
 	}
 	if p.until != 0 && env.Now() > p.until {
-		p.done(nil, refuse(connect.CodeDeadlineExceeded, "nothing was opened: the caller's time has run out"))
+		// The time errs early, so a caller that is still there may try again.
+		p.done(nil, refuse(connect.CodeUnavailable, "nothing was opened: the caller's time has run out"))
 		return nil
 	}
 	a := &env.Manifest().Authorities[q.authority]

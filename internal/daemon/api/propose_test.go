@@ -1,12 +1,15 @@
 package api
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -75,5 +78,38 @@ func TestProposalWhoseCallerLeftDuringAPauseNeverOpens(t *testing.T) {
 	mesh.Run(time.Minute)
 	if !slices.Equal(opened, []string{"takes the slot"}) {
 		t.Errorf("it has opened %q", opened)
+	}
+}
+
+func TestProposalThatReachedAPausedHostOpensOnlyIfItsCallerStillWaits(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b a-c a-d b-c"), Seed: 1})
+	host := mesh.Hosts[0]
+	mesh.Run(6 * time.Second)
+	who := caller{role: agentRole, share: newShares().add()}
+	s := &session{server: &Server{proposals: map[manifest.AuthorityID]*proposalQueue{}}, share: who.share, running: map[uint64]func(){}}
+	written := mailbox.Clock(host.Node.Env.Now())
+	mesh.Run(3 * time.Second)
+	const timedOut, cancelled, waiting = 1, 2, 3
+	host.Do(func(n *node.Node) {
+		for _, c := range []struct {
+			id     uint64
+			giveUp uint32
+		}{{cancelled, 0}, {timedOut, 2900}, {waiting, 60_000}} {
+			request := &qmeshv1.ProposeRequest{Authority: "main", Id: fmt.Sprint(c.id), Options: []string{"yes", "no"}}
+			s.propose(n, c.id, who, &qmeshv1.Call{Request: &qmeshv1.Call_Propose{Propose: request}, GiveUpMs: c.giveUp, WrittenMs: written})
+		}
+	})
+	host.Do(func(n *node.Node) {
+		s.handle(n, &qmeshv1.Call{Id: cancelled, Request: &qmeshv1.Call_Cancel{Cancel: true}})
+	})
+	mesh.Run(time.Minute)
+	var opened []uint64
+	for _, reply := range s.take() {
+		if reply.GetPropose() != nil {
+			opened = append(opened, reply.GetId())
+		}
+	}
+	if !slices.Equal(opened, []uint64{waiting}) {
+		t.Errorf("it has opened %v", opened)
 	}
 }

@@ -74,6 +74,8 @@ type Server struct {
 	shares   *shares
 	bad      badCredentials
 	keyFile  keyFile
+	// now is the loop's clock, which any goroutine may read. It is set before the first call is served.
+	now func() time.Duration
 
 	// The rest belongs to the loop.
 	book      *credential.Book
@@ -96,7 +98,7 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	s.metrics = newMetrics(s)
 	s.callers.Store(&callers{})
 	loop.Do(func(n *node.Node) {
-		s.feed, s.watch = newFeed(n), watch.New(n)
+		s.feed, s.watch, s.now = newFeed(n), watch.New(n), n.Env.Now
 		s.pipes.watch(n.Env)
 		s.awaitManifests(n.Env)
 		s.takeBook(n.Env, book)

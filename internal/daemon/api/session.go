@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -125,7 +126,7 @@ func (s *session) handleSome(ctx context.Context, calls []*qmeshv1.Call) ([]*qme
 // write begins with an empty batch, and ends with what is left when the calls have ended.
 func (s *session) write(ctx context.Context, stream *sessionStream) {
 	var replies []*qmeshv1.Reply
-	for stream.Send(&qmeshv1.Replies{Replies: replies}) == nil {
+	for stream.Send(&qmeshv1.Replies{Replies: replies, ClockMs: mailbox.Clock(s.server.now())}) == nil {
 		replies = s.take()
 		for len(replies) == 0 && ctx.Err() == nil {
 			select {
@@ -255,9 +256,20 @@ func (s *session) propose(n *node.Node, id uint64, who caller, call *qmeshv1.Cal
 		}
 		s.reply(&qmeshv1.Reply{Id: id, Response: &qmeshv1.Reply_Propose{Propose: opened}})
 	}}
+	now := n.Env.Now()
+	age := mailbox.Since(call.GetWrittenMs(), now)
 	if wait := call.GetGiveUpMs(); wait > 0 {
-		p.until = n.Env.Now() + time.Duration(wait)*time.Millisecond
+		p.until = max(now-age+time.Duration(wait)*time.Millisecond, 1)
 	}
-	s.running[id] = p.cancel
-	s.server.submit(n, p)
+	if age <= stallGap {
+		s.running[id] = p.cancel
+		s.server.submit(n, p)
+		return
+	}
+	// It has waited to be read, so its cancel may be right behind it.
+	rest := n.Env.After(stallGap, func() { s.server.submit(n, p) })
+	s.running[id] = func() {
+		rest.Stop()
+		p.cancel()
+	}
 }

@@ -1053,8 +1053,11 @@ type Call struct {
 	Request isCall_Request `protobuf_oneof:"request"`
 	// A proposal keeps its place until it opens or is cancelled, however long the host gets no slot.
 	KeepWaiting bool `protobuf:"varint,7,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
-	// If set, a proposal does not open later than this after the host has read it. Give the time for which the caller will wait.
-	GiveUpMs      uint32 `protobuf:"varint,8,opt,name=give_up_ms,json=giveUpMs,proto3" json:"give_up_ms,omitempty"`
+	// If set, a proposal does not open later than this after `written_ms`. Give the time for which the caller will wait.
+	GiveUpMs uint32 `protobuf:"varint,8,opt,name=give_up_ms,json=giveUpMs,proto3" json:"give_up_ms,omitempty"`
+	// When a proposal was written: a `clock_ms` of this session, plus the time since that came. With 0, it is when the host
+	// reads it, which a pause of the host puts off.
+	WrittenMs     uint64 `protobuf:"varint,9,opt,name=written_ms,json=writtenMs,proto3" json:"written_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1160,6 +1163,13 @@ func (x *Call) GetGiveUpMs() uint32 {
 	return 0
 }
 
+func (x *Call) GetWrittenMs() uint64 {
+	if x != nil {
+		return x.WrittenMs
+	}
+	return 0
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -1191,8 +1201,10 @@ func (*Call_Propose) isCall_Request() {}
 func (*Call_Cancel) isCall_Request() {}
 
 type Replies struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	// The host's clock, for `written_ms`.
+	ClockMs       uint64 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1232,6 +1244,13 @@ func (x *Replies) GetReplies() []*Reply {
 		return x.Replies
 	}
 	return nil
+}
+
+func (x *Replies) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
 }
 
 type Reply struct {
@@ -1487,7 +1506,7 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tH\x00R\x04hostB\x06\n" +
 	"\x04what\"-\n" +
 	"\x05Calls\x12$\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0e.qmesh.v1.CallR\x05calls\"\xb2\x02\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0e.qmesh.v1.CallR\x05calls\"\xd1\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1499,10 +1518,13 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x06cancel\x18\x06 \x01(\bH\x00R\x06cancel\x12!\n" +
 	"\fkeep_waiting\x18\a \x01(\bR\vkeepWaiting\x12\x1c\n" +
 	"\n" +
-	"give_up_ms\x18\b \x01(\rR\bgiveUpMsB\t\n" +
-	"\arequest\"4\n" +
+	"give_up_ms\x18\b \x01(\rR\bgiveUpMs\x12\x1d\n" +
+	"\n" +
+	"written_ms\x18\t \x01(\x04R\twrittenMsB\t\n" +
+	"\arequest\"O\n" +
 	"\aReplies\x12)\n" +
-	"\areplies\x18\x01 \x03(\v2\x0f.qmesh.v1.ReplyR\areplies\"\xe3\x01\n" +
+	"\areplies\x18\x01 \x03(\v2\x0f.qmesh.v1.ReplyR\areplies\x12\x19\n" +
+	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\"\xe3\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x06events\x18\x02 \x01(\v2\x10.qmesh.v1.EventsH\x00R\x06events\x12,\n" +

@@ -106,9 +106,7 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 		return Stream{}, 0, err
 	}
 	now := m.env.Now()
-	if clock := Clock(now); b.Written != 0 && b.Written < clock {
-		b.Expiry -= max(0, time.Duration(clock-b.Written)*time.Millisecond-writtenError)
-	}
+	b.Expiry -= max(0, Since(b.Written, now)-writtenError)
 	if b.Expiry <= 0 {
 		return Stream{}, 0, fmt.Errorf("%w: it expired before this host could read it", ErrInvalid)
 	}

@@ -204,3 +204,11 @@ const writtenError = 250 * time.Millisecond
 
 // Clock is a reading of Env.Now, from which an agent works out Batch.Written. It is never 0.
 func Clock(now time.Duration) uint64 { return uint64(now/time.Millisecond) + 1 }
+
+// Since returns how long ago a Clock showed some reading, or 0 for none.
+func Since(reading uint64, now time.Duration) time.Duration {
+	if reading == 0 || reading >= Clock(now) {
+		return 0
+	}
+	return time.Duration(Clock(now)-reading) * time.Millisecond
+}

@@ -20,7 +20,7 @@ func steadyNow() time.Time {
 // driftOneIn bounds how fast two machines' clocks move apart.
 const driftOneIn = 5000
 
-// hostClock is the reading of the host's clock that came soonest. It errs late, which costs a message none of its life.
+// hostClock is a reading of the host's clock, and when it came.
 type hostClock struct {
 	ms uint64
 	at time.Time
@@ -33,11 +33,20 @@ func (c *hostClock) hear(ms uint64, now time.Time) {
 	}
 }
 
-// read returns 0 for a host that gives no readings.
+// read errs late, which costs a message none of its life. It returns 0 for a host that gives no readings.
 func (c *hostClock) read(now time.Time) uint64 {
 	if c.ms == 0 {
 		return 0
 	}
 	since := now.Sub(c.at)
 	return c.ms + uint64((since + since/driftOneIn).Milliseconds())
+}
+
+// earliest is read for what must not happen late: the host's clock shows no less.
+func (c *hostClock) earliest(now time.Time) uint64 {
+	if c.ms == 0 {
+		return 0
+	}
+	since := now.Sub(c.at)
+	return c.ms + uint64((since - since/driftOneIn).Milliseconds())
 }
