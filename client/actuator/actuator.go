@@ -123,8 +123,9 @@ type Actuator struct {
 	loading chan struct{}
 	loaded  time.Time
 	// gaveUp is when a wait for newer orders last ran out. It is Run's own.
-	gaveUp    time.Time
-	whyGaveUp error
+	gaveUp time.Time
+	// questions are those that run for held orders.
+	questions sync.WaitGroup
 
 	mu    sync.Mutex
 	state *state
@@ -135,6 +136,10 @@ type Actuator struct {
 	schedule verify.Schedule
 	refusal  error
 	hostName string
+	// greeted is when the host last said who it is. Any other call may be waiting for the mesh.
+	greeted time.Time
+	// inTouch asks whether the host hears from the voters.
+	inTouch question
 	// waitsSince is when a handover was found to wait, or zero.
 	waitsSince time.Time
 	// readAt is when the last reading of the slots ended.
@@ -197,6 +202,7 @@ func (a *Actuator) Close() error { return a.state.lock.Unlock() }
 // state file cannot be written. On a first start it also returns if the host refuses it, or is not of the network or the authority.
 func (a *Actuator) Run(ctx context.Context, act Action) error {
 	began := time.Now()
+	defer a.questions.Wait()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.watch(ctx) })
 	group.Go(func() error {

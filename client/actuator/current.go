@@ -34,13 +34,13 @@ func (a *Actuator) Current(ctx context.Context, since time.Time) error {
 		return err
 	}
 	s, err := a.awaitSurvey(ctx, from)
-	if err == nil && s.age() > justNow { // Its answers are no newer than its question. The next has less to ask.
-		_, err = a.awaitSurvey(ctx, from)
+	if err == nil && age(s.began) > justNow { // Its answers are no newer than its question. The next has less to ask.
+		s, err = a.awaitSurvey(ctx, from)
 	}
 	if err != nil {
 		return err
 	}
-	if s.age() > a.slowestAnswer() {
+	if age(s.began) > a.slowestAnswer() {
 		return a.noWord()
 	}
 	return a.readLatest(ctx, from)
@@ -113,12 +113,12 @@ type survey struct {
 }
 
 // age takes the wall clock too, since only that counts a suspension.
-func (s *survey) age() time.Duration { return max(time.Since(s.began), time.Since(s.began.Round(0))) }
+func age(from time.Time) time.Duration { return max(time.Since(from), time.Since(from.Round(0))) }
 
 func (a *Actuator) awaitSurvey(ctx context.Context, from uint64) (*survey, error) {
 	a.mu.Lock()
 	s := a.lastSurvey
-	if s == nil || s.from > from || s.age() > justNow/2 {
+	if s == nil || s.from > from || age(s.began) > justNow/2 {
 		if a.nextSurvey == nil {
 			a.nextSurvey = &survey{from: from, done: make(chan struct{})}
 		}

@@ -120,6 +120,54 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				s.with(func() { s.listed = append(s.listed, &client.Result{Slot: open.Slot + 100, State: client.Open}) })
 			}
 		},
+		"an interrupted order comes back though the voters answer slowly": func(t *testing.T, s *ticking) {
+			s.takes = 700 * time.Millisecond
+			r := s.start()
+			s.send(h.older)
+			r.begin(h.older)
+			time.Sleep(5 * time.Second)
+			r.stop()
+			s.listed = []*client.Result{h.older}
+			if s.start().finish(h.older, "interrupted").Unsure {
+				t.Error("it is unsure")
+			}
+		},
+		"an interrupted order waits for no slot that stays unknown, once its host is in touch": func(t *testing.T, s *ticking) {
+			r := s.start()
+			s.send(h.older)
+			r.begin(h.older)
+			time.Sleep(5 * time.Second)
+			r.stop()
+			s.listed = []*client.Result{h.older}
+			for slot := range uint64(200) {
+				s.listed = append(s.listed, &client.Result{Slot: h.older.GetSlot() + 1 + slot, State: client.CatchingUp})
+			}
+			r = s.start()
+			r.wantNone(10 * time.Second)
+			s.with(func() { s.listed = s.listed[:2] })
+			if !r.finish(h.older, "interrupted").Unsure {
+				t.Error("it has no mark")
+			}
+		},
+		"a stop during the question leaves an order unbegun": func(_ *testing.T, s *ticking) {
+			s.stalls = true
+			r := s.start()
+			time.Sleep(5 * time.Second)
+			s.send(h.older)
+			time.Sleep(100 * time.Millisecond)
+			r.stop()
+			s.latest = h.older
+			s.start().finish(h.older)
+		},
+		"a host whose reads wait for the mesh is not taken for one that is down": func(t *testing.T, s *ticking) {
+			time.Sleep(5 * time.Second)
+			s.host, s.stalls, s.readsStall = "e", true, true
+			r := s.start()
+			s.send(h.older)
+			if !r.finish(h.older).Unsure {
+				t.Error("it has no mark")
+			}
+		},
 		"a start finds an order behind one that has expired, with no listing": func(_ *testing.T, s *ticking) {
 			s.until(h.brief)
 			time.Sleep(3 * time.Second)

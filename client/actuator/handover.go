@@ -2,7 +2,6 @@ package actuator
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -10,12 +9,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
-const (
-	// askFor is how long an order waits at a time for word that no newer one has been saved.
-	askFor = 400 * time.Millisecond
-	// patience is how long one from before the start waits for that in all, if its host answers and it was never begun.
-	patience = 3 * time.Second
-)
+// askFor is how long an order holds up the others for word that no newer one has been saved.
+const askFor = 400 * time.Millisecond
 
 // waiting is an order that is neither finished nor over.
 type waiting struct {
@@ -28,6 +23,8 @@ type waiting struct {
 	resumed bool
 	// reported is set while it seems to have expired, and the program has been told.
 	reported bool
+	// current asks, while it is held, whether all newer orders are known.
+	current question
 }
 
 // next returns the oldest order that is to be handed over or reported. One that has failed goes after those that have waited longer for a try.
@@ -37,7 +34,7 @@ func (a *Actuator) next() *waiting {
 	var next *waiting
 	for _, slot := range slices.Sorted(maps.Keys(a.waiting)) {
 		w := a.waiting[slot]
-		due := !a.clock.Own().Before(w.InForceFrom()) && time.Since(w.tried) >= retryAfter
+		due := !a.clock.Own().Before(w.InForceFrom()) && (time.Since(w.tried) >= retryAfter || w.current.holds())
 		if a.left(w) < 0 {
 			due = !w.reported || time.Now().After(w.record.end)
 		}
@@ -59,11 +56,13 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 		err := a.askForNewer(ctx, w)
 		order = a.describe(ctx, w)
 		order.Unsure = !order.Superseded && (order.Unsure || err != nil)
-		waited := !errors.Is(err, errNoHost) && (time.Since(w.found) >= patience || a.left(w) < patience/2)
-		if err != nil && !order.Superseded && (w.resumed || (doubted && !order.Interrupted && !waited)) {
+		if err != nil && !order.Superseded && (w.resumed || (doubted && !order.Interrupted)) && a.hold(ctx, w) {
 			w.tried = time.Now()
 			return nil
 		}
+	}
+	if ctx.Err() != nil { // Were it recorded as begun, the next start would hold it as one that may be half done.
+		return ctx.Err()
 	}
 	left := a.left(w)
 	if ends := a.clock.Own().Add(left); order.Expires.Sub(ends) > time.Millisecond {
@@ -99,14 +98,20 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 
 // askForNewer is Current for an order. A wait that has run out stands for the next orders too, or each would hold up the rest.
 func (a *Actuator) askForNewer(ctx context.Context, w *waiting) error {
-	if time.Since(a.gaveUp) < retryAfter && w.found.Before(a.gaveUp.Add(-askFor)) {
-		return a.whyGaveUp
+	a.mu.Lock()
+	cleared, asking := w.current.holds(), w.current.running
+	a.mu.Unlock()
+	switch {
+	case cleared:
+		return nil
+	case asking, time.Since(a.gaveUp) < retryAfter && w.found.Before(a.gaveUp.Add(-askFor)):
+		return a.noWord()
 	}
 	brief, cancel := context.WithTimeout(ctx, min(askFor, a.left(w)/2))
 	defer cancel()
 	err := a.Current(brief, w.Opened)
 	if err != nil && brief.Err() != nil {
-		a.gaveUp, a.whyGaveUp = time.Now(), err
+		a.gaveUp = time.Now()
 	}
 	return err
 }
@@ -115,7 +120,7 @@ func (a *Actuator) begin(w *waiting, order Order) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := w.record
-	w.resumed, w.reported = false, false
+	w.resumed, w.reported, w.current.yes = false, false, time.Time{}
 	if r.Begun != nil && r.Superseded == order.Superseded && !r.Lapsed {
 		return nil
 	}

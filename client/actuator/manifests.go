@@ -38,7 +38,7 @@ func (a *Actuator) greet(ctx context.Context) uint64 {
 		return 0
 	}
 	a.mu.Lock()
-	a.hostName = who.GetHost()
+	a.hostName, a.greeted = who.GetHost(), time.Now()
 	a.mu.Unlock()
 	if who.GetNow() != nil {
 		a.hostClock.Store(&[2]time.Time{who.GetNow().AsTime(), time.Now()})

@@ -73,6 +73,8 @@ type script struct {
 	stream chan *client.Result
 	// stalls makes a listing wait, as one does for a slot that is still open.
 	stalls bool
+	// readsStall does so to the read of one result, as on a host outside the electorate.
+	readsStall bool
 	// takes is how long each listing lasts.
 	takes time.Duration
 	// latest is the newest result that the host holds, if any.
@@ -144,7 +146,11 @@ func (s *script) Follow(ctx context.Context, _ *client.Interest) iter.Seq2[*clie
 	}
 }
 
-func (s *script) Result(_ context.Context, _ string, slot uint64) (result *client.Result, err error) {
+func (s *script) Result(ctx context.Context, _ string, slot uint64) (result *client.Result, err error) {
+	if s.readsStall {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	s.with(func() {
 		if result = s.listedIn(slot); slot == 0 {
 			result = s.latest
