@@ -66,8 +66,8 @@ func TestExampleAgentsShedOnlyTheirOwnFeederAndOnlyOnAWinningTally(t *testing.T)
 	}
 }
 
-func TestPythonExampleObeysNoOrderThatWasOvertakenDuringAPause(t *testing.T) {
-	t.Parallel()
+// pythonAgent starts the example on host b of a square, with the given verifier. decide has an option win on its feeder.
+func pythonAgent(t *testing.T, verifier string) (agent *harness.Process, decide func(winner, loser string)) {
 	if _, err := exec.LookPath("python3"); err != nil {
 		tooltest.Missing(t, "Python 3")
 	}
@@ -75,16 +75,15 @@ func TestPythonExampleObeysNoOrderThatWasOvertakenDuringAPause(t *testing.T) {
 	mesh.Start(fourHosts...)
 	hosttest.KeepVoting(t, mesh.Host("a").Agent(1), mesh.Host("c").Agent(1), mesh.Host("d").Agent(1))
 	own := mesh.Host("b")
-	agent := harness.Start(t, []string{"QMESH_CREDENTIAL=" + own.Credential("b.1")}, "python3", filepath.Join(harness.Root(), "examples/python/agent.py"),
-		"--qmesh", harness.Build(t, "cmd/qmesh"), "--network", mesh.Network, "--feeder", "7", "--socket", filepath.Join(own.Dir, "api.sock"))
+	agent = harness.Start(t, []string{"QMESH_CREDENTIAL=" + own.Credential("b.1")}, "python3", filepath.Join(harness.Root(), "examples/python/agent.py"),
+		"--qmesh", verifier, "--network", mesh.Network, "--feeder", "7", "--socket", filepath.Join(own.Dir, "api.sock"))
 	hosttest.KeepVoting(t, own.Agent(1))
 	agent.Await("ready")
-	agent.Pause()
-	for _, options := range [][]string{{"shed", "hold"}, {"hold", "shed"}} { // The first option wins.
+	return agent, func(winner, loser string) {
 		var result *client.Result
 		for try := 0; result.GetWinner() == ""; try++ {
 			result = tooltest.Must(mesh.Host("a").Agent(1).Decide(hosttest.Context(t), &client.Proposal{
-				Authority: "main", Id: fmt.Sprint(options[0], try), Body: []byte("feeder 7"), Options: options, ValidForMs: 600_000,
+				Authority: "main", Id: fmt.Sprint(winner, try), Body: []byte("feeder 7"), Options: []string{winner, loser}, ValidForMs: 600_000,
 			}))
 		}
 		hosttest.Eventually(t, "its host to have the tally", func() bool {
@@ -92,6 +91,14 @@ func TestPythonExampleObeysNoOrderThatWasOvertakenDuringAPause(t *testing.T) {
 			return latest.GetSlot() == result.GetSlot() && latest.GetState() == client.Saved
 		})
 	}
+}
+
+func TestPythonExampleObeysNoOrderThatWasOvertakenDuringAPause(t *testing.T) {
+	t.Parallel()
+	agent, decide := pythonAgent(t, harness.Build(t, "cmd/qmesh"))
+	agent.Pause()
+	decide("shed", "hold")
+	decide("hold", "shed")
 	agent.Signal(syscall.SIGCONT)
 	hosttest.Eventually(t, "a verdict on both", func() bool {
 		return strings.Contains(agent.Output(), "OPENING") || strings.Contains(agent.Output(), "not new")
@@ -99,4 +106,14 @@ func TestPythonExampleObeysNoOrderThatWasOvertakenDuringAPause(t *testing.T) {
 	if strings.Contains(agent.Output(), "OPENING") {
 		t.Errorf("it says:\n%s", agent.Output())
 	}
+}
+
+func TestPythonExampleObeysAnOrderOnceItCanBeJudged(t *testing.T) {
+	t.Parallel()
+	verifier := filepath.Join(t.TempDir(), "verifier")
+	script := fmt.Sprintf("#!/bin/sh\nmkdir \"$0.asked\" 2>/dev/null && exit 2\nexec '%s' \"$@\"\n", harness.Build(t, "cmd/qmesh"))
+	tooltest.Must(0, os.WriteFile(verifier, []byte(script), 0o700))
+	agent, decide := pythonAgent(t, verifier)
+	decide("shed", "hold")
+	agent.Await("OPENING")
 }

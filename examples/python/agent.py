@@ -16,10 +16,12 @@ import socket
 import subprocess
 import time
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
 LOW_HERTZ = 49.2
+CANNOT_JUDGE = 2
 Message = dict[str, Any]
 log = logging.getLogger(__name__)
 
@@ -30,6 +32,10 @@ class RefusedError(Exception):
 
 class GapError(Exception):
     """Some results can no longer be given. The last word is a cursor that goes on without them."""
+
+
+class UnjudgedError(Exception):
+    """A tally cannot be checked yet, as while its electorate hands over."""
 
 
 class UnixConnection(http.client.HTTPConnection):
@@ -56,6 +62,7 @@ class Agent:
     qmesh: str
     cursor: str = ""
     last_slot: int = 0
+    unjudged: bool = False
     backlog: list[Message] = field(default_factory=list)
 
     def call(self, method: str, request: Message) -> Message:
@@ -88,6 +95,8 @@ class Agent:
     def poll(self) -> None:
         interest = {"motions": True, "results": True, "authorities": [self.authority]}
         wait_ms = 30_000 if self.cursor and not self.backlog else 0
+        if self.unjudged:
+            wait_ms, self.unjudged = 200, False
         events = self.call("Poll", interest | {"cursor": self.cursor, "waitMs": wait_ms})
         for motion in events["motions"]:
             self.vote(motion)
@@ -100,6 +109,10 @@ class Agent:
                     log.info("OPENING the breaker of feeder %s", self.feeder)
             except RefusedError as error:
                 log.info("the breaker stays as it is: %s", error)
+            except UnjudgedError:
+                # No second event comes. Older results wait too, since this one may overtake them.
+                self.unjudged = True
+                break
             self.backlog.remove(newest)
         if not self.cursor:
             log.info("ready")
@@ -128,6 +141,8 @@ class Agent:
             text=True,
             check=False,
         )
+        if checked.returncode == CANNOT_JUDGE and self.may_yet_count(result["motion"]):
+            raise UnjudgedError
         report = json.loads(checked.stdout or "{}")
         outcome = (report.get("outcomes") or [{}])[0]
         body = base64.b64decode(outcome.get("body") or "")
@@ -139,6 +154,11 @@ class Agent:
         elif not is_new:
             log.info("the breaker stays as it is: the order for %r is not ours, or not new", body)
         return checked.returncode == 0 and is_new
+
+    def may_yet_count(self, motion: Message) -> bool:
+        """This is the host's word. By lying it could only withhold an order."""
+        ours = base64.b64decode(motion["body"]) == f"feeder {self.feeder}".encode()
+        return ours and datetime.now(UTC) < datetime.fromisoformat(motion["expires"])
 
 
 def main() -> None:
