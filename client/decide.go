@@ -19,7 +19,7 @@ const (
 	slotsAtOnce = 64
 )
 
-// ErrNotInForce marks a saved tally that is no ground for acting now: it has expired, or it was opened
+// ErrNotInForce marks a saved tally that is no ground for acting now: it has expired, it is unconfirmed, or it was opened
 // under clocks that ran ahead, and its time has not come.
 var ErrNotInForce = errors.New("the tally is not in force")
 
@@ -29,6 +29,8 @@ func InForce(r *Result, now time.Time) error {
 	switch {
 	case r.GetState() != Saved:
 		return fmt.Errorf("%w: slot %d has none", ErrNotInForce, r.GetSlot())
+	case r.GetUnconfirmed():
+		return fmt.Errorf("%w: its electorate is handing over, and has not confirmed it", ErrNotInForce)
 	case r.GetExpires() == nil || now.Before(r.GetInForceFrom().AsTime()):
 		return fmt.Errorf("%w: it was opened at %s, which is still to come", ErrNotInForce, r.GetMotion().GetOpened().AsTime().Format(time.RFC3339))
 	case now.After(r.GetExpires().AsTime()):
@@ -38,8 +40,8 @@ func InForce(r *Result, now time.Time) error {
 }
 
 // Decide proposes a motion and returns its saved result, with evidence. It proposes the motion again only when
-// the last attempt can never be saved, so one id never saves two tallies. While a round is overdue or its fate is
-// unknown, Decide waits, so give it a context that ends. A tally that is not in force, such as that of an id
+// the last attempt can never be saved, so one id never saves two tallies. While a round is overdue, its fate is
+// unknown, or its tally is unconfirmed and has not expired, Decide waits, so give it a context that ends. A tally that is not in force, such as that of an id
 // which was saved long ago, comes with ErrNotInForce.
 func (a *Agent) Decide(ctx context.Context, p *Proposal) (*Result, error) {
 	f := follower{agent: a, interest: &Interest{Results: true, Evidence: true, Authorities: []string{p.GetAuthority()}}}
@@ -54,6 +56,9 @@ func (a *Agent) Decide(ctx context.Context, p *Proposal) (*Result, error) {
 			return nil, err
 		}
 		result, err := t.await(ctx, &f)
+		if err == nil {
+			result, err = t.awaitConfirmation(ctx, result)
+		}
 		if err != nil {
 			return nil, errors.Join(ErrUncertain, err)
 		}
@@ -145,6 +150,22 @@ func (t *attempt) await(ctx context.Context, f *follower) (*Result, error) {
 		}
 	}
 	return nil, nil
+}
+
+// awaitConfirmation reads a tally again for as long as the end of a handover could still put it in force.
+func (t *attempt) awaitConfirmation(ctx context.Context, r *Result) (*Result, error) {
+	for r.GetUnconfirmed() && t.agent.hostTime(ctx).Before(r.GetMotion().GetExpires().AsTime()) {
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("slot %d has a tally, which is in force if its electorate hands over before it expires: %w", r.GetSlot(), ctx.Err())
+		case <-time.After(rereadAfter):
+		}
+		// A host that has restarted may know less for a while.
+		if again, _ := t.agent.Result(ctx, t.GetAuthority(), r.GetSlot()); again.GetState() == Saved && t.asks(again.GetMotion()) {
+			r = again
+		}
+	}
+	return r, nil
 }
 
 // asks reports whether a motion is this proposal's. The id alone does not show that: another of the authority's hosts can put it on any text.

@@ -36,6 +36,7 @@ type scriptedHost struct {
 	qmeshv1connect.UnimplementedAgentServiceHandler
 	script           []answer
 	proposals, votes atomic.Int32
+	rereads          atomic.Int32
 	// blanks is how many follows first get a reply that holds nothing.
 	blanks  atomic.Int32
 	results chan *client.Result
@@ -54,6 +55,7 @@ func (h *scriptedHost) Describe(context.Context, *connect.Request[qmeshv1.Descri
 func (h *scriptedHost) GetResult(_ context.Context, r *connect.Request[qmeshv1.GetResultRequest]) (*connect.Response[client.Result], error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.rereads.Add(1)
 	return connect.NewResponse(h.slots[r.Msg.GetSlot()]), nil
 }
 
@@ -215,6 +217,38 @@ func TestDecideSaysSoWhenItsTallyIsNotInForce(t *testing.T) {
 		if got.GetSlot() != 5 || !errors.Is(err, want) {
 			t.Errorf("%v gave %v, %v", result, got, err)
 		}
+	}
+}
+
+func TestDecideWaitsForAnUnconfirmedTallyUntilItExpires(t *testing.T) {
+	unconfirmed := func(left time.Duration) answer {
+		r := in(5, client.Saved, "m")
+		r.Unconfirmed, r.Expires, r.Motion.Expires = true, nil, timestamppb.New(time.Now().Add(left))
+		return opens(5, r)
+	}
+	proposal := &client.Proposal{Authority: "main", Id: "m"}
+	_, agent := startScripted(t, unconfirmed(-time.Second))
+	if _, err := agent.Decide(t.Context(), proposal); !errors.Is(err, client.ErrNotInForce) {
+		t.Errorf("an expired one gave %v", err)
+	}
+	host, agent := startScripted(t, unconfirmed(time.Hour))
+	decided := make(chan error)
+	go func() {
+		_, err := agent.Decide(t.Context(), proposal)
+		decided <- err
+	}()
+	for host.rereads.Load() == 0 {
+		select {
+		case err := <-decided:
+			t.Fatalf("it did not wait, and gave %v", err)
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	host.mu.Lock()
+	host.slots[5] = in(5, client.Saved, "m")
+	host.mu.Unlock()
+	if err := <-decided; err != nil {
+		t.Errorf("once it was confirmed it gave %v", err)
 	}
 }
 
