@@ -111,7 +111,11 @@ func TestPythonExampleObeysNoOrderThatWasOvertakenDuringAPause(t *testing.T) {
 func TestPythonExampleObeysAnOrderOnceItCanBeJudged(t *testing.T) {
 	t.Parallel()
 	verifier := filepath.Join(t.TempDir(), "verifier")
-	script := fmt.Sprintf("#!/bin/sh\nmkdir \"$0.asked\" 2>/dev/null && exit 2\nexec '%s' \"$@\"\n", harness.Build(t, "cmd/qmesh"))
+	script := fmt.Sprintf(`#!/bin/sh
+mkdir "$0.first" 2>/dev/null && exit 2
+mkdir "$0.second" 2>/dev/null && echo '{"outcomes": [{"unconfirmed": true}]}' && exit 3
+exec '%s' "$@"
+`, harness.Build(t, "cmd/qmesh"))
 	tooltest.Must(0, os.WriteFile(verifier, []byte(script), 0o700))
 	agent, decide := pythonAgent(t, verifier)
 	decide("shed", "hold")

@@ -141,10 +141,11 @@ class Agent:
             text=True,
             check=False,
         )
-        if checked.returncode == CANNOT_JUDGE and self.may_yet_count(result["motion"]):
-            raise UnjudgedError
         report = json.loads(checked.stdout or "{}")
         outcome = (report.get("outcomes") or [{}])[0]
+        unjudged = checked.returncode == CANNOT_JUDGE or outcome.get("unconfirmed")
+        if unjudged and self.may_yet_count(result["motion"]):
+            raise UnjudgedError
         body = base64.b64decode(outcome.get("body") or "")
         is_new = body == f"feeder {self.feeder}".encode() and outcome["slot"] > self.last_slot
         if is_new and outcome["winner"] and outcome["authority"] == self.authority:

@@ -10,4 +10,6 @@ Found by a model-run test of the clients, on real hosts. `qmesh verify` could no
 
 **Test.** `TestPythonExampleObeysAnOrderOnceItCanBeJudged`.
 
+**Wrong guess.** The first fix looked only for the exit status 2, and passed its test. The real case still failed: there `verify` exits with 3, and marks the outcome.
+
 **Cost.** None.
