@@ -79,8 +79,7 @@ func (t *terms) outgoing() bool {
 // takeUpToOpen returns an authority, or nil. An outgoing opener that has restarted takes it up again.
 func (s *Service) takeUpToOpen(id manifest.AuthorityID) *authority {
 	if s.authorities[id] == nil && s.env.CatchUp.Complete() && s.termsOf(id).outgoing() {
-		s.authorities[id] = newAuthority(s, id)
-		s.authorities[id].start()
+		s.takeUp(id)
 	}
 	return s.authorities[id]
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	pacing "github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
@@ -30,17 +31,30 @@ func (s *Service) retireOldKeys() {
 		return
 	}
 	s.env.After(oldKeysKeptFor/24, func() {
-		needed := false
-		s.each(func(a *authority) {
-			start := a.terms.certified.Last().Start
-			needed = needed || a.terms.uncertified() || a.lastPending(a.id, start) != 0 ||
-				s.env.Wall().Sub(a.spec().SlotStart(start)) < oldKeysKeptFor
-		})
-		if needed {
+		if s.needsOldKeys() {
 			s.retireOldKeys()
 			return
 		}
 		s.env.OldSigners = nil
 		s.env.OldKeysDone.Fire()
 	})
+}
+
+func (s *Service) needsOldKeys() bool {
+	if !s.env.CatchUp.Complete() {
+		return true
+	}
+	for i := range s.env.Manifest().Authorities {
+		// A voter that has left takes no part after a restart, though its term may still need its stop. Taken up, it finds out.
+		id := manifest.AuthorityID(i)
+		if _, tookPart := s.env.GetNumber(markTable, core.RowKey(id, markWaiting)); tookPart && s.authorities[id] == nil && s.termsOf(id).uncertified() {
+			s.takeUp(id)
+		}
+	}
+	needed := false
+	s.each(func(a *authority) {
+		start := a.terms.certified.Last().Start
+		needed = needed || a.terms.uncertified() || a.lastPending(a.id, start) != 0 || (start != 0 && a.history.Age(start) < oldKeysKeptFor)
+	})
+	return needed
 }

@@ -61,8 +61,34 @@ func TestRotatedKeyIsDeletedOnlyAfterItsTermHasEnded(t *testing.T) {
 	w.restart(2, nil)
 	w.wantTerm(2)
 	later(48 * time.Hour)
+	if len(w.Hosts[1].OldSigners) == 0 {
+		t.Fatal("a step of the clock has deleted the key")
+	}
+	w.setClocks(48 * time.Hour)
+	w.publish(0, func(b *manifest.Body) { b.Issued = b.Issued.Add(48 * time.Hour) }) // It vouches that the time has passed.
+	later(48 * time.Hour)
 	if len(w.Hosts[1].OldSigners) > 0 {
 		t.Error("the key is still there, two days after its term")
+	}
+}
+
+func TestVoterThatLeavesKeepsItsRotatedKeyWhileTheHandoverWaits(t *testing.T) {
+	w := twoElectorates(t)
+	for _, host := range w.Hosts[4:] {
+		host.Crash()
+	}
+	w.publish(0, func(b *manifest.Body) {
+		toSecondElectorate(&b.Authorities[0])
+		b.Authorities[0].Openers = []manifest.HostID{4}
+	})
+	w.rekey(0, true, 1, 2)
+	w.Run(61 * time.Minute)
+	for host := 4; host < 8; host++ {
+		w.restart(host, nil)
+	}
+	w.Run(20 * period)
+	if term := w.savesIn(4); term != 2 {
+		t.Errorf("a round is saved in term %d, want 2", term)
 	}
 }
 

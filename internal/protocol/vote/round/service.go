@@ -79,11 +79,15 @@ func (s *Service) join() {
 	for i := range s.env.Manifest().Authorities {
 		id := manifest.AuthorityID(i)
 		if s.authorities[id] == nil && s.serves(id) {
-			s.authorities[id] = newAuthority(s, id)
-			s.authorities[id].start()
+			s.takeUp(id)
 		}
 	}
 	s.each((*authority).termsChanged)
+}
+
+func (s *Service) takeUp(id manifest.AuthorityID) {
+	s.authorities[id] = newAuthority(s, id)
+	s.authorities[id].start()
 }
 
 // called returns the authority that a call is for, or nil. A host that has left an electorate takes the
@@ -92,8 +96,7 @@ func (s *Service) called(slot tally.Slot) *authority {
 	id := slot.Authority
 	if s.authorities[id] == nil && s.env.CatchUp.Complete() {
 		if old, err := tally.Of(s.env.Chain, slot); err == nil && old.Manifest.VotesIn(s.env.Self, id) {
-			s.authorities[id] = newAuthority(s, id)
-			s.authorities[id].start()
+			s.takeUp(id)
 		}
 	}
 	return s.authorities[id]
