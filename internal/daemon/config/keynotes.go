@@ -47,7 +47,9 @@ func appendSynced(path, text string) error {
 		text = "\n" + text
 	}
 	if err == nil {
-		_, err = file.WriteString(text)
+		if _, err = file.WriteString(text); err != nil { // Part of a line would stop the next start.
+			err = errors.Join(err, file.Truncate(int64(len(before))))
+		}
 	}
 	return errors.Join(err, file.Sync(), file.Close())
 }
