@@ -9,11 +9,29 @@
         name: qmesh
         tasks_from: accused
 
-- name: Give the others the signed manifests, and start them
-  hosts: all:!qmesh_accused
+- name: Publish the signed manifests to the others that are running
+  hosts: all:!qmesh_accused:!qmesh_silent
   become: true
   gather_facts: false
   tasks:
+    - name: Distribute
+      ansible.builtin.import_role:
+        name: qmesh
+        tasks_from: distribute
+
+# Only a running host can check that a manifest loses no history. One that starts with it spreads it unchecked.
+- name: Give them to those that do not answer, and start them
+  hosts: all:!qmesh_accused:!qmesh_answering
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Require that a running host took them
+      vars:
+        qmesh_asked: "{{ groups.qmesh_answering | default([]) | difference(groups.qmesh_accused | default([])) | map('extract', hostvars) | list }}"
+      ansible.builtin.assert:
+        that: qmesh_asked | length == 0 or qmesh_asked | selectattr('qmesh_given', 'defined') | list | length > 0
+        fail_msg: "{{ inventory_hostname }} gets no manifest that every running host has refused"
+        quiet: true
     - name: Distribute
       ansible.builtin.import_role:
         name: qmesh

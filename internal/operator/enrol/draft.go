@@ -83,7 +83,10 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 			return nil, err
 		}
 	}
-	return draft, CheckNew(chain, draft)
+	if err := CheckNew(chain, draft); err != nil {
+		return nil, err
+	}
+	return draft, checkHolders(chain, &draft.Body)
 }
 
 // readmit also takes a host that was given its new key by an earlier manifest.

@@ -17,3 +17,8 @@
   ansible.builtin.group_by:
     key: "qmesh_{{ 'accused' if inventory_hostname in qmesh_all_accused else 'trusted' }}"
   changed_when: false
+
+- name: Sort them by whether they answer
+  ansible.builtin.group_by:
+    key: "qmesh_{{ 'answering' if qmesh_answers else 'silent' }}"
+  changed_when: false

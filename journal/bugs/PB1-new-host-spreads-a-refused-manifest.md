@@ -1,0 +1,16 @@
+# PB1: a new host spread a manifest that every running host had refused
+
+State: partly fixed
+
+Found by a model-run test of the operator's tools, on real hosts. One manifest replaced both archivers' machines. The voters refused it, `deploy.yml` started the new archivers with it, the old ones halted, and pruned tallies could not be read.
+
+**Cause.** Only `publish` asks whether the last copies stay. A host that starts with a manifest spreads it, and its neighbours must take it, or they would split.
+
+**Fix.** `deploy.yml` publishes first, and starts no host with a manifest that all running hosts have refused. `draft` refuses to bring in a host while it retires every possible holder, which it can tell from the manifests alone.
+
+**Tests.** `TestNoNewHostIsGivenAManifestThatRetiresTheLastHolders`, and `.ci/check-fleet`.
+
+**Cost.** Replacing all archivers takes two manifests, even if nothing has been pruned.
+
+**What is left.** Where heirs exist but have not finished copying, only a running host can tell. An operator who installs such a manifest by hand on a stopped host, and starts it, passes that check by.
+Refusing every such draft would forbid the replacing of one machine by another. The retired hosts keep their disks, and can be readmitted.
