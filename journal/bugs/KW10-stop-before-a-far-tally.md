@@ -4,15 +4,21 @@ State: partly fixed
 
 Found by the simulator. The voter endorsed under clocks that were hours ahead, lost its disk, and signed a stop at the true time. Beside one liar of four, that voids a saved tally.
 
-**Fix.** A voter signs no stop at or before a lock or a record that another has shown it, and it stores such a lock's slot. One whose disk was new signs none at all until a quorum besides itself has shown
-what it holds, or every voter that is still in the mesh has (`history/recall.go`). A restart does not end that wait.
+**Fix.** A voter signs no stop until it has compared its history with the others, nor one at or before a lock or a record that any of them has shown. It stores the slot of such a lock.
 
-**Tests.** `round/recall_test.go` and `TestVoterWithANewDiskSignsNoStopBeforeASlotThatOthersShowItWasUsed`.
+**Tests.** `TestVoterWithANewDiskSignsNoStopBeforeASlotThatOthersShowItWasUsed` and `TestVoterKeepsALockThatItWasShownOverARestart`.
 
-**Cost.** If one of four voters is down and another has a new disk, a handover waits until the first is back or revoked.
+**Cost.** A voter with a new disk signs a stop some seconds later.
 
 **Wrong guess.** At first it waited for all the ids of the term that stops. Quick manifests in a row then took a slot each, and the simulator missed owed rounds (seed 6597).
 
-**What is left.** A voter that is restored from a backup cannot tell that from a restart. If the one honest holder is silent, it sees just what it would if that host were dead and no clock had ever been wrong.
+**What is left.** The one honest holder may be silent meanwhile. The voter then sees just what it would if that host were dead and no clock had ever been wrong, and there the handover must go on.
 
-**Failed attempt.** Every restarted voter was made to wait in the same way. A rotation is a restart, so one dead voter then stopped each handover that followed one, and with it the rounds. `TestRotationCostsTheOldQuorumNothing` and two more tests failed.
+**Failed attempts.** Both made the voter wait for a quorum besides itself, which does end this bug and the second start of [KW12](KW12-recovery-without-a-dead-voter.md).
+
+| Who waited | What broke |
+| --- | --- |
+| every voter that had restarted | A rotation is a restart, so one dead voter stopped the handover after one, and with it the rounds. `TestRotationCostsTheOldQuorumNothing` and two more tests failed |
+| only one whose disk had been new (201e02d) | One dead voter, one new disk and a rotation stopped all rounds until the dead one was back or revoked. The simulator broke L1 in 8 of 4,000 schedules, against 4 of 28,000 without it |
+
+Two ordinary faults then stopped all switching, to guard against four rare ones. So it was undone, and `TestDeadVoterAndANewDiskStopNoHandover` keeps that.

@@ -8,7 +8,5 @@ Known from [term-boundaries.md](../term-boundaries.md), which proves that no rul
 
 **Cost.** If one of four voters is lost for good and another restarts in a round, that slot stays overdue.
 
-A second start needs a fresh stop, which a voter with an empty disk no longer signs beside a silent one ([KW10](KW10-stop-before-a-far-tally.md)). `TestVoterWithANewDiskHelpsToCertifyNoSecondStart` shows it.
-
-**What is left.** A liar, a voter that was restored from a backup and one that has never heard of a term's start can certify a second start, if they are cut off from the fourth. They see just what they would if the fourth
-were dead and the term had not begun, and then they must begin it. It harms no saved tally unless the old quorum's keys are stolen too, since voters refuse boundaries that move a start past one. KW10 has the attempt that failed.
+**What is left.** A liar, a voter with an empty disk and one that has never heard of a term's start can certify a second start, if they are cut off from the fourth. They see just what they would if the fourth
+were dead and the term had not begun, and then they must begin it. It harms no saved tally unless the old quorum's keys are stolen too, since voters refuse boundaries that move a start past one. [KW10](KW10-stop-before-a-far-tally.md) has the attempts that failed.

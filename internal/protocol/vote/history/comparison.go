@@ -341,12 +341,10 @@ func (c *comparison) conclude() {
 		next.intact = true
 		if c.unused(c.held[0]) && c.held[0].start == 0 { // There was nothing to lose.
 			c.wasIntact = true
-			c.recall()
 			all, _ = c.hearing(c.bottom())
 		}
 	}
-	c.tryToRecall()
-	whole := next.intact && c.hasIDs && c.Recalls() && !busy && all.enough(toAnswer)
+	whole := next.intact && c.hasIDs && !busy && all.enough(toAnswer)
 	if whole {
 		next.wholeIn, next.wholeBelow = c.debt.term, c.debt.start
 	}

@@ -89,7 +89,6 @@ func (l *Log) owe() {
 		}
 		if !d.intact {
 			d.since = 0
-			l.forget()
 		}
 		l.checkLater()
 	}
@@ -219,7 +218,6 @@ func (l *Log) beginUnused() {
 	if c := l.debt.comparison; c != nil && !c.hasIDs && len(l.terms()) == 1 && l.unusedIn(Span{0, l.startedIn() + 1}) {
 		c.copyingIDs, c.wasIntact, c.foundUnused = true, true, true
 		l.setCustody(custody{intact: true})
-		l.recall()
 		c.judgeSoon()
 	}
 }

@@ -39,7 +39,6 @@ const (
 	rowRefill    uint64 = 22 // An archiver may lack pruned outcomes from this slot on.
 	rowCustody   uint64 = 23
 	rowUnsettled uint64 = 24 // An archiver has gone past these slots.
-	rowForgot    uint64 = 30 // The disk was new in this slot, and no quorum besides this host has been heard since.
 )
 
 // endOfTime is above every slot.

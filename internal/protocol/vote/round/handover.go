@@ -189,7 +189,7 @@ func (a *authority) mayStop(old seat) bool {
 // Clocks that were ahead leave such slots, and a stop before one would undo its tally.
 func (a *authority) knowsUnused(from tally.Slot) bool {
 	last, locked := a.history.Record(a.history.LastDecided(endOfTime)), a.promises.locked
-	return a.history.LacksFewIDs() && a.history.Recalls() && (locked.Term != from.Term || locked.Number < from.Number) &&
+	return a.history.LacksFewIDs() && (locked.Term != from.Term || locked.Number < from.Number) &&
 		(last == nil || last.Slot.Number < from.Number || last.Slot.Term != from.Term)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -41,10 +42,25 @@ func TestLastTallyOfARetiredAuthorityVerifiesAfterItsKeysAreRotated(t *testing.T
 	}
 }
 
-func restored(backup *sim.Disk) *sim.Disk { return backup }
+// farTallyOfASilentHolder has hosts 0 to 2 save a tally under clocks that are ahead. Host 2 then goes down, host 0 hides the tally, and host 1 loses it.
+func farTallyOfASilentHolder(t *testing.T) *world {
+	w := newWorld(t, 4)
+	w.want(round.Saved, w.propose(0), period)
+	w.Partition(3)
+	backup := w.Hosts[0].Disk.Copy()
+	w.setClocks(4 * time.Hour)
+	w.want(round.Saved, w.propose(0), period/8, 0, 1, 2)
+	w.setClocks(0)
+	w.Hosts[2].Crash()
+	w.restart(0, backup)
+	w.restart(1, sim.NewDisk())
+	w.Heal()
+	w.Run(5 * period)
+	return w
+}
 
-func TestRestoredVoterSignsNoStopBeforeATallyWhoseHolderIsSilent(t *testing.T) {
-	w := farTallyOfASilentHolder(t, restored)
+func TestEmptiedVoterSignsNoStopBeforeATallyWhoseHolderIsSilent(t *testing.T) {
+	w := farTallyOfASilentHolder(t)
 	w.publish(0, changeRules)
 	w.Run(5 * period)
 	if w.savesIn(0) == 2 {
@@ -68,8 +84,28 @@ func TestCutOffVoterCallsNoRoundOfAFormerQuorumSaved(t *testing.T) {
 	}
 }
 
-func TestRestoredVoterHelpsToCertifyNoSecondStart(t *testing.T) {
-	if first, second := twoStarts(t, restored); second != 0 {
+// Term 2 has begun among hosts 0 to 2, and host 3 has not heard. Host 0 is the liar. second is 0 if host 3 is shown no start.
+func twoStarts(t *testing.T) (first, second uint64) {
+	w := newWorld(t, 4)
+	w.want(round.Saved, w.propose(0), period)
+	w.Partition(3)
+	backup := w.Hosts[0].Disk.Copy()
+	w.publish(0, changeRules)
+	w.wantTerm(2)
+	first = sure(tally.Decode(w.Hosts[1].Node.Rounds.Boundaries()[0], tally.ReadBoundaries)).Last().Start
+	w.Hosts[2].Crash()
+	w.restart(0, backup)
+	w.restart(1, sim.NewDisk())
+	w.Heal()
+	w.Run(10 * period)
+	for _, b := range w.Hosts[3].Node.Rounds.Boundaries() {
+		second = sure(tally.Decode(b, tally.ReadBoundaries)).Last().Start
+	}
+	return first, second
+}
+
+func TestEmptiedVoterHelpsToCertifyNoSecondStart(t *testing.T) {
+	if first, second := twoStarts(t); second != 0 {
 		t.Errorf("bug: term 2 began in slot %d, and again in %d", first, second)
 	}
 }
