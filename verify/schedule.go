@@ -55,6 +55,20 @@ func (s Schedule) Uncapped(now time.Time) (oldest uint64) {
 	return oldest
 }
 
+// Expires returns when an outcome ends that was verified under earlier manifests. A later one may have lowered the cap, or voided it by an override.
+func (n *Network) Expires(o *Outcome) time.Time {
+	id, ok := n.chain.Latest().AuthorityByName(o.Authority)
+	if !ok || !slices.Contains(n.chain.Terms(id), o.Manifest) {
+		return o.Expires
+	}
+	m := tally.Motion{Slot: tally.Slot{Authority: id, Term: o.Manifest, Number: o.Slot}, Opened: o.Opened}
+	if tally.Overridden(n.chain, m.Slot) {
+		return o.Opened
+	}
+	m.ValidFor = o.Expires.Sub(m.Deadline(n.chain))
+	return m.Expires(n.chain).UTC()
+}
+
 // Votes reports whether a host has agents in an authority's present electorate.
 func (n *Network) Votes(host, authority string) bool {
 	m := n.chain.Latest()

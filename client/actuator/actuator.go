@@ -75,7 +75,7 @@ type Config struct {
 	// longest validity, and again after each start. It is no ground for acting, but for an alarm unless it is superseded.
 	Missed func(Order)
 	// Seen, if set, is given orders as soon as they are verified: also those that are finished, expired or dated ahead, in any order,
-	// and again after each start. It is for a program that works out from all of them what is wanted. It must be safe for concurrent use.
+	// and again after each start. After a long absence it gets those of that time too. It is for a program that works out from all of them what is wanted. It must be safe for concurrent use.
 	Seen func([]*verify.Outcome)
 	// CaughtUp, if set, is called once: when the orders found at the start have been handed over, or after 2 s if the host is down.
 	CaughtUp func()
@@ -122,6 +122,10 @@ type Actuator struct {
 	// loading lets one goroutine at a time load manifests, and guards loaded. A change of network, refusal or the state's manifest takes mu as well.
 	loading chan struct{}
 	loaded  time.Time
+	// catchingUp lets one goroutine at a time read the backlog.
+	catchingUp chan struct{}
+	// newest is network, for those who do not hold mu.
+	newest atomic.Pointer[verify.Network]
 	// gaveUp is when a wait for newer orders last ran out. It is Run's own.
 	gaveUp time.Time
 	// questions are those that run for held orders.
@@ -180,7 +184,7 @@ func Open(config Config) (*Actuator, error) {
 		return nil, err
 	}
 	a := &Actuator{
-		config: config, state: s, trusting: make(chan struct{}), loading: make(chan struct{}, 1),
+		config: config, state: s, trusting: make(chan struct{}), loading: make(chan struct{}, 1), catchingUp: make(chan struct{}, 1),
 		found: make(chan struct{}, 1), reread: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
 		waiting: map[uint64]*waiting{}, settled: map[uint64]time.Time{}, known: map[uint64]uint64{}, unjudged: map[uint64]unjudged{},
 	}

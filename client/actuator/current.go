@@ -30,6 +30,11 @@ func (a *Actuator) Current(ctx context.Context, since time.Time) error {
 		return errNoHost
 	}
 	from := a.slotAt(since)
+	if oldest, _ := a.window(); from < oldest && a.config.Seen != nil {
+		if err := a.readBacklog(ctx, from); err != nil {
+			return err
+		}
+	}
 	if err := a.readLatest(ctx, from); err != nil || a.clock.Latest().Sub(since).Abs() < justNow {
 		return err
 	}
@@ -207,6 +212,10 @@ func (a *Actuator) newestUnknown(results []*client.Result) uint64 {
 func (a *Actuator) isKnown(slot uint64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	return a.knows(slot)
+}
+
+func (a *Actuator) knows(slot uint64) bool {
 	from, settled := a.settled[slot]
 	return settled && from.IsZero()
 }

@@ -2,6 +2,7 @@ package actuator_test
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -253,6 +254,47 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 			run(t, config).wantNone(time.Minute)
 			if len(seen) == 0 || <-seen != h.older.GetSlot() {
 				t.Error("it is not")
+			}
+		},
+		"an order from a long absence is seen, and nothing is current while its slot is unknown": func(t *testing.T, s *ticking) {
+			config, seen := s.config(), new(atomic.Bool)
+			config.Now, config.Seen = s.trueTime, func(orders []*verify.Outcome) {
+				if slices.ContainsFunc(orders, func(o *verify.Outcome) bool { return o.Slot == h.newer.GetSlot() }) {
+					seen.Store(true)
+				}
+			}
+			r := run(t, config)
+			time.Sleep(time.Second)
+			s.send(h.older)
+			r.finish(h.older)
+			r.stop()
+			time.Sleep(time.Hour)
+			s.listed = []*client.Result{{Slot: h.newer.GetSlot(), State: client.CatchingUp}}
+			r = run(t, config)
+			for _, state := range []*client.Result{{State: client.CatchingUp}, {State: client.Archived}, h.newer} {
+				s.with(func() {
+					s.listed = []*client.Result{{Slot: h.newer.GetSlot(), State: state.GetState(), Evidence: state.GetEvidence()}}
+				})
+				err := r.Current(t.Context(), h.older.GetMotion().GetOpened().AsTime())
+				if known := state == h.newer; (err == nil) != known || seen.Load() != known {
+					t.Errorf("the slot is %v, the order is seen: %v, and the answer is %v", state.GetState(), seen.Load(), err)
+				}
+			}
+		},
+		"a manifest that lowers the cap ends an unfinished order": func(t *testing.T, s *ticking) {
+			r := s.start()
+			s.send(h.older)
+			r.begin(h.older)
+			draft := h.first.Latest().Next(h.now, "a lower cap")
+			draft.Authorities[0].MaxValidity = time.Second
+			draft.SetTerms(h.first.Latest())
+			draft.Sign(keys.Standard.NewSigner(h.operator.Signing))
+			s.with(func() { s.manifests = tooltest.Must(h.first.Extend(draft.Encode())).Files() })
+			time.Sleep(10 * time.Second)
+			r.answer <- errJammed
+			r.wantNone(5 * time.Second)
+			if len(r.lapsed) != 1 {
+				t.Errorf("%d reports", len(r.lapsed))
 			}
 		},
 		"a manifest is taken though no round follows": func(t *testing.T, s *ticking) {

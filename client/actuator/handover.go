@@ -45,7 +45,9 @@ func (a *Actuator) next() *waiting {
 	return next
 }
 
-func (a *Actuator) left(w *waiting) time.Duration { return a.clock.Left(w.Expires, w.record.end) }
+func (a *Actuator) left(w *waiting) time.Duration {
+	return a.clock.Left(a.Expires(w.Outcome), w.record.end)
+}
 
 // handOver records that an order has begun before it calls act, and that it is finished after.
 func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {

@@ -182,6 +182,9 @@ func (a *Actuator) queue(outcomes []*verify.Outcome) {
 		_, again := a.known[o.Slot]
 		a.known[o.Slot], a.settled[o.Slot] = o.Previous, time.Time{}
 		delete(a.unjudged, o.Slot)
+		if b := &a.state.Backlog; b.Next == 0 && a.config.Seen != nil && o.Slot >= oldest {
+			b.Next, a.unsaved = o.Slot, true
+		}
 		if subject, isOrder := subjects[o]; isOrder && !again && a.waiting[o.Slot] == nil {
 			a.await(o, subject)
 		}

@@ -121,11 +121,19 @@ func (a *Actuator) takeManifests(ctx context.Context) error {
 		}
 		signal(a.reread)
 	}
-	if a.network == nil {
+	if a.newest.Swap(network) == nil {
 		close(a.trusting)
 	}
 	a.network, a.schedule = network, schedule
 	return nil
+}
+
+// Expires returns when an order ends by the newest manifest. One that has come since the order was verified may have lowered the cap on its validity, or voided it.
+func (a *Actuator) Expires(o *verify.Outcome) time.Time {
+	if network := a.newest.Load(); network != nil {
+		return network.Expires(o)
+	}
+	return o.Expires
 }
 
 // noteTerm stores the newest term that has begun, so that no host can take the actuator back to an earlier one's handover. It needs a.mu.

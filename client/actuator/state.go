@@ -35,7 +35,7 @@ var (
 	ErrDamaged = errors.New("it is damaged, or is no state file of this release")
 )
 
-// state is an actuator's place. All of it has been verified, so no host can spoil it.
+// state is an actuator's place. All but its backlog has been verified, so no host can spoil it.
 type state struct {
 	Network   string `json:"network"`
 	Authority string `json:"authority"`
@@ -44,6 +44,8 @@ type state struct {
 	ManifestHash string `json:"manifestHash"`
 	// Term is the newest of the authority's terms that has been seen to begin. It is 0 in a file of an earlier release.
 	Term uint64 `json:"term,omitempty"`
+	// Backlog is kept only for Config.Seen.
+	Backlog backlog `json:"backlog,omitzero"`
 	// Orders is sorted by slot.
 	Orders []*record `json:"orders"`
 

@@ -79,6 +79,8 @@ type bench struct {
 	// answer is the equipment's to a command, and deaf makes it ignore one. Reads fail with unreadable.
 	answer, unreadable error
 	deaf               bool
+	// outOfReach is an output to which no command can be sent.
+	outOfReach string
 	// slow, if set, is called each time that a command is about to get its turn.
 	slow func()
 	// witness, if set, is called under mu with each command that the equipment gets.
@@ -94,6 +96,8 @@ type bench struct {
 	unjudged []*client.Result
 	// ownOff and hostOff are the errors of the gateway's clock and its host's.
 	ownOff, hostOff atomic.Int64
+	// loweredCap is how long orders last by the newest manifest, unless it is 0.
+	loweredCap atomic.Int64
 }
 
 func (b *bench) Current(ctx context.Context, _ time.Time) error {
@@ -108,6 +112,13 @@ func (b *bench) Current(ctx context.Context, _ time.Time) error {
 			return ctx.Err()
 		}
 	}
+}
+
+func (b *bench) Expires(o *verify.Outcome) time.Time {
+	if limit := time.Duration(b.loweredCap.Load()); limit > 0 {
+		return o.Opened.Add(limit)
+	}
+	return o.Expires
 }
 
 func (b *bench) Trouble() ([]*client.Result, error) { return b.unjudged, nil }
@@ -211,7 +222,11 @@ func (b *bench) Run(ctx context.Context) error {
 func (b *bench) Output(at field.Address) (field.Output, error) {
 	out := field.Output{At: at.At, Cells: []string{at.At + b.address}, Held: func(value float64) (float64, error) { return value, nil }}
 	out.Write = func(ctx context.Context, c field.Command) (err error) {
-		b.with(func() { err = b.answer })
+		b.with(func() {
+			if err = b.answer; at.At == b.outOfReach {
+				err = field.ErrNotSent
+			}
+		})
 		if err == field.ErrNotSent { //nolint:errorlint // The story gives this very value.
 			return err
 		}

@@ -60,6 +60,19 @@ func TestLockoutThatIsSetWhileACommandIsRecordedBarsIt(t *testing.T) {
 	})
 }
 
+func TestLockoutThatIsSetAndClearedWhileACloseWaitsBarsIt(t *testing.T) {
+	onBench(t, restoreTables, func(b *bench) {
+		b.with(func() { b.cutOff, b.values["a"] = true, 1 })
+		b.order("restore", "restore")
+		for _, lockout := range []float64{1, 0} {
+			b.set("lockout", lockout)
+			time.Sleep(3 * second)
+		}
+		b.with(func() { b.cutOff = false })
+		b.want(time.Minute, "", heldBack)
+	})
+}
+
 func TestLostStateFolderClosesNoBreakerAgainAndStillSheds(t *testing.T) {
 	onBench(t, bothTables, func(b *bench) {
 		loseState := func(o *verify.Outcome) {
@@ -184,6 +197,17 @@ func TestClockThatIsSetBackRevivesNoOrder(t *testing.T) {
 		b.restart()
 		b.give(o)
 		b.want(10*second, "", missed)
+	})
+}
+
+func TestOrderThatALaterManifestHasEndedIsNotSent(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.with(func() { b.answer = field.ErrNotSent })
+		b.order("breaker", "open")
+		b.want(5*second, "", missed)
+		b.loweredCap.Store(int64(2 * second))
+		b.with(func() { b.answer = nil })
+		b.want(time.Minute, "", missed)
 	})
 }
 

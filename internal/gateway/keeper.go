@@ -187,10 +187,13 @@ func (w *wanted) unlocked() bool {
 		return true
 	}
 	value, err := lockout.readUndisputed()
-	if err != nil {
+	switch {
+	case (err == nil && value != 0) || lockout.setSince(w.since):
+		w.Stage, w.Trouble = barred, "its lockout "+lockout.name+" is set, or has been since the order came"
+	case err != nil:
 		w.waits, w.Trouble = true, "its lockout "+lockout.name+" cannot be read"
-	} else if value != 0 {
-		w.Stage, w.Trouble = barred, "its lockout "+lockout.name+" is set"
+	default:
+		return true
 	}
-	return err == nil && value == 0
+	return false
 }

@@ -47,9 +47,11 @@ type orderRef struct {
 	Authority string `json:"authority"`
 	Slot      uint64 `json:"slot"`
 	Previous  uint64 `json:"previous,omitempty"`
-	ID        string `json:"id"`
-	Question  string `json:"question"`
-	Winner    string `json:"winner"`
+	// Term is the manifest whose electorate decided. Earlier releases did not keep it.
+	Term     uint64 `json:"term,omitempty"`
+	ID       string `json:"id"`
+	Question string `json:"question"`
+	Winner   string `json:"winner"`
 	// Bound is set if Winner is only the least that the voters ask for.
 	Bound   bool      `json:"bound,omitempty"`
 	Opened  time.Time `json:"opened"`

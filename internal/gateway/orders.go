@@ -21,6 +21,7 @@ const keptOrders = 16
 type source interface {
 	Current(ctx context.Context, since time.Time) error
 	Trouble() (unjudged []*client.Result, refusal error)
+	Expires(*verify.Outcome) time.Time
 	HostTime() time.Time
 	HandoverWaits() time.Duration
 }
@@ -32,7 +33,7 @@ func (g *Gateway) orderIn(o *verify.Outcome) (order orderRef, ok bool) {
 	if q == nil || !q.asks(o.Options, o.Ordered) {
 		return order, false
 	}
-	order = orderRef{Authority: o.Authority, Slot: o.Slot, Previous: o.Previous, ID: o.ID, Question: q.name, Winner: o.Winner, Opened: o.Opened, Expires: o.Expires}
+	order = orderRef{Authority: o.Authority, Slot: o.Slot, Previous: o.Previous, Term: o.Manifest, ID: o.ID, Question: q.name, Winner: o.Winner, Opened: o.Opened, Expires: o.Expires}
 	if o.Winner == "" && o.Amount != nil && !q.restoring() && q.purpose(o.Amount.AtLeast) == "+" {
 		order.Winner, order.Bound = o.Amount.AtLeast, true
 	}
@@ -76,6 +77,14 @@ func (g *Gateway) obey(_ context.Context, given actuator.Order) error {
 	return g.ledger.save()
 }
 
+// record is given each order that is verified. One that has expired does not come to obey, and may never come again, so it is saved here.
+func (g *Gateway) record(outcomes []*verify.Outcome) {
+	g.enter(outcomes)
+	if slices.ContainsFunc(outcomes, func(o *verify.Outcome) bool { return o.Expires.Before(g.clock.Latest()) }) {
+		g.complain(context.Background(), "the orders cannot be recorded", g.ledger.save())
+	}
+}
+
 // enter puts orders in the ledger. It does not matter in which order they come, or how often.
 func (g *Gateway) enter(outcomes []*verify.Outcome) {
 	l := &g.ledger
@@ -84,7 +93,8 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 	var entered []*order
 	for _, outcome := range outcomes {
 		if ref, ok := g.orderIn(outcome); ok {
-			if o, isNew := l.add(ref); isNew {
+			o, isNew := l.add(ref)
+			if o.Term = ref.Term; isNew {
 				o.seen, o.end = time.Now(), g.clock.End(o.Opened, o.Expires)
 				entered = append(entered, o)
 			}
@@ -153,6 +163,19 @@ func (g *Gateway) askForNewer(ctx context.Context, since time.Time, limit time.D
 		all.Go(func() error { return s.Current(brief, since) })
 	}
 	return all.Wait()
+}
+
+// shorten brings an order's expiry forward if a later manifest has. It needs the ledger's lock.
+func (g *Gateway) shorten(o *order) {
+	for i, s := range g.sources {
+		if g.authorities[i] != o.Authority {
+			continue
+		}
+		if ends := s.Expires(&verify.Outcome{Authority: o.Authority, Slot: o.Slot, Manifest: o.Term, Opened: o.Opened, Expires: o.Expires}); ends.Before(o.Expires) {
+			o.Expires, o.end = ends, o.end.Add(ends.Sub(o.Expires))
+			clear(g.ledger.plans)
+		}
+	}
 }
 
 // noteTrouble tells each output of a saved order for it that cannot be verified, and returns why the host's manifests are refused, if they are.

@@ -36,8 +36,10 @@ type point struct {
 	latest field.Sample
 	// ignored is why the last message did not replace latest, if it did not.
 	ignored error
-	// disputed is set if one that is dated ahead has given another value since.
+	// disputed is set if one whose date does not count has given another value since.
 	disputed bool
+	// nonZero is when it last had a valid reading other than 0.
+	nonZero time.Time
 	// dated is the newest sample by its date. retained is the last that had the flag and no date, and the end of a run of so many.
 	dated, retained field.Sample
 	run             int
@@ -83,6 +85,7 @@ func (p *point) report(s field.Sample) {
 	s.Value = rounded(s.Value * p.scale)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	repeat := s.Err != nil || (!s.Dated.IsZero() && s.Dated.Equal(p.dated.Dated)) // Neither settles a dispute.
 	switch {
 	case errors.Is(s.Err, field.ErrNoNews):
 		p.ignored = s.Err
@@ -99,10 +102,13 @@ func (p *point) report(s field.Sample) {
 	differs := s.Err == nil && p.latest.Err == nil && s.Value != p.latest.Value
 	switch {
 	case p.ignored == nil:
-		p.latest, p.disputed = s, false
+		p.latest, p.disputed = s, p.disputed && repeat
+		if s.Err == nil && s.Value != 0 && p.valid(s.Value) {
+			p.nonZero = s.Taken
+		}
 	case differs && s.Dated.IsZero():
 		p.latest = field.Sample{Err: p.ignored}
-	case differs && s.Dated.After(p.dated.Dated):
+	case differs:
 		p.disputed = true
 	}
 }
@@ -157,10 +163,19 @@ func (p *point) readUndisputed() (float64, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.disputed {
-		return 0, fmt.Errorf("%s is in doubt: a message that is dated ahead gives another value", p.name)
+		return 0, fmt.Errorf("%s is in doubt: a message whose date does not count gives another value", p.name)
 	}
 	return value, err
 }
+
+// setSince reports whether it has read anything but 0 since a moment, however briefly.
+func (p *point) setSince(moment time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.nonZero.After(moment)
+}
+
+func (p *point) valid(value float64) bool { return p.least <= value && value <= p.most }
 
 func (p *point) sample() field.Sample {
 	p.mu.Lock()
@@ -175,7 +190,7 @@ func (p *point) sample() field.Sample {
 		err = fmt.Errorf("%s is stale: it is %v old, and %w", p.name, age, ignored)
 	case age > p.maxAge:
 		err = fmt.Errorf("%s is stale: it is %v old", p.name, age)
-	case !finite(s.Value) || s.Value < p.least || s.Value > p.most:
+	case !p.valid(s.Value):
 		err = fmt.Errorf("%s reads %v, which is not valid", p.name, s.Value)
 	default:
 		return s

@@ -36,7 +36,7 @@ func TestRetainedValueThatEachNewConnectionBringsNeverCounts(t *testing.T) {
 
 func TestLockoutThatAnUntrustedMessageContradictsCannotBeRead(t *testing.T) {
 	now := time.Now()
-	for _, messages := range [][2]field.Sample{{{}, {Value: 1, Retained: true}}, {{Dated: now}, {Value: 1, Dated: now.Add(time.Hour)}}} {
+	for _, messages := range [][2]field.Sample{{{}, {Value: 1, Retained: true}}, {{Dated: now}, {Value: 1, Dated: now.Add(time.Hour)}}, {{Dated: now}, {Value: 1, Dated: now.Add(-time.Hour)}}} {
 		p := &point{scale: 1, most: 1, maxAge: time.Hour}
 		for i, m := range messages {
 			m.Taken = now
@@ -45,6 +45,21 @@ func TestLockoutThatAnUntrustedMessageContradictsCannotBeRead(t *testing.T) {
 				t.Errorf("after %+v it gives %v", m, err)
 			}
 		}
+	}
+}
+
+func TestOldValueThatANewConnectionBringsAgainClearsNoLockout(t *testing.T) {
+	now, p := time.Now(), &point{scale: 1, most: 1, maxAge: time.Hour}
+	old := field.Sample{Taken: now, Dated: now, Retained: true}
+	for _, m := range []field.Sample{old, {Value: 1, Taken: now, Dated: now.Add(-time.Hour)}, {Err: errSilent}, old} {
+		p.report(m)
+	}
+	if value, err := p.readUndisputed(); err == nil {
+		t.Errorf("it reads %v", value)
+	}
+	p.report(field.Sample{Taken: now, Dated: now.Add(time.Millisecond)})
+	if _, err := p.readUndisputed(); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -49,7 +49,10 @@ func (g *Gateway) locked(do func()) {
 // send makes one attempt, and reports whether a command may have been carried out.
 func (g *Gateway) send(ctx context.Context, w *wanted) bool {
 	s, wait := &sending{Gateway: g, w: w}, shedWait
+	var expires time.Time
 	g.locked(func() {
+		g.shorten(w.order)
+		expires = w.Expires
 		s.before, s.given, s.closes = w.Stage, w.row.memory.Given, w.closes()
 		if g.doubted(w) {
 			wait = startWait
@@ -62,9 +65,12 @@ func (g *Gateway) send(ctx context.Context, w *wanted) bool {
 		return s.note(ctx, errStandby)
 	}
 	command := field.Command{
-		Value: w.Value, Order: w.ID, Expires: w.Expires, Sending: func(peer string) error { return s.leave(ctx, peer) },
+		Value: w.Value, Order: w.ID, Expires: expires, Sending: func(peer string) error { return s.leave(ctx, peer) },
 		Left: func() (left time.Duration) {
-			g.locked(func() { left = g.left(w.order) })
+			g.locked(func() {
+				g.shorten(w.order)
+				left = g.left(w.order)
+			})
 			return left
 		},
 	}

@@ -72,16 +72,20 @@ func (b *Boundaries) ends(chain *manifest.Chain, term uint64) bool {
 // GoesOn reports whether a verified record may be that of a term which votes on while its handover waits. begun is the newest
 // term that the caller has ever seen begin. A caller that could forget that must not ask: a former quorum's thief would have a say again.
 func (r *Record) GoesOn(chain *manifest.Chain, begun uint64) bool {
-	id := r.Slot.Authority
-	for _, term := range chain.Terms(id) {
-		if term <= r.Slot.Term {
+	return !Overridden(chain, r.Slot) && r.Slot.Term >= begun && !chain.Latest().Authorities[r.Slot.Authority].Retired && r.trusted(chain)
+}
+
+// Overridden reports whether a later term may have been forced to begin by a slot.
+func Overridden(chain *manifest.Chain, slot Slot) bool {
+	for _, term := range chain.Terms(slot.Authority) {
+		if term <= slot.Term {
 			continue
 		}
-		if later, err := Of(chain, Slot{Authority: id, Term: term}); err != nil || (later.ForcedFrom != 0 && later.ForcedFrom <= r.Slot.Number) {
-			return false
+		if later, err := Of(chain, Slot{Authority: slot.Authority, Term: term}); err != nil || (later.ForcedFrom != 0 && later.ForcedFrom <= slot.Number) {
+			return true
 		}
 	}
-	return r.Slot.Term >= begun && !chain.Latest().Authorities[id].Retired && r.trusted(chain)
+	return false
 }
 
 // trusted reports whether a quorum committed to the record with keys that no manifest has replaced or revoked.

@@ -121,7 +121,7 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 	defer context.AfterFunc(attempt, func() { b.end(s) })()
 	properties := &paho.PublishProperties{MessageExpiry: &seconds}
 	if c.Order != "" {
-		properties.User.Add("order", printable(c.Order)).Add("expires", stamp(c.Expires))
+		properties.User.Add("order", printable(c.Order)).Add("expires", stamp(c.Expires)).Add("topic", printable(topic))
 		// A broker that has stalled since the probe must answer this before it reads the command, and so finds the connection reset.
 		if _, err := packets.NewControlPacket(packets.PINGREQ).WriteTo(s.conn); err != nil {
 			b.end(s)
@@ -190,8 +190,8 @@ func (b *broker) fail(topic string, err error) {
 }
 
 func (b *broker) receive(m paho.PublishReceived) (bool, error) {
-	// A gateway's command is no reading, or it would confirm itself on a topic that carries both.
-	if p := m.Packet.Properties; p != nil && p.User.Get("order") != "" && p.User.Get("expires") != "" {
+	// A gateway's command is no reading, or it would confirm itself on a topic that carries both. A device may pass its properties on to another topic.
+	if p := m.Packet.Properties; p != nil && p.User.Get("order") != "" && p.User.Get("topic") == printable(m.Packet.Topic) {
 		return true, nil
 	}
 	for _, s := range b.inputs[m.Packet.Topic] {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/eclipse/paho.golang/paho"
+
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
 
@@ -42,5 +44,19 @@ func TestPayloadGivesAValueWithItsAgeOrAnError(t *testing.T) {
 		if (s.Err != nil) != (c.age == refused) || (s.Err == nil && (s.Value != 1 || s.Retained != c.retained || now.Sub(cmp.Or(s.Dated, s.Taken)) != c.age)) {
 			t.Errorf("%+v: got %+v", c, s)
 		}
+	}
+}
+
+func TestCommandIsNoReadingButAnAnswerWithItsPropertiesIs(t *testing.T) {
+	var heard []string
+	b := &broker{inputs: map[string][]subscriber{}}
+	properties := new(paho.PublishProperties)
+	properties.User.Add("order", "storm-41").Add("expires", stamp(time.Now())).Add("topic", "breaker/set")
+	for _, topic := range []string{"breaker/set", "breaker/state"} {
+		b.inputs[topic] = []subscriber{{report: func(field.Sample) { heard = append(heard, topic) }}}
+		_, _ = b.receive(paho.PublishReceived{Packet: &paho.Publish{Topic: topic, Payload: []byte("1"), Properties: properties}})
+	}
+	if len(heard) != 1 || heard[0] != "breaker/state" {
+		t.Errorf("it has readings of %q", heard)
 	}
 }

@@ -1,0 +1,81 @@
+package actuator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/client"
+)
+
+// backlog says which slots passed out of force unread, as while the program was down for longer than any order lasts.
+// Their orders have expired, but what they did may stand, so Config.Seen must have them. It is the host's word, which could only withhold one.
+type backlog struct {
+	// Next is the first slot that has been neither read nor put in the range. It is 0 until a round has been verified, since a wrong clock must not say where to begin.
+	Next uint64 `json:"next"`
+	// The unread slots lie from From to before Below.
+	From  uint64 `json:"from,omitempty"`
+	Below uint64 `json:"below,omitempty"`
+}
+
+// noteBacklog brings the backlog up to the present, and returns it. It needs the turn that readBacklog holds.
+func (a *Actuator) noteBacklog() backlog {
+	oldest, present := a.window()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	b := &a.state.Backlog
+	if b.Below > max(present, b.From) { // The clock was ahead, or is now behind.
+		b.Next, b.Below = max(oldest, b.From), max(oldest, b.From)
+	}
+	if b.Next != 0 && b.Next < oldest {
+		if b.From == b.Below {
+			b.From = b.Next
+		}
+		b.Next, b.Below = oldest, oldest
+	}
+	for b.Next != 0 && b.Next < present && a.knows(b.Next) {
+		b.Next++
+		a.unsaved = a.unsaved || b.Next%slotsAtOnce == 0
+	}
+	return *b
+}
+
+func (a *Actuator) keepBacklog(ctx context.Context) {
+	for ; a.config.Seen != nil && ctx.Err() == nil; pause(ctx, rereadAfter, nil) {
+		_ = a.readBacklog(ctx, 0) // Current says so, to a caller that it matters to.
+	}
+}
+
+// readBacklog reads the backlog from its newest slot back to a given one, and stops at one whose outcome is unknown or pruned.
+func (a *Actuator) readBacklog(ctx context.Context, since uint64) error {
+	select {
+	case a.catchingUp <- struct{}{}:
+		defer func() { <-a.catchingUp }()
+	case <-ctx.Done():
+		return fmt.Errorf("older slots of %q are still being read", a.config.Authority)
+	}
+	b := a.noteBacklog()
+	for below, floor := b.Below, max(b.From, since); below > floor; {
+		from := below - min(slotsAtOnce, below-floor)
+		results, err := a.config.Host.SlotsWithEvidence(ctx, a.config.Authority, from, uint32(below-from))
+		if err != nil {
+			return err
+		}
+		read, judged := below, a.take(ctx, results)
+		for _, r := range slices.Backward(results) {
+			known := (r.GetState() == client.Saved && judged) || (holdsNoTally(r) && r.GetState() != client.Archived)
+			if r.GetSlot() != read-1 || !known {
+				break
+			}
+			read--
+		}
+		a.mu.Lock()
+		a.state.Backlog.Below = read
+		a.mu.Unlock()
+		if read > from {
+			return fmt.Errorf("slot %d of %q passed unread, and its outcome is not known", read-1, a.config.Authority)
+		}
+		below = from
+	}
+	return nil
+}
