@@ -50,3 +50,12 @@ func (c *hostClock) earliest(now time.Time) uint64 {
 	since := now.Sub(c.at)
 	return c.ms + uint64((since - since/driftOneIn).Milliseconds())
 }
+
+// mostDoubt is how many milliseconds late a batch may be dated. With the host's own allowance, that stays under the second by which a message may be late.
+const mostDoubt = 500
+
+// date is read for a batch. A reading that was slow to come would cut its life short, so it counts from when the first was asked for.
+func (c *hostClock) date(asked hostClock, now time.Time) uint64 {
+	least := c.read(now)
+	return max(least, min(asked.earliest(now), least+mostDoubt))
+}

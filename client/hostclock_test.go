@@ -52,3 +52,13 @@ func TestStepOfTheWallClockNeitherStrandsAMessageNorDatesItAhead(t *testing.T) {
 		t.Errorf("the host is offered %v", batches)
 	}
 }
+
+func TestSlowGreetingNeitherEndsABatchEarlyNorMuchLate(t *testing.T) {
+	asked := time.Now()
+	for took, want := range map[time.Duration]uint64{0: 1000, 400 * time.Millisecond: 1399, time.Minute: 1500} {
+		came := asked.Add(took)
+		if got := (&hostClock{1000, came}).date(hostClock{1000, asked}, came); got != want {
+			t.Errorf("after a greeting that took %v, a batch is dated %d, want %d", took, got, want)
+		}
+	}
+}

@@ -58,6 +58,7 @@ type Mail struct {
 	out      outbox
 	in       inbox
 	clock    hostClock
+	greeting hostClock // the host's first reading, as of when it was asked for
 	write    *time.Timer
 	writeDue time.Time // zero while write is not running
 	rested   time.Time // before this, new work waits for company
@@ -165,6 +166,7 @@ func (m *Mail) exchange() error {
 	m.mu.Lock()
 	hello := &qmeshv1.ExchangeRequest{Receive: m.options.Receive, Confirm: m.in.cursor(), Ticket: m.in.ticket}
 	m.mu.Unlock()
+	asked := steadyNow()
 	_ = stream.Send(hello) // Receive reports the cause of a failure.
 
 	for listening := false; ; listening = true {
@@ -180,7 +182,7 @@ func (m *Mail) exchange() error {
 			m.mu.Lock()
 			m.out.rewind()
 			m.in.ticket, m.in.agent = update.GetTicket(), cmp.Or(update.GetAgent(), m.in.agent)
-			m.clock = hostClock{update.GetClockMs(), steadyNow()}
+			m.clock, m.greeting = hostClock{update.GetClockMs(), steadyNow()}, hostClock{update.GetClockMs(), asked}
 			m.writeBy(steadyNow())
 			m.mu.Unlock()
 			writer.Go(func() { m.writeAll(ctx, stream) })
@@ -228,7 +230,7 @@ func (m *Mail) nextRequest() (*qmeshv1.ExchangeRequest, bool) {
 	batches, more := m.out.takeBatches(now)
 	for _, batch := range batches {
 		items += len(batch.GetPayloads())
-		batch.WrittenMs = m.clock.read(now)
+		batch.WrittenMs = m.clock.date(m.greeting, now)
 	}
 	m.writeDue = time.Time{}
 	if !m.out.retryAt.IsZero() {

@@ -66,8 +66,8 @@ func (m *Mailbox) limitWait(lane *inLane) {
 		switch {
 		case r.missing:
 			m.shorten(r, limit)
-		case r.blank == 0:
-			limit = min(limit, now+resendGrace, (r.takenAt+r.deadline)/2)
+		case r.blank == 0 && r.deadline > now:
+			limit = min(limit, now+resendGrace, (max(r.takenAt, now-expiryStep)+r.deadline)/2)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package mailbox_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -145,4 +146,27 @@ func TestAnswerAfterAPauseIsNotGivenUp(t *testing.T) {
 	postBrief(t, b, fromThere(1), 1, "answer")
 	mesh.Run(2 * time.Second)
 	r.want(t, "answer")
+}
+
+// While the message comes, each host is slow to hear the other. Nothing travels afterwards to show that this has passed.
+func TestMessageThatCameDuringAnOverloadLivesOutItsTime(t *testing.T) {
+	mesh := newCrowd()
+	b, c := mesh.Host("b"), mesh.Host("c")
+	link := mesh.Link(b.ID, c.ID)
+	usual := link.Delay
+	link.Delay = 2 * time.Second
+	restart(c, nil)
+	mesh.Run(30 * time.Second)
+	if err := post(b, fromThere(1), 1, "open", time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	mustPost(t, b, fromThere(1), 2, "close")
+	mesh.Run(40 * time.Second)
+	link.Delay = usual
+	mesh.Run(18500 * time.Millisecond)
+	r := read(mesh, c, here)
+	mesh.Run(5 * time.Second)
+	if !slices.Equal(r.texts, []string{"open", "close"}) {
+		t.Errorf("the agent got %q", r.story)
+	}
 }

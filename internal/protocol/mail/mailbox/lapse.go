@@ -1,6 +1,10 @@
 package mailbox
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
+)
 
 // A deadline comes on the clock of the sender's host, which this one knows only between two bounds. It hands nothing over
 // after the earlier. But that can be far too early, after a start, a pause or a stall, so it proves no expiry.
@@ -27,10 +31,19 @@ func (m *Mailbox) lapsed(r *inRun, now time.Duration) (lapsed bool, until time.D
 		return false, 0
 	}
 	// A run that has waited for longer than the doubt has had time for a better bound, and its agent time to take it.
-	if latest-now > worthAsking && now-r.takenAt < latest-earliest {
+	// Its sender's host waits out MaxTransit before it calls it undeliverable, but no more.
+	if latest-now > channel.MaxTransit || latest-now > worthAsking && now-r.takenAt < latest-earliest {
 		return true, min(latest, r.takenAt+MaxExpiry)
 	}
 	return true, 0
+}
+
+// doubtedUntil returns how long a run that seems to have expired is kept, in case a reader comes. Only that is worth asking for it again.
+func (r *inRun) doubtedUntil(now time.Duration) time.Duration {
+	if p := r.sent.peer; r.deadline <= now && p != nil && p.epoch == r.sent.epoch {
+		return min(p.channel.Latest(r.sent.deadline)-channel.MaxTransit, r.takenAt+MaxExpiry)
+	}
+	return 0
 }
 
 // expireRun lets a run or a missing one go if its time is over.

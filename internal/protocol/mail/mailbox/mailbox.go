@@ -161,6 +161,10 @@ func (m *Mailbox) expire() {
 		return r.deadline <= now
 	})
 	m.expireIn(func(r *inRun) {
+		if until := r.doubtedUntil(now); until > now {
+			m.expiry.By(max(until, now+expiryStep))
+			return
+		}
 		m.expireRun(r, now)
 		if !r.isGap() {
 			lookAgain(&r.run)
