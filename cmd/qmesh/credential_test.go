@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
@@ -72,6 +73,30 @@ func TestRestoredKeyFileRevivesNoCredential(t *testing.T) {
 	}
 	if !credentialWorks(t, mesh, live) || !credentialWorks(t, mesh, agent) || printedCredential(t, folder) != live {
 		t.Error("a present credential is refused, or the key file has not been mended")
+	}
+}
+
+func TestNeighbourEndsACredentialThatARestoredFolderRevived(t *testing.T) {
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	folder := mesh.Folder("a")
+	dead, backup := printedCredential(t, folder), tooltest.Must(os.ReadFile(folder.KeyFile()))
+	credentialWorks(t, mesh, dead)
+	live := printedCredential(t, folder, "--replace")
+	hosttest.Eventually(t, "the neighbour's copy", func() (kept bool) {
+		mesh.Do("b", func(n *node.Node) {
+			n.Env.Disk.Scan("replaced-copies", nil, func(_, _ []byte) bool { kept = true; return false })
+		})
+		return kept
+	})
+	mesh.Stop("a")
+	mesh.Stop("b")
+	mesh.Wipe("a")
+	tooltest.Must(0, os.WriteFile(folder.KeyFile(), backup, 0o600))
+	mesh.Start("a")
+	mesh.Start("b")
+	hosttest.Eventually(t, "the key file to be mended", func() bool { return printedCredential(t, folder) == live })
+	if credentialWorks(t, mesh, dead) || !credentialWorks(t, mesh, live) {
+		t.Error("the replaced credential works again, or its successor does not")
 	}
 }
 

@@ -6,10 +6,14 @@ State: partly fixed
 
 **Cause.** Replacements were recorded only in the key file.
 
-**Fix.** The store keeps a copy, which is synced before `--replace` ends. The host goes by both, the store's first, and appends to the key file what that lacks.
+**Fix.** The store keeps a copy, which is synced before `--replace` ends. Each neighbour keeps one too, under a MAC, and hands it back at every new connection (`credential/copies.go`).
+The host goes by all of them, and appends to the key file what that lacks. A copy that adds no replacement is passed over, so no neighbour can undo one.
 
-**What stays.** If the key file is old and `data/` is lost or as old, the folder is byte for byte one in which the replacement never happened. Nothing on the host can tell, and replacements are never sent to other hosts.
-Neighbours could keep a copy, if the host took no credential before it had heard from them. That was not tried.
-The same holds for one that was made on a stopped host and undone before its next start.
+**Tests.** `TestRestoredKeyFileRevivesNoCredential`, `TestNeighbourEndsACredentialThatARestoredFolderRevived` and `TestNeighbourCanNeitherForgeAReplacementNorUndoOne`.
 
-**Test.** `TestRestoredKeyFileRevivesNoCredential`.
+**Cost.** A port, and up to 32 KiB for each neighbour. A host that has replaced a credential sends its copy to each neighbour every 30 s, and gets it back. Neighbours learn whose credentials were replaced.
+
+**What stays.** If the key file is old and `data/` is lost or as old, the credential works until a neighbour that has the copy connects. The same holds for good if no neighbour heard of the replacement.
+
+**Why that has no fix.** Such a folder is byte for byte one in which nothing was replaced. So a host could only refuse every credential after every start, until it has heard a neighbour.
+That would lock the operator out of a host that is cut off, and its agents could queue no message. `TestRestoredKeyFileRevivesNoCredentialOnALostDiskWithNoNeighbour` is an expected failure.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
@@ -25,6 +26,8 @@ const replacedTable core.Table = "replaced"
 type keyFile struct {
 	folder config.Folder
 	secret keys.Secret
+	// behind says that the loop has learned of replacements from a neighbour.
+	behind atomic.Bool
 
 	// The lock is held while the file is read.
 	sync.Mutex
@@ -33,18 +36,26 @@ type keyFile struct {
 	failure string           // The last that was logged.
 }
 
-// takeBook goes by the key file's book and the store's copy together. It runs on the loop.
+// takeBook goes by the key file's book and the one in use together, or at first the store's copy. It runs on the loop.
 func (s *Server) takeBook(env *core.Env, inFile *credential.Book) {
+	if s.book != nil {
+		s.goBy(env, inFile.With(s.book.Notes()))
+		return
+	}
 	seed := inFile.Seed()
-	kept := string(env.Disk.Get(replacedTable, seed[:]))
-	book := inFile.With(kept)
-	if book.Notes() != kept {
+	s.goBy(env, inFile.With(string(env.Disk.Get(replacedTable, seed[:]))))
+}
+
+// goBy ends all credentials but those of a book, and has the store and the neighbours keep a copy.
+func (s *Server) goBy(env *core.Env, book *credential.Book) {
+	if seed := book.Seed(); book.Notes() != string(env.Disk.Get(replacedTable, seed[:])) {
 		env.Disk.Put(replacedTable, seed[:], []byte(book.Notes()))
 	}
 	if s.book != nil && !book.Equal(s.book) {
 		env.Log.Info("credentials were replaced")
 	}
 	s.book = book
+	s.copies.Share(book)
 	s.admit(env)
 }
 
@@ -59,12 +70,13 @@ func (s *Server) reloadBook(ctx context.Context) *credential.Book {
 	time.Sleep(time.Until(f.read.Add(rereadGap)))
 	f.read = time.Now()
 	inFile, err := credential.Load(f.folder, f.secret)
-	if err == nil && (f.inUse == nil || !inFile.Equal(f.inUse)) {
+	if err == nil && (f.behind.Swap(false) || f.inUse == nil || !inFile.Equal(f.inUse)) {
 		book, gone := onLoop(ctx, s, func(n *node.Node) (*credential.Book, error) {
 			s.takeBook(n.Env, inFile)
 			return s.book, nil
 		})
 		if gone != nil {
+			f.behind.Store(true)
 			return f.inUse
 		}
 		f.inUse = book

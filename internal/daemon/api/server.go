@@ -79,6 +79,7 @@ type Server struct {
 
 	// The rest belongs to the loop.
 	book      *credential.Book
+	copies    *credential.Copies
 	feed      *feed
 	pipes     loopPipes
 	watch     *watch.Watch
@@ -101,6 +102,10 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 		s.feed, s.watch, s.now = newFeed(n), watch.New(n), n.Env.Now
 		s.pipes.watch(n.Env)
 		s.awaitManifests(n.Env)
+		s.copies = credential.NewCopies(n.Env, func(fuller *credential.Book) {
+			s.goBy(n.Env, fuller)
+			s.keyFile.behind.Store(true)
+		})
 		s.takeBook(n.Env, book)
 		s.metrics.count(n)
 		n.Env.ManifestChanged.Watch(func() { s.admit(n.Env) })

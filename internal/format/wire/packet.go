@@ -24,6 +24,7 @@ const (
 	_ // Logs of format version 2 name it.
 	PortWatch
 	PortBundles
+	PortCredentials
 	NumPorts
 )
 

@@ -20,27 +20,28 @@ type (
 
 // Defined by the formats.
 const (
-	PurposeBallot = signing.PurposeBallot
-	MaxPayload    = wire.MaxPayload
-	MaxFrame      = wire.MaxFrame
-	PortGather    = wire.PortGather
-	PortRound     = wire.PortRound
-	PortHistory   = wire.PortHistory
-	PortMail      = wire.PortMail
-	PortRoute     = wire.PortRoute
-	PortProof     = wire.PortProof
-	PortPresence  = wire.PortPresence
-	PortWitness   = wire.PortWitness
-	PortRelay     = wire.PortRelay
-	PortClaim     = wire.PortClaim
-	PortWatch     = wire.PortWatch
-	PortBundles   = wire.PortBundles
-	NumPorts      = wire.NumPorts
-	ClassProof    = wire.ClassProof
-	ClassRound    = wire.ClassRound
-	ClassMessage  = wire.ClassMessage
-	ClassAudit    = wire.ClassAudit
-	NumClasses    = wire.NumClasses
+	PurposeBallot   = signing.PurposeBallot
+	MaxPayload      = wire.MaxPayload
+	MaxFrame        = wire.MaxFrame
+	PortGather      = wire.PortGather
+	PortRound       = wire.PortRound
+	PortHistory     = wire.PortHistory
+	PortMail        = wire.PortMail
+	PortRoute       = wire.PortRoute
+	PortProof       = wire.PortProof
+	PortPresence    = wire.PortPresence
+	PortWitness     = wire.PortWitness
+	PortRelay       = wire.PortRelay
+	PortClaim       = wire.PortClaim
+	PortWatch       = wire.PortWatch
+	PortBundles     = wire.PortBundles
+	PortCredentials = wire.PortCredentials
+	NumPorts        = wire.NumPorts
+	ClassProof      = wire.ClassProof
+	ClassRound      = wire.ClassRound
+	ClassMessage    = wire.ClassMessage
+	ClassAudit      = wire.ClassAudit
+	NumClasses      = wire.NumClasses
 )
 
 // Defined by the formats.
