@@ -37,7 +37,7 @@ func (s *inStream) askForMissing(p *peer) {
 func (m *Mailbox) empty(r *inRun) {
 	m.releaseIn(r)
 	r.makeBlank()
-	r.size, r.done, r.stored, r.synced, r.sent = 0, false, false, false, sentFor{}
+	r.size, r.done, r.stored, r.synced, r.sent, r.disputed = 0, false, false, false, sentFor{}, 0
 	m.saveIn(r.stream)
 }
 

@@ -170,3 +170,24 @@ func TestMessageThatCameDuringAnOverloadLivesOutItsTime(t *testing.T) {
 		t.Errorf("the agent got %q", r.story)
 	}
 }
+
+// The receiver's host has one neighbour, and cannot tell whose clock has jumped. The sender's could, but is out of reach.
+func TestDisputedClockAtTheReceiversRebootEndsNoMessageThatItsSenderHolds(t *testing.T) {
+	for _, wrong := range []string{"b", "c"} {
+		mesh := newCrowd()
+		a, c := mesh.Host("a"), mesh.Host("c")
+		postBrief(t, a, toHere(1), 1, "expires")
+		mustPost(t, a, toHere(1), 2, "lasts")
+		mesh.Run(500 * time.Millisecond)
+		c.Crash()
+		mesh.Partition(a.ID)
+		mesh.Run(5 * time.Second)
+		mesh.Host(wrong).ClockError = 24 * time.Hour
+		c.Start()
+		mesh.Run(15 * time.Second)
+		r := read(mesh, c, here)
+		mesh.Heal()
+		mesh.Run(15 * time.Second)
+		r.want(t, "gap", "lasts?")
+	}
+}

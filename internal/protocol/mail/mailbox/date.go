@@ -27,6 +27,8 @@ type dated struct {
 	// start is 0 for a row that names none. Otherwise the deadline is at on its clock.
 	start uint64
 	at    time.Duration
+	// limit is when it ends if the host has been down for no time.
+	limit time.Duration
 }
 
 // putDeadline stores its date, and the time that was left, which caps what wrong clocks can add. putClocks must follow.
@@ -49,7 +51,8 @@ func putClocks(w *wire.Writer, date core.Date) {
 
 // readDeadline returns the latest that a deadline can be. Only redate knows better.
 func (m *Mailbox) readDeadline(r *wire.Reader) (*dated, time.Duration) {
-	return &dated{Date: core.Date{Own: r.Int()}}, m.env.Now() + readMillis(r)
+	d := &dated{Date: core.Date{Own: r.Int()}, limit: m.env.Now() + readMillis(r)}
+	return d, d.limit
 }
 
 func readClocks(r *wire.Reader, date *core.Date) {
@@ -159,6 +162,16 @@ func (m *Mailbox) redate(r *run, now time.Duration) {
 	if m.env.ClockIsBacked() && !m.env.Wall().Before(m.env.Manifest().Issued) {
 		r.date = nil
 	}
+}
+
+// disputedUntil returns how long a restored run lives by the half of the clocks that leaves it more, or 0 if they are not evenly split.
+func (m *Mailbox) disputedUntil(r *run) time.Duration {
+	now := m.env.DateIn(0)
+	if r.date == nil || now.Near == now.Far || !m.knowsTime() || m.env.Wall().Before(m.env.Manifest().Issued) {
+		return 0
+	}
+	moved := min(now.Near-r.date.Near, now.Far-r.date.Far)
+	return m.env.Now() + min(r.date.limit-m.env.Now(), time.UnixMilli(r.date.Own-moved).Sub(time.UnixMilli(now.Own)))
 }
 
 // redateByAgent takes a repeat from an agent that repeats nothing which has expired. It knows better than any wall clock.

@@ -105,6 +105,8 @@ type inRun struct {
 	sent  sentFor
 	// restored says that its deadline is from the disk.
 	restored bool
+	// disputed is a later one that some of the wall clocks gave it, or 0.
+	disputed time.Duration
 
 	// handed is to the present reader, and handedBefore to an earlier one of this life.
 	handed, handedBefore, synced, missing bool

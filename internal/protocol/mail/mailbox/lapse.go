@@ -21,7 +21,13 @@ type sentFor struct {
 
 // lapsed reports whether a run that has payloads cannot be handed over. If so, until is how long it may be alive all the same, or 0.
 func (m *Mailbox) lapsed(r *inRun, now time.Duration) (lapsed bool, until time.Duration) {
+	if r.blank == 0 && r.disputed == 0 {
+		r.disputed = m.disputedUntil(&r.run)
+	}
 	m.redate(&r.run, now)
+	if r.deadline <= now && r.disputed > now+channel.MaxTransit {
+		return true, r.disputed
+	}
 	p := r.sent.peer
 	if r.deadline > now || p == nil || p.epoch != r.sent.epoch {
 		return r.deadline <= now, 0
@@ -50,7 +56,7 @@ func (r *inRun) doubtedUntil(now time.Duration) time.Duration {
 func (m *Mailbox) expireRun(r *inRun, now time.Duration) {
 	switch lapsed, until := m.lapsed(r, now); {
 	case until > 0:
-		r.deadline = until
+		r.deadline, r.date = until, nil
 		m.miss(r)
 		m.hurryAnswer(r.stream)
 	case lapsed:
