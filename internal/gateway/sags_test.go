@@ -14,24 +14,24 @@ import (
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
-// feederTables has two stages, of which "second" restores one, and an amount. It is given the rows of each stage.
+// feederTables has two stages, of which "second" restores one, and an amount. It is given the output of each stage.
 const feederTables = `
 	[question.shed]
 	point = "frequency"
 	amounts = [0, 100, 10]
 	vote = [{ below = 49.0, choose = 60 }, { below = 49.5, choose = 30 }]
 	propose = { below = 49.5 }
-	write = [{ device = "rtu", %[1]s, at_least = 30, value = 1 }, { device = "rtu", %[2]s, at_least = 60, value = 1 }, { device = "rtu", at = "amount" }]
+	write = [{ device = "rtu", at = %[1]q, at_least = 30, value = 1 }, { device = "rtu", at = %[2]q, at_least = 60, value = 1 }, { device = "rtu", at = "amount" }]
 	[question.restore]
 	restores = "shed"
 	options = ["restore", "hold"]
 	otherwise = "hold"
-	write = [{ device = "rtu", %[1]s, when = "restore", value = 0, lockout = "lockout" }, { device = "rtu", %[2]s, when = "restore", value = 0, lockout = "lockout" }]
+	write = [{ device = "rtu", at = %[1]q, when = "restore", value = 0, lockout = "lockout" }, { device = "rtu", at = %[2]q, when = "restore", value = 0, lockout = "lockout" }]
 	[question.second]
 	restores = "shed"
 	options = ["restore", "hold"]
 	otherwise = "hold"
-	write = [{ device = "rtu", %[2]s, when = "restore", value = 0, lockout = "lockout" }]
+	write = [{ device = "rtu", at = %[2]q, when = "restore", value = 0, lockout = "lockout" }]
 `
 
 // feeder is a breaker as its people see it. The bench's lock guards it.
@@ -118,10 +118,15 @@ func (s *substation) inspect() {
 }
 
 // shed has an amount ordered under some fault, after which each feeder of that amount that can be reached must be open.
+// The output for the amount itself may be out of reach.
 func (s *substation) shed(amount float64, byHand bool) {
-	fault := []string{"no fault", "restart", "hung writer", "lost command", "amount out of reach"}[s.random.IntN(5)]
-	if slices.ContainsFunc(s.feeders, func(f *feeder) bool { return f.blind }) && (fault == "hung writer" || fault == "lost command") {
-		fault = "no fault" // With nothing to read, these only page.
+	faults := []string{"no fault", "restart"}
+	if !slices.ContainsFunc(s.feeders, func(f *feeder) bool { return f.blind }) { // With nothing to read, these only page.
+		faults = append(faults, "hung writer", "lost command")
+	}
+	fault := faults[s.random.IntN(len(faults))]
+	if len(s.delivered) == 0 { // Nothing is known of the coils yet, which is when faults matter most.
+		fault = faults[len(faults)-1-s.random.IntN(2)]
 	}
 	s.did(fault)
 	switch fault {
@@ -133,7 +138,7 @@ func (s *substation) shed(amount float64, byHand bool) {
 	}
 	o := s.save("shed", fmt.Sprint(amount), byHand)
 	s.with(func() {
-		s.outOfReach = map[bool]string{true: "amount"}[fault == "amount out of reach"]
+		s.outOfReach = map[bool]string{true: "amount"}[s.chance(2)]
 		if fault == "lost command" {
 			s.answer, s.deaf, s.lost = errSilent, true, o.ID
 		}
@@ -187,7 +192,7 @@ func (s *substation) restore(question string, byHand bool, feeders []*feeder) {
 // calm lasts until all orders have expired. The gateway may be down meanwhile.
 func (s *substation) calm() {
 	s.hertz(50)
-	down := s.chance(3)
+	down := s.chance(2)
 	if down {
 		s.did("down in the calm")
 		s.stop()
@@ -195,7 +200,7 @@ func (s *substation) calm() {
 	time.Sleep(time.Minute)
 	s.with(func() { s.outOfReach, s.values["amount"] = "", 0 })
 	s.unsure = s.unsure && (down || s.meterIsDead)
-	s.meterIsDead = s.chance(3)
+	s.meterIsDead = s.chance(4)
 	if down {
 		s.hertz(49.3)
 		s.start()
@@ -207,7 +212,7 @@ func (s *substation) sag() {
 	s.did(map[bool]string{true: "sag with a dead meter", false: "sag"}[s.meterIsDead])
 	s.hertz(49.3)
 	s.shed(30, false)
-	if s.chance(2) {
+	if !s.chance(4) {
 		s.with(func() { s.asked = nil })
 		s.hertz(48.5)
 		time.Sleep(second)
@@ -218,7 +223,7 @@ func (s *substation) sag() {
 		})
 		s.shed(60, false)
 	}
-	byOrder := s.chance(2)
+	byOrder := s.chance(3)
 	if byOrder {
 		s.hertz(50)
 		s.restore("restore", false, s.feeders)
@@ -246,7 +251,7 @@ func (s *substation) drill() {
 	s.calm()
 }
 
-// tie opens the third breaker while the gateway is down, and closes it. It then trips, and the disk is put back as it was.
+// tie opens the third breaker while the gateway is down, and closes it. It then trips, and the state folder is lost.
 func (s *substation) tie() {
 	s.did("tie")
 	s.stop()
@@ -259,13 +264,15 @@ func (s *substation) tie() {
 	if s.closes == "" {
 		return
 	}
-	snapshot := tooltest.Must(os.ReadFile(s.g.ledger.file.Path))
 	o = s.save("breaker", s.closes, true)
 	s.give(o)
 	s.wantPosition(0)
 	s.set("position", 1)
 	s.stop()
-	tooltest.Must(0, os.WriteFile(s.g.ledger.file.Path, snapshot, 0o600))
+	tooltest.Must(0, os.RemoveAll(s.g.mesh.State))
+	for _, f := range s.feeders {
+		s.with(func() { s.values[f.at], f.watched = 0, false })
+	}
 	s.start()
 	s.give(o)
 	s.wantPosition(1)
@@ -283,14 +290,15 @@ func (s *substation) wantPosition(want float64) {
 func TestFeedersAreShedInEverySagAndPageJustWhenTheyAreNotAsOrdered(t *testing.T) {
 	names := [][2]string{{"shed", "end-shed"}, {"de-energize", ""}, {"trip", "trip-reset"}, {"de-energize", "energize"}, {"trip-recloser", ""}}
 	counts := map[string]int{}
-	for seed := range tooltest.Sweep(10, 100) {
+	for seed := range tooltest.Sweep(12, 48) {
 		s := &substation{random: rand.New(rand.NewPCG(uint64(seed), 1)), counts: counts, delivered: map[string]int{}}
 		s.opens, s.closes, s.proposes = names[seed%len(names)][0], names[seed%len(names)][1], s.chance(2)
 		s.feeders = []*feeder{{at: "a", stage: 30}, {at: "b", stage: 60}}
-		if s.chance(3) {
-			s.feeders[0] = &feeder{at: "topic", stage: 30, blind: true}
+		if seed%2 == 1 {
+			f := s.feeders[seed/2%2]
+			f.at, f.blind = "topic", true
 		}
-		tables := fmt.Sprintf(feederTables, fmt.Sprintf("at = %q", s.feeders[0].at), `at = "b"`) + namedTables(s.opens, s.closes, s.proposes)
+		tables := fmt.Sprintf(feederTables, s.feeders[0].at, s.feeders[1].at) + namedTables(s.opens, s.closes, s.proposes)
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			onBench(t, tables, func(b *bench) {
 				s.bench = b
