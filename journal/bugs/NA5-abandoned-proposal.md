@@ -17,6 +17,7 @@ State: fixed
 
 **Cost.** Two fields. A plain proposal waits 1 ms. One in a session waits 100 ms after a stall, over a link that slow, or after 8 minutes with no reply.
 
-**Wrong guess.** We first counted the timeout from when the host read the call, which a pause puts off.
+**Wrong guesses.** We first counted the timeout from when the host read the call, which a pause puts off.
+A late proposal then waited outside the queue, and a later one could pass it. The outside check broke `queue-order` once with that build (`TestProposalThatWasSlowToBeReadKeepsItsPlace`).
 
 A proposal can always open just before its caller leaves, with the answer on its way. The caller is then told that the outcome is uncertain.

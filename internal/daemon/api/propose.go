@@ -33,6 +33,8 @@ type proposal struct {
 	patient bool
 	// until is when the caller stops waiting, or 0. A host that has been paused may not have heard that it has.
 	until time.Duration
+	// notBefore is how long it only keeps its place.
+	notBefore time.Duration
 }
 
 // stallGap is how late a timer may be before the host counts as having been paused, and how long it then leaves for reading.
@@ -166,6 +168,10 @@ func (q *proposalQueue) run() {
 	q.waiting = slices.DeleteFunc(q.waiting, func(p *proposal) (answered bool) {
 		anySlot := p.request.GetSlot() == 0
 		if anySlot && blocked && !q.givesUpOn(p) {
+			return false
+		}
+		if now < p.notBefore {
+			wait, blocked = min(wait, p.notBefore-now), blocked || anySlot
 			return false
 		}
 		busy := q.try(p)

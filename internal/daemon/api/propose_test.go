@@ -81,35 +81,57 @@ func TestProposalWhoseCallerLeftDuringAPauseNeverOpens(t *testing.T) {
 	}
 }
 
+// newBareSession returns a session with no stream, and a way to propose in it.
+func newBareSession() (*session, func(n *node.Node, id uint64, giveUpMs uint32, writtenMs uint64)) {
+	who := caller{role: agentRole, share: newShares().add()}
+	s := &session{server: &Server{proposals: map[manifest.AuthorityID]*proposalQueue{}}, share: who.share, running: map[uint64]func(){}}
+	return s, func(n *node.Node, id uint64, giveUpMs uint32, writtenMs uint64) {
+		request := &qmeshv1.ProposeRequest{Authority: "main", Id: fmt.Sprint(id), Options: []string{"yes", "no"}}
+		s.propose(n, id, who, &qmeshv1.Call{Request: &qmeshv1.Call_Propose{Propose: request}, GiveUpMs: giveUpMs, WrittenMs: writtenMs})
+	}
+}
+
+func openedIn(s *session) (calls []uint64) {
+	for _, reply := range s.take() {
+		if reply.GetPropose() != nil {
+			calls = append(calls, reply.GetId())
+		}
+	}
+	return calls
+}
+
 func TestProposalThatReachedAPausedHostOpensOnlyIfItsCallerStillWaits(t *testing.T) {
 	mesh := sim.New(sim.Options{Body: sim.Layout("a-b a-c a-d b-c"), Seed: 1})
 	host := mesh.Hosts[0]
 	mesh.Run(6 * time.Second)
-	who := caller{role: agentRole, share: newShares().add()}
-	s := &session{server: &Server{proposals: map[manifest.AuthorityID]*proposalQueue{}}, share: who.share, running: map[uint64]func(){}}
+	s, propose := newBareSession()
 	written := mailbox.Clock(host.Node.Env.Now())
 	mesh.Run(3 * time.Second)
 	const timedOut, cancelled, waiting = 1, 2, 3
 	host.Do(func(n *node.Node) {
-		for _, c := range []struct {
-			id     uint64
-			giveUp uint32
-		}{{cancelled, 0}, {timedOut, 2900}, {waiting, 60_000}} {
-			request := &qmeshv1.ProposeRequest{Authority: "main", Id: fmt.Sprint(c.id), Options: []string{"yes", "no"}}
-			s.propose(n, c.id, who, &qmeshv1.Call{Request: &qmeshv1.Call_Propose{Propose: request}, GiveUpMs: c.giveUp, WrittenMs: written})
-		}
+		propose(n, cancelled, 0, written)
+		propose(n, timedOut, 2900, written)
+		propose(n, waiting, 60_000, written)
 	})
 	host.Do(func(n *node.Node) {
 		s.handle(n, &qmeshv1.Call{Id: cancelled, Request: &qmeshv1.Call_Cancel{Cancel: true}})
 	})
 	mesh.Run(time.Minute)
-	var opened []uint64
-	for _, reply := range s.take() {
-		if reply.GetPropose() != nil {
-			opened = append(opened, reply.GetId())
-		}
+	if opened := openedIn(s); !slices.Equal(opened, []uint64{waiting}) {
+		t.Errorf("it has opened %v", opened)
 	}
-	if !slices.Equal(opened, []uint64{waiting}) {
+}
+
+func TestProposalThatWasSlowToBeReadKeepsItsPlace(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b a-c a-d b-c"), Seed: 1})
+	mesh.Run(6 * time.Second)
+	s, propose := newBareSession()
+	mesh.Hosts[0].Do(func(n *node.Node) {
+		propose(n, 1, 0, mailbox.Clock(n.Env.Now()-time.Second))
+		propose(n, 2, 0, mailbox.Clock(n.Env.Now()))
+	})
+	mesh.Run(time.Minute)
+	if opened := openedIn(s); !slices.Equal(opened, []uint64{1, 2}) {
 		t.Errorf("it has opened %v", opened)
 	}
 }

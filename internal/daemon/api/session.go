@@ -261,15 +261,9 @@ func (s *session) propose(n *node.Node, id uint64, who caller, call *qmeshv1.Cal
 	if wait := call.GetGiveUpMs(); wait > 0 {
 		p.until = max(now-age+time.Duration(wait)*time.Millisecond, 1)
 	}
-	if age <= stallGap {
-		s.running[id] = p.cancel
-		s.server.submit(n, p)
-		return
+	if age > stallGap { // It has waited to be read, so its cancel may be right behind it.
+		p.notBefore = now + stallGap
 	}
-	// It has waited to be read, so its cancel may be right behind it.
-	rest := n.Env.After(stallGap, func() { s.server.submit(n, p) })
-	s.running[id] = func() {
-		rest.Stop()
-		p.cancel()
-	}
+	s.running[id] = p.cancel
+	s.server.submit(n, p)
 }
