@@ -56,5 +56,13 @@ func (n *Network) goesOn(record *tally.Record) bool {
 	n.mu.Lock()
 	begun, remembered := n.begun[record.Slot.Authority], n.remembered[record.Slot.Authority]
 	n.mu.Unlock()
-	return remembered && record.GoesOn(n.chain, begun)
+	if !remembered {
+		return false
+	}
+	var b *tally.Boundaries
+	if learned, ok := n.learned.Load(record.Slot.Authority); ok {
+		b = learned.(*tally.Boundaries)
+	}
+	_, goesOn := b.GoesOn(n.chain, record, begun)
+	return goesOn
 }

@@ -23,30 +23,42 @@ func (b *Boundaries) Judge(chain *manifest.Chain, r *Record) error {
 	if InOffice(chain, id, term) {
 		return nil
 	}
-	own, err := Of(chain, r.Slot)
-	if err != nil {
+	if _, err := Of(chain, r.Slot); err != nil {
 		return err
 	}
-	if afterRetirement(chain, r.Slot) && !r.trusted(chain) {
+	if whileRetired(chain, r.Slot) && !r.trusted(chain) {
 		return ErrNoBoundary
 	}
-	dated := term == NextTerm(chain, id, 0) || own.MayFail()
 	if signers := b.Last().Term; signers > term && unreplaced(chain, Slot{id, signers, number}) && !afterRetirement(chain, Slot{id, signers, number}) {
-		_, hasStart := b.Start(term)
-		holder := b.TermAt(number)
-		// A term also fails those earlier slots that the term before has ceded to it.
-		outside := holder > term || (hasStart && holder < term && r.Saved())
 		switch {
-		case outside && NextTerm(chain, id, signers) == 0:
+		case b.excludes(r) && NextTerm(chain, id, signers) == 0:
 			return invalid("term %d had no say in slot %d, as term %d has certified: the record was made with keys that were not in office", term, number, signers)
-		case !outside && b.ends(chain, term) && (holder == term || dated):
+		case b.includes(chain, r):
 			return nil
 		}
 	}
-	if dated && unreplaced(chain, r.Slot) {
+	if r.dated(chain) && unreplaced(chain, r.Slot) {
 		return nil
 	}
 	return ErrNoBoundary
+}
+
+// dated reports whether a record's slot is not from before its term's manifest.
+func (r *Record) dated(chain *manifest.Chain) bool {
+	own, err := Of(chain, r.Slot)
+	return err == nil && (r.Slot.Term == NextTerm(chain, r.Slot.Authority, 0) || own.MayFail())
+}
+
+// excludes reports whether b gives a record's slot to another term. A term also fails those earlier slots that the term before has ceded to it.
+func (b *Boundaries) excludes(r *Record) bool {
+	_, hasStart := b.Start(r.Slot.Term)
+	holder := b.TermAt(r.Slot.Number)
+	return holder > r.Slot.Term || (hasStart && holder < r.Slot.Term && r.Saved())
+}
+
+// includes reports whether b shows that a record's term held its slot.
+func (b *Boundaries) includes(chain *manifest.Chain, r *Record) bool {
+	return !b.excludes(r) && b.ends(chain, r.Slot.Term) && (b.TermAt(r.Slot.Number) == r.Slot.Term || r.dated(chain))
 }
 
 // after returns the first listed term after the given one, or 0.
@@ -69,12 +81,6 @@ func (b *Boundaries) ends(chain *manifest.Chain, term uint64) bool {
 	return err == nil && later.ForcedFrom != 0
 }
 
-// GoesOn reports whether a verified record may be that of a term which votes on while its handover waits. begun is the newest
-// term that the caller has ever seen begin. A caller that could forget that must not ask: a former quorum's thief would have a say again.
-func (r *Record) GoesOn(chain *manifest.Chain, begun uint64) bool {
-	return !Overridden(chain, r.Slot) && r.Slot.Term >= begun && !chain.Latest().Authorities[r.Slot.Authority].Retired && r.trusted(chain)
-}
-
 // Overridden reports whether a later term may have been forced to begin by a slot.
 func Overridden(chain *manifest.Chain, slot Slot) bool {
 	for _, term := range chain.Terms(slot.Authority) {
@@ -88,10 +94,32 @@ func Overridden(chain *manifest.Chain, slot Slot) bool {
 	return false
 }
 
-// trusted reports whether a quorum committed to the record with keys that no manifest has replaced or revoked.
+// Word is what some members of a term have signed about a slot.
+type Word struct {
+	Slot    Slot
+	Members wire.Bits
+}
+
+// GoesOn reports whether a term that votes on while its handover waits vouches for a verified record: as its own, or by its boundaries, if b is
+// those. It returns that word. begun is the newest term that the caller has ever seen begin. A caller that could forget that must not ask:
+// a former quorum's thief would have a say again.
+func (b *Boundaries) GoesOn(chain *manifest.Chain, r *Record, begun uint64) (Word, bool) {
+	word := Word{r.Slot, r.Committed.Members}
+	if b.Last().Term > r.Slot.Term && b.includes(chain, r) {
+		word = Word{Slot{r.Slot.Authority, b.Last().Term, r.Slot.Number}, b.Signed.Members}
+	}
+	vouched := !Overridden(chain, word.Slot) && word.Slot.Term >= begun && !chain.Latest().Authorities[r.Slot.Authority].Retired && word.trusted(chain)
+	return word, vouched && (!whileRetired(chain, r.Slot) || r.trusted(chain))
+}
+
 func (r *Record) trusted(chain *manifest.Chain) bool {
-	a, err := Of(chain, r.Slot)
-	return err == nil && a.IsQuorum(a.Trusted(chain, r.Committed.Members))
+	return Word{r.Slot, r.Committed.Members}.trusted(chain)
+}
+
+// trusted reports whether a quorum gave the word with keys that no manifest has replaced or revoked.
+func (w Word) trusted(chain *manifest.Chain) bool {
+	a, err := Of(chain, w.Slot)
+	return err == nil && a.IsQuorum(a.Trusted(chain, w.Members))
 }
 
 // Trusted returns those of some members whose keys in this term the newest manifest still trusts.
@@ -118,6 +146,11 @@ func InOffice(chain *manifest.Chain, id manifest.AuthorityID, term uint64) bool 
 func afterRetirement(chain *manifest.Chain, slot Slot) bool {
 	date, retired, err := chain.Retirement(slot.Authority, slot.Term)
 	return retired && (err != nil || chain.Latest().Authorities[slot.Authority].SlotStart(slot.Number).After(date))
+}
+
+// whileRetired reports whether a slot began after its term's retirement, and before any manifest that brought the authority back.
+func whileRetired(chain *manifest.Chain, slot Slot) bool {
+	return afterRetirement(chain, slot) && unreplaced(chain, slot)
 }
 
 // unreplaced reports whether the manifests alone show that no later term can have begun by a slot.
@@ -148,7 +181,7 @@ func (m *Motion) Expires(chain *manifest.Chain) time.Time {
 	if InOffice(chain, id, m.Slot.Term) {
 		return m.Deadline(chain).Add(m.ValidFor)
 	}
-	if afterRetirement(chain, m.Slot) && unreplaced(chain, m.Slot) {
+	if whileRetired(chain, m.Slot) {
 		return m.Opened
 	}
 	limit := chain.Latest().Authorities[id].MaxValidity

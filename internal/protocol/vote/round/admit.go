@@ -45,25 +45,25 @@ func (t *terms) admits(record *tally.Record) error {
 	if a != nil && a.slots[number] != nil && a.slots[number].witnessed(record) {
 		return nil
 	}
-	if t.goesOn(record) && (t.vouchedByNewest(record) || (a != nil && a.takesPartIn(record.Slot))) {
+	if word, ok := t.goesOn(record); ok && (t.vouchedByNewest(word) || (a != nil && a.takesPartIn(word.Slot))) {
 		return nil
 	}
 	return err
 }
 
-func (t *terms) goesOn(record *tally.Record) bool {
-	return record.GoesOn(t.env.Chain, t.certified.Last().Term)
+func (t *terms) goesOn(record *tally.Record) (tally.Word, bool) {
+	return t.certified.GoesOn(t.env.Chain, record, t.certified.Last().Term)
 }
 
-// vouchedByNewest reports whether an honest voter of the newest term has committed to a record, under the key that it has there.
-func (t *terms) vouchedByNewest(record *tally.Record) bool {
-	own, err := tally.Of(t.env.Chain, record.Slot)
+// vouchedByNewest reports whether an honest voter of the newest term has given a word, under the key that it has there.
+func (t *terms) vouchedByNewest(word tally.Word) bool {
+	own, err := tally.Of(t.env.Chain, word.Slot)
 	newest, newestErr := t.Log(t.id).Newest()
 	if err != nil || newestErr != nil {
 		return false
 	}
 	var members wire.Bits
-	for at := range own.Trusted(t.env.Chain, record.Committed.Members).All() {
+	for at := range own.Trusted(t.env.Chain, word.Members).All() {
 		if member, votes := newest.Member(own.Members[at].Host); votes {
 			members.Add(member)
 		}
@@ -82,7 +82,11 @@ func (a *authority) takesPartIn(slot tally.Slot) bool {
 func (s *Service) Confirmed(record *tally.Record) bool {
 	t := s.termsOf(record.Slot.Authority)
 	err := t.certified.Judge(s.env.Chain, record)
-	return err == nil || (errors.Is(err, tally.ErrNoBoundary) && t.goesOn(record))
+	if !errors.Is(err, tally.ErrNoBoundary) {
+		return err == nil
+	}
+	_, goesOn := t.goesOn(record)
+	return goesOn
 }
 
 // Evidence returns a record as programs get it: with all that a verifier needs besides the manifests.

@@ -29,6 +29,7 @@ const (
 	CallAskTerms                     // Tells the same, and asks for whatever is newer.
 	CallMayStop                      // Asks a term's voters to sign that they could stop at Slot, which promises nothing.
 	CallMayStart                     // Asks a new term's voters to sign that they are there.
+	CallMayVote                      // Asks for the same, of those alone that would vote in that term though a later one waits.
 	numCallKinds
 )
 

@@ -23,7 +23,7 @@ type driver struct {
 	// putOff holds the calls of other drivers that came while this host was catching up.
 	putOff []putOffCall
 	// probes collect the readiness that a stop needs.
-	probes [2]*signedShares
+	probes []*signedShares
 }
 
 type putOffCall struct {
@@ -73,8 +73,7 @@ func (a *authority) driveSoon() {
 func (a *authority) driveAfter(pause time.Duration, place int) {
 	d := &a.driver
 	d.step.stop()
-	d.probes[0].stop()
-	d.probes[1].stop()
+	d.stopProbes()
 	if d.timer != nil {
 		d.timer.Stop()
 	}
@@ -99,7 +98,7 @@ func (a *authority) giveUpAfter(wait time.Duration, newest tally.Agreement) {
 
 // drive makes one attempt. A term that is forced, or has begun without a certificate, needs no stop.
 func (a *authority) drive(newest tally.Agreement) {
-	d, t := &a.driver, a.terms
+	t := a.terms
 	a.giveUpAfter(2*pace(newest), newest)
 	if start, waits := a.forcedStart(); waits {
 		a.certifyStart(newest, start, t.handovers())
@@ -110,26 +109,66 @@ func (a *authority) drive(newest tally.Agreement) {
 		a.certifyStart(newest, t.starts.Slot(), t.handovers())
 		return
 	}
-	term := max(begun.Term, t.first())
-	ready, waiting := &tally.Readiness{Number: a.nextStop(newest)}, len(d.probes)
-	for i, probe := range []struct {
-		kind   CallKind
-		term   uint64
-		signed *tally.Certificate
-	}{{CallMayStop, term, &ready.Old}, {CallMayStart, t.next(term), &ready.Next}} {
-		electorate, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: probe.term, Number: ready.Number})
-		if err != nil {
-			return
+	a.probe(newest, max(begun.Term, t.first()))
+}
+
+// probe collects the readiness that a term's stop needs. Voters that started after the next term was replaced give it no votes,
+// so a term that works is stopped only for one that would vote, or for a queue that can be passed to its end.
+func (a *authority) probe(newest tally.Agreement, term uint64) {
+	ready, next := &tally.Readiness{Number: a.nextStop(newest)}, a.terms.next(term)
+	ask := func(kind CallKind, voters, successor uint64, done func(tally.Certificate)) {
+		if electorate, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: voters, Number: ready.Number}); err == nil {
+			call, digest := &Call{Kind: kind, Slot: electorate.Slot, Boundaries: a.terms.certified}, electorate.ReadyDigest(a.env.Chain, successor)
+			a.driver.probes = append(a.driver.probes, a.newCaller(electorate, 2*pace(newest)).certify(call, digest, func(int, *Report) {}, done))
 		}
-		call := &Call{Kind: probe.kind, Slot: electorate.Slot, Boundaries: t.certified}
-		d.probes[i] = a.newCaller(electorate, 2*pace(newest)).certify(call, electorate.ReadyDigest(a.env.Chain, t.next(term)), func(int, *Report) {}, func(signed tally.Certificate) {
-			*probe.signed = signed
-			waiting--
-			if waiting == 0 {
+	}
+	note := func(in *tally.Certificate) func(tally.Certificate) {
+		return func(signed tally.Certificate) {
+			*in = signed
+			if len(ready.Old.Members) > 0 && len(ready.Next.Members) > 0 {
+				a.driver.stopProbes()
 				a.certifyStop(newest, term, ready)
 			}
-		})
+		}
 	}
+	ask(CallMayStop, term, next, note(&ready.Old))
+	var pass func(onward []uint64)
+	pass = func(onward []uint64) {
+		if len(onward) == 0 {
+			ask(CallMayStart, next, next, note(&ready.Next))
+		} else {
+			ask(CallMayStart, onward[0], onward[0], func(tally.Certificate) { pass(onward[1:]) })
+		}
+	}
+	onward := a.otherHostsAfter(next)
+	if len(onward) > 0 {
+		ask(CallMayVote, next, next, note(&ready.Next))
+	}
+	pass(onward)
+}
+
+// maxOnward is how many queued terms one attempt has the time to ask.
+const maxOnward = 4
+
+// otherHostsAfter returns the terms after one that do not have the hosts of the term before them: the first few, and the last.
+func (a *authority) otherHostsAfter(term uint64) (later []uint64) {
+	var last []core.HostID
+	for first := term; term != 0; term = a.terms.next(term) {
+		if electorate, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term}); err == nil {
+			if term != first && !slices.Equal(last, electorate.HostIDs()) {
+				later = append(later[:min(len(later), maxOnward-1)], term)
+			}
+			last = electorate.HostIDs()
+		}
+	}
+	return later
+}
+
+func (d *driver) stopProbes() {
+	for _, probe := range d.probes {
+		probe.stop()
+	}
+	d.probes = nil
 }
 
 // nextStop returns the slot at which to stop a term. The margin lets both certificates be made before it begins, so that no slot is lost.

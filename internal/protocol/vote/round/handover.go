@@ -209,7 +209,7 @@ func (a *authority) onProbe(req request, c *Call) {
 	own, ok := a.askedToHandOver(req, c)
 	switch {
 	case !ok:
-	case c.Kind == CallMayStart:
+	case c.Kind == CallMayStart, c.Kind == CallMayVote && !a.mayHaveStopped(c.Slot.Term):
 		a.offerToStart(req, own)
 	case c.Kind == CallMayStop && a.mayStop(own):
 		a.replyOnceSynced(req, own, own.ReadyDigest(a.env.Chain, a.terms.next(c.Slot.Term)))

@@ -135,7 +135,7 @@ func (s *Service) onCall(req request) {
 			a.onceCaughtUp(req, c, a.onStop)
 		case CallStart:
 			a.onceCaughtUp(req, c, a.onStart)
-		case CallMayStop, CallMayStart:
+		case CallMayStop, CallMayStart, CallMayVote:
 			a.onceCaughtUp(req, c, a.onProbe)
 		case CallOutcome:
 			a.offerFrom(req.Caller, c.Record(), func() {})

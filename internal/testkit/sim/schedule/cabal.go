@@ -151,7 +151,7 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 		signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.EndorseDigest(call.View, call.Value.Hash()))
 	case round.CallCommit:
 		signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.ClosingDigest(c.w.chain, call.Lock()))
-	case round.CallMayStop, round.CallMayStart, round.CallStop, round.CallStart:
+	case round.CallMayStop, round.CallMayStart, round.CallMayVote, round.CallStop, round.CallStart:
 		if digest, ok := b.handoverDigest(c.w.chain, call); ok {
 			signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), digest)
 		}

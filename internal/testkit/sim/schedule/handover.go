@@ -11,7 +11,7 @@ import (
 )
 
 func (q *question) handsOver() bool {
-	return slices.Contains([]round.CallKind{round.CallMayStop, round.CallMayStart, round.CallStop, round.CallStart}, q.kind)
+	return slices.Contains([]round.CallKind{round.CallMayStop, round.CallMayStart, round.CallMayVote, round.CallStop, round.CallStart}, q.kind)
 }
 
 // handoverDigest returns what a call of a handover asks voters to sign.
@@ -20,7 +20,7 @@ func (b *book) handoverDigest(chain *manifest.Chain, c *round.Call) (keys.Hash, 
 	switch c.Kind {
 	case round.CallMayStop:
 		return b.ReadyDigest(chain, successor), true
-	case round.CallMayStart:
+	case round.CallMayStart, round.CallMayVote:
 		return b.ReadyDigest(chain, c.Slot.Term), true
 	case round.CallStop:
 		return b.StopDigest(chain, successor), true

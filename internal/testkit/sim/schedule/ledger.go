@@ -88,7 +88,7 @@ func (q *question) String() string {
 		return "a stop"
 	case round.CallStart:
 		return "a start"
-	case round.CallMayStop, round.CallMayStart:
+	case round.CallMayStop, round.CallMayStart, round.CallMayVote:
 		return "its readiness"
 	}
 	return fmt.Sprintf("a report of view %d and rank %d for %d restarted hosts", q.view, q.rank, len(q.nonces))
@@ -196,7 +196,7 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 		q.justified = q.justified || b.allows(c)
 	case round.CallCommit:
 		b.ask(c, question{digest: b.ClosingDigest(l.w.chain, c.Lock())})
-	case round.CallMayStop, round.CallMayStart, round.CallStop, round.CallStart:
+	case round.CallMayStop, round.CallMayStart, round.CallMayVote, round.CallStop, round.CallStart:
 		if digest, ok := b.handoverDigest(l.w.chain, c); ok {
 			b.ask(c, question{digest: digest}).callers.Add(int(env.Self))
 		}

@@ -1,0 +1,101 @@
+package round_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// queued has hosts 0 to 3 vote in the first term. A term for the given voters waits, and then one for hosts 8 and 9, which are down.
+func queued(t *testing.T, suite keys.Suite, absent func(*world), second ...manifest.AgentID) *world {
+	body := sim.Layout(complete(10))
+	a := &body.Authorities[0]
+	a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{0}, nil
+	w := worldOf(t, sim.Options{Body: body, Suite: suite})
+	w.Hosts[8].Crash()
+	w.Hosts[9].Crash()
+	absent(w)
+	for _, voters := range [][]manifest.AgentID{second, {8, 9}} {
+		chain := w.publish(0, func(b *manifest.Body) { b.Authorities[0].Voters = voters })
+		for _, h := range w.Hosts[4:8] {
+			if h.Node != nil {
+				h.Install(chain)
+			}
+		}
+	}
+	w.Run(3 * period)
+	return w
+}
+
+func TestNoTermIsStoppedForOneThatCanOnlyWait(t *testing.T) {
+	w := queued(t, sim.Cheap, func(w *world) {
+		w.Hosts[4].Crash()
+		w.Hosts[5].Crash()
+	}, 0, 1, 4, 5)
+	for _, step := range []struct {
+		started []int
+		term    uint64
+	}{{[]int{4, 5}, 1}, {[]int{8, 9}, 3}} {
+		for _, host := range step.started {
+			w.Hosts[host].Chain = w.Hosts[0].Chain
+			w.restart(host, nil)
+		}
+		w.Run(15 * period)
+		if term := w.savesIn(0); term != step.term {
+			t.Fatalf("with hosts %v up, a round is saved in term %d, want %d", step.started, term, step.term)
+		}
+	}
+}
+
+func TestOrderStaysInForceWhenAQueuedTermBeginsAndAnotherWaits(t *testing.T) {
+	w := queued(t, keys.Standard, func(w *world) { w.Partition(4, 5, 6, 7) }, 4, 5, 6, 7)
+	q := question("shed")
+	q.ValidFor = 10 * time.Minute
+	w.nextSlot()
+	slot := sure(w.try(0, q)).Motion.Slot.Number
+	record := w.want(round.Saved, slot, period, 0).Record
+	w.Heal()
+	w.Run(10 * period)
+	w.wantTerm(2)
+	for _, host := range []int{0, 5} {
+		actuator := w.verifier(host)
+		actuator.Remember("main", 2)
+		if err := w.allows(actuator, record.Encode()); err != nil || w.known(host, slot).Record == nil || !w.Hosts[host].Node.Rounds.Confirmed(record) {
+			t.Errorf("host %d lacks the order, or it is none: %v", host, err)
+		}
+		if w.allows(actuator, w.thief().record(w.slot()).Encode()) == nil {
+			t.Errorf("host %d shows that the first term still holds the present slot", host)
+		}
+		actuator.Remember("main", 3)
+		if w.allows(actuator, record.Encode()) == nil {
+			t.Errorf("the boundaries of a term that has ended count on host %d", host)
+		}
+	}
+}
+
+func TestTallyOfAnAuthorityThatCameBackVerifiesAfterItsKeysAreRotated(t *testing.T) {
+	w := realPilot(t)
+	w.publish(0, retire)
+	w.Run(3 * period)
+	between := w.thief().record(w.slot())
+	w.Run(3 * period)
+	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind != round.CallMayStop }
+	w.publish(0, func(b *manifest.Body) { b.Authorities[0].Retired = false })
+	w.Run(2 * period)
+	record := w.want(round.Saved, w.propose(0), period, 0).Record
+	w.tap = nil
+	w.Run(5 * period)
+	w.rekey(7, true, 1, 2)
+	w.Run(5 * period)
+	for r, genuine := range map[*tally.Record]bool{record: true, between: false} {
+		if _, err := w.verifier(0).Outcome(r.Encode()); (err == nil) != genuine || r.Slot.Term != 1 {
+			t.Errorf("of slot %v: %v", r.Slot, err)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# PA2: an order lost its force when a queued term began and another still waited
+
+State: fixed
+
+Found by a model-run check of clients' records under changing manifests. Hosts called the tally `unconfirmed`, and the new voters could not read it.
+
+**Cause.** The rule of [FR1](FR1-no-order-while-a-handover-waits.md) took a waiting term's records, and not its boundaries.
+
+**Fix.** Both count on the same terms: a quorum has signed with keys that are still trusted, and no later term has been seen to begin. Such boundaries can vouch for a record, and never refuse one.
+
+**Test.** `TestOrderStaysInForceWhenAQueuedTermBeginsAndAnotherWaits`.
+
+**Cost.** None.
