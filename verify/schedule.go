@@ -62,7 +62,8 @@ func (n *Network) Expires(o *Outcome) time.Time {
 		return o.Expires
 	}
 	m := tally.Motion{Slot: tally.Slot{Authority: id, Term: o.Manifest, Number: o.Slot}, Opened: o.Opened}
-	if tally.Overridden(n.chain, m.Slot) {
+	b, bounded := n.boundaries.Load(id) // A forced term may have begun later than the operator asked.
+	if tally.Overridden(n.chain, m.Slot) && (!bounded || b.(*tally.Boundaries).TermAt(o.Slot) > o.Manifest) {
 		return o.Opened
 	}
 	m.ValidFor = o.Expires.Sub(m.Deadline(n.chain))

@@ -223,7 +223,7 @@ func (a *Actuator) Run(ctx context.Context, act Action) error {
 			if err := a.saveOver(); err != nil {
 				return err
 			}
-			if read && caughtUp != nil {
+			if read && caughtUp != nil && !a.holdsBriefly() {
 				caughtUp()
 				caughtUp = nil
 			}

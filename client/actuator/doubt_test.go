@@ -1,7 +1,10 @@
 package actuator_test
 
 import (
+	"context"
 	"errors"
+	"log/slog"
+	"sync"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -50,6 +53,21 @@ func (r *running) wantNone(wait time.Duration) {
 		r.t.Fatalf("order %s is handed over: %+v", order.ID, order)
 	case <-time.After(wait):
 	}
+}
+
+// onBegun is a log that stalls where an order has been recorded as begun.
+type onBegun struct {
+	slog.Handler
+	stall func()
+}
+
+func (l onBegun) WithAttrs([]slog.Attr) slog.Handler { return l }
+
+func (l onBegun) Handle(_ context.Context, line slog.Record) error {
+	if line.Message == "order begun" {
+		l.stall()
+	}
+	return nil
 }
 
 var errJammed = errors.New("the breaker is stuck")
@@ -168,6 +186,33 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 			if !r.finish(h.older).Unsure {
 				t.Error("it has no mark")
 			}
+		},
+		"an order that a stall holds up after it is recorded is marked by what has come since": func(t *testing.T, s *ticking) {
+			config := s.config()
+			config.Now, config.Log = s.trueTime, slog.New(onBegun{config.Log.Handler(), sync.OnceFunc(func() {
+				s.until(h.last)
+				time.Sleep(2 * time.Second)
+				s.with(func() { s.latest, s.listed = h.newer, h.rounds })
+			})})
+			r := run(t, config)
+			s.until(h.older)
+			s.send(h.older)
+			if order := <-r.orders; !order.Superseded {
+				t.Errorf("got %+v", order)
+			}
+		},
+		"a start is not caught up on while it holds an order": func(t *testing.T, s *ticking) {
+			time.Sleep(10 * time.Second)
+			s.stalls, s.latest, s.listed = true, h.older, []*client.Result{h.older}
+			config, caughtUp := s.config(), make(chan struct{}, 1)
+			config.Now, config.CaughtUp = s.trueTime, func() { caughtUp <- struct{}{} }
+			r := run(t, config)
+			r.begin(h.older)
+			if len(caughtUp) > 0 {
+				t.Fatal("it was, before the order came")
+			}
+			r.answer <- nil
+			<-caughtUp
 		},
 		"a start finds an order behind one that has expired, with no listing": func(_ *testing.T, s *ticking) {
 			s.until(h.brief)

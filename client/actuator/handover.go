@@ -23,6 +23,8 @@ type waiting struct {
 	resumed bool
 	// reported is set while it seems to have expired, and the program has been told.
 	reported bool
+	// held is set while it waits for word of newer ones.
+	held bool
 	// current asks, while it is held, whether all newer orders are known.
 	current question
 }
@@ -59,10 +61,11 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 		order = a.describe(ctx, w)
 		order.Unsure = !order.Superseded && (order.Unsure || err != nil)
 		if err != nil && !order.Superseded && (w.resumed || (doubted && !order.Interrupted)) && a.hold(ctx, w) {
-			w.tried = time.Now()
+			w.tried, w.held = time.Now(), true
 			return nil
 		}
 	}
+	asked := time.Now()
 	if ctx.Err() != nil { // Were it recorded as begun, the next start would hold it as one that may be half done.
 		return ctx.Err()
 	}
@@ -85,6 +88,14 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 	}
 	order.Interrupted = order.Interrupted || doubted
 	log.Info("order begun", "superseded", order.Superseded, "interrupted", order.Interrupted, "unsure", order.Unsure)
+	if !order.Superseded && age(asked) > justNow { // The disk or the log was slow, or the program was paused.
+		err := a.askForNewer(ctx, w)
+		since := a.describe(ctx, w)
+		order.Superseded, order.Unsure = since.Superseded, !since.Superseded && (since.Unsure || err != nil)
+		if inForce.Err() != nil {
+			return ctx.Err()
+		}
+	}
 	failure := act(inForce, order)
 	if failure != nil {
 		log.Warn("order failed, and will be tried again", "error", failure)
@@ -122,7 +133,7 @@ func (a *Actuator) begin(w *waiting, order Order) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := w.record
-	w.resumed, w.reported, w.current.yes = false, false, time.Time{}
+	w.resumed, w.reported, w.held, w.current.yes = false, false, false, time.Time{}
 	if r.Begun != nil && r.Superseded == order.Superseded && !r.Lapsed {
 		return nil
 	}

@@ -41,6 +41,18 @@ func (a *Actuator) hold(ctx context.Context, w *waiting) bool {
 	return true
 }
 
+// holdsBriefly reports whether an order is held that is about to come. One that waits for an absent host or quorum may never.
+func (a *Actuator) holdsBriefly() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, w := range a.waiting {
+		if w.held && age(a.greeted) < heardFor && time.Since(w.found) < 2*patience {
+			return true
+		}
+	}
+	return false
+}
+
 // ask needs a.mu.
 func (a *Actuator) ask(ctx context.Context, q *question, within time.Duration, answer func(context.Context) bool) {
 	if q.running {

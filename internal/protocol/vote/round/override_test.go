@@ -30,6 +30,20 @@ func TestOverrideThatComesLateUndoesNoTally(t *testing.T) {
 	w.wantTerm(2)
 }
 
+func TestOverrideThatComesLateEndsNoOrder(t *testing.T) {
+	w := realPilot(t)
+	w.Partition(7)
+	w.publish(7, func(b *manifest.Body) { b.Authorities[0].ForcedFrom = w.slot() + 1 })
+	w.Run(2 * period)
+	record := w.want(round.Saved, w.propose(0), period, 0).Record
+	w.Heal()
+	w.Run(5 * period)
+	network := w.verifier(0)
+	if order := sure(network.Outcome(record.Encode())); !network.Expires(order).Equal(order.Expires) {
+		t.Errorf("it ends at %v, want %v", network.Expires(order), order.Expires)
+	}
+}
+
 func TestOldVoterStopsAtTheOverrideThoughTheNewTermIsOutOfReach(t *testing.T) {
 	w := twoElectorates(t)
 	w.Partition(4, 5, 6, 7)
