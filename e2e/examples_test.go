@@ -108,16 +108,29 @@ func TestPythonExampleObeysNoOrderThatWasOvertakenDuringAPause(t *testing.T) {
 	}
 }
 
+func TestPythonExampleLetsNoTallyThatIsDatedAheadOvertakeAnOrder(t *testing.T) {
+	t.Parallel()
+	const ahead = `{"outcomes": [{"authority": "main", "slot": 99999999999, "body": "ZmVlZGVyIDc=", "winner": "hold", "opened": "2999-01-01T00:00:00Z"}]}`
+	agent, decide := pythonAgent(t, verifierAfter(t, "echo '"+ahead+"' && exit 3"))
+	decide("hold", "shed")
+	agent.Await("no verdict")
+	decide("shed", "hold")
+	agent.Await("OPENING")
+}
+
+// verifierAfter returns a verifier that first runs each of some commands in place of `qmesh`.
+func verifierAfter(t *testing.T, commands ...string) string {
+	path, script := filepath.Join(t.TempDir(), "verifier"), "#!/bin/sh\n"
+	for i, command := range commands {
+		script += fmt.Sprintf("mkdir \"$0.%d\" 2>/dev/null && %s\n", i, command)
+	}
+	tooltest.Must(0, os.WriteFile(path, fmt.Appendf(nil, "%sexec '%s' \"$@\"\n", script, harness.Build(t, "cmd/qmesh")), 0o700))
+	return path
+}
+
 func TestPythonExampleObeysAnOrderOnceItCanBeJudged(t *testing.T) {
 	t.Parallel()
-	verifier := filepath.Join(t.TempDir(), "verifier")
-	script := fmt.Sprintf(`#!/bin/sh
-mkdir "$0.first" 2>/dev/null && exit 2
-mkdir "$0.second" 2>/dev/null && echo '{"outcomes": [{"unconfirmed": true}]}' && exit 3
-exec '%s' "$@"
-`, harness.Build(t, "cmd/qmesh"))
-	tooltest.Must(0, os.WriteFile(verifier, []byte(script), 0o700))
-	agent, decide := pythonAgent(t, verifier)
+	agent, decide := pythonAgent(t, verifierAfter(t, "exit 2", `echo '{"outcomes": [{"unconfirmed": true}]}' && exit 3`))
 	decide("shed", "hold")
 	agent.Await("OPENING")
 }

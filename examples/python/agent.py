@@ -16,12 +16,13 @@ import socket
 import subprocess
 import time
 from dataclasses import dataclass, field
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 LOW_HERTZ = 49.2
 CANNOT_JUDGE = 2
+CLOCK_ALLOWANCE = timedelta(seconds=5)
 Message = dict[str, Any]
 log = logging.getLogger(__name__)
 
@@ -149,7 +150,10 @@ class Agent:
         body = base64.b64decode(outcome.get("body") or "")
         is_new = body == f"feeder {self.feeder}".encode() and outcome["slot"] > self.last_slot
         if is_new and outcome["winner"] and outcome["authority"] == self.authority:
-            self.last_slot = outcome["slot"]  # A "hold" overtakes an older "shed" too.
+            # A "hold" overtakes an older "shed" too, unless fast clocks have dated it ahead.
+            ahead = datetime.fromisoformat(outcome["opened"]) - datetime.now(UTC)
+            if ahead <= CLOCK_ALLOWANCE:
+                self.last_slot = outcome["slot"]
         if checked.returncode != 0:
             log.info("the breaker stays as it is: %s", report.get("problem", "no verdict"))
         elif not is_new:
