@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -93,7 +96,25 @@ func leaveBranch(command *cobra.Command, folder config.Folder, left, common, kep
 	if err == nil {
 		_, err = fmt.Fprintf(command.OutOrStdout(), "the other branch, from manifest %d on, is now in %s\n", common.Latest().Number+1, aside)
 	}
+	if back := trustedAgain(common.Latest(), left.Latest(), kept.Latest()); err == nil && len(back) > 0 {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "it had shut out the key of %s, which this one trusts: if that was meant, do it again in the next manifest\n", strings.Join(back, ", "))
+	}
 	return err
+}
+
+// trustedAgain names the hosts and operators whose keys the left branch had put out of use, and the kept one has not.
+func trustedAgain(common, left, kept *manifest.Manifest) (names []string) {
+	for at, host := range common.Hosts {
+		if id := manifest.HostID(at); kept.Trusts(id, host.Key) && !left.Trusts(id, host.Key) {
+			names = append(names, strconv.Quote(host.Name))
+		}
+	}
+	for at, key := range common.Operators {
+		if slices.Contains(kept.Operators, key) && !slices.Contains(left.Operators, key) {
+			names = append(names, "operator "+common.OperatorAt(at))
+		}
+	}
+	return names
 }
 
 // checkLater refuses to fill a gap in a folder with other manifests than those that the files behind the gap follow.

@@ -80,6 +80,19 @@ func TestHostLeavesABranchWithItsData(t *testing.T) {
 	})
 }
 
+func TestLeavingABranchNamesTheKeysThatOnlyItHadShutOut(t *testing.T) {
+	mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
+	left := signedAfter(t, mesh, "left", func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true })
+	folder, said := mesh.Folder("a"), &strings.Builder{}
+	tooltest.Must(0, manifestCommand(folder, "install", left...))
+	command := newManifestCommand()
+	command.SetOut(said)
+	command.SetArgs([]string{"install", "--dir", string(folder), "--leave-branch", signedAfter(t, mesh, "right", noChange)[0]})
+	if err := command.Execute(); err != nil || !strings.Contains(said.String(), `had shut out the key of "c"`) {
+		t.Errorf("%v: %s", err, said)
+	}
+}
+
 func TestDataOfATermOnAnotherBranchIsNeverRead(t *testing.T) {
 	mesh := hosttest.New(t, sim.Layout("a-b"))
 	left := signedAfter(t, mesh, "left", func(d *manifest.Draft) { d.Authorities[0].WinPermille = 600 })

@@ -10,4 +10,4 @@ Found by a model-run check of clients' records under changing manifests. Hosts c
 
 **Test.** `TestOrderStaysInForceWhenAQueuedTermBeginsAndAnotherWaits`.
 
-**Cost.** None.
+**Cost.** None. Hosts outside the first term may still not read its tally until the queue has passed: that is [FR3](FR3-rounds-of-a-wait-unreadable.md).

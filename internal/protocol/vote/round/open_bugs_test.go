@@ -205,3 +205,22 @@ func TestFalseShareConvictsItsSender(t *testing.T) {
 		t.Error("bug: it is only left out")
 	}
 }
+
+func TestSavedSlotOutlastsTheRestoreOfEveryDisk(t *testing.T) {
+	w := newWorld(t, 4)
+	var backups []*sim.Disk
+	for _, h := range w.Hosts {
+		backups = append(backups, h.Disk.Copy())
+	}
+	slot := w.want(round.Saved, w.propose(0), period).Slot
+	for _, h := range w.Hosts {
+		h.Crash()
+	}
+	for host, backup := range backups {
+		w.restart(host, backup)
+	}
+	w.Run(time.Minute)
+	if w.slots(2, slot, 1)[0].State == round.Empty {
+		t.Error("bug: it reads empty")
+	}
+}
