@@ -9,3 +9,5 @@ Found by a model-run test of the store, on real hosts. Ten consumed messages and
 **Fix.** A checkpoint gets the last of the reserve only if it frees 256 KiB more than it writes. It is tried again in the same job, and the reserve is taken back at once.
 
 **Test.** `TestOnlyACheckpointThatFreesSpaceGetsTheLastOfTheReserve`.
+
+**Cost.** None that is known.

@@ -12,3 +12,5 @@ The host's log, manifests, keys and sockets have limits too, as has closing. A l
 **Tests.** `TestAReadThatFailsOrHangsRestartsTheHostAndSetsNothingAside`, `TestAHostOnAHungDiskStartsWithoutItsStoreAndGetsItLater`.
 
 **Left.** A disk that hangs in the moment between a checkpoint's reading and bbolt's writing can still hold the process until systemd's watchdog ends it.
+
+**Cost.** Each read of the file passes to another goroutine. That was not measured by itself.

@@ -9,3 +9,5 @@ Found by a model-run test of the store, on real hosts. It logged "address alread
 **Fix.** If the port is in use it closes its own first. If that fails too, it goes back to the old address, says so in `status`, and tries every 10 s.
 
 **Test.** `TestAHostThatGetsASecondAddressListensOnEveryInterface`.
+
+**Cost.** The listener is closed for a moment.

@@ -9,3 +9,5 @@ Found by a model-run test of the store, on real hosts. `status` said "a restart 
 **Fix.** It is reported once, to the operator and with its table to the cores (`Env.RowsLost`), and then deleted.
 
 **Test.** `TestADamagedRowIsReportedOnceWithItsTable`.
+
+**Cost.** None that is known.

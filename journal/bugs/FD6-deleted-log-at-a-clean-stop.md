@@ -9,3 +9,5 @@ Found by a model-run test of the store, on real hosts. Five queued messages were
 **Fix.** An idle store looks every 2 s, and a host that is asked to stop looks once more and makes a checkpoint if it must. An incarnation that failed does not, since it may have left an event half done.
 
 **Test.** `TestALogOrKeysDeletedJustBeforeAStopAreWrittenAgain`.
+
+**Cost.** An idle store looks at its files every 2 s.

@@ -9,3 +9,5 @@ Found by a model-run test of the store, on real hosts. It exited with 2 at every
 **Fix.** `Identity` changes nothing. The host signs with `next.key`, keeps the old key in memory for its terms, says so in `status`, and tries the renaming every 2 s.
 
 **Test.** `TestAHostThatCannotWriteUsesItsNextKeyAndRenamesTheFilesLater`.
+
+**Cost.** None that is known.

@@ -9,3 +9,5 @@ Found by a model-run test of the operator's tools. Five of seven voters are a qu
 **Tests.** `TestPlanCallsAnAuthorityDownWhoseQuorumCannotGiveTheWinningShare`, `TestPlanLeavesOutAHostThatTheOfficeHasRevoked`.
 
 **Left.** Links and hosts are still sized with the revoked hosts in the mesh.
+
+**Cost.** None that is known.

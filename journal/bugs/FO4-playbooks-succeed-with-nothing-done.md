@@ -9,3 +9,5 @@ Found by a model-run test of the package and the playbooks, on machines with a r
 **Fix.** Each host is always given the office's newest manifest, and refuses it if it holds another; at the end it must show that number. `postinst` leaves the link, and the role installs whatever is not fully installed.
 
 **Tests.** `.ci/check-fleet`, `.ci/check-package`.
+
+**Cost.** One more command for each host in each run.

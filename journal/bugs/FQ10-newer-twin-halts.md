@@ -13,3 +13,5 @@ Halting the old process at once was rejected: a replayed announcement from a lif
 **Limit.** A newcomer whose clock is behind the old process's start, or whose neighbours have not heard of that process, still counts as the older. One of the two halts, with an alarm.
 
 **Test.** `TestOfTwoProcessesWithOneKeyTheOlderHaltsAndAllAreTold`. It used to expect the wrong one to halt.
+
+**Cost.** A nonce that follows another has 24 random bits fewer.

@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** The actuator opened each chain from the identity, and only compared a hash.
 - **Fix.** It opens the chain trusting the manifest that it has seen, so that one's operators must have signed the way on.
 - **Test.** "a replaced operator signs no way on" in `TestNoOldOrderPassesForANewOne`.
+- **Cost.** The host must give the manifest that the actuator last saw.

@@ -7,3 +7,5 @@ State: fixed
 The cause is that of [KS1](KS1-thief-of-a-retired-key.md). No clock is read now, so all hosts with the same proofs and manifests agree, and the rotation is [refused](KS2-rotated-cheat-votes.md).
 
 **Tests.** `TestRotatedCulpritAlarmsEveryHostUntilItIsReadmitted` and `TestRotationEndsNoQuarantineUnlessTheOperatorAsks`.
+
+**Cost.** None that is known.

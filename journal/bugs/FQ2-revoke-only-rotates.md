@@ -9,3 +9,5 @@ State: fixed
 **Fix.** `--revoke` drops the host, whatever is enrolled (`enrol/keys.go`). The thief has the next key too, so the retired entry names that one, and no later manifest can.
 
 **Test.** `TestRevocationEndsTheNextKeyToo`.
+
+**Cost.** None that is known.

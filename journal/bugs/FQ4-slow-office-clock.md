@@ -7,3 +7,5 @@ State: fixed
 The cause is that of [KS1](KS1-thief-of-a-retired-key.md): the draft's date was compared with a host's clock. No clock is read now, and the rotation is [refused](KS2-rotated-cheat-votes.md).
 
 **Tests.** `TestConvictedKeyIsNotRotatedWhateverTheOfficesClock` and `TestRotationEndsNoQuarantineUnlessTheOperatorAsks`.
+
+**Cost.** See [KS1](KS1-thief-of-a-retired-key.md).

@@ -9,3 +9,5 @@ State: fixed
 **Fix.** It only reads. Both keys have the same credentials.
 
 **Test.** `TestPrintingACredentialLeavesARotationToTheHost`.
+
+**Cost.** None that is known.

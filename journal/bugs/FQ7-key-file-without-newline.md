@@ -9,3 +9,5 @@ State: fixed
 **Fix.** Whatever is appended to a key file begins on a new line, also at a rotation.
 
 **Test.** `TestReplacementsKeepAKeyFileThatHasLostItsLastNewline`.
+
+**Cost.** None that is known.

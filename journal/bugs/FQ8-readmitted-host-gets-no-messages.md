@@ -9,3 +9,5 @@ State: fixed
 **Fix.** Since [KS1](KS1-thief-of-a-retired-key.md) a quarantine ends only with a new key, whose announcement spreads as any other.
 
 **Test.** `TestAllHostsLearnTheAnnouncementOfAHostThatIsReadmittedLater`.
+
+**Cost.** None that is known.

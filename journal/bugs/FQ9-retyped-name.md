@@ -9,3 +9,5 @@ State: fixed
 **Fix.** `enrol.CheckNew` compares new names of hosts, agents and authorities with all that were in use in the last manifest. `manifest verify` leaves that out, so old chains keep their verdict.
 
 **Test.** `TestRetypedNameRetiresNothing`.
+
+**Cost.** Changing only the case of a name takes two manifests.

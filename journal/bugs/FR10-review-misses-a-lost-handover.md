@@ -9,3 +9,5 @@ State: fixed
 **Fix.** It names each authority whose old electorate keeps no quorum, once the hosts that the draft retires, strands or rebuilds are gone, unless the handover is forced. It cannot see which hosts are down.
 
 **Test.** `TestTheRiskOfAChangeComesBeforeTheRest`.
+
+**Cost.** None that is known.

@@ -8,3 +8,5 @@ Found by model-run tests of rounds and of the record. A host took a replaced ter
 
 **What is left.** If the old and the new electorate share less than a third of the new one, a host outside the old term reads such a round only after the handover.
 It sees the same bytes as when a former quorum has been stolen and it has not heard of the handover. Taking them would give that slot two outcomes.
+
+**Cost.** See FR1.

@@ -13,3 +13,5 @@ Found by model-run tests of rounds, the record and the operator's tools.
 
 **What is left.** If over a third of a retired authority's keys are then replaced or revoked, its rounds from after the retirement's date cannot be told from a thief's. Only the operator
 could sign the last slot, and manifests have no field for that.
+
+**Cost.** Archive indexes carry manifests and boundaries.

@@ -10,3 +10,5 @@ Found by a model-run test of rounds. Idle slots that had read `empty` read `catc
 A wrong `empty` then takes that host's lost disk and liars that hide the tally. Those are over a third of the electorate, where nothing is promised.
 
 **Test.** `TestIdleSlotsReadEmptyAfterARestartOfALargeHost`.
+
+**Cost.** None that is known.

@@ -8,3 +8,5 @@ every later overdue round. And running rounds were dropped from memory with thei
 **Fix.** The bound is by term, and counts only slots whose time is up (`round/backlog.go`). Running rounds need none: there is one a period at most.
 
 **Tests.** `TestStrandedSlotsKeepNoSlotOfTheNextTermOverdue` and `TestRunningRoundIsKeptHoweverManyFollowIt`.
+
+**Cost.** None that is known.

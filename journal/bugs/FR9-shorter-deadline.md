@@ -9,3 +9,5 @@ Found by a model-run test of pruning.
 **Fix.** They go by the longest deadline of any term whose rounds may still be running.
 
 **Test.** `TestShorterDeadlineLetsNoReadEndARunningRound`.
+
+**Cost.** After a deadline is shortened, slots read `empty` as late as before, until the old term has ended.

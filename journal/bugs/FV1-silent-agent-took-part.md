@@ -7,3 +7,5 @@ Found by a model-run test of the console, in Chromium. Its host had answered the
 **Fix.** `why` says that the hosts answered, that the tally does not show whether their agents voted, and names those.
 
 **Test.** `TestAnAgentWhoseBallotTheTallyLacksIsNamedAndNotSaidToHaveTakenPart`.
+
+**Cost.** None that is known.

@@ -9,3 +9,5 @@ Found by a model-run test of the console, in Chromium. One motion's retries in a
 **Tests.** `TestOneMotionsRetriesShowNoPace`, `TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped`.
 
 **Wrong guess.** Counting only saved rounds missed a regular proposer that stopped during an outage.
+
+**Cost.** None that is known.

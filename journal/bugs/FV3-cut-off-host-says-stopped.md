@@ -7,3 +7,5 @@ Found by a model-run test of the console, in Chromium. It counted every other ho
 **Fix.** With no link up, the console and `status` say that it may have stopped.
 
 **Test.** `TestAHostThatHearsNobodyClaimsNeitherThatVotingHasStoppedNorThatItCanVote`.
+
+**Cost.** None that is known.

@@ -9,3 +9,5 @@ Found by a model-run test of the console, in Chromium. Its only neighbour had be
 **Fix.** It excuses only that network.
 
 **Test.** `TestAHostThatHearsNobodyClaimsNeitherThatVotingHasStoppedNorThatItCanVote`.
+
+**Cost.** None that is known.

@@ -7,3 +7,5 @@ Found by a model-run test of the console, in Chromium. With a deadline of severa
 **Fix.** An overtaken round joins the stretches beside it, or begins one.
 
 **Test.** `TestRoundsThatEndAfterLaterOnesAreInTheIncidents`.
+
+**Cost.** None that is known.

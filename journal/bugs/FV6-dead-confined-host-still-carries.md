@@ -7,3 +7,5 @@ Found by a model-run test of the console, in Chromium. A host has one state, the
 **Fix.** Its view has `down` beside the state. The console, the concerns and the metrics count it as down too.
 
 **Test.** `TestAnOpenPanelFollowsTheHostsAroundIt`.
+
+**Cost.** None that is known.

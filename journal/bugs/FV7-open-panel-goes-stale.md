@@ -7,3 +7,5 @@ Found by a model-run test of the console, in Chromium. The console read it once,
 **Fix.** It reads it again whenever the manifest or the troubled hosts change.
 
 **Test.** `TestAnOpenPanelFollowsTheHostsAroundIt`.
+
+**Cost.** None that is known.

@@ -7,3 +7,5 @@ Found by a model-run test of the console, in Chromium. **Fixes.** Another networ
 **Kept.** A quote within an id is still shown with a backslash. Without it, an id could end its own quotation and forge the rest of a finding.
 
 **Tests.** `TestTheConsoleOutlastsAHugeCredentialAndAnotherNetworkAtItsAddress`, `TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped`.
+
+**Cost.** None that is known.

@@ -6,3 +6,5 @@ Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md), which fe
 endorsed and committed in that term, and calls and replies travel under the present key.
 
 **Fix.** A host opens and votes with its term's key, if it is active and that key is not convicted. `TestRotatedHostOpensAndVotesWhileAHandoverWaits` shows it.
+
+**Cost.** None that is known.

@@ -9,3 +9,5 @@ The old term's orders are obeyed during the wait ([FR1](FR1-no-order-while-a-han
 
 **What is left.** After a real endorsement the term still ends only when that slot has passed, or by an override, which voids the far tally. The way out is a manifest that names the spent slots,
 which the old term keeps and the new one never opens. That changes the manifest and every verifier, and was not tried.
+
+**Cost.** See FH10.

@@ -8,3 +8,5 @@ Known from [empty-slots.md](../empty-slots.md). Voters that might have lost an u
 
 **What is left.** The slots of the blackout itself read `catching up` for as long as it lasted, or until a newer manifest comes. A blackout and a jump of all
 clocks are the same input to a host, so that is the true answer.
+
+**Cost.** One more sync in each round.

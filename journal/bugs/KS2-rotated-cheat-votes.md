@@ -15,3 +15,5 @@ A host with an empty disk gets the same manifests and the same proof in both. If
 A certificate of two thirds of the mesh for each rotation was considered. It shuts out honest successors while a third is down.
 
 **Tests.** `TestRotationEndsNoQuarantineUnlessTheOperatorAsks`, `TestConvictedKeyIsNotRotatedWhateverTheOfficesClock`, `TestProofThatComesAfterARotationStandsUntilTheReadmission`, and `.ci/check-fleet`.
+
+**Cost.** The office needs the hosts' proofs, and a rotation can be refused.

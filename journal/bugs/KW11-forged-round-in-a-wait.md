@@ -8,3 +8,5 @@ Known from the threat model. The host was cut off or backed up while the handove
 
 **What has no fix.** If the intruder holds a quorum's *present* keys, and the host hears no honest voter of the new term, it gets the same bytes as in a true wait. There it must
 save the round, since the old term votes until the handover. A host that never got the manifest is in the same place. Rotating or revoking the hosts that leave ends it for all that get that manifest.
+
+**Cost.** See FR1.

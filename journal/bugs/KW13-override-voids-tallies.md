@@ -6,3 +6,5 @@ Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md). The late
 
 **What has no fix.** Old voters that are alive and cut off, without the manifest, see only that others are silent, and must keep voting. To everyone else they look dead, which is
 what the override is for. So both terms can save in a slot after the new start. The old term's tally is then invalid by the boundaries, and the hosts that hold it mark it unconfirmed once they are joined again.
+
+**Cost.** See FH12.

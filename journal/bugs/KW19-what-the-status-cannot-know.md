@@ -11,3 +11,5 @@ Found by a model's reading of the journal. While any host was down, no suspect w
 **Failed attempt.** Showing the suspicion during those two minutes as well blamed a healthy relay at once, in `TestEveryHostNamesTheDeadAndOnlyTheDeadAndRemembersWhoWasMissing`.
 
 **No fix.** A host that takes no part in an authority cannot tell a lie about failed rounds from the truth without following those rounds: a round that no quorum saw leaves nothing but its opener's word. `TestAnOpenersLieAboutFailedRoundsMisleadsNoOutsider` shows that, and is expected to fail. Readiness cannot wait for a quorum: no host of a cold start would become ready, and liars could fail it. `status` says beside it when too few voters are within reach.
+
+**Cost.** A lasting outage can make a healthy relay look suspect.

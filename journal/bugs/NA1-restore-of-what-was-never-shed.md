@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** Every row of a restore was written.
 - **Fix.** See [FG4](FG4-second-restore.md).
 - **Test.** `TestProposalRestoresNothingThatNoOrderHasShed`.
+- **Cost.** None that is known.

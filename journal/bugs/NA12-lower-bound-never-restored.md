@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** Its own rows decided what counts as one.
 - **Fix.** A gateway with no rows counts a lower bound. One that does not act on it still proposes to restore.
 - **Test.** `TestGatewayThatActsOnNoLowerBoundStillProposesToRestoreIt`.
+- **Cost.** None that is known.

@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** It acted on each result in turn.
 - **Fix.** It first takes all that its host has, and goes from the newest.
 - **Test.** `TestPythonExampleObeysNoOrderThatWasOvertakenDuringAPause`.
+- **Cost.** None that is known.

@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** An untrusted message was dropped, and the reading that it contradicted stayed.
 - **Fix.** A retained value that differs voids the reading. One that is dated ahead voids it as a lockout.
 - **Test.** `TestLockoutThatAnUntrustedMessageContradictsCannotBeRead`.
+- **Cost.** None that is known.

@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** One flag stood for the whole subject.
 - **Fix.** The plan notes who has shed each output.
 - **Test.** `TestOperatorsPartialRestoreFreesNoOtherBreaker`.
+- **Cost.** None that is known.

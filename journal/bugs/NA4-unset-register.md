@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** It passed for a larger amount.
 - **Fix.** A device's word for no value is no amount.
 - **Test.** `TestSmallerOrderIsWrittenOnceTheLargerIsGone`.
+- **Cost.** None that is known.

@@ -3,3 +3,5 @@
 State: fixed
 
 The account is in [FM11](FM11-a-mail-stops-for-good.md). The test is `TestCallThatCannotBeSentIsRefusedAtOnce`.
+
+**Cost.** None that is known.

@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** A vote backs every lower step, so the votes for nothing backed the fall.
 - **Fix.** The gateway orders the lowest step that over half of all agents asked for or went below.
 - **Test.** `TestFallingAmountNeedsMostAgentsBehindIt`.
+- **Cost.** None that is known.

@@ -7,3 +7,4 @@ State: fixed
 - **Cause.** The barred order replaced the shed as what was wanted.
 - **Fix.** The shed stays, and the barred order only raises its alarm.
 - **Test.** `TestOperatorsPartialRestoreFreesNoOtherBreaker`.
+- **Cost.** None that is known.

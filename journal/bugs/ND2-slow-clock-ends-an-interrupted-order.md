@@ -10,3 +10,5 @@ The test passed only when the order was handed back before the host had given it
 **Fix.** The state file keeps the order's true expiry. An interrupted order that is not superseded waits for its host's word in any case, so the host's clock is known when it is handed back.
 
 **Test.** "a slow clock does not end an interrupted order early", in that test.
+
+**Cost.** None.

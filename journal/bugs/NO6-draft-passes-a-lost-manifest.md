@@ -9,3 +9,5 @@ State: fixed
 **Fix.** `draft`, `review` and `sign` refuse a folder with a gap, and name the file. `install` fills a gap only with what the next file follows. The loss of the newest file cannot be seen at the office; hosts then refuse the result.
 
 **Test.** `TestOfficeWithALostManifestBeginsNoBranch`.
+
+**Cost.** The office must hold every manifest.

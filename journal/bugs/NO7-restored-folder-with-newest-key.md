@@ -11,3 +11,5 @@ Found by a model-run test of backup and restore. The folder's backup was older t
 **Test.** `TestAHostWhoseKeyIsNewerThanItsManifestsAsksItsNeighbours`.
 
 **Left.** With `data` lost as well, nothing in the folder says who the host's neighbours are. It halts, and says to run `qmesh manifest install`.
+
+**Cost.** Such a host runs its links for up to a minute before it gives up.

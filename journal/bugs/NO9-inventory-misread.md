@@ -11,3 +11,5 @@ State: fixed
 | An `archiver` column with no cell filled removed all archivers | It leaves them as before. A cell that says `no` still counts as an answer |
 
 **Test.** `TestWhatMayBeMeantOtherwiseIsRemarkedOnOrLeftAsBefore`.
+
+**Cost.** `draft` refuses some inventories that it took.

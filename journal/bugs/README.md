@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 220, 160 are fixed, 34 partly fixed and 26 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 241, 189 are fixed, 34 partly fixed and 18 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -107,7 +107,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [FM2](FM2-three-calls-run-a-host-out-of-memory.md) | Three calls within the limits ran a host out of memory | fixed |
 | [FM3](FM3-queued-message-vanishes.md) | A queued message vanished with no gap | **partly fixed** |
 | [FM4](FM4-confirmed-messages-undeliverable.md) | Confirmed messages ended `undeliverable` | **partly fixed** |
-| [FM5](FM5-moved-agent-gets-an-old-message.md) | An agent that was moved back got a consumed message again, unmarked | **partly fixed** |
+| [FM5](FM5-moved-agent-gets-an-old-message.md) | An agent that was moved back got a consumed message again, unmarked | fixed |
 | [FM6](FM6-handed-over-late.md) | A message behind a full socket was handed over after its expiry | fixed |
 | [FM7](FM7-fresh-messages-dropped-as-expired.md) | Fresh messages were dropped as expired | fixed |
 | [FM8](FM8-stalled-receiver-stops-others.md) | One stalled receiver stopped the messages of the other agents on its host | fixed |
@@ -247,11 +247,12 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 
 | | What happened | State |
 | --- | --- | --- |
+| [KL8](KL8-given-up-early-under-overload.md) | Overloaded hosts gave a few messages up before their expiry | **partly fixed** |
 | [NA1](NA1-restore-of-what-was-never-shed.md) | A proposal restored a breaker that no order had opened | fixed |
 | [NA2](NA2-retained-lockout.md) | A lockout that came with the retain flag was ignored | fixed |
 | [NA3](NA3-partial-restore.md) | An operator's partial restore freed the rest for gateways | fixed |
 | [NA4](NA4-unset-register.md) | A register that read 0xFFFF swallowed orders | fixed |
-| [NA5](NA5-abandoned-proposal.md) | A proposal opened after its caller had left, during a pause of its host | **partly fixed** |
+| [NA5](NA5-abandoned-proposal.md) | A proposal opened after its caller had left, during a pause of its host | fixed |
 | [NA6](NA6-bad-motion-breaks-a-shared-conn.md) | One bad motion broke the calls of every agent on a `Conn` | fixed |
 | [NA7](NA7-falling-amount.md) | An amount below otherwise won with one vote | fixed |
 | [NA8](NA8-slow-disk-and-lockout.md) | A close was sent 3 s after its lockout was set | fixed |
@@ -269,17 +270,17 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NC6](NC6-standby-refuses-a-running-id.md) | A standby refused the id of a round that was still open | fixed |
 | [ND1](ND1-comparisons-crowd-out-messages.md) | Comparisons of history crowded out messages, and kept returning voters out | fixed |
 | [ND2](ND2-slow-clock-ends-an-interrupted-order.md) | Under a slow clock, an interrupted order lapses early | fixed |
-| [NG1](NG1-dead-meter-swallows-the-next-shed.md) | With a dead meter, the next sag's shed is never sent | open |
-| [NG2](NG2-close-named-like-a-shed-is-repeated.md) | A close that is named like a shed is repeated after a restore of the state | open |
-| [NG3](NG3-missed-restore-is-forgotten.md) | A smaller shed clears the alarm of a missed restore | open |
-| [NG4](NG4-partial-restore-ends-the-watch.md) | A partial restore stops the read-back of feeders that are still shed | open |
-| [NG5](NG5-upgrade-merges-two-events.md) | After an upgrade in the middle of a sag, the deeper shed is never proposed | open |
-| [NG6](NG6-standby-never-sends-a-first-shed.md) | A standby that takes over never sends a coil's first shed | open |
-| [NG7](NG7-shed-named-like-a-close-is-held.md) | A shed that is named like a close is held back after a restart | open |
-| [NG8](NG8-old-missed-amount-pages-later-events.md) | An old missed amount pages falsely in a later event | open |
+| [NG1](NG1-dead-meter-swallows-the-next-shed.md) | With a dead meter, the next sag's shed is never sent | fixed |
+| [NG2](NG2-close-named-like-a-shed-is-repeated.md) | A close that is named like a shed is repeated after a restore of the state | fixed |
+| [NG3](NG3-missed-restore-is-forgotten.md) | A smaller shed clears the alarm of a missed restore | fixed |
+| [NG4](NG4-partial-restore-ends-the-watch.md) | A partial restore stops the read-back of feeders that are still shed | fixed |
+| [NG5](NG5-upgrade-merges-two-events.md) | After an upgrade in the middle of a sag, the deeper shed is never proposed | fixed |
+| [NG6](NG6-standby-never-sends-a-first-shed.md) | A standby that takes over never sends a coil's first shed | fixed |
+| [NG7](NG7-shed-named-like-a-close-is-held.md) | A shed that is named like a close is held back after a restart | fixed |
+| [NG8](NG8-old-missed-amount-pages-later-events.md) | An old missed amount pages falsely in a later event | fixed |
 | [NH1](NH1-publish-retires-the-last-archivers.md) | `publish` let both archivers go once an authority's voters were gone | fixed |
-| [NH2](NH2-only-voter-waits-for-absent-hosts.md) | A new authority of one voter saves nothing while a standby or an archiver is absent | open |
-| [NH3](NH3-upgraded-heirs-wait-for-old-voters.md) | After an upgrade, a new disk waits for former voters that were switched off | open |
+| [NH2](NH2-only-voter-waits-for-absent-hosts.md) | A new authority of one voter saves nothing while a standby or an archiver is absent | **open** |
+| [NH3](NH3-upgraded-heirs-wait-for-old-voters.md) | After an upgrade, a new disk waits for former voters that were switched off | **open** |
 | [NO1](NO1-override-passes-behind-32-rounds.md) | An old voter installed a forced handover over a tally that it held | fixed |
 | [NO2](NO2-first-archive-on-a-voter.md) | The first `archive` on a voter left out what only the archivers held | fixed |
 | [NO3](NO3-decisions-passes-over-rounds.md) | Three more ways in which `decisions` exited 0 with rounds missing | fixed |
@@ -289,6 +290,26 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NO7](NO7-restored-folder-with-newest-key.md) | A host restored from before its rotation halted as if revoked | fixed |
 | [NO8](NO8-lone-difference-calls-true-files-forged.md) | `verify` called true files forged when the trusted manifest was a lone difference | fixed |
 | [NO9](NO9-inventory-misread.md) | `draft` took three inventories with another meaning, and said nothing | fixed |
-| [NR1](NR1-message-lost-with-a-retired-host.md) | A queued message is lost with no gap when its sender moves and its host is retired | open |
-| [NR2](NR2-follower-misses-an-open-slot.md) | A new follower never gets the outcome of a round that was overdue | open |
-| [NR3](NR3-archive-on-the-opener-stops.md) | `archive` on a round's opener never goes past a slot that cannot close | open |
+| [NR1](NR1-message-lost-with-a-retired-host.md) | A queued message is lost with no gap when its sender moves and its host is retired | fixed |
+| [NR2](NR2-follower-misses-an-open-slot.md) | A new follower never gets the outcome of a round that was overdue | **open** |
+| [NR3](NR3-archive-on-the-opener-stops.md) | `archive` on a round's opener never goes past a slot that cannot close | **open** |
+| [PA1](PA1-queued-term-takes-over-and-cannot-vote.md) | A working term handed over to a queued one whose voters gave no votes | fixed |
+| [PA2](PA2-order-loses-force-in-a-queue.md) | An order lost its force when a queued term began and another still waited | fixed |
+| [PB1](PB1-new-host-spreads-a-refused-manifest.md) | A new host spread a manifest that every running host had refused | **partly fixed** |
+| [PB3](PB3-rollback-forgets.md) | Rolling an upgrade back forgets the tallies that were saved since | **open** |
+| [PB5](PB5-returning-authority-spoils-its-archive.md) | The first tallies of an authority that came back could not be judged later | fixed |
+| [PC1](PC1-cut-off-gateway-sends-an-old-close.md) | A gateway that was cut off closed a breaker 12 s after a newer "open" was saved | fixed |
+| [PC2](PC2-interrupted-order-never-comes-back.md) | An interrupted shed never came back, though a quorum saved rounds | fixed |
+| [PC3](PC3-python-example-drops-an-order.md) | The Python example dropped an order that was saved while a handover waited | fixed |
+| [PC4](PC4-order-outlives-a-lowered-cap.md) | A gateway closed a breaker on an order that a lowered cap had expired | fixed |
+| [PC5](PC5-lockout-dated-behind.md) | A lockout that was dated behind was ignored | fixed |
+| [PC6](PC6-device-that-passes-properties-on.md) | An MQTT device that passed a command's properties on was never heard | fixed |
+| [PC7](PC7-propose-denies-an-order.md) | `qmesh propose` and `Decide` denied an order that was then carried out | fixed |
+| [PC8](PC8-long-outage-hides-an-operators-shed.md) | After a long outage, a gateway closed what an operator had shed | fixed |
+| [PC9](PC9-caught-up-comes-first.md) | `CaughtUp` was called before the orders found at a start | fixed |
+| [PC10](PC10-brief-lockout-unseen.md) | A lockout that was set and cleared while a close waited was not seen | fixed |
+| [PC11](PC11-python-example-after-a-fast-clock.md) | After one round under fast clocks, the Python example ignored true orders | fixed |
+| [PC12](PC12-stall-after-the-marks.md) | After a slow sync or a pause, the actuator handed over an overtaken order with no mark | fixed |
+| [PD1](PD1-rotated-key-deleted-too-soon.md) | A rotated key was deleted while its term still needed it | fixed |
+| [PD2](PD2-half-a-note-stops-the-start.md) | Replacing a credential on a full disk stopped the next start | fixed |
+| [PD3](PD3-left-branch-takes-a-revocation-along.md) | Leaving a branch undid its revocations without a word | fixed |
