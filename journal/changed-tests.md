@@ -3,7 +3,54 @@
 A test that its own author loosens after a failure proves little. So each change to a test, checker, scenario or limit was read again, apart from
 the work that made it, and where possible the old form was run. A change stood only if it was as strict, or the old test was wrong.
 
-## Since db54d11
+## Since f74d572
+
+A model that wrote none of these changes read every hunk that takes a line out of a test, a checker, a model or a CI script. No scenario changed, and no seed was dropped or replaced.
+
+### Strict again
+
+| Change | What we found | Now |
+| --- | --- | --- |
+| The outside check's followers went on after any gap in a wide run | Only pruning explains one. A gap in an authority that nobody prunes, or for a full cursor, passed unseen | Those break `recovers` |
+| The wide runs count as expected failures whatever they break | A wrong outcome would have passed CI | `never` in the list of open bugs names 15 checks that fail CI |
+| Each open bug's test got 1,200 s, not 600 | Only the wide runs had a reason: a new disk now waits for a quorum's word, and they replace every disk in turn | 600 s for all others. The limit only ends a run that hangs, and the wide runs' own limits are as they were |
+| `TestAStoreThatTheSystemWillNotMapIsNotTakenForDamaged` went with the function that it called | bbolt still maps the file to write, and nothing held the rule | It is back, and also opens a file that cannot be mapped |
+| `TestStartInALargeElectorateGreetsOnlyASample` went | It still passes. A start on its own disk greets 12 too, but then asks all 29 for a page ([FH1](bugs/FH1-moved-authority-leaves-its-history.md)) | It is back, unchanged |
+| `TestDeadVoterDelaysEachLaterCopyByOneWait` keeps its disk, and waits a minute first | Its 3 s stand. The old form cannot pass: a new disk needs a quorum besides itself, which three live voters of four are not | `TestDeadVoterDelaysACopyOntoANewDiskByOneWait` is the old form with seven voters |
+| `pruning_helps_though_others_took_the_reserve` got a reserve of 48 MiB | Its last line was a race, but the larger reserve also leaves pruning three times the room, and the default was no longer tried | The case has the default again, without that line. `host_makes_do_with_part_of_its_reserve` has the larger one, with it |
+| The gateway's `TestOlderCopyOfTheStateFolderRepeatsNoCommand` let an amount be written again | That hid a repeated command. Neither form has a close | It is back, unchanged. `TestLostStateFolderClosesNoBreakerAgainAndStillSheds` and `TestOrderFromBeforeTheStartIsReadFirstAndClosesNothing` have the close |
+
+### Looser, because a bug's fix demands it
+
+| Change | What is lost | What is still held |
+| --- | --- | --- |
+| `TestSlotClosesOnceTheDeadVoterThatARecoveryWaitsForIsReplaced` and `TestVoterThatIsGoneCounts…` went, and the model's `REPLACED` with them | Such a slot stays overdue. The rule could fail a saved slot ([KW12](bugs/KW12-recovery-without-a-dead-voter.md)), and both runs of the model were of that rule | `TestRecoveryWaitsForAVoterThatIsRevokedOrReplaced` has its forerunner's two cases and two more. The plain model already has the code's rule. KH4 is an expected failure |
+| `TestRotationEndsAQuarantineOnNoHost` became `TestRotatedCulpritAlarmsEveryHostUntilItIsReadmitted` | A rotation that gets past the tools lets the culprit vote. Keeping it out by dates shut out honest hosts ([KS1](bugs/KS1-thief-of-a-retired-key.md)) | `TestRotationEndsNoQuarantineUnlessTheOperatorAsks` wants the rotation refused. KS2 is an expected failure |
+| `TestNoTimeoutOrFloodDependsOnLoad` became `TestOverloadPutsOffAFloodByNoMoreThanItself` | An overloaded round may be slower by its overload, and 20 ms. The old rule caused [FR2](bugs/FR2-no-recovery-after-a-stall.md) | Exactly the same lists and floods |
+| The mailbox's tests let a sender's host write every message, sync 1,600 times and not 200, and deliver only after its sync | That speed. An unwritten message could be given up early ([KW5](bugs/KW5-unwritten-message-given-up.md)) | The receiver's host writes as little as before, and `queued` comes as soon |
+| The actuator's order after a crash comes back only with a host, and its old slots are read again at each start | Acting with no host, which sent stale orders ([KW3](bugs/KW3-merged-records.md)) | The order comes back though the host no longer shows it. The bound of 20 listings holds after a start |
+| The simulator lets a waiting term's openers open for the term in force | That is the fix of [FR4](bugs/FR4-new-opener-stops-rounds.md) | Only from their manifest's date |
+| The simulator's stale copy comes of a lost outbox, not of a full disk | No message leaves before it is written | The plant `GAP_FOR_A_STALE_COPY` is unchanged |
+| Two tests of empty slots give their hosts an earlier release's lease | Only those releases forget an endorsement | The same assertions |
+
+### As strict, or stricter
+
+| Change | Why it stands |
+| --- | --- |
+| `TestAStartReadsASample…` became `TestALoopOfPagesThatAStartDoesNotReach…` | It still fails if a start reads the whole tree. A read, a write and the survey must each find the loop, where some later start had to |
+| `TestDamageToBothCopies…` | The last record's loss must be reported too. `TestARecordThatACrashToreIsNoLoss` has the torn tail |
+| `TestOfTwoProcessesWithOneKey…` | A third case, and the older must halt in all. It had expected [FQ10](bugs/FQ10-newer-twin-halts.md) |
+| `TestSeatKeyIsSplit…` | Keys are no longer split. Its successor reads the source for arithmetic in variable time, so it shows no timing. The formats' vectors hold the results |
+| `TestOnlyOldProofsStopATally`, the lab's and the outside check's culprits | The grace of 5 s went |
+| The alerts' slow disk takes 700 ms, not 1,200 | It is the fault that makes a tally late, and a round now has three syncs. Every alert must still fire, and one more |
+| The plant `WAIT_FOR_STRANDED_SLOT` changes two places | Either rule alone now gets pruning past such a slot, so one alone is no such bug |
+| `.ci/check-actuator` plants the loss of the mark of doubt, and of all that is read from the past | Every order from before a start is marked, so the record of a begun one is no longer the only safeguard |
+| A manifest's file is damaged before the start, not deleted after it | A running host no longer reads it. `TestARunningHostNeedsNoManifestFile…` deletes it |
+| A follower far behind may get `data_loss` | Only where no quorum can settle the slots, and then it must. It still gets each outcome once |
+| The console's tests ask for ten minutes of validity; `TestMetricsAndReadiness…` convicts a host before it looks for the alerts' metrics | `Decide` now refuses an expired tally, and one metric exists only for a culprit |
+| `.ci/run` has lanes, and `.ci/check-planted` hunts side by side | Every step runs, some on fewer cores. Each plant still has 20,000 seeds |
+
+## From db54d11 to f74d572
 
 Every hunk that takes a line out of a test, a checker, the intruder, a model or a CI script was read. No scenario lost a goal or changed its seed.
 

@@ -25,10 +25,11 @@ func (l *Load) roam(a *site.Authority, started func()) {
 		ctx, cancel := context.WithTimeout(l.listening, longPoll)
 		reply, err := client.Service(h.reads, h.Viewer, qmeshv1connect.NewAgentServiceClient).Poll(ctx, connect.NewRequest(request))
 		cancel()
-		if isRefusal(err) {
+		gap := connect.CodeOf(err) == connect.CodeDataLoss
+		if isRefusal(err) || gap && !l.mayHavePruned(err) {
 			l.refused(h, "Poll with another host's cursor", err)
 		}
-		if connect.CodeOf(err) == connect.CodeDataLoss { // The message ends with the cursor that goes on past pruned rounds.
+		if gap { // The message ends with the cursor that goes on.
 			request.Cursor = err.Error()[strings.LastIndex(err.Error(), " ")+1:]
 		}
 		if err == nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"time"
 
@@ -187,6 +188,12 @@ func choose(m *client.Motion) []string {
 	return []string{option}
 }
 
+// mayHavePruned reports whether a gap is blamed on pruning, in an authority that this site prunes. The judge decides which rounds a follower may miss there.
+func (l *Load) mayHavePruned(gap error) bool {
+	says := func(words string) bool { return strings.Contains(gap.Error(), words) }
+	return l.site.Wide() && says("have pruned") && (len(l.site.Archivers) > 0 || says(strconv.Quote(site.Pruned)))
+}
+
 // follow records a host's results and alarms, and calls started once it is sure to miss none.
 func (l *Load) follow(h *host, started func()) {
 	defer started()
@@ -197,7 +204,7 @@ func (l *Load) follow(h *host, started func()) {
 		}
 	}
 	for events, err := range h.first(h.rounds).Follow(l.listening, interest) {
-		if l.site.Wide() && errors.Is(err, client.ErrGap) { // Hosts prune, and the judge knows which rounds a follower may miss.
+		if errors.Is(err, client.ErrGap) && l.mayHavePruned(err) {
 			continue
 		}
 		if err != nil {

@@ -96,11 +96,11 @@ func (r *run) reachesQuorum(p parts, host int, a *site.Authority) bool {
 	return r.isQuorumAlways(a, func(voter int) bool { return p.joined(host, voter) })
 }
 
-// reachesSpareQuorum is reachesQuorum with the largest of the joined voters left out.
-func (r *run) reachesSpareQuorum(p parts, host int, a *site.Authority) bool {
+// reachesSpareQuorum is reachesQuorum without the largest of the joined voters that may have restarted from from to to.
+func (r *run) reachesSpareQuorum(p parts, host int, a *site.Authority, from, to time.Duration) bool {
 	spare := -1
 	for _, voter := range a.Voters {
-		if p.joined(host, voter) && (spare < 0 || len(r.site.Hosts[voter].Agents) > len(r.site.Hosts[spare].Agents)) {
+		if p.joined(host, voter) && !r.running(voter, from, to) && (spare < 0 || len(r.site.Hosts[voter].Agents) > len(r.site.Hosts[spare].Agents)) {
 			spare = voter
 		}
 	}

@@ -163,7 +163,7 @@ func (r *run) recovers(v *Verdict) {
 }
 
 // overdueEnds: a host that said "overdue" gives an outcome once it has been joined to a quorum for as long as a takeover may last.
-// Any of the voters may have restarted, so the quorum must stand without any one of them.
+// A voter that has restarted since then needs a quorum of the others.
 func (r *run) overdueEnds(v *Verdict) {
 	decided := map[record.Slot]bool{}
 	for _, result := range r.Results {
@@ -175,8 +175,9 @@ func (r *run) overdueEnds(v *Verdict) {
 		}
 		// A host whose clock is ahead may call a slot overdue that has not begun for the others.
 		a := r.site.Authority(key.Authority)
-		from := max(said[0].At, a.SlotStart(key.Number).Sub(r.Start))
-		for from < r.LoadEnded && !r.reachesSpareQuorum(r.partsDuring(from, from+takeover), key.host, a) {
+		began := a.SlotStart(key.Number).Sub(r.Start)
+		from := max(said[0].At, began)
+		for from < r.LoadEnded && !r.reachesSpareQuorum(r.partsDuring(from, from+takeover), key.host, a, min(said[0].At, began), from) {
 			from += time.Second
 		}
 		due := from + takeover

@@ -47,6 +47,17 @@ var wideDoctorings = map[string]func(*story){
 	"overdue-ends: never": func(st *story) {
 		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool { return r.Round == st.Proposals[1].Round && r.Evidence != 0 })
 	},
+	"overdue-ends: with a bare quorum": func(st *story) {
+		p := st.Proposals[1]
+		st.Results = slices.DeleteFunc(st.Results, func(r record.Result) bool { return r.Round == p.Round && r.Evidence != 0 })
+		a := st.site.Authority(p.Authority)
+		for _, voter := range slices.Backward(a.Voters) {
+			st.fault("kill", 0, st.LoadEnded, st.site.Hosts[voter].Machine)
+			if r := newRun(st.site, st.Record, st.faults); !r.reachesQuorum(r.partsDuring(0, st.LoadEnded), p.Host, a) {
+				st.faults = st.faults[:len(st.faults)-1]
+			}
+		}
+	},
 	"gets-slot: refused": func(st *story) { st.proposal(site.Rogue, 20*sec).Number = 0 },
 	"gets-slot: late":    func(st *story) { st.proposal(site.Rogue, (wideSeconds-1)*sec).Answered += 6 * sec },
 	"standby-saves: held hostage": func(st *story) {

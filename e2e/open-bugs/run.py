@@ -16,7 +16,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 TRIES = 3
-LIMIT_S = 1200
 
 
 @dataclass
@@ -27,7 +26,9 @@ class Test:
     command: str
     race: bool
     shows: str = "^BUG: "
+    never: str = "(?!)"
     cores: int = 2
+    limit_s: int = 600
 
 
 class Cores:
@@ -52,7 +53,7 @@ class Cores:
 
 
 def run_once(test: Test, cores: list[int]) -> tuple[str, str]:
-    """Returns "shows", "passes" or "cannot run", and the evidence."""
+    """Returns "shows", "shows another bug", "passes" or "cannot run", and the evidence."""
     with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryFile() as output:
         process = subprocess.Popen(
             ["taskset", "-c", ",".join(map(str, cores)), "bash", "-c", test.command],
@@ -63,12 +64,15 @@ def run_once(test: Test, cores: list[int]) -> tuple[str, str]:
             start_new_session=True,
         )
         with suppress(subprocess.TimeoutExpired):
-            process.wait(LIMIT_S)
+            process.wait(test.limit_s)
         with suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
         status = process.wait()
         output.seek(0)
         lines = [line[:240] for line in output.read().decode(errors="replace").splitlines()]
+    for at, line in enumerate(lines):
+        if re.search(test.never, line):
+            return "shows another bug", "\n".join(lines[at : at + 20])
     if status == 0:
         return "passes", ""
     symptoms = [line for line in lines if re.search(test.shows, line)]
@@ -90,6 +94,8 @@ def check(test: Test, cores: Cores) -> bool:
             print("\n    ".join([head, *evidence.splitlines()]) + "\n", end="", flush=True)
             if verdict == "shows" or (verdict == "passes" and test.race):
                 return True
+            if verdict == "shows another bug":
+                break
     return False
 
 
@@ -104,7 +110,7 @@ def main(bugs: list[str]) -> None:
         ends = list(pool.map(lambda test: check(test, cores), tests))
     wrong = [test for test, expected in zip(tests, ends, strict=True) if not expected]
     for test in wrong:
-        print(f"FAILED: {test.bug} is fixed, or its test cannot run: {test.command}")
+        print(f"FAILED: {test.bug} is fixed, cannot run, or shows another bug: {test.command}")
     sys.exit(1 if wrong else 0)
 
 

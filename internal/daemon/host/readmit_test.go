@@ -123,13 +123,35 @@ func TestRotationLeavesABusyHostsLogSound(t *testing.T) {
 		}
 		chatter()
 	})
-	file := rotateB(t, m)
-	must(t, publish(t, m, "b", file))
+	file := takeNewKeyAtB(t, m)
 	awaitManifest(t, m, "c", 2)
+	wantSoundLogAtB(t, m, file)
+}
+
+func TestRotationBeforeAHostsFirstBlockLeavesItsLogSound(t *testing.T) {
+	t.Parallel()
+	m := hosttest.New(t, sim.Layout("a-b b-c"))
+	m.Start("b")
+	tooltest.Must(m.Agent("b").Describe(hosttest.Context(t)))
+	file := takeNewKeyAtB(t, m)
+	m.Start("a")
+	m.Start("c")
+	awaitManifest(t, m, "c", 2)
+	m.AwaitReady("a", "b", "c")
+	wantSoundLogAtB(t, m, file)
+}
+
+func takeNewKeyAtB(t *testing.T, m *hosttest.Mesh) (file []byte) {
+	file = rotateB(t, m)
+	must(t, publish(t, m, "b", file))
 	hosttest.Eventually(t, "b to take up its key", func() bool {
 		_, err := os.Stat(m.Folder("b").NextKeyFile())
 		return err != nil
 	})
+	return file
+}
+
+func wantSoundLogAtB(t *testing.T, m *hosttest.Mesh, file []byte) {
 	m.Stop("b")
 	replay := hostlog.Replay{Chain: tooltest.Must(m.Chain.Extend(file)), Host: 1}
 	must(t, replay.Run(func(from block.LogPosition) (block.Page, error) {

@@ -7,17 +7,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// A saved round's motion id is remembered for RememberIDs even if the round is pruned sooner, but for no more than rememberSlots.
-const (
-	RememberIDs   = 24 * time.Hour
-	rememberSlots = 43_200
-)
+// RememberIDs is how long a saved round's motion id is remembered, even if the round is pruned sooner.
+const RememberIDs = 24 * time.Hour
 
 func (l *Log) idKey(id string) []byte { return append(core.RowPrefix(l.id), id...) }
 
 // rememberedFrom returns the oldest slot whose motion id must be remembered.
 func (l *Log) rememberedFrom() uint64 {
-	return l.spec().SlotAt(l.passedUntil().Add(-min(RememberIDs, rememberSlots*l.spec().Period)))
+	return l.spec().SlotAt(l.passedUntil().Add(-RememberIDs))
 }
 
 // Index notes which slot carries the id of a motion that has no outcome yet.

@@ -73,6 +73,16 @@ func TestOnlyTheTurnsThatAStandbyAskedForAreNotOwed(t *testing.T) {
 	}
 }
 
+func TestEarlyProposalClaimsALaterSlotOnAPausedStandbyAndNotOnADeadOne(t *testing.T) {
+	for do, excused := range map[string]bool{"pause": true, "kill": false} {
+		s := newStory(t, smallMesh+event("3s", do, "hosts = [\"10\"]\nfor = \"2s\""))
+		s.onRound(3, func(r *told) { s.propose(r, slices.Index(s.plan.Authorities[0].Hosts, s.host("10")), "busy") })
+		if s.judge().Rounds[4].Owed == excused {
+			t.Errorf("after a %s of the standby, the next round is excused: %t", do, !excused)
+		}
+	}
+}
+
 func TestRevokedHostHasNoPlaceInTheTurns(t *testing.T) {
 	for position := range 2 {
 		s := newStory(t, smallMesh)

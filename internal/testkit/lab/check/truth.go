@@ -100,6 +100,13 @@ func mergeEffects(all []history.Effect) []history.Effect {
 
 func (t *truth) event(e history.Effect) scenario.Event { return t.plan.Scenario.Events[e.Event] }
 
+// under reports whether one kind of event had hold of a host at any time from a to b.
+func (t *truth) under(do scenario.Action, host int, a, b history.Time) bool {
+	return slices.ContainsFunc(t.effects, func(e history.Effect) bool {
+		return t.event(e).Do == do && slices.Contains(e.Hosts, host) && spans{{e.From, e.Until}}.touch(a, b)
+	})
+}
+
 func (t *truth) apply(e history.Effect) {
 	event := t.event(e)
 	if event.Do == scenario.ResetLinks && event.Flap == 0 {

@@ -72,15 +72,14 @@ func (j *judge) asked(host int, round plan.Round, acting bool) bool {
 	lead := int(standby.FirstClaimable(&spec, spec.SlotStart(0)))
 	for _, ago := range []int{lead, lead + 1} {
 		p, began := proposed[proposal{host, round.Number - ago}], opens-time.Duration(ago)*spec.Period
-		// A host that was paused gets a proposal at any time in its slot, however early it was sent.
-		if !acting && p.Error != "" && (ago == lead && p.At >= began || j.truth.faulty[host].touch(began, began)) {
+		// A host that was paused gets a proposal at any time in its slot, however early it was sent. So does one whose clock is wrong.
+		untimely := j.truth.under(scenario.Pause, host, began, began) || j.truth.under(scenario.ShiftClock, host, began, began)
+		if !acting && p.Error != "" && (ago == lead && p.At >= began || untimely) {
 			return true
 		}
 	}
 	since := opens - time.Duration(2*len(j.plan.Authorities[round.Authority].Hosts))*j.plan.Scenario.Voting.Period
-	return slices.ContainsFunc(j.truth.effects, func(e history.Effect) bool {
-		return j.truth.event(e).Do == scenario.Squat && slices.Contains(e.Hosts, host) && spans{{e.From, e.Until}}.touch(since, opens)
-	})
+	return j.truth.under(scenario.Squat, host, since, opens)
 }
 
 // checkStarvation catches a host that was kept from its authority for more than two turns of the rota.
