@@ -17,7 +17,8 @@ import (
 const (
 	// settleTime is how long after the last fault a host is healthy: the promised 5 s, and one for links to come back.
 	settleTime = 6 * time.Second
-	// backlogTime is how much longer the storm's overdue slots and waiting messages may take.
+	// closingTime is how much longer the storm's overdue slots may take, and backlogTime the same for waiting messages and copies.
+	closingTime = 9 * time.Second
 	backlogTime = 20 * time.Second
 )
 
@@ -27,6 +28,9 @@ func (w *world) calm() (healthy []core.HostID) {
 	w.repair()
 	w.post.comeBack()
 	healthy = w.healthy()
+	if len(healthy) > 0 { // The operator publishes once more, and the hosts do the rest.
+		w.Hosts[healthy[w.seed%uint64(len(healthy))]].Install(w.chain)
+	}
 	w.tell("calm; healthy hosts %v", healthy)
 	var proofs []*quarantine.Record
 	for _, host := range healthy {
@@ -49,7 +53,6 @@ func (w *world) calm() (healthy []core.HostID) {
 	}
 	w.post.send(pick(w.Rand, healthy...), pick(w.Rand, healthy...), longExpiry)
 	for _, a := range w.authorities() {
-		a.noteFarPromises(healthy)
 		if !a.live(healthy) {
 			a.since = a.termInForce(healthy) // Terms that have ended owe only their own slots.
 		}
@@ -80,7 +83,6 @@ func (w *world) repair() {
 			h.Unreadable = 0
 			h.Crash() // Or the fault would strike in the calm, when the host first needs the file.
 		}
-		h.Install(w.chain)
 		w.restart(h)
 		if w.colludes(h.ID) && silent {
 			w.cabal.start(h.ID, intruder.Attack{Do: string(scenario.DropRelay), Share: 1})
@@ -142,8 +144,10 @@ func without(hosts []core.HostID, one core.HostID) []core.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(h core.HostID) bool { return h == one })
 }
 
-func (w *world) await(done func() bool) bool {
-	for end := w.Now() + backlogTime; !done(); w.Run(250 * time.Millisecond) {
+func (w *world) await(done func() bool) bool { return w.within(backlogTime, done) }
+
+func (w *world) within(limit time.Duration, done func() bool) bool {
+	for end := w.Now() + limit; !done(); w.Run(250 * time.Millisecond) {
 		if w.Now() > end {
 			return false
 		}
@@ -247,7 +251,7 @@ func (a authority) outweighs(host core.HostID, slot uint64) bool {
 func (a authority) demandOutcomes(healthy []core.HostID, last uint64) {
 	var host core.HostID
 	var open round.Result
-	if !a.await(func() bool {
+	if !a.within(closingTime, func() bool {
 		for _, host = range healthy {
 			for _, open = range a.Hosts[host].Node.Rounds.Known(a.id, 0, listedSlots) {
 				if open.Record == nil && open.Slot <= last && open.Motion.Slot.Term >= a.since && a.closable(healthy, open.Slot) {
@@ -262,7 +266,8 @@ func (a authority) demandOutcomes(healthy []core.HostID, last uint64) {
 	a.checkStatus(healthy)
 	reader := pick(a.Rand, healthy...)
 	for _, r := range a.demandListing(reader) {
-		if v := a.outcomes.decided[place{a.id, r.Slot}]; v != nil && v.Saved() && r.Slot <= last && v.Slot.Term >= a.since && a.closable(healthy, r.Slot) {
+		v := a.outcomes.decided[place{a.id, r.Slot}]
+		if v != nil && v.Saved() && r.Slot <= last && (len(a.holders(healthy, r.Slot)) > 0 || v.Slot.Term >= a.since && a.closable(healthy, r.Slot)) {
 			a.count("tallies read back")
 			if r.State != round.Saved && r.State != round.Archived {
 				a.broke("T2", "slot %d of authority %d saved a tally, but host %d lists it as %v: %s", r.Slot, a.id, reader, r.State, r.Reason)

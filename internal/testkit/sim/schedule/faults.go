@@ -7,7 +7,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -21,8 +20,6 @@ type past struct {
 	backups   [][]backup
 	clones    []*sim.Host
 	lostDisks []core.HostID
-	// startedFar holds the hosts that have started with their clocks hours ahead.
-	startedFar wire.Bits
 	// signers holds every key that each host has had.
 	signers [][]keys.Signer
 	// revokedKeys are those that no host has kept.

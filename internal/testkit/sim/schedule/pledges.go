@@ -13,9 +13,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-// proofSpread is the time that Q2 gives a proof to arrive.
-const proofSpread = 5 * time.Second
-
 // bound reports whether a host must keep its pledges, through any restart. A broken
 // pledge seldom leads to two outcomes in the same run, so watching for it finds a bug far sooner.
 func (l *ledger) bound(host core.HostID) bool {
@@ -120,10 +117,28 @@ func (l *ledger) checkStops(host core.HostID, b *book, q *question) {
 		}
 	}
 	l.checkUndone(b, q, host)
+	l.checkVoids(b, q, host)
+}
+
+// checkVoids sees that no quorum, with the faulty hosts and one more signer, stops a term at or before a tally that it has saved.
+func (l *ledger) checkVoids(b *book, stop *question, signer core.HostID) {
+	if stop.kind != round.CallStop || !l.certifiable(b, stop, signer) {
+		return
+	}
+	for _, other := range l.books {
+		v := l.w.outcomes.decided[placeOf(other.Slot)]
+		if v != nil && v.Saved() && v.Slot.Authority == b.Slot.Authority && v.Slot.Term == b.Slot.Term && v.Slot.Number >= b.Slot.Number {
+			l.w.broke("T2", "a quorum has signed the stop at slot %d, which voids the tally of slot %d", b.Slot.Number, v.Slot.Number)
+		}
+	}
+}
+
+func (l *ledger) certifiable(b *book, q *question, signer core.HostID) bool {
+	return b.share(func(h core.HostID) bool { return h == signer || l.w.faulty(h) || q.signedBy(h) }).quorum()
 }
 
 // forgetFarEndorsements is for a host that loses its disk after its clock has come back from hours ahead.
-// It counts as a liar in the slots that it voted in there, so they no longer stand in the way of its stop.
+// It cannot know of its endorsements there, so its stop breaks no pledge. checkVoids still judges what comes of that.
 func (l *ledger) forgetFarEndorsements(host core.HostID) {
 	for _, b := range l.books {
 		if b.Start().After(sim.Epoch.Add(l.w.Now() + time.Hour)) {
@@ -136,7 +151,7 @@ func (l *ledger) forgetFarEndorsements(host core.HostID) {
 
 // checkUndone sees that no quorum, with the faulty hosts and one more signer, stands behind a stop that a voter has gone back on.
 func (l *ledger) checkUndone(b *book, stop *question, signer core.HostID) {
-	if stop.undone && b.share(func(h core.HostID) bool { return h == signer || l.w.faulty(h) || stop.signedBy(h) }).quorum() {
+	if stop.undone && l.certifiable(b, stop, signer) {
 		l.w.broke("pledge", "a voter went back on the stop at slot %d, which a quorum has signed", b.Slot.Number)
 	}
 }
@@ -151,7 +166,7 @@ func (l *ledger) checkEndorsement(env *core.Env, b *book, q *question) {
 	}
 	for _, host := range counted(b, q.call.Value) {
 		// The round opened less than a deadline before the call came, and no fault holds a reply for more than three slots.
-		if _, since, ok := env.Standing.Convicted(b.Manifest.Hosts[host].Key); ok && since >= 0 && since+proofSpread+b.Deadline+3*b.Period < env.Now() {
+		if _, since, ok := env.Standing.Convicted(b.Manifest.Hosts[host].Key); ok && since >= 0 && since+b.Deadline+3*b.Period < env.Now() {
 			l.w.broke("T1", "host %d endorsed a tally that counts host %d, whose proof it had long held", env.Self, host)
 		}
 	}

@@ -182,9 +182,6 @@ func (w *world) build(env *core.Env) *node.Node {
 	w.interfere(env)
 	w.vote(n)
 	w.past.started(env.Self, w.Now())
-	if env.Wall().After(sim.Epoch.Add(w.Now() + time.Hour)) {
-		w.past.startedFar.Add(int(env.Self))
-	}
 	return n
 }
 
@@ -195,9 +192,9 @@ func (w *world) period() time.Duration { return w.chain.Latest().Authorities[0].
 type authority struct {
 	*world
 	id manifest.AuthorityID
-	// since is the oldest term that owes progress, and waiting is set if that must vote on because it cannot hand over.
-	since   uint64
-	waiting bool
+	// since is the oldest term that owes progress. If that cannot hand over, votingOn holds the hosts that must go on with it.
+	since    uint64
+	votingOn []core.HostID
 }
 
 func (w *world) authorities() (all []authority) {

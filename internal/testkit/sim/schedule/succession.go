@@ -17,13 +17,14 @@ type succession struct {
 	hosts []core.HostID
 	// saved holds the rounds that were saved since it began.
 	saved []*tally.Motion
+	// former holds the hosts that the authority last moved from.
+	former []core.HostID
 }
 
 // succeed ends a schedule whose hosts are all honest and well.
 func (w *world) succeed() {
 	s := &succession{authority: w.anyAuthority(), hosts: w.healthy()}
 	unwell := func(h *sim.Host) bool { return w.faulty(h.ID) || !slices.Contains(s.hosts, h.ID) }
-	s.noteFarPromises(s.hosts)
 	if slices.ContainsFunc(w.originals(), unwell) || len(s.ledger.spentFar[s.id]) > 0 || len(w.authorities()) > 1 || !s.live(s.hosts) || w.keepFor == shortKeep {
 		return
 	}
@@ -33,7 +34,7 @@ func (w *world) succeed() {
 		if m := s.demandRound(s.hosts); m != nil {
 			s.saved = append(s.saved, m)
 		}
-		pick(w.Rand, s.moveAway, s.moveAway, s.moveTwice, s.rotateOne, s.nameNewArchivers)()
+		pick(w.Rand, s.moveAway, s.moveAway, s.moveBack, s.moveTwice, s.rotateOne, s.nameNewArchivers)()
 		s.Run(settleTime)
 		s.demandHistory(s.voters()...)
 		s.repeatIDs()
@@ -55,6 +56,11 @@ func (s *succession) move() {
 	if len(hosts) < 2 {
 		hosts = s.shuffled(s.hosts)[:2+s.Rand.IntN(len(s.hosts)/2-1)]
 	}
+	s.moveTo(hosts)
+}
+
+func (s *succession) moveTo(hosts []core.HostID) {
+	s.former = s.voters()
 	draft := s.draft()
 	spec := &draft.Authorities[s.id]
 	spec.Voters, spec.Proposers, spec.Openers = nil, nil, []core.HostID{hosts[0], s.spec().Openers[0]}
@@ -78,6 +84,18 @@ func (s *succession) moveAway() {
 		s.count("last rounds of a term")
 		s.saved = append(s.saved, opened.Motion)
 	}
+}
+
+// moveBack returns the authority to hosts that have missed a round of it.
+func (s *succession) moveBack() {
+	s.moveAway()
+	s.Run(settleTime)
+	if m := s.demandRound(s.hosts); m != nil {
+		s.saved = append(s.saved, m)
+	}
+	s.count("returns of former voters")
+	s.moveTo(s.former)
+	s.installAt(s.hosts)
 }
 
 func (s *succession) moveTwice() {
