@@ -61,6 +61,8 @@ type History struct {
 	Settling core.Event[manifest.AuthorityID]
 	// KeepFor is how old a round must be before this host agrees that archivers alone may hold it. It may be set until Started.
 	KeepFor time.Duration
+	// RememberFor is RememberIDs, unless a test runs its days faster.
+	RememberFor time.Duration
 
 	env  *core.Env
 	logs map[manifest.AuthorityID]*Log
@@ -85,7 +87,7 @@ type History struct {
 
 // New returns the history of env's host. See History.leased for the function.
 func New(env *core.Env, leased func(manifest.AuthorityID) Spans, judge Terms) *History {
-	h := &History{KeepFor: DefaultKeep, env: env, logs: map[manifest.AuthorityID]*Log{}, leased: leased, judge: judge, met: env.CatchUp.Need("recent outcomes")}
+	h := &History{KeepFor: DefaultKeep, RememberFor: RememberIDs, env: env, logs: map[manifest.AuthorityID]*Log{}, leased: leased, judge: judge, met: env.CatchUp.Need("recent outcomes")}
 	h.exchange.init(h)
 	env.Ports[core.PortHistory] = h.receive
 	env.Started.Watch(func() {

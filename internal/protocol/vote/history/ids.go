@@ -14,7 +14,7 @@ func (l *Log) idKey(id string) []byte { return append(core.RowPrefix(l.id), id..
 
 // rememberedFrom returns the oldest slot whose motion id must be remembered.
 func (l *Log) rememberedFrom() uint64 {
-	return l.spec().SlotAt(l.passedUntil().Add(-RememberIDs))
+	return l.spec().SlotAt(l.passedUntil().Add(-l.RememberFor))
 }
 
 // Index notes which slot carries the id of a motion that has no outcome yet.
