@@ -6,6 +6,6 @@ Found by a model's reading of CI's history. Only 3 of 10 wide runs passed, so th
 
 **Fix.** Seeds 1 and 2 run again, as races in [the list of open bugs](../../e2e/open-bugs/list.toml). CI prints the checks that they break.
 
-**What is left.** A race fails CI only if it cannot run, so a new breach is printed and blocks nothing. They belong in `.ci/check-blackbox` once they pass every time.
+**What is left.** A wrong outcome, quarantine, message or order fails CI. Any other breach is printed and blocks nothing. They belong in `.ci/check-blackbox` once they pass every time.
 
 Their first runs were on cores that other work shared. Both broke several timed checks, and also `full-lifetime`, for 2 and 29 of about 100,000 messages. That was not traced.

@@ -1,8 +1,26 @@
-# KT3: the simulator excuses what the brief does not
+# KT3: the simulator excused what the brief does not
 
-State: open
+State: fixed
 
-Found by a model's reading of `sim/schedule`. It excuses a stop below a far endorsement ([KW10](KW10-stop-before-a-far-tally.md)), owes no round once a stop was merely asked for, mends manifests itself before the calm, and gives outcomes 26 s.
-Its excuses for late and lost messages are wider than the hard limits.
+Found by a model's reading of `sim/schedule` against the brief.
 
-It has since learned to move, rotate and retire authorities and to move agents, but nobody went through these excuses one by one. KW10 has an expected failure of its own.
+**Cause.** Each excuse was added for one failing seed, and was wider than that seed needed. Two took a host's word for the truth.
+
+| Excuse | Now |
+| --- | --- |
+| A voter that lost its disk may stop below its endorsement of hours ahead | That breaks no pledge, since it cannot know. But a quorum behind a stop that voids a saved tally now breaks T2, with no exception. That is [KW10](KW10-stop-before-a-far-tally.md) |
+| A host's stored promise to sign no stop excused its term | Gone. Where it happens it is [KH3](KH3-clocks-ahead-hold-up-a-handover.md) |
+| A host's stored note said whether it had seen a handover wait | Only a lost disk excuses it |
+| No round was owed once a stop had been asked for | Only once the stop has taken the opener or the quorum, which is [KH6](KH6-liar-withholds-its-stop.md) |
+| No tally of an ended term, or of a slot that could not close, was read back | Each that a healthy host holds is |
+| Every host was handed the newest manifest before the calm | One is |
+| A voter could count a culprit for 5 s more | Gone, as in [KS3](KS3-quarantined-host-counted.md) |
+| Outcomes got 26 s | 15 s, as in the outside check. Of 4,319 waits, none took over 10 |
+| Any host's clock excused a late message | Only that of its sender's or receiver's host, across a reboot: [KW6](KW6-clocks-at-a-restart.md) |
+| A gap could replace a numbered message after any lost disk | Only where the message can no longer have its place |
+
+The excuses that stay cost rounds, and never allow a wrong answer. Each stands for a bug with an expected failure of its own: KH2, KH3, KH4 and KH6.
+
+**Test.** `TestNoScheduleBreaksAPromise`, and `.ci/check-planted`. Its plants `HEIRS_…` put FH1 to FH7 back, and the simulator finds each within 500 seeds.
+
+**Cost.** None.

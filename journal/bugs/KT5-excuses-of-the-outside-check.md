@@ -1,6 +1,6 @@
 # KT5: the outside check excused what the brief does not
 
-State: partly fixed
+State: fixed
 
 Found by a model's reading of `blackbox/judge` against the brief. Each change has a doctored record that passed before it.
 
@@ -11,4 +11,7 @@ Found by a model's reading of `blackbox/judge` against the brief. Each change ha
 | A follower was owed nothing on a host that was no voter, and a roaming one no late tally | Both are owed |
 | Voters could count a culprit for 6 s | For 1 s, the time that an agent's report may take |
 | An id could be saved twice if hosts "forgot" | A wrong guess: `one-tally-an-id` had no exception |
-| `overdue-ends` wants one voter more than a quorum | Stays, and hides [KH4](KH4-open-slot-stops-pruning.md), which has expected failures of its own |
+| `overdue-ends` wants one voter more than a quorum | Only for a voter that has restarted since the slot began. That is [KH4](KH4-open-slot-stops-pruning.md), which has expected failures of its own |
+| A follower in a wide run went on after any gap | Only after one that pruning explains. This is the agents' rule, and has no doctored record |
+
+**Cost.** None.

@@ -13,13 +13,24 @@ Found by a model that listed the manual's promises.
 | Expiry holds whatever the clocks say | not at a restart | Kept unless the machine reboots. The rest is a hard limit: [KW6](KW6-clocks-at-a-restart.md) |
 | A cursor misses no round on any host | not on a host that is no voter | Kept, and [checked](KT5-excuses-of-the-outside-check.md) |
 | No message is lost silently | a `queued` one is, with its disk | A hard limit: [KW8](KW8-queued-on-a-lost-disk.md) |
-| `failed` never changes, and `archived` is in the archive | a slot's rival may be saved, and a stranded slot is in none | The API's comments say so. No behaviour changed |
+| `failed` never changes, and `archived` is in the archive | a slot's rival may be saved, and a stranded slot is in none | A round that `failed` is never saved, and the checks hold that. Its opener cannot speak for a rival: see below |
 | All hosts may rotate at once | their ballots do not count meanwhile | Kept: [KH1](KH1-rotation-while-a-handover-waits.md) |
-| A standby gets its turn, and a restart is always safe | not under overload, and it can leave a slot overdue | Not kept. The manual says so where it promises them |
+| A standby gets its turn, and a restart is always safe | not under overload, and it can leave a slot overdue | No restart gives a wrong answer. The rest cannot be kept: see below |
 | Builds mix | version 3 did not | The manual says that versions 1 to 4 refuse each other |
 | A host halts for three reasons | there are more | All are listed |
 | Messages are refused for lack of CPU, and a removed host carries nothing | only for a full path, and it is a last resort | The API's comments were out of date |
 | Only three times are promised | many are | The sentence is gone |
-| Ids are kept for 24 hours | 12 with a period of 1 s | Not kept: the bound is still 43,200 slots. The changelog was corrected |
+| Ids are kept for 24 hours | 12 with a period of 1 s | Kept, at any period. `TestSavedIDIsRefusedForADayHoweverShortThePeriod` |
+
+**Cost.** With a period under 2 s a voter stores more ids, and a new disk copies more before it votes: twice as many at 1 s.
+
+## What cannot be kept
+
+| The stronger promise | Why not |
+| --- | --- |
+| A slot that one host calls `failed` is never saved | An opener that is cut off knows that its round has failed, since it signed no tally. It sees the same whether or not a standby saves another round in that slot. It could say `overdue`, but the brief wants the round marked failed by its deadline, and only that lets a proposer try again. A result with evidence speaks for the whole slot |
+| Each `archived` slot has its outcome in an archive | A stranded slot has no outcome that any host can know: [the two histories](../what-rounds-cannot-have.md#not-to-be-had). Its result says `stranded` |
+| A restart never leaves a slot overdue | The restarted voter may have forgotten a lock that only a dead one shares. Closing the slot failed a saved tally: [KW12](KW12-recovery-without-a-dead-voter.md) |
+| A standby gets a slot within 2k on overloaded hosts | Hosts that cannot finish a round in each slot must leave some out, or save none. When they opened all, 0 of 200 were saved, against 112 and 46: [FR2](FR2-no-recovery-after-a-stall.md) |
 
 **Not tried.** A review of the last changes that version 3 made to `history/copier.go`, `round/claims.go` and `round/waiting.go`.
