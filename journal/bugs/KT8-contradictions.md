@@ -31,6 +31,6 @@ Found by a model that listed the manual's promises.
 | A slot that one host calls `failed` is never saved | An opener that is cut off knows that its round has failed, since it signed no tally. It sees the same whether or not a standby saves another round in that slot. It could say `overdue`, but the brief wants the round marked failed by its deadline, and only that lets a proposer try again. A result with evidence speaks for the whole slot |
 | Each `archived` slot has its outcome in an archive | A stranded slot has no outcome that any host can know: [the two histories](../what-rounds-cannot-have.md#not-to-be-had). Its result says `stranded` |
 | A restart never leaves a slot overdue | The restarted voter may have forgotten a lock that only a dead one shares. Closing the slot failed a saved tally: [KW12](KW12-recovery-without-a-dead-voter.md) |
-| A standby gets a slot within 2k on overloaded hosts | Hosts that cannot finish a round in each slot must leave some out, or save none. When they opened all, 0 of 200 were saved, against 112 and 46: [FR2](FR2-no-recovery-after-a-stall.md) |
+| A standby gets a slot within 2k on overloaded hosts | A host that needs more than a period of CPU for each round cannot finish one in every slot. The rounds that it opens anyway fail, and cost the others. Leaving more out raised those saved from 84 to 112 of 200: [FR2](FR2-no-recovery-after-a-stall.md) |
 
 **Not tried.** A review of the last changes that version 3 made to `history/copier.go`, `round/claims.go` and `round/waiting.go`.
