@@ -270,7 +270,7 @@ func (a authority) demandOutcomes(healthy []core.HostID, last uint64) {
 		if v != nil && v.Saved() && r.Slot <= last && (len(a.holders(healthy, r.Slot)) > 0 || v.Slot.Term >= a.since && a.closable(healthy, r.Slot)) {
 			a.count("tallies read back")
 			if r.State != round.Saved && r.State != round.Archived {
-				a.broke("T2", "slot %d of authority %d saved a tally, but host %d lists it as %v: %s", r.Slot, a.id, reader, r.State, r.Reason)
+				a.broke("T2", "slot %d of authority %d saved a tally, which hosts %v hold, but host %d lists it as %v: %s", r.Slot, a.id, a.holders(healthy, r.Slot), reader, r.State, r.Reason)
 			}
 		}
 	}
