@@ -285,13 +285,19 @@ func TestArchiveTakesAnOutcomeThatComesAfterItsSlotWasArchived(t *testing.T) {
 
 func TestArchiveGoesPastASlotThatIsLongOverdueAndComesBackForItsOutcome(t *testing.T) {
 	t.Parallel()
+	t.Run("on a voter", func(t *testing.T) { archivePastAnOpenSlot(t, client.Overdue) })
+	t.Run("on the opener that gave the round up", func(t *testing.T) { archivePastAnOpenSlot(t, client.Failed) })
+}
+
+func archivePastAnOpenSlot(t *testing.T, reads qmeshv1.State) {
+	t.Parallel()
 	s := startFourVoters(t, 3*time.Second)
 	s.save("before")
 	slow, after := s.save("slow"), s.save("after")
 	s.archiveRetold(after.GetSlot(), func(_ *qmeshv1.ListSlotsRequest, list *qmeshv1.ListSlotsResponse) {
 		if at := slices.IndexFunc(list.GetSlots(), func(r *qmeshv1.Result) bool { return r.GetSlot() == slow.GetSlot() }); at >= 0 {
 			motion := &qmeshv1.Motion{Deadline: timestamppb.New(time.Now().Add(-time.Minute))}
-			list.Slots[at] = &qmeshv1.Result{Authority: "main", Slot: slow.GetSlot(), State: client.Overdue, Motion: motion}
+			list.Slots[at] = &qmeshv1.Result{Authority: "main", Slot: slow.GetSlot(), State: reads, Motion: motion}
 		}
 	})
 	s.offline(t, "verify", s.folder).Want(0, "2 saved", "STRANDED")

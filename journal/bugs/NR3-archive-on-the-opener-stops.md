@@ -1,9 +1,13 @@
-# NR3: `archive` on a round's opener never goes past a slot that cannot close
+# NR3: `archive` on a round's opener never went past a slot that cannot close
 
-State: open
+State: fixed
 
 Found by a model-run test of archives.
 
-**Cause.** `archive/reader.go` passes only a slot that reads `overdue`, and the opener reads it as failed, with no evidence. No fix was tried.
+**Cause.** `archive/reader.go` passed only a slot that reads `overdue`, and the opener reads it as failed, with no evidence.
 
-**Test.** `archive-on-the-opener-stops-at-an-open-slot.py`, an expected failure.
+**Fix.** Both count as open, since neither has a certificate.
+
+**Test.** `TestArchiveGoesPastASlotThatIsLongOverdueAndComesBackForItsOutcome`.
+
+**Cost.** None.

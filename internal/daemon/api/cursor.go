@@ -62,6 +62,10 @@ func putPlace(w *wire.Writer, p place) {
 		w.Uint(slot - last)
 		last = slot
 	})
+	wire.PutList(w, p.early, func(w *wire.Writer, e earlySlot) {
+		w.Uint(p.first - e.slot)
+		w.Bool(e.given)
+	})
 	end := p.first
 	wire.PutList(w, p.done, func(w *wire.Writer, s span) {
 		w.Uint(s.start - end)
@@ -124,6 +128,15 @@ func readPlace(r *wire.Reader, version byte) place {
 		p.shown = wire.List(r, maxSpans, func(r *wire.Reader) uint64 {
 			last += r.Uint()
 			return last
+		})
+		next := uint64(0)
+		p.early = wire.List(r, maxSpans, func(r *wire.Reader) earlySlot {
+			e := earlySlot{p.first - r.Uint(), r.Bool()}
+			if e.slot < next || e.slot >= p.first {
+				r.Fail("slots out of order")
+			}
+			next = e.slot + 1
+			return e
 		})
 	}
 	end := p.first

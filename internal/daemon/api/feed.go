@@ -149,7 +149,7 @@ func (f *feed) missedResults(who *follower) (results []*qmeshv1.Result) {
 
 // replay visits each result that this host has beyond a place, until visit returns false.
 func (f *feed) replay(p *place, visit func(*round.Result) bool) {
-	for slot := p.replayFrom; ; slot++ {
+	for slot := p.searchFrom(); ; slot++ {
 		slot, _ = p.delivered(slot)
 		known := f.node.Rounds.Known(p.authority, slot, 1)
 		if read := f.fetcher.from(p.authority, slot); len(read) > 0 && (len(known) == 0 || read[0].Slot <= known[0].Slot) {
@@ -166,7 +166,12 @@ func (f *feed) replay(p *place, visit func(*round.Result) bool) {
 }
 
 func (f *feed) take(p *place, r *round.Result, news bool) bool {
-	return p.take(r, news, f.barren(p.authority))
+	empty := f.barren(p.authority)
+	taken := p.take(r, news, empty)
+	if taken { // The marks list the unnamed rounds exactly only for a while.
+		p.closeBelow(f.node.Rounds.Log(p.authority).ArchivedBelow(), empty)
+	}
+	return taken
 }
 
 func (f *feed) takeMotion(p *place, slot uint64) bool {
@@ -196,7 +201,11 @@ func (f *feed) fetchFor(p *place) {
 func (f *feed) fetchMore(id manifest.AuthorityID) {
 	var next *follower
 	for who := range f.followers {
-		if p := who.cursor.place(id); p != nil && p.use == followed && who.interest.GetResults() && (next == nil || who.served < next.served) {
+		switch p := who.cursor.place(id); {
+		case p == nil || p.use != followed || !who.interest.GetResults():
+		case f.awaitOverdue(p):
+			f.drop(who, errResume)
+		case next == nil || who.served < next.served:
 			next = who
 		}
 	}
@@ -282,6 +291,9 @@ func (f *feed) onResult(r round.Result) {
 		if f.rewind(p); p.first < first { // The store may hold outcomes that the follower was wrongly thought to be past.
 			f.drop(who, errResume)
 			continue
+		}
+		if r.Record == nil && r.Slot < p.first {
+			f.awaitOverdue(p)
 		}
 		if !f.take(p, &r, true) {
 			if p.heldBack && !wasHeldBack {

@@ -96,7 +96,7 @@ func (f *fetcher) want(p *place) {
 	if a.busy {
 		return
 	}
-	a.from = max(p.replayFrom, 1)
+	a.from = max(p.searchFrom(), 1)
 	for before := uint64(0); a.from != before; {
 		before = a.from
 		a.from, _ = p.delivered(a.unsettled.Skip(f.skipEmpty(id, a.from)))

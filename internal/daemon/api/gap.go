@@ -16,7 +16,7 @@ func (f *feed) gapError(who *follower) error {
 		if p.use != followed || !who.interest.GetResults() {
 			continue
 		}
-		p.done = slices.Clone(p.done)
+		p.done, p.early = slices.Clone(p.done), slices.Clone(p.early)
 		why := "the hosts have pruned them, so read them from an archive"
 		missed := f.passPruned(&p)
 		if len(missed) == 0 {
@@ -37,21 +37,32 @@ func (f *feed) gapError(who *follower) error {
 // passPruned moves a place past the rounds that it is known to lack and that have been pruned, and returns their slots.
 func (f *feed) passPruned(p *place) (missed history.Spans) {
 	log := f.node.Rounds.Log(p.authority)
-	if log.ArchivedBelow() <= p.first {
-		return nil
+	lost := func(slot uint64) bool {
+		_, done := p.delivered(slot)
+		return !done && slot != 0 && log.Pruned(slot) && !f.fetcher.has(p.authority, slot)
 	}
-	used := []uint64{log.ArchivedBelow() - 1}
-	for _, s := range p.done {
-		used = append(used, s.awaits)
-	}
-	for _, slot := range used {
-		if _, done := p.delivered(slot); !done && slot != 0 && log.Pruned(slot) && !f.fetcher.has(p.authority, slot) {
-			from := max(p.gapStart(p.find(slot)), log.LastDecided(slot)+1)
-			p.add(span{start: from, end: slot + 1})
-			missed = missed.With(history.Span{From: from, Below: slot + 1})
+	for i, e := range p.early {
+		if lost(e.slot) {
+			p.early[i].given, missed = true, missed.With(history.Span{From: e.slot, Below: e.slot + 1})
 		}
 	}
-	if len(p.done) > maxSpans {
+	if log.ArchivedBelow() <= p.first {
+		return missed
+	}
+	used := []uint64{log.ArchivedBelow() - 1}
+	for at, s := range p.done {
+		used = append(used, s.awaits, log.LastUnnamed(slotsOf(p.gap(at))))
+	}
+	used = append(used, log.LastUnnamed(history.Span{From: p.gapStart(len(p.done)), Below: log.ArchivedBelow()}))
+	for _, slot := range used {
+		if lost(slot) {
+			// A slot that the marks have left open may still get its outcome.
+			pruned := log.ArchivedIn(history.Span{From: max(p.gapStart(p.find(slot)), log.LastDecided(slot)+1), Below: slot + 1})
+			p.pass(pruned)
+			missed = missed.With(pruned...)
+		}
+	}
+	for len(p.done) > maxSpans {
 		missed = missed.With(slotsOf(p.gap(1)))
 		p.merge(1)
 	}
@@ -86,7 +97,7 @@ func (f *feed) barren(id manifest.AuthorityID) barren {
 	return func(gap span) bool {
 		// Pruning settles nothing for a follower that was owed one of those rounds.
 		last := log.ArchivedBelow() - 1
-		if (gap.awaits != 0 && log.Archived(gap.awaits)) || slotsOf(gap).Has(last) {
+		if (gap.awaits != 0 && log.Archived(gap.awaits)) || slotsOf(gap).Has(last) || log.LastUnnamed(slotsOf(gap)) != 0 {
 			return false
 		}
 		if log.SkipArchived(gap.start) < min(gap.end, log.ArchivedBelow()) { // A mark left this slot open.
@@ -96,6 +107,13 @@ func (f *feed) barren(id manifest.AuthorityID) barren {
 			return f.fetcher.empty(id, slotsOf(gap)) && log.LastUsed(gap.end) < gap.start
 		}
 		return log.Settled(slotsOf(gap)) && log.LastUsed(gap.end) < gap.start
+	}
+}
+
+// pass records slots of one gap as done, though nothing was delivered.
+func (p *place) pass(slots history.Spans) {
+	for _, s := range slots {
+		p.add(span{start: s.From, end: s.Below})
 	}
 }
 

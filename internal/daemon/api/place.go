@@ -17,8 +17,9 @@ const fewSpans, maxSpans = 32, 1024
 // overdue round is closed after the next has been saved, so one number would not do.
 type place struct {
 	authority manifest.AuthorityID
-	// Nothing below first is ever delivered, and nothing below replayFrom is searched for.
+	// Nothing below first is ever delivered, and nothing below replayFrom is searched for, but for the early slots, which are in rising order.
 	first, replayFrom uint64
+	early             []earlySlot
 	// The slots after the latest delivered overdue notice, and failure that has no certificate yet.
 	nextOverdue, nextGivenUp uint64
 	// shown holds the slots of the delivered motions that may still be open, in rising order. Motions too can come out of order.
@@ -69,7 +70,7 @@ func (p *place) find(slot uint64) int {
 
 // delivered reports whether a slot's outcome is behind the cursor, and if so the next slot that is not.
 func (p *place) delivered(slot uint64) (next uint64, done bool) {
-	next = max(slot, p.first)
+	next = max(slot, p.nextEarly(slot))
 	if at := p.find(next); at < len(p.done) && p.done[at].start <= next {
 		next = p.done[at].end
 	}
@@ -94,6 +95,10 @@ type barren func(gap span) bool
 func (p *place) takeOutcome(slot, previous uint64, empty barren) bool {
 	if _, done := p.delivered(slot); done {
 		return false
+	}
+	if at, early := p.findEarly(slot); early {
+		p.early[at].given = true
+		return true
 	}
 	var before []span
 	if len(p.done) >= maxSpans {
@@ -148,6 +153,20 @@ func (p *place) closeGaps(spans int, empty barren) {
 	}
 }
 
+// closeBelow closes the barren gaps that end by a slot.
+func (p *place) closeBelow(slot uint64, empty barren) {
+	for at := 0; at < len(p.done) && p.done[at].start <= slot; at++ {
+		switch gap := p.gap(at); {
+		case gap.start >= gap.end || !empty(gap):
+		case at == 0:
+			p.done[0].start, p.done[0].awaits = p.first, 0
+		default:
+			p.merge(at)
+			at--
+		}
+	}
+}
+
 // take records a result as delivered, and returns false if it had been already. News is what the
 // host has only just learned, which cannot be a repeat of a notice.
 func (p *place) take(r *round.Result, news bool, empty barren) bool {
@@ -182,6 +201,9 @@ func advance(next *uint64, slot uint64) bool {
 // rewind undoes progress past horizon, which only a clock that had jumped ahead can have made.
 // The follower would otherwise hear nothing until true time got there.
 func (p *place) rewind(horizon, now uint64) {
+	if p.first > horizon {
+		p.beginAt(now)
+	}
 	for _, slot := range p.marks() {
 		if *slot > horizon {
 			*slot = now
@@ -193,6 +215,6 @@ func (p *place) rewind(horizon, now uint64) {
 // a clock was ahead when it was set. What has been delivered since stays so.
 func (p *place) beginBy(slot uint64) {
 	if p.first > slot {
-		p.first, p.replayFrom = slot, slot
+		p.beginAt(slot)
 	}
 }

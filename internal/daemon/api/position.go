@@ -1,12 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -58,6 +60,7 @@ func (f *feed) position(who *follower) error {
 		}
 		c.place(id).use = followed
 		f.rewind(c.place(id))
+		f.awaitOverdue(c.place(id))
 	}
 	return nil
 }
@@ -142,20 +145,29 @@ func (f *feed) lastHeard(c *cursor) (last time.Time) {
 // before every round that may still be running, or is overdue and could yet be acted on.
 func (f *feed) present(id manifest.AuthorityID) place {
 	log := f.node.Rounds.Log(id)
-	start := log.OldestAwaited(f.oldestRunning(id, 0))
+	start := f.oldestRunning(id, 0)
 	if f.holds(id) && !log.CatchingUp() { // Then the clock need not be believed.
 		start = min(start, max(log.LastUsed(start)+1, log.ArchivedBelow()))
 	}
 	p := placeAt(id, start)
 	p.earliest, p.begun = min(start, max(log.LastDecided(start)+1, log.ArchivedBelow())), max(f.node.Env.Now(), time.Millisecond)
-	if pruned := log.ArchivedBelow(); pruned > start {
-		p.add(span{start: start, end: pruned})
-	}
+	p.pass(log.ArchivedIn(history.Span{From: start, Below: log.ArchivedBelow()}))
+	f.awaitOverdue(&p)
 	f.replay(&p, func(r *round.Result) bool {
 		f.take(&p, r, false)
 		return true
 	})
 	return p
+}
+
+// awaitOverdue makes a follower owed the unexpired rounds that have no outcome, and so had none when it began. It reports whether any is news.
+// A host may hear of such a round long after the follower's beginning.
+func (f *feed) awaitOverdue(p *place) (news bool) {
+	since := cmp.Or(p.begun, f.node.Env.Now()-askAgainAfter) // Only the incarnation under which it began knows when that was.
+	for _, slot := range f.node.Rounds.Log(p.authority).Awaited(since) {
+		news = p.await(slot) || news
+	}
+	return news
 }
 
 // oldestRunning returns the first slot whose round may have been running so long ago.

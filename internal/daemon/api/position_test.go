@@ -28,6 +28,8 @@ type roamer struct {
 	// got holds the ids of the outcomes, and notices counts all other events.
 	got     []string
 	notices int
+	// outcomes holds the slots of all certified results.
+	outcomes []uint64
 }
 
 func newRoamer(t *testing.T, change func(*manifest.Authority)) *roamer {
@@ -38,10 +40,25 @@ func newRoamer(t *testing.T, change func(*manifest.Authority)) *roamer {
 	}
 	r := &roamer{
 		Mesh: sim.New(sim.Options{Body: body, Seed: 1}), t: t, who: caller{role: operatorRole},
-		interest: &qmeshv1.FollowRequest{Results: true}, feeds: map[*node.Node]*feed{},
+		interest: &qmeshv1.FollowRequest{Results: true, Evidence: true}, feeds: map[*node.Node]*feed{},
 	}
 	r.Run(20 * time.Second)
 	return r
+}
+
+func (r *roamer) take(events *qmeshv1.Events) bool {
+	r.interest.Cursor, r.notices = events.GetCursor(), r.notices+len(events.GetMotions())
+	for _, result := range events.GetResults() {
+		if len(result.GetEvidence()) > 0 {
+			r.outcomes = append(r.outcomes, result.GetSlot())
+		}
+		if result.GetState() == qmeshv1.State_STATE_SAVED {
+			r.got = append(r.got, result.GetMotion().GetId())
+		} else {
+			r.notices++
+		}
+	}
+	return true
 }
 
 func (r *roamer) poll(host string) (err error) {
@@ -49,18 +66,7 @@ func (r *roamer) poll(host string) (err error) {
 		if r.feeds[n] == nil {
 			r.feeds[n] = newFeed(n)
 		}
-		who := &follower{who: r.who, interest: r.interest, end: func(why error) { err = why }}
-		who.deliver = func(events *qmeshv1.Events) bool {
-			r.interest.Cursor, r.notices = events.GetCursor(), r.notices+len(events.GetMotions())
-			for _, result := range events.GetResults() {
-				if result.GetState() == qmeshv1.State_STATE_SAVED {
-					r.got = append(r.got, result.GetMotion().GetId())
-				} else {
-					r.notices++
-				}
-			}
-			return true
-		}
+		who := &follower{who: r.who, interest: r.interest, deliver: r.take, end: func(why error) { err = why }}
 		r.feeds[n].attach(who)
 		r.feeds[n].detach(who)
 	})

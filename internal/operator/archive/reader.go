@@ -35,7 +35,8 @@ const overdueWait = 30 * time.Second
 
 // mayStayOpen reports whether a slot may never get an outcome. The archive goes past it, and each later run tries it again.
 func mayStayOpen(slot *qmeshv1.Result) bool {
-	return slot.GetStranded() || (slot.GetState() == client.Overdue && time.Since(slot.GetMotion().GetDeadline().AsTime()) > overdueWait)
+	uncertified := slot.GetState() == client.Overdue || (slot.GetState() == client.Failed && len(slot.GetEvidence()) == 0) // The latter on its opener.
+	return slot.GetStranded() || (uncertified && time.Since(slot.GetMotion().GetDeadline().AsTime()) > overdueWait)
 }
 
 // reader goes through an authority's slots in order, from next up to the present or to below.

@@ -92,14 +92,15 @@ func (l *Log) certifyIn(wait time.Duration) {
 // claimRequest asks a voter to sign a Claimed mark. With receipt set it is also an archiver's word that it holds all below it.
 type claimRequest struct {
 	rank
-	receipt bool
-	except  Spans
+	receipt         bool
+	except, unnamed Spans
 }
 
 func (q claimRequest) Put(w *wire.Writer) {
 	q.rank.Put(w)
 	w.Bool(q.receipt)
 	q.except.Put(w)
+	q.unnamed.Put(w)
 }
 
 // certify tries to have the voters certify a mark, in place of any try for another that is under way.
@@ -137,8 +138,8 @@ func (l *Log) tryMark(below uint64, receipt bool, tryLower func(uint64), done fu
 		tryLower(lower)
 		return true
 	}
-	l.collect(a, mark, l.query(kindClaim, claimRequest{mark.rank(), receipt, mark.Except}), onClaim, short, func(claimed *Mark) {
-		l.collect(a, &Mark{Slot: mark.Slot, Stage: Synced, Except: mark.Except}, l.query(kindSync, claimed), func(int, *wire.Reader) {}, func() bool { return false }, func(synced *Mark) {
+	l.collect(a, mark, l.query(kindClaim, claimRequest{mark.rank(), receipt, mark.Except, mark.Unnamed}), onClaim, short, func(claimed *Mark) {
+		l.collect(a, &Mark{Slot: mark.Slot, Stage: Synced, Except: mark.Except, Unnamed: mark.Unnamed}, l.query(kindSync, claimed), func(int, *wire.Reader) {}, func() bool { return false }, func(synced *Mark) {
 			l.keepMark(synced)
 			l.spread(synced)
 			done()
@@ -209,11 +210,11 @@ func (l *Log) collect(a tally.Agreement, mark *Mark, q query, head func(member i
 
 // onClaim tells this host's claim, and signs the mark if that reaches far enough.
 func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
-	q := claimRequest{readRank(r), r.Bool(), readExceptions(r)}
+	q := claimRequest{readRank(r), r.Bool(), readExceptions(r), readUnnamed(r)}
 	if r.Finish() != nil {
 		return
 	}
-	mark := &Mark{Slot: tally.Slot{Authority: l.id, Term: q.term, Number: q.below}, Except: q.except}
+	mark := &Mark{Slot: tally.Slot{Authority: l.id, Term: q.term, Number: q.below}, Except: q.except, Unnamed: q.unnamed}
 	if q.receipt && slices.Contains(l.env.Manifest().Archivers, asker) {
 		l.marks.receipts[asker] = receipt{q.below, mark.covers(q.below)}
 	}
@@ -224,8 +225,8 @@ func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		answer(head)
 		return
 	}
-	if len(l.unvouched(q.below).minus(q.except)) > 0 || l.reopens(mark) {
-		l.certifySoon() // With the exceptions that it needs.
+	if len(l.unvouched(q.below).minus(q.except)) > 0 || l.reopens(mark) || l.hidesUnnamed(mark) {
+		l.certifySoon() // With the lists that it needs.
 		answer(head)
 		return
 	}
@@ -246,7 +247,7 @@ func (l *Log) onSync(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		}
 		l.env.Disk.Sync(func(err error) {
 			if err == nil {
-				l.signMark(asker, &Mark{Slot: claimed.Slot, Stage: Synced, Except: claimed.Except}, answer)
+				l.signMark(asker, &Mark{Slot: claimed.Slot, Stage: Synced, Except: claimed.Except, Unnamed: claimed.Unnamed}, answer)
 			}
 		})
 	})

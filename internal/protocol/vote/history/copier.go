@@ -195,6 +195,7 @@ func (l *Log) checkLater() {
 			l.ripeBelow(l.passedUntil()) // So that little is left to read when a receipt comes.
 		}
 		l.forgetIfEmpty()
+		l.seekLock()
 		c, peers := &l.copier, l.holders(l.present(), true)
 		if others := l.otherArchivers(); l.archives() && len(others) > 0 {
 			peers = others

@@ -456,3 +456,23 @@ func TestHostThatStartedBeforeTheFirstTallyVotesOnItsGreetings(t *testing.T) {
 		t.Error("it never votes")
 	}
 }
+
+func TestSlotOfAMiddleTermReadsEmptyInAListingThatBeginsInALostOne(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	first := w.save()
+	w.amend(moveTo(1, true))
+	w.wantWhole(first, 4, 5, 6, 7)
+	w.Run(5 * period)
+	idle := w.slot() - 2
+	w.amend(func(b *manifest.Body) { b.Drop(1, 2, 3) })
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Deadline += period })
+	var listed []history.Result
+	w.Hosts[5].Do(func(n *node.Node) {
+		if err := n.Rounds.Slots(0, first, int(idle-first)+1, func(r []history.Result) { listed = r }); err != nil {
+			t.Fatal(err)
+		}
+	})
+	if w.Run(time.Minute); listed[len(listed)-1].State != history.Empty {
+		t.Errorf("it reads %v", listed[len(listed)-1].State)
+	}
+}

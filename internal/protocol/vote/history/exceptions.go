@@ -22,9 +22,11 @@ func (l *Log) archived() Spans { return Spans{{0, l.archivedBelow()}}.minus(l.ma
 // reopens reports whether a mark excepts a slot that is archived already.
 func (l *Log) reopens(m *Mark) bool { return len(m.Except.within(l.archived()...)) > 0 }
 
-// closable returns this host's slots that have no outcome and may yet get one.
+// closable returns this host's slots that have no outcome, and may yet get one or may have had one.
 func (l *Log) closable() Spans {
-	return spansOf(slices.DeleteFunc(l.openSlots(Span{0, endOfTime}), l.Stranded))
+	return spansOf(slices.DeleteFunc(l.openSlots(Span{0, endOfTime}), func(slot uint64) bool {
+		return l.Stranded(slot) && !l.mayBeSaved(slot) && l.debt.comparison == nil
+	})).With(l.locked()...)
 }
 
 // unvouched returns the slots below a given one of which this host has no reason to say that they are archived.
@@ -55,7 +57,7 @@ func (l *Log) newMark(term, below uint64, asArchiver bool) *Mark {
 	if len(except) > maxExceptions {
 		below, except = except[maxExceptions].From, except[:maxExceptions]
 	}
-	mark := &Mark{Except: except}
+	mark := &Mark{Except: except, Unnamed: l.marks.unnamed.within(Span{0, below}).joinOldest(maxUnnamed)}
 	mark.Slot.Authority, mark.Slot.Term, mark.Slot.Number = l.id, term, below
 	return mark
 }

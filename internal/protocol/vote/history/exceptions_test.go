@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -75,5 +76,45 @@ func TestNewDiskLearnsOfAnOpenSlotBelowTheMark(t *testing.T) {
 	w.Run(time.Minute)
 	if got := w.held(1, open).State; got != history.Overdue || w.Hosts[1].Node.Rounds.Log(0).Archived(open) {
 		t.Errorf("the new disk holds the slot as %v", got)
+	}
+}
+
+// Host 2 alone learns that its round was saved, and is lost with host 3. Hosts 0 and 1 hold the lock, and are no quorum.
+func TestPruningKeepsTheLockOfATallyThatOnlyRevokedHostsLearned(t *testing.T) {
+	for name, archivers := range map[string][]manifest.HostID{"by the operator": nil, "by archivers": {6, 7}} {
+		t.Run(name, func(t *testing.T) {
+			body := layout(8, 4)
+			body.Archivers, body.Authorities[0].Openers, body.Authorities[0].Proposers = archivers, []manifest.HostID{0, 2}, nil
+			w := newWorld(t, body)
+			w.save()
+			w.Hosts[3].Crash()
+			w.Run(5 * period)
+			w.Hosts[2].Node.Rounds.Results.Watch(func(history.Result) { w.Partition(2) })
+			opened, err := w.try(2, question("shed"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			slot := opened.Motion.Slot.Number
+			w.Run(5 * period)
+			w.wantHolders(slot, 2)
+			w.Hosts[2].Crash()
+			w.Heal()
+			w.amend(func(b *manifest.Body) {
+				main := &b.Authorities[0]
+				main.Voters, main.Openers, main.ForcedFrom = []manifest.AgentID{0, 1, 4, 5}, []manifest.HostID{0}, w.slot()+2
+				b.Drop(2, 3)
+			})
+			later := w.save()
+			if w.Run(5 * period); archivers == nil {
+				w.prune(later+1, 4, 5, 0, 1)
+			} else {
+				w.age()
+				w.Run(20 * time.Minute)
+			}
+			if w.held(1, later).Record != nil {
+				t.Fatal("nothing was pruned")
+			}
+			w.want(history.Overdue, slot, 0, 1, 4, 5)
+		})
 	}
 }

@@ -148,12 +148,14 @@ type Log struct {
 	ids *canvass
 	// empty holds some of the slots that this host has found to be empty, to spare the voters a second survey.
 	empty Spans
+	// heardAwaited holds when this host last asked the voters and heard that a slot was awaited.
+	heardAwaited map[uint64]time.Duration
 }
 
 // Log returns the history of an authority of the newest manifest.
 func (h *History) Log(id manifest.AuthorityID) *Log {
 	if h.logs[id] == nil {
-		l := &Log{History: h, id: id}
+		l := &Log{History: h, id: id, heardAwaited: map[uint64]time.Duration{}}
 		l.loadMarks()
 		l.loadPledges()
 		l.loadCustody()

@@ -80,6 +80,8 @@ type lookup struct {
 	done   func()
 
 	began time.Time
+	// askedAt is no later than any of the reports.
+	askedAt time.Duration
 	// deadline is the longest that a round may take.
 	deadline time.Duration
 	survey   *canvass
@@ -101,7 +103,7 @@ type lookup struct {
 }
 
 func (l *Log) newLookup(from uint64, count int) *lookup {
-	k := &lookup{Log: l, from: from, results: make([]Result, count), began: l.env.Wall(), deadline: l.deadline(), wait: lookupWait}
+	k := &lookup{Log: l, from: from, results: make([]Result, count), began: l.env.Wall(), askedAt: l.env.Now(), deadline: l.deadline(), wait: lookupWait}
 	for i := range k.results {
 		slot := from + uint64(i)
 		result, held := l.Held(slot)
@@ -198,6 +200,7 @@ func (k *lookup) onReport(host core.HostID, r *wire.Reader) bool {
 		k.heard.Add(int(host))
 	}
 	k.reports[host], k.untried = report, append(k.untried, host)
+	k.noteAwaited(report)
 	if !k.forArchive && includesHonest(k.electorates[0], k.answered(k.electorates[0])) { // Liars alone must not set the pace.
 		survey, heard := k.survey, k.heard.Count()
 		k.env.After(hedgeAfter, func() {
@@ -286,7 +289,7 @@ func (k *lookup) askOlderTerms() {
 func (k *lookup) since(term uint64, i int) bool {
 	return includesHonest(k.electorates[0], membersWhere(k.electorates[0], func(host core.HostID) bool {
 		report := k.reports[host]
-		return report != nil && (report.FirstTerm >= term || report.Newest.Has(i))
+		return report != nil && report.since(term, i)
 	}))
 }
 

@@ -34,16 +34,21 @@ type Mark struct {
 	Stage       Stage
 	Certificate tally.Certificate
 	Except      Spans
+	// Unnamed holds the slots below Slot with a round that the next round's motion does not name, and perhaps others.
+	Unnamed Spans
 }
 
 // Digest returns what the voters of the mark's term sign.
 func (m *Mark) Digest(a tally.Agreement) keys.Hash {
 	w := wire.Writer(tally.Encode(m.Slot))
-	if len(m.Except) > 0 {
+	if m.hasLists() {
 		m.Except.Put(&w)
+		m.Unnamed.Put(&w)
 	}
 	return a.Manifest.Digest(stagePurposes[m.Stage], w)
 }
+
+func (m *Mark) hasLists() bool { return len(m.Except)+len(m.Unnamed) > 0 }
 
 // enough reports whether members can certify the mark.
 func (m *Mark) enough(a tally.Agreement, members wire.Bits) bool {
@@ -68,11 +73,12 @@ func (m *Mark) Verify(chain *manifest.Chain) error {
 // Put appends the mark.
 func (m *Mark) Put(w *wire.Writer) {
 	m.Slot.Put(w)
-	if len(m.Except) == 0 {
+	if !m.hasLists() {
 		w.Count(int(m.Stage))
 	} else {
 		w.Count(int(numStages + m.Stage))
 		m.Except.Put(w)
+		m.Unnamed.Put(w)
 	}
 	m.Certificate.Put(w)
 }
@@ -80,13 +86,15 @@ func (m *Mark) Put(w *wire.Writer) {
 func readMark(r *wire.Reader) *Mark {
 	m := &Mark{Slot: tally.ReadSlot(r), Stage: Stage(r.Below(int(2 * numStages)))}
 	if m.Stage >= numStages {
-		m.Stage, m.Except = m.Stage-numStages, readExceptions(r)
+		m.Stage, m.Except, m.Unnamed = m.Stage-numStages, readExceptions(r), readUnnamed(r)
 	}
 	m.Certificate = tally.ReadCertificate(r)
 	return m
 }
 
 func readExceptions(r *wire.Reader) Spans { return Spans(wire.List(r, maxExceptions, ReadSpan)).With() }
+
+func readUnnamed(r *wire.Reader) Spans { return Spans(wire.List(r, maxUnnamed, ReadSpan)).With() }
 
 func putMarks(w *wire.Writer, marks []*Mark) {
 	wire.PutList(w, marks, func(w *wire.Writer, m *Mark) { m.Put(w) })
@@ -129,6 +137,8 @@ type marks struct {
 	dropped uint64
 	// excepted holds the slots that the marks have passed and none has covered, and kept those that no Synced one has covered.
 	excepted, kept Spans
+	// unnamed holds the slots that the marks call so, and those that this host has noted itself.
+	unnamed Spans
 	// shown is how far this host's operator has shown it an archive.
 	shown    uint64
 	receipts map[core.HostID]receipt
@@ -148,6 +158,7 @@ func (m *marks) held() (held []*Mark) {
 func (l *Log) loadMarks() {
 	m := &l.marks
 	m.receipts, m.certifier.alarm = map[core.HostID]receipt{}, core.NewAlarm(l.env, l.onCertifierAlarm)
+	m.unnamed, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowUnnamed)), readSpans)
 	floor, hasFloor := l.state(rowFloor)
 	terms, err := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowMarkTerms)), func(r *wire.Reader) [2]uint64 { return [...]uint64{r.Uint(), r.Uint()} })
 	m.taken, m.hearsay.term = rank{terms[0], floor}, terms[1]
@@ -171,7 +182,7 @@ func (l *Log) loadMarks() {
 		return
 	}
 	for _, mark := range held {
-		m.best[mark.Stage] = mark
+		m.best[mark.Stage], m.unnamed = mark, m.unnamed.With(mark.Unnamed...)
 		if err != nil && mark.Slot.Number == floor { // Format version 2 has no rowMarkTerms.
 			m.taken = mark.rank()
 		}
@@ -318,6 +329,7 @@ func (l *Log) keepMark(mark *Mark) {
 		}
 	}
 	m.excepted = mark.except(m.excepted, reached, below)
+	l.addUnnamed(mark.Unnamed.within(Span{0, below})...)
 	l.storeMarks()
 	if missed := l.forgetArchived(); missed != 0 {
 		l.copyIDs(missed)

@@ -173,7 +173,9 @@ func (l *Log) fetch(a asking, q pageRequest, done func(*page)) {
 
 func (l *Log) takePage(peer core.HostID, p *page, done func(*page)) {
 	// A round that this host knows of already is not worth a check, least of all while a backlog is being closed.
-	p.open = slices.DeleteFunc(p.open, func(o *OpenRound) bool { return l.Decided(o.Slot.Number) || (l.rounds != nil && !l.rounds.Wants(o)) })
+	p.open = slices.DeleteFunc(p.open, func(o *OpenRound) bool {
+		return l.Decided(o.Slot.Number) || (l.rounds != nil && !l.rounds.Wants(o) && !l.newLock(o))
+	})
 	if len(p.records)+len(p.open) == 0 {
 		done(p)
 		return
@@ -204,6 +206,9 @@ func (l *Log) takePage(peer core.HostID, p *page, done func(*page)) {
 		}
 		for _, record := range p.records {
 			l.learn(record)
+		}
+		for _, round := range p.open {
+			l.noteLock(round)
 		}
 		done(p)
 	})

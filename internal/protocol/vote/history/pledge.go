@@ -76,13 +76,25 @@ type Report struct {
 	Used, Pledged wire.Bits
 	// Started is the slot in which the host started.
 	Started uint64
-	// No term before FirstTerm holds any of the slots, and the newest term holds those in Newest.
-	FirstTerm uint64
-	Newest    wire.Bits
+	// terms holds the terms that hold the slots, in rising order. The last holds all from its first slot on.
+	terms []termStart
 	// Oldest is the first slot above the host's mark in which it knows of a round, or 0 while it is catching up.
 	Oldest uint64
 	// OtherTerm is set if the reader and the host know of different newest terms. Then the report shows only Used.
 	OtherTerm bool
+	// Awaited holds the slots before From whose rounds have no outcome on the host, and have not expired.
+	Awaited []uint64
+}
+
+// termStart is a term, and the offset of the first of a report's slots that it holds.
+type termStart struct {
+	term   uint64
+	offset int
+}
+
+// since reports whether the host says that no term before the given one holds a slot.
+func (r *Report) since(term uint64, offset int) bool {
+	return slices.ContainsFunc(r.terms, func(t termStart) bool { return t.term >= term && t.offset <= offset })
 }
 
 // Put appends the report.
@@ -92,14 +104,21 @@ func (r *Report) Put(w *wire.Writer) {
 	w.Bytes(r.Used)
 	w.Bytes(r.Pledged)
 	w.Uint(r.Started)
-	w.Uint(r.FirstTerm)
-	w.Bytes(r.Newest)
+	wire.PutList(w, r.terms, func(w *wire.Writer, t termStart) {
+		w.Uint(t.term)
+		w.Count(t.offset)
+	})
 	w.Uint(r.Oldest)
 	w.Bool(r.OtherTerm)
+	wire.PutList(w, r.Awaited, (*wire.Writer).Uint)
 }
 
 func readReport(r *wire.Reader) *Report {
-	return &Report{wire.ID[manifest.AuthorityID](r), r.Uint(), r.Bits(MaxSpan), r.Bits(MaxSpan), r.Uint(), r.Uint(), r.Bits(MaxSpan), r.Uint(), r.Bool()}
+	return &Report{
+		wire.ID[manifest.AuthorityID](r), r.Uint(), r.Bits(MaxSpan), r.Bits(MaxSpan), r.Uint(),
+		wire.List(r, MaxSpan, func(r *wire.Reader) termStart { return termStart{r.Uint(), r.Below(MaxSpan)} }),
+		r.Uint(), r.Bool(), wire.List(r, maxAwaited, (*wire.Reader).Uint),
+	}
 }
 
 // onSurvey tells a reader which slots are in use, and pledges those of the others that have passed.
@@ -197,10 +216,10 @@ func (l *Log) report(s survey) *Report {
 	if l.rounds == nil {
 		return report
 	}
-	report.FirstTerm = l.judge.TermAt(l.id, s.From)
-	for i := range s.Count {
-		if report.FirstTerm == s.Term || l.judge.TermAt(l.id, s.From+uint64(i)) == s.Term {
-			report.Newest.Add(i)
+	report.Awaited = slices.DeleteFunc(l.ownAwaited(), func(slot uint64) bool { return slot >= s.From })
+	for i, last := 0, uint64(0); i < s.Count && last != s.Term; i++ {
+		if term := l.judge.TermAt(l.id, s.From+uint64(i)); term != last {
+			report.terms, last = append(report.terms, termStart{term, i}), term
 		}
 	}
 	if !l.CatchingUp() {

@@ -41,6 +41,9 @@ func (h *History) Unshown(id manifest.AuthorityID, limit int) []Result {
 	l := h.Log(id)
 	open := func(r Result) bool { return r.Record == nil }
 	held := slices.DeleteFunc(h.Known(id, l.marks.shown, limit+len(l.openSlots(Span{0, endOfTime}))), open)
+	for _, r := range held {
+		l.noteBefore(r.Record) // An earlier release may have stored it.
+	}
 	if at := slices.IndexFunc(held, func(r Result) bool { return l.inForce(r.Record) }); at >= 0 {
 		return held[:at]
 	}

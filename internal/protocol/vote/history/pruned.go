@@ -24,6 +24,9 @@ func (l *Log) SkipArchived(slot uint64) uint64 {
 	return max(slot, below)
 }
 
+// ArchivedIn returns the archived part of a span.
+func (l *Log) ArchivedIn(span Span) Spans { return l.archived().within(span) }
+
 // Pruned reports whether a slot is archived, and this host neither holds its outcome nor is about to copy it.
 func (l *Log) Pruned(slot uint64) bool {
 	copying := l.Wants(slot) && ((l.rounds != nil && l.CatchingUp()) || (l.archives() && l.refilling()))

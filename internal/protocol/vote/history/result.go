@@ -133,16 +133,6 @@ func (l *Log) Held(slot uint64) (Result, bool) {
 	return Result{Authority: l.id, Slot: slot}, false
 }
 
-// OldestAwaited returns the oldest slot with a round that has no outcome and has not expired, or below if none is older.
-func (l *Log) OldestAwaited(below uint64) uint64 {
-	for _, slot := range l.openSlots(Span{0, below}) {
-		if result, _ := l.Held(slot); l.env.Wall().Before(result.Expires) {
-			below = slot
-		}
-	}
-	return below
-}
-
 // Known returns, in order, up to limit of the slots from a given one on that this
 // host holds as saved, failed or overdue. It does not ask the mesh.
 func (h *History) Known(id manifest.AuthorityID, from uint64, limit int) (results []Result) {

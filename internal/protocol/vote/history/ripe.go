@@ -35,7 +35,9 @@ func (l *Log) ripeBelow(now time.Time) uint64 {
 	slots := l.decided(Span{max(p.expiredBelow, l.floor()), below}, batch)
 	p.scanning = false
 	for _, slot := range slots {
-		if l.inForce(l.Record(slot)) {
+		record := l.Record(slot)
+		l.noteBefore(record) // An earlier release may have stored it.
+		if l.inForce(record) {
 			return slot
 		}
 		if !l.CatchingUp() || l.rounds == nil {

@@ -48,7 +48,7 @@ func (l *Log) settle(span Span, done func(settled Spans, heardQuorum bool)) {
 	finish := func() {
 		var settled []uint64
 		for _, result := range k.results {
-			if l.Decided(result.Slot) || result.State == Empty || (result.Motion != nil && l.Stranded(result.Slot)) {
+			if l.Decided(result.Slot) || result.State == Empty || (result.Motion != nil && l.Stranded(result.Slot) && !l.locked().Has(result.Slot)) {
 				settled = append(settled, result.Slot)
 			}
 		}

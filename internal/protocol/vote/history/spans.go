@@ -77,6 +77,14 @@ func (s Spans) Overstated(more Span) Spans {
 	return s.With(narrowest)
 }
 
+// joinOldest returns the set with its oldest spans joined, so that it has no more than limit.
+func (s Spans) joinOldest(limit int) Spans {
+	if len(s) <= limit {
+		return s
+	}
+	return s.With(Span{s[0].From, s[len(s)-limit].Below})
+}
+
 // newest returns the set less its oldest spans, for sets that may hold too little.
 func (s Spans) newest() Spans { return s[max(0, len(s)-maxSpans):] }
 

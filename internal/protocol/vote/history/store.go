@@ -39,6 +39,8 @@ const (
 	rowRefill    uint64 = 22 // An archiver may lack pruned outcomes from this slot on.
 	rowCustody   uint64 = 23
 	rowUnsettled uint64 = 24 // An archiver has gone past these slots.
+	rowUnnamed   uint64 = 27
+	rowLocked    uint64 = 28
 )
 
 // endOfTime is above every slot.
@@ -161,6 +163,7 @@ func (l *Log) Keep(record *tally.Record, rival *tally.Motion) Result {
 	l.env.Disk.Put(outcomeTable, l.key(record.Slot.Number), l.encode(o))
 	l.packSoon(record.Slot.Number / blockSlots)
 	l.indexRecord(record)
+	l.noteKept(record)
 	return l.outcomeResult(o)
 }
 

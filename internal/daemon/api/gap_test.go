@@ -1,0 +1,198 @@
+package api
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+var gapSlots = regexp.MustCompile(`slots (\d+) to (\d+)`)
+
+// pollPastGaps polls a host for half a minute, and returns the slots that errors have named.
+func (r *roamer) pollPastGaps(host string) (named history.Spans) {
+	r.t.Helper()
+	for range 30 {
+		if err := r.poll(host); connect.CodeOf(err) == connect.CodeDataLoss {
+			slots := gapSlots.FindStringSubmatch(err.Error())
+			first, _ := strconv.ParseUint(slots[1], 10, 64)
+			last, _ := strconv.ParseUint(slots[2], 10, 64)
+			named, r.interest.Cursor = named.With(history.Span{From: first, Below: last + 1}), cursorPast(err)
+		} else if err != nil {
+			r.t.Fatal(err)
+		}
+		r.Run(time.Second)
+	}
+	return named
+}
+
+func (r *roamer) prune(below uint64, hosts ...string) {
+	r.t.Helper()
+	r.Run(10 * time.Second)
+	for _, host := range hosts {
+		r.Host(host).Do(func(n *node.Node) { n.Rounds.Prune(0, below, func(int) {}) })
+		r.Run(12 * time.Second)
+	}
+	if r.Host("b").Node.Rounds.Log(0).Decided(below - 1) {
+		r.t.Fatal("nothing was pruned")
+	}
+}
+
+func (r *roamer) open(host, id string, validFor time.Duration) (slot uint64) {
+	r.t.Helper()
+	for range 8 {
+		r.Run(2*time.Second - r.Now()%(2*time.Second) + 5*time.Millisecond)
+		if opened, err := r.Host(host).Propose(0, tally.Question{ID: id, Options: []string{"yes", "no"}, ValidFor: validFor}); err == nil {
+			return opened.Motion.Slot.Number
+		}
+	}
+	r.t.Fatalf("%s cannot open a round", host)
+	return 0
+}
+
+// leaveOpen returns a slot that only d, which is dead, can help to close.
+func (r *roamer) leaveOpen() (slot uint64) {
+	r.Host("d").Crash()
+	r.Host("c").Crash()
+	slot = r.open("a", "stuck", 15*time.Minute)
+	r.Run(time.Second / 2)
+	r.Host("c").Start()
+	r.Run(20 * time.Second)
+	return slot
+}
+
+func (r *roamer) wantOutcomeOnce(slot uint64) {
+	r.t.Helper()
+	if times := len(slices.DeleteFunc(slices.Clone(r.outcomes), func(s uint64) bool { return s != slot })); times != 1 {
+		r.t.Errorf("the outcome came %d times", times)
+	}
+}
+
+func TestNewFollowerGetsTheOutcomeOfARoundThatWasOverdue(t *testing.T) {
+	for _, host := range []string{"b", "e"} {
+		for _, pruned := range []bool{false, true} {
+			t.Run(fmt.Sprint(host, " pruned ", pruned), func(t *testing.T) {
+				r := newRoamer(t, nil)
+				r.save(0, "before")
+				open := r.leaveOpen()
+				if after := r.save(0, "after"); pruned {
+					r.prune(after+1, "a", "b", "c")
+				}
+				r.want(host)
+				r.Host("d").Start()
+				r.Run(time.Minute)
+				r.want(host)
+				r.want("a")
+				r.wantOutcomeOnce(open)
+			})
+		}
+	}
+}
+
+func TestStreamGetsTheOutcomeOfARoundOfWhichItsHostHearsLate(t *testing.T) {
+	for _, host := range []string{"b", "e"} {
+		r := newRoamer(t, nil)
+		r.Host(host).Crash()
+		r.Host("d").Crash()
+		r.Host("c").Crash()
+		open := r.open("a", "stuck", 15*time.Minute)
+		r.Run(20 * time.Second)
+		r.Host(host).Start()
+		var follow func()
+		r.Host(host).Do(func(n *node.Node) {
+			f := newFeed(n)
+			follow = func() {
+				f.attach(&follower{who: r.who, interest: r.interest, deliver: r.take, end: func(error) { n.Env.After(0, follow) }})
+			}
+			follow()
+		})
+		r.Run(20 * time.Second)
+		r.Host("c").Start()
+		r.Host("d").Start()
+		r.Run(time.Minute)
+		r.wantOutcomeOnce(open)
+	}
+}
+
+func TestNewFollowerIsToldIfTheRoundThatWasOverdueIsPrunedWhileItIsAway(t *testing.T) {
+	r := newRoamer(t, nil)
+	open := r.leaveOpen()
+	r.want("e")
+	r.Host("d").Start()
+	r.Run(time.Minute)
+	r.prune(open+1, "a", "b", "c", "d")
+	if !r.pollPastGaps("e").Has(open) {
+		t.Error("no error named the slot")
+	}
+}
+
+func TestGapAroundAnOpenSlotLeavesItsOutcomeOwed(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		r := newRoamer(t, nil)
+		r.want("b")
+		r.save(0, "before")
+		open := r.leaveOpen()
+		after := r.save(0, "after")
+		r.prune(after+1, "a", "b", "c")
+		if !r.pollPastGaps("b").Has(after) {
+			t.Fatal("no error named the pruned round")
+		}
+		r.Host("d").Start()
+		r.Run(time.Minute)
+		last := r.save(0, "last")
+		if !away {
+			r.want("b", "last")
+			r.wantOutcomeOnce(open)
+			continue
+		}
+		r.prune(last+1, "a", "b", "c", "d")
+		if !r.pollPastGaps("e").Has(open) {
+			t.Error("the slot was closed and pruned, and no error named it")
+		}
+	}
+}
+
+// Host d is cut off while a round is saved, and opens the next before it has heard of that one.
+func TestFollowerIsToldOfAPrunedRoundThatNoLaterMotionNames(t *testing.T) {
+	for _, host := range []string{"b", "d", "e"} {
+		r := newRoamer(t, func(a *manifest.Authority) { a.Openers, a.Proposers = []manifest.HostID{0, 3}, nil })
+		r.open("a", "first", 0)
+		r.Run(10 * time.Second)
+		r.want("d")
+		r.Partition(3)
+		r.Host("d").Node.Env.Ports[core.PortHistory] = func(core.Packet) {}
+		unnamed := r.open("a", "unnamed", 0)
+		r.Run(10 * time.Second)
+		r.Heal()
+		r.Run(5 * time.Second)
+		next := r.open("d", "next", 0)
+		r.Run(10 * time.Second)
+		if err := r.poll("d"); err != nil || !slices.Equal(r.got, []string{"next"}) || r.Host("d").Node.Rounds.Log(0).Record(next).Motion.Previous >= unnamed {
+			t.Fatalf("the follower has %q and %v, or the motion names the round", r.got, err)
+		}
+		steady := *r
+		steady.interest = &qmeshv1.FollowRequest{Results: true, Cursor: r.interest.GetCursor()}
+		steady.want("b", "unnamed", "next")
+		r.prune(next+1, "a", "b", "c")
+		r.Host("d").Crash()
+		r.Host("d").Disk = sim.NewDisk()
+		r.Host("d").Start()
+		r.Run(10 * time.Second)
+		if !r.pollPastGaps(host).Has(unnamed) {
+			t.Errorf("%s named no gap", host)
+		}
+		steady.want(host, "unnamed", "next")
+	}
+}

@@ -1,0 +1,49 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+)
+
+// A stranded slot may hold a tally that only its lost hosts learned, and then the survivors' locks are all that is left of it.
+// Only a term's own voters keep its locks. So later voters and the archivers note which slots have one, and let no mark cover those.
+
+// locked returns the slots of ended terms in which a peer has shown a lock on a tally, and which have no outcome here.
+func (l *Log) locked() Spans {
+	noted, _ := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowLocked)), readSpans)
+	if len(noted) == 0 {
+		return nil
+	}
+	var decided []uint64
+	for _, span := range noted {
+		decided = append(decided, l.decided(span, maxSpans)...)
+	}
+	return noted.minus(spansOf(decided)).minus(l.archived())
+}
+
+// newLock reports whether a peer's round has such a lock, which this host has not noted.
+func (l *Log) newLock(round *OpenRound) bool {
+	slot := round.Slot.Number
+	ended := slot < l.debt.start || l.spec().Retired
+	return round.Lock != nil && round.Saved() && ended && !l.Archived(slot) && !l.locked().Has(slot)
+}
+
+// noteLock is given a verified round.
+func (l *Log) noteLock(round *OpenRound) {
+	if slot := round.Slot.Number; l.newLock(round) && round.Slot.Term == l.judge.TermAt(l.id, slot) {
+		l.env.Disk.Put(stateTable, l.key(rowLocked), tally.Encode(l.locked().With(Span{slot, slot + 1}).newest()))
+	}
+}
+
+// seekLock asks a voter of an ended term about its slots that are open here. Closers may have locked a tally since this host compared them.
+func (l *Log) seekLock() {
+	slots := slices.DeleteFunc(l.openSlots(Span{0, l.debt.start}), l.locked().Has)
+	if len(slots) == 0 {
+		return
+	}
+	slot := slots[l.env.Rand.IntN(len(slots))]
+	if voters := l.holders(slot, true); len(voters) > 0 {
+		l.copyPage(asking{to: voters[l.env.Rand.IntN(len(voters))]}, Span{slots[len(slots)-1], slot + 1}, pageStyle{}, func(*page) {})
+	}
+}

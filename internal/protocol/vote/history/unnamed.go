@@ -1,0 +1,64 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+)
+
+// Each motion names the round before it, so a follower can tell that it lacks one, even once that is pruned. But an opener that was cut
+// off names an older round. Hosts note the rounds that are left unnamed so, and each mark lists all those below it.
+
+// maxUnnamed bounds the spans of that list. The oldest are joined.
+const maxUnnamed = 32
+
+// noteKept looks for an unnamed round on both sides of a record that has just been stored.
+func (l *Log) noteKept(record *tally.Record) {
+	slot := record.Slot.Number
+	l.noteBefore(record)
+	if l.marks.excepted.Has(slot) { // The next round may have been pruned.
+		l.addUnnamed(Span{slot, slot + 1})
+	}
+	for _, next := range l.decided(Span{slot + 1, endOfTime}, 1) {
+		l.noteBefore(l.Record(next))
+	}
+}
+
+// noteBefore notes the last outcome before a record, which may be nil, if the record's motion passes over it.
+func (l *Log) noteBefore(record *tally.Record) {
+	if record == nil || record.Motion.Previous+1 >= record.Slot.Number {
+		return
+	}
+	last := l.LastDecided(record.Slot.Number)
+	if floor := l.floor(); floor <= record.Slot.Number {
+		last = max(last+1, floor) - 1 // A mark lies just after a round.
+	}
+	if last > record.Motion.Previous {
+		l.addUnnamed(Span{last, last + 1})
+	}
+}
+
+func (l *Log) addUnnamed(spans ...Span) {
+	m := &l.marks
+	if all := m.unnamed.With(spans...).joinOldest(maxSpans); !slices.Equal(all, m.unnamed) {
+		m.unnamed = all
+		l.env.Disk.Put(stateTable, l.key(rowUnnamed), tally.Encode(all))
+	}
+}
+
+// hidesUnnamed reports whether a mark would archive a round that this host knows to be unnamed, and does not list it.
+func (l *Log) hidesUnnamed(mark *Mark) bool {
+	return len(l.marks.unnamed.within(mark.covers(mark.Slot.Number)...).minus(l.archived()).minus(mark.Unnamed)) > 0
+}
+
+// LastUnnamed returns the highest archived slot of a span that may have held a round which the next does not name, or 0.
+func (l *Log) LastUnnamed(span Span) uint64 {
+	found := l.marks.unnamed.within(span)
+	if len(found) > 0 {
+		found = found.within(l.archived()...)
+	}
+	if len(found) == 0 {
+		return 0
+	}
+	return found[len(found)-1].Below - 1
+}
