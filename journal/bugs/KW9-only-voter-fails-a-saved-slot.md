@@ -7,4 +7,10 @@ Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md), and show
 **Fix.** An only voter that restarts in a round closes it only if it holds the lock, or the opener has signed that it gave up. Otherwise the slot stays `overdue`, until a host that has the record shows it.
 `TestOnlyVoterClosesNoSlotWhoseOutcomeItsDiskMayLack` shows it.
 
-**Cost.** A crash and a restored backup look the same, so a plain crash of an only voter that also opens leaves that one slot overdue for good, and its id taken.
+A restored only voter also called the slots since its backup `empty`, if no standby or archiver held them. It now finds by [its trace on its neighbours](NH2-only-voter-waits-for-absent-hosts.md) that it has lost a tally.
+It pledges no slot from its last outcome to that start, and its next motion names the lost round. `TestOnlyVoterCallsNoSlotEmptyThatItsDiskHasLost` shows it.
+
+**What has no fix.** The lost rounds' ids can be saved again, since their only copy is gone. With no neighbour that has a trace, a restored disk and a time without rounds are the same bytes.
+So are a quorum that has lost its disks while all other holders are down, and [the first start of a network](KW15-sample-of-twelve.md).
+
+**Cost.** Lost slots read `catching up` for good. On any other host `archive` stops at them, until `--from` skips them. A crash and a restored backup look the same, so a plain crash of an only voter that also opens leaves that one slot overdue for good, and its id taken.

@@ -32,6 +32,8 @@ type comparison struct {
 	wasIntact, patient bool
 	// hasIDs is set once this host may vote. copyingIDs is set once it has begun on the ids of pruned rounds.
 	hasIDs, copyingIDs bool
+	// upgradedIn is what its sources for the ids said of themselves.
+	upgradedIn uint64
 	// foundUnused is set if it began with the authority, so that there is nothing to copy.
 	foundUnused  bool
 	due, stopped bool
@@ -55,6 +57,7 @@ func (l *Log) newComparison(from uint64) *comparison {
 	l.env.After(0, func() {
 		c.deepen()
 		c.deepen()
+		l.leaveTrace(l.LastDecided(l.present() + 1))
 		c.judgeSoon()
 	})
 	l.env.After(answerWait, func() {
@@ -328,13 +331,14 @@ func (c *comparison) conclude() {
 		return
 	}
 	recent, busy := c.hearing(max(c.bottom(), c.rememberedFrom()))
-	if !c.copyingIDs && !busy && recent.enough(toVote) {
-		c.copyingIDs = true
+	if !c.copyingIDs && !busy && recent.enoughForIDs() {
+		c.copyingIDs, c.upgradedIn = true, recent.upgradedTerm()
 		c.copyIDs(c.from)
 	}
 	next := c.debt.custody
 	if c.copyingIDs && c.ids == nil {
 		c.hasIDs, next.idsIn, c.debt.joining = true, c.debt.term, false
+		next.upgradedIn = max(next.upgradedIn, c.upgradedIn)
 	}
 	all, busy := c.hearing(c.bottom())
 	if c.hasIDs && !busy && !next.intact && all.enough(toVote) {

@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -474,5 +475,52 @@ func TestSlotOfAMiddleTermReadsEmptyInAListingThatBeginsInALostOne(t *testing.T)
 	})
 	if w.Run(time.Minute); listed[len(listed)-1].State != history.Empty {
 		t.Errorf("it reads %v", listed[len(listed)-1].State)
+	}
+}
+
+func TestNewDiskVotesAfterAnUpgradeThoughTheFormerVotersAreOff(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	slot := w.save()
+	w.amend(moveTo(1, true))
+	w.Run(time.Minute)
+	for _, h := range w.Hosts {
+		disk := h.Disk.Copy()
+		h.Crash()
+		disk.Delete("round-marks", []byte("custody"))
+		disk.Delete("round-marks", rowKey(23))
+		h.Disk = disk
+	}
+	for _, h := range w.Hosts[4:7] {
+		h.Start()
+	}
+	for host := 4; host < 7; host++ {
+		w.Run(5 * period)
+		w.restart(host, sim.NewDisk())
+		w.Run(5 * period)
+		opened, err := w.try(4, question(fmt.Sprint("after disk ", host)))
+		if w.Run(period); err != nil || !w.saved[opened.Motion.Slot.Number] || !w.catchingUp(host) {
+			t.Fatalf("with a new disk on host %d the term does not vote, or calls itself whole: %v", host, err)
+		}
+		w.wantSavedOnce(4, "motion 1", slot)
+	}
+}
+
+func TestSlotsOfAStepOfAllClocksIntoThePastAreSoonEmpty(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	w.save()
+	w.Run(9*time.Second - w.Now()%(10*time.Second))
+	from := w.slot()
+	w.setClocks(-50 * time.Second)
+	for host, h := range w.Hosts { // After a larger step a host begins anew by itself, with all that it has written.
+		h.Do(func(*node.Node) {})
+		w.Run(time.Millisecond)
+		w.restart(host, h.Disk.Copy())
+	}
+	w.Run(6 * time.Second)
+	w.setClocks(0)
+	below := w.slot() + 2
+	w.Run(8 * time.Second)
+	for slot := from; slot < below; slot++ {
+		w.want(history.Empty, slot, 1)
 	}
 }

@@ -22,6 +22,8 @@ type custody struct {
 	intact bool
 	// It holds all outcomes from before the term wholeIn, which began at wholeBelow, and all recent ids from before the term idsIn.
 	wholeIn, wholeBelow, idsIn uint64
+	// upgradedIn is a term in which the host voted under an earlier release, which kept no custody, or has the recent ids from those that did.
+	upgradedIn uint64
 }
 
 func (c custody) Put(w *wire.Writer) {
@@ -29,9 +31,12 @@ func (c custody) Put(w *wire.Writer) {
 	w.Uint(c.wholeIn)
 	w.Uint(c.wholeBelow)
 	w.Uint(c.idsIn)
+	w.Uint(c.upgradedIn)
 }
 
-func readCustody(r *wire.Reader) custody { return custody{r.Bool(), r.Uint(), r.Uint(), r.Uint()} }
+func readCustody(r *wire.Reader) custody {
+	return custody{r.Bool(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}
+}
 
 // debt is what a host that keeps an authority's history has yet to compare with those who can know.
 type debt struct {
@@ -50,7 +55,8 @@ type debt struct {
 
 func (l *Log) loadCustody() {
 	if l.earlierRelease() {
-		l.setCustody(custody{intact: true, idsIn: l.judge.TermAt(l.id, endOfTime)})
+		term := l.judge.TermAt(l.id, endOfTime)
+		l.setCustody(custody{intact: true, idsIn: term, upgradedIn: term})
 		l.env.Disk.Delete(stateTable, l.key(rowIndexed))
 	}
 	l.debt.custody, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowCustody)), readCustody)
@@ -261,7 +267,7 @@ func (l *Log) LacksFewIDs() bool {
 func (l *Log) knows(slot uint64) bool {
 	d := &l.debt
 	switch {
-	case !l.env.CatchUp.Complete():
+	case !l.env.CatchUp.Complete() || l.lost(slot):
 		return false
 	case l.rounds == nil:
 		return d.intact || slot > l.startedIn()

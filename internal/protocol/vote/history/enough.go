@@ -18,18 +18,20 @@ type standing struct {
 	intact bool
 	// It answers for the terms before wholeIn, and will follow no new round below sealed.
 	wholeIn, sealed uint64
+	upgradedIn      uint64
 }
 
 func (s standing) Put(w *wire.Writer) {
 	w.Bool(s.intact)
 	w.Uint(s.wholeIn)
 	w.Uint(s.sealed)
+	w.Uint(s.upgradedIn)
 }
 
-func readStanding(r *wire.Reader) standing { return standing{r.Bool(), r.Uint(), r.Uint()} }
+func readStanding(r *wire.Reader) standing { return standing{r.Bool(), r.Uint(), r.Uint(), r.Uint()} }
 
 func (l *Log) standing(seal bool) standing {
-	s := standing{intact: l.debt.intact, wholeIn: l.debt.wholeIn}
+	s := standing{intact: l.debt.intact, wholeIn: l.debt.wholeIn, upgradedIn: l.debt.upgradedIn}
 	if seal {
 		s.sealed = l.seal()
 	}
@@ -182,13 +184,32 @@ func without(a tally.Agreement, members wire.Bits) (rest wire.Bits) {
 	return rest
 }
 
-func (h hearing) enough(p purpose) bool {
+// enoughForIDs is enough to vote, but also takes the word of voters that an earlier release let vote. They cannot
+// show that they have copied the terms before, whose hosts may long be off, yet their term goes by the ids that they hold.
+func (h hearing) enoughForIDs() bool {
+	return h.enough(toVote) || (h.patient && h.enoughWith(toVote, upgradedWord))
+}
+
+// upgradedTerm returns the newest term for which such voters speak, or 0.
+func (h hearing) upgradedTerm() uint64 {
+	if term := h.held[0]; h.speakFor(toVote, term, func(s standing, _ holding) bool { return s.upgradedIn == term.Slot.Term }) {
+		return term.Slot.Term
+	}
+	return 0
+}
+
+func upgradedWord(s standing, h holding) bool { return heirsWord(s, h) || s.upgradedIn == h.Slot.Term }
+
+func (h hearing) enough(p purpose) bool { return h.enoughWith(p, heirsWord) }
+
+// enoughWith takes a word that passes heirs for all the terms before its own.
+func (h hearing) enoughWith(p purpose, heirs func(standing, holding) bool) bool {
 	// While a handover waits, its successor needs only the bulk. It compares the rest when it begins.
 	if h.unjudged && (p == toAnswer || h.successor(h.debt.term) == 0) {
 		return false
 	}
 	for i, term := range h.held {
-		if h.speakFor(p, term, heirsWord) {
+		if h.speakFor(p, term, heirs) {
 			return true
 		}
 		ownTerm := i == 0 && p == toVote && h.words[h.env.Self].intact && h.takesPart(term.Agreement)
@@ -237,6 +258,13 @@ func (h hearing) allAnswered(term holding) bool {
 // accountFor reports whether all that can be had of a term's own slots has been shown.
 func (h hearing) accountFor(p purpose, term holding) bool {
 	silent := func(host core.HostID) bool { _, answered := h.words[host]; return !answered }
+	alone := h.alone() && term.Slot.Term == h.debt.term
+	someTraces, allTraces := false, false
+	if alone {
+		if someTraces, allTraces = h.heardTraces(); p == toAnswer && !allTraces && (!someTraces || !h.patient) {
+			return false
+		}
+	}
 	if h.speakFor(p, term, intactWord) || (h.allAnswered(term) && !slices.ContainsFunc(h.helpers(term.Agreement), silent)) {
 		return true
 	}
@@ -245,7 +273,7 @@ func (h hearing) accountFor(p purpose, term holding) bool {
 	}
 	// When an electorate begins, all its disks are new. Its quorum must vote though the others never come.
 	answered := h.members(term, anyWord)
-	begins := len(term.Members) > 1 && h.unused(term) &&
+	begins := (len(term.Members) > 1 || (someTraces && h.patient && !h.tracer.found)) && h.unused(term) &&
 		(h.allAnswered(term) || (h.patient && (term.IsQuorum(answered) || h.sampled(term, answered))))
 	// The operator's override does without the silent, but not without those that answer.
 	unsealed := slices.ContainsFunc(term.HostIDs(), func(host core.HostID) bool { return !silent(host) && h.words[host].sealed < term.sealedAt })

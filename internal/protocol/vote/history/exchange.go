@@ -39,6 +39,7 @@ const (
 	kindHolds
 	kindUnstopped
 	kindHoldings
+	kindTrace
 	numKinds
 )
 
@@ -202,6 +203,8 @@ func (h *History) serve(asker core.HostID, q query, answer respond) {
 		l.onUnstopped(r, withMarks)
 	case kindHoldings:
 		withMarks(tally.Encode(l.holdings()))
+	case kindTrace:
+		l.onTrace(asker, r, withMarks)
 	case kindClaim:
 		l.onClaim(asker, r, withMarks)
 	default:

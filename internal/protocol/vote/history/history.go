@@ -121,6 +121,7 @@ func (h *History) manifestChanged() {
 		l.certifySoon()
 		l.deleteSoon()
 		l.archiveSoon()
+		l.leaveTrace(0)
 	}
 	if h.any(func(l *Log) bool { return !l.informed }) {
 		h.greetVoters()
@@ -144,6 +145,7 @@ type Log struct {
 	settler  settler
 	packer   packer
 	pruner   pruner
+	tracer   tracer
 	// ids is set while the ids of pruned rounds are being copied.
 	ids *canvass
 	// empty holds some of the slots that this host has found to be empty, to spare the voters a second survey.
@@ -159,6 +161,7 @@ func (h *History) Log(id manifest.AuthorityID) *Log {
 		l.loadMarks()
 		l.loadPledges()
 		l.loadCustody()
+		l.loadTracer()
 		l.packer.next, _ = l.state(rowPacked)
 		h.logs[id] = l
 	}

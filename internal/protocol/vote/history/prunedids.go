@@ -123,7 +123,7 @@ func (p *idPage) onAnswer(host core.HostID, r *wire.Reader) bool {
 
 // conclude ends the page once the answers are enough. Liars may answer first, so the rest get their time.
 func (p *idPage) conclude() {
-	if (p.patient || p.answered.Count() == p.asked.Count()) && p.enough(toVote) {
+	if (p.patient || p.answered.Count() == p.asked.Count()) && p.enoughForIDs() {
 		p.finish()
 	}
 }

@@ -52,19 +52,33 @@ func (c *steadyClock) start(env *core.Env, jumped func()) {
 		c.adopt(Span{0, now})
 	}
 	c.tick()
+	env.Idle.Watch(func() { // A step can end this incarnation, and each moment in which one goes unnoticed must pass a second time.
+		if c.hasJumped(env.Now(), millis(env.Wall())) {
+			c.store()
+		}
+	})
 }
 
 func (c *steadyClock) tick() {
+	c.store()
+	c.env.After(steadyTick, c.tick)
+}
+
+func (c *steadyClock) store() {
 	c.passed()
 	c.env.Disk.Put(stateTable, passedKey, tally.Encode(c.runs))
-	c.env.After(steadyTick, c.tick)
+}
+
+func (c *steadyClock) hasJumped(now time.Duration, wall uint64) bool {
+	ran, leeway := uint64((now - c.readAt).Milliseconds()), uint64(leastJump.Milliseconds())
+	return wall > c.wall+ran+leeway || wall+leeway < c.wall+ran
 }
 
 // passed reads the clock, and returns the times that have passed.
 func (c *steadyClock) passed() Spans {
 	now, wall := c.env.Now().Truncate(time.Millisecond), millis(c.env.Wall())
 	ran, leeway := uint64((now - c.readAt).Milliseconds()), uint64(leastJump.Milliseconds())
-	if wall > c.wall+ran+leeway || wall+leeway < c.wall+ran {
+	if c.hasJumped(now, wall) {
 		c.landed = wall
 		c.jumped()
 	}

@@ -41,6 +41,8 @@ const (
 	rowUnsettled uint64 = 24 // An archiver has gone past these slots.
 	rowUnnamed   uint64 = 27
 	rowLocked    uint64 = 28
+	rowLost      uint64 = 29
+	rowForgot    uint64 = 30 // The disk was new in this slot, and no quorum besides this host has been heard since.
 )
 
 // endOfTime is above every slot.
@@ -66,7 +68,7 @@ func (l *Log) LastUsed(below uint64) uint64 { return max(l.LastDecided(below), l
 // Previous is LastUsed, with the rounds that have been pruned: a mark lies just after the last of them. A motion that
 // named none would pass for the authority's first, and a listing or an archive without the others for complete.
 func (l *Log) Previous(slot uint64) uint64 {
-	return max(l.LastUsed(slot), max(min(l.floor(), slot), 1)-1)
+	return max(l.LastUsed(slot), l.lostTally(slot), max(min(l.floor(), slot), 1)-1)
 }
 
 func (l *Log) lastOpen(below uint64) uint64 {
@@ -164,6 +166,9 @@ func (l *Log) Keep(record *tally.Record, rival *tally.Motion) Result {
 	l.packSoon(record.Slot.Number / blockSlots)
 	l.indexRecord(record)
 	l.noteKept(record)
+	if record.Saved() {
+		l.leaveTrace(record.Slot.Number)
+	}
 	return l.outcomeResult(o)
 }
 
