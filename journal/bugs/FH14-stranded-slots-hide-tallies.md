@@ -9,3 +9,5 @@ Found by a model-run test of rounds. Two of four voters died, the opener went on
 **Fix.** The comparison of [FH1](FH1-moved-authority-leaves-its-history.md) replaced that pass, and a page counts whatever the voter keeps of it. The bound is now [by term](FR8-open-slots-crowd-out-others.md).
 
 **Test.** `TestStrandedSlotsHideNoOlderTallyFromNewVoters`. With 70 slots it passed on the old code too, since the third page reached the tally, so it has 110.
+
+**Cost.** Those of [FH1](FH1-moved-authority-leaves-its-history.md).

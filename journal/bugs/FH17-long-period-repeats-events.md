@@ -8,4 +8,6 @@ Found by a model-run test of rounds: 30 polls gave one failure 20 times.
 
 **Fix.** The horizon is one slot further on.
 
-**Test.** `TestCursorGivesNoticesOnceUnderALongPeriod`. It cost nothing.
+**Test.** `TestCursorGivesNoticesOnceUnderALongPeriod`.
+
+**Cost.** None.

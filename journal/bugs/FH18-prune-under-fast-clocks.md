@@ -10,3 +10,5 @@ Found by a model-run test of clocks. The id was then saved with the opposite win
 
 **Test.** `TestStepOfAllClocksDeletesNoTallyInForceAndForgetsNoID`. Two tests that aged rounds by a bare step of the clocks now add a dated manifest.
 `prune` sends its `--keep` to the host, which applies it by the steady clock too: `TestPruneAgesNoRoundByAStepOfTheClocks`.
+
+**Cost.** After downtime or a step of the clocks, pruning waits until that time has passed again, or a manifest is dated after it.

@@ -7,3 +7,5 @@ Found by model-run tests of rounds and of the client record. Its id was saved ag
 The cause and the fix are those of [FH1](FH1-moved-authority-leaves-its-history.md).
 
 **Test.** `TestLastRoundOfATermReachesTheNewVoters`.
+
+**Cost.** Those of [FH1](FH1-moved-authority-leaves-its-history.md). A new term's first round waits one exchange with the old voters.

@@ -7,3 +7,5 @@ Found by a model-run test of rounds. A host asked only the term before the newes
 The cause and the fix are those of [FH1](FH1-moved-authority-leaves-its-history.md).
 
 **Test.** `TestHistoryFollowsTwoMovesInARow`.
+
+**Cost.** Those of [FH1](FH1-moved-authority-leaves-its-history.md).

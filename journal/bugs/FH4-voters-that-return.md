@@ -7,3 +7,5 @@ Found by a model-run test of rounds. A host copied once in each incarnation.
 The cause and the fix are those of [FH1](FH1-moved-authority-leaves-its-history.md).
 
 **Test.** `TestVotersThatReturnLearnWhatWasSavedMeanwhile`.
+
+**Cost.** Those of [FH1](FH1-moved-authority-leaves-its-history.md).

@@ -9,3 +9,5 @@ Found by a model-run test of pruning. Archives and archivers passed the slot too
 **Fix.** A rotation depletes nothing. An archiver passes a depleted term's slot only once each of its remaining voters has pledged it.
 
 **Test.** `TestRotatedVoterStrandsNoSlot`.
+
+**Cost.** A voter of a depleted term that is down, and not revoked, leaves its empty slots unsettled for the archivers.
