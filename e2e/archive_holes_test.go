@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -39,10 +40,13 @@ type fourVoters struct {
 	ahead atomic.Int64
 }
 
-func startFourVoters(t *testing.T, deadline time.Duration) *fourVoters {
+func startFourVoters(t *testing.T, deadline time.Duration, changes ...func(*manifest.Body)) *fourVoters {
 	body := sim.Layout("a-b b-c c-d d-a a-c")
 	body.Issued = time.Now().Add(-time.Second).Truncate(time.Second)
 	body.Authorities[0].Period, body.Authorities[0].Deadline = 100*time.Millisecond, deadline
+	for _, change := range changes {
+		change(&body)
+	}
 	s := &fourVoters{archived: archived{Mesh: hosttest.New(t, body), folder: filepath.Join(t.TempDir(), "archive")}, t: t}
 	s.Wall = func() time.Time { return time.Now().Add(time.Duration(s.ahead.Load())) }
 	for _, host := range theFourVoters {
@@ -348,6 +352,28 @@ func TestArchiveThatWasWrittenWhileDraftsWaitedIsJudgedByLaterManifests(t *testi
 		harness.Qmesh(t, "decisions", "--archive", s.folder, "--manifest", newest).Want(0, ",tuesday,decided,")
 		s.amend(t, func(b *manifest.Body) { b.Authorities[0].Deadline += time.Second })
 	}
+}
+
+func TestArchiveOfANetworkWithALargeFirstManifestOfVersionOneIsListed(t *testing.T) {
+	t.Parallel()
+	s := startFourVoters(t, 3*time.Second, func(b *manifest.Body) {
+		b.FirstLayout = true
+		for i := range 4000 {
+			b.Agents = append(b.Agents, manifest.Agent{Name: fmt.Sprintf("%0128d", i)})
+		}
+	})
+	s.amend(t, func(b *manifest.Body) { b.FirstLayout, b.Authorities[0].Deadline = false, 4*time.Second })
+	hosttest.Eventually(t, "the new term to begin", func() (begun bool) {
+		s.Do("a", func(n *node.Node) { begun = len(n.Rounds.Boundaries()) > 0 })
+		return begun
+	})
+	s.save("monday")
+	first := s.qmesh(t, "a", "archive", s.folder)
+	if first.Wait(); strings.Contains(first.Output(), "Restore that file") {
+		t.Errorf("the first run calls its own file unsound:\n%s", first.Output())
+	}
+	s.save("tuesday")
+	s.upTo("tuesday")
 }
 
 func TestDecisionsHoldsARoundThatWasRunningAtTheEndOfItsDates(t *testing.T) {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -65,12 +66,16 @@ func (d *Decisions) newestManifest(f *folder) (newest *manifest.Manifest, err er
 		files := slices.Concat(s.late, s.rounds)
 		paths = append(paths, files[len(files)-1].path)
 	}
+	newest = newestWhole(f.judge.export)
 	for _, path := range paths {
 		bundle, err := Read(path)
 		if err != nil {
 			return nil, err
 		}
 		chain, err := d.chain(bundle)
+		if errors.Is(err, verify.ErrCannotJudge) && newest != nil { // Its excerpt needs the export, as the judge knows.
+			continue
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}

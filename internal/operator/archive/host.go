@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -39,7 +40,13 @@ func (h Host) openFolder(ctx context.Context, dir string) (*manifest.Chain, *fol
 		return nil, nil, err
 	}
 	f, err := openFolder(dir, func(manifests [][]byte) (*verify.Network, error) {
-		return verify.Open(chain.Latest().NetworkID().String(), manifests...)
+		network, err := verify.Open(chain.Latest().NetworkID().String(), manifests...)
+		if errors.Is(err, verify.ErrCannotJudge) { // An excerpt leaves out a large first manifest of format version 1.
+			if trusting, err := verify.OpenTrusting(exported.Msg.GetManifests(), manifests); err == nil {
+				return trusting, nil
+			}
+		}
+		return network, err
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("the folder is damaged, or is not this network's archive: %w", err)

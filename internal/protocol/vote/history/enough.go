@@ -258,12 +258,13 @@ func (h hearing) allAnswered(term holding) bool {
 // accountFor reports whether all that can be had of a term's own slots has been shown.
 func (h hearing) accountFor(p purpose, term holding) bool {
 	silent := func(host core.HostID) bool { _, answered := h.words[host]; return !answered }
-	alone := h.alone() && term.Slot.Term == h.debt.term
-	someTraces, allTraces := false, false
-	if alone {
-		if someTraces, allTraces = h.heardTraces(); p == toAnswer && !allTraces && (!someTraces || !h.patient) {
+	untraced := false
+	if h.alone() && term.Slot.Term == h.debt.term {
+		some, all := h.heardTraces()
+		if p == toAnswer && !all && (!some || !h.patient) {
 			return false
 		}
+		untraced = some && h.patient && !h.tracer.found
 	}
 	if h.speakFor(p, term, intactWord) || (h.allAnswered(term) && !slices.ContainsFunc(h.helpers(term.Agreement), silent)) {
 		return true
@@ -273,7 +274,7 @@ func (h hearing) accountFor(p purpose, term holding) bool {
 	}
 	// When an electorate begins, all its disks are new. Its quorum must vote though the others never come.
 	answered := h.members(term, anyWord)
-	begins := (len(term.Members) > 1 || (someTraces && h.patient && !h.tracer.found)) && h.unused(term) &&
+	begins := (len(term.Members) > 1 || untraced) && h.unused(term) &&
 		(h.allAnswered(term) || (h.patient && (term.IsQuorum(answered) || h.sampled(term, answered))))
 	// The operator's override does without the silent, but not without those that answer.
 	unsealed := slices.ContainsFunc(term.HostIDs(), func(host core.HostID) bool { return !silent(host) && h.words[host].sealed < term.sealedAt })

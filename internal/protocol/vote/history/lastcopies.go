@@ -14,6 +14,8 @@ type Risk struct {
 	Authority manifest.AuthorityID
 	// Term is the one that held it, or 0 for the rounds that have been pruned.
 	Term uint64
+	// keepers holds the present and former archivers that are retired, if Term is 0.
+	keepers []core.HostID
 }
 
 // Risks returns what the next manifest puts at risk by the hosts that it retires. A revocation or an override is the operator's
@@ -22,21 +24,26 @@ func Risks(chain *manifest.Chain, next *manifest.Manifest) (risks []Risk, err er
 	now := chain.Latest()
 	leaves := func(host core.HostID) bool { return now.Active(host) && !next.Active(host) }
 	retired := func(host core.HostID) bool { return leaves(host) && !next.Hosts[host].Revoked }
-	anyRetired, keeperRetired := false, false
+	anyRetired := false
+	var keepers []core.HostID
 	for host := range now.Hosts {
 		anyRetired = anyRetired || retired(core.HostID(host))
 	}
-	for number := now.Number; anyRetired && number > 0 && !keeperRetired; number-- {
+	for number := now.Number; anyRetired && number > 0; number-- {
 		m, err := chain.At(number)
 		if err != nil {
 			return nil, err
 		}
-		keeperRetired = slices.ContainsFunc(m.Archivers, retired)
+		for _, host := range m.Archivers {
+			if retired(host) && !slices.Contains(keepers, host) {
+				keepers = append(keepers, host)
+			}
+		}
 	}
 	for at := 0; anyRetired && at < len(now.Authorities); at++ {
 		id := manifest.AuthorityID(at)
-		if keeperRetired {
-			risks = append(risks, Risk{id, 0})
+		if len(keepers) > 0 {
+			risks = append(risks, Risk{id, 0, keepers})
 		}
 		if spec := &next.Authorities[id]; spec.Term == next.Number && spec.ForcedFrom != 0 {
 			continue
@@ -48,7 +55,7 @@ func Risks(chain *manifest.Chain, next *manifest.Manifest) (risks []Risk, err er
 			}
 			gone := membersWhere(a, func(host core.HostID) bool { return !next.Active(host) })
 			if a.IsQuorum(gone) && slices.ContainsFunc(a.HostIDs(), retired) {
-				risks = append(risks, Risk{id, term})
+				risks = append(risks, Risk{id, term, nil})
 			}
 		}
 	}
@@ -60,17 +67,20 @@ type holdings struct {
 	standing
 	// lastUsed is its newest slot with a round. As an archiver, it holds all below archived.
 	lastUsed, archived uint64
+	// refilled is set on an archiver that has compared all with the present and former ones.
+	refilled bool
 }
 
 func (h holdings) Put(w *wire.Writer) {
 	h.standing.Put(w)
 	w.Uint(h.lastUsed)
 	w.Uint(h.archived)
+	w.Bool(h.refilled)
 }
 
 func (l *Log) holdings() holdings {
 	h := holdings{standing: l.standing(false), lastUsed: l.LastUsed(endOfTime)}
-	if l.archives() && !l.refilling() {
+	if h.refilled = l.archiver.running && l.archives() && !l.refilling(); h.refilled {
 		h.archived = append(l.unsettled().minus(l.archived()), Span{From: l.archivedHere()})[0].From
 	}
 	return h
@@ -87,11 +97,11 @@ func (h *History) Outlives(risk Risk, next *manifest.Manifest, done func(bool)) 
 		}
 	}
 	c.onAnswer = func(host core.HostID, r *wire.Reader) bool {
-		said := holdings{readStanding(r), r.Uint(), r.Uint()}
+		said := holdings{readStanding(r), r.Uint(), r.Uint(), r.Bool()}
 		if r.Finish() != nil {
 			return false
 		}
-		if answers[host] = said; l.outlives(risk.Term, next, answers) {
+		if answers[host] = said; l.outlives(risk, next, answers) {
 			finish(true)
 		}
 		return true
@@ -103,11 +113,11 @@ func (h *History) Outlives(risk Risk, next *manifest.Manifest, done func(bool)) 
 			c.add(slices.DeleteFunc(a.HostIDs(), func(host core.HostID) bool { return !h.inMesh(host) }))
 		}
 	}
-	c.add(h.env.Manifest().Archivers)
+	c.add(slices.Concat(h.env.Manifest().Archivers, risk.keepers))
 	h.env.After(lookupWait, func() { finish(false) })
 }
 
-func (l *Log) outlives(term uint64, next *manifest.Manifest, answers map[core.HostID]holdings) bool {
+func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.HostID]holdings) bool {
 	newest, err := l.Newest()
 	if err != nil {
 		return false
@@ -118,12 +128,9 @@ func (l *Log) outlives(term uint64, next *manifest.Manifest, answers map[core.Ho
 			archived = max(archived, answers[archiver].archived)
 		}
 	}
-	answered := func(host core.HostID) bool { _, ok := answers[host]; return ok }
+	term := risk.Term
 	if term == 0 { // The marks came with the answers.
-		// Once the voters are gone, the archivers alone hold all that was saved, pruned or not.
-		mayHold := func(host core.HostID) bool { return !answered(host) || answers[host].lastUsed != 0 }
-		noneHeld := l.depleted(newest) && !slices.ContainsFunc(l.env.Manifest().Archivers, mayHold)
-		return archived >= max(l.archivedBelow(), 1) || (l.archivedBelow() == 0 && (noneHeld || newest.IsQuorum(membersWhere(newest, answered))))
+		return archived >= max(l.archivedBelow(), 1) || l.votersHoldAll(newest, answers) || l.keepersAddNothing(risk.keepers, next, answers)
 	}
 	heirs := membersWhere(newest, func(host core.HostID) bool {
 		return next.Active(host) && answers[host].intact && answers[host].wholeIn > term
@@ -149,4 +156,26 @@ func (l *Log) outlives(term uint64, next *manifest.Manifest, answers map[core.Ho
 		}
 	}
 	return ended && end <= max(archived, l.archivedBelow())
+}
+
+// votersHoldAll reports whether nothing has been pruned, and the newest voters have the earlier terms' rounds.
+func (l *Log) votersHoldAll(newest tally.Agreement, answers map[core.HostID]holdings) bool {
+	answered := membersWhere(newest, func(host core.HostID) bool { _, ok := answers[host]; return ok })
+	heirs := membersWhere(newest, func(host core.HostID) bool { return heirsWord(answers[host].standing, holding{Agreement: newest}) })
+	return l.archivedBelow() == 0 && newest.IsQuorum(answered) && (l.predecessor(newest.Slot.Term) == 0 || includesHonest(newest, heirs))
+}
+
+// keepersAddNothing reports whether each of some keepers holds nothing, or nothing that an archiver which stays has not copied.
+// Once the voters are gone the keepers alone hold all that was saved, pruned or not, so silence means that one may.
+func (l *Log) keepersAddNothing(keepers []core.HostID, next *manifest.Manifest, answers map[core.HostID]holdings) bool {
+	copied := uint64(0)
+	for _, archiver := range l.env.Manifest().Archivers {
+		if said := answers[archiver]; next.Active(archiver) && said.refilled {
+			copied = max(copied, said.lastUsed)
+		}
+	}
+	return !slices.ContainsFunc(keepers, func(host core.HostID) bool {
+		said, answered := answers[host]
+		return !answered || said.lastUsed > copied
+	})
 }

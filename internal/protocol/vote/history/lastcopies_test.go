@@ -98,3 +98,25 @@ func TestArchiversOfAnAuthorityWhoseVotersAreGoneAreNotBothRetired(t *testing.T)
 		t.Error("both archivers may go, or one may not")
 	}
 }
+
+func TestFormerArchiversAreRetiredOnlyOnceANewOneHasCopiedFromThem(t *testing.T) {
+	body := layout(8, 4)
+	body.Archivers = []manifest.HostID{4, 5}
+	w := newWorld(t, body)
+	slot := w.save()
+	w.Run(3 * time.Minute)
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Retired = true; b.Drop(1, 2, 3) })
+	w.restart(0, sim.NewDisk())
+	unmute := w.muteHistory(4, 5)
+	for _, archivers := range [][]manifest.HostID{nil, {6, 7}} {
+		w.amend(func(b *manifest.Body) { b.Archivers = archivers })
+		if w.mayRetire(6, false, 4, 5) {
+			t.Errorf("with the archivers %v, the hosts with the only copies may go", archivers)
+		}
+	}
+	unmute()
+	w.Run(3 * time.Minute)
+	if w.held(6, slot).Record == nil || !w.mayRetire(6, false, 4, 5) {
+		t.Error("they may not go after the new ones have copied")
+	}
+}

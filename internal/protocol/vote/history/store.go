@@ -42,7 +42,6 @@ const (
 	rowUnnamed   uint64 = 27
 	rowLocked    uint64 = 28
 	rowLost      uint64 = 29
-	rowForgot    uint64 = 30 // The disk was new in this slot, and no quorum besides this host has been heard since.
 )
 
 // endOfTime is above every slot.
