@@ -29,6 +29,7 @@ func (a *Actuator) Current(ctx context.Context, since time.Time) error {
 	case <-ctx.Done():
 		return errNoHost
 	}
+	a.greet(ctx) // A host that has just started may have learned only now that its clock is slow.
 	from := a.slotAt(since)
 	if oldest, _ := a.window(); from < oldest && a.config.Seen != nil {
 		if err := a.readBacklog(ctx, from); err != nil {

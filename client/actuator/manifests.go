@@ -41,12 +41,13 @@ func (a *Actuator) greet(ctx context.Context) uint64 {
 	a.hostName, a.greeted = who.GetHost(), time.Now()
 	a.mu.Unlock()
 	if who.GetNow() != nil {
-		a.hostClock.Store(&[2]time.Time{who.GetNow().AsTime(), time.Now()})
+		behind := time.Duration(who.GetClockBehindMs()) * time.Millisecond
+		a.hostClock.Store(&[2]time.Time{who.GetNow().AsTime().Add(behind), time.Now()})
 	}
 	return who.GetManifest()
 }
 
-// HostTime is the host's word for the time, or the zero time if it has given none.
+// HostTime is the host's word for the time, put forward if the hosts around it show it to be slow, or the zero time if it has given none.
 func (a *Actuator) HostTime() time.Time {
 	said := a.hostClock.Load()
 	if said == nil {

@@ -30,7 +30,5 @@ func TestPulseWithNoConfirmIsNotRepeatedAfterALostFolder(t *testing.T) {
 }
 
 func TestFirstPulseWithNoConfirmIsNotRepeatedAfterALostAnswer(t *testing.T) {
-	onBench(t, pulseTables, func(b *bench) {
-		b.wantOnePulse(errSilent)
-	})
+	onBench(t, pulseTables, func(b *bench) { b.wantOnePulse(errSilent) })
 }

@@ -129,7 +129,9 @@ type DescribeResponse struct {
 	// The host's clock.
 	Now *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=now,proto3" json:"now,omitempty"`
 	// The number of the newest manifest that the host holds.
-	Manifest      uint64 `protobuf:"varint,8,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Manifest uint64 `protobuf:"varint,8,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// How far the host's clock is behind that of most hosts around it, or 0. Add it before judging whether an order has expired.
+	ClockBehindMs uint64 `protobuf:"varint,9,opt,name=clock_behind_ms,json=clockBehindMs,proto3" json:"clock_behind_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *DescribeResponse) GetNow() *timestamppb.Timestamp {
 func (x *DescribeResponse) GetManifest() uint64 {
 	if x != nil {
 		return x.Manifest
+	}
+	return 0
+}
+
+func (x *DescribeResponse) GetClockBehindMs() uint64 {
+	if x != nil {
+		return x.ClockBehindMs
 	}
 	return 0
 }
@@ -1434,7 +1443,7 @@ var File_qmesh_v1_agent_proto protoreflect.FileDescriptor
 const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x14qmesh/v1/agent.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14qmesh/v1/round.proto\"\x11\n" +
-	"\x0fDescribeRequest\"\xf2\x02\n" +
+	"\x0fDescribeRequest\"\x9a\x03\n" +
 	"\x10DescribeResponse\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\tR\x05agent\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
@@ -1444,7 +1453,8 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"proposesTo\x12Q\n" +
 	"\rpresent_slots\x18\x06 \x03(\v2,.qmesh.v1.DescribeResponse.PresentSlotsEntryR\fpresentSlots\x12,\n" +
 	"\x03now\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12\x1a\n" +
-	"\bmanifest\x18\b \x01(\x04R\bmanifest\x1a?\n" +
+	"\bmanifest\x18\b \x01(\x04R\bmanifest\x12&\n" +
+	"\x0fclock_behind_ms\x18\t \x01(\x04R\rclockBehindMs\x1a?\n" +
 	"\x11PresentSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd4\x01\n" +
