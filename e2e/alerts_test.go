@@ -230,7 +230,9 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	admin := client.Service(conn, mesh.Secrets[0].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
 	_, err := admin.InstallManifest(t.Context(), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: draft.Encode()}))
 	must(t, err)
-	await(slices.DeleteFunc(slices.Clone(alerts), func(name string) bool { return name == "QmeshNoHostInView" || name == "QmeshCulpritUnsettled" })...)
+	await(slices.DeleteFunc(slices.Clone(alerts), func(name string) bool {
+		return slices.Contains([]string{"QmeshNoHostInView", "QmeshCulpritUnsettled", "QmeshHandoverWaits"}, name)
+	})...)
 	hosttest.Eventually(t, "the authority that lost two of four hosts, and not one that lost one, to lack a quorum", func() bool {
 		without := query(`ALERTS{alertname="QmeshNoQuorum",alertstate="firing"}`, "authority")
 		return slices.Contains(without, "broken") && !slices.Contains(without, "quiet")
@@ -247,7 +249,7 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	must(t, err)
 	guilt := prooftest.Guilt(&sim.Host{ID: j, Chain: mesh.Chain, Signer: keys.Standard.NewSigner(mesh.Secrets[j].Signing)})
 	mesh.Do("a", func(n *node.Node) { n.Quarantine.Report(guilt) })
-	await("QmeshCulpritUnsettled")
+	await("QmeshCulpritUnsettled", "QmeshHandoverWaits")
 
 	if fired["QmeshNoHostInView"] {
 		t.Error("no host was said to be in view while the office was")

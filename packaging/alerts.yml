@@ -84,6 +84,14 @@ groups:
           summary: "Authority {{ $labels.authority }} cannot lose another voting host"
           runbook: docs/runbook.md#no-votes-to-spare
 
+      - alert: QmeshHandoverWaits
+        expr: quantile by (authority) (0.5, qmesh_authority_handover_waits) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The new electorate of authority {{ $labels.authority }} has not taken over, and the old one's orders may not be obeyed"
+          runbook: docs/runbook.md#a-handover-waits
+
       - alert: QmeshHostQuarantined
         expr: max by (host) (qmesh_host_quarantined)
         labels: {severity: page}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -93,6 +94,7 @@ func (m *metrics) read(ctx context.Context) (readings, error) {
 	read, err := onLoop(ctx, s, func(n *node.Node) (read readings, _ error) {
 		read.addFaults(survey{node: n, watch: s.watch})
 		read.addOpeners(survey{node: n, watch: s.watch})
+		read.addHandovers(n)
 		read.addTraffic(n)
 		return read, nil
 	})
@@ -183,6 +185,15 @@ func (r *readings) addOpeners(hosts survey) {
 			running += oneIf(hosts.canOpen(host))
 		}
 		r.add("authority_openers", "The hosts that may open the authority's rounds, and are within reach, not quarantined and able to. Absent while this host cannot tell.", running, "authority", a.Name)
+	}
+}
+
+func (r *readings) addHandovers(n *node.Node) {
+	for id, a := range n.Env.Manifest().Authorities {
+		if !a.Retired {
+			waits := n.Rounds.HandoverWaits(manifest.AuthorityID(id))
+			r.add("authority_handover_waits", "1 until this host has seen the authority's newest term begin.", oneIf(waits), "authority", a.Name)
+		}
 	}
 }
 

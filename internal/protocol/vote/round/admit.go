@@ -101,16 +101,21 @@ func (s *Service) Boundaries() (all [][]byte) {
 		if b := s.env.Disk.Get(boundaryTable, core.RowKey(id, 0)); b != nil {
 			all = append(all, b)
 		}
-		if s.authorities[id] == nil {
-			s.termsOf(id).askFromOutside()
-		}
+		s.termsOf(id).askFromOutside()
 	}
 	return all
 }
 
+// HandoverWaits reports whether this host has yet to see an authority's newest term begin. It asks the voters, for the next caller.
+func (s *Service) HandoverWaits(id manifest.AuthorityID) bool {
+	t := s.termsOf(id)
+	t.askFromOutside()
+	return t.uncertified()
+}
+
 // askFromOutside is askForTerms for a host that takes no part in the authority's rounds, and so asks only when it is asked.
 func (t *terms) askFromOutside() {
-	if !t.uncertified() || t.env.Now() < t.mayAskAt {
+	if t.authorities[t.id] != nil || !t.uncertified() || t.env.Now() < t.mayAskAt {
 		return
 	}
 	if newest, err := t.Log(t.id).Newest(); err == nil {

@@ -160,3 +160,18 @@ func TestOutgoingOpenerGoesOnWhileAHandoverWaits(t *testing.T) {
 		t.Errorf("after the handover it got %v", err)
 	}
 }
+
+func TestHostOutsideAnElectorateTellsWhetherItsHandoverWaits(t *testing.T) {
+	w := growing(t, sim.Cheap, nothingElse)
+	for _, want := range []bool{true, false} {
+		var waits bool
+		for range 10 {
+			w.Hosts[7].Do(func(n *node.Node) { waits = n.Rounds.HandoverWaits(0) })
+			w.Run(period)
+		}
+		if waits != want {
+			t.Errorf("it says %v, want %v", waits, want)
+		}
+		w.Heal()
+	}
+}
