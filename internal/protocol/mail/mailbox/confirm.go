@@ -23,6 +23,9 @@ func (m *Mailbox) Confirm(cursor []Position) (err error) {
 			err = fmt.Errorf("%w: this host has no room for the %d sessions of the cursor", ErrSessions, len(cursor))
 			continue
 		}
+		if !s.listed {
+			m.listUnlessOver(s, position.Sequence)
+		}
 		m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)), position.Life)
 		if position.Life > s.passed {
 			s.pass(position.Life)
@@ -39,6 +42,18 @@ func (m *Mailbox) Confirm(cursor []Position) (err error) {
 		m.dropOvertaken(lane)
 	}
 	return err
+}
+
+// listUnlessOver is for a stream in a cursor. This host may have heard of it before it had anything to deliver.
+func (m *Mailbox) listUnlessOver(s *inStream, confirmed uint64) {
+	age := m.age(m.env.Now())
+	if confirmed > s.consumed.Sequence {
+		s.keepUntil = max(s.keepUntil, age+RepeatWithin)
+	}
+	if s.keepUntil > age+markMargin {
+		s.setListed(true)
+		m.saveIn(s)
+	}
 }
 
 // adopt makes a stream that only an agent's cursor tells of, if there is room.

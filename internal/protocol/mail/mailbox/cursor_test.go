@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -148,5 +149,51 @@ func TestMoreGapsThanACursorListsMakeNoMissedMessageConsumed(t *testing.T) {
 	c.Do(func(n *node.Node) { _ = n.Mailbox.Confirm([]mailbox.Position{{Stream: toHere(1), Mark: had}}) })
 	if got := consumedOf(mesh); slices.Contains(got, 18) || !slices.Contains(got, 20) {
 		t.Errorf("these are called consumed: %v", got)
+	}
+}
+
+// The host with a new disk hears of the session from its sender's host first, by a message that it has no room for.
+func TestCursorKeepsALiveSessionThatItsHostHasDeliveredNothingOf(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "open")
+	k.pollFor(mesh, 2*time.Second)
+	restart(k.host, sim.NewDisk())
+	k.host.Node.Mailbox.Limits.BoxBytes = 1 << 10 // The next message finds no room.
+	mustPost(t, a, toHere(1), 2, strings.Repeat("x", 2000))
+	mesh.Run(3 * time.Second)
+	k.pollFor(mesh, time.Second)
+	if len(k.cursor) != 1 || k.cursor[0].Sequence != 1 {
+		t.Errorf("the cursor is %v", k.cursor)
+	}
+}
+
+func TestUpdateThatWasTurnedDownForgetsNoSessionThatHasGoneOn(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	c.Node.Mailbox.Limits.Kept = 0
+	k := &keeper{host: c}
+	mustPost(t, a, toHere(3), 1, "the first of a life is never forgotten")
+	postOnce(t, a, mailbox.Batch{Stream: toHere(1), First: 1, Expiry: 2 * time.Second})
+	k.pollFor(mesh, 2*time.Second)
+	stalled, offered := true, false
+	var forgotten []mailbox.Stream
+	c.Do(func(n *node.Node) {
+		n.Mailbox.Attach(here, func(u mailbox.Update) bool {
+			if offered = offered || len(u.Forget) > 0; !stalled {
+				forgotten = append(forgotten, u.Forget...)
+			}
+			return !stalled
+		}, func(error) {}).Receive()
+	})
+	mesh.Run(70 * time.Second)
+	mustPost(t, a, toHere(2), 1, "has the host look for sessions to forget")
+	mesh.Run(time.Second)
+	mustPost(t, a, toHere(1), 2, "goes on")
+	mesh.Run(time.Second)
+	stalled = false
+	mesh.Run(time.Second)
+	if !offered || len(forgotten) > 0 {
+		t.Errorf("the session was to be forgotten: %v; the agent is told to forget %v", offered, forgotten)
 	}
 }

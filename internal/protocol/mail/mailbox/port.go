@@ -1,5 +1,7 @@
 package mailbox
 
+import "slices"
+
 // maxUnread bounds the receipts kept for a port that takes none. Its agent can ask again.
 const maxUnread = 1 << 15
 
@@ -161,9 +163,12 @@ func (p *Port) gatherForgotten() {
 	}
 	for _, s := range p.box.forget {
 		s.forgetDue = false
-		if !s.listed {
-			p.update.Forget = append(p.update.Forget, s.Stream)
-		}
+		p.update.Forget = append(p.update.Forget, s.Stream)
 	}
 	p.box.forget = nil
+	// A session may have gone on meanwhile, also since an update that was turned down.
+	p.update.Forget = slices.DeleteFunc(p.update.Forget, func(key Stream) bool {
+		s := p.m.in.streams[key]
+		return s != nil && s.listed
+	})
 }
