@@ -219,7 +219,11 @@ func (a *authority) onSlotCall(req request, c *Call) {
 	switch {
 	case record != nil && c.Kind != CallGaveUp && c.View > 0:
 		if electorate, err := tally.Of(a.env.Chain, c.Slot); err == nil && a.volunteers(electorate) && a.charge(req.Caller, signingCost) {
-			req.Reply((&Report{Slot: c.Slot, Record: record}).Sign(a.signerOf(a.seatIn(electorate))))
+			if own := a.seatIn(electorate); own.member >= 0 {
+				req.Reply((&Report{Slot: c.Slot, Record: record}).Sign(a.signerOf(own)))
+			} else { // A closer takes replies only from voters.
+				a.notify(req.Caller, OutcomeCall(record))
+			}
 		}
 	case sl == nil || sl.Slot != c.Slot:
 	case a.env.Wall().Before(sl.Start()):
