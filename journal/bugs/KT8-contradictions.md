@@ -1,6 +1,6 @@
 # KT8: the manual contradicted itself in 15 places, and three changes had no review
 
-State: partly fixed
+State: fixed, but for the four promises that cannot be kept
 
 Found by a model that listed the manual's promises.
 
@@ -33,4 +33,7 @@ Found by a model that listed the manual's promises.
 | A restart never leaves a slot overdue | The restarted voter may have forgotten a lock that only a dead one shares. Closing the slot failed a saved tally: [KW12](KW12-recovery-without-a-dead-voter.md) |
 | A standby gets a slot within 2k on overloaded hosts | A host that needs more than a period of CPU for each round cannot finish one in every slot. The rounds that it opens anyway fail, and cost the others. Leaving more out raised those saved from 84 to 112 of 200: [FR2](FR2-no-recovery-after-a-stall.md) |
 
-**Not tried.** A review of the last changes that version 3 made to `history/copier.go`, `round/claims.go` and `round/waiting.go`.
+## The review
+
+A model that wrote none of them read `history/copier.go`, `round/claims.go` and `round/waiting.go` as they now are, and found no fault. It ran nothing but the simulator.
+The copier still ends a pass on few answers. That lifts only its own wait. After a start, a new disk or a new term, a host also waits for a [comparison](FH1-moved-authority-leaves-its-history.md).
