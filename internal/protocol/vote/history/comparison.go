@@ -127,8 +127,8 @@ func (c *comparison) askInTurn() {
 		turns = &c.comparingToVote
 	}
 	wait := turns.Wait(now, gap, burst)
-	if c.hasIDs { // Until then rounds wait for it.
-		gap += c.env.Overload()
+	if c.hasIDs { // Until then rounds wait for it. A busy host may always be overloaded, and the next disk waits for this one.
+		gap += min(c.env.Overload(), gap)
 	}
 	turns.Spend(now, gap)
 	c.env.After(wait, func() {

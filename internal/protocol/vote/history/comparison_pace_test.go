@@ -1,11 +1,13 @@
 package history_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -37,5 +39,33 @@ func TestVoterWithANewDiskDoesNotWaitForEachPeerInTurn(t *testing.T) {
 	w.restart(voters-1, sim.NewDisk())
 	if !w.RunUntil(10*2*delay, func() bool { return w.Hosts[voters-1].Node.Rounds.Log(0).KnowsIDs(w.spec().Term) }) {
 		t.Error("it cannot vote after ten round trips")
+	}
+}
+
+func TestOverloadedVoterOfSeveralAuthoritiesCatchesUpInSeconds(t *testing.T) {
+	const voters, authorities = 32, 6
+	body := layout(voters, voters)
+	for len(body.Authorities) < authorities {
+		next := body.Authorities[0]
+		next.Name = fmt.Sprint("other", len(body.Authorities))
+		body.Authorities = append(body.Authorities, next)
+	}
+	w := newWorld(t, body)
+	w.nextSlot()
+	for id := range manifest.AuthorityID(authorities) {
+		if _, err := w.Hosts[0].Propose(id, question("saved")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.Run(period)
+	h := w.Hosts[voters-1]
+	h.Overload = pace.MaxOverload
+	w.restart(voters-1, nil)
+	began := w.Now()
+	for id := range manifest.AuthorityID(authorities) {
+		w.RunUntil(time.Minute, func() bool { return !h.Node.Rounds.Log(id).CatchingUp() })
+	}
+	if took := w.Now() - began; took > 15*time.Second {
+		t.Errorf("it took %v", took)
 	}
 }

@@ -66,7 +66,7 @@ func (w *world) build(env *core.Env) *node.Node {
 	}
 	n.Rounds.Motions.Watch(func(open round.Open) {
 		for _, agent := range open.Agents {
-			env.After(time.Millisecond, func() { n.Rounds.Vote(agent, 0, open.Motion.Slot.Number, 0) })
+			env.After(time.Millisecond, func() { n.Rounds.Vote(agent, open.Motion.Slot.Authority, open.Motion.Slot.Number, 0) })
 		}
 	})
 	n.Rounds.Results.Watch(func(r history.Result) {
