@@ -252,6 +252,27 @@ func TestHostsOnDeadEndsShareTheBudgetForSearches(t *testing.T) {
 	}
 }
 
+func TestOverloadedHostSearchesOnlyForWhatStaysLost(t *testing.T) {
+	for _, overload := range []time.Duration{0, 500 * time.Millisecond} {
+		e := layout("a-x x-d")
+		a, d := e.Host("a"), e.Host("d").ID
+		a.Overload = overload
+		searches := func(tries int) uint64 {
+			for range tries {
+				a.Do(func(n *node.Node) {
+					n.Routes.Lost(n.Routes.Path(d))
+					n.Routes.Send(d, core.PortHistory, core.ClassMessage, nil)
+				})
+				e.Run(300 * time.Millisecond)
+			}
+			return a.Node.Routes.Floods()
+		}
+		if early, late := searches(5), searches(5); (early == 0) != (overload > 0) || late == 0 {
+			t.Errorf("with an overload of %v it made %d searches in 1.5 s, and %d in 3 s", overload, early, late)
+		}
+	}
+}
+
 func TestSearchHasItsPublishedEncoding(t *testing.T) {
 	search := route.Search{To: 300, Serial: 7, Port: core.PortMail, Payload: []byte("hi")}
 	if got := hex.EncodeToString(search.Encode()); got != "ac02000703026869" {

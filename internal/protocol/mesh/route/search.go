@@ -22,6 +22,8 @@ const (
 	crowdGap = 50 * time.Millisecond
 	// spreadPerHost spreads first searches out, so that in a large mesh the crowd is seen before it is complete.
 	spreadPerHost = 500 * time.Microsecond
+	// An overloaded host waits searchOverloads times its overload after a first loss, and after each search. Most likely its packets are only late.
+	searchOverloads = 4
 	// Answers have a budget for each asker, so that one cannot spend another's.
 	answerBurst = 4
 )
@@ -78,6 +80,9 @@ func (r *Router) search(d *destination, s Search, class core.Class) bool {
 func (r *Router) Searches(to core.HostID) bool {
 	d, now := r.destination(to), r.env.Now()
 	if d == nil || d.losses < searchAfter || now < d.searchedAt+d.searchGap || r.searches.Debt(now) > mostDebt-searchGap {
+		return false
+	}
+	if now < d.searchedAt+searchOverloads*r.env.Overload() {
 		return false
 	}
 	since, gap := r.searchedAt, time.Duration(r.crowd.sizeAt(now))*crowdGap-searchGap

@@ -118,7 +118,7 @@ func (c *Call) review() {
 	c.reviewed = true
 	e := c.series.electorate
 	c.g.env.Log.Debug("replies are reviewed", "authority", e.authority, "step", c.step, "tree", c.tree != nil, "flooded", c.message.FloodAll,
-		"lists", c.message.Attempt, "after", c.lasted, "routed", c.routed.Count(), "heard", c.heard.Count())
+		"lists", c.message.Attempt, "after", c.lasted, "routed", c.routed.Count(), "heard", c.heard.Count(), "overload", c.g.env.Overload())
 	if c.tree == nil {
 		return
 	}

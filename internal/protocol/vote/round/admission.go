@@ -93,7 +93,13 @@ func (a *authority) rests(slot uint64) bool {
 	return a.lot(slot) >= math.Pow(cutShare, float64(a.admission.cuts))
 }
 
-// lot returns a number from 0 to 1 for a slot. Every host draws the same one.
+// sitsOut reports whether this host leaves a turn of closing out. On an overloaded mesh a closer's call takes several turns to be heard, and each would add a rival.
+func (sl *slot) sitsOut(turn uint64) bool {
+	length := turnLength(sl.Agreement)
+	return sl.auth.lot(turn) >= float64(length)/float64(length+2*sl.env.Overload())
+}
+
+// lot returns a number from 0 to 1 for a slot or a turn. Every host draws the same one.
 func (a *authority) lot(number uint64) float64 {
 	return rand.New(rand.NewPCG(number, uint64(a.id))).Float64()
 }

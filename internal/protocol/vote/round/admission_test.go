@@ -96,3 +96,29 @@ func TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver(t *testing.T) {
 		t.Error("slots that cannot close go on holding new rounds back")
 	}
 }
+
+// A call and its replies take 1.2 s, so a closer's steps outlast several turns.
+func TestSlowClosersOfAnOverloadedMeshGetFewRivals(t *testing.T) {
+	w := newWorld(t, 16)
+	closers := map[[2]uint64]bool{}
+	w.tap = func(_ core.HostID, call *round.Call) bool {
+		if call.View > 0 {
+			closers[[2]uint64{call.Slot.Number, call.Turn}] = true
+		}
+		return call.View > 0 || call.Kind != round.CallEndorse
+	}
+	const slots = 5
+	for range slots {
+		w.delayLinks(time.Millisecond)
+		slot := w.propose(0)
+		w.Run(period / 2)
+		w.delayLinks(600 * time.Millisecond)
+		for _, h := range w.Hosts {
+			h.Overload = pace.MaxOverload
+		}
+		w.want(round.Failed, slot, time.Minute)
+	}
+	if len(closers) > 2*slots {
+		t.Errorf("closers took up %d turns for %d slots", len(closers), slots)
+	}
+}

@@ -6,6 +6,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
+// closerOverloads is how many times its overload a host adds to a closer's time. A step passes several hosts, which are likely to be as late.
+const closerOverloads = 6
+
 // attendance says for how long other closers leave a slot to the one that is at work on it.
 // Honest closers therefore do not contest a slot, and one that only looks busy gets a bounded time, once.
 type attendance struct {
@@ -68,6 +71,8 @@ func (sl *slot) attend(member int, stage uint64) bool {
 }
 
 // attended reports whether the slot should be left alone: a closer is at work on it, or a call or its record waits to be checked here.
+// On an overloaded mesh a closer that seems silent is only slow, and each rival would make it slower.
 func (sl *slot) attended() bool {
-	return sl.busy > 0 || sl.offered > 0 || sl.env.Now() < sl.closing.attendance.until
+	until := sl.closing.attendance.until
+	return sl.busy > 0 || sl.offered > 0 || (until > 0 && sl.env.Now() < until+closerOverloads*sl.env.Overload())
 }

@@ -40,8 +40,8 @@ func (a *authority) chase() {
 	// Those that were tried longest ago go first, so that one which cannot be closed holds up no other.
 	slices.SortStableFunc(overdue, func(a, b *slot) int { return cmp.Compare(a.lastTried(), b.lastTried()) })
 	for _, sl := range overdue[:min(len(overdue), a.room())] {
-		if sl.hasWaited() {
-			sl.findCloser(turnAt(sl.Agreement, now))
+		if turn := turnAt(sl.Agreement, now); sl.hasWaited() && !sl.sitsOut(turn) {
+			sl.findCloser(turn)
 		}
 	}
 	// Slots that cannot be closed may keep all the room. One whose outcome this host merely missed need not wait for them.
