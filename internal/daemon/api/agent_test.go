@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -162,6 +163,26 @@ func TestProposalGivenUpWhileItWaitsNeverOpens(t *testing.T) {
 	if result := checked(a.Result(ctx, "main", wanted.GetSlot()))(t); result.GetMotion().GetId() != "wanted" {
 		t.Errorf("the slot holds %v", result)
 	}
+}
+
+// With no quorum each listing waits for seconds, so together they take longer than the test may.
+func TestListingsThatWaitForTheMeshHoldUpNoReadOfOneSlot(t *testing.T) {
+	t.Parallel()
+	body := squareBody()
+	mesh := hosttest.Start(t, body)
+	mesh.AwaitReady(fourHosts...)
+	mesh.Stop("b")
+	mesh.Stop("c")
+	a, present := mesh.Agent("a"), body.Authorities[0].SlotAt(time.Now())
+	ctx, cancel := context.WithCancel(hosttest.Context(t))
+	var listings sync.WaitGroup
+	defer listings.Wait()
+	defer cancel()
+	for range 100 {
+		listings.Go(func() { _, _ = a.Slots(ctx, "main", present-100, 10) })
+	}
+	time.Sleep(time.Second)
+	checked(a.Result(ctx, "main", present+1_000_000))(t)
 }
 
 func TestProofReachesFollowersOnceAndVerifiesOffline(t *testing.T) {

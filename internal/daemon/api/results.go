@@ -19,8 +19,7 @@ import (
 const defaultSlots = 20
 
 // awaitRead is await for a read that may ask the mesh. A caller's reads take turns, even those that it has given up.
-func awaitRead[T any](ctx context.Context, s *Server, start func(*node.Node, func(T, error))) (T, error) {
-	turns := callerOf(ctx).share.reading
+func awaitRead[T any](ctx context.Context, s *Server, turns chan struct{}, start func(*node.Node, func(T, error))) (T, error) {
 	select {
 	case turns <- struct{}{}:
 	case <-ctx.Done():
@@ -46,7 +45,7 @@ func awaitRead[T any](ctx context.Context, s *Server, start func(*node.Node, fun
 // it on the loop. Slot 0 is the latest of which this host holds a result, or has been told if it takes no part.
 func readRound[T any](ctx context.Context, s *Server, authority string, slot uint64, answer func(*node.Node, *round.Result) (T, error)) (T, error) {
 	var none T
-	return awaitRead(ctx, s, func(n *node.Node, done func(T, error)) {
+	return awaitRead(ctx, s, callerOf(ctx).share.reading, func(n *node.Node, done func(T, error)) {
 		id, err := findAuthority(n.Env.Manifest(), authority)
 		if err != nil {
 			done(none, err)
@@ -106,7 +105,7 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 	if count > history.MaxSpan {
 		return nil, refuse(connect.CodeInvalidArgument, "one call lists at most %d slots, not %d", history.MaxSpan, count)
 	}
-	return respond(awaitRead(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ListSlotsResponse, error)) {
+	return respond(awaitRead(ctx, s.Server, callerOf(ctx).share.listing, func(n *node.Node, done func(*qmeshv1.ListSlotsResponse, error)) {
 		id, err := findAuthority(n.Env.Manifest(), r.Msg.GetAuthority())
 		if err != nil {
 			done(nil, err)

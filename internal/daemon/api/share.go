@@ -25,7 +25,7 @@ const (
 	smallMessage, smallWeight = 4 << 10, 16 << 10
 	// maxPosted is how many of its calls wait on the loop.
 	maxPosted = 4
-	// maxReading is how many of its reads of results are under way. They may have to ask the mesh.
+	// maxReading is how many of its reads of results are under way, and as many listings. They may have to ask the mesh, and a listing often waits for seconds.
 	maxReading = 2
 	// The agents divide allConnections among them, within these bounds. The operator and the viewer each get the most.
 	allConnections                     = 2048
@@ -94,10 +94,10 @@ func (all *shares) refusals() uint64 {
 type share struct {
 	*shares
 	// life ends when the credential does, and with it the credential's connections and calls.
-	life    context.Context
-	end     context.CancelFunc
-	posted  chan struct{}
-	reading chan struct{}
+	life             context.Context
+	end              context.CancelFunc
+	posted           chan struct{}
+	reading, listing chan struct{}
 
 	// The rest is guarded by shares.mu.
 	spent        pace.Allowance
@@ -106,7 +106,7 @@ type share struct {
 }
 
 func (all *shares) add() *share {
-	s := &share{shares: all, posted: make(chan struct{}, maxPosted), reading: make(chan struct{}, maxReading)}
+	s := &share{shares: all, posted: make(chan struct{}, maxPosted), reading: make(chan struct{}, maxReading), listing: make(chan struct{}, maxReading)}
 	s.limits = [numResources]int{requests: maxRequests, sessions: maxSessions, connections: mostConnections, heldBytes: maxHeldBytes, decodedBytes: maxDecodedBytes}
 	s.life, s.end = context.WithCancel(context.Background())
 	all.mu.Lock()
