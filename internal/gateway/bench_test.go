@@ -87,6 +87,8 @@ type bench struct {
 	witness func(at string, c field.Command)
 	// twin is set while another gateway with the same orders holds the outputs.
 	twin bool
+	// twinIsOld is set if it is of version 3.
+	twinIsOld bool
 	// told holds the outputs to which that one has told of a command.
 	told    map[string]bool
 	reports map[string]func(field.Sample)
@@ -193,8 +195,8 @@ func (b *bench) heard(cell string) (told bool) {
 	return told
 }
 
-func (b *bench) othersHold(...any) (held bool) {
-	b.with(func() { held = b.twin })
+func (b *bench) othersHold(what ...any) (held bool) {
+	b.with(func() { held = b.twin && (!b.twinIsOld || !slices.Contains(what, any(tellsStandbys))) })
 	return held
 }
 

@@ -50,7 +50,7 @@ func (c *claim) direction() direction {
 		return shedsLoad
 	case q.ordered, slices.Contains(opposites, shedsLoad):
 		return closesBreaker
-	case len(opposites) > 0 && !slices.Contains(opposites, untold), len(opposites) == 0 && (proposed || q.restorable):
+	case len(opposites) > 0 && !slices.Contains(opposites, untold), len(opposites) == 0 && (proposed || q.restorers > 0):
 		return shedsLoad
 	case !proposed && (len(opposites) > 0 || alternatives || row.lockout != nil):
 		return closesBreaker

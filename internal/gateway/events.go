@@ -37,11 +37,45 @@ func (p *plan) lasts(q *question, at time.Time) bool {
 // watchedSince reports whether this process has seen that the condition has not ended since it learned of an order.
 // One that was down, paused or without a reading may have missed the calm between two events. It needs the ledger's lock.
 func (q *question) watchedSince(o *order) bool {
-	return q.propose == nil || (q.unbroken.Sub(o.seen) < q.propose.ClearFor.Or(defaultClearFor) && !q.mayHaveCleared())
+	return q.propose == nil || (q.unbroken.Sub(o.watchedFrom) < q.clearFor() && !q.mayHaveCleared())
 }
 
 func (q *question) mayHaveCleared() bool {
-	return max(time.Since(q.held), time.Since(q.held.Round(0))) >= q.propose.ClearFor.Or(defaultClearFor)
+	return max(time.Since(q.held), time.Since(q.held.Round(0))) >= q.clearFor()
+}
+
+func (q *question) clearFor() time.Duration { return q.propose.ClearFor.Or(defaultClearFor) }
+
+// noteWatch takes a look at the condition, and reports whether the ledger should be saved. It needs the ledger's lock.
+func (g *Gateway) noteWatch(q *question, holds bool) (changed bool) {
+	if q.mayHaveCleared() {
+		q.unbroken = time.Now()
+	}
+	if !holds {
+		return false
+	}
+	q.held = time.Now()
+	for _, row := range q.writes {
+		w := row.wanted
+		if w == nil || w.Question != q.name || (w.row.readBack != nil && !w.writeOnly && !w.row.mayReset(w.Value)) {
+			continue
+		}
+		if now := g.clock.Own(); q.watchedSince(w.order) && now.Sub(w.Watched).Abs() > q.clearFor()/4 {
+			w.Watched, changed = now, true
+		}
+	}
+	return changed
+}
+
+// resumeWatch counts the time for which the gateway was down as one without a reading.
+func (g *Gateway) resumeWatch(q *question) {
+	q.held, q.unbroken = time.Now(), time.Now()
+	for _, o := range g.ledger.Orders {
+		if gap := g.clock.Own().Sub(o.Watched); o.Question == q.name && q.propose != nil && gap >= 0 && gap < q.clearFor() {
+			o.watchedFrom = time.Now().Add(-gap)
+			q.held = o.watchedFrom
+		}
+	}
 }
 
 // asked returns the gateway's own vote while the condition of propose holds, and otherwise nothing.
@@ -102,7 +136,9 @@ func (g *Gateway) needOf(q *question) need {
 
 // watch follows a question's condition, and keeps one call of ask going while that asks for more than is in effect.
 func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Context, *question) error) {
-	var asking sync.WaitGroup
+	var asking, noting sync.WaitGroup
+	var saving sync.Mutex
+	defer noting.Wait()
 	stop := context.CancelFunc(nil)
 	withdraw := func() {
 		if stop != nil {
@@ -123,17 +159,18 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 		holds := err == nil && q.propose.holds(value)
 		g.ledger.mu.Lock()
 		order := g.planOf(q.subject).newest
-		if q.mayHaveCleared() {
-			q.unbroken = time.Now()
-		}
-		if holds {
-			q.held = time.Now()
-		}
+		changed := g.noteWatch(q, holds)
 		g.ledger.mu.Unlock()
+		if changed && saving.TryLock() { // A slow disk holds no proposal up.
+			noting.Go(func() {
+				defer saving.Unlock()
+				g.complain(ctx, "the watch of the event cannot be recorded", g.ledger.save())
+			})
+		}
 		if err != nil || holds || order != newest {
 			failsSince, newest = time.Now(), order
 		}
-		if time.Since(failsSince) >= q.propose.ClearFor.Or(defaultClearFor) {
+		if time.Since(failsSince) >= q.clearFor() {
 			g.endEvent(ctx, q)
 		}
 		n := g.needOf(q)

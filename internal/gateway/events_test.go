@@ -306,6 +306,26 @@ func TestGatewayThatCouldNotSeeTheCalmSendsTheNextEventsShed(t *testing.T) {
 	}
 }
 
+func TestShortRestartInASagRepeatsNoPulse(t *testing.T) {
+	for _, row := range []string{`at = "topic"`, `at = "trip"`, `at = "trip", confirm = "none"`} {
+		onBench(t, strings.Replace(breakerTables, `at = "a"`, row, 1), func(b *bench) {
+			b.set("frequency", 49.3)
+			for range 3 {
+				b.automatic("breaker", "open")
+				time.Sleep(time.Minute)
+				b.stop()
+				time.Sleep(5 * second)
+				b.start()
+			}
+			b.with(func() {
+				if len(b.commands) != 1 {
+					t.Errorf("with %s the commands of one event are %v", row, b.commands)
+				}
+			})
+		})
+	}
+}
+
 // The file is as version 3 wrote it: an event of 60 that was over, and then one of 30.
 func TestUpgradeInASagStillAsksForMoreAsItDeepens(t *testing.T) {
 	for _, validity := range []string{"00:00:30", "00:05:00"} {

@@ -94,6 +94,7 @@ func (g *Gateway) becomeWriter(cells []string) error {
 		if !g.owners.machine.hold(cell) {
 			return fmt.Errorf("another gateway writes to %s for other authorities. Let one gateway obey them all, with mesh.other_authorities", cell)
 		}
+		g.owners.machine.hold(cell, tellsStandbys)
 	}
 	return nil
 }

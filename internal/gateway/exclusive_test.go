@@ -52,6 +52,16 @@ func TestStandbySendsAFirstShedUnlessTheWriterHasToldOfIt(t *testing.T) {
 	}
 }
 
+func TestStandbyRepeatsNoPulseOfAWriterThatTellsNothing(t *testing.T) {
+	onBench(t, strings.Replace(breakerTables, `"a"`, `"trip"`, 1), func(b *bench) {
+		b.with(func() { b.twin, b.twinIsOld = true, true })
+		b.restart()
+		b.give(b.after("breaker", "open", true))
+		b.with(func() { b.twin = false })
+		b.want(time.Minute, "", missed)
+	})
+}
+
 // named is a device whose address stands for others.
 type named struct {
 	field.Device

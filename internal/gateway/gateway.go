@@ -223,7 +223,7 @@ func (g *Gateway) openLedger() error {
 		o.end = g.clock.End(o.Opened, o.Expires)
 	}
 	for _, q := range g.questions {
-		q.held, q.unbroken = time.Now(), time.Now()
+		g.resumeWatch(q)
 	}
 	g.recall()
 	return g.ledger.save() // A copy from before the first order must be known for one too.

@@ -144,7 +144,9 @@ func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 	case settled:
 		w.Trouble = fmt.Sprintf("it reads %v after the command", shows.Value)
 		// A breaker that was closed may have tripped again at once, and must not be closed onto the fault twice.
-		return inForce && w.Spent < maxCommands && !row.question.restoring()
+		// Only an unanswered command whose own output denies it is known to have been lost.
+		mayHaveClosed := w.direction() == closesBreaker && (row.question.restoring() || w.Accepted > 0 || !row.mayPulse)
+		return inForce && w.Spent < maxCommands && !mayHaveClosed
 	case unread && time.Since(w.tried) >= row.within:
 		w.Trouble = "it cannot be read back: " + shows.Err.Error()
 	}

@@ -50,6 +50,16 @@ func TestCommandIsRepeatedOnlyIfTheReadShowsThatItDidNotTake(t *testing.T) {
 	})
 }
 
+func TestBreakerThatTripsAtOnceIsNotClosedAgain(t *testing.T) {
+	for _, answer := range []error{nil, errSilent} {
+		onBench(t, coilsTables, func(b *bench) {
+			b.with(func() { b.answer, b.deaf, b.values["position"] = answer, true, 1 })
+			b.order("breaker", "close")
+			b.want(time.Minute, "shut=1", missed)
+		})
+	}
+}
+
 func TestCommandThatTheDeviceFailsIsTriedForAsLongAsTheReadAgrees(t *testing.T) {
 	onBench(t, breakerTables, func(b *bench) {
 		b.with(func() { b.answer, b.deaf = field.ErrFailed, true })

@@ -64,6 +64,8 @@ type order struct {
 	Manual bool `json:"manual,omitempty"`
 	// Cleared is set if the condition has been false for long enough while this was its subject's newest order.
 	Cleared bool `json:"cleared,omitempty"`
+	// Watched is a recent time at which its event had been seen to go on without a gap, so that a short restart is none.
+	Watched time.Time `json:"watched,omitzero"`
 	// Over is set once its time has run out, whatever the wall clock may say later.
 	Over bool `json:"over,omitempty"`
 	// Void is set if it was saved under clocks that ran ahead, and true orders have followed.
@@ -73,6 +75,8 @@ type order struct {
 
 	// seen is when this process learned of it, and end when its time runs out, by the monotonic clock.
 	seen, end time.Time
+	// watchedFrom is when this process took up the watch of its event, or zero if that may have ended before.
+	watchedFrom time.Time
 	// savedOver is set once Over has been written.
 	savedOver bool
 }

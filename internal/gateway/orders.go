@@ -95,7 +95,7 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 		if ref, ok := g.orderIn(outcome); ok {
 			o, isNew := l.add(ref)
 			if o.Term = ref.Term; isNew {
-				o.seen, o.end = time.Now(), g.clock.End(o.Opened, o.Expires)
+				o.seen, o.watchedFrom, o.end = time.Now(), time.Now(), g.clock.End(o.Opened, o.Expires)
 				entered = append(entered, o)
 			}
 		}

@@ -39,8 +39,9 @@ type output struct {
 	leftAt  time.Time
 	// heardUntil is the moment up to which that one may have sent a pulse for an order. It is zero if there has been none.
 	heardUntil time.Time
-	// deaf is set if it cannot be told of that one's commands.
+	// deaf is set if it cannot be told of that one's commands, and mute counts the looks since that one last said that it tells.
 	deaf bool
+	mute int
 	// abort ends the attempt that is under way, and logged is the last alarm in the log.
 	abort  context.CancelFunc
 	logged alarm

@@ -104,7 +104,7 @@ func (p *plan) take(q *question, o *order) {
 	p.newest = o
 	barred := unasked && (p.manual || slices.ContainsFunc(claims, func(c *claim) bool { return c.bar == byOperator }))
 	before := maps.Clone(p.claims)
-	p.supersede(o, claims, adds, barred)
+	p.supersede(q, o, claims, adds, barred)
 	for _, c := range claims {
 		c.event, c.raiseOnly = p.first, o.onlyAdds() && (q.ordered || followUp || (adds && !o.Opened.After(p.standing.Expires)))
 		p.noteConflict(c, before[c.row.output], adds)
@@ -120,11 +120,11 @@ func (p *plan) take(q *question, o *order) {
 }
 
 // supersede drops the claims that an order undoes. The rest stay under watch, so that no alarm is lost with an order for other equipment.
-func (p *plan) supersede(o *order, claims []*claim, adds, barred bool) {
+func (p *plan) supersede(q *question, o *order, claims []*claim, adds, barred bool) {
 	claims = slices.DeleteFunc(slices.Clone(claims), func(c *claim) bool { return c.bar != "" })
 	for output, earlier := range p.claims {
 		p.claims[output] = slices.DeleteFunc(slices.Clone(earlier), func(old *claim) bool {
-			undone, maybe := old.undoneBy(o, claims)
+			undone, maybe := old.undoneBy(q, o, claims)
 			if barred { // Only the part that is not barred supersedes, and only what it undoes.
 				return undone && len(claims) > 0 && !old.row.question.restoring()
 			}
@@ -138,7 +138,7 @@ func (p *plan) supersede(o *order, claims []*claim, adds, barred bool) {
 }
 
 // undoneBy reports whether an order with these claims ends an earlier claim, and if not, whether it may have moved the same equipment.
-func (c *claim) undoneBy(o *order, claims []*claim) (undone, maybe bool) {
+func (c *claim) undoneBy(its *question, o *order, claims []*claim) (undone, maybe bool) {
 	row, q := c.row, c.row.question
 	written := 0
 	for _, newer := range claims {
@@ -149,15 +149,15 @@ func (c *claim) undoneBy(o *order, claims []*claim) (undone, maybe bool) {
 			written++
 		}
 	}
-	if o.Question != q.name {
-		return written > 0 && written == len(row.undoes), written > 0
+	switch {
+	case q.restoring():
+		return its != q && written > 0 && written == len(row.undoes), its != q && written > 0
+	case its != q: // The only restore there is undoes everything, here by other hands.
+		return false, len(its.writes) == 0 && q.restorers == 1
 	}
-	if q.restoring() {
-		return false, false
-	}
-	// An amount is a total, and the choice that asks for nothing takes all back. Other options may be a breaker's two coils.
+	// An amount is a total, and the choice that asks for nothing takes all back. Other options may move the same breaker, by another coil or by other hands.
 	paired := slices.ContainsFunc(q.writes, func(other *write) bool { return other != row && other.sharesEquipment(row) })
-	return q.ordered || o.Winner == q.otherwise, !paired && !q.restorable && len(claims) > 0
+	return q.ordered || o.Winner == q.otherwise, !paired && q.restorers == 0
 }
 
 // claimsOf returns what an order writes. A gateway's proposal restores only what a gateway's proposal has shed, output by output.

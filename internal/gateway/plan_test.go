@@ -148,6 +148,21 @@ func TestOrderThatIsOvertakenByOneForAnotherBreakerIsMissedAndNotSent(t *testing
 	})
 }
 
+func TestBreakerThatOthersCloseOnAnOrderPagesNobody(t *testing.T) {
+	for tables, orders := range map[string][4]string{
+		breakerTables[:strings.Index(breakerTables, `, { device = "rtu", at = "a", when = "close"`)] + "]": {"breaker", "open", "breaker", "close"},
+		bothTables[:strings.LastIndex(bothTables, "write =")]:                                              {"shed", "30", "restore", "restore"},
+	} {
+		onBench(t, tables, func(b *bench) {
+			b.order(orders[0], orders[1])
+			b.want(5*second, "a=1", "")
+			b.order(orders[2], orders[3])
+			b.set("a", 0)
+			b.want(time.Minute, "", "")
+		})
+	}
+}
+
 func TestSmallerShedClearsNoAlarmOfAMissedRestore(t *testing.T) {
 	onBench(t, bothTables, func(b *bench) {
 		b.automatic("shed", "60")

@@ -33,9 +33,9 @@ type question struct {
 	depths map[string]int
 	// subject is the question whose orders this one's supersede and are superseded by: itself, or the one that it restores.
 	subject string
-	// restorable is set if another question restores it.
-	restorable bool
-	writes     []*write
+	// restorers counts the ways in which other questions restore it.
+	restorers int
+	writes    []*write
 
 	// The ledger's lock guards the rest. held is when the condition of propose was last seen to hold, and
 	// unbroken since when it has been seen so often that no event can have ended.
@@ -93,7 +93,9 @@ func (g *Gateway) checkRestores(_ string, q *question) error {
 		return fmt.Errorf("restores: %q is itself a question that restores", q.subject)
 	}
 	if err == nil && q.restoring() {
-		restored.restorable = true
+		if restored.restorers++; !q.ordered {
+			restored.restorers += len(q.options) - tally.MinOptions
+		}
 		for _, w := range q.writes {
 			w.findUndone(restored)
 		}

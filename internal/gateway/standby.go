@@ -2,15 +2,30 @@ package gateway
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
+const (
+	// tellsStandbys names a claim that a writer holds beside that of each cell. One of version 3 tells nothing, and lacks it.
+	tellsStandbys = "tells"
+	// muteAfter is in how many looks in a row it must be lacking. A writer that ends drops its claims one by one.
+	muteAfter = 2
+)
+
+func (g *Gateway) writerTells(o *output) bool {
+	return slices.ContainsFunc(o.AllCells(), func(cell string) bool { return g.owners.machine.othersHold(cell, tellsStandbys) })
+}
+
 // standBy leaves an output to another gateway. That one may have sent anything until now.
 func (g *Gateway) standBy(o *output) {
 	for _, cell := range o.AllCells() {
 		o.deaf = !g.owners.machine.listen(cell) || o.deaf
+	}
+	if !g.writerTells(o) {
+		o.mute = muteAfter
 	}
 	o.standby, o.heardUntil = true, time.Now()
 }
@@ -29,7 +44,11 @@ func (g *Gateway) takeOver(o *output) {
 	if !o.standby {
 		return
 	}
-	err, heard := g.becomeWriter(o.AllCells()), o.deaf
+	heard, tells := o.deaf || o.mute >= muteAfter, g.writerTells(o)
+	if o.mute++; tells {
+		o.mute = 0
+	}
+	err := g.becomeWriter(o.AllCells())
 	for _, cell := range o.AllCells() {
 		heard = g.owners.machine.heard(cell) || heard
 	}

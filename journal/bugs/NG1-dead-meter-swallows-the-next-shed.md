@@ -7,4 +7,4 @@ Found by a model-run test of the gateway, after it was changed to work from the 
 - **Cause.** No event ends without a reading, so the new order counted as a follow-up, and inherited the progress of the last. A gateway that was down or paused through the calm had the same fault.
 - **Fix.** An output that no read can show inherits from an expired order only if this process has watched the condition ever since.
 - **Test.** `TestGatewayThatCouldNotSeeTheCalmSendsTheNextEventsShed`.
-- **Cost.** After a restart or 10 s without a reading, a long event's next proposal can send a trip pulse once more. A meter that is frozen in a sag still hides the calm.
+- **Cost.** After 10 s without a reading, a long event's next proposal can send a trip pulse once more. A meter that is frozen in a sag still hides the calm.

@@ -7,4 +7,4 @@ Found by a model-run test of the gateway, after it was changed to work from the 
 - **Cause.** No read tells a pulse that the writer has sent from a coil that it has not written, so a standby took every first command as sent. The test that covered this had been changed to teach it the coil first.
 - **Fix.** Just before such a command the writer connects to a socket of each standby. The connection waits there, though the writer dies or the standby is paused. A standby that has none sends the shed.
 - **Test.** `TestStandbyWritesOnlyOnceTheWriterIsGoneAndHasNotDoneIt` is version 3's again. `TestStandbySendsAFirstShedUnlessTheWriterHasToldOfIt` and `TestEachStandbyHearsOnceOfACommandThoughItsWriterHasEnded` are new.
-- **Cost.** Eight local connections before each such command. If the writer's first command to a coil is lost and it then dies, the standby pages and does not send. A writer of version 3 tells nothing, so its standby may repeat its pulse.
+- **Cost.** Eight local connections before each such command. If the writer's first command to a coil is lost and it then dies, the standby pages and does not send.
