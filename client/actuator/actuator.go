@@ -189,6 +189,9 @@ func Open(config Config) (*Actuator, error) {
 		waiting: map[uint64]*waiting{}, settled: map[uint64]time.Time{}, known: map[uint64]uint64{}, unjudged: map[uint64]unjudged{},
 	}
 	a.clock = force.NewClock(config.Now, a.HostTime)
+	if config.Seen != nil {
+		s.beginBacklog(a.clock.Own())
+	}
 	for _, r := range s.Orders {
 		if r.Begun != nil {
 			subject, _ := config.Subject(r.Begun)

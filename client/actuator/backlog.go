@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
 )
@@ -18,8 +19,17 @@ type backlog struct {
 	Below uint64 `json:"below,omitempty"`
 }
 
-// noteBacklog brings the backlog up to the present, and returns it. It needs the turn that readBacklog holds.
-func (a *Actuator) noteBacklog() backlog {
+// beginBacklog gives a file of an earlier release its backlog: all since its last order may be unread.
+func (s *state) beginBacklog(now time.Time) {
+	for _, r := range slices.Backward(s.Orders) {
+		if s.Backlog.Next == 0 && r.From.Before(now) {
+			s.Backlog.Next = r.Through
+		}
+	}
+}
+
+// noteBacklog brings the backlog up to the present. It needs the turn that readBacklog holds.
+func (a *Actuator) noteBacklog() {
 	oldest, present := a.window()
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -37,7 +47,6 @@ func (a *Actuator) noteBacklog() backlog {
 		b.Next++
 		a.unsaved = a.unsaved || b.Next%slotsAtOnce == 0
 	}
-	return *b
 }
 
 func (a *Actuator) keepBacklog(ctx context.Context) {
@@ -47,35 +56,47 @@ func (a *Actuator) keepBacklog(ctx context.Context) {
 }
 
 // readBacklog reads the backlog from its newest slot back to a given one, and stops at one whose outcome is unknown or pruned.
-func (a *Actuator) readBacklog(ctx context.Context, since uint64) error {
-	select {
-	case a.catchingUp <- struct{}{}:
-		defer func() { <-a.catchingUp }()
-	case <-ctx.Done():
-		return fmt.Errorf("older slots of %q are still being read", a.config.Authority)
+func (a *Actuator) readBacklog(ctx context.Context, since uint64) (err error) {
+	for first, done := true, false; !done && err == nil; first = false {
+		select {
+		case a.catchingUp <- struct{}{}: // Each batch takes a turn, so a long reading holds up no short one.
+			done, err = a.readBatch(ctx, since, first)
+			<-a.catchingUp
+		case <-ctx.Done():
+			return fmt.Errorf("older slots of %q are still being read", a.config.Authority)
+		}
 	}
-	b := a.noteBacklog()
-	for below, floor := b.Below, max(b.From, since); below > floor; {
-		from := below - min(slotsAtOnce, below-floor)
-		results, err := a.config.Host.SlotsWithEvidence(ctx, a.config.Authority, from, uint32(below-from))
-		if err != nil {
-			return err
-		}
-		read, judged := below, a.take(ctx, results)
-		for _, r := range slices.Backward(results) {
-			known := (r.GetState() == client.Saved && judged) || (holdsNoTally(r) && r.GetState() != client.Archived)
-			if r.GetSlot() != read-1 || !known {
-				break
-			}
-			read--
-		}
-		a.mu.Lock()
-		a.state.Backlog.Below = read
-		a.mu.Unlock()
-		if read > from {
-			return fmt.Errorf("slot %d of %q passed unread, and its outcome is not known", read-1, a.config.Authority)
-		}
-		below = from
+	return err
+}
+
+// readBatch lets the backlog grow only at the first, or the reading would chase the slots that pass meanwhile.
+func (a *Actuator) readBatch(ctx context.Context, since uint64, first bool) (done bool, err error) {
+	if first {
+		a.noteBacklog()
 	}
-	return nil
+	a.mu.Lock()
+	below, floor := a.state.Backlog.Below, max(a.state.Backlog.From, since)
+	a.mu.Unlock()
+	if below <= floor {
+		return true, nil
+	}
+	from := below - min(slotsAtOnce, below-floor)
+	results, err := a.config.Host.SlotsWithEvidence(ctx, a.config.Authority, from, uint32(below-from))
+	if err != nil {
+		return false, err
+	}
+	judged := a.take(ctx, results)
+	for _, r := range slices.Backward(results) {
+		known := (r.GetState() == client.Saved && judged) || (holdsNoTally(r) && r.GetState() != client.Archived)
+		if r.GetSlot() != below-1 || !known {
+			break
+		}
+		below--
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.state.Backlog.Below = below; below > from {
+		return false, fmt.Errorf("slot %d of %q passed unread, and its outcome is not known", below-1, a.config.Authority)
+	}
+	return false, nil
 }

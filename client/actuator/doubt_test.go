@@ -326,6 +326,20 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				}
 			}
 		},
+		"a state file that has no backlog is read on from its last order": func(t *testing.T, s *ticking) {
+			r := s.start()
+			s.send(h.older)
+			r.finish(h.older)
+			r.stop()
+			time.Sleep(time.Hour)
+			s.listed = []*client.Result{h.newer}
+			config, seen := s.config(), make(chan uint64, 1)
+			config.Now, config.Seen = s.trueTime, func(orders []*verify.Outcome) { seen <- orders[0].Slot }
+			run(t, config).wantNone(time.Minute)
+			if len(seen) == 0 || <-seen != h.newer.GetSlot() {
+				t.Error("the order from its absence is not seen")
+			}
+		},
 		"a manifest that lowers the cap ends an unfinished order": func(t *testing.T, s *ticking) {
 			r := s.start()
 			s.send(h.older)

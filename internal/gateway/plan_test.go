@@ -150,8 +150,8 @@ func TestOrderThatIsOvertakenByOneForAnotherBreakerIsMissedAndNotSent(t *testing
 
 func TestBreakerThatOthersCloseOnAnOrderPagesNobody(t *testing.T) {
 	for tables, orders := range map[string][4]string{
-		breakerTables[:strings.Index(breakerTables, `, { device = "rtu", at = "a", when = "close"`)] + "]": {"breaker", "open", "breaker", "close"},
-		bothTables[:strings.LastIndex(bothTables, "write =")]:                                              {"shed", "30", "restore", "restore"},
+		strings.Replace(breakerTables, `, { device = "rtu", at = "a", when = "close"`, "] #", 1): {"breaker", "open", "breaker", "close"},
+		bothTables[:strings.LastIndex(bothTables, "write =")]:                                    {"shed", "30", "restore", "restore"},
 	} {
 		onBench(t, tables, func(b *bench) {
 			b.order(orders[0], orders[1])
