@@ -22,7 +22,7 @@ func (s agentService) Describe(ctx context.Context, _ *connect.Request[qmeshv1.D
 		who, m := callerOf(ctx), n.Env.Manifest()
 		answer := &qmeshv1.DescribeResponse{
 			Agent: who.name, Host: m.Hosts[n.Env.Self].Name, Network: m.NetworkID().String(), PresentSlots: map[string]uint64{},
-			Now: timestamppb.New(n.Env.Wall()), Manifest: m.Number, ClockBehindMs: uint64(max(s.watch.ClockError(), 0).Milliseconds()),
+			Now: timestamppb.New(n.Env.Wall()), Manifest: m.Number, ClockBehindMs: uint64(s.watch.SlowFromStart().Milliseconds()),
 		}
 		for id := range m.Authorities {
 			a := &m.Authorities[id]

@@ -50,6 +50,7 @@ func (w *Watch) beats(host core.HostID) bool {
 // countSilence also sends the heartbeats that cannot wait for the shared instant: a connection's first, and those that settle whose clock is wrong.
 func (w *Watch) countSilence() {
 	skewed := w.skewed()
+	w.borneOut = w.borneOut || (len(w.agreeing(0)) > 0 && w.ClockError() == 0)
 	for _, host := range w.env.Manifest().Neighbours(w.env.Self) {
 		n := w.neighbour(host)
 		if !w.node.Relay.Up(host) {
@@ -151,6 +152,15 @@ func (w *Watch) ClockError() (behind time.Duration) {
 		}
 	}
 	return behind
+}
+
+// SlowFromStart returns how far this host's clock is behind, if it has been so ever since the start, as after a boot with no clock source.
+// A clock that was once borne out is not overruled, or a few fast neighbours could end true orders.
+func (w *Watch) SlowFromStart() time.Duration {
+	if w.borneOut {
+		return 0
+	}
+	return max(w.ClockError(), 0)
 }
 
 // skewed returns the neighbours whose clocks differ from this host's.

@@ -57,6 +57,8 @@ type Watch struct {
 	tickedAt time.Duration
 
 	neighbours map[core.HostID]*neighbour
+	// borneOut is set once this host's clock has had a neighbour on its side, and no majority against it.
+	borneOut bool
 	// unanswered counts the motions that each of this host's agents has been shown since its last vote.
 	unanswered map[round.Voter]int
 	// reports has at most one entry for each host, this one included.

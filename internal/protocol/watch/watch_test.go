@@ -91,6 +91,16 @@ func TestWrongClockIsJudgedAgainstNeighbours(t *testing.T) {
 	}
 }
 
+func TestNeighboursThatRunAheadOverruleNoClockThatWasOnceRight(t *testing.T) {
+	w := newWorld(t, sim.Layout("a-b b-c c-a"))
+	w.Run(5 * time.Second)
+	w.Hosts[1].ClockError, w.Hosts[2].ClockError = time.Hour, time.Hour
+	w.Run(time.Minute)
+	if behind, counted := w.watches[0].ClockError(), w.watches[0].SlowFromStart(); behind <= 0 || counted != 0 {
+		t.Errorf("it is found %v behind, and %v counts", behind, counted)
+	}
+}
+
 func TestClocksThatNobodyOutvotesAreReportedAsApart(t *testing.T) {
 	w := newWorld(t, sim.Layout(ring(4, 0)))
 	w.Hosts[2].ClockError, w.Hosts[3].ClockError = time.Hour, time.Hour

@@ -130,7 +130,7 @@ type DescribeResponse struct {
 	Now *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=now,proto3" json:"now,omitempty"`
 	// The number of the newest manifest that the host holds.
 	Manifest uint64 `protobuf:"varint,8,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// How far the host's clock is behind that of most hosts around it, or 0. Add it before judging whether an order has expired.
+	// How far the host's clock is behind that of most hosts around it, if it has been since its start, or 0. Add it before judging whether an order has expired.
 	ClockBehindMs uint64 `protobuf:"varint,9,opt,name=clock_behind_ms,json=clockBehindMs,proto3" json:"clock_behind_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
