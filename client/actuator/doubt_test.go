@@ -214,6 +214,17 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 			r.answer <- nil
 			<-caughtUp
 		},
+		"a slot that is catching up hides no order once a quorum has pledged it": func(t *testing.T, s *ticking) {
+			r := s.start()
+			time.Sleep(10 * time.Second)
+			for _, pledged := range []bool{false, true} {
+				s.with(func() { s.listed = []*client.Result{{Slot: h.older.GetSlot() + 10, State: client.CatchingUp, Pledged: pledged}} })
+				time.Sleep(time.Second)
+				if err := r.Current(t.Context(), h.older.GetMotion().GetOpened().AsTime()); (err == nil) != pledged {
+					t.Errorf("pledged: %v, and the answer is %v", pledged, err)
+				}
+			}
+		},
 		"a start finds an order behind one that has expired, with no listing": func(_ *testing.T, s *ticking) {
 			s.until(h.brief)
 			time.Sleep(3 * time.Second)

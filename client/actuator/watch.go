@@ -194,9 +194,10 @@ func (a *Actuator) seemsExpired(r *client.Result) bool {
 	return r.GetState() == client.Saved && r.GetExpires() != nil && r.GetExpires().AsTime().Before(a.clock.Own())
 }
 
-// holdsNoTally reports whether the host says that a slot will never show one.
+// holdsNoTally reports whether the host says that a slot will never show one. A quorum's pledge will do: to want more
+// would hold every restore for as long as one voter of four is down and another has restarted.
 func holdsNoTally(r *client.Result) bool {
-	return r.GetState() == client.Empty || r.GetState() == client.Archived || (r.GetState() == client.Failed && len(r.GetEvidence()) > 0)
+	return r.GetState() == client.Empty || r.GetPledged() || r.GetState() == client.Archived || (r.GetState() == client.Failed && len(r.GetEvidence()) > 0)
 }
 
 // awaitsBefore reports whether an order in an earlier slot is unfinished.

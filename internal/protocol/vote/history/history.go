@@ -33,6 +33,8 @@ type Rounds interface {
 	Decide(record *tally.Record)
 	// PromiseNoStop calls done if this host has signed no stop of the slot's term up to there, once it is sure never to.
 	PromiseNoStop(slot tally.Slot, done func())
+	// GoesOn reports whether this host takes part in a slot's term, and knows that it has not stopped there.
+	GoesOn(slot tally.Slot) bool
 	// Forget drops the open slots of a span, which are archived or empty.
 	Forget(slots Span)
 }

@@ -262,8 +262,9 @@ func (k *lookup) hasRound(i int) bool { return k.results[i].Motion != nil && !k.
 // awaits reports whether more answers could change what is said of a slot that has not been found.
 func (k *lookup) awaits(i int, heardQuorum bool) bool {
 	archivers := k.env.Manifest().Archivers
+	_, goesOn := k.goesOn(i)
 	switch {
-	case !heardQuorum:
+	case !heardQuorum && (!goesOn || k.Archived(k.from+uint64(i))):
 		return true
 	case k.enough != nil:
 		return !k.enough()
@@ -295,13 +296,18 @@ func (k *lookup) since(term uint64, i int) bool {
 
 // vouched reports whether a slot is over and unused, by the pledges of a quorum of each term that may hold it.
 // The newest term's quorum alone would not do: it need not meet the one that saved an older slot.
-func (k *lookup) vouched(i int) bool {
+func (k *lookup) vouched(i int) bool { return k.vouchedAs(i, k.pledgedBy) }
+
+func (k *lookup) vouchedAs(i int, enough func(a tally.Agreement, i int) bool) bool {
+	if a, goesOn := k.goesOn(i); goesOn {
+		return enough(a, i)
+	}
 	for at, a := range k.electorates {
 		silent := func(host core.HostID) bool {
 			return k.inMesh(host) && (k.reports[host] == nil || !k.reports[host].Pledged.Has(i))
 		}
 		gone := k.forArchive && at > 0 && k.depleted(a) && !slices.ContainsFunc(a.HostIDs(), silent)
-		if !gone && !k.pledgedBy(a, i) {
+		if !gone && !enough(a, i) {
 			return false
 		}
 		if (at == len(k.electorates)-1 && len(k.older) == 0) || k.since(a.Slot.Term, i) {
@@ -314,8 +320,7 @@ func (k *lookup) vouched(i int) bool {
 // pledgedBy reports whether those who pledged a slot include an honest holder of any lock in it. They
 // must be a quorum even without one that has restarted since, and may have lost its disk, or else be all there are.
 func (k *lookup) pledgedBy(a tally.Agreement, i int) bool {
-	members := membersWhere(a, func(host core.HostID) bool { return k.reports[host] != nil && k.reports[host].Pledged.Has(i) })
-	restarted := -1
+	members, restarted := k.pledgers(a, i), -1
 	for at := range members.All() {
 		heavier := restarted < 0 || len(a.Members[at].Agents) > len(a.Members[restarted].Agents)
 		if heavier && k.from+uint64(i) <= k.reports[a.Members[at].Host].Started {
@@ -323,6 +328,10 @@ func (k *lookup) pledgedBy(a tally.Agreement, i int) bool {
 		}
 	}
 	return a.IsQuorum(members) && (restarted < 0 || members.Count() == len(a.Members) || agreement.OthersSuffice(a, members, nil, restarted))
+}
+
+func (k *lookup) pledgers(a tally.Agreement, i int) wire.Bits {
+	return membersWhere(a, func(host core.HostID) bool { return k.reports[host] != nil && k.reports[host].Pledged.Has(i) })
 }
 
 // fetchNext asks the next host that says it holds a slot which has not been found.
@@ -407,6 +416,8 @@ func (k *lookup) finish() {
 			*result, empty = k.emptyResult(slot), append(empty, Span{slot, slot + 1})
 		case heard && result.Motion == nil && k.mayBeOpen(i, k.began.Add(-justEnded)): // The answers are no newer than the question.
 			result.State, result.Reason = InProgress, "no round is known yet, but one could still be saved in this slot"
+		case result.Motion == nil:
+			result.Pledged = k.vouchedAs(i, func(a tally.Agreement, i int) bool { return a.IsQuorum(k.pledgers(a, i)) })
 		}
 	}
 	if !k.forArchive {

@@ -84,6 +84,8 @@ type Report struct {
 	OtherTerm bool
 	// Awaited holds the slots before From whose rounds have no outcome on the host, and have not expired.
 	Awaited []uint64
+	// Unstopped holds the slots of a term that has been replaced, and that the host has not left there.
+	Unstopped wire.Bits
 }
 
 // termStart is a term, and the offset of the first of a report's slots that it holds.
@@ -111,13 +113,14 @@ func (r *Report) Put(w *wire.Writer) {
 	w.Uint(r.Oldest)
 	w.Bool(r.OtherTerm)
 	wire.PutList(w, r.Awaited, (*wire.Writer).Uint)
+	w.Bytes(r.Unstopped)
 }
 
 func readReport(r *wire.Reader) *Report {
 	return &Report{
 		wire.ID[manifest.AuthorityID](r), r.Uint(), r.Bits(MaxSpan), r.Bits(MaxSpan), r.Uint(),
 		wire.List(r, MaxSpan, func(r *wire.Reader) termStart { return termStart{r.Uint(), r.Below(MaxSpan)} }),
-		r.Uint(), r.Bool(), wire.List(r, maxAwaited, (*wire.Reader).Uint),
+		r.Uint(), r.Bool(), wire.List(r, maxAwaited, (*wire.Reader).Uint), r.Bits(MaxSpan),
 	}
 }
 
@@ -222,6 +225,7 @@ func (l *Log) report(s survey) *Report {
 			report.terms, last = append(report.terms, termStart{term, i}), term
 		}
 	}
+	report.Unstopped = l.unstopped(s)
 	if !l.CatchingUp() {
 		report.Oldest = min(append(l.closable().within(Span{l.floor(), endOfTime}), Span{From: endOfTime})[0].From, l.oldest())
 	}

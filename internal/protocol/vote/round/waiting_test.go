@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -173,5 +174,59 @@ func TestHostOutsideAnElectorateTellsWhetherItsHandoverWaits(t *testing.T) {
 			t.Errorf("it says %v, want %v", waits, want)
 		}
 		w.Heal()
+	}
+}
+
+func TestUnusedSlotOfAWaitIsSoonEmpty(t *testing.T) {
+	w := growing(t, sim.Cheap, nothingElse)
+	slot := w.slot()
+	w.Run(3 * period)
+	for _, host := range []int{1, 7} {
+		began := w.Now()
+		wantStates(t, w.slots(host, slot, 4), round.Empty, round.Empty, round.InProgress, round.InProgress)
+		if took := w.Now() - began; took > period/4 {
+			t.Errorf("host %d took %v", host, took)
+		}
+	}
+	w.Heal()
+	w.Run(5 * period)
+	w.wantTerm(2)
+}
+
+// The old voters have stopped, and hear nothing of the new term, which saves a tally.
+func TestTermThatHasStoppedCallsNoSlotEmpty(t *testing.T) {
+	w := twoElectorates(t)
+	w.tap = func(host core.HostID, call *round.Call) bool { return host >= 4 || call.Kind == round.CallMayStop || call.Kind == round.CallStop }
+	for _, h := range w.Hosts[:4] {
+		h.Node.Env.Ports[core.PortRound] = func(core.Packet) {}
+	}
+	w.publish(4, func(b *manifest.Body) {
+		toSecondElectorate(&b.Authorities[0])
+		b.Authorities[0].Openers, b.Authorities[0].Proposers = []manifest.HostID{4}, nil
+	})
+	w.RunUntil(time.Minute, func() bool { return len(w.Hosts[4].Node.Rounds.Boundaries()) > 0 })
+	w.Partition(0, 1, 2, 3)
+	if len(w.Hosts[1].Node.Rounds.Boundaries()) > 0 {
+		t.Fatal("an old voter has heard of the new term")
+	}
+	w.Run(2 * period)
+	slot := w.slot()
+	w.Run(3 * period)
+	wantStates(t, w.slots(1, slot, 1), round.CatchingUp)
+}
+
+func TestQuorumsPledgeIsToldThoughASlotCannotBeCalledEmpty(t *testing.T) {
+	w := newWorld(t, 4)
+	w.Hosts[3].Crash()
+	slot := w.slot()
+	w.Run(period)
+	w.restart(2, nil)
+	w.Run(10 * period)
+	if r := w.slots(1, slot, 1)[0]; r.State != round.CatchingUp || !r.Pledged {
+		t.Errorf("it reads %v, pledged: %v", r.State, r.Pledged)
+	}
+	w.Hosts[2].Crash()
+	if w.slots(1, slot, 1)[0].Pledged {
+		t.Error("two of four voters have pledged it")
 	}
 }
