@@ -6,11 +6,13 @@ Found by a model-run test of the operator's tools, on real hosts. One manifest r
 
 **Cause.** Only `publish` asks whether the last copies stay. A host that starts with a manifest spreads it, and its neighbours must take it, or they would split.
 
-**Fix.** `deploy.yml` publishes first, and starts no host with a manifest that all running hosts have refused. `draft` refuses to bring in a host while it retires every possible holder, which it can tell from the manifests alone.
+**Fix.** `deploy.yml` starts stopped hosts on the manifests that they hold, then publishes, and starts no new host with a manifest that a running one has refused. `draft` refuses to bring in a host while it retires every possible holder, which it can tell from the manifests alone.
 
 **Tests.** `TestNoNewHostIsGivenAManifestThatRetiresTheLastHolders`, and `.ci/check-fleet`.
 
 **Cost.** Replacing all archivers takes two manifests, even if nothing has been pruned.
 
-**What is left.** Where heirs exist but have not finished copying, only a running host can tell. An operator who installs such a manifest by hand on a stopped host, and starts it, passes that check by.
+**Failed attempt.** At first one running host that took the manifest was enough, and stopped hosts got it by `manifest install`. A host that was cut off took it, and `--limit` left out all that could refuse (PE2).
+
+**What is left.** Where heirs exist but have not finished copying, only a running host can tell. An operator who installs such a manifest by hand on a stopped host, or limits the playbook to new hosts, passes that check by.
 Refusing every such draft would forbid the replacing of one machine by another. The retired hosts keep their disks, and can be readmitted.

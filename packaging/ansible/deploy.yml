@@ -1,9 +1,13 @@
 ---
-- name: Find the quarantined hosts
+- name: Start the stopped hosts, and find the quarantined ones
   hosts: all
   become: true
   gather_facts: false
   tasks:
+    - name: Wake
+      ansible.builtin.import_role:
+        name: qmesh
+        tasks_from: wake
     - name: Ask
       ansible.builtin.import_role:
         name: qmesh
@@ -25,12 +29,12 @@
   become: true
   gather_facts: false
   tasks:
-    - name: Require that a running host took them
+    - name: Require that the running hosts took them
       vars:
         qmesh_asked: "{{ groups.qmesh_answering | default([]) | difference(groups.qmesh_accused | default([])) | map('extract', hostvars) | list }}"
       ansible.builtin.assert:
-        that: qmesh_asked | length == 0 or qmesh_asked | selectattr('qmesh_given', 'defined') | list | length > 0
-        fail_msg: "{{ inventory_hostname }} gets no manifest that every running host has refused"
+        that: qmesh_asked | rejectattr('qmesh_given', 'defined') | list | length == 0
+        fail_msg: "{{ inventory_hostname }} gets no manifest that a running host has not taken"
         quiet: true
     - name: Distribute
       ansible.builtin.import_role:
