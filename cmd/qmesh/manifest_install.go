@@ -85,6 +85,9 @@ func adoptAll(held *manifest.Chain, paths []string, mayLeave bool) (chain, commo
 }
 
 func leaveBranch(command *cobra.Command, folder config.Folder, left, common, kept *manifest.Chain) error {
+	if err := enrol.CheckBranch(left, kept, folder.Proofs(), remarker(command)); err != nil {
+		return err
+	}
 	data, err := os.ReadDir(folder.Data())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -8,14 +8,19 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 // signedAfter returns the files of manifests that follow the mesh's first, one for each change.
@@ -91,6 +96,19 @@ func TestLeavingABranchNamesTheKeysThatOnlyItHadShutOut(t *testing.T) {
 	if err := command.Execute(); err != nil || !strings.Contains(said.String(), `had shut out the key of "c"`) {
 		t.Errorf("%v: %s", err, said)
 	}
+}
+
+func TestNoBranchIsLeftThatAloneHasProvedACheat(t *testing.T) {
+	mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
+	format2 := func(d *manifest.Draft) { d.Settings.Version = 2 }
+	left, folder := signedAfter(t, mesh, "left", format2), mesh.Folder("a")
+	right := signedAfter(t, mesh, "right", format2, func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true })
+	tooltest.Must(0, manifestCommand(folder, "install", left...))
+	cheat := &sim.Host{ID: 2, Chain: tooltest.Must(chainIfAny(folder)), Signer: keys.Standard.NewSigner(mesh.Secrets[2].Signing)}
+	export := &qmeshv1.Bundle{Proofs: [][]byte{proof.Encode(prooftest.Guilt(cheat))}}
+	tooltest.Must(0, folder.SaveProofs(tooltest.Must(protojson.Marshal(export))))
+	wantFailure(t, manifestCommand(folder, "install", right[0], "--leave-branch"), "--revoke c")
+	tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
 }
 
 func TestDataOfATermOnAnotherBranchIsNeverRead(t *testing.T) {

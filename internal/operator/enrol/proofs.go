@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -21,22 +22,47 @@ import (
 )
 
 // CheckProofs refuses a later manifest that rotates a key which one of the exports in a folder convicts.
-// A stolen host may have written a file, so one that proves nothing only gets a remark.
 func CheckProofs(chain *manifest.Chain, later *manifest.Body, dir string, remark func(string)) error {
 	if chain == nil || !rotatesAny(chain.Latest(), later) {
 		return nil
 	}
-	entries, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	guilty, err := convictions(chain, dir, remark)
+	if err != nil {
 		return err
 	}
-	var guilty []blame.Finding
+	return proof.CheckRotations(chain, later, guilty)
+}
+
+// CheckBranch refuses to leave a branch on which alone a host is proved guilty, unless the kept one has revoked or readmitted that host.
+// Signatures cover their branch, so the proof would count for nothing afterwards.
+func CheckBranch(left, kept *manifest.Chain, dir string, remark func(string)) error {
+	guilty, err := convictions(left, dir, remark)
+	if err != nil {
+		return err
+	}
+	stillGuilty, err := convictions(kept, dir, func(string) {})
+	for _, finding := range guilty {
+		host, named := kept.Latest().HostByKey(finding.Key)
+		if named && kept.Latest().Active(host) && !slices.ContainsFunc(stillGuilty, func(f blame.Finding) bool { return f.Key == finding.Key }) {
+			return fmt.Errorf("%s The proof holds only on the branch that is left. First draft a manifest on the kept one with --revoke %[2]s, "+
+				"or with --readmit %[2]s and a new key, and install that too", proof.Explain(left, finding), kept.Latest().Hosts[host].Name)
+		}
+	}
+	return err
+}
+
+// convictions judges the exports in a folder. A stolen host may have written a file, so one that proves nothing only gets a remark.
+func convictions(chain *manifest.Chain, dir string, remark func(string)) (guilty []blame.Finding, err error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	judged, convicted := map[keys.Hash]bool{}, map[keys.Public]bool{}
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
 		proofs, err := readProofs(path)
 		if errors.Is(err, fs.ErrPermission) {
-			return err
+			return nil, err
 		}
 		for i := 0; i < len(proofs) && !errors.Is(err, proof.ErrFalse); i++ {
 			if hash := keys.Sum(proofs[i]); !judged[hash] {
@@ -53,7 +79,7 @@ func CheckProofs(chain *manifest.Chain, later *manifest.Body, dir string, remark
 			remark(fmt.Sprintf("%s is passed over, in part or in whole: %v", path, err))
 		}
 	}
-	return proof.CheckRotations(chain, later, guilty)
+	return guilty, nil
 }
 
 func rotatesAny(last *manifest.Manifest, later *manifest.Body) bool {
