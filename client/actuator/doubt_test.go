@@ -218,7 +218,9 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 			r := s.start()
 			time.Sleep(10 * time.Second)
 			for _, pledged := range []bool{false, true} {
-				s.with(func() { s.listed = []*client.Result{{Slot: h.older.GetSlot() + 10, State: client.CatchingUp, Pledged: pledged}} })
+				s.with(func() {
+					s.listed = []*client.Result{{Slot: h.older.GetSlot() + 10, State: client.CatchingUp, Pledged: pledged}}
+				})
 				time.Sleep(time.Second)
 				if err := r.Current(t.Context(), h.older.GetMotion().GetOpened().AsTime()); (err == nil) != pledged {
 					t.Errorf("pledged: %v, and the answer is %v", pledged, err)

@@ -61,7 +61,9 @@ func (o openSlots) Decide(record *tally.Record) { o.a.decide(record) }
 
 func (o openSlots) PromiseNoStop(slot tally.Slot, done func()) { o.a.promiseNoStop(slot, done) }
 
-func (o openSlots) GoesOn(slot tally.Slot) bool { return o.a.takesPartIn(slot) && !o.a.overridden(slot) }
+func (o openSlots) GoesOn(slot tally.Slot) bool {
+	return o.a.takesPartIn(slot) && !o.a.overridden(slot)
+}
 
 func (o openSlots) Forget(slots history.Span) {
 	for number := o.LastOpen(slots.Below); number >= max(slots.From, 1); number = o.LastOpen(number) {

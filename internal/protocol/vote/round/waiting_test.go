@@ -196,7 +196,9 @@ func TestUnusedSlotOfAWaitIsSoonEmpty(t *testing.T) {
 // The old voters have stopped, and hear nothing of the new term, which saves a tally.
 func TestTermThatHasStoppedCallsNoSlotEmpty(t *testing.T) {
 	w := twoElectorates(t)
-	w.tap = func(host core.HostID, call *round.Call) bool { return host >= 4 || call.Kind == round.CallMayStop || call.Kind == round.CallStop }
+	w.tap = func(host core.HostID, call *round.Call) bool {
+		return host >= 4 || call.Kind == round.CallMayStop || call.Kind == round.CallStop
+	}
 	for _, h := range w.Hosts[:4] {
 		h.Node.Env.Ports[core.PortRound] = func(core.Packet) {}
 	}
