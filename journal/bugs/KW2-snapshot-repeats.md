@@ -8,7 +8,7 @@ State: partly fixed
 - **Fix.** Every order from before the start is in doubt. The actuator marks it, and needs no stamp. The gateway reads first, still sheds, and holds back a close or a pulse. A folder that is seen to be a copy holds back every order.
   The host's clock counts for the expiry, with what it has been behind its neighbours since its start. Before that, a machine that started with its clock where it had stopped sent a trip 8 s after its expiry. A lost answer repeats no close, and no output that is known to be a pulse.
 - **Test.** `TestLostStateFolderClosesNoBreakerAgainAndStillSheds`, `TestPulseIsSentOnceInAnEventThoughItsAnswerIsLost`, `TestNoOldOrderPassesForANewOne`, `TestActuatorAndHostThatAreBothSlowGoByTheNeighboursTime`.
-- **Cost.** A plain restart holds back a close that is unfinished. `Describe` has one more field, and is called before each command. If a host starts while most clocks around it are ahead by more than an order's validity, its gateway pages and does not obey.
+- **Cost.** A plain restart holds back a close that is unfinished. `Describe` has one more field, and is called before each command. Fast neighbours can [stop a shed](PF7-fast-relays-stop-a-shed.md).
 - **Failed attempt.** Never to repeat a first command that may be a pulse. That lost the first shed of every plain coil whose command was lost, or [whose writer hung](NG6-standby-never-sends-a-first-shed.md), and was undone.
 - **What has no fix.** A Modbus pulse with no `confirm`, never yet seen to fall back, gives the same bytes as a plain coil that has not been written: no answer or no record, and a read of 0. The coil must be written, so a first pulse that sheds can
   come again after a lost answer, a kill in mid-command, a snapshot or a lost folder. Only another pulse could tell them apart. `TestPulseWithNoConfirmIsNotRepeatedAfterALostFolder` and `TestFirstPulseWithNoConfirmIsNotRepeatedAfterALostAnswer` are expected to fail.

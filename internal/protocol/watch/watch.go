@@ -57,7 +57,7 @@ type Watch struct {
 	tickedAt time.Duration
 
 	neighbours map[core.HostID]*neighbour
-	// borneOut is set once this host's clock has had a neighbour on its side, and no majority against it.
+	// borneOut is set once this host's clock has had a neighbour on its side, and no majority against it, or has agreed with another host's motion.
 	borneOut bool
 	// unanswered counts the motions that each of this host's agents has been shown since its last vote.
 	unanswered map[round.Voter]int
@@ -99,6 +99,7 @@ func New(n *node.Node) *Watch {
 	w.env.HostRestarted.Watch(w.hostRestarted)
 	w.env.ManifestChanged.Watch(func() { clear(w.unanswered) })
 	n.Rounds.Motions.Watch(func(open round.Open) {
+		w.borneOut = w.borneOut || open.Motion.Opener() != w.env.Self
 		for _, agent := range open.Agents {
 			w.unanswered[round.Voter{Authority: open.Motion.Slot.Authority, Agent: agent}]++
 		}

@@ -101,6 +101,21 @@ func TestNeighboursThatRunAheadOverruleNoClockThatWasOnceRight(t *testing.T) {
 	}
 }
 
+func TestRoundThatAHostVotesInBearsOutItsClockAgainstItsNeighbours(t *testing.T) {
+	body := sim.Layout("a-b a-c b-d c-d")
+	body.Authorities[0].Voters = []manifest.AgentID{0, 3}
+	w := newWorld(t, body)
+	w.Hosts[1].ClockError, w.Hosts[2].ClockError = time.Hour, time.Hour
+	w.Hosts[3].Crash()
+	w.Hosts[3].Start()
+	w.Run(time.Minute)
+	before := w.watches[3].SlowFromStart()
+	w.rounds(2)
+	if after := w.watches[3].SlowFromStart(); before <= 0 || after != 0 {
+		t.Errorf("%v counts before the rounds, and %v after", before, after)
+	}
+}
+
 func TestClocksThatNobodyOutvotesAreReportedAsApart(t *testing.T) {
 	w := newWorld(t, sim.Layout(ring(4, 0)))
 	w.Hosts[2].ClockError, w.Hosts[3].ClockError = time.Hour, time.Hour
