@@ -1,6 +1,6 @@
 # KT8: the manual contradicted itself in 15 places, and three changes had no review
 
-State: fixed, but for the four promises that cannot be kept
+State: partly fixed
 
 Found by a model that listed the manual's promises.
 

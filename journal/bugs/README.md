@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 241, 189 are fixed, 34 partly fixed and 18 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 257, 211 are fixed, 31 partly fixed and 15 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -97,7 +97,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [FR9](FR9-shorter-deadline.md) | After a manifest shortens the deadline, a read ends a running round | fixed |
 | [FR10](FR10-review-misses-a-lost-handover.md) | The review did not say that a manifest would stop an authority | fixed |
 | [FR11](FR11-export-expires-at-a-handover.md) | Any change of term made an export expire at its deadline | fixed |
-| [FR12](FR12-rounds-in-the-past.md) | A round in 1970 stopped pruning, and one saved years ago hung `archive` and `decisions` | **partly fixed** |
+| [FR12](FR12-rounds-in-the-past.md) | A round in 1970 stopped pruning, and one saved years ago hung `archive` and `decisions` | fixed |
 
 ## Messages
 
@@ -180,7 +180,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [KW11](KW11-forged-round-in-a-wait.md) | A host that could not know that a handover had ended called a forged round saved | **partly fixed** |
 | [KW12](KW12-recovery-without-a-dead-voter.md) | Recovery did without a replaced voter, and failed a saved slot | **partly fixed** |
 | [KW13](KW13-override-voids-tallies.md) | A forced handover voided tallies, or gave a slot two | **partly fixed** |
-| [KW14](KW14-two-archivers-suffice.md) | Hosts delete once two archivers hold a round, however many are named | **partly fixed** |
+| [KW14](KW14-two-archivers-suffice.md) | Hosts delete once two archivers hold a round, however many are named | fixed |
 | [KW15](KW15-sample-of-twelve.md) | A starting voter calls itself caught up on a sample | fixed |
 | [KW16](KW16-full-cursor-passes-unsettled-slots.md) | A full cursor took a quorum's plain answers, and could silently miss a saved round | fixed |
 | [KW17](KW17-losses-that-passed-unseen.md) | Two kinds of loss in the store passed unseen | fixed |
@@ -236,10 +236,10 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | --- | --- | --- |
 | [KT1](KT1-wide-runs-out-of-ci.md) | The wide outside runs had been taken out of CI | **partly fixed** |
 | [KT2](KT2-failing-runs-ran-nowhere.md) | Failing seeds and unsolved scenarios ran nowhere | fixed |
-| [KT3](KT3-excuses-of-the-simulator.md) | The simulator excuses what the brief does not | **open** |
+| [KT3](KT3-excuses-of-the-simulator.md) | The simulator excuses what the brief does not | fixed |
 | [KT4](KT4-excuses-of-the-lab.md) | The lab excused what the brief does not | **partly fixed** |
-| [KT5](KT5-excuses-of-the-outside-check.md) | The outside check excused what the brief does not | **partly fixed** |
-| [KT6](KT6-tests-that-were-dropped.md) | Tests of overload were deleted, and two tests were changed to avoid a real sequence | **partly fixed** |
+| [KT5](KT5-excuses-of-the-outside-check.md) | The outside check excused what the brief does not | fixed |
+| [KT6](KT6-tests-that-were-dropped.md) | Tests of overload were deleted, and two tests were changed to avoid a real sequence | fixed |
 | [KT7](KT7-tests-that-fail-by-chance.md) | Tests failed now and then | **partly fixed** |
 | [KT8](KT8-contradictions.md) | The manual contradicted itself in 15 places, and three changes had no review | **partly fixed** |
 
@@ -279,8 +279,9 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NG7](NG7-shed-named-like-a-close-is-held.md) | A shed that is named like a close is held back after a restart | fixed |
 | [NG8](NG8-old-missed-amount-pages-later-events.md) | An old missed amount pages falsely in a later event | fixed |
 | [NH1](NH1-publish-retires-the-last-archivers.md) | `publish` let both archivers go once an authority's voters were gone | fixed |
-| [NH2](NH2-only-voter-waits-for-absent-hosts.md) | A new authority of one voter saves nothing while a standby or an archiver is absent | **open** |
-| [NH3](NH3-upgraded-heirs-wait-for-old-voters.md) | After an upgrade, a new disk waits for former voters that were switched off | **open** |
+| [NH2](NH2-only-voter-waits-for-absent-hosts.md) | A new authority of one voter saves nothing while a standby or an archiver is absent | fixed |
+| [NH3](NH3-upgraded-heirs-wait-for-old-voters.md) | After an upgrade, a new disk waits for former voters that were switched off | fixed |
+| [NM1](NM1-live-session-leaves-the-cursor.md) | A receiver was told to forget a session that was in use | fixed |
 | [NO1](NO1-override-passes-behind-32-rounds.md) | An old voter installed a forced handover over a tally that it held | fixed |
 | [NO2](NO2-first-archive-on-a-voter.md) | The first `archive` on a voter left out what only the archivers held | fixed |
 | [NO3](NO3-decisions-passes-over-rounds.md) | Three more ways in which `decisions` exited 0 with rounds missing | fixed |
@@ -291,13 +292,16 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NO8](NO8-lone-difference-calls-true-files-forged.md) | `verify` called true files forged when the trusted manifest was a lone difference | fixed |
 | [NO9](NO9-inventory-misread.md) | `draft` took three inventories with another meaning, and said nothing | fixed |
 | [NR1](NR1-message-lost-with-a-retired-host.md) | A queued message is lost with no gap when its sender moves and its host is retired | fixed |
-| [NR2](NR2-follower-misses-an-open-slot.md) | A new follower never gets the outcome of a round that was overdue | **open** |
-| [NR3](NR3-archive-on-the-opener-stops.md) | `archive` on a round's opener never goes past a slot that cannot close | **open** |
+| [NR2](NR2-follower-misses-an-open-slot.md) | A new follower never gets the outcome of a round that was overdue | fixed |
+| [NR3](NR3-archive-on-the-opener-stops.md) | `archive` on a round's opener never goes past a slot that cannot close | fixed |
 | [PA1](PA1-queued-term-takes-over-and-cannot-vote.md) | A working term handed over to a queued one whose voters gave no votes | fixed |
 | [PA2](PA2-order-loses-force-in-a-queue.md) | An order lost its force when a queued term began and another still waited | fixed |
 | [PB1](PB1-new-host-spreads-a-refused-manifest.md) | A new host spread a manifest that every running host had refused | **partly fixed** |
+| [PB2](PB2-archive-stops-at-a-middle-term.md) | After old voters were retired, `archive` stopped for good at an empty slot of a later term | fixed |
 | [PB3](PB3-rollback-forgets.md) | Rolling an upgrade back forgets the tallies that were saved since | **open** |
+| [PB4](PB4-former-archivers-are-retired-too-soon.md) | `publish` retired former archivers that held the only copies | fixed |
 | [PB5](PB5-returning-authority-spoils-its-archive.md) | The first tallies of an authority that came back could not be judged later | fixed |
+| [PB6](PB6-large-first-manifest-bars-listing.md) | A full-size network that version 1 set up could not list its archive | fixed |
 | [PC1](PC1-cut-off-gateway-sends-an-old-close.md) | A gateway that was cut off closed a breaker 12 s after a newer "open" was saved | fixed |
 | [PC2](PC2-interrupted-order-never-comes-back.md) | An interrupted shed never came back, though a quorum saved rounds | fixed |
 | [PC3](PC3-python-example-drops-an-order.md) | The Python example dropped an order that was saved while a handover waited | fixed |
@@ -313,3 +317,15 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [PD1](PD1-rotated-key-deleted-too-soon.md) | A rotated key was deleted while its term still needed it | fixed |
 | [PD2](PD2-half-a-note-stops-the-start.md) | Replacing a credential on a full disk stopped the next start | fixed |
 | [PD3](PD3-left-branch-takes-a-revocation-along.md) | Leaving a branch undid its revocations without a word | fixed |
+| [PD4](PD4-waiting-handover-pages-nobody.md) | Without a gateway, a handover that waited paged nobody | fixed |
+| [PE3](PE3-left-branch-frees-a-cheat.md) | Leaving a branch freed a cheat that had been proved on it | fixed |
+| [PF1](PF1-restart-with-a-voter-down-bars-restores.md) | With one voter down, another's restart held every restore back | fixed |
+| [PF2](PF2-waiting-handover-holds-restores.md) | While a handover waited, gateways held every restore back | fixed |
+| [PF3](PF3-close-sent-three-times.md) | A close was sent three times onto a fault | fixed |
+| [PF4](PF4-short-restart-repeats-a-pulse.md) | A short restart repeated a pulse within one event | fixed |
+| [PF5](PF5-order-with-no-row-pages.md) | An order with no row at a gateway left a false page | fixed |
+| [PF6](PF6-standby-of-an-old-writer.md) | An upgraded standby repeated the pulse of a writer of version 3 | fixed |
+| [PF7](PF7-fast-relays-stop-a-shed.md) | Two relays with fast clocks made a gateway drop every shed | **partly fixed** |
+| [PS2](PS2-tally-that-only-its-opener-holds.md) | A saved tally stayed overdue at every voter, though its opener held it | fixed |
+| [PS3](PS3-message-sent-again-gets-a-gap.md) | A message that is sent again after a lost disk gets a gap, though it could be delivered | **open** |
+| [PS4](PS4-queue-of-manifests-delays-rounds.md) | After restarts, a queue of manifests keeps rounds away for over 6 s | **open** |
