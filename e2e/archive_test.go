@@ -218,6 +218,27 @@ func TestArchiveHoldsTheLastRoundsOfARetiredAuthority(t *testing.T) {
 	a.offline(t, "decisions", "east", "--archive", a.folder, "--from", "2000-01-01").Want(1, "the archive ends earlier")
 }
 
+func TestArchiveHoldsTheRoundsThatWerePrunedAfterTheDateOfARetirement(t *testing.T) {
+	t.Parallel()
+	a := startArchived(t)
+	a.decide(t, "main", "first")
+	a.decide(t, "east", "monday")
+	a.archive(t, 1)
+	drafted := time.Now()
+	time.Sleep(2 * time.Second) // A manifest's date is in whole seconds.
+	a.decide(t, "east", "tuesday")
+	hosttest.Eventually(t, "the round to be pruned", func() (empty bool) {
+		a.Do("a", func(n *node.Node) { empty = len(n.Rounds.Known(1, 0, 1)) == 0 })
+		return empty
+	})
+	a.publish(t, drafted, func(b *manifest.Body) { b.Authorities[1].Retired = true })
+	hosttest.Eventually(t, "the archive to hold the last round", func() bool {
+		a.qmesh(t, "a", "archive", a.folder).Wait()
+		listed := a.offline(t, "decisions", "east", "--archive", a.folder)
+		return listed.Wait() == 0 && strings.Contains(listed.Output(), "tuesday")
+	})
+}
+
 // Two of four voters die in a round. One returns and the other is revoked, so no quorum can ever close the slot.
 func TestArchiveGoesPastASlotThatCannotClose(t *testing.T) {
 	t.Parallel()

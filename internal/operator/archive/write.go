@@ -146,7 +146,7 @@ func (w *Writer) mend(ctx context.Context, p *Progress, authority string) error 
 }
 
 // lastSlot returns where an authority's archive ends for good. Only one that is retired and has lost its voters has such an end:
-// after the date of its retirement, and after the last round that this host holds. The voters of any other can still vouch for each new slot.
+// after the date of its retirement, and after the last round that this host holds or has pruned. The voters of any other can still vouch for each new slot.
 func (w *Writer) lastSlot(ctx context.Context, authority string) (below uint64, err error) {
 	id, known := w.chain.Latest().AuthorityByName(authority)
 	if !known || !w.chain.Latest().Authorities[id].Retired {
@@ -167,7 +167,8 @@ func (w *Writer) lastSlot(ctx context.Context, authority string) (below uint64, 
 	} else if connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		return 0, err
 	}
-	return max(below, a.SlotAt(retirement.Issued)) + 1, nil
+	pruned, err := w.host.archivedBelow(ctx, authority)
+	return max(below+1, a.SlotAt(retirement.Issued)+1, pruned), err
 }
 
 // walk writes files of the settled slots that a reader finds. It tells skip, unless that is nil, of those between them that may stay open.
