@@ -17,6 +17,8 @@ The agent can still send them again. The first run from the new host waits until
 A former host can announce false gaps in sessions that the new host has not used, in up to half of the pair's room.
 
 **What went wrong on the way.** An expired run from the new host ended the wait for the former ones at once. The simulator's new removals found that.
+Once in 3,500 of them, a word that the receiver had no room crossed the manifest. The old host then waited for room, and the receiver's for a run with the flag.
+A former host is now told of room whatever it last sent (`TestPairThatWaitedForRoomTellsItsGapsAfterItsSenderMoves`).
 
 **Not built.** A gap at once, with no wait. It would always beat the agent's own repeat from its new host, which works today.
 

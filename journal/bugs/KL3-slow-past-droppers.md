@@ -2,4 +2,8 @@
 
 State: open
 
-Found by running the mailbox's test of rings with four seeds, where CI uses two. No fix was tried. That command is in [the list of open bugs](../../e2e/open-bugs/list.toml).
+Found by running the mailbox's test of rings with four seeds, where CI uses two. That command is in [the list of open bugs](../../e2e/open-bugs/list.toml).
+
+**Cause.** A dropper that passes floods leaves no trace of where it is, so a sender guesses paths until one answers. The number of tries is a matter of chance, and has no bound.
+
+**Tried.** Seven copies of each try, where it sends three, on ten seeds. With three, the slowest message of a seed took from 1.5 to 4.7 s, so none failed in that build. With seven, nine seeds took up to 3.7 s and one took 9.3 s. It was not kept.

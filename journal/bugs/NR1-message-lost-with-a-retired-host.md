@@ -15,4 +15,7 @@ The first script is now refused. With the receiver's host started and the manife
 
 **Cost.** Two more kinds of record. Retiring a host that is down takes 4 s longer. A host cannot be retired while it has something for a host that is down, unless it is revoked, or that receiver is moved or retired.
 
-**Not built.** A refusal for a host that gives no answer. Most such hosts are dead, and revoking one saves no message. That case is in [FM3](FM3-queued-message-vanishes.md), with `manifest install`, which cannot ask.
+**What went wrong on the way.** Silence meant a lost host, and it had two other causes. A host passed over a second inquiry that came too soon, and now answers each (`TestNoneOfManyInquiriesAtOnceTakesTheHostForLost`).
+And the publishing host could be the one that was cut off, so it must now reach most hosts (`TestHostThatIsCutOffRetiresNoSilentHost`). Inboxes were not asked about at first: [PE1](PE1-message-lost-in-two-retirements.md).
+
+**Not built.** A refusal for every host that gives no answer. Most such hosts are dead, and revoking one saves no message. That case is in [FM3](FM3-queued-message-vanishes.md), with `manifest install`, which cannot ask.

@@ -63,3 +63,29 @@ func TestHostIsNotRetiredWithAMessageThatOnlyItKnowsOf(t *testing.T) {
 	mesh.Start("c")
 	hosttest.Eventually(t, "the host is retired", func() bool { return connect.CodeOf(publish()) != connect.CodeFailedPrecondition })
 }
+
+func TestHostThatIsCutOffRetiresNoSilentHost(t *testing.T) {
+	t.Parallel()
+	body := sim.Layout("a-b b-c c-d")
+	body.Authorities = nil
+	mesh := hosttest.New(t, body)
+	mesh.Start("d")
+	draft := mesh.Chain.Latest().Next(time.Now(), "")
+	draft.Agents[0].Retired = true
+	draft.Drop(0)
+	draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+	conn, _ := mesh.Dial("d")
+	admin := client.Service(conn, mesh.Secrets[3].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
+	var err error
+	publish := func() connect.Code {
+		_, err = admin.InstallManifest(hosttest.Context(t), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: draft.Encode()}))
+		return connect.CodeOf(err)
+	}
+	hosttest.Eventually(t, "an answer", func() bool { return publish() != connect.CodeUnavailable })
+	if err == nil || !strings.Contains(err.Error(), "reaches neither") {
+		t.Fatalf("alone: %v", err)
+	}
+	mesh.Start("c")
+	mesh.Start("b")
+	hosttest.Eventually(t, "the host to be retired", func() bool { publish(); return err == nil })
+}

@@ -7,26 +7,58 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 )
 
-// keepsMessages refuses a manifest that retires a host whose messages would vanish with no gap.
+// keepsMessages refuses a manifest under which messages would vanish with no gap.
 func (s *Server) keepsMessages(ctx context.Context, next *manifest.Manifest) error {
-	found, err := await(ctx, s, func(n *node.Node, done func([]mailbox.Leftovers, error)) {
-		n.Mailbox.Leftovers(next, func(found []mailbox.Leftovers) { done(found, nil) })
+	_, err := await(ctx, s, func(n *node.Node, done func(struct{}, error)) {
+		n.Mailbox.Leftovers(next, func(found []mailbox.Leftovers) { done(struct{}{}, s.judgeLeftovers(n, next, found)) })
 	})
-	if err != nil || len(found) == 0 {
-		return err
+	return err
+}
+
+// judgeLeftovers takes a silent host for lost, unless this one may be the one that is cut off.
+func (s *Server) judgeLeftovers(n *node.Node, next *manifest.Manifest, found []mailbox.Leftovers) error {
+	const otherwise = "; if it is stolen or lost, draft it with --revoke"
+	for _, held := range found {
+		host, retired := next.Hosts[held.Host].Name, !next.Active(held.Host)
+		var names []string
+		for _, agent := range held.Receivers {
+			names = append(names, agentName(next, agent))
+		}
+		switch {
+		case held.Silent && (!retired || s.reachesMost(n, next)):
+		case held.Silent:
+			return refuse(connect.CodeFailedPrecondition, "the manifest retires %s, and this host reaches neither that nor most of those that stay: "+
+				"publish at a host that does, or start them"+otherwise, host)
+		case len(names) == 0:
+			return refuse(connect.CodeFailedPrecondition, "%s has not said in time whose messages the manifest would lose: publish again"+otherwise, host)
+		case retired:
+			return refuse(connect.CodeFailedPrecondition, "the manifest retires %s, which holds messages for %s that would be lost with no gap: "+
+				"start the receivers and their hosts and publish again, or move the agents first and retire it in a later manifest"+otherwise, host, strings.Join(names, ", "))
+		default:
+			return refuse(connect.CodeFailedPrecondition, "the manifest moves %s from %s, and no other host is known to have their waiting messages and gaps: "+
+				"let them read those, or start their senders' hosts, and publish again", strings.Join(names, ", "), host)
+		}
 	}
-	var names []string
-	for _, agent := range found[0].Receivers {
-		names = append(names, agentName(next, agent))
+	return nil
+}
+
+func (s *Server) reachesMost(n *node.Node, next *manifest.Manifest) bool {
+	s.watch.Refresh()
+	lead := 0
+	for i := range n.Env.Manifest().Hosts {
+		switch host := core.HostID(i); {
+		case !n.Env.Manifest().Active(host) || !next.Active(host):
+		case s.watch.Reach(host) == watch.Reached:
+			lead++
+		default:
+			lead--
+		}
 	}
-	if found[0].More {
-		names = append(names, "many others")
-	}
-	return refuse(connect.CodeFailedPrecondition, "the manifest retires %s, which holds messages for %s that would be lost with no gap: "+
-		"start the receivers' hosts and publish again, or move the agents first and retire it in a later manifest; "+
-		"if it is stolen or lost, draft it with --revoke", next.Hosts[found[0].Host].Name, strings.Join(names, ", "))
+	return lead > 0
 }

@@ -75,7 +75,8 @@ type inStream struct {
 	// told is how far this channel has carried the mark, and settled how far the sender's host is done with it.
 	told, settled uint64
 	// former is a host that the sender has left, and that waits to hear that its gaps have come.
-	former *peer
+	former  *peer
+	voucher voucher
 	// newest and passed are as in the lane.
 	newest, passed uint64
 	// unanswered counts confirmed bytes up to fullBytes.
@@ -120,6 +121,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 		return false
 	}
 	s.settled = max(s.settled, h.settled)
+	s.vouch(p, r.last())
 	m.confirm(s, h.known, 0)
 	lane, now, present := s.lane, m.env.Now(), m.lifeOf(s.From, p.life())
 	s.keepUntil = max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))

@@ -10,21 +10,24 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// A host that leaves the mesh tells of no more gaps. So before it is retired, it is asked what only it knows of.
+// A host that leaves the mesh tells of no more gaps, and a receiver that moves leaves its inbox behind.
+// So before a manifest does either, the host is asked what only it knows of.
 
 const (
 	// An inquiry repeats its question each inquiryStep. inquiryWait lets messages that are on their way arrive.
 	inquiryStep, inquiryWait = 250 * time.Millisecond, 4 * time.Second
+	// An answer visits all streams, so one host gets inquiryBurst at once, and then two a step.
+	inquiryBurst = 16
 	// maxLeftovers keeps an answer within channel.MaxAnswers.
 	maxLeftovers = 512
 )
 
-// Leftovers is what a host holds for receivers that would get neither the messages nor their gaps, if it left now.
+// Leftovers is what a host holds for receivers that would get neither the messages nor their gaps under the next manifest.
 type Leftovers struct {
 	Host      core.HostID
 	Receivers []AgentID
-	// More says that it has too many receivers to list.
-	More bool
+	// More says that it could not list them all, and Silent that it gave no answer.
+	More, Silent bool
 }
 
 // leftover is a receiver that has yet to confirm something. If that has arrived, its present host knows of it.
@@ -43,13 +46,50 @@ type inquiry struct {
 	cleared bool
 }
 
-// Leftovers asks the hosts that the next manifest retires, and calls done once, later, with those that must stay.
-// A host that is revoked, or gives no answer, counts as lost with its disk.
+// voucher is the host that has sent a stream up to some number, in some epoch of their channel. It holds all that it has
+// sent until that is confirmed, and sends it again in the next epoch, unless it has lost it.
+type voucher struct {
+	peer    *peer
+	epoch   int
+	through uint64
+}
+
+func (s *inStream) vouch(p *peer, through uint64) {
+	if v := s.voucher; v.peer == nil || v.epoch != v.peer.epoch || through >= v.through {
+		s.voucher = voucher{p, p.epoch, through}
+	}
+}
+
+// orphaned reports whether only this inbox would know of a stream's unconfirmed messages, once some hosts have left.
+func (m *Mailbox) orphaned(s *inStream, leaving wire.Bits) bool {
+	v := s.voucher
+	if s.finished() || v.peer == nil {
+		return !s.finished()
+	}
+	host := v.peer.channel.Host
+	return v.epoch != v.peer.epoch || v.through < s.have || leaving.Has(int(host)) || !m.env.Manifest().Active(host) || m.env.Standing.Quarantined(host)
+}
+
+// Leftovers asks the hosts that the next manifest retires, or takes an agent from. It calls done once, later, with those that have not cleared it.
+// A host that is revoked or quarantined is not asked.
 func (m *Mailbox) Leftovers(next *manifest.Manifest, done func([]Leftovers)) {
+	var leaving wire.Bits
+	now := m.env.Manifest()
+	for i := range now.Hosts {
+		if host := core.HostID(i); now.Active(host) && !next.Active(host) {
+			leaving.Add(i)
+		}
+	}
+	asked := slices.Clone(leaving)
+	for i, agent := range now.Agents {
+		if !agent.Retired && now.Active(agent.Host) && next.Agents[i].Host != agent.Host {
+			asked.Add(int(agent.Host))
+		}
+	}
 	var open []*inquiry
-	for i := range m.env.Manifest().Hosts {
-		if host := core.HostID(i); m.env.Manifest().Active(host) && !next.Active(host) && !next.Hosts[host].Revoked && !m.env.Standing.Quarantined(host) {
-			q := &inquiry{id: m.env.Rand.Uint64(), next: next, found: Leftovers{Host: host}}
+	for i := range asked.All() {
+		if host := core.HostID(i); !next.Hosts[host].Revoked && !m.env.Standing.Quarantined(host) {
+			q := &inquiry{id: m.env.Rand.Uint64(), next: next, found: Leftovers{Host: host, Silent: true}}
 			open, m.inquiries[q.id] = append(open, q), q
 		}
 	}
@@ -61,10 +101,13 @@ func (m *Mailbox) Leftovers(next *manifest.Manifest, done func([]Leftovers)) {
 		open = slices.DeleteFunc(open, func(q *inquiry) bool {
 			if !q.cleared && !over {
 				p, _ := m.channels.To(q.found.Host).(*peer)
-				p.say(kindInquiry, Stream{Session: q.id}, func(w *wire.Writer) { w.Uint(q.upTo) })
+				p.say(kindInquiry, Stream{Session: q.id}, func(w *wire.Writer) {
+					w.Uint(q.upTo)
+					w.Bytes(leaving)
+				})
 				return false
 			}
-			if !q.cleared && q.upTo > 0 {
+			if !q.cleared {
 				found = append(found, q.found)
 			}
 			delete(m.inquiries, q.id)
@@ -79,32 +122,45 @@ func (m *Mailbox) Leftovers(next *manifest.Manifest, done func([]Leftovers)) {
 	m.env.After(0, step)
 }
 
-// answerInquiry visits all streams, so it passes over questions that come too fast.
-func (p *peer) answerInquiry(id, upTo uint64) {
-	m := p.m
-	if m.env.Now() < p.inquiryAt {
-		return
-	}
-	p.inquiryAt, upTo = m.env.Now()+inquiryStep/2, cmp.Or(upTo, max(m.lastID, 1))
+// answerInquiry answers even one that comes too soon, since silence would mean that this host is lost.
+func (p *peer) answerInquiry(id, upTo uint64, leaving wire.Bits) {
 	var all []leftover
-	for _, lane := range m.out.list {
-		unconfirmed, arrived := lane.stateUpTo(upTo)
-		if !unconfirmed {
-			continue
-		}
-		if at := slices.IndexFunc(all, func(l leftover) bool { return l.to == lane.To }); at >= 0 {
-			all[at].arrived = all[at].arrived && arrived
-		} else if len(all) <= maxLeftovers {
-			all = append(all, leftover{lane.To, arrived})
-		}
+	whole := p.inquiries.Take(p.m.env.Now(), inquiryStep/2, inquiryBurst)
+	if upTo = cmp.Or(upTo, max(p.m.lastID, 1)); whole {
+		all = p.m.leftovers(upTo, leaving)
 	}
 	p.say(kindLeftovers, Stream{Session: id}, func(w *wire.Writer) {
 		w.Uint(upTo)
-		wire.PutList(w, all, func(w *wire.Writer, l leftover) {
+		w.Bool(whole && len(all) <= maxLeftovers)
+		wire.PutList(w, all[:min(len(all), maxLeftovers)], func(w *wire.Writer, l leftover) {
 			wire.PutID(w, l.to)
 			w.Bool(l.arrived)
 		})
 	})
+}
+
+// leftovers stops just past maxLeftovers.
+func (m *Mailbox) leftovers(upTo uint64, leaving wire.Bits) (all []leftover) {
+	note := func(to AgentID, arrived bool) {
+		if at := slices.IndexFunc(all, func(l leftover) bool { return l.to == to }); at >= 0 {
+			all[at].arrived = all[at].arrived && arrived
+		} else if len(all) <= maxLeftovers {
+			all = append(all, leftover{to, arrived})
+		}
+	}
+	for _, lane := range m.in.list {
+		if m.local(lane.To) && slices.ContainsFunc(lane.streams, func(s *inStream) bool { return m.orphaned(s, leaving) }) {
+			note(lane.To, true)
+		}
+	}
+	if leaving.Has(int(m.env.Self)) {
+		for _, lane := range m.out.list {
+			if unconfirmed, arrived := lane.stateUpTo(upTo); unconfirmed {
+				note(lane.To, arrived)
+			}
+		}
+	}
+	return all
 }
 
 // stateUpTo tells of a lane's runs and gaps up to some id.
@@ -131,19 +187,18 @@ func (l *outLane) stateUpTo(id uint64) (unconfirmed, arrived bool) {
 }
 
 func (p *peer) receiveLeftovers(r *wire.Reader) {
-	id, upTo := readStream(r).Session, r.Uint()
-	all := wire.List(r, maxLeftovers+1, func(r *wire.Reader) leftover { return leftover{wire.ID[AgentID](r), r.Bool()} })
+	id, upTo, whole := readStream(r).Session, r.Uint(), r.Bool()
+	all := wire.List(r, maxLeftovers, func(r *wire.Reader) leftover { return leftover{wire.ID[AgentID](r), r.Bool()} })
 	q := p.m.inquiries[id]
 	if r.Finish() != nil || q == nil || q.found.Host != p.channel.Host || q.cleared {
 		return
 	}
-	q.upTo, q.found.Receivers, q.found.More = cmp.Or(q.upTo, upTo), nil, len(all) > maxLeftovers
+	q.upTo, q.found = cmp.Or(q.upTo, upTo), Leftovers{Host: q.found.Host, More: !whole}
 	for _, l := range all {
 		was, placed := p.m.hostOf(l.to)
 		if !placed || int(l.to) >= len(q.next.Agents) {
 			continue
 		}
-		// A receiver that moves leaves its inbox behind.
 		if a := &q.next.Agents[l.to]; !a.Retired && q.next.Active(a.Host) && (!l.arrived || a.Host != was) {
 			q.found.Receivers = append(q.found.Receivers, l.to)
 		}

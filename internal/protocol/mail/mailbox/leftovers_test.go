@@ -12,14 +12,21 @@ import (
 )
 
 // leftAtA returns the receivers for whose sake host b would not retire host a, in a manifest with some other change.
-func leftAtA(t *testing.T, mesh *sim.Mesh, change func(*manifest.Draft)) (receivers []mailbox.AgentID) {
+func leftAtA(t *testing.T, mesh *sim.Mesh, change func(*manifest.Draft)) []mailbox.AgentID {
 	t.Helper()
-	draft := mesh.Chain.Latest().Next(sim.Epoch, "a retirement")
-	draft.Drop(mesh.Host("a").ID)
-	draft.Hosts[mesh.Host("a").ID].Revoked = false
-	if change != nil {
-		change(draft)
-	}
+	return slices.Compact(leftBy(t, mesh, 1, func(draft *manifest.Draft) {
+		draft.Drop(mesh.Host("a").ID)
+		if change != nil {
+			change(draft)
+		}
+	}))
+}
+
+// leftBy has host b make so many inquiries about a manifest. An answer that is not whole counts as one for the agent here.
+func leftBy(t *testing.T, mesh *sim.Mesh, inquiries int, change func(*manifest.Draft)) (receivers []mailbox.AgentID) {
+	t.Helper()
+	draft := mesh.Chain.Latest().Next(sim.Epoch, "a change")
+	change(draft)
 	draft.SetTerms(mesh.Chain.Latest())
 	draft.Sign(sim.Cheap.NewSigner(mesh.Operator.Signing))
 	chain, err := mesh.Chain.Extend(draft.Encode())
@@ -27,16 +34,20 @@ func leftAtA(t *testing.T, mesh *sim.Mesh, change func(*manifest.Draft)) (receiv
 		t.Fatal(err)
 	}
 	answers := 0
-	mesh.Host("b").Do(func(n *node.Node) {
-		n.Mailbox.Leftovers(chain.Latest(), func(found []mailbox.Leftovers) {
-			answers++
-			for _, each := range found {
-				receivers = append(receivers, each.Receivers...)
-			}
+	for range inquiries {
+		mesh.Host("b").Do(func(n *node.Node) {
+			n.Mailbox.Leftovers(chain.Latest(), func(found []mailbox.Leftovers) {
+				answers++
+				for _, each := range found {
+					if receivers = append(receivers, each.Receivers...); each.More {
+						receivers = append(receivers, here)
+					}
+				}
+			})
 		})
-	})
+	}
 	mesh.Run(5 * time.Second)
-	if answers != 1 {
+	if answers != inquiries {
 		t.Fatalf("there were %d answers", answers)
 	}
 	return receivers
@@ -117,5 +128,43 @@ func TestBusyOrDeadHostCanRetire(t *testing.T) {
 	a.Crash()
 	if got := leftAtA(t, mesh, nil); len(got) != 0 {
 		t.Errorf("the dead host stays for %v", got)
+	}
+}
+
+func TestReceiverMayNotMoveFromTheOnlyHostThatKnowsOfItsMessage(t *testing.T) {
+	for name, c := range map[string]struct {
+		mishap func(*sim.Mesh, *sim.Host)
+		stays  bool
+	}{
+		"nothing":                    {func(*sim.Mesh, *sim.Host) {}, false},
+		"the sender's host restarts": {func(_ *sim.Mesh, a *sim.Host) { restart(a, nil) }, false},
+		"its own host restarts":      {func(mesh *sim.Mesh, _ *sim.Host) { restart(mesh.Host("c"), nil) }, false},
+		"the sender's disk is lost":  {func(_ *sim.Mesh, a *sim.Host) { restart(a, sim.NewDisk()) }, true},
+		"the sender's host is retired": {func(mesh *sim.Mesh, a *sim.Host) {
+			amend(t, mesh, func(draft *manifest.Draft) { draft.Drop(a.ID) })
+		}, true},
+		"it is retired, and the gap is read": {func(mesh *sim.Mesh, a *sim.Host) {
+			amend(t, mesh, func(draft *manifest.Draft) { draft.Drop(a.ID) })
+			read(mesh, mesh.Host("c"), here)
+		}, false},
+	} {
+		mesh := newCrowd()
+		mustPost(t, mesh.Host("a"), toHere(1), 1, "open")
+		mesh.Run(2 * time.Second)
+		c.mishap(mesh, mesh.Host("a"))
+		mesh.Run(5 * time.Second)
+		if got := leftBy(t, mesh, 1, func(d *manifest.Draft) { d.Agents[here].Host = 1 }); slices.Equal(got, []mailbox.AgentID{here}) != c.stays {
+			t.Errorf("%s: it stays for %v", name, got)
+		}
+	}
+}
+
+func TestNoneOfManyInquiriesAtOnceTakesTheHostForLost(t *testing.T) {
+	mesh := newCrowd()
+	mesh.Host("c").Crash()
+	mustPost(t, mesh.Host("a"), toHere(1), 1, "open")
+	const count = 20
+	if got := leftBy(t, mesh, count, func(d *manifest.Draft) { d.Drop(0) }); len(got) != count {
+		t.Errorf("%d of %d inquiries keep the host", len(got), count)
 	}
 }

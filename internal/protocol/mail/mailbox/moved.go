@@ -68,6 +68,7 @@ func (m *Mailbox) takeLeft(p *peer, h *runHeader, r *inRun) bool {
 		r.missing = r.blank == 0 && r.deadline > now && !s.overtaken(r.life)
 	}
 	s.former, s.keepUntil = p, max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
+	s.vouch(p, r.last())
 	m.confirm(s, h.known, 0)
 	if r.last() <= s.have {
 		p.tellFormer(s, s.consumed)

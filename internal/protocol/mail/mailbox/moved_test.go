@@ -254,3 +254,18 @@ func TestMovedReceiverKeepsOverARestartWhatCameAfterItsMove(t *testing.T) {
 	mesh.Run(5 * time.Second)
 	r.want(t, "open?")
 }
+
+// The receiver's word that it has no room crosses the manifest, so the old host waits and never says that its sender has left.
+func TestPairThatWaitedForRoomTellsItsGapsAfterItsSenderMoves(t *testing.T) {
+	mesh := newCrowd()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	c.Node.Mailbox.Limits.BoxBytes = 16 << 10
+	mustPost(t, b, fromThere(1), 1, strings.Repeat("x", 20_000))
+	mesh.Run(time.Second)
+	b.Node.Env.ManifestChanged.Watch(func() { _ = b.Node.Mailbox.Hear(here, []byte{3, byte(there), byte(here)}) })
+	move(t, mesh, there, a)
+	mustPost(t, a, fromThere(2), 1, "close")
+	r := read(mesh, c, here)
+	mesh.Run(20 * time.Second)
+	r.want(t, "gap", "close")
+}

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 const (
@@ -32,8 +34,7 @@ type peer struct {
 	epoch int
 	// raised is the life that the other host has named in this one, and toldLife the one that it has been told, if any.
 	raised, toldLife uint64
-	// inquiryAt is when its next inquiry may be answered.
-	inquiryAt time.Duration
+	inquiries        pace.Allowance
 
 	// As the sender's host.
 	lanes   []*outLane
@@ -58,7 +59,6 @@ type peer struct {
 type block struct {
 	stream Stream // of the first run dropped
 	size   int
-	left   bool // The run came from a former host.
 	// owed is the record still to send, or 0.
 	owed recordKind
 }
@@ -282,8 +282,8 @@ func (p *peer) Record(record []byte) error {
 			p.takeFarewell(stream.pair())
 		}
 	case kindInquiry:
-		if id, upTo := readStream(r).Session, r.Uint(); r.Finish() == nil {
-			p.answerInquiry(id, upTo)
+		if id, upTo, leaving := readStream(r).Session, r.Uint(), r.Bits(manifest.MaxHosts); r.Finish() == nil {
+			p.answerInquiry(id, upTo, leaving)
 		}
 	case kindLeftovers:
 		p.receiveLeftovers(r)
@@ -354,7 +354,7 @@ func (p *peer) receiveRun(h *runHeader, r run) error {
 	if !allowed && len(p.blocked) >= maxStrangers {
 		return errStrangers
 	}
-	p.block(&block{stream: h.stream, size: r.size, left: h.left})
+	p.block(&block{stream: h.stream, size: r.size})
 	return nil
 }
 
@@ -414,7 +414,7 @@ func (m *Mailbox) unblock() {
 func (p *peer) hasRoomAgain(b *block) bool {
 	m, agents := p.m, b.stream.pair()
 	if !p.maySend(agents) {
-		return b.left && p.wasLeft(agents) && m.admitLeft(p, b.stream, MaxSequence) != nil
+		return p.wasLeft(agents) && m.admitLeft(p, b.stream, MaxSequence) != nil
 	}
 	if m.awaitsFormer(agents, m.env.Now()+MaxExpiry) {
 		return false

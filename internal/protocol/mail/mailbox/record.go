@@ -39,7 +39,7 @@ const (
 	kindFarewell
 	// From the sender's host: the life of its running incarnation, where that is above its number.
 	kindLife
-	// From a host that is asked to retire the other: what does only it know of?
+	// From a host that is asked to retire the other, or to move its agents: what does only it know of?
 	kindInquiry
 	// The answer: the receivers that have yet to confirm something.
 	kindLeftovers
