@@ -83,3 +83,18 @@ func TestOpenerThatNoFloodCanHelpKeepsNoVoterFlooding(t *testing.T) {
 		t.Errorf("%d calls ordered floods, and these were heard: %v", *ordered, p.heard[0])
 	}
 }
+
+// With links of 90 ms the tree is still bringing replies when the cutoff and the overload have both passed.
+func TestTreeThatKeepsUpGetsItsExtraTimeFromAnOverloadedCallerToo(t *testing.T) {
+	p := newPoll(t, "grid118.csv", sized(1, 100, 1)...)
+	p.Hosts[p.openers[0]].Overload = period / 4
+	for _, delay := range []time.Duration{25, 25, 90} {
+		for _, edge := range p.Graph.Edges() {
+			p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay = delay * time.Millisecond
+		}
+		p.run()
+	}
+	if lists := p.stats().Retries; lists > 0 {
+		t.Errorf("it sent %d lists", lists)
+	}
+}

@@ -91,7 +91,7 @@ func (c *Call) list() {
 	case late > 0 && quiet < c.patience()+late && (age < c.cutoff+late || m.FloodAll):
 		c.listAfter(min(c.patience()/4, late))
 		return
-	case age < c.cutoff+c.patience() && quiet < c.patience()/4 && c.keepsUp(owed): // A burst says nothing of the rest once it is over.
+	case age < c.cutoff+late+c.patience() && quiet < c.patience()/4 && c.keepsUp(owed): // A burst says nothing of the rest once it is over.
 		c.listAfter(c.patience() / 4)
 		return
 	}

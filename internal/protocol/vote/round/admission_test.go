@@ -122,3 +122,27 @@ func TestSlowClosersOfAnOverloadedMeshGetFewRivals(t *testing.T) {
 		t.Errorf("closers took up %d turns for %d slots", len(closers), slots)
 	}
 }
+
+func TestOverloadedVotersAwaitARecordThatIsALittleLate(t *testing.T) {
+	w := newWorld(t, 4)
+	w.want(round.Saved, w.propose(0), period)
+	w.Run(5 * period)
+	asked := 0
+	for _, h := range w.Hosts {
+		h.Overload = pace.MaxOverload
+		deliver := h.Node.Env.Ports[core.PortHistory]
+		h.Node.Env.Ports[core.PortHistory] = func(p core.Packet) { asked++; deliver(p) }
+	}
+	w.tap = func(host core.HostID, call *round.Call) bool {
+		if call.View > 0 {
+			asked++
+		}
+		return host == 0 || call.Kind != round.CallOutcome
+	}
+	slot := w.propose(0)
+	w.Run(period + 900*time.Millisecond)
+	if asked > 0 {
+		t.Errorf("%d calls and requests were made for it", asked)
+	}
+	w.want(round.Saved, slot, period)
+}

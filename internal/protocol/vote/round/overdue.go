@@ -66,14 +66,27 @@ func (sl *slot) awaitRecord() {
 
 // fetchMissedRecord asks peers about a round that got as far as its commitments here. It has most likely been saved, and a relay has dropped the record.
 func (sl *slot) fetchMissedRecord() {
-	if sl.voting.followed != nil && sl.Lock != nil && sl.opening == nil && sl.offered == 0 {
+	switch wait := sl.recordDueIn(); {
+	case sl.gone:
+	case wait > 0:
+		sl.env.After(wait, sl.fetchMissedRecord)
+	case sl.voting.followed != nil && sl.Lock != nil && sl.opening == nil && sl.offered == 0:
 		sl.auth.history.Fetch(sl.Slot.Number)
 	}
 }
 
+// recordDueIn returns how much longer an overloaded host expects the record of an overdue round that it has committed to.
+// If all voters fetched and closed each round that is a little late, that work would make the next one late.
+func (sl *slot) recordDueIn() time.Duration {
+	if sl.Lock == nil || !sl.closing.left {
+		return 0
+	}
+	return sl.closing.leftAt + 2*sl.env.Overload() - sl.env.Now()
+}
+
 // hasWaited puts the present slot first: while rounds are in flight, a slot that has only just become overdue waits.
 func (sl *slot) hasWaited() bool {
-	return !sl.votingNow() || sl.env.Now()-sl.closing.leftAt >= sl.yield()
+	return sl.recordDueIn() <= 0 && (!sl.votingNow() || sl.env.Now()-sl.closing.leftAt >= sl.yield())
 }
 
 // yield returns how long an overdue slot waits for the rounds in flight. If most authorities are behind, the
