@@ -88,9 +88,9 @@ func TestOpenerThatNoFloodCanHelpKeepsNoVoterFlooding(t *testing.T) {
 func TestTreeThatKeepsUpGetsItsExtraTimeFromAnOverloadedCallerToo(t *testing.T) {
 	p := newPoll(t, "grid118.csv", sized(1, 100, 1)...)
 	p.Hosts[p.openers[0]].Overload = period / 4
-	for _, delay := range []time.Duration{25, 25, 90} {
+	for _, delay := range []time.Duration{25 * time.Millisecond, 25 * time.Millisecond, 90 * time.Millisecond} {
 		for _, edge := range p.Graph.Edges() {
-			p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay = delay * time.Millisecond
+			p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay = delay
 		}
 		p.run()
 	}
