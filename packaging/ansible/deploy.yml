@@ -29,11 +29,15 @@
   become: true
   gather_facts: false
   tasks:
-    - name: Require that the running hosts took them
+    - name: Go no further than the running hosts have
       vars:
         qmesh_asked: "{{ groups.qmesh_answering | default([]) | difference(groups.qmesh_accused | default([])) | map('extract', hostvars) | list }}"
+      ansible.builtin.set_fact:
+        qmesh_up_to: "{{ qmesh_asked | map(attribute='qmesh_taken', default=0) | map('int') | min }}"
+      when: qmesh_asked | length > 0
+    - name: Require that they took any
       ansible.builtin.assert:
-        that: qmesh_asked | rejectattr('qmesh_given', 'defined') | list | length == 0
+        that: qmesh_up_to | default(1) | int > 0
         fail_msg: "{{ inventory_hostname }} gets no manifest that a running host has not taken"
         quiet: true
     - name: Distribute

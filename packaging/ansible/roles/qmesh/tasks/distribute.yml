@@ -4,7 +4,9 @@
 
 - name: List the signed manifests
   ansible.builtin.set_fact:
-    qmesh_manifests: "{{ query('ansible.builtin.fileglob', qmesh_office_path + '/manifests/*.manifest') | sort }}"
+    qmesh_manifests: "{{ qmesh_signed[: qmesh_up_to | default(qmesh_signed | length) | int] }}"
+  vars:
+    qmesh_signed: "{{ query('ansible.builtin.fileglob', qmesh_office_path + '/manifests/*.manifest') | sort }}"
 
 - name: Require a signed manifest
   ansible.builtin.assert:
@@ -43,6 +45,18 @@
       retries: 15
       delay: 2
       changed_when: qmesh_lacks | bool
+      failed_when: false
+    - name: Note what it refused, and how many it holds now
+      vars:
+        qmesh_refused: "{{ qmesh_published.results | default([]) | selectattr('rc', 'defined') | selectattr('rc') | map(attribute='stderr') | list }}"
+      ansible.builtin.set_fact:
+        qmesh_refusals: "{{ qmesh_refused }}"
+        qmesh_taken: "{{ qmesh_manifests | length - qmesh_refused | length if qmesh_lacks | bool or not qmesh_refused else 0 }}"
+    - name: Require that it refused none
+      ansible.builtin.assert:
+        that: qmesh_refusals | length == 0
+        fail_msg: "{{ qmesh_refusals | first | default('') }}"
+        quiet: true
     - name: Remove the copies
       ansible.builtin.file:
         path: "{{ qmesh_dir }}/incoming"
