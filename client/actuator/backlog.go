@@ -87,7 +87,7 @@ func (a *Actuator) readBatch(ctx context.Context, since uint64, first bool) (don
 	}
 	judged := a.take(ctx, results)
 	for _, r := range slices.Backward(results) {
-		known := (r.GetState() == client.Saved && judged) || (holdsNoTally(r) && r.GetState() != client.Archived)
+		known := (r.GetState() == client.Saved && judged) || r.GetUnused() || (holdsNoTally(r) && r.GetState() != client.Archived)
 		if r.GetSlot() != below-1 || !known {
 			break
 		}

@@ -218,5 +218,6 @@ func (a *Actuator) isKnown(slot uint64) bool {
 
 func (a *Actuator) knows(slot uint64) bool {
 	from, settled := a.settled[slot]
-	return settled && from.IsZero()
+	told, unused := a.unused[slot]
+	return (settled && from.IsZero()) || (unused && !a.clock.Own().Before(told))
 }

@@ -214,16 +214,16 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 			r.answer <- nil
 			<-caughtUp
 		},
-		"a slot that is catching up hides no order once a quorum has pledged it": func(t *testing.T, s *ticking) {
+		"a slot that is catching up hides no order once a quorum knows of no round there": func(t *testing.T, s *ticking) {
 			r := s.start()
 			time.Sleep(10 * time.Second)
-			for _, pledged := range []bool{false, true} {
+			for _, unused := range []bool{false, true} {
 				s.with(func() {
-					s.listed = []*client.Result{{Slot: h.older.GetSlot() + 10, State: client.CatchingUp, Pledged: pledged}}
+					s.listed = []*client.Result{{Slot: h.older.GetSlot() + 10, State: client.CatchingUp, Unused: unused}}
 				})
 				time.Sleep(time.Second)
-				if err := r.Current(t.Context(), h.older.GetMotion().GetOpened().AsTime()); (err == nil) != pledged {
-					t.Errorf("pledged: %v, and the answer is %v", pledged, err)
+				if err := r.Current(t.Context(), h.older.GetMotion().GetOpened().AsTime()); (err == nil) != unused {
+					t.Errorf("unused: %v, and the answer is %v", unused, err)
 				}
 			}
 		},

@@ -62,6 +62,7 @@ func (a *Actuator) take(ctx context.Context, results []*client.Result) bool {
 	var outcomes []*verify.Outcome
 	all := true
 	for _, r := range results {
+		a.noteUnused(r)
 		if _, known := a.roundBefore(r.GetSlot()); known || r.GetState() != client.Saved {
 			continue
 		}
@@ -73,6 +74,19 @@ func (a *Actuator) take(ctx context.Context, results []*client.Result) bool {
 	}
 	a.queue(outcomes)
 	return all
+}
+
+// noteUnused keeps the host's word only for a slot whose time is up by this machine's clock too.
+func (a *Actuator) noteUnused(r *client.Result) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.unused, r.GetSlot())
+	if r.GetUnused() {
+		now := a.clock.Own()
+		if _, running := a.schedule.InForce(now.Add(-a.schedule.Deadline())); r.GetSlot() < running {
+			a.unused[r.GetSlot()] = now
+		}
+	}
 }
 
 // judgeResult is judge, and keeps a saved result that gets no verdict.

@@ -129,6 +129,7 @@ func (a *Actuator) unsettled() (slots []uint64) {
 	defer a.mu.Unlock()
 	now := a.clock.Own()
 	maps.DeleteFunc(a.settled, func(slot uint64, _ time.Time) bool { return slot < oldest })
+	maps.DeleteFunc(a.unused, func(slot uint64, told time.Time) bool { return slot < oldest || now.Before(told) })
 	maps.DeleteFunc(a.known, func(slot, _ uint64) bool { return slot < oldest })
 	maps.DeleteFunc(a.unjudged, func(slot uint64, u unjudged) bool { return slot < oldest && time.Since(u.since) > keptUnjudged })
 	for slot := present; slot >= max(oldest, 1); slot-- {
@@ -166,6 +167,8 @@ func (a *Actuator) read(ctx context.Context, owed uint64) bool {
 				check, expired = append(append(check, expired...), r), nil
 			case holdsNoTally(r):
 				a.settle(r.GetSlot(), time.Time{})
+			default:
+				a.noteUnused(r)
 			}
 		}
 		a.take(ctx, check)
@@ -194,10 +197,9 @@ func (a *Actuator) seemsExpired(r *client.Result) bool {
 	return r.GetState() == client.Saved && r.GetExpires() != nil && r.GetExpires().AsTime().Before(a.clock.Own())
 }
 
-// holdsNoTally reports whether the host says that a slot will never show one. A quorum's pledge will do: to want more
-// would hold every restore for as long as one voter of four is down and another has restarted.
+// holdsNoTally reports whether the host says that a slot will never show one.
 func holdsNoTally(r *client.Result) bool {
-	return r.GetState() == client.Empty || r.GetPledged() || r.GetState() == client.Archived || (r.GetState() == client.Failed && len(r.GetEvidence()) > 0)
+	return r.GetState() == client.Empty || r.GetState() == client.Archived || (r.GetState() == client.Failed && len(r.GetEvidence()) > 0)
 }
 
 // awaitsBefore reports whether an order in an earlier slot is unfinished.

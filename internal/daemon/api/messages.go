@@ -63,7 +63,7 @@ func resultMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result
 		Motion:    motionMessage(chain, r.Motion),
 		Rival:     motionMessage(chain, r.Rival),
 		Late:      r.Late,
-		Pledged:   r.Pledged,
+		Unused:    r.Unused,
 	}
 	if r.Motion != nil {
 		message.Electorate, message.Expires = uint32(len(r.Electorate.Voters)), timestamppb.New(r.Expires)

@@ -466,9 +466,9 @@ type Result struct {
 	// The tally is no ground to act: a manifest has replaced its electorate's keys, and nothing shows that it still held the slot.
 	// The end of the handover confirms a true one, so read it again. The motion has the time at which it would expire.
 	Unconfirmed bool `protobuf:"varint,20,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	// The state is CATCHING_UP, but a quorum knows of no round in the slot and will follow none. It is not EMPTY only
-	// because some of that quorum have restarted since, and a liar could hide a tally that one of those has lost.
-	Pledged       bool `protobuf:"varint,21,opt,name=pledged,proto3" json:"pledged,omitempty"`
+	// The state is CATCHING_UP, but a quorum that has caught up knows of no round in the slot. Unlike EMPTY that is
+	// no promise: the slot may be still to come, if clocks have jumped, and a liar could hide what a restored voter has lost.
+	Unused        bool `protobuf:"varint,21,opt,name=unused,proto3" json:"unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,9 +643,9 @@ func (x *Result) GetUnconfirmed() bool {
 	return false
 }
 
-func (x *Result) GetPledged() bool {
+func (x *Result) GetUnused() bool {
 	if x != nil {
-		return x.Pledged
+		return x.Unused
 	}
 	return false
 }
@@ -1120,7 +1120,7 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\aat_most\x18\x05 \x01(\tR\x06atMost\x12\x16\n" +
 	"\x06median\x18\x01 \x01(\tR\x06median\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\tR\x03low\x12\x12\n" +
-	"\x04high\x18\x03 \x01(\tR\x04high\"\xda\x05\n" +
+	"\x04high\x18\x03 \x01(\tR\x04high\"\xd8\x05\n" +
 	"\x06Result\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12%\n" +
@@ -1144,8 +1144,8 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\averdict\x18\x11 \x01(\x0e2\x11.qmesh.v1.VerdictR\averdict\x12\x16\n" +
 	"\x06silent\x18\x12 \x01(\rR\x06silent\x12\x1a\n" +
 	"\bstranded\x18\x13 \x01(\bR\bstranded\x12 \n" +
-	"\vunconfirmed\x18\x14 \x01(\bR\vunconfirmed\x12\x18\n" +
-	"\apledged\x18\x15 \x01(\bR\apledged\"\x80\x02\n" +
+	"\vunconfirmed\x18\x14 \x01(\bR\vunconfirmed\x12\x16\n" +
+	"\x06unused\x18\x15 \x01(\bR\x06unused\"\x80\x02\n" +
 	"\x05Alarm\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.qmesh.v1.Alarm.KindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +

@@ -320,7 +320,8 @@ func (k *lookup) vouchedAs(i int, enough func(a tally.Agreement, i int) bool) bo
 // pledgedBy reports whether those who pledged a slot include an honest holder of any lock in it. They
 // must be a quorum even without one that has restarted since, and may have lost its disk, or else be all there are.
 func (k *lookup) pledgedBy(a tally.Agreement, i int) bool {
-	members, restarted := k.pledgers(a, i), -1
+	members := membersWhere(a, func(host core.HostID) bool { return k.reports[host] != nil && k.reports[host].Pledged.Has(i) })
+	restarted := -1
 	for at := range members.All() {
 		heavier := restarted < 0 || len(a.Members[at].Agents) > len(a.Members[restarted].Agents)
 		if heavier && k.from+uint64(i) <= k.reports[a.Members[at].Host].Started {
@@ -330,8 +331,12 @@ func (k *lookup) pledgedBy(a tally.Agreement, i int) bool {
 	return a.IsQuorum(members) && (restarted < 0 || members.Count() == len(a.Members) || agreement.OthersSuffice(a, members, nil, restarted))
 }
 
-func (k *lookup) pledgers(a tally.Agreement, i int) wire.Bits {
-	return membersWhere(a, func(host core.HostID) bool { return k.reports[host] != nil && k.reports[host].Pledged.Has(i) })
+// unusedBy reports whether a quorum knows of no round in a slot, and would if it had held one.
+func (k *lookup) unusedBy(a tally.Agreement, i int) bool {
+	return a.IsQuorum(membersWhere(a, func(host core.HostID) bool {
+		report := k.reports[host]
+		return report != nil && !report.Used.Has(i) && (report.Pledged.Has(i) || report.Oldest != 0)
+	}))
 }
 
 // fetchNext asks the next host that says it holds a slot which has not been found.
@@ -417,7 +422,7 @@ func (k *lookup) finish() {
 		case heard && result.Motion == nil && k.mayBeOpen(i, k.began.Add(-justEnded)): // The answers are no newer than the question.
 			result.State, result.Reason = InProgress, "no round is known yet, but one could still be saved in this slot"
 		case result.Motion == nil:
-			result.Pledged = k.vouchedAs(i, func(a tally.Agreement, i int) bool { return a.IsQuorum(k.pledgers(a, i)) })
+			result.Unused = k.vouchedAs(i, k.unusedBy)
 		}
 	}
 	if !k.forArchive {

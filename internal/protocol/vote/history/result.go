@@ -37,8 +37,8 @@ type Result struct {
 	Slot      uint64
 	State     State
 	Reason    string
-	// Pledged is set in a slot that is CatchingUp although a quorum knows of no round there and will follow none, since some of it has restarted.
-	Pledged bool
+	// Unused is set in a slot that is CatchingUp, if a quorum that has caught up knows of no round there. That is no promise.
+	Unused bool
 	// Motion is the round that State is about, or nil if none is known.
 	Motion            *tally.Motion
 	Deadline, Expires time.Time

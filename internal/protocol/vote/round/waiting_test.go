@@ -217,18 +217,34 @@ func TestTermThatHasStoppedCallsNoSlotEmpty(t *testing.T) {
 	wantStates(t, w.slots(1, slot, 1), round.CatchingUp)
 }
 
-func TestQuorumsPledgeIsToldThoughASlotCannotBeCalledEmpty(t *testing.T) {
+func TestQuorumsWordIsToldThoughASlotCannotBeCalledEmpty(t *testing.T) {
 	w := newWorld(t, 4)
 	w.Hosts[3].Crash()
 	slot := w.slot()
 	w.Run(period)
 	w.restart(2, nil)
 	w.Run(10 * period)
-	if r := w.slots(1, slot, 1)[0]; r.State != round.CatchingUp || !r.Pledged {
-		t.Errorf("it reads %v, pledged: %v", r.State, r.Pledged)
+	if r := w.slots(1, slot, 1)[0]; r.State != round.CatchingUp || !r.Unused {
+		t.Errorf("it reads %v, unused: %v", r.State, r.Unused)
 	}
 	w.Hosts[2].Crash()
-	if w.slots(1, slot, 1)[0].Pledged {
-		t.Error("two of four voters have pledged it")
+	if w.slots(1, slot, 1)[0].Unused {
+		t.Error("two of four voters speak for it")
+	}
+}
+
+func TestSlotOfABlackoutIsKnownToBeUnused(t *testing.T) {
+	body := sim.Layout(complete(4))
+	body.Issued = sim.Epoch
+	w := worldOf(t, sim.Options{Body: body})
+	for _, h := range w.Hosts {
+		h.Crash()
+	}
+	w.Run(time.Hour)
+	slot := w.slot() - 10
+	w.restartAll()
+	w.Run(5 * period)
+	if r := w.slots(2, slot, 1)[0]; r.State != round.CatchingUp || !r.Unused {
+		t.Errorf("it reads %v, unused: %v", r.State, r.Unused)
 	}
 }
