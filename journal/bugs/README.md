@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 257, 211 are fixed, 31 partly fixed and 15 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 259, 213 are fixed, 31 partly fixed and 15 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -318,6 +318,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [PD2](PD2-half-a-note-stops-the-start.md) | Replacing a credential on a full disk stopped the next start | fixed |
 | [PD3](PD3-left-branch-takes-a-revocation-along.md) | Leaving a branch undid its revocations without a word | fixed |
 | [PD4](PD4-waiting-handover-pages-nobody.md) | Without a gateway, a handover that waited paged nobody | fixed |
+| [PE1](PE1-message-lost-in-two-retirements.md) | An acknowledged message was lost with no gap when two running hosts were retired in turn | fixed |
 | [PE3](PE3-left-branch-frees-a-cheat.md) | Leaving a branch freed a cheat that had been proved on it | fixed |
 | [PF1](PF1-restart-with-a-voter-down-bars-restores.md) | With one voter down, another's restart held every restore back | fixed |
 | [PF2](PF2-waiting-handover-holds-restores.md) | While a handover waited, gateways held every restore back | fixed |
@@ -326,6 +327,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [PF5](PF5-order-with-no-row-pages.md) | An order with no row at a gateway left a false page | fixed |
 | [PF6](PF6-standby-of-an-old-writer.md) | An upgraded standby repeated the pulse of a writer of version 3 | fixed |
 | [PF7](PF7-fast-relays-stop-a-shed.md) | Two relays with fast clocks made a gateway drop every shed | **partly fixed** |
+| [PH1](PH1-archive-ends-before-a-retired-authoritys-last-round.md) | The archive of a retired authority ended before its last rounds, and exited with 0 | fixed |
 | [PS2](PS2-tally-that-only-its-opener-holds.md) | A saved tally stayed overdue at every voter, though its opener held it | fixed |
 | [PS3](PS3-message-sent-again-gets-a-gap.md) | A message that is sent again after a lost disk gets a gap, though it could be delivered | **open** |
 | [PS4](PS4-queue-of-manifests-delays-rounds.md) | After restarts, a queue of manifests keeps rounds away for over 6 s | **open** |

@@ -1,4 +1,10 @@
 ---
+- name: Require that the host refused no manifest
+  ansible.builtin.assert:
+    that: qmesh_refusals | length == 0
+    fail_msg: "{{ qmesh_refusals | first | default('') }}"
+    quiet: true
+
 - name: Check
   ansible.builtin.import_tasks: check.yml
 

@@ -52,11 +52,11 @@
       ansible.builtin.set_fact:
         qmesh_refusals: "{{ qmesh_refused }}"
         qmesh_taken: "{{ qmesh_manifests | length - qmesh_refused | length if qmesh_lacks | bool or not qmesh_refused else 0 }}"
-    - name: Require that it refused none
-      ansible.builtin.assert:
-        that: qmesh_refusals | length == 0
-        fail_msg: "{{ qmesh_refusals | first | default('') }}"
-        quiet: true
+    # The run fails for this at its end. To fail here would keep new hosts from the manifests that were taken.
+    - name: Show what it refused
+      ansible.builtin.debug:
+        var: qmesh_refusals
+      when: qmesh_refusals | length > 0
     - name: Remove the copies
       ansible.builtin.file:
         path: "{{ qmesh_dir }}/incoming"
@@ -66,6 +66,7 @@
 - name: Note that it took them
   ansible.builtin.set_fact:
     qmesh_given: true
+  when: qmesh_refusals | length == 0
 
 - name: Start the service
   ansible.builtin.systemd:
