@@ -203,3 +203,27 @@ func TestVotersDoNotAllAskTheArchiversAtOnce(t *testing.T) {
 	w.Run(time.Minute)
 	w.wantHolders(old, 4, 5)
 }
+
+func TestVoterThatIsNamedAnArchiverWhileItCopiesBecomesWhole(t *testing.T) {
+	w := newWorld(t, withArchivers())
+	old := w.save()
+	w.age()
+	w.Hosts[3].Crash()
+	w.restart(2, sim.NewDisk())
+	w.Run(time.Minute)
+	w.amend(func(b *manifest.Body) {
+		b.Issued, b.Archivers = b.Issued.Add(w.Hosts[0].ClockError), []manifest.HostID{2, 4, 5}
+	})
+	w.Hosts[3].Start()
+	w.wantWhole(old, 2)
+}
+
+func TestPrunedTallyWhosePageIsLostDoesNotReadArchived(t *testing.T) {
+	w := newWorld(t, withArchivers())
+	old := w.save()
+	w.age()
+	w.tap = func(_ core.HostID, p core.Packet) bool { return !history.AsksForPage(p) }
+	w.want(history.CatchingUp, old, 1)
+	w.tap = nil
+	w.want(history.Saved, old, 1)
+}

@@ -330,6 +330,12 @@ func (c *comparison) conclude() {
 		c.env.After(lastRetry, c.judgeSoon)
 		return
 	}
+	for _, host := range slices.Sorted(maps.Keys(c.peers)) {
+		if s := c.peers[host]; s.idle && s.word.reached > c.bottom() { // This host needs more than it asked for, as when it is named an archiver.
+			s.idle = false
+			c.resume(s)
+		}
+	}
 	recent, busy := c.hearing(max(c.bottom(), c.rememberedFrom()))
 	if !c.copyingIDs && !busy && recent.enoughForIDs() {
 		c.copyingIDs, c.upgradedIn = true, recent.upgradedTerm()

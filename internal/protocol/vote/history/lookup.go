@@ -275,6 +275,10 @@ func (k *lookup) awaits(i int, heardQuorum bool) bool {
 	return (k.results[i].Motion == nil || k.forArchive) && !k.mayBeOpen(i, k.began) && !k.vouched(i)
 }
 
+func (k *lookup) archiverHolds(i int) bool {
+	return slices.ContainsFunc(k.env.Manifest().Archivers, func(host core.HostID) bool { return k.reports[host] != nil && k.reports[host].Used.Has(i) })
+}
+
 func (k *lookup) mayBeOpen(i int, now time.Time) bool {
 	return now.Before(k.spec().SlotStart(k.from + uint64(i) + 1).Add(k.deadline))
 }
@@ -415,6 +419,8 @@ func (k *lookup) finish() {
 		switch slot := result.Slot; {
 		case held && (own.Record != nil || (result.State == Overdue && !k.forArchive)):
 			*result = own
+		case k.Archived(slot) && k.archiverHolds(i):
+			result.State, result.Reason = CatchingUp, "an archiver holds this slot's outcome, and has not sent it yet"
 		case k.Archived(slot):
 			*result = k.archivedResult(slot)
 		case !k.mayBeOpen(i, k.began) && k.vouched(i):
