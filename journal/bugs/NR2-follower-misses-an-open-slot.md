@@ -12,6 +12,7 @@ In a pruned gap, only the next motion could say that there had been a round, and
 - An unexpired round that has no outcome now had none when the follower began. So whenever a host hears of one, the cursor takes its slot (`api/early.go`).
   Voters list those slots in each answer to a survey, and a host believes over a third of them (`history/awaited.go`).
 - Each mark lists the rounds below it that the next motion does not name (`history/unnamed.go`). A gap with such a round ends in `data_loss`.
+- A slot that a quorum has called empty can still fail, and a host that is no voter never looked again. Voters list their last 16 such slots too. The outside check showed that after the first three fixes.
 
 **Tests.** `api/gap_test.go`.
 

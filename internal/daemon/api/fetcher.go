@@ -122,7 +122,7 @@ func (f *fetcher) read() {
 		})
 	default:
 		err = f.node.Rounds.Slots(id, a.from, int(min(fetchSlots, end-a.from)), func(results []round.Result) {
-			f.finish(!f.keep(a, results) || results[len(results)-1].Slot+1 == end)
+			f.finish(!f.keep(id, results) || results[len(results)-1].Slot+1 == end)
 		})
 	}
 	if err != nil {
@@ -131,7 +131,8 @@ func (f *fetcher) read() {
 }
 
 // keep notes what a read has found, and reports whether all its slots are over.
-func (f *fetcher) keep(a *fetched, results []round.Result) (over bool) {
+func (f *fetcher) keep(id manifest.AuthorityID, results []round.Result) (over bool) {
+	a := f.of(id)
 	var outcomes []round.Result
 	var empty, unsettled history.Spans
 	over = true
@@ -151,6 +152,13 @@ func (f *fetcher) keep(a *fetched, results []round.Result) (over bool) {
 		a.retryAt = f.node.Env.Now() + askAgainAfter
 	}
 	a.empty, a.unsettled = a.empty.With(empty...), a.unsettled.With(unsettled...)
+	for _, late := range f.node.Rounds.Log(id).FailedLate() { // A round that nobody heard in time can still fail in an empty slot.
+		for slot := late.From; slot < late.Below; slot++ {
+			if one := (history.Span{From: slot, Below: slot + 1}); a.empty.Has(slot) {
+				a.empty, a.unsettled = a.empty.Minus(history.Spans{one}), a.unsettled.With(one)
+			}
+		}
+	}
 	a.empty, a.unsettled = a.empty[max(0, len(a.empty)-maxEmptyRuns):], a.unsettled[max(0, len(a.unsettled)-maxEmptyRuns):]
 	if len(a.outcomes)+len(outcomes) > 2*fetchSlots {
 		a.outcomes = nil

@@ -196,3 +196,18 @@ func TestFollowerIsToldOfAPrunedRoundThatNoLaterMotionNames(t *testing.T) {
 		steady.want(host, "unnamed", "next")
 	}
 }
+
+func TestFollowerOnAHostThatIsNoVoterGetsAFailureInASlotThatReadEmpty(t *testing.T) {
+	r := newRoamer(t, nil)
+	r.want("e")
+	r.Partition(0)
+	unheard := r.open("a", "unheard", 0)
+	r.want("e")
+	if !r.feeds[r.Host("e").Node].fetcher.empty(0, history.Span{From: unheard, Below: unheard + 1}) {
+		t.Fatal("the slot does not read empty")
+	}
+	r.Heal()
+	r.Run(time.Minute)
+	r.want("e")
+	r.wantOutcomeOnce(unheard)
+}

@@ -12,6 +12,9 @@ import (
 // maxAwaited bounds the slots that a report calls awaited, and those that a host remembers of the voters' reports.
 const maxAwaited = 64
 
+// maxLate bounds the late failures in a report.
+const maxLate = 16
+
 // ownAwaited returns this host's slots with a round that has no outcome and has not expired, newest first.
 func (l *Log) ownAwaited() (slots []uint64) {
 	for slot := l.lastOpen(endOfTime); slot > 0 && len(slots) < maxAwaited; slot = l.lastOpen(slot) {
@@ -34,18 +37,36 @@ func (l *Log) Awaited(since time.Duration) []uint64 {
 	return slots
 }
 
-// noteAwaited keeps those of a report's awaited slots that an honest voter must have reported too.
-func (k *lookup) noteAwaited(report *Report) {
+// noteLate remembers a failure in a slot that this host may have pledged. Readers that were told that it is empty must look again.
+func (l *Log) noteLate(record *tally.Record) {
+	if slot := record.Slot.Number; !record.Saved() && l.pledges.pledged.Has(slot) {
+		l.late = append(l.late[max(0, len(l.late)-maxLate+1):], slot)
+	}
+}
+
+// FailedLate returns the slots that have failed after a quorum may have called them empty, as far as this host has heard.
+func (l *Log) FailedLate() Spans { return l.heardLate }
+
+// hearOfOtherSlots keeps what a report says of slots that were not asked about, where an honest voter must have said it too.
+func (k *lookup) hearOfOtherSlots(report *Report) {
 	for _, slot := range report.Awaited {
-		agrees := func(host core.HostID) bool {
-			return k.reports[host] != nil && slices.Contains(k.reports[host].Awaited, slot)
-		}
-		vouches := func(a tally.Agreement) bool { return includesHonest(a, membersWhere(a, agrees)) }
-		if at, had := k.heardAwaited[slot]; (had && at >= k.askedAt) || !slices.ContainsFunc(k.electorates, vouches) {
+		if at, had := k.heardAwaited[slot]; (had && at >= k.askedAt) || !k.honestlyListed(slot, func(r *Report) []uint64 { return r.Awaited }) {
 			continue
 		}
 		if k.heardAwaited[slot] = k.askedAt; len(k.heardAwaited) > 2*maxAwaited {
 			delete(k.heardAwaited, slices.Min(slices.Collect(maps.Keys(k.heardAwaited))))
 		}
 	}
+	for _, slot := range report.Late {
+		if !k.heardLate.Has(slot) && k.honestlyListed(slot, func(r *Report) []uint64 { return r.Late }) {
+			k.heardLate, k.empty = k.heardLate.With(Span{slot, slot + 1}).newest(), k.empty.without(Span{slot, slot + 1})
+		}
+	}
+}
+
+func (k *lookup) honestlyListed(slot uint64, list func(*Report) []uint64) bool {
+	lists := func(host core.HostID) bool {
+		return k.reports[host] != nil && slices.Contains(list(k.reports[host]), slot)
+	}
+	return slices.ContainsFunc(k.electorates, func(a tally.Agreement) bool { return includesHonest(a, membersWhere(a, lists)) })
 }

@@ -154,6 +154,9 @@ type Log struct {
 	empty Spans
 	// heardAwaited holds when this host last asked the voters and heard that a slot was awaited.
 	heardAwaited map[uint64]time.Duration
+	// late holds the last few slots that have failed here after a pledge, and heardLate those that the voters have listed.
+	late      []uint64
+	heardLate Spans
 }
 
 // Log returns the history of an authority of the newest manifest.

@@ -200,7 +200,7 @@ func (k *lookup) onReport(host core.HostID, r *wire.Reader) bool {
 		k.heard.Add(int(host))
 	}
 	k.reports[host], k.untried = report, append(k.untried, host)
-	k.noteAwaited(report)
+	k.hearOfOtherSlots(report)
 	if !k.forArchive && includesHonest(k.electorates[0], k.answered(k.electorates[0])) { // Liars alone must not set the pace.
 		survey, heard := k.survey, k.heard.Count()
 		k.env.After(hedgeAfter, func() {
@@ -433,7 +433,7 @@ func (k *lookup) finish() {
 	}
 	if !k.forArchive {
 		k.lookups--
-		k.empty = k.empty.With(empty...).newest()
+		k.empty = k.empty.With(empty.With().Minus(k.heardLate)...).newest()
 	}
 	k.done()
 }

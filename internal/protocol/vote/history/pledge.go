@@ -86,6 +86,8 @@ type Report struct {
 	Awaited []uint64
 	// Unstopped holds the slots of a term that has been replaced, and that the host has not left there.
 	Unstopped wire.Bits
+	// Late holds some slots that have failed after the host pledged them.
+	Late []uint64
 }
 
 // termStart is a term, and the offset of the first of a report's slots that it holds.
@@ -114,13 +116,14 @@ func (r *Report) Put(w *wire.Writer) {
 	w.Bool(r.OtherTerm)
 	wire.PutList(w, r.Awaited, (*wire.Writer).Uint)
 	w.Bytes(r.Unstopped)
+	wire.PutList(w, r.Late, (*wire.Writer).Uint)
 }
 
 func readReport(r *wire.Reader) *Report {
 	return &Report{
 		wire.ID[manifest.AuthorityID](r), r.Uint(), r.Bits(MaxSpan), r.Bits(MaxSpan), r.Uint(),
 		wire.List(r, MaxSpan, func(r *wire.Reader) termStart { return termStart{r.Uint(), r.Below(MaxSpan)} }),
-		r.Uint(), r.Bool(), wire.List(r, maxAwaited, (*wire.Reader).Uint), r.Bits(MaxSpan),
+		r.Uint(), r.Bool(), wire.List(r, maxAwaited, (*wire.Reader).Uint), r.Bits(MaxSpan), wire.List(r, maxLate, (*wire.Reader).Uint),
 	}
 }
 
@@ -206,7 +209,7 @@ func (l *Log) used(s survey) (offsets wire.Bits) {
 }
 
 func (l *Log) report(s survey) *Report {
-	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn(), Used: l.used(s)}
+	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn(), Used: l.used(s), Late: l.late}
 	synced, doubtful := l.pledges.synced, l.doubtful()
 	archived := l.archived()
 	for i := range s.Count {

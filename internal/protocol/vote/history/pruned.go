@@ -33,5 +33,8 @@ func (l *Log) Pruned(slot uint64) bool {
 	return l.Archived(slot) && !l.Decided(slot) && !copying
 }
 
+// Minus returns the set less another.
+func (s Spans) Minus(other Spans) Spans { return s.minus(other) }
+
 // Skip returns the first number from n on that is not in the set.
 func (s Spans) Skip(n uint64) uint64 { return s.skip(n) }

@@ -165,6 +165,7 @@ func (l *Log) Keep(record *tally.Record, rival *tally.Motion) Result {
 	l.packSoon(record.Slot.Number / blockSlots)
 	l.indexRecord(record)
 	l.noteKept(record)
+	l.noteLate(record)
 	if record.Saved() {
 		l.leaveTrace(record.Slot.Number)
 	}
