@@ -1,7 +1,20 @@
 # KH10: an archiver refilled slowly, and reads took over 5 s after a machine failed
 
-State: open
+State: partly fixed
 
 Found by the outside check, with `qmesh-blackbox drawn --seed 206`. An archiver with an empty disk took over a minute to refill, and fell behind in its own rounds. Listings took over 20 s with archivers.
 
-The cause was not traced, and no fix was tried. Copying has been rewritten since ([FH1](FH1-moved-authority-leaves-its-history.md)), and was not timed again. The wide run with seed 2 in [the list of open bugs](../../e2e/open-bugs/list.toml) has archivers, and judges `readable`.
+**Causes,** found by reading and shown in the simulator. The outside run itself was not traced.
+
+| Cause | Fix | Simulated time, before and after |
+| --- | --- | --- |
+| An archiver took note of a mark only at its next turn, up to a minute after its start, and then copied anew | It does so when the mark comes | up to 46 s for one round, and under 3 s |
+| A refill left a dead path only after eight lost requests | After two if the keeper has answered before, and else after five | 41 s, and under 15 s |
+| A read of a pruned slot without an outcome waited 6 s for a dead archiver | It waits 4 s once another has answered | 6 s, and under 5 s |
+
+**Tests.** `history/refill_test.go`, `TestDeadArchiverHoldsUpNoReadForFiveSeconds`.
+
+**Cost.** If one archiver has lost a round and the other takes 4 to 6 s to answer, the slot reads `archived` where it read `saved`.
+
+**Left.** Seed 206 was run before these fixes on an overloaded machine, where 15 of 1,920 reads broke `readable` and most rounds failed too. That shows nothing, and it has not been run on a quiet one.
+A read that hears no quorum still takes 6 s to say `catching up`. The wide run with seed 2 in [the list of open bugs](../../e2e/open-bugs/list.toml) has archivers, and judges `readable`.

@@ -41,7 +41,17 @@ func (l *Log) archiveSoon() {
 			l.owe()
 		}
 		l.refill(l.archivedHere()) // Its disk may be new or old, and no voter may be left to show it a mark.
+		l.skipToMark()
 		l.env.After(time.Duration(l.env.Rand.Int64N(int64(l.step(followEvery)))), l.archive)
+	}
+}
+
+// skipToMark leaves to a refill the slots that a mark has passed while this host was no archiver, or before its disk was lost.
+func (l *Log) skipToMark() {
+	if from := l.archivedHere(); l.archives() && from < l.archivedBelow() {
+		l.refill(from)
+		l.setUnsettled(l.unsettled().With(l.marks.excepted.within(Span{from, endOfTime})...))
+		l.setState(rowArchived, l.archivedBelow())
 	}
 }
 
@@ -51,14 +61,9 @@ func (l *Log) archive() {
 		l.archiver.running = false
 		return
 	}
-	from := l.archivedHere()
-	if from < l.archivedBelow() { // It was no archiver meanwhile, or its disk is new.
-		l.refill(from)
-		l.setUnsettled(l.unsettled().With(l.marks.excepted.within(Span{from, endOfTime})...))
-		from = l.archivedBelow()
-		l.setState(rowArchived, from)
-	}
+	l.skipToMark()
 	l.resumeRefill()
+	from := l.archivedHere()
 	later := func() { l.retryUnsettled(func() { l.env.After(l.step(followEvery), l.archive) }) }
 	end := l.spec().SlotAt(l.env.Wall().Add(-l.spec().Deadline))
 	switch {

@@ -21,6 +21,8 @@ const (
 	maxLookups, surveyBurst = 64, 256
 	// lookupWait is how long a lookup waits for its next find.
 	lookupWait = 6 * time.Second
+	// archiverWait is how long it waits for the other archivers once one has answered.
+	archiverWait = 4 * time.Second
 	// overdueWait takes its place if all that is lacking is the outcome of rounds that this host holds as overdue.
 	overdueWait = time.Second
 	// hedgeAfter is how long one host may take over a page before another is asked too, and how long a survey may bring nothing.
@@ -95,11 +97,11 @@ type lookup struct {
 	untried []core.HostID
 	fetches map[core.HostID]int
 	// fetching counts the fetches under way. At hedgeAt another host is tried beside them.
-	fetching int
-	hedgeAt  time.Duration
-	due      bool
-	wait     time.Duration
-	timeout  core.Timer
+	fetching     int
+	hedgeAt      time.Duration
+	due, patient bool
+	wait         time.Duration
+	timeout      core.Timer
 }
 
 func (l *Log) newLookup(from uint64, count int) *lookup {
@@ -146,6 +148,12 @@ func (k *lookup) run(done func()) error {
 	k.env.After(wait, func() {
 		k.ask(false)
 		k.timeout = k.env.After(k.wait, k.finish)
+		if k.from < k.archivedBelow() {
+			k.env.After(archiverWait, func() {
+				k.patient = true
+				k.proceed()
+			})
+		}
 	})
 	return nil
 }
@@ -269,8 +277,9 @@ func (k *lookup) awaits(i int, heardQuorum bool) bool {
 	case k.enough != nil:
 		return !k.enough()
 	case k.Archived(k.from + uint64(i)):
-		// One archiver may have a new disk, so each is waited for.
-		return slices.ContainsFunc(archivers, func(host core.HostID) bool { return k.reports[host] == nil })
+		// One archiver may have a new disk, so the others get their time.
+		answered := len(slices.DeleteFunc(slices.Clone(archivers), func(host core.HostID) bool { return k.reports[host] == nil }))
+		return answered < len(archivers) && (answered == 0 || !k.patient)
 	}
 	return (k.results[i].Motion == nil || k.forArchive) && !k.mayBeOpen(i, k.began) && !k.vouched(i)
 }

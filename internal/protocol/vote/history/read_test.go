@@ -536,3 +536,16 @@ func TestReadAsksAgainForALostPageBeforeItGivesUp(t *testing.T) {
 	}
 	w.want(history.Saved, slot, 4)
 }
+
+func TestDeadArchiverHoldsUpNoReadForFiveSeconds(t *testing.T) {
+	w := newWorld(t, withArchivers())
+	old := w.save()
+	w.Run(5 * period)
+	w.save()
+	w.age()
+	w.Hosts[5].Crash()
+	began := w.Now()
+	if w.want(history.Archived, old+1, 1); w.Now()-began > 5*time.Second {
+		t.Errorf("the read took %v", w.Now()-began)
+	}
+}

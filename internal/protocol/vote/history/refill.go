@@ -111,7 +111,8 @@ func (l *Log) refillFrom(keeper core.HostID, r *Span, misses int) {
 	case r.Below <= r.From:
 		l.resumeRefill()
 	default:
-		l.copyPage(asking{to: keeper, blame: misses >= 2*maxMisses}, *r, pageStyle{}, func(p *page) {
+		blame := misses >= blameAfter || (misses > 0 && l.peer(keeper).answered)
+		l.copyPage(asking{to: keeper, blame: blame}, *r, pageStyle{}, func(p *page) {
 			if p == nil || p.unjudged {
 				l.env.After(backoff(misses), func() { l.refillFrom(keeper, r, misses+1) })
 				return
