@@ -19,7 +19,7 @@ In a pruned gap, only the next motion could say that there had been a round, and
 **Cost.** Cursors, marks and reports have a new list each, of up to about 320 bytes in a mark. Past 32 runs of unnamed rounds the oldest are joined, and a cursor that is older still can be told of a gap that held nothing.
 A liar that collects a mark can cause that too, as a lying opener always could.
 
-**Limits.** A follower that begins while its host hears no voter starts after the rounds that end meanwhile. Rounds that earlier releases pruned are in no list.
+**Limits.** A follower that begins while its host hears no voter starts after the rounds that end meanwhile, and a host looks only at its newest 256 open slots. Rounds that earlier releases pruned are in no list.
 
 **Options that were dropped.** To report every pruned gap that no quorum had called empty would give errors to followers that missed nothing, whenever rounds are pruned soon.
 To keep unnamed rounds on the voters would lose them with the disks, and tell a host that is no voter nothing.

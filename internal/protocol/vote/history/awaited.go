@@ -16,8 +16,9 @@ const maxAwaited = 64
 const maxLate = 16
 
 // ownAwaited returns this host's slots with a round that has no outcome and has not expired, newest first.
+// An opener that was long cut off holds thousands that have expired, and each poll asks, so it looks only at the newest.
 func (l *Log) ownAwaited() (slots []uint64) {
-	for slot := l.lastOpen(endOfTime); slot > 0 && len(slots) < maxAwaited; slot = l.lastOpen(slot) {
+	for slot, looked := l.lastOpen(endOfTime), 0; slot > 0 && len(slots) < maxAwaited && looked < 4*maxAwaited; slot, looked = l.lastOpen(slot), looked+1 {
 		if result, _ := l.Held(slot); l.env.Wall().Before(result.Expires) {
 			slots = append(slots, slot)
 		}
