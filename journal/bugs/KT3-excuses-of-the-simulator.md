@@ -21,6 +21,9 @@ Found by a model's reading of `sim/schedule` against the brief.
 
 The excuses that stay cost rounds, and never allow a wrong answer. Each stands for a bug with an expected failure of its own: KH2, KH3, KH4 and KH6.
 
+Of 19,154 fresh schedules under these checks, none gave a wrong answer or lost confirmed data. Eight missed progress: one by [PS2](PS2-tally-that-only-its-opener-holds.md), three by [PS3](PS3-message-sent-again-gets-a-gap.md),
+two by [PS4](PS4-queue-of-manifests-delays-rounds.md), and two by KH4, where a slot was ceded to an only voter that had restarted.
+
 **Test.** `TestNoScheduleBreaksAPromise`, and `.ci/check-planted`. Its plants `HEIRS_…` put FH1 to FH7 back, and the simulator finds each within 500 seeds.
 
 **Cost.** None.

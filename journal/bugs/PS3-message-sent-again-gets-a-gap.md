@@ -2,7 +2,7 @@
 
 State: open
 
-Found by the simulator, in 4 of about 55,000 schedules, once a lost disk no longer excused every gap ([KT3](KT3-excuses-of-the-simulator.md)). It was not tried on real hosts.
+Found by the simulator, in 5 of about 62,000 schedules, once a lost disk no longer excused every gap ([KT3](KT3-excuses-of-the-simulator.md)). It was not tried on real hosts.
 
 **How it showed.** The sender's host lost its disk. Its agent sent later messages, and then a numbered one again, with 12 hours to live. The receiver got a gap, and the sender `undeliverable`. Order held, and both ends were told.
 

@@ -2,7 +2,7 @@
 
 State: open
 
-Found by the simulator, in 4 of about 36,000 schedules. It was not tried on real hosts.
+Found by the simulator, in 5 of about 47,000 schedules. It was not tried on real hosts.
 
 **How it showed.** Two to four terms waited, and voters had restarted since their manifests came. 6 s after the last fault the opener was refused, or its round failed: "the electorate is handing over". No answer was wrong.
 
