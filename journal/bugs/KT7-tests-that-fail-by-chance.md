@@ -12,3 +12,6 @@ Its set-up had a second race, seen in 1 of 2 runs: the host got over one failure
 That is a new draw and no cure: the cause is [KL1](KL1-slow-steps.md), where three fixes were tried. The scenario is unchanged, and stays in `.ci/check-drawn`.
 
 **`link_of_24_kbit`** had failed for a fault that was then fixed. It was not looked into again.
+
+Two more failed once each in a full CI run. `name_servers_die` started a host again while the last process was still closing its store, and now waits for it.
+The console's test wanted a relay to be `ok` on a machine that stalled, where `suspect` is true too. It now wants `ok` of the host itself, and either of the relay.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -83,8 +84,13 @@ func TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive(t *
 	if proof := downloaded(t, page, mesh); len(proof.GetProofs()) != 1 {
 		t.Errorf("the download holds %d proofs", len(proof.GetProofs()))
 	}
+	clickHost(page, "a")
+	page.Await("#detail", "Host a: ok")
 	clickHost(page, "b")
-	page.Await("#detail", "Host b: ok")
+	page.Await("#detail", "Neighbours: a c")
+	if shown := page.MustElement("#detail").MustText(); !regexp.MustCompile(`Host b: (ok|suspect)`).MatchString(shown) { // A machine that stalls delays what b relays.
+		t.Errorf("the panel of a running host says %q", shown)
+	}
 	mesh.Stop("b")
 	page.Await("#detail", "Host b: down")
 	page.Await("#attention", "claimed 1 down: b")
