@@ -23,12 +23,32 @@ as to save, so rounds that were opened beside the closing failed, and had to be 
 | The first two rules | 180, 0 | 155, 13 | 134, 21 | 84, 47 | 38, 81 |
 | All three | 179, 0 | 174, 0 | 145, 23 | 112, 29 | 46, 67 |
 
-**Not shown.** The real `small-stall` could be run only on a busy machine, where 8 cores were too few before the pause: f74d572 saved no round there, and 703455c 54%. Real runs of the attack scenarios were short of CPU too: `every-proof` missed no owed round, `slow-links` 10 of 90, and `silent-relays` opened none. So the case stays an expected failure until an idle machine has run it.
+**Real hosts showed three more loops.** Their debug logs counted the calls in each period.
+
+| Loop | Fix | Test |
+| --- | --- | --- |
+| A closer's step took 3 s, so each turn added a rival. Closers made 50 to 120 calls a period for 35 s | An overloaded host gives a closer longer, and leaves turns out. They make about 20 | `TestSlowClosersOfAnOverloadedMeshGetFewRivals` |
+| Late messages started 200 to 350 flooded searches in the period after the stall | It waits up to 2 s before a search. Under 20 are left | `TestOverloadedHostSearchesOnlyForWhatStaysLost` |
+| All voters fetched and closed each round that was a little late, which made the next late | One that has committed waits up to 1 s for the record. A tree that keeps up gets its extra time under overload too | `TestOverloadedVotersAwaitARecordThatIsALittleLate`, `TestTreeThatKeepsUpGetsItsExtraTimeFromAnOverloadedCallerToo` |
+
+**Not shown.** `small-stall` has not kept every promise three times running. Its 8 cores were its own, but the machine's other 24 were full, and a calm round took from 0.6 to 1.9 s.
+These are all runs whose hosts had their disks in memory. A run with no pause, on the shared disk, saved 66 of 144.
+
+| Build | Saved of 160, and owed but missed after the warm-up |
+| --- | --- |
+| 703455c | 130, 1; 138, 0 |
+| The first fix of that table | 56, 55; 94, 19 |
+| The first two | 144, 0; 60, 52; and 58 of 104, 17 |
+| All three | 98, 18; 99, 20; 142, 0. Each also missed rounds in the warm-up, before any pause |
+
+So 703455c may still have more to spare. `slow-links` saved all 90 owed rounds in `play`, and 85 on real hosts. Real `every-proof` missed 60 of 91, with its cores full in every period. `silent-relays` was not run.
 
 **Tests.** `TestMeshWithLittleTimeToSpareComesBackAfterAStall` (51% without the fix), those of `gather/overload_test.go`, and `TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver`.
 They succeed the tests of overloaded callers and closers that went at 59c7d5e (KT6). `TestNoTimeoutOrFloodDependsOnLoad` held the rule that caused the fault. It now allows the overload's delay, and the same floods.
 
 **Cost.** An attack on the tree costs an overloaded opener up to 0.5 s more. A round after one that had no quorum pays one timeout again.
+On overloaded hosts a dead closer costs up to 3 s more, a dropped record 1 s, and a way round relays that drop messages 2 s.
 
 **Wrong guesses.** At first any step that met the deadline ended the floods. In 48 runs of `attacks-on-thin-links` 43 rounds then failed, and not 18. On a calm host only the ballots do so now, and 20 fail.
 Longer waits alone saved 126 of 200. Resting at the first overdue slot recovered on slower hosts still, but cost two more slots where time was ample, since closers wait for the present slot's round.
+We also made overloaded hosts wait longer for history's answers, and took that back: nearly all that timed out were from hosts that were down.

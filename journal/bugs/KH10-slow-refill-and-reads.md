@@ -16,5 +16,15 @@ Found by the outside check, with `qmesh-blackbox drawn --seed 206`. An archiver 
 
 **Cost.** If one archiver has lost a round and the other takes 4 to 6 s to answer, the slot reads `archived` where it read `saved`.
 
+**Two more causes** showed in the wide runs with seeds 1 and 2.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| An overloaded host asked one peer in 0.55 s for its history. With six authorities of 32 simulated voters it caught up in 54 s | Overload at most halves the pace, and it takes 9 s | `TestOverloadedVoterOfSeveralAuthoritiesCatchesUpInSeconds` |
+| An agent's listings and reads shared two turns, so an actuator's start held up its agent's reads | Each kind has two | `TestListingsThatWaitForTheMeshHoldUpNoReadOfOneSlot` |
+
+They cost this: after a blackout an overloaded host makes up to 10 requests a second, and not 2. One credential can have four of a host's 64 lookups, and not two.
+With the first, seed 2 replaced all eight disks, each within 40 s. It failed 27 of 5,241 reads, most of them on hosts with an actuator. No wide run has had the second yet.
+
 **Left.** Seed 206 was run before these fixes on an overloaded machine, where 15 of 1,920 reads broke `readable` and most rounds failed too. That shows nothing, and it has not been run on a quiet one.
 A read that hears no quorum still takes 6 s to say `catching up`. The wide run with seed 2 in [the list of open bugs](../../e2e/open-bugs/list.toml) has archivers, and judges `readable`.

@@ -1,9 +1,23 @@
 # KW4: an actuator missed an order in 6 of 10 wide outside runs
 
-State: open
+State: partly fixed
 
-- **Found by** the outside check.
-- **Likely causes,** all fixed: [FR1](FR1-no-order-while-a-handover-waits.md), [FG14](FG14-host-leaves-electorate.md) and [FG24](FG24-start-misses-an-order.md). None was shown to be this one's.
-- **Tried.** `qmesh-blackbox drawn` with seeds 201 to 204, two at a time on an overloaded machine. None of them ran to its end, so they show nothing.
-- **What is left.** Run seeds 201 to 210, one at a time, on a quiet machine.
-- **Seen again** after those fixes: seed 1 broke `orders-arrive` for 11 of 503 orders, on 8 cores that other work shared. That run is its expected failure.
+**Found by** the outside check. Seed 1 of `qmesh-blackbox drawn` missed 10 of 1,990 orders on 8 cores. Each had come within seconds of a restart of its actuator.
+
+| Cause | Fix | Case of `TestNoOldOrderPassesForANewOne` |
+| --- | --- | --- |
+| A held order asked the voters for 0.4 s at a time, and threw each slower answer away | The question runs beside the orders until it is answered | "…though the voters answer slowly" |
+| A stop during that question recorded the order as begun, so the next start held it as half done | It is recorded only if it will be handed over | "a stop during the question…" |
+| Outside the electorate, a read that waited for the mesh passed for a host that is down | Greetings say whether the host is up | "a host whose reads wait…" |
+| One unknown slot held an interrupted order until it expired | See [PC2](PC2-interrupted-order-never-comes-back.md) | |
+
+**Cost.** One more question at a time for each held order.
+
+**The disk.** The next run missed 129 of 1,380. Other work shared its disk, and each save of an actuator's state took 0.3 to 1.5 s. An order needs two, so orders expired in line.
+With its folder in memory, seed 1 missed none in 137 s, where it stopped for [KH10](KH10-slow-refill-and-reads.md). Seed 2 ran to its end, and missed 1 of 3,068.
+
+**Lost rounds.** Seed 1 saved 422 of 558 winnable rounds on the shared disk, and 119 of 124 in memory. Seed 2 saved 860 of 863 in memory. Seed 1 kept its 8 cores about 90% busy.
+Its calm rounds took 0.5 to 0.85 s, and about three times as long while six hosts copied their history, so close votes were late as in [KL1](KL1-slow-steps.md).
+
+**Still open.** The one order of seed 2 was closed late, and reached its host while the actuator was starting, just after a cut. The actuator never saw it. Most likely the walk back through
+the newest rounds stopped at one that the host lacked, and the listing waited for empty slots. A first listing of only what the host holds would cure that, and was not tried. Seeds 201 to 210 have not been run.

@@ -38,6 +38,23 @@ func (w *world) reconnect(side []core.HostID) {
 }
 
 // The acting host, 0, proposes at the start of each slot. The standby, 1, proposes a slot ahead, and the third opener never.
+func wantSavedAsItHeals(t *testing.T, side []core.HostID, slots int, before time.Duration) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	last := w.propose(0) + uint64(slots)
+	w.Run(period / 4)
+	w.Partition(side...)
+	w.After(time.Duration(slots)*period-period/4-before-10*time.Millisecond, func() { w.reconnect(side) })
+	for w.slot() < last {
+		w.proposeIn(1, w.slot()+1)
+		w.nextSlot()
+		w.proposeIn(0, w.slot())
+	}
+	w.Run(period - 10*time.Millisecond)
+	if first, second := w.known(0, last).State, w.known(1, last).State; first != round.Saved && second != round.Saved {
+		t.Errorf("at the deadline the openers say %v and %v", first, second)
+	}
+}
+
 func TestSlotThatBeginsAsAPartitionHealsIsSaved(t *testing.T) {
 	for _, side := range [][]core.HostID{{1}, {1, 4}, {1, 4, 5}, {0}, {0, 4}} {
 		for slots := 1; slots <= 3; slots++ {
@@ -45,22 +62,7 @@ func TestSlotThatBeginsAsAPartitionHealsIsSaved(t *testing.T) {
 				continue // Host 0 has no quorum and cannot know it yet, and the slot is host 1's by a claim that it cannot hear.
 			}
 			for _, before := range []time.Duration{0, 300 * time.Millisecond} {
-				t.Run(fmt.Sprint(side, slots, before), func(t *testing.T) {
-					w := worldWithOpeners(t, 0, 1, 2)
-					last := w.propose(0) + uint64(slots)
-					w.Run(period / 4)
-					w.Partition(side...)
-					w.After(time.Duration(slots)*period-period/4-before-10*time.Millisecond, func() { w.reconnect(side) })
-					for w.slot() < last {
-						w.proposeIn(1, w.slot()+1)
-						w.nextSlot()
-						w.proposeIn(0, w.slot())
-					}
-					w.Run(period - 10*time.Millisecond)
-					if first, second := w.known(0, last).State, w.known(1, last).State; first != round.Saved && second != round.Saved {
-						t.Errorf("at the deadline the openers say %v and %v", first, second)
-					}
-				})
+				t.Run(fmt.Sprint(side, slots, before), func(t *testing.T) { wantSavedAsItHeals(t, side, slots, before) })
 			}
 		}
 	}

@@ -224,3 +224,7 @@ func TestSavedSlotOutlastsTheRestoreOfEveryDisk(t *testing.T) {
 		t.Error("bug: it reads empty")
 	}
 }
+
+func TestSlotIsSavedThoughItsClaimWasMadeBehindAPartitionThatLeftNoQuorum(t *testing.T) {
+	wantSavedAsItHeals(t, []core.HostID{1, 4, 5}, 1, 0)
+}
