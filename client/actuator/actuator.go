@@ -115,8 +115,8 @@ type Actuator struct {
 	clock  *force.Clock
 	// hostClock holds the last time that the host gave, and when that came.
 	hostClock atomic.Pointer[[2]time.Time]
-	// found wakes Run when an order has been added to waiting, reread has the slots read, and wanted starts a survey.
-	found, reread, wanted chan struct{}
+	// found wakes Run when an order has been added to waiting, reread has the slots read, gap has the newest rounds walked, and wanted starts a survey.
+	found, reread, gap, wanted chan struct{}
 	// trusting is closed once there is a network.
 	trusting chan struct{}
 	// loading lets one goroutine at a time load manifests, and guards loaded. A change of network, refusal or the state's manifest takes mu as well.
@@ -188,7 +188,7 @@ func Open(config Config) (*Actuator, error) {
 	}
 	a := &Actuator{
 		config: config, state: s, trusting: make(chan struct{}), loading: make(chan struct{}, 1), catchingUp: make(chan struct{}, 1),
-		found: make(chan struct{}, 1), reread: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
+		found: make(chan struct{}, 1), reread: make(chan struct{}, 1), gap: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
 		waiting: map[uint64]*waiting{}, settled: map[uint64]time.Time{}, known: map[uint64]uint64{}, unjudged: map[uint64]unjudged{},
 		unused: map[uint64]time.Time{},
 	}

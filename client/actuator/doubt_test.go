@@ -227,6 +227,21 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				}
 			}
 		},
+		"a walk back that ran out of time goes on while the listing waits": func(t *testing.T, s *ticking) {
+			s.until(h.last)
+			s.stalls, s.readTakes, s.latest, s.listed = true, 300*time.Millisecond, h.newer, h.rounds
+			r := s.start()
+			for {
+				select {
+				case order := <-r.orders:
+					if r.answer <- nil; order.Slot == h.older.GetSlot() {
+						return
+					}
+				case <-time.After(time.Minute):
+					t.Fatal("the oldest order was missed")
+				}
+			}
+		},
 		"a start finds an order behind one that has expired, with no listing": func(_ *testing.T, s *ticking) {
 			s.until(h.brief)
 			time.Sleep(3 * time.Second)

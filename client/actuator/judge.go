@@ -206,6 +206,7 @@ func (a *Actuator) queue(outcomes []*verify.Outcome) {
 	for _, o := range outcomes {
 		if _, settled := a.settled[o.Previous]; !settled && o.Previous >= max(oldest, 1) {
 			signal(a.reread) // A round has passed unseen, as while the host was cut off.
+			signal(a.gap)
 		}
 	}
 	a.state.compact(a.clock.Own(), oldest)

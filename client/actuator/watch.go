@@ -35,17 +35,14 @@ func (a *Actuator) watch(ctx context.Context) error {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for _, task := range []func(context.Context){a.follow, a.keepUp, a.keepSurveying, a.judgeAgain, a.sweep, a.recall, a.keepBacklog} {
+	for _, task := range []func(context.Context){a.follow, a.fillGaps, a.keepUp, a.keepSurveying, a.judgeAgain, a.sweep, a.recall, a.keepBacklog} {
 		tasks.Go(func() { task(ctx) })
 	}
 	// The slots up to the one in which the stream was attached are owed to the reading, which goes on until all are settled.
 	for owed, wait := uint64(0), retryAfter; ctx.Err() == nil; {
 		if pause(ctx, wait, a.reread) {
-			var oldest uint64
-			oldest, owed = a.window()
-			brief, cancel := context.WithTimeout(ctx, retryAfter)
-			_ = a.readLatest(brief, oldest) // The listing will tell.
-			cancel()
+			_, owed = a.window()
+			a.walkBack(ctx)
 		}
 		began := time.Now()
 		whole := a.read(ctx, owed)
@@ -60,6 +57,23 @@ func (a *Actuator) watch(ctx context.Context) error {
 		signal(a.found)
 	}
 	return ctx.Err()
+}
+
+// walkBack takes the newest rounds that are not known yet, for a moment.
+func (a *Actuator) walkBack(ctx context.Context) {
+	oldest, _ := a.window()
+	brief, cancel := context.WithTimeout(ctx, retryAfter)
+	defer cancel()
+	_ = a.readLatest(brief, oldest) // The listing will tell.
+}
+
+// fillGaps goes on with that beside the reading of the slots, which can outlast an order.
+func (a *Actuator) fillGaps(ctx context.Context) {
+	for ; ctx.Err() == nil; pause(ctx, retryAfter, nil) {
+		if pause(ctx, rereadAfter, a.gap) {
+			a.walkBack(ctx)
+		}
+	}
 }
 
 // follow has the slots read whenever the host may have been away: only the first batch of a stream can be empty.

@@ -75,6 +75,8 @@ type script struct {
 	stalls bool
 	// readsStall does so to the read of one result, as on a host outside the electorate.
 	readsStall bool
+	// readTakes is how long the read of a named slot lasts.
+	readTakes time.Duration
 	// takes is how long each listing lasts.
 	takes time.Duration
 	// latest is the newest result that the host holds, if any.
@@ -150,6 +152,13 @@ func (s *script) Result(ctx context.Context, _ string, slot uint64) (result *cli
 	if s.readsStall {
 		<-ctx.Done()
 		return nil, ctx.Err()
+	}
+	if slot != 0 && s.readTakes > 0 {
+		select {
+		case <-time.After(s.readTakes):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	s.with(func() {
 		if result = s.listedIn(slot); slot == 0 {

@@ -10,8 +10,9 @@ State: partly fixed
 | A stop during that question recorded the order as begun, so the next start held it as half done | It is recorded only if it will be handed over | "a stop during the question…" |
 | Outside the electorate, a read that waited for the mesh passed for a host that is down | Greetings say whether the host is up | "a host whose reads wait…" |
 | One unknown slot held an interrupted order until it expired | See [PC2](PC2-interrupted-order-never-comes-back.md) | |
+| After a cut, the walk back through the newest rounds ran out of time, and went on only after the listing of all slots. This is inferred from the record's times | It goes on beside the listing | "a walk back that ran out of time…" |
 
-**Cost.** One more question at a time for each held order.
+**Cost.** One more question at a time for each held order, and more rounds verified while a listing waits.
 
 **The disk.** The next run missed 129 of 1,380. Other work shared its disk, and each save of an actuator's state took 0.3 to 1.5 s. An order needs two, so orders expired in line.
 With its folder in memory, seed 1 missed none in 137 s, where it stopped for [KH10](KH10-slow-refill-and-reads.md). Seed 2 ran to its end, and missed 1 of 3,068.
@@ -19,5 +20,4 @@ With its folder in memory, seed 1 missed none in 137 s, where it stopped for [KH
 **Lost rounds.** Seed 1 saved 422 of 558 winnable rounds on the shared disk, and 119 of 124 in memory. Seed 2 saved 860 of 863 in memory. Seed 1 kept its 8 cores about 90% busy.
 Its calm rounds took 0.5 to 0.85 s, and about three times as long while six hosts copied their history, so close votes were late as in [KL1](KL1-slow-steps.md).
 
-**Still open.** The one order of seed 2 was closed late, and reached its host while the actuator was starting, just after a cut. The actuator never saw it. Most likely the walk back through
-the newest rounds stopped at one that the host lacked, and the listing waited for empty slots. A first listing of only what the host holds would cure that, and was not tried. Seeds 201 to 210 have not been run.
+**Still open.** No wide run has had the last fix of the table, which is for that one order. Seeds 201 to 210 have not been run, and a slow disk under an actuator still costs orders.
