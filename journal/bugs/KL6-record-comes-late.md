@@ -10,3 +10,4 @@ Known from [outside-check.md](../outside-check.md). A voter that had committed a
 An opener to which floods bring no quorum now orders none in advance: see [FR2](FR2-no-recovery-after-a-stall.md), and `TestOpenerThatNoFloodCanHelpKeepsNoVoterFlooding`.
 
 **Still open.** Each of its rounds still lists the missing, and those that hear a list flood their replies.
+`TestVotersStopFloodingForAnOpenerThatNeverGetsAQuorum` shows it. An opener that left the lists out would lose its first round after a heal.

@@ -10,3 +10,4 @@ In `TestHostShortOfTimeTakesOnlySoMuchBulkOfOneNeighbourWhateverItsOrigins` it t
 **The 16 shares stay.** A link has a turn for each origin behind it, up to 16. A neighbour that makes origins up is convicted at the next hop, so it needs an accomplice behind it, which signs for them.
 One turn for each link was tried: the near sender then had 0.49 of a full link beside 7 far ones, where its share is 0.125, and `TestOriginsShareAFullLinkEquallyUpToABoundForOneNeighbour` failed.
 To tell true origins from false ones, each relay would have to check a signature of the origin on each packet.
+`TestNeighbourGetsNoMoreOfALinkByNamingMoreOrigins` shows the shares. Its origins are true ones, since the link sees no difference.

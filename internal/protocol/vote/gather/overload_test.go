@@ -62,8 +62,8 @@ func (n everyoneHears) Cast(course block.Course, port core.Port, class core.Clas
 	return n.Net.Cast(course, port, class, payload)
 }
 
-// Floods bring v1 past x, but v2 to v4 and f are down, so nothing can make a quorum.
-func TestOpenerThatNoFloodCanHelpKeepsNoVoterFlooding(t *testing.T) {
+// In newHopeless floods bring v1 past x, but v2 to v4 and f are down, so nothing can make a quorum. One round has shown that.
+func newHopeless() *poll {
 	p := newFork()
 	for _, host := range p.IDs("v2", "v3", "v4", "f") {
 		p.Hosts[host].Crash()
@@ -75,6 +75,11 @@ func TestOpenerThatNoFloodCanHelpKeepsNoVoterFlooding(t *testing.T) {
 		return 0
 	})
 	p.run()
+	return p
+}
+
+func TestOpenerThatNoFloodCanHelpKeepsNoVoterFlooding(t *testing.T) {
+	p := newHopeless()
 	ordered := floodsInAdvance(p.Host("a").Node.Env)
 	for range 3 {
 		p.run()
