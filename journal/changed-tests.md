@@ -50,6 +50,25 @@ A model that wrote none of these changes read every hunk that takes a line out o
 | The console's tests ask for ten minutes of validity; `TestMetricsAndReadiness…` convicts a host before it looks for the alerts' metrics | `Decide` now refuses an expired tally, and one metric exists only for a culprit |
 | `.ci/run` has lanes, and `.ci/check-planted` hunts side by side | Every step runs, some on fewer cores. Each plant still has 20,000 seeds |
 
+### The last fixes
+
+The same reader checked the tests that changed after that review.
+
+| Change | Verdict |
+| --- | --- |
+| The console's test takes `suspect` for a running relay | **A little looser,** and the old test was wrong: nothing promises that an honest relay is never suspected. `ok` is now asked of the host itself, and `down` still of the relay. No part of it asks for a neighbour's `ok` |
+| `TestPulseIsSentOnceInAnEventThoughItsAnswerIsLost` lost the case of a first pulse with no `confirm` | **Looser.** Its inputs are those of a plain coil whose command was lost, which f74d572's test wants repeated, and which is back. The case is an expected failure of [KW2](bugs/KW2-snapshot-repeats.md). A known pulse is a new case |
+| `TestRotatedKeyIsDeletedOnlyAfterItsTermHasEnded` needs a manifest's date before the key goes | Stricter: a step of the clock must not delete it. No case lets a whole day elapse instead |
+| `name_servers_die` waits for the old process before it starts the next | A race in its set-up. Its limits are the same |
+| The alerts' test awaits `QmeshHandoverWaits` one step later | It must still fire |
+| Three of the gateway's tests have f74d572's assertions again. `TestGatewayRestoresOnce…` wants one more alarm, and the bench's writer tells its standby of a pulse | The same commands are wanted |
+| A moved agent gets no repeat; 2,000 gaps are kept apart, not 20 | Stricter |
+| The expected failures of KS4, KW10 and KW12 are renamed, and KS4's also stops the neighbour | Each shows what is left of its bug. KS4's old case, and NA5's, are ordinary tests |
+| Several tests' bodies moved into helpers | The same assertions and limits |
+
+These were the reader's own, so nobody else has checked them. `TestVotersStoreStopsGrowing` now sets the memory of ids to 43,200 slots, as the code did. The plant `JOIN_GAPS_THAT_ARE_UNHEARD` follows its line.
+The reserve's set-up also waits for a full disk. The simulator draws moves back, so some seeds end otherwise.
+
 ## From db54d11 to f74d572
 
 Every hunk that takes a line out of a test, a checker, the intruder, a model or a CI script was read. No scenario lost a goal or changed its seed.
