@@ -122,10 +122,10 @@ func (s *Server) followKeyFile(ctx context.Context) {
 	}()
 }
 
-// synced waits until the store has the copy, or has failed to write it, which does not keep a credential alive. It is false if ctx ends first.
+// synced waits until the store and a neighbour have the copy, or have failed to take it, which does not keep a credential alive. It is false if ctx ends first.
 func (s *Server) synced(ctx context.Context) bool {
 	done, _ := await(ctx, s, func(n *node.Node, done func(bool, error)) {
-		n.Env.Disk.Sync(func(error) { done(true, nil) })
+		n.Env.Disk.Sync(func(error) { s.copies.AwaitCopy(func() { done(true, nil) }) })
 	})
 	return done
 }

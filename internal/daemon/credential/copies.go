@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -23,6 +24,8 @@ const (
 	repeatEvery = 30 * time.Second
 	// A neighbour can have this host write its copy keepBurst times at once, and then once a second.
 	keepBurst = 16
+	// copyWait is how long a replacement waits for a neighbour to hand it back.
+	copyWait = 3 * time.Second
 )
 
 // The first byte of a packet says whose the copy is.
@@ -37,13 +40,16 @@ type Copies struct {
 	book   *Book
 	learn  func(*Book)
 	writes pace.Allowances[core.HostID]
+	// returned is the last copy of the present book that a neighbour has handed back, and waiters wait for that.
+	returned []byte
+	waiters  []func()
 }
 
 // NewCopies takes over the port for credentials. It calls learn with a book that has replacements which the last to be shared lacks.
 func NewCopies(env *core.Env, learn func(*Book)) *Copies {
 	c := &Copies{env: env, learn: learn, writes: pace.Allowances[core.HostID]{}}
 	env.Ports[core.PortCredentials] = c.receive
-	env.LinkUp.Watch(c.tell)
+	env.LinkUp.Watch(func(neighbour core.HostID) { c.tell(neighbour) })
 	var repeat func()
 	repeat = func() {
 		c.tellAll()
@@ -65,22 +71,37 @@ func (c *Copies) Share(book *Book) {
 	c.tellAll()
 }
 
-func (c *Copies) tellAll() {
-	for _, host := range c.env.Manifest().Neighbours(c.env.Self) {
-		c.tell(host)
+// AwaitCopy calls done once a neighbour has the book on its disk. It does not wait if none is linked, or for over copyWait.
+func (c *Copies) AwaitCopy(done func()) {
+	if bytes.Equal(c.returned, c.book.copy()) || !c.tellAll() {
+		done()
+		return
 	}
+	once := sync.OnceFunc(done)
+	c.waiters = append(c.waiters, once)
+	c.env.After(copyWait, once)
 }
 
-func (c *Copies) tell(neighbour core.HostID) {
-	send := func(whose byte, copied []byte) {
-		if len(copied) > copyHeader && len(copied) < core.MaxPayload {
-			c.env.Net.Send(core.Path{c.env.Self, neighbour}, core.PortCredentials, core.ClassAudit, append([]byte{whose}, copied...))
-		}
+// tellAll reports whether this host's copy has left for some neighbour.
+func (c *Copies) tellAll() (sent bool) {
+	for _, host := range c.env.Manifest().Neighbours(c.env.Self) {
+		sent = c.tell(host) || sent
 	}
-	send(receiversCopy, c.env.Disk.Get(copiesTable, copyKey(neighbour)))
-	if c.book != nil {
-		send(sendersCopy, c.book.copy())
-	}
+	return sent
+}
+
+func (c *Copies) tell(neighbour core.HostID) bool {
+	c.handBack(neighbour)
+	return c.book != nil && c.send(neighbour, sendersCopy, c.book.copy())
+}
+
+func (c *Copies) handBack(neighbour core.HostID) {
+	c.send(neighbour, receiversCopy, c.env.Disk.Get(copiesTable, copyKey(neighbour)))
+}
+
+func (c *Copies) send(to core.HostID, whose byte, copied []byte) bool {
+	return len(copied) > copyHeader && len(copied) < core.MaxPayload &&
+		c.env.Net.Send(core.Path{c.env.Self, to}, core.PortCredentials, core.ClassAudit, append([]byte{whose}, copied...))
 }
 
 func (c *Copies) receive(p core.Packet) {
@@ -94,6 +115,12 @@ func (c *Copies) receive(p core.Packet) {
 		if book := c.book.withCopy(copied); book != nil {
 			c.learn(book)
 		}
+		if own := c.book.copy(); bytes.Equal(copied, own) {
+			for _, done := range c.waiters {
+				done()
+			}
+			c.returned, c.waiters = own, nil
+		}
 	}
 }
 
@@ -105,7 +132,11 @@ func (c *Copies) keep(neighbour core.HostID, copied []byte) {
 	}
 	if c.writes.Take(neighbour, c.env.Now(), time.Second, keepBurst) {
 		c.env.Disk.Put(copiesTable, copyKey(neighbour), slices.Clone(copied))
-		c.env.Disk.Sync(func(error) {}) // It comes again, and so does the next.
+		c.env.Disk.Sync(func(err error) {
+			if err == nil {
+				c.handBack(neighbour)
+			}
+		})
 	}
 }
 

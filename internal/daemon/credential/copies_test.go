@@ -3,8 +3,11 @@ package credential
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 func bookOf(seed byte, salts ...string) *Book {
@@ -34,5 +37,22 @@ func TestNeighbourCanNeitherForgeAReplacementNorUndoOne(t *testing.T) {
 	since := bookOf(1, "first", "made after the restore")
 	if got := since.withCopy(newest.copy()); got == nil || got.Operator() != since.Operator() {
 		t.Error("a replacement that was made after the restore does not stand")
+	}
+}
+
+func TestReplacementWaitsForALinkedNeighboursDisk(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b")})
+	mesh.Run(2 * time.Second)
+	a, b := mesh.Host("a"), mesh.Host("b")
+	b.Do(func(n *node.Node) { NewCopies(n.Env, func(*Book) {}).Share(bookOf(2)) })
+	book, kept := bookOf(1, "first"), []byte(nil)
+	a.Do(func(n *node.Node) {
+		copies := NewCopies(n.Env, func(*Book) {})
+		copies.Share(book)
+		copies.AwaitCopy(func() { kept = b.Disk.Copy().Get(copiesTable, copyKey(a.ID)) })
+	})
+	mesh.Run(copyWait / 2)
+	if !bytes.Equal(kept, book.copy()) {
+		t.Errorf("when the wait ended, the neighbour had %q", kept)
 	}
 }

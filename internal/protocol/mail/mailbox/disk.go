@@ -321,7 +321,7 @@ func (m *Mailbox) readStored(key, r *wire.Reader) (stream Stream, stored run, se
 		stored.life = r.Uint()
 		r.Fill(sender[:])
 	}
-	if r.Left() > 0 {
+	if stored.eraless = r.Left() == 0; !stored.eraless {
 		readClocks(r, &date.Date)
 	}
 	stored.id, stored.stored, stored.mayRepeat, stored.deadline, stored.date = id, true, true, deadline, date

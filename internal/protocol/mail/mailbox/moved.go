@@ -43,6 +43,11 @@ func (m *Mailbox) movedIn(agent AgentID) uint64 {
 	return (max(m.env.Chain.AgentSince(agent), 1) - 1) << eraShift
 }
 
+// leftBehind reports whether a run's sender has been on another host since, and may have sent later messages from there.
+func (m *Mailbox) leftBehind(r *outRun) bool {
+	return !r.stream.lane.left && !r.eraless && r.life < m.movedIn(r.stream.From)
+}
+
 // admitLeft leaves most of a pair's sessions to the host that its sender is on.
 func (m *Mailbox) admitLeft(from *peer, key Stream, last uint64) *inStream {
 	if lane := m.inLane(key.pair()); m.in.streams[key] == nil && lane.listed >= m.Limits.listRoom(lane)/2 {

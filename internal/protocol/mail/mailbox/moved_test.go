@@ -269,3 +269,23 @@ func TestPairThatWaitedForRoomTellsItsGapsAfterItsSenderMoves(t *testing.T) {
 	mesh.Run(20 * time.Second)
 	r.want(t, "gap", "close")
 }
+
+// The receiver's new host knows nothing of "close", so only the sender's can hold "open" back.
+func TestMessageThatASenderLeftBehindIsAGapThoughItComesBack(t *testing.T) {
+	mesh, a, b, c := leaveQueued(t)
+	b.Crash()
+	move(t, mesh, here, a)
+	mustPost(t, a, fromThere(2), 1, "close")
+	first := read(mesh, a, here)
+	mesh.Run(10 * time.Second)
+	first.want(t, "close?")
+	move(t, mesh, there, b)
+	move(t, mesh, here, c)
+	b.Start()
+	c.Start()
+	mesh.Run(3 * time.Second)
+	mustPost(t, b, fromThere(3), 1, "last")
+	r := read(mesh, c, here)
+	mesh.Run(20 * time.Second)
+	r.want(t, "gap", "last")
+}

@@ -185,7 +185,7 @@ func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 	if r.done && r.blank == 0 {
 		return
 	}
-	if record.deadline <= now {
+	if record.deadline <= now || p.m.leftBehind(r) {
 		record.makeBlank()
 	}
 	r.mayRepeat = r.mayRepeat || r.sentTo != 0 && r.sentTo != p.channel.Life()

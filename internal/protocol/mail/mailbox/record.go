@@ -93,6 +93,8 @@ type run struct {
 	prompt, lone bool
 	// mayRepeat says that its receiver may have had it before.
 	mayRepeat bool
+	// eraless is for a row of format version 1 or 2, whose life tells nothing of moves.
+	eraless bool
 	// date is set only for a run from the disk, until its deadline is sure.
 	date *dated
 }
