@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 259, 213 are fixed, 31 partly fixed and 15 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 262, 216 are fixed, 33 partly fixed and 13 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -170,7 +170,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [KW1](KW1-state-without-stamp.md) | A state folder that was restored without its stamp repeated an order | fixed |
 | [KW2](KW2-snapshot-repeats.md) | Orders ran again after a snapshot was restored or the state was lost | **partly fixed** |
 | [KW3](KW3-merged-records.md) | Merged records and a lost host gave wrong marks | fixed |
-| [KW4](KW4-order-missed-in-wide-runs.md) | An actuator missed an order in 6 of 10 wide outside runs | **open** |
+| [KW4](KW4-order-missed-in-wide-runs.md) | An actuator missed an order in 6 of 10 wide outside runs | **partly fixed** |
 | [KW5](KW5-unwritten-message-given-up.md) | A message with 12 h to live ended `undeliverable` within 4 s | fixed |
 | [KW6](KW6-clocks-at-a-restart.md) | Wrong clocks at a restart made a message late, or ended it early | **partly fixed** |
 | [KW7](KW7-restart-undoes-confirms.md) | A restart of the receiver's host made consumed messages `undeliverable` | fixed |
@@ -215,7 +215,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [KH7](KH7-large-voter-never-recovers.md) | Pruning stalled although every voter was shown the archive | fixed |
 | [KH8](KH8-loop-of-pages.md) | A loop among the store's pages could end the process at every start | fixed |
 | [KH9](KH9-collapse-with-too-little-cpu.md) | With too little CPU the mesh collapses | **partly fixed** |
-| [KH10](KH10-slow-refill-and-reads.md) | An archiver refilled slowly, and reads took over 5 s after a machine failed | **open** |
+| [KH10](KH10-slow-refill-and-reads.md) | An archiver refilled slowly, and reads took over 5 s after a machine failed | **partly fixed** |
 | [KH11](KH11-seen-once-and-never-traced.md) | Three failures that were each seen once | **open** |
 
 ## Known before: rounds and messages that come late or never
@@ -296,12 +296,15 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NR3](NR3-archive-on-the-opener-stops.md) | `archive` on a round's opener never goes past a slot that cannot close | fixed |
 | [PA1](PA1-queued-term-takes-over-and-cannot-vote.md) | A working term handed over to a queued one whose voters gave no votes | fixed |
 | [PA2](PA2-order-loses-force-in-a-queue.md) | An order lost its force when a queued term began and another still waited | fixed |
+| [PA3](PA3-steady-follower-misses-a-pruned-failure.md) | A follower that never stopped polling missed a pruned failure, with no `data_loss` | fixed |
+| [PA4](PA4-pruned-tally-reads-archived.md) | A pruned tally read `archived`, though an archiver had said that it held it | fixed |
 | [PB1](PB1-new-host-spreads-a-refused-manifest.md) | A new host spread a manifest that every running host had refused | **partly fixed** |
 | [PB2](PB2-archive-stops-at-a-middle-term.md) | After old voters were retired, `archive` stopped for good at an empty slot of a later term | fixed |
 | [PB3](PB3-rollback-forgets.md) | Rolling an upgrade back forgets the tallies that were saved since | **open** |
 | [PB4](PB4-former-archivers-are-retired-too-soon.md) | `publish` retired former archivers that held the only copies | fixed |
 | [PB5](PB5-returning-authority-spoils-its-archive.md) | The first tallies of an authority that came back could not be judged later | fixed |
 | [PB6](PB6-large-first-manifest-bars-listing.md) | A full-size network that version 1 set up could not list its archive | fixed |
+| [PB7](PB7-new-archiver-copies-for-good.md) | A voter that was named an archiver while it copied said "still copying history" for good | fixed |
 | [PC1](PC1-cut-off-gateway-sends-an-old-close.md) | A gateway that was cut off closed a breaker 12 s after a newer "open" was saved | fixed |
 | [PC2](PC2-interrupted-order-never-comes-back.md) | An interrupted shed never came back, though a quorum saved rounds | fixed |
 | [PC3](PC3-python-example-drops-an-order.md) | The Python example dropped an order that was saved while a handover waited | fixed |
