@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 262, 216 are fixed, 33 partly fixed and 13 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 264, 218 are fixed, 33 partly fixed and 13 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -323,6 +323,8 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [PD4](PD4-waiting-handover-pages-nobody.md) | Without a gateway, a handover that waited paged nobody | fixed |
 | [PE1](PE1-message-lost-in-two-retirements.md) | An acknowledged message was lost with no gap when two running hosts were retired in turn | fixed |
 | [PE3](PE3-left-branch-frees-a-cheat.md) | Leaving a branch freed a cheat that had been proved on it | fixed |
+| [PE4](PE4-replace-ends-before-the-copy.md) | `credential --replace` ended before any neighbour had the copy | fixed |
+| [PE5](PE5-sender-moved-back-sends-an-old-message.md) | A sender that was moved back sent an old message after a later one | fixed |
 | [PF1](PF1-restart-with-a-voter-down-bars-restores.md) | With one voter down, another's restart held every restore back | fixed |
 | [PF2](PF2-waiting-handover-holds-restores.md) | While a handover waited, gateways held every restore back | fixed |
 | [PF3](PF3-close-sent-three-times.md) | A close was sent three times onto a fault | fixed |
