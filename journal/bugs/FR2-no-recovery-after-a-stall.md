@@ -32,7 +32,7 @@ as to save, so rounds that were opened beside the closing failed, and had to be 
 | All voters fetched and closed each round that was a little late, which made the next late | One that has committed waits up to 1 s for the record. A tree that keeps up gets its extra time under overload too | `TestOverloadedVotersAwaitARecordThatIsALittleLate`, `TestTreeThatKeepsUpGetsItsExtraTimeFromAnOverloadedCallerToo` |
 
 **Not shown.** `small-stall` has not kept every promise three times running. Its 8 cores were its own, but the machine's other 24 were full, and a calm round took from 0.6 to 1.9 s.
-These are all runs whose hosts had their disks in memory. A run with no pause, on the shared disk, saved 66 of 144.
+In the runs of this table the hosts had their disks in memory. A run with no pause, on the shared disk, saved 66 of 144.
 
 | Build | Saved of 160, and owed but missed after the warm-up |
 | --- | --- |
@@ -41,7 +41,14 @@ These are all runs whose hosts had their disks in memory. A run with no pause, o
 | The first two | 144, 0; 60, 52; and 58 of 104, 17 |
 | All three | 98, 18; 99, 20; 142, 0. Each also missed rounds in the warm-up, before any pause |
 
-So 703455c may still have more to spare. `slow-links` saved all 90 owed rounds in `play`, and 85 on real hosts. Real `every-proof` missed 60 of 91, with its cores full in every period. `silent-relays` was not run.
+Three more runs, at 50856c55 with disks on the shared drive, saved 51, 77 and 87, and missed 52, 44 and 34. So 703455c may still have more to spare.
+
+| Scenario, at 50856c55 on 12 cores | Result |
+| --- | --- |
+| `slow-links` | It kept every promise. An earlier build on 8 cores missed 5 of 90 owed rounds |
+| `every-proof` | One run kept every promise. The other missed a round of the warm-up, and gave up 94 owed messages of one flow. An earlier build on 8 cores missed 60 of 91 owed rounds |
+| `every-proof`, without the wait before a search | Neither of two runs gave up an owed message, and one missed 8 rounds of the warm-up. That is too few runs to blame the wait, or to clear it |
+| `silent-relays` | Its 300 hosts filled the cores, and saved no round |
 
 **Tests.** `TestMeshWithLittleTimeToSpareComesBackAfterAStall` (51% without the fix), those of `gather/overload_test.go`, and `TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver`.
 They succeed the tests of overloaded callers and closers that went at 59c7d5e (KT6). `TestNoTimeoutOrFloodDependsOnLoad` held the rule that caused the fault. It now allows the overload's delay, and the same floods.
