@@ -10,3 +10,7 @@ Known from the threat model. The host was cut off or backed up while the handove
 save the round, since the old term votes until the handover. A host that never got the manifest is in the same place. Rotating or revoking the hosts that leave ends it for all that get that manifest.
 
 **Cost.** See FR1.
+
+**An independent reading** of the rule found that rotated and revoked keys get no order through. An actuator that has the new manifest does obey a former quorum whose keys stay, if its own host hides the handover's end. Version 3 refused that.
+Wanting a third of the newest voters among the committers would end it, and with it the orders of most moves that wait. That was not tried.
+The reading also suspects that a stolen, rotated key can still add a ballot during a wait. That was not shown.
