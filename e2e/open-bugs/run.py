@@ -69,7 +69,7 @@ def run_once(test: Test, cores: list[int]) -> tuple[str, str]:
             os.killpg(process.pid, signal.SIGKILL)
         status = process.wait()
         output.seek(0)
-        lines = [line[:240] for line in output.read().decode(errors="replace").splitlines()]
+        lines = output.read().decode(errors="replace").splitlines()
     for at, line in enumerate(lines):
         if re.search(test.never, line):
             return "shows another bug", "\n".join(lines[at : at + 20])
@@ -91,7 +91,8 @@ def check(test: Test, cores: Cores) -> bool:
             began = time.monotonic()
             verdict, evidence = run_once(test, taken)
             head = f"{test.bug} {verdict} ({time.monotonic() - began:.0f} s): {test.command}"
-            print("\n    ".join([head, *evidence.splitlines()]) + "\n", end="", flush=True)
+            shown = [line[:240] for line in evidence.splitlines()]
+            print("\n    ".join([head, *shown]) + "\n", end="", flush=True)
             if verdict == "shows" or (verdict == "passes" and test.race):
                 return True
             if verdict == "shows another bug":

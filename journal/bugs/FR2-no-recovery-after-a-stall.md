@@ -31,7 +31,7 @@ as to save, so rounds that were opened beside the closing failed, and had to be 
 | Late messages started 200 to 350 flooded searches in the period after the stall | It waits up to 2 s before a search. Under 20 are left | `TestOverloadedHostSearchesOnlyForWhatStaysLost` |
 | All voters fetched and closed each round that was a little late, which made the next late | One that has committed waits up to 1 s for the record. A tree that keeps up gets its extra time under overload too | `TestOverloadedVotersAwaitARecordThatIsALittleLate`, `TestTreeThatKeepsUpGetsItsExtraTimeFromAnOverloadedCallerToo` |
 
-**Not shown.** `small-stall` has not kept every promise three times running. Its 8 cores were its own, but the machine's other 24 were full, and a calm round took from 0.6 to 1.9 s.
+**Not shown.** On a busy machine `small-stall` has not kept every promise three times running. Its 8 cores were its own, but the machine's other 24 were full, and a calm round took from 0.6 to 1.9 s.
 In the runs of this table the hosts had their disks in memory. A run with no pause, on the shared disk, saved 66 of 144.
 
 | Build | Saved of 160, and owed but missed after the warm-up |
@@ -49,6 +49,8 @@ Three more runs, at 50856c55 with disks on the shared drive, saved 51, 77 and 87
 | `every-proof` | One run kept every promise. The other missed a round of the warm-up, and gave up 94 owed messages of one flow. An earlier build on 8 cores missed 60 of 91 owed rounds |
 | `every-proof`, without the wait before a search | Neither of two runs gave up an owed message, and one missed 8 rounds of the warm-up. That is too few runs to blame the wait, or to clear it |
 | `silent-relays` | Its 300 hosts filled the cores, and saved no round |
+
+**On an idle machine,** held to 8 cores and in turn with f74d572, 2e5bea3 kept every promise of `small-stall` three times running, and saved 143, 143 and 144 of 160. f74d572 saved 50, 34 and 144. The failures above were on a machine that other work shared.
 
 **Tests.** `TestMeshWithLittleTimeToSpareComesBackAfterAStall` (51% without the fix), those of `gather/overload_test.go`, and `TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver`.
 They succeed the tests of overloaded callers and closers that went at 59c7d5e (KT6). `TestNoTimeoutOrFloodDependsOnLoad` held the rule that caused the fault. It now allows the overload's delay, and the same floods.
