@@ -7,7 +7,7 @@ import (
 
 // Remember is for a caller that stores what Begun returns before it acts, and gives that back here each time that it opens the network.
 // Outcome then also takes the tallies of a term that votes on while its handover waits, if their quorum's keys have not been
-// replaced or revoked. Such a caller must keep asking for manifests and boundaries, and should raise an alarm while Waiting lasts.
+// replaced or revoked, and it holds a third of the newest electorate. Such a caller must keep asking for manifests and boundaries, and should raise an alarm while Waiting lasts.
 func (n *Network) Remember(authority string, begun uint64) {
 	if id, ok := n.chain.Latest().AuthorityByName(authority); ok {
 		n.noteBegun(id, begun)
@@ -63,6 +63,6 @@ func (n *Network) goesOn(record *tally.Record) bool {
 	if learned, ok := n.learned.Load(record.Slot.Authority); ok {
 		b = learned.(*tally.Boundaries)
 	}
-	_, goesOn := b.GoesOn(n.chain, record, begun)
-	return goesOn
+	word, goesOn := b.GoesOn(n.chain, record, begun)
+	return goesOn && word.Stands(n.chain)
 }

@@ -160,7 +160,7 @@ func (a *Actuator) noteTerm(network *verify.Network) error {
 }
 
 // HandoverWaits returns for how long the authority's newest term has not been seen to begin, or 0. The old electorate's orders
-// count meanwhile, and so would those of a thief who had a quorum of its keys and this host. So raise an alarm if it lasts.
+// count meanwhile only if enough of its voters stay. So raise an alarm if it lasts.
 func (a *Actuator) HandoverWaits() time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -4,13 +4,17 @@ State: partly fixed
 
 Known from the threat model. The host was cut off or backed up while the handover waited, and an intruder then held a quorum of the old voters.
 
-**Fix.** A tally whose quorum needs a replaced or revoked key is never plain `saved` until boundaries cover it: see [FR1](FR1-no-order-while-a-handover-waits.md). `TestReplacedKeysMakeNoOrderWhileAHandoverWaits` shows it.
+**Fix.** Until boundaries cover it, a replaced term's tally is `unconfirmed`, and no order, unless its word stands: a quorum committed with keys that are still trusted, and holds a third of the newest electorate.
+So a thief of the former voters gets nothing by himself, whether their keys were replaced or not, and whatever his own host hides.
 
-**What has no fix.** If the intruder holds a quorum's *present* keys, and the host hears no honest voter of the new term, it gets the same bytes as in a true wait. There it must
-save the round, since the old term votes until the handover. A host that never got the manifest is in the same place. Rotating or revoking the hosts that leave ends it for all that get that manifest.
+**Tests.** `TestReplacedKeysMakeNoOrderWhileAHandoverWaits` and `TestFormerQuorumMakesNoOrderWhereTheHandoverIsNotSeen`.
 
-**Cost.** See FR1.
+**Cost.** A move that keeps under a third of the new electorate gives no orders while it waits, as in version 3. It pages.
 
-**An independent reading** of the rule found that rotated and revoked keys get no order through. An actuator that has the new manifest does obey a former quorum whose keys stay, if its own host hides the handover's end. Version 3 refused that.
-Wanting a third of the newest voters among the committers would end it, and with it the orders of most moves that wait. That was not tried.
-The reading also suspects that a stolen, rotated key can still add a ballot during a wait. That was not shown.
+**Failed attempt.** The first rule of [FR1](FR1-no-order-while-a-handover-waits.md) wanted only the trusted keys. An independent reading found that an actuator with the new manifest then obeyed a former quorum whose
+keys had stayed, if its host hid the handover's end. Version 3 refused that.
+
+**Wrong guess.** That reading also suspected that the thief of a rotated key can add a ballot during a wait. Replies travel under the present key, so he needs the opener too, and is then one of the old term's liars.
+
+**What has no fix.** Honest voters of both terms, who are cut off from the handover, see just what they would in a true wait, and commit to the thief's round. With liars they can make up that third.
+Only a quorum of the new voters could tell, and its absence is why the handover waits. Rotating or revoking the hosts that leave ends it for all that get that manifest.

@@ -6,7 +6,7 @@ Found by a model-run check of clients' records under changing manifests. Hosts c
 
 **Cause.** The rule of [FR1](FR1-no-order-while-a-handover-waits.md) took a waiting term's records, and not its boundaries.
 
-**Fix.** Both count on the same terms: a quorum has signed with keys that are still trusted, and no later term has been seen to begin. Such boundaries can vouch for a record, and never refuse one.
+**Fix.** Both count on the same terms: a quorum has signed with keys that are still trusted, it holds a third of the newest electorate, and no later term has been seen to begin. Such boundaries can vouch for a record, and never refuse one.
 
 **Test.** `TestOrderStaysInForceWhenAQueuedTermBeginsAndAnotherWaits`.
 

@@ -149,7 +149,7 @@ func (v authorityView) addOwnPart(own round.Status) {
 		v.concern("host %s has left this host's ballot out of %d tallies that it could have changed", v.node.Env.Manifest().Hosts[left.Opener].Name, left.Rounds)
 	}
 	if own.Unconfirmed {
-		v.stop("no actuator may act on its tallies until the handover ends, since too many of the old electorate's keys have been replaced")
+		v.stop("no actuator may act on its tallies until the handover ends, since too few of the old voters keep their keys and stay in the new electorate")
 	}
 	if own.HandingOver {
 		v.concern("a new electorate waits for the old one to hand over")

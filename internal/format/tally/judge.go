@@ -101,7 +101,7 @@ type Word struct {
 }
 
 // GoesOn reports whether a term that votes on while its handover waits vouches for a verified record: as its own, or by its boundaries, if b is
-// those. It returns that word. begun is the newest term that the caller has ever seen begin. A caller that could forget that must not ask:
+// those. It returns that word, which is ground to act only if it Stands. begun is the newest term that the caller has ever seen begin. A caller that could forget that must not ask:
 // a former quorum's thief would have a say again.
 func (b *Boundaries) GoesOn(chain *manifest.Chain, r *Record, begun uint64) (Word, bool) {
 	word := Word{r.Slot, r.Committed.Members}
@@ -120,6 +120,24 @@ func (r *Record) trusted(chain *manifest.Chain) bool {
 func (w Word) trusted(chain *manifest.Chain) bool {
 	a, err := Of(chain, w.Slot)
 	return err == nil && a.IsQuorum(a.Trusted(chain, w.Members))
+}
+
+// Stands reports whether a replaced term's word is more than a thief of its keys could give alone: a quorum
+// gave it with keys that are still trusted, and an honest voter of the newest term is among them.
+func (w Word) Stands(chain *manifest.Chain) bool {
+	own, err := Of(chain, w.Slot)
+	newest, newestErr := Of(chain, Slot{Authority: w.Slot.Authority, Term: chain.Latest().Authorities[w.Slot.Authority].Term})
+	if err != nil || newestErr != nil {
+		return false
+	}
+	trusted := own.Trusted(chain, w.Members)
+	var staying wire.Bits
+	for at := range trusted.All() {
+		if member, votes := newest.Member(own.Members[at].Host); votes {
+			staying.Add(member)
+		}
+	}
+	return own.IsQuorum(trusted) && newest.holdsThird(staying)
 }
 
 // Trusted returns those of some members whose keys in this term the newest manifest still trusts.

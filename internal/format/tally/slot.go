@@ -123,9 +123,14 @@ func (a Agreement) IsQuorum(members wire.Bits) bool {
 }
 
 // IncludesHonest reports whether a set of members is too large for all of them to be faulty.
+// Where there are two members or more, it is never one alone.
 func (a Agreement) IncludesHonest(members wire.Bits) bool {
-	return members.Within(len(a.Members)) && members.Count() >= min(2, len(a.Members)) &&
-		3*members.Count() >= len(a.Members) && 3*a.Agents(members) >= len(a.Voters)
+	return members.Count() >= min(2, len(a.Members)) && a.holdsThird(members)
+}
+
+// holdsThird reports whether a set of members is a third by both counts, which is more than a sound electorate has faulty.
+func (a Agreement) holdsThird(members wire.Bits) bool {
+	return members.Within(len(a.Members)) && 3*members.Count() >= len(a.Members) && 3*a.Agents(members) >= len(a.Voters)
 }
 
 // Holds reports whether key is the one that host has in this term.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -45,7 +44,7 @@ func (t *terms) admits(record *tally.Record) error {
 	if a != nil && a.slots[number] != nil && a.slots[number].witnessed(record) {
 		return nil
 	}
-	if word, ok := t.goesOn(record); ok && (t.vouchedByNewest(word) || (a != nil && a.takesPartIn(word.Slot))) {
+	if word, ok := t.goesOn(record); ok && (word.Stands(t.env.Chain) || (a != nil && a.takesPartIn(word.Slot))) {
 		return nil
 	}
 	return err
@@ -53,22 +52,6 @@ func (t *terms) admits(record *tally.Record) error {
 
 func (t *terms) goesOn(record *tally.Record) (tally.Word, bool) {
 	return t.certified.GoesOn(t.env.Chain, record, t.certified.Last().Term)
-}
-
-// vouchedByNewest reports whether an honest voter of the newest term has given a word, under the key that it has there.
-func (t *terms) vouchedByNewest(word tally.Word) bool {
-	own, err := tally.Of(t.env.Chain, word.Slot)
-	newest, newestErr := t.Log(t.id).Newest()
-	if err != nil || newestErr != nil {
-		return false
-	}
-	var members wire.Bits
-	for at := range own.Trusted(t.env.Chain, word.Members).All() {
-		if member, votes := newest.Member(own.Members[at].Host); votes {
-			members.Add(member)
-		}
-	}
-	return newest.IncludesHonest(members)
 }
 
 // takesPartIn reports whether this host votes or opens in a slot's term, and would still follow a round there.
@@ -85,8 +68,8 @@ func (s *Service) Confirmed(record *tally.Record) bool {
 	if !errors.Is(err, tally.ErrNoBoundary) {
 		return err == nil
 	}
-	_, goesOn := t.goesOn(record)
-	return goesOn
+	word, goesOn := t.goesOn(record)
+	return goesOn && word.Stands(s.env.Chain)
 }
 
 // Evidence returns a record as programs get it: with all that a verifier needs besides the manifests.

@@ -68,19 +68,20 @@ func TestEmptiedVoterSignsNoStopBeforeATallyWhoseHolderIsSilent(t *testing.T) {
 	}
 }
 
-// Host 3 is cut off with the manifest. Hosts 0 to 2 hand over, and their keys, which no manifest has replaced, are then stolen.
-func TestCutOffVoterCallsNoRoundOfAFormerQuorumSaved(t *testing.T) {
-	w := twoElectorates(t)
-	w.publish(3, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
-	w.tap = func(host core.HostID, call *round.Call) bool { return host != 3 || call.Kind <= round.CallOverdue }
-	ports := &w.Hosts[3].Node.Env.Ports
-	ports[core.PortRound], ports[core.PortHistory] = func(core.Packet) {}, func(core.Packet) {}
-	w.Run(5 * period)
-	forged := w.thief().record(w.slot())
-	w.tell(0, round.OutcomeCall(forged), 3)
-	w.Run(period / 4)
-	if w.known(3, forged.Slot.Number).State == round.Saved && w.Hosts[3].Node.Rounds.Confirmed(forged) {
-		t.Error("bug: it calls the round saved")
+// Hosts 2 and 3 stay in the electorate. Host 3 has not heard that the handover ended, and commits to the round of a thief who holds hosts 0 to 2.
+func TestCutOffVoterThatStaysHelpsNoFormerQuorumToAnOrder(t *testing.T) {
+	w := handedOverWithoutHost3(t, 2, 3, 4, 5)
+	r, th := w.rogue(), w.thief()
+	th.envs[0] = r.env
+	forged := th.recordValidFor(r.Slot.Number, period)
+	shares := r.commitments(&forged.Lock, 3)
+	for _, env := range th.envs {
+		shares = append(shares, r.NewSignedShare(env.Signer, r.CommitDigest(&forged.Lock)))
+		shares[len(shares)-1].Sign(env.Sign)
+	}
+	forged.Committed = sure(r.AddSignedShares(shares))
+	if w.Hosts[3].Node.Rounds.Confirmed(forged) {
+		t.Error("bug: its actuators obey")
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-// queued has hosts 0 to 3 vote in the first term. A term for the given voters waits, and then one for hosts 8 and 9, which are down.
-func queued(t *testing.T, suite keys.Suite, absent func(*world), second ...manifest.AgentID) *world {
+// queued has hosts 0 to 3 vote in the first term. A term for the given voters waits, and then one for the third voters. Hosts 8 and 9 are down.
+func queued(t *testing.T, suite keys.Suite, absent func(*world), second, third []manifest.AgentID) *world {
 	body := sim.Layout(complete(10))
 	a := &body.Authorities[0]
 	a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{0}, nil
@@ -21,7 +21,7 @@ func queued(t *testing.T, suite keys.Suite, absent func(*world), second ...manif
 	w.Hosts[8].Crash()
 	w.Hosts[9].Crash()
 	absent(w)
-	for _, voters := range [][]manifest.AgentID{second, {8, 9}} {
+	for _, voters := range [][]manifest.AgentID{second, third} {
 		chain := w.publish(0, func(b *manifest.Body) { b.Authorities[0].Voters = voters })
 		for _, h := range w.Hosts[4:8] {
 			if h.Node != nil {
@@ -37,7 +37,7 @@ func TestNoTermIsStoppedForOneThatCanOnlyWait(t *testing.T) {
 	w := queued(t, sim.Cheap, func(w *world) {
 		w.Hosts[4].Crash()
 		w.Hosts[5].Crash()
-	}, 0, 1, 4, 5)
+	}, []manifest.AgentID{0, 1, 4, 5}, []manifest.AgentID{8, 9})
 	for _, step := range []struct {
 		started []int
 		term    uint64
@@ -54,7 +54,7 @@ func TestNoTermIsStoppedForOneThatCanOnlyWait(t *testing.T) {
 }
 
 func TestOrderStaysInForceWhenAQueuedTermBeginsAndAnotherWaits(t *testing.T) {
-	w := queued(t, keys.Standard, func(w *world) { w.Partition(4, 5, 6, 7) }, 4, 5, 6, 7)
+	w := queued(t, keys.Standard, func(w *world) { w.Partition(4, 5, 6, 7) }, []manifest.AgentID{4, 5, 6, 7}, []manifest.AgentID{4, 5, 8, 9})
 	q := question("shed")
 	q.ValidFor = 10 * time.Minute
 	w.nextSlot()

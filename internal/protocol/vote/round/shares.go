@@ -43,11 +43,17 @@ func (from caller) certify(c *Call, digest keys.Hash, onReport func(int, *Report
 	return collected
 }
 
-// preferTrusted waits a little for a quorum whose keys no manifest has replaced, if there is one.
-// While a handover waits, an actuator takes no other.
+// preferTrusted waits a little for a quorum whose word stands, since an actuator takes no other while a handover waits.
+// If there is none, it waits for one whose keys no manifest has replaced, which the other hosts of the term can read.
 func (c *signedShares) preferTrusted() {
-	trusted := func(members wire.Bits) bool { return c.IsQuorum(c.Trusted(c.env.Chain, members)) }
-	if tally.InOffice(c.env.Chain, c.Slot.Authority, c.Slot.Term) || !trusted(c.Everyone()) {
+	trusted := func(members wire.Bits) bool { return tally.Word{Slot: c.Slot, Members: members}.Stands(c.env.Chain) }
+	if tally.InOffice(c.env.Chain, c.Slot.Authority, c.Slot.Term) {
+		return
+	}
+	if !trusted(c.Everyone()) {
+		trusted = func(members wire.Bits) bool { return c.IsQuorum(c.Trusted(c.env.Chain, members)) }
+	}
+	if !trusted(c.Everyone()) {
 		return
 	}
 	c.enough = trusted

@@ -2,6 +2,7 @@ package round
 
 import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -49,7 +50,7 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 		status.Last = &last[0]
 	}
 	if last := status.Last; status.HandingOver {
-		status.Unconfirmed = !agreement.IsQuorum(agreement.Trusted(s.env.Chain, agreement.Everyone())) || (last != nil && last.State == Saved && !s.Confirmed(last.Record))
+		status.Unconfirmed = !(tally.Word{Slot: agreement.Slot, Members: agreement.Everyone()}).Stands(s.env.Chain) || (last != nil && last.State == Saved && !s.Confirmed(last.Record))
 	}
 	for _, sl := range a.slots {
 		if sl.closing.left && sl.Slot.Number <= a.currentSlot() {

@@ -94,9 +94,13 @@ func (th thief) certify(a tally.Agreement, digest keys.Hash) tally.Certificate {
 }
 
 func (th thief) record(number uint64) *tally.Record {
+	return th.recordValidFor(number, tally.MaxValidity)
+}
+
+func (th thief) recordValidFor(number uint64, validity time.Duration) *tally.Record {
 	a := sure(tally.Of(th.Chain, tally.Slot{Term: 1, Number: number}))
 	m := &tally.Motion{Slot: a.Slot, Question: question("forged"), Opened: a.Start(), VoteWithin: a.Deadline / 2}
-	m.ValidFor = tally.MaxValidity
+	m.ValidFor = validity
 	m.Sign(th.envs[0].Sign)
 	var ballots []*tally.Ballot
 	for member, env := range th.envs {

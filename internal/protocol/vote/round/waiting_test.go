@@ -79,6 +79,64 @@ func TestTallyOfAWaitIsAnOrderUntilALaterTermIsSeenToBegin(t *testing.T) {
 	}
 }
 
+// handedOverWithoutHost3 moves an authority from hosts 0 to 3 to other voters. Host 3 has the manifest, and hears nothing of the handover.
+func handedOverWithoutHost3(t *testing.T, voters ...manifest.AgentID) *world {
+	body := sim.Layout(complete(8))
+	a := &body.Authorities[0]
+	a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{0, 4}, nil
+	w := worldOf(t, sim.Options{Body: body, Suite: keys.Standard})
+	w.publish(3, func(b *manifest.Body) { b.Authorities[0].Voters = voters })
+	w.tap = func(host core.HostID, call *round.Call) bool { return host != 3 || call.Kind <= round.CallOverdue }
+	ports := &w.Hosts[3].Node.Env.Ports
+	ports[core.PortRound], ports[core.PortHistory] = func(core.Packet) {}, func(core.Packet) {}
+	w.Run(5 * period)
+	if len(w.Hosts[4].Node.Rounds.Boundaries()) == 0 || len(w.Hosts[3].Node.Rounds.Boundaries()) > 0 {
+		t.Fatal("the handover has not ended, or host 3 has heard of that")
+	}
+	return w
+}
+
+// The thief holds hosts 0 to 2, whose keys no manifest has replaced.
+func TestFormerQuorumMakesNoOrderWhereTheHandoverIsNotSeen(t *testing.T) {
+	for _, voters := range [][]manifest.AgentID{{4, 5, 6, 7}, {2, 4, 5, 6}} {
+		w := handedOverWithoutHost3(t, voters...)
+		forged, rounds := w.thief().record(w.slot()), w.Hosts[3].Node.Rounds
+		w.tell(0, round.OutcomeCall(forged), 3)
+		w.Run(period / 4)
+		if rounds.Confirmed(forged) || !rounds.Status()[0].Unconfirmed {
+			t.Errorf("with voters %v, a host that is cut off does not say that no actuator may act", voters)
+		}
+		actuator := w.verifier(3)
+		actuator.Remember("main", 1)
+		if err := w.allows(actuator, forged.Encode()); !errors.Is(err, verify.ErrNoBoundary) {
+			t.Errorf("with voters %v, an actuator that is shown no boundaries says %v", voters, err)
+		}
+	}
+}
+
+// Hosts 4 and 5 are cut off, so the handover waits. Hosts 0 to 2 are a quorum, and host 3 is the last to commit.
+func TestOpenerOfAWaitCollectsTheVotersThatStay(t *testing.T) {
+	w := growing(t, keys.Standard, func(a *manifest.Authority) { a.Voters = []manifest.AgentID{2, 3, 4, 5} })
+	w.Hosts[3].SyncTime = 50 * time.Millisecond
+	if record := w.want(round.Saved, w.propose(0), period, 0).Record; !w.Hosts[0].Node.Rounds.Confirmed(record) {
+		t.Errorf("the tally is no order, with commitments of %v", record.Committed.Members)
+	}
+}
+
+func TestOnlyVoterGivesOrdersWhileItWaitsForASecond(t *testing.T) {
+	body := sim.Layout(complete(2))
+	a := &body.Authorities[0]
+	both := a.Voters
+	a.Voters, a.Openers, a.Proposers = both[:1], []manifest.HostID{0}, nil
+	w := worldOf(t, sim.Options{Body: body})
+	w.Partition(1)
+	w.publish(0, func(b *manifest.Body) { b.Authorities[0].Voters = both })
+	w.Run(2 * period)
+	if record := w.want(round.Saved, w.propose(0), period, 0).Record; !w.Hosts[0].Node.Rounds.Confirmed(record) {
+		t.Error("its tally is no order")
+	}
+}
+
 func TestReplacedKeysMakeNoOrderWhileAHandoverWaits(t *testing.T) {
 	w := growing(t, keys.Standard, nothingElse)
 	w.rekey(3, true, 1)
