@@ -200,7 +200,7 @@ func (s agentService) exportRound(ctx context.Context, wanted *qmeshv1.GetResult
 	}
 	evidence, err := tally.DecodeEvidence(bundle.GetOutcomes()[0])
 	if err == nil {
-		bundle.Manifests, err = chain.Excerpt(evidence.Record.Slot.Authority, evidence.Terms()...)
+		bundle.Manifests, err = evidence.Excerpt(chain)
 	}
 	return bundle, err
 }

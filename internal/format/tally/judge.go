@@ -193,7 +193,7 @@ func unreplaced(chain *manifest.Chain, slot Slot) bool {
 // Expires returns when the round's result must no longer be acted on. The motion must have passed Verify.
 //
 // Whoever steals an ended term's keys could date a tally within that term, and give it a validity of years, so the
-// newest cap holds for those. A round that was opened while its authority was retired is never in force.
+// later caps hold for those. A round that was opened while its authority was retired is never in force.
 func (m *Motion) Expires(chain *manifest.Chain) time.Time {
 	id := m.Slot.Authority
 	if InOffice(chain, id, m.Slot.Term) {
@@ -202,13 +202,34 @@ func (m *Motion) Expires(chain *manifest.Chain) time.Time {
 	if whileRetired(chain, m.Slot) {
 		return m.Opened
 	}
-	limit := chain.Latest().Authorities[id].MaxValidity
-	if limit == 0 { // An excerpt has it only in the sheet.
-		if newest, err := Of(chain, Slot{Authority: id, Term: slices.Max(chain.Terms(id))}); err == nil {
-			limit = newest.MaxValidity
+	validity, _ := m.capped(chain)
+	return m.Deadline(chain).Add(validity)
+}
+
+// capped returns the validity of an ended term's motion under the lowest cap of the later terms, and the term that has that cap.
+// So a cap that is raised again revives nothing.
+func (m *Motion) capped(chain *manifest.Chain) (validity time.Duration, by uint64) {
+	id := m.Slot.Authority
+	terms := chain.Terms(id)
+	by = slices.Max(terms)
+	validity = chain.Latest().Authorities[id].MaxValidity
+	if validity == 0 { // An excerpt has it only in the sheet.
+		if newest, err := Of(chain, Slot{Authority: id, Term: by}); err == nil {
+			validity = newest.MaxValidity
 		}
 	}
-	return m.Deadline(chain).Add(min(m.ValidFor, limit))
+	validity = min(validity, m.ValidFor)
+	if !m.Deadline(chain).Add(validity).After(chain.Latest().Issued) { // It has expired either way, and old manifests are slow to read.
+		return validity, by
+	}
+	for _, term := range terms {
+		if term > m.Slot.Term {
+			if later, err := Of(chain, Slot{Authority: id, Term: term}); err == nil && later.MaxValidity < validity {
+				validity, by = later.MaxValidity, term
+			}
+		}
+	}
+	return validity, by
 }
 
 // Evidence is a record as programs get it. Boundaries follows it only where the manifests' dates do not vouch for its term.
@@ -217,10 +238,16 @@ type Evidence struct {
 	Boundaries *Boundaries
 }
 
-// Terms returns those whose manifests a verifier needs, for Chain.Excerpt.
+// Terms returns those whose manifests a verifier needs to judge the evidence.
 func (e Evidence) Terms() []uint64 {
 	m := e.Record.Motion
 	return []uint64{m.Slot.Term, m.Statement.Manifest, e.Record.Slot.Term, e.Boundaries.after(e.Record.Slot.Term), e.Boundaries.Last().Term}
+}
+
+// Excerpt returns the manifests that a verifier needs to judge the evidence, and to tell when it expires.
+func (e Evidence) Excerpt(chain *manifest.Chain) ([][]byte, error) {
+	_, cappedBy := e.Record.Motion.capped(chain)
+	return chain.Excerpt(e.Record.Slot.Authority, append(e.Terms(), cappedBy)...)
 }
 
 // EvidenceOf returns the bytes from which a verifier can judge a record. b may be nil.

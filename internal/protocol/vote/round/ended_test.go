@@ -27,7 +27,7 @@ func retire(b *manifest.Body) { b.Authorities[0].Retired = true }
 func (w *world) export(host int, record *tally.Record) (*verify.Network, []byte) {
 	h := w.Hosts[host]
 	evidence := h.Node.Rounds.Evidence(record)
-	files := sure(h.Chain.Excerpt(0, sure(tally.DecodeEvidence(evidence)).Terms()...))
+	files := sure(sure(tally.DecodeEvidence(evidence)).Excerpt(h.Chain))
 	return sure(verify.Open(h.Chain.Latest().NetworkID().String(), files...)), evidence
 }
 
@@ -66,6 +66,27 @@ func TestTallySavedBetweenTheDraftAndThePublishingOfARetirementVerifies(t *testi
 	w.Run(3 * period)
 	if _, err := w.verifier(7).Outcome(last.Encode()); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestCapThatIsRaisedAgainRevivesNoTally(t *testing.T) {
+	w := realPilot(t)
+	q, high := question("shed"), w.Chain.Latest().Authorities[0].MaxValidity
+	q.ValidFor = high
+	w.nextSlot()
+	saved := w.want(round.Saved, sure(w.try(0, q)).Motion.Slot.Number, period, 0)
+	for _, limit := range []time.Duration{high / 2, period, high, high - period} {
+		w.publish(0, func(b *manifest.Body) { b.Authorities[0].MaxValidity = limit })
+		w.Run(3 * period)
+	}
+	exported, evidence := w.export(0, saved.Record)
+	for name, network := range map[string]*verify.Network{"an export": exported, "the whole chain": w.verifier(0)} {
+		if err := w.allows(network, evidence); !errors.Is(err, verify.ErrDoNotAct) {
+			t.Errorf("by %s: %v", name, err)
+		}
+	}
+	if expires := w.known(0, saved.Slot).Expires; !expires.Equal(saved.Deadline.Add(period)) {
+		t.Errorf("its host lets it last for %v", expires.Sub(saved.Deadline))
 	}
 }
 
