@@ -10,6 +10,7 @@ So a thief of the former voters gets nothing by himself, whether their keys were
 **Tests.** `TestReplacedKeysMakeNoOrderWhileAHandoverWaits` and `TestFormerQuorumMakesNoOrderWhereTheHandoverIsNotSeen`.
 
 **Cost.** A move that keeps under a third of the new electorate gives no orders while it waits, as in version 3. It pages.
+The opener waits an eighth of a period for the voters that stay. At first that could pass the deadline, as in the simulator's seed 452566178, so it is now half of the time left at most.
 
 **Failed attempt.** The first rule of [FR1](FR1-no-order-while-a-handover-waits.md) wanted only the trusted keys. An independent reading found that an actuator with the new manifest then obeyed a former quorum whose
 keys had stayed, if its host hid the handover's end. Version 3 refused that.

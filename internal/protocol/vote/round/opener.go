@@ -254,7 +254,7 @@ func (o *opening) seekEndorsement(value *tally.Value) {
 			o.auth.lately.noteSteps(o.env.Now()-o.signedAt, o.Deadline)
 			o.publish(o.calls, &tally.Record{Lock: *lock, Committed: committed})
 		})
-		o.step.preferTrusted()
+		o.step.preferTrusted(o.motion.Opened.Add(o.Deadline).Sub(o.env.Wall()))
 	})
 }
 

@@ -2,6 +2,7 @@ package round
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -45,7 +46,8 @@ func (from caller) certify(c *Call, digest keys.Hash, onReport func(int, *Report
 
 // preferTrusted waits a little for a quorum whose word stands, since an actuator takes no other while a handover waits.
 // If there is none, it waits for one whose keys no manifest has replaced, which the other hosts of the term can read.
-func (c *signedShares) preferTrusted() {
+// The wait takes at most half of the time that the round has left.
+func (c *signedShares) preferTrusted(left time.Duration) {
 	trusted := func(members wire.Bits) bool { return tally.Word{Slot: c.Slot, Members: members}.Stands(c.env.Chain) }
 	if tally.InOffice(c.env.Chain, c.Slot.Authority, c.Slot.Term) {
 		return
@@ -57,7 +59,7 @@ func (c *signedShares) preferTrusted() {
 		return
 	}
 	c.enough = trusted
-	c.env.After(pace(c.Agreement)/8, func() {
+	c.env.After(min(pace(c.Agreement)/8, max(0, left/2)), func() {
 		c.enough = c.IsQuorum
 		c.sumUp()
 	})
