@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
 // backlog says which slots passed out of force unread, as while the program was down for longer than any order lasts.
@@ -28,12 +29,29 @@ func (s *state) beginBacklog(now time.Time) {
 	}
 }
 
+// rewindBacklog goes back to the last order, from a place that is still to come. The slots on the way there may have been
+// unused only because all clocks were ahead. A clock that is behind every order is wrong itself, and changes nothing.
+func (s *state) rewindBacklog(now time.Time) {
+	was := s.Backlog
+	s.Backlog = backlog{}
+	switch s.beginBacklog(now); {
+	case s.Backlog.Next == 0 && (len(s.Orders) > 0 || was.From < was.Below):
+		s.Backlog = was
+	case was.From < was.Below:
+		s.Backlog.Next = min(s.Backlog.Next, was.From)
+	}
+}
+
 // noteBacklog brings the backlog up to the present. It needs the turn that readBacklog holds.
 func (a *Actuator) noteBacklog() {
 	oldest, present := a.window()
+	latest := a.slotAt(a.clock.Own().Add(tally.ClockAllowance))
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	b := &a.state.Backlog
+	if b.Next > latest {
+		a.state.rewindBacklog(a.clock.Own())
+	}
 	if b.Below > max(present, b.From) { // The clock was ahead, or is now behind.
 		b.Next, b.Below = max(oldest, b.From), max(oldest, b.From)
 	}

@@ -354,6 +354,29 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				}
 			}
 		},
+		"slots that were read while all clocks were ahead are read again": func(t *testing.T, s *ticking) {
+			config, seen := s.config(), new(atomic.Bool)
+			config.Now = func() time.Time { return s.trueTime().Add(time.Duration(s.ownOff.Load())) }
+			config.Seen = func(orders []*verify.Outcome) {
+				if slices.ContainsFunc(orders, func(o *verify.Outcome) bool { return o.Slot == h.newer.GetSlot() }) {
+					seen.Store(true)
+				}
+			}
+			r := run(t, config)
+			time.Sleep(time.Second)
+			s.send(h.older)
+			r.finish(h.older)
+			s.with(func() { s.listed = []*client.Result{{Slot: h.newer.GetSlot(), State: client.CatchingUp, Unused: true}} })
+			s.setClocks(4*time.Hour, 4*time.Hour)
+			time.Sleep(5 * time.Minute) // Long enough for its place to be saved.
+			r.stop()
+			s.setClocks(0, 0)
+			time.Sleep(time.Hour)
+			s.listed = []*client.Result{h.newer}
+			if run(t, config).wantNone(time.Minute); !seen.Load() {
+				t.Error("the order from its absence is not seen")
+			}
+		},
 		"a state file that has no backlog is read on from its last order": func(t *testing.T, s *ticking) {
 			r := s.start()
 			s.send(h.older)
