@@ -6,10 +6,12 @@ Found by a model-run test of the changes to history. The fix of [FH13](FH13-only
 
 **Cause.** A first start looked like a lost disk, so the voter waited for all who could hold its history.
 
-**Fix.** An only voter leaves the slot of its last tally on its neighbours' disks (`history/lone.go`). If some neighbour answers and none has such a trace, it begins after 2 s, as a larger electorate does.
-It still calls itself whole only once the standbys and archivers have answered.
+**Fix.** An only voter leaves a trace on its neighbours' disks (`history/lone.go`), and with helpers it votes only once half of them have one. So if over half have none, it has never voted, and it begins.
+They must also be over half of the neighbours that it had when the term was made. It calls itself whole only once the helpers and over half of its neighbours have answered.
 
-**Test.** `TestOnlyVoterBeginsWithoutItsHelperButWaitsForItWithASecondDisk`.
+**Tests.** `history/lone_test.go`.
 
-**Cost.** An only voter sends each neighbour a request for each tally, four a second at most. One with no neighbour up still waits.
-If it loses its disk while the standbys, the archivers and every neighbour with a trace are down, and a neighbour without one is up, it can save an id again.
+**Cost.** An only voter sends each neighbour a request for each tally, four a second at most, and the neighbour syncs. With a new disk and helpers it needs half of its neighbours, or over half while a helper is absent.
+After any restart, its downtime reads `catching up` until over half have answered.
+
+**Failed attempt.** At first one neighbour without a trace was enough after 2 s. If those with a trace were down, an id was saved again, and a restored disk called a saved slot empty.

@@ -337,7 +337,8 @@ func (c *comparison) conclude() {
 		}
 	}
 	recent, busy := c.hearing(max(c.bottom(), c.rememberedFrom()))
-	if !c.copyingIDs && !busy && recent.enoughForIDs() {
+	c.noteHelpers(recent)
+	if !c.copyingIDs && !busy && recent.enoughForIDs() && (c.wasIntact || c.leftFirstTrace()) {
 		c.copyingIDs, c.upgradedIn = true, recent.upgradedTerm()
 		c.copyIDs(c.from)
 	}

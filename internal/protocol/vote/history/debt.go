@@ -254,7 +254,7 @@ func (l *Log) arrive() {
 // has lost. Until then it must neither open nor follow a round of that term, or an id could be saved twice.
 func (l *Log) KnowsIDs(term uint64) bool {
 	l.TermsChanged()
-	return l.debt.idsIn >= term && l.indexed()
+	return l.debt.idsIn >= term && l.indexed() && !l.mayBeRestored()
 }
 
 // LacksFewIDs reports whether this host has the saved ids, but perhaps for those of a term that has only just ended. That is
@@ -308,11 +308,14 @@ func (h *History) Copying() (all []Copying) {
 		if c == nil {
 			return
 		}
-		copying := Copying{Authority: l.id, Votes: l.debt.idsIn >= l.judge.TermAt(l.id, l.present()) || !c.patient}
+		copying := Copying{Authority: l.id, Votes: (l.debt.idsIn >= l.judge.TermAt(l.id, l.present()) && !l.mayBeRestored()) || !c.patient}
 		for _, host := range slices.Sorted(maps.Keys(c.peers)) {
 			if s := c.peers[host]; c.patient && s.word == nil && s.failures > 1 && l.inMesh(host) {
 				copying.Silent = append(copying.Silent, host)
 			}
+		}
+		if c.patient && l.alone() {
+			copying.Silent = slices.Compact(slices.Sorted(slices.Values(append(copying.Silent, l.unheard(l.tracedOn())...))))
 		}
 		all = append(all, copying)
 	})

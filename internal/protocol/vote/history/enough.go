@@ -260,11 +260,11 @@ func (h hearing) accountFor(p purpose, term holding) bool {
 	silent := func(host core.HostID) bool { _, answered := h.words[host]; return !answered }
 	untraced := false
 	if h.alone() && term.Slot.Term == h.debt.term {
-		some, all := h.heardTraces()
-		if p == toAnswer && !all && (!some || !h.patient) {
+		neighbours := h.tracedOn()
+		if p == toAnswer && len(h.unheard(neighbours)) > 0 && (!h.heardMost(neighbours) || !h.patient) {
 			return false
 		}
-		untraced = some && h.patient && !h.tracer.found
+		untraced = h.patient && h.neverVoted(term.Agreement)
 	}
 	if h.speakFor(p, term, intactWord) || (h.allAnswered(term) && !slices.ContainsFunc(h.helpers(term.Agreement), silent)) {
 		return true

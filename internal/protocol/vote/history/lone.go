@@ -10,7 +10,11 @@ import (
 )
 
 // An only voter has no peers to show that its disk is new or old. So it leaves a trace on its neighbours, which is the slot of its last
-// tally, and asks for that when it starts. Without a trace it has nothing to lose. With one that its disk lacks, it has lost some rounds.
+// tally, and asks for that when it starts. With a trace that its disk lacks, it has lost some rounds. If it has helpers, it votes
+// only once half of its neighbours have a trace on disk. So if over half have none, it has never voted, and the helpers hold nothing.
+
+// firstTrace is the trace of a voter that has saved no tally yet.
+const firstTrace = 1
 
 // tracePause is the least time between two traces to one neighbour.
 const tracePause = 250 * time.Millisecond
@@ -24,6 +28,8 @@ type tracer struct {
 	neighbours map[core.HostID]*traced
 	// found is set if a neighbour had a trace from before this host started.
 	found bool
+	// helped is set once all helpers have shown their recent rounds.
+	helped bool
 	// lost holds a span from each trace that this host's disk lacked, to the start at which it found that.
 	lost Spans
 }
@@ -54,7 +60,11 @@ func (l *Log) onTrace(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	if slot > held {
 		l.env.PutNumber(traceTable, key, slot)
 	}
-	answer(tally.Encode(trace(max(slot, held))))
+	l.env.Disk.Sync(func(err error) {
+		if err == nil {
+			answer(tally.Encode(trace(max(slot, held))))
+		}
+	})
 }
 
 // alone reports whether this host is the only voter of the newest term that has begun.
@@ -88,9 +98,14 @@ func (l *Log) leaveTrace(slot uint64) {
 		l.ask(asking{query: l.query(kindTrace, trace(sent)), to: host, wanted: l.alone, done: func(r *wire.Reader) {
 			if n.failures++; r != nil {
 				l.hearTrace(n, r.Uint())
-				n.has, n.failures = sent, 0
+				n.has, n.failures = max(n.has, sent), 0
+				l.debt.comparison.judgeSoon()
 			}
-			l.env.After(max(tracePause, min(backoff(n.failures), answerWait)), func() {
+			pause := max(tracePause, min(backoff(n.failures), answerWait))
+			if r != nil && sent == 0 { // The first round may wait for the next trace.
+				pause = 0
+			}
+			l.env.After(pause, func() {
 				n.busy = false
 				l.leaveTrace(0)
 			})
@@ -103,23 +118,58 @@ func (l *Log) hearTrace(n *traced, slot uint64) {
 		return
 	}
 	t := &l.tracer
-	n.heard, t.found = true, t.found || slot != 0
-	if slot != 0 && slot <= l.startedIn() && l.LastUsed(slot+1) != slot && !l.Archived(slot) {
+	n.heard, n.has, t.found = true, slot, t.found || slot != 0
+	if slot > firstTrace && slot <= l.startedIn() && l.LastUsed(slot+1) != slot && !l.Archived(slot) {
 		l.env.Log.Error("this host's disk lacks a tally that it saved as the only voter", "authority", l.spec().Name, "slot", slot)
 		t.lost = t.lost.With(Span{slot, l.startedIn() + 1}).newest()
 		l.env.Disk.Put(stateTable, l.key(rowLost), tally.Encode(t.lost))
 	}
-	l.debt.comparison.judgeSoon()
 }
 
-// heardTraces reports whether any neighbour has shown its trace, and whether all have.
-func (l *Log) heardTraces() (some, all bool) {
-	all = true
-	for _, host := range l.tracedOn() {
-		heard := core.Entry(l.tracer.neighbours, host).heard
-		some, all = some || heard, all && heard
+// unheard returns those of some neighbours that have not shown their trace.
+func (l *Log) unheard(hosts []core.HostID) []core.HostID {
+	return slices.DeleteFunc(slices.Clone(hosts), func(host core.HostID) bool { return core.Entry(l.tracer.neighbours, host).heard })
+}
+
+func (l *Log) heardMost(hosts []core.HostID) bool { return 2*len(l.unheard(hosts)) < len(hosts) }
+
+// neverVoted reports whether the neighbours show that this host has not voted in a term. New links alone show nothing.
+func (l *Log) neverVoted(a tally.Agreement) bool {
+	return !l.tracer.found && l.heardMost(l.tracedOn()) && l.heardMost(a.Manifest.Neighbours(l.env.Self))
+}
+
+// hasHelpers reports whether this host is the only voter, and others keep its outcomes.
+func (l *Log) hasHelpers() bool {
+	if !l.alone() {
+		return false
 	}
-	return some, all
+	a, err := l.term(l.debt.term)
+	return err == nil && slices.ContainsFunc(l.helpers(a), func(host core.HostID) bool { return host != l.env.Self })
+}
+
+// mayBeRestored reports whether an only voter has yet to hear that its disk lacks no id which a helper holds.
+func (l *Log) mayBeRestored() bool {
+	if l.debt.comparison == nil || l.tracer.helped || l.startedIn() < l.debt.start || !l.hasHelpers() {
+		return false
+	}
+	return !l.heardMost(l.tracedOn()) || len(l.tracer.lost.within(Span{l.rememberedFrom(), endOfTime})) > 0
+}
+
+// noteHelpers takes note of a hearing of the recent slots.
+func (l *Log) noteHelpers(recent hearing) {
+	silent := func(host core.HostID) bool { _, answered := recent.words[host]; return !answered }
+	l.tracer.helped = l.tracer.helped || !slices.ContainsFunc(l.helpers(recent.held[0].Agreement), silent)
+}
+
+// leftFirstTrace reports whether a later disk would know to wait for the helpers. Until then it sends the trace.
+func (l *Log) leftFirstTrace() bool {
+	if !l.hasHelpers() {
+		return true
+	}
+	l.leaveTrace(firstTrace)
+	hosts := l.tracedOn()
+	without := slices.DeleteFunc(slices.Clone(hosts), func(host core.HostID) bool { return core.Entry(l.tracer.neighbours, host).has != 0 })
+	return 2*len(without) <= len(hosts)
 }
 
 // lostTally returns the last traced slot below a given one whose tally no host has given back, or 0.

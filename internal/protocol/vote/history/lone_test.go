@@ -1,10 +1,12 @@
 package history_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -86,4 +88,92 @@ func TestOnlyVoterCallsItsDowntimeEmptyAfterAPlainRestart(t *testing.T) {
 	w.Run(time.Minute)
 	w.want(history.Saved, slot)
 	w.want(history.Empty, slot+2)
+}
+
+// withStandby returns an only voter with four neighbours, of which host 1 is its standby, and new disks on all hosts.
+func withStandby(t *testing.T, down ...int) *world {
+	body := layout(5, 1)
+	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{0, 1}, nil
+	w := newWorld(t, body)
+	for _, h := range w.Hosts {
+		h.Crash()
+		h.Disk = sim.NewDisk()
+	}
+	for host, h := range w.Hosts {
+		if !slices.Contains(down, host) {
+			h.Start()
+		}
+	}
+	w.Run(3 * period)
+	return w
+}
+
+func TestOnlyVoterTakesNoSilenceOfItsNeighboursForAFirstStart(t *testing.T) {
+	w := withStandby(t, 3, 4)
+	slot := w.save()
+	w.Run(time.Minute)
+	w.restart(1, w.Hosts[1].Disk.Copy())
+	w.Hosts[1].Crash()
+	w.Hosts[2].Crash()
+	w.restart(0, sim.NewDisk())
+	w.Hosts[3].Start()
+	w.Hosts[4].Start()
+	w.Run(time.Minute)
+	if _, err := w.try(0, question("motion 1")); err == nil {
+		t.Fatal("it opens a saved id again")
+	}
+	w.Hosts[1].Start()
+	w.wantWhole(slot, 0)
+	w.wantSavedOnce(0, "motion 1", slot)
+}
+
+func TestOnlyVoterSavesNothingThatMostOfItsNeighboursCouldDeny(t *testing.T) {
+	w := withStandby(t, 2, 3, 4)
+	if _, err := w.try(0, question("early")); err == nil {
+		t.Fatal("it votes, though its next disk could take that for a first start")
+	}
+	if copying := w.Hosts[0].Node.Rounds.Copying(); len(copying) != 1 || !slices.Equal(copying[0].Silent, []core.HostID{2, 3, 4}) {
+		t.Errorf("it says %+v", copying)
+	}
+	w.Hosts[2].Start()
+	w.Run(3 * period)
+	w.save()
+}
+
+func TestRestoredOnlyVoterCallsNoSlotEmptyOnTheWordOfFewNeighbours(t *testing.T) {
+	w := newWorld(t, loneVoter())
+	w.save()
+	w.Run(time.Minute)
+	backup := w.Hosts[0].Disk.Copy()
+	w.Hosts[3].Crash()
+	lost := w.save()
+	w.Run(5 * period)
+	w.Hosts[1].Crash()
+	w.Hosts[2].Crash()
+	w.restart(0, backup)
+	w.Hosts[3].Start()
+	w.Run(time.Minute)
+	w.want(history.CatchingUp, lost, 0)
+}
+
+func TestRestoredOnlyVoterWaitsForItsStandby(t *testing.T) {
+	w := withStandby(t)
+	w.save()
+	w.Run(time.Minute)
+	backup := w.Hosts[0].Disk.Copy()
+	slot := w.save()
+	w.Run(time.Minute)
+	w.Partition(1)
+	w.restart(0, w.Hosts[0].Disk.Copy())
+	w.Run(3 * period)
+	w.save() // A plain restart waits for nobody.
+	w.Run(period)
+	w.restart(0, backup)
+	w.Run(time.Minute)
+	if _, err := w.try(0, question("motion 2")); err == nil {
+		t.Fatal("it opens a saved id again")
+	}
+	w.Heal()
+	w.wantWhole(slot, 0)
+	w.wantSavedOnce(0, "motion 2", slot)
 }
