@@ -1,6 +1,6 @@
 # NH3: after an upgrade, a new disk waited for former voters that were switched off
 
-State: fixed
+State: partly fixed
 
 Found by a model-run test of the changes to history. The fix of [FH1](FH1-moved-authority-leaves-its-history.md) brought it in.
 
@@ -11,4 +11,10 @@ It calls itself whole only when the former voters have been heard.
 
 **Test.** `TestNewDiskVotesAfterAnUpgradeThoughTheFormerVotersAreOff`.
 
-**Cost.** One more number in each page. An id that the earlier release never copied to the new term stays unknown there while the former voters are off.
+**Cost.** One more number in each page.
+
+**What is left.** An id of the last day that the earlier release never copied to the new term can be saved again while the former voters are off, as it could before the upgrade.
+The 2 s do not cause that, since the upgraded disks vote without any wait. `TestUpgradedVotersSaveNoIDThatOnlyTheFormerOnesHold` is its expected failure.
+
+**Why it has no fix.** No host that is up holds a trace of such an id, so it looks like any new one. The only safe course is to refuse every id until the former voters answer or a day has passed.
+An upgrade would then stop an authority that has a quorum, which breaks the promise that honest hosts keep voting.

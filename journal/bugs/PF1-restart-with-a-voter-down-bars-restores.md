@@ -1,17 +1,24 @@
 # PF1: after a blackout, or a restart with one voter down, gateways held every restore back
 
-State: fixed
+State: partly fixed
 
 Found by a model-run test of the gateway's fixes, on real hosts, as PF1 and PF8. The load stayed off, with `held_back`. Version 3 did not have it.
 
 **Cause.** A gateway's restore must know every slot since the shed, in case an operator has shed too. The slots of a blackout are not `empty` for as long again, nor those around a restart while a quorum needs that voter.
 
-**Fix.** The host marks such a slot `unused` if a quorum that has caught up knows of no round there. The actuator goes by that until its clock is put back. The slot still does not read `empty`.
+**Fix.** The host marks such a slot `unused` if it has ended on the clocks of a quorum that has caught up and knows of no round there. That quorum meets any that saved a tally.
+The actuator goes by the mark until its clock is put back, and then reads again all since its last order. The slot still does not read `empty`.
 
-**Tests.** `TestQuorumsWordIsToldThoughASlotCannotBeCalledEmpty`, `TestSlotOfABlackoutIsKnownToBeUnused`, and a case of `TestNoOldOrderPassesForANewOne`.
+**Tests.** `TestQuorumsWordIsToldThoughASlotCannotBeCalledEmpty`, `TestSlotOfABlackoutIsKnownToBeUnused`, `history/unused_test.go`, and two cases of `TestNoOldOrderPassesForANewOne`.
 
-**Cost.** With one voter down, one that has lost its disk and one that lies, an order could stay hidden from the actuator. Its own host could always hide one.
+**Cost.** A few bytes in a voter's report.
 
-**Failed attempt.** The first mark wanted a quorum's pledges, which nobody gives for a blackout.
+**What is left.** A marked slot can hold a tally in two ways, and `history/open_bugs_test.go` shows both. An actuator still finds the tally if a later round names it.
+
+- A liar hides it, a second holder has been restored, and the others are down. A restore looks like a restart, so to rule this out is to have the first bug back.
+- A quorum's clocks come back to the slot. A blackout looks like a jump of all clocks, so a promise would let one wrong step use up hours of slots.
+
+**Failed attempts.** The first mark wanted a quorum's pledges, which nobody gives for a blackout. The second let the reader work it out from `Oldest`. A reader whose clock was ahead then marked slots that were still to come,
+and any reader marked lost and pruned ones ([QA3](QA3-lost-tally-reads-unused.md)). Each voter now says it for each slot.
 
 **Rejected.** Passing over the slots between a round and the one that it names as the last. Only its opener vouches for that name.

@@ -69,5 +69,5 @@ func (k *lookup) honestlyListed(slot uint64, list func(*Report) []uint64) bool {
 	lists := func(host core.HostID) bool {
 		return k.reports[host] != nil && slices.Contains(list(k.reports[host]), slot)
 	}
-	return slices.ContainsFunc(k.electorates, func(a tally.Agreement) bool { return includesHonest(a, membersWhere(a, lists)) })
+	return slices.ContainsFunc(k.electorates, func(a tally.Agreement) bool { return a.IncludesHonest(membersWhere(a, lists)) })
 }

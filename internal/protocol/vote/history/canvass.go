@@ -108,13 +108,6 @@ func membersWhere(a tally.Agreement, test func(core.HostID) bool) (members wire.
 	return members
 }
 
-// includesHonest reports whether members are over a third by both counts, and so cannot all be faulty.
-// Where there are two members or more, it is never one alone.
-func includesHonest(a tally.Agreement, members wire.Bits) bool {
-	return members.Within(len(a.Members)) && members.Count() >= min(2, len(a.Members)) &&
-		3*members.Count() >= len(a.Members) && 3*a.Agents(members) >= len(a.Voters)
-}
-
 // vouchedFor returns the highest number that some honest member must have reached, given each member's word.
 func vouchedFor(a tally.Agreement, word func(core.HostID) uint64) uint64 {
 	hosts := a.HostIDs()
@@ -123,7 +116,7 @@ func vouchedFor(a tally.Agreement, word func(core.HostID) uint64) uint64 {
 	for i, host := range hosts {
 		at, _ := a.Member(host)
 		members.Add(at)
-		if 3*(i+1) >= len(hosts) && includesHonest(a, members) {
+		if 3*(i+1) >= len(hosts) && a.IncludesHonest(members) {
 			return word(host)
 		}
 	}

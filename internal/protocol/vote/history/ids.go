@@ -92,7 +92,7 @@ func (l *Log) indexed() bool {
 	return begun && below == 0
 }
 
-// indexOld indexes, a batch at a time, the recent rounds that were stored with no index: by
+// indexOld indexes, a batch at a time, the recent rounds, pruned or not, that were stored with no index: by
 // an archiver while it did not follow the authority, or by a release in which only openers kept one.
 func (l *Log) indexOld() {
 	below, begun := l.state(rowIndexed)
@@ -103,9 +103,11 @@ func (l *Log) indexOld() {
 		return
 	}
 	for i := 0; i < batch && below > 0; i++ {
-		below = l.LastDecided(below)
-		if below < l.rememberedFrom() {
+		pruned, id, _ := l.env.LastRow(prunedIDTable, l.id, below)
+		if below = max(pruned, l.LastDecided(below)); below < l.rememberedFrom() {
 			below = 0
+		} else if below == pruned && len(id) > 0 {
+			l.env.PutNumber(idTable, l.idKey(string(id)), pruned)
 		} else if record := l.Record(below); record != nil && record.Saved() {
 			l.Index(record.Motion)
 		}

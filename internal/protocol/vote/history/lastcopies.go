@@ -135,7 +135,7 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 	heirs := membersWhere(newest, func(host core.HostID) bool {
 		return next.Active(host) && answers[host].intact && answers[host].wholeIn > term
 	})
-	if includesHonest(newest, heirs) {
+	if newest.IncludesHonest(heirs) {
 		return true
 	}
 	a, err := l.term(term)
@@ -162,7 +162,7 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 func (l *Log) votersHoldAll(newest tally.Agreement, answers map[core.HostID]holdings) bool {
 	answered := membersWhere(newest, func(host core.HostID) bool { _, ok := answers[host]; return ok })
 	heirs := membersWhere(newest, func(host core.HostID) bool { return heirsWord(answers[host].standing, holding{Agreement: newest}) })
-	return l.archivedBelow() == 0 && newest.IsQuorum(answered) && (l.predecessor(newest.Slot.Term) == 0 || includesHonest(newest, heirs))
+	return l.archivedBelow() == 0 && newest.IsQuorum(answered) && (l.predecessor(newest.Slot.Term) == 0 || newest.IncludesHonest(heirs))
 }
 
 // keepersAddNothing reports whether each of some keepers holds nothing, or nothing that an archiver which stays has not copied.

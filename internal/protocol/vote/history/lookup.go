@@ -148,6 +148,7 @@ func (k *lookup) run(done func()) error {
 	k.env.After(wait, func() {
 		k.ask(false)
 		k.timeout = k.env.After(k.wait, k.finish)
+		k.env.After(hedgeAfter, k.addArchivers) // They can answer though the voters have no quorum.
 		if k.from < k.archivedBelow() {
 			k.env.After(archiverWait, func() {
 				k.patient = true
@@ -156,6 +157,13 @@ func (k *lookup) run(done func()) error {
 		}
 	})
 	return nil
+}
+
+// addArchivers brings them in if an unknown slot has been pruned.
+func (k *lookup) addArchivers() {
+	if k.running() && slices.ContainsFunc(slices.Collect(k.unknown.All()), func(i int) bool { return k.Archived(k.from + uint64(i)) }) {
+		k.survey.add(k.env.Manifest().Archivers)
+	}
 }
 
 // beginWith chooses the terms to ask first: the newest and, while that waits, all back to the one in force.
@@ -209,7 +217,7 @@ func (k *lookup) onReport(host core.HostID, r *wire.Reader) bool {
 	}
 	k.reports[host], k.untried = report, append(k.untried, host)
 	k.hearOfOtherSlots(report)
-	if !k.forArchive && includesHonest(k.electorates[0], k.answered(k.electorates[0])) { // Liars alone must not set the pace.
+	if !k.forArchive && k.electorates[0].IncludesHonest(k.answered(k.electorates[0])) { // Liars alone must not set the pace.
 		survey, heard := k.survey, k.heard.Count()
 		k.env.After(hedgeAfter, func() {
 			if k.heard.Count() == heard {
@@ -235,6 +243,10 @@ func (k *lookup) answered(a tally.Agreement) wire.Bits {
 
 func (k *lookup) heardQuorum() bool { return k.electorates[0].IsQuorum(k.answered(k.electorates[0])) }
 
+func (k *lookup) heardAnyQuorum() bool {
+	return slices.ContainsFunc(k.electorates, func(a tally.Agreement) bool { return a.IsQuorum(k.answered(a)) })
+}
+
 func (k *lookup) proceed() {
 	if !k.running() || (k.fetching > 0 && len(k.unknown) > 0 && k.env.Now() < k.hedgeAt) {
 		return
@@ -244,8 +256,8 @@ func (k *lookup) proceed() {
 		return
 	}
 	heard := k.heardQuorum()
-	if heard && k.Archived(k.from) {
-		k.survey.add(k.env.Manifest().Archivers)
+	if k.heardAnyQuorum() {
+		k.addArchivers()
 	}
 	if !slices.ContainsFunc(slices.Collect(k.unknown.All()), func(i int) bool { return k.awaits(i, heard) }) {
 		k.finish()
@@ -272,7 +284,7 @@ func (k *lookup) awaits(i int, heardQuorum bool) bool {
 	archivers := k.env.Manifest().Archivers
 	_, goesOn := k.goesOn(i)
 	switch {
-	case !heardQuorum && (!goesOn || k.Archived(k.from+uint64(i))):
+	case !heardQuorum && (k.enough != nil || !k.Archived(k.from+uint64(i))) && !goesOn, !k.heardAnyQuorum():
 		return true
 	case k.enough != nil:
 		return !k.enough()
@@ -301,7 +313,7 @@ func (k *lookup) askOlderTerms() {
 
 // since reports whether an honest voter says that no term before the given one holds a slot.
 func (k *lookup) since(term uint64, i int) bool {
-	return includesHonest(k.electorates[0], membersWhere(k.electorates[0], func(host core.HostID) bool {
+	return k.electorates[0].IncludesHonest(membersWhere(k.electorates[0], func(host core.HostID) bool {
 		report := k.reports[host]
 		return report != nil && report.since(term, i)
 	}))
@@ -344,11 +356,11 @@ func (k *lookup) pledgedBy(a tally.Agreement, i int) bool {
 	return a.IsQuorum(members) && (restarted < 0 || members.Count() == len(a.Members) || agreement.OthersSuffice(a, members, nil, restarted))
 }
 
-// unusedBy reports whether a quorum knows of no round in a slot, and would if it had held one.
+// unusedBy reports whether a quorum has left a slot behind, knows of no round in it, and would if it had held one.
 func (k *lookup) unusedBy(a tally.Agreement, i int) bool {
 	return a.IsQuorum(membersWhere(a, func(host core.HostID) bool {
 		report := k.reports[host]
-		return report != nil && !report.Used.Has(i) && (report.Pledged.Has(i) || report.Oldest != 0)
+		return report != nil && (report.Pledged.Has(i) || report.Unused.Has(i))
 	}))
 }
 
@@ -421,7 +433,7 @@ func (k *lookup) finish() {
 	k.survey.stop()
 	k.timeout.Stop()
 	var empty Spans
-	heard := slices.ContainsFunc(k.electorates, func(a tally.Agreement) bool { return a.IsQuorum(k.answered(a)) })
+	heard := k.heardAnyQuorum()
 	for i := range k.unknown.All() {
 		result := &k.results[i]
 		own, held := k.Held(result.Slot)

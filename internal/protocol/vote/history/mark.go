@@ -53,7 +53,7 @@ func (m *Mark) hasLists() bool { return len(m.Except)+len(m.Unnamed) > 0 }
 // enough reports whether members can certify the mark.
 func (m *Mark) enough(a tally.Agreement, members wire.Bits) bool {
 	if m.Stage == Claimed {
-		return includesHonest(a, members)
+		return a.IncludesHonest(members)
 	}
 	return a.IsQuorum(members)
 }
@@ -276,7 +276,7 @@ func (h *History) isNews(m *Mark) bool {
 	}
 	l := h.Log(m.Slot.Authority)
 	if l.successor(m.Slot.Term) != 0 {
-		return m.Stage == Synced && l.outranks(m)
+		return m.Stage == Synced && (l.outranks(m) || l.asHearsay(m.rank()) > max(l.archivedBelow(), l.beforeSuccessor(m.rank())))
 	}
 	left := l.marks.excepted
 	if m.Stage == Synced {
@@ -315,7 +315,7 @@ func (l *Log) keepMark(mark *Mark) {
 	taken, _ := l.reach(m.taken)
 	switch hearsay, _ := l.reach(m.hearsay); {
 	case l.successor(mark.Slot.Term) != 0:
-		below = l.beforeSuccessor(mark.rank())
+		below = l.asHearsay(mark.rank())
 		if below > hearsay {
 			m.hearsay = rank{mark.Slot.Term, below}
 		}
@@ -335,10 +335,22 @@ func (l *Log) keepMark(mark *Mark) {
 	if missed := l.forgetArchived(); missed != 0 {
 		l.copyIDs(missed)
 	}
+	if l.successor(mark.Slot.Term) != 0 && below > max(reached, l.beforeSuccessor(mark.rank())) { // No earlier copying has reached so far.
+		l.copyIDs(reached)
+	}
 	if mark.Stage == Synced {
 		l.deleteSoon()
 	}
 	l.certifySoon()
+}
+
+// asHearsay returns how far a replaced term's mark is taken. A manifest bears the date of its draft, and the term
+// may have pruned long after that. So the mark is taken again once the term's end is known.
+func (l *Log) asHearsay(mark rank) uint64 {
+	if end, known := l.judge.End(l.id, mark.term); known {
+		return min(mark.below, end, l.present())
+	}
+	return l.beforeSuccessor(mark)
 }
 
 // beforeSuccessor cuts the mark of an ended term back to the date of the next term's manifest, and to the present.

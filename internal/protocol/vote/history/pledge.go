@@ -88,6 +88,8 @@ type Report struct {
 	Unstopped wire.Bits
 	// Late holds some slots that have failed after the host pledged them.
 	Late []uint64
+	// Unused holds the slots that the host cannot pledge, though they have ended on its clock and it would know of a round there.
+	Unused wire.Bits
 }
 
 // termStart is a term, and the offset of the first of a report's slots that it holds.
@@ -117,14 +119,21 @@ func (r *Report) Put(w *wire.Writer) {
 	wire.PutList(w, r.Awaited, (*wire.Writer).Uint)
 	w.Bytes(r.Unstopped)
 	wire.PutList(w, r.Late, (*wire.Writer).Uint)
+	if r.Unused.Count() > 0 {
+		w.Bytes(r.Unused)
+	}
 }
 
 func readReport(r *wire.Reader) *Report {
-	return &Report{
+	report := &Report{
 		wire.ID[manifest.AuthorityID](r), r.Uint(), r.Bits(MaxSpan), r.Bits(MaxSpan), r.Uint(),
 		wire.List(r, MaxSpan, func(r *wire.Reader) termStart { return termStart{r.Uint(), r.Below(MaxSpan)} }),
-		r.Uint(), r.Bool(), wire.List(r, maxAwaited, (*wire.Reader).Uint), r.Bits(MaxSpan), wire.List(r, maxLate, (*wire.Reader).Uint),
+		r.Uint(), r.Bool(), wire.List(r, maxAwaited, (*wire.Reader).Uint), r.Bits(MaxSpan), wire.List(r, maxLate, (*wire.Reader).Uint), nil,
 	}
+	if r.Left() > 0 {
+		report.Unused = r.Bits(MaxSpan)
+	}
+	return report
 }
 
 // onSurvey tells a reader which slots are in use, and pledges those of the others that have passed.
@@ -211,12 +220,15 @@ func (l *Log) used(s survey) (offsets wire.Bits) {
 func (l *Log) report(s survey) *Report {
 	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn(), Used: l.used(s), Late: l.late}
 	synced, doubtful := l.pledges.synced, l.doubtful()
-	archived := l.archived()
+	archived, caughtUp := l.archived(), l.rounds != nil && !l.CatchingUp()
+	running := l.spec().SlotAt(l.env.Wall().Add(-l.deadline()))
 	for i := range s.Count {
-		slot := s.From + uint64(i)
-		known := !archived.Has(slot) && l.knows(slot)
-		if known && !report.Used.Has(i) && synced.pledged.Has(slot) && (!doubtful.Has(slot) || synced.renounced.Has(slot)) {
+		switch slot := s.From + uint64(i); {
+		case archived.Has(slot) || !l.knows(slot) || report.Used.Has(i):
+		case synced.pledged.Has(slot) && (!doubtful.Has(slot) || synced.renounced.Has(slot)):
 			report.Pledged.Add(i)
+		case caughtUp && slot < running:
+			report.Unused.Add(i)
 		}
 	}
 	if l.rounds == nil {
@@ -229,7 +241,7 @@ func (l *Log) report(s survey) *Report {
 		}
 	}
 	report.Unstopped = l.unstopped(s)
-	if !l.CatchingUp() {
+	if caughtUp {
 		report.Oldest = min(append(l.closable().within(Span{l.floor(), endOfTime}), Span{From: endOfTime})[0].From, l.oldest())
 	}
 	return report

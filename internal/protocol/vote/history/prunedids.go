@@ -139,7 +139,7 @@ func (p *idPage) finish() {
 	for _, used := range slices.SortedFunc(maps.Keys(p.vouchers), func(a, b usedID) int { return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(a.id, b.id)) }) {
 		vouched := slices.ContainsFunc(p.held, func(term holding) bool {
 			members := among(term.Agreement, p.vouchers[used])
-			return includesHonest(term.Agreement, members) || (len(members) > 0 && p.othersSuffice(term.Agreement, members))
+			return term.IncludesHonest(members) || (len(members) > 0 && p.othersSuffice(term.Agreement, members))
 		}) || p.archiversVouch(p.vouchers[used])
 		if first, taken := p.RoundOf(used.id); vouched && used.id != "" && (!taken || first.Slot != used.slot) {
 			p.env.Disk.Put(prunedIDTable, p.key(used.slot), []byte(used.id))

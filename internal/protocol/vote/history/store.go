@@ -67,7 +67,7 @@ func (l *Log) LastUsed(below uint64) uint64 { return max(l.LastDecided(below), l
 // Previous is LastUsed, with the rounds that have been pruned: a mark lies just after the last of them. A motion that
 // named none would pass for the authority's first, and a listing or an archive without the others for complete.
 func (l *Log) Previous(slot uint64) uint64 {
-	return max(l.LastUsed(slot), l.lostTally(slot), max(min(l.floor(), slot), 1)-1)
+	return max(l.LastUsed(slot), l.lostTally(slot), max(min(l.ArchivedBelow(), slot), 1)-1)
 }
 
 func (l *Log) lastOpen(below uint64) uint64 {

@@ -45,5 +45,5 @@ func (k *lookup) goesOn(i int) (a tally.Agreement, holds bool) {
 		return report != nil && report.Unstopped.Has(i) && report.since(slot.Term, i) && !report.since(slot.Term+1, i)
 	}
 	a, newest := k.electorates[at], k.electorates[0]
-	return a, a.IsQuorum(membersWhere(a, says)) && ((k.rounds != nil && k.rounds.GoesOn(slot)) || includesHonest(newest, membersWhere(newest, says)))
+	return a, a.IsQuorum(membersWhere(a, says)) && ((k.rounds != nil && k.rounds.GoesOn(slot)) || newest.IncludesHonest(membersWhere(newest, says)))
 }

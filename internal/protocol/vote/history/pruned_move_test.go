@@ -1,0 +1,81 @@
+package history_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func TestNewVotersKnowWhatWasPrunedAfterTheMoveWasDrafted(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	drafted := sim.Epoch.Add(w.Now())
+	w.Run(5 * period)
+	slot := w.save()
+	w.Run(5 * period)
+	for _, h := range w.Hosts[4:] {
+		h.Crash()
+	}
+	w.prune(slot+1, 0, 1, 2, 3)
+	w.amend(func(b *manifest.Body) {
+		moveTo(1, true)(b)
+		b.Issued = drafted
+	})
+	for _, h := range w.Hosts[4:] {
+		h.Chain = w.Hosts[0].Chain
+		h.Start()
+	}
+	w.Run(10 * period)
+	w.want(history.Archived, slot)
+	w.wantSavedOnce(4, "motion 1", slot)
+	opened, err := w.try(4, question("next"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if opened.Motion.Previous < slot {
+		t.Errorf("the first round of the new term names slot %d as the one before, not %d", opened.Motion.Previous, slot)
+	}
+}
+
+func TestPrunedTallyIsReadThoughTheNewestVotersHaveNoQuorum(t *testing.T) {
+	body := firstSiteAlone(3)
+	body.Archivers = []manifest.HostID{8, 9}
+	w := newWorld(t, body)
+	old := w.save()
+	w.age()
+	w.wantHolders(old, 8, 9)
+	w.Hosts[2].Crash()
+	w.Hosts[3].Crash()
+	w.want(history.Saved, old, 1)
+
+	w.Hosts[2].Start()
+	for _, h := range w.Hosts[4:8] {
+		h.Crash()
+	}
+	w.amend(func(b *manifest.Body) {
+		moveTo(1, true)(b)
+		b.Issued = w.Hosts[0].Chain.Latest().Issued.Add(time.Minute)
+	})
+	w.want(history.Saved, old, 1)
+	began := w.Now()
+	if w.want(history.Archived, old-1, 1); w.Now()-began > period {
+		t.Errorf("a pruned slot without a round is read in %v", w.Now()-began)
+	}
+}
+
+func TestFormerArchiversThatBecomeVotersKnowTheIDsThatTheyHavePruned(t *testing.T) {
+	body := firstSiteAlone(3)
+	body.Archivers = []manifest.HostID{4, 5, 6, 7}
+	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.KeepFor = 2 * period }}).start(body)
+	slot := w.save()
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Deadline += period })
+	w.Run(2 * time.Minute)
+	w.amend(func(b *manifest.Body) { b.Archivers = []manifest.HostID{8, 9} })
+	w.Run(5 * time.Minute)
+	w.wantHolders(slot, 8, 9)
+	w.amend(moveTo(1, true))
+	w.wantSavedOnce(4, "motion 1", slot)
+}

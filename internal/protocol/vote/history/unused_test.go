@@ -1,0 +1,48 @@
+package history_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func TestReaderWhoseClockIsAheadMarksNoComingSlotUnused(t *testing.T) {
+	w := newWorld(t, layout(5, 4))
+	w.save()
+	w.Hosts[4].ClockError = time.Minute
+	coming := w.slot() + 15
+	if r := w.read(4, coming); r.Unused || r.State == history.Empty {
+		t.Errorf("a slot that the voters have yet to reach reads %v, unused: %v", r.State, r.Unused)
+	}
+}
+
+func TestOnlyVoterMarksNoSlotUnusedThatItHasLost(t *testing.T) {
+	w := newWorld(t, loneVoter())
+	slot := w.save()
+	w.Run(period)
+	w.replaceDisk(0, sim.NewDisk())
+	if w.read(1, slot).Unused {
+		t.Error("it is marked")
+	}
+}
+
+func TestSlotThatAllClocksHaveSteppedOverIsUnused(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	w.save()
+	w.Run(time.Minute)
+	skipped := w.slot() + 25
+	w.setClocks(time.Minute)
+	w.Run(5 * period)
+	var listed []history.Result
+	w.Hosts[1].Do(func(n *node.Node) {
+		if err := n.Rounds.Slots(0, skipped, int(w.slot()-skipped), func(r []history.Result) { listed = r }); err != nil {
+			t.Fatal(err)
+		}
+	})
+	if w.Run(4 * period); !listed[0].Unused {
+		t.Errorf("it reads %v, and is not marked", listed[0].State)
+	}
+}
