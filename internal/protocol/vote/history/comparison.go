@@ -346,6 +346,9 @@ func (c *comparison) conclude() {
 	if c.copyingIDs && c.ids == nil {
 		c.hasIDs, next.idsIn, c.debt.joining = true, c.debt.term, false
 		next.upgradedIn = max(next.upgradedIn, c.upgradedIn)
+		if !next.intact {
+			next.lostBy, next.madeUpIn = c.startedIn(), c.debt.term
+		}
 	}
 	all, busy := c.hearing(c.bottom())
 	if c.hasIDs && !busy && !next.intact && all.enough(toVote) {

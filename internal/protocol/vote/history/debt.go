@@ -24,6 +24,8 @@ type custody struct {
 	wholeIn, wholeBelow, idsIn uint64
 	// upgradedIn is a term in which the host voted under an earlier release, which kept no custody, or has the recent ids from those that did.
 	upgradedIn uint64
+	// It made up for a loss from before the slot lostBy, and knew of no later term than madeUpIn.
+	lostBy, madeUpIn uint64
 }
 
 func (c custody) Put(w *wire.Writer) {
@@ -32,10 +34,12 @@ func (c custody) Put(w *wire.Writer) {
 	w.Uint(c.wholeBelow)
 	w.Uint(c.idsIn)
 	w.Uint(c.upgradedIn)
+	w.Uint(c.lostBy)
+	w.Uint(c.madeUpIn)
 }
 
 func readCustody(r *wire.Reader) custody {
-	return custody{r.Bool(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}
+	return custody{r.Bool(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}
 }
 
 // debt is what a host that keeps an authority's history has yet to compare with those who can know.
@@ -130,8 +134,12 @@ func (l *Log) lose() {
 	}
 }
 
-// TermsChanged tells history that a term may have begun.
+// TermsChanged tells history that a term may have begun. If that was before this host's disk was lost, it has asked the wrong hosts, and answers for nothing again.
 func (l *Log) TermsChanged() {
+	if d := &l.debt; d.madeUpIn != 0 && l.judge.TermAt(l.id, d.lostBy) > d.madeUpIn {
+		l.setCustody(custody{})
+		d.since = 0
+	}
 	if l.debt.term != 0 && l.advanceTerm() {
 		l.compareAnew()
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -15,27 +16,35 @@ import (
 
 // standing is what a host says of its own history, with each answer.
 type standing struct {
-	intact bool
+	// intactIn is the newest term that it knows to have begun, if it has lost nothing, and otherwise 0. Of a later term it may have lost all, unawares.
+	intactIn uint64
 	// It answers for the terms before wholeIn, and will follow no new round below sealed.
 	wholeIn, sealed uint64
 	upgradedIn      uint64
 }
 
 func (s standing) Put(w *wire.Writer) {
-	w.Bool(s.intact)
+	w.Uint(s.intactIn)
 	w.Uint(s.wholeIn)
 	w.Uint(s.sealed)
 	w.Uint(s.upgradedIn)
 }
 
-func readStanding(r *wire.Reader) standing { return standing{r.Bool(), r.Uint(), r.Uint(), r.Uint()} }
+func readStanding(r *wire.Reader) standing { return standing{r.Uint(), r.Uint(), r.Uint(), r.Uint()} }
 
 func (l *Log) standing(seal bool) standing {
-	s := standing{intact: l.debt.intact, wholeIn: l.debt.wholeIn, upgradedIn: l.debt.upgradedIn}
+	s := standing{intactIn: l.intactIn(l.debt.intact), wholeIn: l.debt.wholeIn, upgradedIn: l.debt.upgradedIn}
 	if seal {
 		s.sealed = l.seal()
 	}
 	return s
+}
+
+func (l *Log) intactIn(intact bool) uint64 {
+	if !intact {
+		return 0
+	}
+	return l.judge.TermAt(l.id, endOfTime)
 }
 
 // word is a peer's standing when it began to show all that it holds, which it has done from reached on.
@@ -49,39 +58,36 @@ type word struct {
 // holding is a term that may hold some slots.
 type holding struct {
 	tally.Agreement
-	// start is its first slot, or 0 if that is not known. If its hosts have handed over, they must have sealed the slots below sealedAt.
-	start, sealedAt uint64
+	// start is its first slot, and end that of the next term whose start is known. Either may be 0.
+	start, end uint64
+	// If its hosts have handed over, they must have sealed the slots below sealedAt.
+	sealedAt uint64
 	// waived is set if the operator has forced a later term, and so declared this one's quorum lost.
 	waived bool
 }
 
-// nextHolding returns the term before the given ones, unless those hold all slots from bottom on.
+// nextHolding returns the term before the given ones, unless those hold all slots from bottom on. That includes
+// a term which a forced one does not list, since those who signed may only have missed its start.
 func (l *Log) nextHolding(newer []holding, bottom uint64) (holding, bool) {
-	var h holding
 	term := l.debt.term
+	var last holding
 	if len(newer) > 0 {
-		last := newer[len(newer)-1]
-		if term, h = l.predecessor(last.Slot.Term), last; last.start != 0 && last.start <= bottom {
-			return h, false
-		}
+		last = newer[len(newer)-1]
+		term = l.predecessor(last.Slot.Term)
 	}
-	for ; term != 0; term = l.predecessor(term) {
-		a, err := l.term(term)
-		if err != nil {
-			return h, false
-		}
-		start, begun := l.judge.Start(l.id, term)
-		if len(newer) == 0 {
-			return holding{Agreement: a, start: start, waived: l.forcedAfter(term)}, true
-		}
-		if forced := h.ForcedFrom != 0; begun || !forced || l.predecessor(term) == 0 { // A forced term may pass over one that never began.
-			if !sameHosts(a, h.Agreement) {
-				h.sealedAt = h.start
-			}
-			return holding{a, start, h.sealedAt, h.waived || forced}, true
-		}
+	if term == 0 || (last.start != 0 && last.start <= bottom) {
+		return holding{}, false
 	}
-	return h, false
+	a, err := l.term(term)
+	if err != nil {
+		return holding{}, false
+	}
+	start, _ := l.judge.Start(l.id, term)
+	next := holding{Agreement: a, start: start, end: cmp.Or(last.start, last.end), sealedAt: last.sealedAt, waived: l.forcedAfter(term)}
+	if len(newer) > 0 && !sameHosts(a, last.Agreement) {
+		next.sealedAt = next.end
+	}
+	return next, true
 }
 
 func (l *Log) forcedAfter(term uint64) bool {
@@ -151,7 +157,7 @@ type hearing struct {
 
 // newHearing returns a hearing with only this host's own word, which counts if it was intact.
 func (l *Log) newHearing(from uint64, wasIntact bool) hearing {
-	own := standing{intact: wasIntact, wholeIn: l.debt.wholeIn, sealed: l.seal()}
+	own := standing{intactIn: l.intactIn(wasIntact), wholeIn: l.debt.wholeIn, sealed: l.seal()}
 	return hearing{Log: l, from: from, words: map[core.HostID]standing{l.env.Self: own}}
 }
 
@@ -159,13 +165,13 @@ func (l *Log) newHearing(from uint64, wasIntact bool) hearing {
 func (h hearing) final(host core.HostID, s standing) bool {
 	return !slices.ContainsFunc(h.held, func(term holding) bool {
 		_, votes := term.Member(host)
-		return votes && (!s.intact || s.sealed < term.sealedAt)
+		return votes && (!intactWord(s, term) || s.sealed < term.sealedAt)
 	})
 }
 
 func anyWord(standing, holding) bool        { return true }
-func intactWord(s standing, _ holding) bool { return s.intact }
-func heirsWord(s standing, h holding) bool  { return s.intact && s.wholeIn >= h.Slot.Term }
+func intactWord(s standing, h holding) bool { return s.intactIn >= h.Slot.Term }
+func heirsWord(s standing, h holding) bool  { return intactWord(s, h) && s.wholeIn >= h.Slot.Term }
 
 // members returns those of a term whose last word has come, and passes a test.
 func (h hearing) members(term holding, test func(standing, holding) bool) wire.Bits {
@@ -212,7 +218,7 @@ func (h hearing) enoughWith(p purpose, heirs func(standing, holding) bool) bool 
 		if h.speakFor(p, term, heirs) {
 			return true
 		}
-		ownTerm := i == 0 && p == toVote && h.words[h.env.Self].intact && h.takesPart(term.Agreement)
+		ownTerm := i == 0 && p == toVote && intactWord(h.words[h.env.Self], term) && h.takesPart(term.Agreement)
 		if !ownTerm && !h.accountFor(p, term) {
 			return false
 		}
@@ -274,9 +280,14 @@ func (h hearing) accountFor(p purpose, term holding) bool {
 	}
 	// When an electorate begins, all its disks are new. Its quorum must vote though the others never come.
 	answered := h.members(term, anyWord)
-	begins := (len(term.Members) > 1 || untraced) && h.unused(term) &&
+	begins := ((len(term.Members) > 1 && !h.cameLate(term)) || untraced) && h.unused(term) &&
 		(h.allAnswered(term) || (h.patient && (term.IsQuorum(answered) || h.sampled(term, answered))))
 	// The operator's override does without the silent, but not without those that answer.
 	unsealed := slices.ContainsFunc(term.HostIDs(), func(host core.HostID) bool { return !silent(host) && h.words[host].sealed < term.sealedAt })
 	return begins || (term.waived && h.patient && !unsealed && h.present() >= term.sealedAt)
+}
+
+// cameLate reports whether this host's disk is newer than its own term. The quorum that began the term was there before, and can speak for it.
+func (h hearing) cameLate(term holding) bool {
+	return term.start != 0 && term.start <= h.startedIn() && h.takesPart(term.Agreement) && !h.debt.intact && h.debt.madeUpIn == 0
 }

@@ -133,7 +133,7 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 		return archived >= max(l.archivedBelow(), 1) || l.votersHoldAll(newest, answers) || l.keepersAddNothing(risk.keepers, next, answers)
 	}
 	heirs := membersWhere(newest, func(host core.HostID) bool {
-		return next.Active(host) && answers[host].intact && answers[host].wholeIn > term
+		return next.Active(host) && answers[host].intactIn != 0 && answers[host].wholeIn > term
 	})
 	if newest.IncludesHonest(heirs) {
 		return true
@@ -143,7 +143,7 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 		return false
 	}
 	end, ended := l.judge.End(l.id, term)
-	if knowers := membersWhere(a, func(host core.HostID) bool { return answers[host].intact }); a.IsQuorum(knowers) {
+	if knowers := membersWhere(a, func(host core.HostID) bool { return answers[host].intactIn >= term }); a.IsQuorum(knowers) {
 		used := uint64(0)
 		for member := range knowers.All() {
 			used = max(used, answers[a.Members[member].Host].lastUsed)

@@ -228,7 +228,12 @@ func (w *world) amend(change func(*manifest.Body)) {
 
 func (w *world) install(change func(*manifest.Body)) {
 	w.t.Helper()
-	chain := w.Hosts[0].Chain
+	w.installAt(0, change)
+}
+
+func (w *world) installAt(host int, change func(*manifest.Body)) {
+	w.t.Helper()
+	chain := w.Hosts[host].Chain
 	draft := chain.Latest().Next(sim.Epoch.Add(w.Now()), "")
 	change(&draft.Body)
 	draft.SetTerms(chain.Latest())
@@ -237,7 +242,7 @@ func (w *world) install(change func(*manifest.Body)) {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	w.Hosts[0].Install(longer)
+	w.Hosts[host].Install(longer)
 	w.Run(0)
 }
 

@@ -16,6 +16,8 @@ type driver struct {
 	step         *signedShares
 	// retried is the last start, with its new term, whose stop this host has tried to complete after an earlier attempt, or that was refused.
 	retried tally.Slot
+	// passing is the forced term for which this host has asked the voters of the terms that it would pass.
+	passing uint64
 	// asked is the path of the last question about terms, until its answer comes.
 	asked core.Path
 	// toldBy holds the hosts that have told this one what they know of the terms.
@@ -101,6 +103,10 @@ func (a *authority) drive(newest tally.Agreement) {
 	t := a.terms
 	a.giveUpAfter(2*pace(newest), newest)
 	if start, waits := a.forcedStart(); waits {
+		if a.askPassedTerms(start.Term) {
+			a.driveAfter(pace(newest)/2, 0)
+			return
+		}
 		a.certifyStart(newest, start, t.handovers())
 		return
 	}

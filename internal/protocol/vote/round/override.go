@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
 // The operator's override takes the place of the old quorum's stop, and of nothing else. Old voters that have the manifest stop at its slot.
@@ -45,6 +46,33 @@ func (a *authority) forcedStart() (start tally.Slot, waits bool) {
 		}
 	}
 	return start, waits
+}
+
+// askPassedTerms asks the voters of the terms before a forced one whether those have begun, so that its boundaries list them. It reports whether it has asked just now.
+func (a *authority) askPassedTerms(forced uint64) bool {
+	if a.driver.passing == forced {
+		return false
+	}
+	a.driver.passing = forced
+	var asked wire.Bits
+	for _, term := range slices.Backward(a.env.Chain.Terms(a.id)) {
+		if term >= forced || term <= max(a.terms.first(), a.terms.certified.Last().Term) {
+			continue
+		}
+		passed, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term})
+		if err != nil {
+			continue
+		}
+		question := a.terms.news(CallAskTerms, 0)
+		question.Slot.Term = term // A voter that has left answers only for a term of its own.
+		for _, host := range passed.HostIDs() {
+			if !asked.Has(int(host)) && host != a.env.Self && a.env.Manifest().Active(host) {
+				asked.Add(int(host))
+				a.notify(host, question)
+			}
+		}
+	}
+	return asked.Count() > 0
 }
 
 // SavedSince returns the newest slot that has begun, from a given one on, in which this host holds a tally, or 0.

@@ -1,0 +1,94 @@
+package history_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// movedForGood has moved the authority to hosts 4 to 7, and retired hosts 0 to 3.
+func movedForGood(t *testing.T, sites int) *world {
+	w := newWorld(t, firstSiteAlone(sites))
+	slot := w.save()
+	w.amend(moveTo(1, true))
+	w.wantWhole(slot, 4, 5, 6, 7)
+	w.installAt(4, func(b *manifest.Body) { b.Drop(0, 1, 2, 3) })
+	w.Run(5 * period)
+	for _, h := range w.Hosts[:4] {
+		h.Crash()
+	}
+	return w
+}
+
+func (w *world) saveAt(host int, id string) uint64 {
+	w.t.Helper()
+	opened, err := w.try(host, question(id))
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	w.Run(2 * period)
+	if !w.saved[opened.Motion.Slot.Number] {
+		w.t.Fatalf("%q was not saved", id)
+	}
+	return opened.Motion.Slot.Number
+}
+
+func TestNewDisksWaitForTheLastHolderThoughTheFirstTermsHostsAreGone(t *testing.T) {
+	w := movedForGood(t, 2)
+	w.Hosts[7].Crash()
+	slot := w.saveAt(4, "shed")
+	w.Run(time.Minute)
+	w.Hosts[6].Crash()
+	w.restart(4, sim.NewDisk())
+	w.restart(5, sim.NewDisk())
+	w.Hosts[7].Start()
+	w.Run(20 * time.Second)
+	if _, err := w.try(4, question("shed")); err == nil || !w.catchingUp(4) {
+		t.Fatalf("a new disk that has heard no holder of the tally has caught up, or opens its id again: %v", err)
+	}
+	w.Hosts[6].Start()
+	w.wantWhole(slot, 4, 5)
+	w.wantSavedOnce(4, "shed", slot)
+}
+
+// forceThirdSite revokes hosts 6 and 7, which are dead, and forces the authority on hosts 8 to 11. Those have never heard that hosts 4 to 7 began.
+func (w *world) forceThirdSite() {
+	w.Hosts[6].Crash()
+	w.Hosts[7].Crash()
+	w.installAt(8, func(b *manifest.Body) {
+		moveTo(2, true)(b)
+		b.Authorities[0].ForcedFrom = w.slot() + 2
+		b.Drop(6, 7)
+	})
+	w.Run(10 * period)
+}
+
+func TestForcedTermListsAndCopiesTheTermThatItReplaces(t *testing.T) {
+	w := movedForGood(t, 3)
+	slot := w.saveAt(4, "shed")
+	w.forceThirdSite()
+	w.wantWhole(slot, 8, 9, 10, 11)
+	w.wantSavedOnce(8, "shed", slot)
+	b, err := tally.Decode(w.Hosts[8].Node.Rounds.Boundaries()[0], tally.ReadBoundaries)
+	if err != nil || b.TermAt(slot) != 2 {
+		t.Errorf("the boundaries give the slot to term %d: %v", b.TermAt(slot), err)
+	}
+}
+
+func TestForcedTermWaitsForTheHistoryOfATermThatItDoesNotList(t *testing.T) {
+	w := movedForGood(t, 3)
+	slot := w.saveAt(4, "shed")
+	w.Partition(4, 5)
+	w.forceThirdSite()
+	w.saveAt(8, "after")
+	if !w.catchingUp(9) || w.mayRetire(8, false, 4, 5) {
+		t.Fatal("the new voters have heard no voter of the last term, and say that they hold its history")
+	}
+	w.Heal()
+	w.wantWhole(slot, 8, 9, 10, 11)
+	w.want(round.Saved, slot, 9)
+}
