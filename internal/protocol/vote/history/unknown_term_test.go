@@ -41,7 +41,6 @@ func TestNewDisksWaitForTheLastHolderThoughTheFirstTermsHostsAreGone(t *testing.
 	w := movedForGood(t, 2)
 	w.Hosts[7].Crash()
 	slot := w.saveAt(4, "shed")
-	w.Run(time.Minute)
 	w.Hosts[6].Crash()
 	w.restart(4, sim.NewDisk())
 	w.restart(5, sim.NewDisk())
@@ -51,6 +50,7 @@ func TestNewDisksWaitForTheLastHolderThoughTheFirstTermsHostsAreGone(t *testing.
 		t.Fatalf("a new disk that has heard no holder of the tally has caught up, or opens its id again: %v", err)
 	}
 	w.Hosts[6].Start()
+	w.Run(time.Minute)
 	w.wantWhole(slot, 4, 5)
 	w.wantSavedOnce(4, "shed", slot)
 }
