@@ -7,10 +7,15 @@
 
 - name: Check
   ansible.builtin.import_tasks: check.yml
+  when: not qmesh_out
 
 - name: Require the office's newest manifest
+  vars:
+    qmesh_newest: "{{ qmesh_ready.stdout | regex_search('manifest ([0-9]+),', '\\1') | first }}"
   ansible.builtin.assert:
-    that: qmesh_ready.stdout | regex_search('manifest ([0-9]+),', '\\1') | first | int >= qmesh_manifests | length
-    fail_msg: "{{ inventory_hostname }} runs without the office's newest manifest, so run this again"
+    that: qmesh_newest | int == qmesh_signed | length
+    fail_msg: >-
+      {{ inventory_hostname }} runs on manifest {{ qmesh_newest }}, and the office's newest is {{ qmesh_signed | length }}.
+      {{ 'Run this again' if qmesh_newest | int < qmesh_signed | length else 'Install the later ones in the office before you draft another' }}
     quiet: true
-  when: not ansible_check_mode
+  when: not ansible_check_mode and not qmesh_out

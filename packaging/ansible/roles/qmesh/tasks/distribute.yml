@@ -5,8 +5,6 @@
 - name: List the signed manifests
   ansible.builtin.set_fact:
     qmesh_manifests: "{{ qmesh_signed[: qmesh_up_to | default(qmesh_signed | length) | int] }}"
-  vars:
-    qmesh_signed: "{{ query('ansible.builtin.fileglob', qmesh_office_path + '/manifests/*.manifest') | sort }}"
 
 - name: Require a signed manifest
   ansible.builtin.assert:
@@ -46,10 +44,22 @@
       delay: 2
       changed_when: qmesh_lacks | bool
       failed_when: false
+    # A host that is retired or revoked halts as soon as a neighbour brings it that manifest.
+    - name: Ask its newest manifest whether it is out of the mesh
+      ansible.builtin.shell:
+        cmd: |
+          for last in {{ qmesh_dir | quote }}/manifests/*.manifest; do :; done
+          {{ qmesh_run | map('quote') | join(' ') }} manifest show "$last" | grep -F {{ ('host "' + inventory_hostname + '" (re') | quote }}
+      register: qmesh_shown
+      check_mode: false
+      changed_when: false
+      failed_when: false
     - name: Note what it refused, and how many it holds now
       vars:
-        qmesh_refused: "{{ qmesh_published.results | default([]) | selectattr('rc', 'defined') | selectattr('rc') | map(attribute='stderr') | list }}"
+        qmesh_failures: "{{ qmesh_published.results | default([]) | selectattr('rc', 'defined') | selectattr('rc') | map(attribute='stderr') | list }}"
+        qmesh_refused: "{{ qmesh_failures | reject('search', 'does not answer') | list if qmesh_shown.rc == 0 else qmesh_failures }}"
       ansible.builtin.set_fact:
+        qmesh_out: "{{ qmesh_shown.rc == 0 }}"
         qmesh_refusals: "{{ qmesh_refused }}"
         qmesh_taken: "{{ qmesh_manifests | length - qmesh_refused | length if qmesh_lacks | bool or not qmesh_refused else 0 }}"
     # The run fails for this at its end. To fail here would keep new hosts from the manifests that were taken.
@@ -73,18 +83,18 @@
     name: qmesh
     enabled: true
     state: started
-  when: qmesh_package | length > 0
+  when: qmesh_package | length > 0 and not qmesh_out
 
 - name: Start a binary that is not running
   ansible.builtin.import_tasks: start.yml
-  when: not qmesh_running
+  when: not qmesh_running and not qmesh_out
 
 - name: Read all of the host's credentials
   ansible.builtin.command:
     argv: "{{ qmesh_run + ['credential', '--all'] }}"
   register: qmesh_credentials
   check_mode: false
-  when: qmesh_running or not ansible_check_mode
+  when: (qmesh_running or not ansible_check_mode) and not qmesh_out
   changed_when: false
   no_log: true
 

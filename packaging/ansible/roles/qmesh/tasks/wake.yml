@@ -8,9 +8,33 @@
     get_checksum: false
   register: qmesh_first
 
-# One that cannot run on what it holds stays silent, and is given the new manifests as a new host is.
-- name: Start a stopped host on the manifests that it holds
+- name: Look at what a stopped host has missed
   when: not qmesh_running and qmesh_first.stat.exists and not ansible_check_mode
+  block:
+    - name: Copy the manifests
+      ansible.builtin.copy:
+        src: "{{ item }}"
+        dest: "{{ qmesh_dir }}/incoming/"
+        mode: "0644"
+        directory_mode: "0755"
+      loop: "{{ qmesh_signed }}"
+      changed_when: false
+    - name: Find a forced handover, or its own revocation
+      ansible.builtin.shell:
+        cmd: |
+          for file in {{ qmesh_dir | quote }}/incoming/*.manifest; do
+            if [ -n "$last" ] && [ ! -e {{ qmesh_dir | quote }}/manifests/"${file##*/}" ]; then
+              {{ qmesh_run | map('quote') | join(' ') }} manifest diff "$last" "$file"
+            fi
+            last=$file
+          done | grep -e '^+ authority .*: HANDOVER FORCED' -e {{ ('^+ host "' + inventory_hostname + '" (revoked)') | quote }}
+          rm -r {{ qmesh_dir | quote }}/incoming
+      register: qmesh_missed
+      changed_when: false
+
+# One that stays silent is given the new manifests as a new host is. The operator has stopped the old voters of a forced handover, which would vote on without it.
+- name: Start a stopped host on the manifests that it holds
+  when: qmesh_missed is not skipped and qmesh_missed.stdout | length == 0
   block:
     - name: Start the service
       ansible.builtin.command: # noqa: command-instead-of-module
