@@ -21,6 +21,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -408,4 +409,26 @@ func TestPruneAgesNoRoundByAStepOfTheClocks(t *testing.T) {
 		t.Error("a round that is seconds old was taken for one of two days")
 	}
 	hosttest.Eventually(t, "the round to be a second old", func() bool { return show(time.Second) > young.GetSlot() })
+}
+
+func TestArchiveOfALeftBranchTakesNoMoreRunsAndStaysGenuine(t *testing.T) {
+	t.Parallel()
+	s := startFourVoters(t, 3*time.Second)
+	kept := s.Chain.Latest().Next(time.Now(), "kept")
+	kept.SetTerms(s.Chain.Latest())
+	kept.Sign(keys.Standard.NewSigner(s.Operator.Signing))
+	s.amend(t, func(*manifest.Body) {})
+	s.save("tuesday")
+	s.upTo("tuesday")
+	left := writeFile(t, "left.manifest", string(s.Chain.Latest().File()))
+	for _, host := range theFourVoters {
+		s.Stop(host)
+		s.qmesh(t, host, "manifest", "install", "--leave-branch", writeFile(t, "kept.manifest", string(kept.Encode()))).Want(0)
+	}
+	for _, host := range theFourVoters {
+		s.Start(host)
+	}
+	s.AwaitReady(theFourVoters...)
+	s.qmesh(t, "a", "archive", s.folder).Want(2, "another branch")
+	harness.Qmesh(t, "verify", s.folder, "--manifest", left).Want(0, "1 saved")
 }

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -26,6 +23,7 @@ func newManifestInstallCommand() *cobra.Command {
 	}
 	folder := folderFlag(command)
 	leave := command.Flags().Bool("leave-branch", false, "if the folder holds other manifests under the same numbers, set those aside")
+	trustAgain := command.Flags().StringArray("trust-again", nil, "with --leave-branch, a host or operator whose key the left branch shut out by mistake")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		held, err := chainIfAny(*folder)
 		if err != nil {
@@ -39,7 +37,7 @@ func newManifestInstallCommand() *cobra.Command {
 			return err
 		}
 		if common != held {
-			err = leaveBranch(command, *folder, held, common, chain)
+			err = leaveBranch(command, *folder, enrol.Fork{Common: common.Latest(), Left: held, Kept: chain}, *trustAgain)
 		} else {
 			err = checkLater(*folder, held, chain)
 		}
@@ -84,40 +82,30 @@ func adoptAll(held *manifest.Chain, paths []string, mayLeave bool) (chain, commo
 	return chain, common, nil
 }
 
-func leaveBranch(command *cobra.Command, folder config.Folder, left, common, kept *manifest.Chain) error {
-	if err := enrol.CheckBranch(left, kept, folder.Proofs(), remarker(command)); err != nil {
+func leaveBranch(command *cobra.Command, folder config.Folder, fork enrol.Fork, trustAgain []string) error {
+	if err := fork.CheckProofs(folder.Proofs(), remarker(command)); err != nil {
+		return err
+	}
+	if err := fork.CheckKeys(trustAgain); err != nil {
 		return err
 	}
 	data, err := os.ReadDir(folder.Data())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if len(data) > 0 && !kept.KeepsMeaningOf(left) {
-		return fmt.Errorf("%s: %w", folder.Data(), config.ErrDataOfOtherBranch)
+	if len(data) > 0 {
+		if err := fork.CheckDuties(); err != nil {
+			return err
+		}
+		if !fork.Kept.KeepsMeaningOf(fork.Left) {
+			return fmt.Errorf("%s: %w", folder.Data(), config.ErrDataOfOtherBranch)
+		}
 	}
-	aside, err := folder.LeaveBranch(left, common.Latest().Number)
+	aside, err := folder.LeaveBranch(fork.Left, fork.Common.Number)
 	if err == nil {
-		_, err = fmt.Fprintf(command.OutOrStdout(), "the other branch, from manifest %d on, is now in %s\n", common.Latest().Number+1, aside)
-	}
-	if back := trustedAgain(common.Latest(), left.Latest(), kept.Latest()); err == nil && len(back) > 0 {
-		_, err = fmt.Fprintf(command.OutOrStdout(), "it had shut out the key of %s, which this one trusts: if that was meant, do it again in the next manifest\n", strings.Join(back, ", "))
+		_, err = fmt.Fprintf(command.OutOrStdout(), "the other branch, from manifest %d on, is now in %s\n", fork.Common.Number+1, aside)
 	}
 	return err
-}
-
-// trustedAgain names the hosts and operators whose keys the left branch had put out of use, and the kept one has not.
-func trustedAgain(common, left, kept *manifest.Manifest) (names []string) {
-	for at, host := range common.Hosts {
-		if id := manifest.HostID(at); kept.Trusts(id, host.Key) && !left.Trusts(id, host.Key) {
-			names = append(names, strconv.Quote(host.Name))
-		}
-	}
-	for at, key := range common.Operators {
-		if slices.Contains(kept.Operators, key) && !slices.Contains(left.Operators, key) {
-			names = append(names, "operator "+common.OperatorAt(at))
-		}
-	}
-	return names
 }
 
 // checkLater refuses to fill a gap in a folder with other manifests than those that the files behind the gap follow.

@@ -85,16 +85,34 @@ func TestHostLeavesABranchWithItsData(t *testing.T) {
 	})
 }
 
-func TestLeavingABranchNamesTheKeysThatOnlyItHadShutOut(t *testing.T) {
-	mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
-	left := signedAfter(t, mesh, "left", func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true })
-	folder, said := mesh.Folder("a"), &strings.Builder{}
-	tooltest.Must(0, manifestCommand(folder, "install", left...))
-	command := newManifestCommand()
-	command.SetOut(said)
-	command.SetArgs([]string{"install", "--dir", string(folder), "--leave-branch", signedAfter(t, mesh, "right", noChange)[0]})
-	if err := command.Execute(); err != nil || !strings.Contains(said.String(), `had shut out the key of "c"`) {
-		t.Errorf("%v: %s", err, said)
+func TestNoBranchIsLeftThatAloneHasShutOutAKey(t *testing.T) {
+	revoke := func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true }
+	for _, meant := range []bool{true, false} {
+		mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
+		folder, right := mesh.Folder("a"), signedAfter(t, mesh, "right", noChange, revoke)
+		tooltest.Must(0, manifestCommand(folder, "install", signedAfter(t, mesh, "left", revoke)...))
+		wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right[0]), `shut out the key of "c"`)
+		if meant {
+			right = []string{right[0], "--trust-again", "c"}
+		}
+		tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
+	}
+}
+
+func TestNoBranchIsLeftThatAloneKnowsWhereRoundsOrMessagesAre(t *testing.T) {
+	for want, change := range map[string]func(*manifest.Draft){
+		`name "b" an archiver`:     func(d *manifest.Draft) { d.Archivers = []manifest.HostID{1, 2} },
+		`to "a", in manifest 2 or`: func(d *manifest.Draft) { d.Agents[2].Host = 0 },
+	} {
+		body := sim.Layout("a-b b-c c-a")
+		body.Authorities[0].Voters, body.Authorities[0].Proposers, body.Authorities[0].Openers = []manifest.AgentID{0}, nil, []manifest.HostID{0}
+		mesh := hosttest.New(t, body)
+		folder, right := mesh.Folder("a"), signedAfter(t, mesh, "right", noChange, change)
+		tooltest.Must(0, manifestCommand(folder, "install", signedAfter(t, mesh, "left", change)...))
+		mesh.Start("a")
+		mesh.Stop("a")
+		wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right[0]), want)
+		tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
 	}
 }
 
@@ -102,12 +120,17 @@ func TestNoBranchIsLeftThatAloneHasProvedACheat(t *testing.T) {
 	mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
 	format2 := func(d *manifest.Draft) { d.Settings.Version = 2 }
 	left, folder := signedAfter(t, mesh, "left", format2), mesh.Folder("a")
-	right := signedAfter(t, mesh, "right", format2, func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true })
+	rotate := func(d *manifest.Draft) {
+		d.Hosts[2].Key = keys.Standard.NewSigner([32]byte{7}).Public()
+		d.SetRotations(mesh.Chain.Latest())
+	}
+	right := signedAfter(t, mesh, "right", format2, rotate, func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true })
 	tooltest.Must(0, manifestCommand(folder, "install", left...))
 	cheat := &sim.Host{ID: 2, Chain: tooltest.Must(chainIfAny(folder)), Signer: keys.Standard.NewSigner(mesh.Secrets[2].Signing)}
 	export := &qmeshv1.Bundle{Proofs: [][]byte{proof.Encode(prooftest.Guilt(cheat))}}
 	tooltest.Must(0, folder.SaveProofs(tooltest.Must(protojson.Marshal(export))))
 	wantFailure(t, manifestCommand(folder, "install", right[0], "--leave-branch"), "--revoke c")
+	wantFailure(t, manifestCommand(folder, "install", right[0], right[1], "--leave-branch"), "--revoke c")
 	tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
 }
 

@@ -40,6 +40,9 @@ func (h Host) openFolder(ctx context.Context, dir string) (*manifest.Chain, *fol
 		return nil, nil, err
 	}
 	f, err := openFolder(dir, func(manifests [][]byte) (*verify.Network, error) {
+		if err := sameBranch(chain, manifests); err != nil {
+			return nil, err
+		}
 		network, err := verify.Open(chain.Latest().NetworkID().String(), manifests...)
 		if errors.Is(err, verify.ErrCannotJudge) { // An excerpt leaves out a large first manifest of format version 1.
 			if trusting, err := verify.OpenTrusting(exported.Msg.GetManifests(), manifests); err == nil {
@@ -52,6 +55,19 @@ func (h Host) openFolder(ctx context.Context, dir string) (*manifest.Chain, *fol
 		return nil, nil, fmt.Errorf("the folder is damaged, or is not this network's archive: %w", err)
 	}
 	return chain, f, nil
+}
+
+// sameBranch refuses a file's manifests if the host has another under one of their numbers. No judge could take both branches' files.
+func sameBranch(host *manifest.Chain, manifests [][]byte) error {
+	// What cannot be read, or is another network's, fails when it is opened.
+	if file, err := manifest.NewChain(keys.Standard, manifests...); err == nil && file.Latest().NetworkID() == host.Latest().NetworkID() {
+		number := min(file.Latest().Number, host.Latest().Number)
+		its, itsErr := file.HashAt(number)
+		if own, err := host.HashAt(number); err == nil && itsErr == nil && own != its {
+			return fmt.Errorf("it was written on another branch, whose manifest %d differs: keep it, and archive into a new folder", number)
+		}
+	}
+	return nil
 }
 
 func (h Host) list(ctx context.Context, request *qmeshv1.ListSlotsRequest) (*qmeshv1.ListSlotsResponse, error) {

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -31,24 +30,6 @@ func CheckProofs(chain *manifest.Chain, later *manifest.Body, dir string, remark
 		return err
 	}
 	return proof.CheckRotations(chain, later, guilty)
-}
-
-// CheckBranch refuses to leave a branch on which alone a host is proved guilty, unless the kept one has revoked or readmitted that host.
-// Signatures cover their branch, so the proof would count for nothing afterwards.
-func CheckBranch(left, kept *manifest.Chain, dir string, remark func(string)) error {
-	guilty, err := convictions(left, dir, remark)
-	if err != nil {
-		return err
-	}
-	stillGuilty, err := convictions(kept, dir, func(string) {})
-	for _, finding := range guilty {
-		host, named := kept.Latest().HostByKey(finding.Key)
-		if named && kept.Latest().Active(host) && !slices.ContainsFunc(stillGuilty, func(f blame.Finding) bool { return f.Key == finding.Key }) {
-			return fmt.Errorf("%s The proof holds only on the branch that is left. First draft a manifest on the kept one with --revoke %[2]s, "+
-				"or with --readmit %[2]s and a new key, and install that too", proof.Explain(left, finding), kept.Latest().Hosts[host].Name)
-		}
-	}
-	return err
 }
 
 // convictions judges the exports in a folder. A stolen host may have written a file, so one that proves nothing only gets a remark.
