@@ -35,6 +35,8 @@ type Outcome struct {
 	// Ordered says that Options are the rising steps of an amount.
 	Ordered bool   `json:"ordered,omitempty"`
 	Opener  string `json:"opener"`
+	// Proposer is the agent that asked, by the opener's word alone: see Network.Proposers. Motions under a manifest of format 1 name none.
+	Proposer string `json:"proposer,omitempty"`
 
 	// Previous is the last slot before this one that the opener knew to be in use, or 0.
 	Previous uint64 `json:"previous"`
@@ -123,6 +125,9 @@ func (n *Network) outcome(encoded []byte, lenient bool) (*Outcome, error) {
 		ID: m.ID, Body: m.Payload, Options: m.Options, Ordered: m.Ordered, Opener: n.chain.Latest().Hosts[m.Opener()].Name, Previous: m.Previous,
 		Opened: m.Opened.UTC(), Deadline: m.Deadline(n.chain).UTC(), Expires: m.Expires(n.chain).UTC(),
 		Agents: len(a.Voters), Hosts: len(a.Members), Unconfirmed: unconfirmed,
+	}
+	if agents := n.chain.Latest().Agents; m.Proposer != nil && int(*m.Proposer) < len(agents) {
+		o.Proposer = agents[*m.Proposer].Name
 	}
 	o.replaced = n.dateRelied(record)
 	if o.Saved {

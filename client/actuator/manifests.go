@@ -137,6 +137,14 @@ func (a *Actuator) Expires(o *verify.Outcome) time.Time {
 	return o.Expires
 }
 
+// Proposers returns the agents that an order's motion may have come from, by the newest manifest.
+func (a *Actuator) Proposers(o *verify.Outcome) []verify.Proposer {
+	if network := a.newest.Load(); network != nil {
+		return network.Proposers(o)
+	}
+	return nil
+}
+
 // noteTerm stores the newest term that has begun, so that no host can take the actuator back to an earlier one's handover. It needs a.mu.
 func (a *Actuator) noteTerm(network *verify.Network) error {
 	if a.network != nil { // Either may have learned of it while the other was being opened.

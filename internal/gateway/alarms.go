@@ -79,7 +79,7 @@ func (g *Gateway) review(o *output) alarm {
 	}
 	switch well := w != nil && (a.kind == unconfirmed || (a.kind == "" && w.Stage == taken)); {
 	case well && w.refusal != nil:
-		a.id, a.kind, a.why = w.refusal.ID, heldBack, w.refusal.bar
+		a.id, a.kind, a.why = w.refusal.ID, heldBack, cmp.Or(w.refusal.bar, byStranger)
 		w = &wanted{claim: w.refusal, progress: w.progress}
 	case well && w.owed != nil && !w.owed.reached():
 		a.id, a.kind, a.why = w.owed.ID, missed, "it asked for more than the output has, and has expired"

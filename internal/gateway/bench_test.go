@@ -123,6 +123,11 @@ func (b *bench) Expires(o *verify.Outcome) time.Time {
 	return o.Expires
 }
 
+// Proposers has every agent vote whose name begins with "gateway".
+func (b *bench) Proposers(o *verify.Outcome) []verify.Proposer {
+	return []verify.Proposer{{Name: o.Proposer, Votes: strings.HasPrefix(o.Proposer, "gateway")}}
+}
+
 func (b *bench) Trouble() ([]*client.Result, error) { return b.unjudged, nil }
 func (b *bench) HandoverWaits() time.Duration       { return 0 }
 func (b *bench) HostTime() time.Time                { return time.Now().Add(time.Duration(b.hostOff.Load())) }
@@ -145,7 +150,7 @@ func (b *bench) start() {
 	b.g = tooltest.Must(loadWith(b.path, slog.New(slog.NewTextHandler(b, nil)), b.protocols()))
 	b.g.owners.machine = b
 	tooltest.Must(0, os.MkdirAll(b.g.mesh.State, 0o700))
-	b.g.sources, b.g.wall = []source{b}, func() time.Time { return time.Now().Add(time.Duration(b.ownOff.Load())) }
+	b.g.sources, b.g.wall = []source{b, b}, func() time.Time { return time.Now().Add(time.Duration(b.ownOff.Load())) }
 	tooltest.Must(0, b.g.openLedger())
 	tooltest.Must(b.g.excludeOthers())
 	ctx, cancel := context.WithCancel(b.t.Context())

@@ -49,6 +49,7 @@ type meshConfig struct {
 	Network              string   `toml:"network"`
 	Authority            string   `toml:"authority"`
 	OtherAuthorities     []string `toml:"other_authorities"`
+	Operators            []string `toml:"operators"`
 	State                string   `toml:"state"`
 }
 

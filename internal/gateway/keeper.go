@@ -126,6 +126,8 @@ func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 	switch {
 	case w.bar != "" && w.Stage == due && (!current || shows.Value != row.shown(w.Value)):
 		w.Stage, w.Trouble = barred, w.bar
+	case current && w.opposed && w.Stage != taken && w.exceededBy(shows.Value, false):
+		w.Stage, w.Trouble = barred, byStranger
 	case current && w.raiseOnly && w.exceededBy(shows.Value, false),
 		current && shows.Value == row.shown(w.Value) && (w.Stage != due || w.refused || doubted || !inForce):
 		w.Stage, w.Trouble = taken, ""

@@ -48,8 +48,12 @@ type orderRef struct {
 	Slot      uint64 `json:"slot"`
 	Previous  uint64 `json:"previous,omitempty"`
 	// Term is the manifest whose electorate decided. Earlier releases did not keep it.
-	Term     uint64 `json:"term,omitempty"`
-	ID       string `json:"id"`
+	Term uint64 `json:"term,omitempty"`
+	ID   string `json:"id"`
+	// Opener and Proposer say who asked, as far as that is known. Stranger is set if that was no operator.
+	Opener   string `json:"opener,omitempty"`
+	Proposer string `json:"proposer,omitempty"`
+	Stranger bool   `json:"stranger,omitempty"`
 	Question string `json:"question"`
 	Winner   string `json:"winner"`
 	// Bound is set if Winner is only the least that the voters ask for.

@@ -22,8 +22,13 @@ type source interface {
 	Current(ctx context.Context, since time.Time) error
 	Trouble() (unjudged []*client.Result, refusal error)
 	Expires(*verify.Outcome) time.Time
+	Proposers(*verify.Outcome) []verify.Proposer
 	HostTime() time.Time
 	HandoverWaits() time.Duration
+}
+
+func (g *Gateway) sourceOf(authority string) source {
+	return g.sources[slices.Index(g.authorities, authority)]
 }
 
 // orderIn returns the order that a tally holds, if any. One for the option that asks for nothing must not supersede a
@@ -93,7 +98,12 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 	var entered []*order
 	for _, outcome := range outcomes {
 		if ref, ok := g.orderIn(outcome); ok {
+			ref.Opener, ref.Proposer, ref.Stranger = outcome.Opener, outcome.Proposer, !g.fromOperator(outcome)
 			o, isNew := l.add(ref)
+			if o.Opener == "" && ref.Opener != "" { // An earlier release did not keep it.
+				o.Opener, o.Proposer = ref.Opener, ref.Proposer
+				clear(l.plans)
+			}
 			if o.Term = ref.Term; isNew {
 				o.seen, o.watchedFrom, o.end = time.Now(), time.Now(), g.clock.End(o.Opened, o.Expires)
 				entered = append(entered, o)
@@ -134,6 +144,9 @@ func (g *Gateway) prune() {
 		for _, s := range p.shed {
 			needed[s.first] = true
 		}
+		for _, h := range p.holds {
+			needed[h.order] = true
+		}
 	}
 	for _, o := range g.outputs {
 		if o.wanted != nil {
@@ -145,7 +158,7 @@ func (g *Gateway) prune() {
 	}
 	kinds, counts := map[any]bool{}, map[string]int{}
 	for _, o := range slices.Backward(l.Orders) {
-		kind := [...]any{o.Authority, o.Question, o.Winner, o.Bound, automatic(o.ID), o.Manual, o.Cleared, o.Void, len(o.Outputs) > 0}
+		kind := [...]any{o.Authority, o.Question, o.Winner, o.Bound, automatic(o.ID), o.Manual, o.Cleared, o.Void, len(o.Outputs) > 0, o.Opener, o.Proposer, o.Stranger}
 		needed[o] = needed[o] || !kinds[kind] || counts[o.Question] < keptOrders
 		kinds[kind] = true
 		counts[o.Question]++

@@ -25,6 +25,8 @@ type plan struct {
 	manual bool
 	// shed holds the outputs that have been ordered to shed, and not to be restored since.
 	shed map[*output]shedding
+	// holds has the sheds by hand that stand.
+	holds []hold
 	// elsewhere is set if other gateways may have shed on a lower bound, which this one does not act on.
 	elsewhere bool
 	// claims holds the orders that write to each output and that none has undone, oldest first. Each only adds to those before it.
@@ -46,6 +48,8 @@ type claim struct {
 	event *order
 	// raiseOnly is set if more that is in effect must stay.
 	raiseOnly bool
+	// opposed is set if that is because another agent has shed by hand. An amount that stays for that reason is an alarm.
+	opposed bool
 	// overtaken is set if a newer order has left the output alone. It is then only read back, and if that order may have undone it, only until it has taken.
 	overtaken, mayBeUndone bool
 	// bar is why it must not be written, if it must not.
@@ -86,11 +90,18 @@ func (p *plan) take(q *question, o *order) {
 	}
 	p.manual = p.manual || o.Manual
 	claims, unasked := p.claimsOf(q, o), q.restoring() && automatic(o.ID)
+	opposed := !unasked && p.meetsHold(q, o, claims)
+	if opposed && takesBack(q, o, claims) {
+		p.setAside(o, claims)
+		return
+	}
+	// Whoever may not undo a shed may not reduce it either.
+	raises := opposed && q.ordered && p.standing.Question == q.name && q.stages(o.ID, p.standing.Winner, o.Winner)
 	again := unasked && p.standing != nil && p.standing.Question != q.subject
 	if p.elsewhere = false; again && len(claims) == 0 && len(q.writes) > 0 {
 		return // It has been restored already, so whatever is open now was opened by somebody else.
 	}
-	adds := again || (p.standing != nil && q.adds(p.standing.orderRef, o.orderRef))
+	adds := again || raises || (p.standing != nil && q.adds(p.standing.orderRef, o.orderRef))
 	followUp := automatic(o.ID) && p.lasts(q, o.Opened) && q.adds(p.newest.orderRef, o.orderRef)
 	if !followUp {
 		p.first = o
@@ -106,7 +117,8 @@ func (p *plan) take(q *question, o *order) {
 	before := maps.Clone(p.claims)
 	p.supersede(q, o, claims, adds, barred)
 	for _, c := range claims {
-		c.event, c.raiseOnly = p.first, o.onlyAdds() && (q.ordered || followUp || (adds && !o.Opened.After(p.standing.Expires)))
+		c.opposed = opposed && q.ordered && !o.onlyAdds()
+		c.event, c.raiseOnly = p.first, c.opposed || (o.onlyAdds() && (q.ordered || followUp || (adds && !o.Opened.After(p.standing.Expires))))
 		p.noteConflict(c, before[c.row.output], adds)
 		p.claims[c.row.output] = append(p.claims[c.row.output], c)
 		p.noteShed(c)
@@ -116,6 +128,7 @@ func (p *plan) take(q *question, o *order) {
 	}
 	if !automatic(o.ID) {
 		p.manual = o.Manual || (!q.restoring() && o.Winner != q.otherwise)
+		p.noteHolds(q, o, claims)
 	}
 }
 

@@ -78,7 +78,7 @@ func (g *Gateway) follow(o *output) *wanted {
 		w.progress = c.progressAfter(claims)
 		c.begin(o.key(), w.progress)
 	}
-	if last := claims[len(claims)-1]; last.order != c.order && last.bar != "" {
+	if last := claims[len(claims)-1]; last.order != c.order && (last.bar != "" || last.opposed) {
 		w.refusal = last
 	}
 	w.passed = c.unreached(claims)

@@ -80,7 +80,7 @@ func (s *Server) submit(n *node.Node, p *proposal) {
 		p.done(nil, err)
 		return
 	}
-	question := p.question()
+	question := p.question(n)
 	opened, err := n.Rounds.Examine(id, &question)
 	if err != nil || opened.Repeated {
 		p.answer(opened, err)
@@ -103,11 +103,16 @@ func (c caller) mayPropose(n *node.Node, id manifest.AuthorityID) error {
 	return nil
 }
 
-func (p *proposal) question() tally.Question {
+func (p *proposal) question(n *node.Node) tally.Question {
 	r := p.request
-	return tally.Question{
+	q := tally.Question{
 		ID: r.GetId(), Options: r.GetOptions(), Ordered: r.GetOrdered(), Payload: r.GetBody(), ValidFor: time.Duration(r.GetValidForMs()) * time.Millisecond,
 	}
+	// Verifiers of earlier releases could not judge such a motion. They are gone once a manifest has this format.
+	if n.Env.Manifest().Settings.Version >= manifest.BranchVersion {
+		q.Proposer = new(p.who.agent)
+	}
+	return q
 }
 
 func (p *proposal) answer(opened round.Opened, err error) {
@@ -205,7 +210,7 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 	}
 	a := &env.Manifest().Authorities[q.authority]
 	now := env.Wall()
-	opened, err := q.node.Rounds.ProposeIn(q.authority, slot, p.question())
+	opened, err := q.node.Rounds.ProposeIn(q.authority, slot, p.question(q.node))
 	busy, isBusy := errors.AsType[*round.BusyError](err)
 	switch {
 	case isBusy && slot == 0 && q.givesUpOn(p):

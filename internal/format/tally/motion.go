@@ -34,6 +34,9 @@ const (
 // motionVersion is the format version that a motion is signed with. It picks the counting rule.
 const motionVersion = 3
 
+// namesProposer is added to the version of a motion that says which agent it came from.
+const namesProposer = 128
+
 // ClockAllowance is how long before its opening a tally already counts as in force, since clocks differ.
 const ClockAllowance = 5 * time.Second
 
@@ -47,6 +50,8 @@ type Question struct {
 	Payload []byte
 	// ValidFor is how long after the deadline the result may still be acted on.
 	ValidFor time.Duration
+	// Proposer is the agent that asked, by the opener's word, or nil. It is no part of what is asked.
+	Proposer *manifest.AgentID
 }
 
 // Validate names the first limit of the format that the question breaks.
@@ -176,8 +181,13 @@ func (m *Motion) Sign(sign Sign) {
 
 // putRule says how the motion is counted. A Legacy motion has no version, and its flag is read as one.
 func (m *Motion) putRule(w *wire.Writer) {
-	if !m.Legacy {
+	switch {
+	case m.Legacy:
+	case m.Proposer == nil:
 		w.Byte(motionVersion)
+	default:
+		w.Byte(motionVersion + namesProposer)
+		wire.PutID(w, *m.Proposer)
 	}
 	w.Bool(m.Ordered)
 }
@@ -186,6 +196,9 @@ func (m *Motion) readRule(r *wire.Reader) {
 	switch version := r.Byte(); version {
 	case 0, 1:
 		m.Legacy, m.Ordered = true, version == 1
+	case motionVersion + namesProposer:
+		m.Proposer = new(wire.ID[manifest.AgentID](r))
+		fallthrough
 	case motionVersion:
 		m.Legacy, m.Ordered = false, r.Bool()
 	default:

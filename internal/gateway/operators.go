@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+const byStranger = "it would undo what another agent has shed by hand, and its proposer is no operator. See mesh.operators"
+
+// fromOperator reports whether a motion may have come from an agent that can undo another's shed. It is the opener's signed word, and not the id, which any proposer can choose.
+func (g *Gateway) fromOperator(o *verify.Outcome) bool {
+	return slices.ContainsFunc(g.sourceOf(o.Authority).Proposers(o), func(p verify.Proposer) bool {
+		return slices.Contains(g.mesh.Operators, p.Name) || (g.mesh.Operators == nil && !p.Votes)
+	})
+}
+
+// hold is a shed that was ordered by hand, and that nobody with the right has taken back. Its claim is nil if other gateways carry it out.
+type hold struct {
+	*order
+	claim *claim
+}
+
+// yieldsTo reports whether an order is an operator's, or of the agent that has shed. A motion that names none may be of any on its host.
+func (h hold) yieldsTo(o *order) bool {
+	same := h.Opener == o.Opener && (h.Proposer == o.Proposer || h.Proposer == "" || o.Proposer == "")
+	return !automatic(o.ID) && (same || !o.Stranger)
+}
+
+// touchedBy reports whether an order with these claims ends the shed, or may put its load back.
+func (h hold) touchedBy(q *question, o *order, claims []*claim) bool {
+	if h.claim == nil {
+		return takesBack(q, o, claims)
+	}
+	undone, maybe := h.claim.undoneBy(q, o, claims)
+	return undone || (maybe && takesBack(q, o, claims))
+}
+
+func takesBack(q *question, o *order, claims []*claim) bool {
+	return q.restoring() || o.Winner == q.otherwise || slices.ContainsFunc(claims, func(c *claim) bool { return c.direction() == closesBreaker })
+}
+
+// meetsHold reports whether an order bears on a shed that it has no right to undo.
+func (p *plan) meetsHold(q *question, o *order, claims []*claim) bool {
+	return slices.ContainsFunc(p.holds, func(h hold) bool {
+		return !h.yieldsTo(o) && (h.touchedBy(q, o, claims) || (q.restoring() && len(claims) == 0))
+	})
+}
+
+// setAside leaves all as it was, but for the alarm of each output that the order would have written.
+func (p *plan) setAside(o *order, claims []*claim) {
+	for _, c := range claims {
+		if c.event, c.bar = o, byStranger; automatic(o.ID) {
+			c.bar = byOperator
+		}
+		p.claims[c.row.output] = append(p.claims[c.row.output], c)
+	}
+}
+
+// noteHolds applies an order that was given by hand.
+func (p *plan) noteHolds(q *question, o *order, claims []*claim) {
+	p.holds = slices.DeleteFunc(p.holds, func(h hold) bool { return h.yieldsTo(o) && h.touchedBy(q, o, claims) })
+	for _, c := range claims {
+		if c.direction() != closesBreaker {
+			p.holds = append(p.holds, hold{o, c})
+		}
+	}
+	if len(q.writes) == 0 && q.restorers > 0 && o.Winner != q.otherwise {
+		p.holds = append(p.holds, hold{order: o})
+	}
+}
