@@ -18,6 +18,7 @@ func TestMotionNamesItsAgentOnceNoEarlierVerifierIsLeft(t *testing.T) {
 	for version, want := range map[byte][]verify.Proposer{1: {voter, dispatcher}, manifest.BranchVersion: {voter}} {
 		body := sim.Layout("a-b b-c c-a")
 		main := &body.Authorities[0]
+		body.Settings = manifest.DefaultSettings
 		body.Settings.Version, main.Period, main.Deadline = version, 50*time.Millisecond, 5*time.Second
 		main.Proposers = append(main.Proposers, manifest.AgentID(len(body.Agents)))
 		body.Agents = append(body.Agents, manifest.Agent{Name: dispatcher.Name})

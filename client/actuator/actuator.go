@@ -77,6 +77,8 @@ type Config struct {
 	// Seen, if set, is given orders as soon as they are verified: also those that are finished, expired or dated ahead, in any order,
 	// and again after each start. After a long absence it gets those of that time too. It is for a program that works out from all of them what is wanted. It must be safe for concurrent use.
 	Seen func([]*verify.Outcome)
+	// Earlier, if set beside Seen, is given the expired orders from before the state file was made, newest first, as far as the host can show them.
+	Earlier func([]*verify.Outcome)
 	// CaughtUp, if set, is called once: when the orders found at the start have been handed over, or after 2 s if the host is down.
 	CaughtUp func()
 	// Log defaults to slog.Default, and Now to time.Now.
@@ -135,7 +137,9 @@ type Actuator struct {
 	state *state
 	// unsaved is set if the state has orders as over, and its file does not.
 	unsaved bool
-	network *verify.Network
+	// earlierRead is set once Config.Earlier has had what was there at the start.
+	earlierRead bool
+	network     *verify.Network
 	// schedule is of network, and refusal is why the host's manifests were last refused.
 	schedule verify.Schedule
 	refusal  error

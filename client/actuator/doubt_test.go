@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -376,6 +378,38 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 			if run(t, config).wantNone(time.Minute); !seen.Load() {
 				t.Error("the order from its absence is not seen")
 			}
+		},
+		"a new state file is given the orders from before it, once all their slots are known": func(t *testing.T, s *ticking) {
+			time.Sleep(time.Hour)
+			s.listed = []*client.Result{h.older, {Slot: h.newer.GetSlot(), State: client.CatchingUp}}
+			config, earlier := s.config(), make(chan int, 8)
+			config.Now, config.Seen, config.Earlier = s.trueTime, func([]*verify.Outcome) {}, func(orders []*verify.Outcome) { earlier <- len(orders) }
+			r := run(t, config)
+			r.wantNone(time.Minute)
+			r.stop()
+			r = run(t, config)
+			if r.wantNone(time.Minute); r.KnowsEarlier() {
+				t.Error("it has passed over a slot that is not known")
+			}
+			s.with(func() { s.listed[1] = h.newer })
+			if r.wantNone(time.Minute); !r.KnowsEarlier() || len(earlier) != 1 || <-earlier != 2 {
+				t.Error("it has not been given both orders")
+			}
+		},
+		"an order in line is recorded with the end of the one before it, and is not marked for that": func(t *testing.T, s *ticking) {
+			r := s.start()
+			s.until(h.newer)
+			s.send(h.older)
+			r.begin(h.older)
+			s.send(h.newer)
+			synctest.Wait()
+			s.readsStall = true // It keeps the next order from its action for a moment.
+			r.answer <- nil
+			synctest.Wait()
+			if state := string(tooltest.Must(os.ReadFile(s.state))); !strings.Contains(state, `"closed":true`) || !strings.Contains(state, `"begun"`) {
+				t.Errorf("the file holds %s", state)
+			}
+			r.finish(h.newer)
 		},
 		"a state file that has no backlog is read on from its last order": func(t *testing.T, s *ticking) {
 			r := s.start()

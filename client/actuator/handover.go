@@ -21,6 +21,8 @@ type waiting struct {
 	found, tried time.Time
 	// resumed is set if it was begun before this start, and has not been handed back yet.
 	resumed bool
+	// booked is set while it is recorded as begun, and has not been handed over.
+	booked bool
 	// reported is set while it seems to have expired, and the program has been told.
 	reported bool
 	// held is set while it waits for word of newer ones.
@@ -33,7 +35,11 @@ type waiting struct {
 func (a *Actuator) next() *waiting {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	var next *waiting
+	return a.first()
+}
+
+// first is next, under a.mu.
+func (a *Actuator) first() (next *waiting) {
 	for _, slot := range slices.Sorted(maps.Keys(a.waiting)) {
 		w := a.waiting[slot]
 		due := !a.clock.Own().Before(w.InForceFrom()) && (time.Since(w.tried) >= retryAfter || w.current.holds())
@@ -129,16 +135,27 @@ func (a *Actuator) askForNewer(ctx context.Context, w *waiting) error {
 	return err
 }
 
-func (a *Actuator) begin(w *waiting, order Order) error {
+// record makes a change under a.mu, and saves the state if it says so.
+func (a *Actuator) record(change func() (save bool)) error {
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	r := w.record
-	w.resumed, w.reported, w.held, w.current.yes = false, false, false, time.Time{}
-	if r.Begun != nil && r.Superseded == order.Superseded && !r.Lapsed {
+	if !change() {
+		a.mu.Unlock()
 		return nil
 	}
-	r.Begun, r.Superseded, r.Lapsed = w.Outcome, order.Superseded, false
-	return a.state.save()
+	save := a.state.draft()
+	a.unsaved = false
+	a.mu.Unlock()
+	return save()
+}
+
+func (a *Actuator) begin(w *waiting, order Order) error {
+	return a.record(func() bool {
+		r := w.record
+		w.resumed, w.reported, w.held, w.booked, w.current.yes = false, false, false, false, time.Time{}
+		changed := r.Begun == nil || r.Superseded != order.Superseded || r.Lapsed
+		r.Begun, r.Superseded, r.Lapsed = w.Outcome, order.Superseded, false
+		return changed
+	})
 }
 
 // lapse reports an order that has expired. Only elapsed time ends it for good, since the clock may have jumped.
@@ -155,35 +172,35 @@ func (a *Actuator) lapse(w *waiting, order Order) error {
 	if over && order.Interrupted {
 		return a.finish(w, false)
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if over {
-		a.unsaved = a.unsaved || !w.record.Over
-		w.record.Over = true
-		delete(a.waiting, w.Slot)
-	} else if order.Interrupted {
-		w.record.Lapsed = true
-		return a.state.save()
-	}
-	return nil
+	return a.record(func() bool {
+		if w.booked {
+			w.booked, w.record.Begun, w.record.Superseded, a.unsaved = false, nil, false, true
+		}
+		if over {
+			a.unsaved = a.unsaved || !w.record.Over
+			w.record.Over = true
+			delete(a.waiting, w.Slot)
+		} else if order.Interrupted {
+			w.record.Lapsed = true
+		}
+		return !over && order.Interrupted
+	})
 }
 
 // saveOver records the orders that have gone by unhandled. A start may find thousands, so they are saved together.
-func (a *Actuator) saveOver() error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if !a.unsaved {
-		return nil
-	}
-	a.unsaved = false
-	return a.state.save()
-}
+func (a *Actuator) saveOver() error { return a.record(func() bool { return a.unsaved }) }
 
+// finish records the next order as begun with the same save, so that orders in line take one each and not two.
 func (a *Actuator) finish(w *waiting, carriedOut bool) error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	r := w.record
-	r.Begun, r.Closed, r.CarriedOut, r.Superseded, r.Lapsed = nil, true, carriedOut, false, false
-	delete(a.waiting, w.Slot)
-	return a.state.save()
+	return a.record(func() bool {
+		r := w.record
+		r.Begun, r.Closed, r.CarriedOut, r.Superseded, r.Lapsed = nil, true, carriedOut, false, false
+		delete(a.waiting, w.Slot)
+		// One from before the start may have to wait, and is not begun until it has.
+		if next := a.first(); next != nil && next.record.Begun == nil && a.left(next) > 0 && !next.Opened.Before(a.clock.Began()) {
+			order, _ := a.state.describe(next.Outcome, next.subject, a.clock.Latest())
+			next.booked, next.record.Begun, next.record.Superseded = true, next.Outcome, order.Superseded
+		}
+		return true
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -46,11 +47,16 @@ type state struct {
 	Term uint64 `json:"term,omitempty"`
 	// Backlog is kept only for Config.Seen.
 	Backlog backlog `json:"backlog,omitzero"`
+	// LacksEarlier is set from when the file is made until Config.Earlier has had the orders from before.
+	LacksEarlier bool `json:"lacksEarlier,omitempty"`
 	// Orders is sorted by slot.
 	Orders []*record `json:"orders"`
 
 	path string
 	lock *flock.Flock
+	// drafts counts the copies that have been taken for the file. writing guards written, the number of the one that it holds.
+	drafts, written uint64
+	writing         sync.Mutex
 }
 
 // record is one order, or a range of expired ones from Slot to Through.
@@ -102,6 +108,7 @@ func openState(path, network, authority string) (*state, error) {
 func (s *state) load() error {
 	data, err := os.ReadFile(s.path)
 	if errors.Is(err, fs.ErrNotExist) {
+		s.LacksEarlier = true
 		return s.save()
 	} else if err != nil {
 		return err
@@ -119,12 +126,25 @@ func (s *state) load() error {
 }
 
 // save returns nil only once the state would survive a power cut.
-func (s *state) save() error {
+func (s *state) save() error { return s.draft()() }
+
+// draft copies the state, and returns what saves that copy. Only the copying needs the actuator's lock, so a slow disk holds up no reading.
+func (s *state) draft() (save func() error) {
 	body, err := json.Marshal(s)
-	if err != nil {
-		return err
+	s.drafts++
+	number := s.drafts
+	return func() error {
+		s.writing.Lock()
+		defer s.writing.Unlock()
+		if err != nil || s.written > number {
+			return err
+		}
+		if err := durable.Replace(s.path, fmt.Appendf(nil, header+"\n%s", sha256.Sum256(body), body)); err != nil {
+			return err
+		}
+		s.written = number
+		return nil
 	}
-	return durable.Replace(s.path, fmt.Appendf(nil, header+"\n%s", sha256.Sum256(body), body))
 }
 
 func digest(subject string) string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(subject))) }

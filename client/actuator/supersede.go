@@ -12,6 +12,7 @@ import (
 func (a *Actuator) describe(ctx context.Context, w *waiting) Order {
 	a.mu.Lock()
 	order, ahead := a.state.describe(w.Outcome, w.subject, a.clock.Latest())
+	order.Interrupted = order.Interrupted && !w.booked
 	a.mu.Unlock()
 	if !order.Superseded && ahead != 0 {
 		order.Superseded, order.Unsure = a.leadsTo(ctx, ahead, w.Slot)

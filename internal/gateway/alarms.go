@@ -52,7 +52,8 @@ func (g *Gateway) alarmOf(w *wanted) alarm {
 	case w.Stage == taken && w.Trouble != "":
 		a.kind = mismatched
 	case w.Stage == taken, w.Stage == barred:
-	case w.Accepted > 0 && (row.readBack == nil || w.writeOnly):
+	// A writer that has told its standby of a command pages if that fails.
+	case (row.readBack == nil || w.writeOnly) && (w.Accepted > 0 || (row.standby && w.standby && g.openedBefore(w.order, row.heardUntil))):
 		a.kind, a.why = unconfirmed, "it has no read-back"
 	case w.Trouble != "" || time.Since(w.since) > row.within+tryEvery:
 		a.kind, a.why = missed, cmp.Or(w.Trouble, "nothing shows that the command has arrived")

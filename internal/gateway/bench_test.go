@@ -98,6 +98,10 @@ type bench struct {
 	unjudged []*client.Result
 	// ownOff and hostOff are the errors of the gateway's clock and its host's.
 	ownOff, hostOff atomic.Int64
+	// readsHistory is set while the orders from before the state folder are not known.
+	readsHistory atomic.Bool
+	// marks is the machine's memory: when each cell's was made, and its newest order.
+	marks sync.Map
 	// loweredCap is how long orders last by the newest manifest, unless it is 0.
 	loweredCap atomic.Int64
 }
@@ -129,6 +133,7 @@ func (b *bench) Proposers(o *verify.Outcome) []verify.Proposer {
 }
 
 func (b *bench) Trouble() ([]*client.Result, error) { return b.unjudged, nil }
+func (b *bench) KnowsEarlier() bool                 { return !b.readsHistory.Load() }
 func (b *bench) HandoverWaits() time.Duration       { return 0 }
 func (b *bench) HostTime() time.Time                { return time.Now().Add(time.Duration(b.hostOff.Load())) }
 
@@ -194,6 +199,18 @@ func (b *bench) hold(what ...any) bool { return !b.othersHold(what...) }
 func (b *bench) release()              {}
 func (b *bench) listen(string) bool    { return true }
 func (b *bench) tell(string)           {}
+
+func (b *bench) remember(cell string, opened time.Time) {
+	reach, newest := b.recollect(cell)
+	if opened.After(newest) {
+		b.marks.Store(cell, [2]time.Time{time.Now().Add(-reach), opened})
+	}
+}
+
+func (b *bench) recollect(cell string) (time.Duration, time.Time) {
+	m, _ := b.marks.LoadOrStore(cell, [2]time.Time{time.Now()})
+	return time.Since(m.([2]time.Time)[0]), m.([2]time.Time)[1]
+}
 
 func (b *bench) heard(cell string) (told bool) {
 	b.with(func() { told, b.told[cell] = b.told[cell], false })

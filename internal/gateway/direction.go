@@ -9,7 +9,7 @@ import (
 type direction int
 
 const (
-	// untold: nothing shows which, and no other option may undo it. It is sent unless its record is gone.
+	// untold: nothing shows which, and no other option may undo it.
 	untold direction = iota
 	shedsLoad
 	closesBreaker
@@ -36,26 +36,32 @@ func (row *write) stated(winner string) direction {
 	return untold
 }
 
-// direction infers what the file does not state. Where nothing tells which of two options undoes the other, both close.
 func (c *claim) direction() direction {
+	d, _ := c.inferred()
+	return d
+}
+
+// inferred works out what the file does not state. It is a guess if only operators order an option and nothing shows what that does.
+// Where nothing tells which of two options undoes the other, both close.
+func (c *claim) inferred() (_ direction, guessed bool) {
 	row, q := c.row, c.row.question
 	proposed := automatic(c.ID) || (q.propose != nil && q.depth(c.Winner) > 0)
 	opposites, alternatives := c.rivals()
 	switch stated := row.stated(c.Winner); {
 	case stated != untold:
-		return stated
+		return stated, false
 	case c.Winner == q.otherwise:
-		return closesBreaker
+		return closesBreaker, false
 	case q.ordered && (proposed || q.purpose(c.Winner) == "+"):
-		return shedsLoad
+		return shedsLoad, false
 	case q.ordered, slices.Contains(opposites, shedsLoad):
-		return closesBreaker
+		return closesBreaker, false
 	case len(opposites) > 0 && !slices.Contains(opposites, untold), len(opposites) == 0 && (proposed || q.restorers > 0):
-		return shedsLoad
+		return shedsLoad, false
 	case !proposed && (len(opposites) > 0 || alternatives || row.lockout != nil):
-		return closesBreaker
+		return closesBreaker, true
 	}
-	return untold
+	return untold, !proposed
 }
 
 // rivals returns the stated direction of each option that is seen to undo a claim, and whether another may, since it does not write the same.

@@ -22,7 +22,7 @@ func namedTables(opens, closes string, proposes bool) string {
 	return tables
 }
 
-// orderWhileDown has an order saved while the gateway is down. A snapshot from before it was carried out looks the same.
+// orderWhileDown has an order saved while the gateway is down, and its machine stays up.
 func (b *bench) orderWhileDown(winner string, byHand, folderLost bool) {
 	b.stop()
 	o := b.after("breaker", winner, byHand)
@@ -34,12 +34,22 @@ func (b *bench) orderWhileDown(winner string, byHand, folderLost bool) {
 	b.give(o)
 }
 
+// orderAcrossABoot has an order saved while the machine is off. A snapshot from before it was carried out looks the same.
+func (b *bench) orderAcrossABoot(winner string) {
+	b.stop()
+	o := b.after("breaker", winner, true)
+	time.Sleep(second)
+	b.marks.Clear()
+	b.start()
+	b.give(o)
+}
+
 func TestNoNameLetsACloseInDoubtPass(t *testing.T) {
 	for _, names := range [][2]string{{"shed", "end-shed"}, {"trip", "trip-reset"}, {"open", "shed off"}, {"open-cb", "open-cancel"}, {"off", "on"}} {
 		for _, proposes := range []bool{false, true} {
 			onBench(t, namedTables(names[0], names[1], proposes), func(b *bench) {
 				b.set("position", 1)
-				b.orderWhileDown(names[1], true, false)
+				b.orderAcrossABoot(names[1])
 				b.want(10*second, "", heldBack)
 			})
 		}
@@ -59,6 +69,38 @@ func TestNoNameHoldsBackAShedThatTheFileShowsToBeOne(t *testing.T) {
 			b.want(10*second, "trip=1", "")
 		})
 	}
+}
+
+func TestCommandOfUnknownDirectionGoesOnlyIfItIsKnownNeverToHaveLeft(t *testing.T) {
+	for _, names := range [][2]string{{"on", ""}, {"start", "stop"}} {
+		onBench(t, namedTables(names[0], names[1], false), func(b *bench) {
+			snapshot := tooltest.Must(os.ReadFile(b.g.ledger.file.Path))
+			b.orderWhileDown(names[0], true, false)
+			b.want(5*second, "trip=1", "")
+			o := b.g.ledger.Orders[0]
+			b.stop()
+			b.set("position", 0)
+			tooltest.Must(0, b.g.ledger.file.Replace(snapshot))
+			b.start()
+			again := b.outcome("breaker", names[0], true)
+			again.Slot, again.Opened = o.Slot, o.Opened
+			b.give(again)
+			b.want(10*second, "", heldBack)
+			b.orderAcrossABoot(names[0])
+			b.want(10*second, "", heldBack)
+		})
+	}
+}
+
+func TestTripPulseThatWasOrderedDuringARestartIsSentOnce(t *testing.T) {
+	onBench(t, strings.Replace(breakerTables, `at = "a", when = "open", value = 1`, `at = "trip", when = "open", value = 1, confirm = "none"`, 1), func(b *bench) {
+		b.orderWhileDown("open", true, false)
+		b.want(5*second, "trip=1", unconfirmed)
+		b.restart()
+		b.want(5*second, "", unconfirmed)
+		b.orderAcrossABoot("open")
+		b.want(10*second, "", heldBack)
+	})
 }
 
 func TestCommandThatMayCloseIsHeldBackOnceItsRecordIsLost(t *testing.T) {

@@ -55,13 +55,18 @@ func (g *Gateway) noteWatch(q *question, holds bool) (changed bool) {
 		return false
 	}
 	q.held = time.Now()
+	var watched []*order
+	if p := g.planOf(q.subject); !q.restoring() && p.lasts(q, g.clock.Own()) {
+		watched = append(watched, p.newest)
+	}
 	for _, row := range q.writes {
-		w := row.wanted
-		if w == nil || w.Question != q.name || (w.row.readBack != nil && !w.writeOnly && !w.row.mayReset(w.Value)) {
-			continue
+		if w := row.wanted; w != nil && w.Question == q.name && (w.row.readBack == nil || w.writeOnly || w.row.mayReset(w.Value)) {
+			watched = append(watched, w.order)
 		}
-		if now := g.clock.Own(); q.watchedSince(w.order) && now.Sub(w.Watched).Abs() > q.clearFor()/4 {
-			w.Watched, changed = now, true
+	}
+	for _, o := range watched {
+		if now := g.clock.Own(); q.watchedSince(o) && now.Sub(o.Watched).Abs() > q.clearFor()/4 {
+			o.Watched, changed = now, true
 		}
 	}
 	return changed
@@ -99,6 +104,8 @@ type need struct {
 	// depth is how much its reading asks for, counted from 1. level is the order that falls short of that, or has not taken.
 	depth int
 	level *order
+	// news, if set, is the time from which all orders must be known before it is of use to ask.
+	news time.Time
 }
 
 // needOf says whether the condition asks for more than is in effect.
@@ -107,23 +114,26 @@ func (g *Gateway) needOf(q *question) need {
 	g.ledger.mu.Lock()
 	defer g.ledger.mu.Unlock()
 	p := g.planOf(q.subject)
-	n, lasts := need{1 + q.depth(option), p.reach}, p.lasts(q, g.clock.Own())
+	n, lasts := need{depth: 1 + q.depth(option), level: p.reach}, p.lasts(q, g.clock.Own())
 	switch {
 	case option == "":
 	case lasts && q.depth(option) > q.depth(p.reach.Winner):
 		return n
 	case q.restoring():
 		// Only what a gateway's proposal has shed is restored unasked, and only once.
-		if p.elsewhere || (p.newest != nil && p.newest.Question == q.subject && automatic(p.level.ID)) {
+		if p.elsewhere || slices.Contains(p.restorable, q) {
 			return n
 		}
-	case !lasts:
+		if n.level, n.news = g.encoreFor(q); n.level != nil {
+			return n
+		}
+	case !lasts, g.left(p.newest) <= 0 && !q.watchedSince(p.newest) && !q.seenInEffect(option): // It may have missed the calm between two events.
 		return n
 	default:
 		for _, row := range q.writes {
 			w := row.wanted
-			// No proposal within the event sends a pulse again.
-			if w == nil || q.writeTo(row.output, option) != row || (row.mayReset(w.Value) && w.mayHavePulsed()) {
+			// No proposal within the event sends a pulse or a close again.
+			if w == nil || q.writeTo(row.output, option) != row || (row.mayReset(w.Value) && w.mayHavePulsed()) || w.mayHaveClosed(w.progress) {
 				continue
 			}
 			if kind := g.alarmOf(w).kind; kind == mismatched || (kind == missed && g.left(w.order) <= 0) {
@@ -132,6 +142,18 @@ func (g *Gateway) needOf(q *question) need {
 		}
 	}
 	return need{}
+}
+
+// seenInEffect reports whether the gateway has outputs for an option, and they all read as it wants them. It needs the ledger's lock.
+func (q *question) seenInEffect(option string) (seen bool) {
+	for _, row := range q.writes {
+		if w := row.wanted; q.writeTo(row.output, option) == row {
+			if seen = w != nil && w.Stage == taken && w.Trouble == ""; !seen {
+				return false
+			}
+		}
+	}
+	return seen
 }
 
 // watch follows a question's condition, and keeps one call of ask going while that asks for more than is in effect.
@@ -148,7 +170,7 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 		}
 	}
 	defer withdraw()
-	needsSince, failsSince := time.Now(), time.Now()
+	needsSince, failsSince, readAt := time.Now(), time.Now(), time.Now()
 	// The pause between attempts outlasts a withdrawal, so a value that hovers at a threshold floods nothing.
 	// Only a deeper need than the last that was put, or a new level, ends it.
 	var notBefore time.Time
@@ -167,10 +189,14 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 				g.complain(ctx, "the watch of the event cannot be recorded", g.ledger.save())
 			})
 		}
-		if err != nil || holds || order != newest {
+		// A gap in the readings breaks the calm only if it is long enough to hide a need.
+		if holds || order != newest || time.Since(readAt) > max(q.propose.For.Or(defaultFor), 2*lookEvery) {
 			failsSince, newest = time.Now(), order
 		}
-		if time.Since(failsSince) >= q.clearFor() {
+		if err == nil {
+			readAt = time.Now()
+		}
+		if err == nil && time.Since(failsSince) >= q.clearFor() {
 			g.endEvent(ctx, q)
 		}
 		n := g.needOf(q)
@@ -190,7 +216,9 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 			stop = cancel
 			asking.Go(func() {
 				for field.Sleep(needed, time.Until(notBefore)) {
-					g.complain(needed, "the proposal has no tally", ask(needed, q))
+					if n.news.IsZero() || (g.knowsEarlier() && g.askForNewer(needed, n.news, defaultRetry) == nil) {
+						g.complain(needed, "the proposal has no tally", ask(needed, q))
+					}
 					notBefore = time.Now().Add(q.propose.Retry.Or(defaultRetry))
 				}
 			})
@@ -226,7 +254,7 @@ func (g *Gateway) ask(ctx context.Context, host proposer, q *question) error {
 		return err
 	}
 	for saved := false; !saved && ctx.Err() == nil; {
-		id := q.newID()
+		id := g.idFor(q)
 		g.log.Info("proposing", "id", id)
 		opening, err := host.Propose(ctx, &client.Proposal{
 			Authority: g.mesh.Authority, Id: id, Body: []byte(q.name), Options: q.options, Ordered: q.ordered,
@@ -239,6 +267,16 @@ func (g *Gateway) ask(ctx context.Context, host proposer, q *question) error {
 		}
 	}
 	return nil
+}
+
+// idFor tells the gateways whose meters are frozen if the last event is over.
+func (g *Gateway) idFor(q *question) string {
+	g.ledger.mu.Lock()
+	defer g.ledger.mu.Unlock()
+	if last := g.planOf(q.subject).newest; last != nil && last.Question == q.name && last.Cleared {
+		return afterCalm(q.newID(), last.Opened)
+	}
+	return q.newID()
 }
 
 // awaitRound reports whether a round is saved. It gives up one that is overdue, which it may stay for good: a second order within an event moves nothing twice.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
@@ -22,6 +23,10 @@ type machine interface {
 	tell(cell string)
 	// heard reports whether one has told of a command since the last call, though it may have ended meanwhile.
 	heard(cell string) bool
+	// remember notes, until the next boot, that a command for an order of some date may have left for a cell.
+	remember(cell string, opened time.Time)
+	// recollect returns the newest such date, and for how long they have been noted, which is 0 if they cannot be.
+	recollect(cell string) (reach time.Duration, newest time.Time)
 	release()
 }
 
@@ -107,6 +112,8 @@ func (g *Gateway) excludeOthers() (release func(), err error) {
 			g.log.Warn("output is only read back", "device", o.place.Device, "at", o.At, "why", err)
 		} else if err != nil {
 			return g.owners.machine.release, err
+		} else {
+			g.mark(o, time.Unix(0, 0))
 		}
 	}
 	return g.owners.machine.release, nil

@@ -3,8 +3,10 @@ package gateway
 import (
 	"crypto/rand"
 	"log/slog"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -29,6 +31,20 @@ func TestTwoGatewaysShareNoOutputUnlessTheyObeyTheSameAuthorities(t *testing.T) 
 	release, err = run(other)
 	release()
 	tooltest.Must(0, err)
+}
+
+func TestMarkOutlastsItsGatewayAndNeverGoesBack(t *testing.T) {
+	cell, opened := rand.Text(), time.Now()
+	defer func() { _ = os.Remove(markPath(cell)) }() // There is none on a machine that cannot keep one.
+	thisMachine().remember(cell, opened)
+	thisMachine().remember(cell, opened.Add(-time.Hour))
+	reach, newest := thisMachine().recollect(cell)
+	if reach == 0 {
+		t.Skip(markFolder, " is no folder in memory that can be written")
+	}
+	if reach > time.Since(opened) || !newest.Equal(opened) {
+		t.Errorf("it reaches back %v, and its newest order is of %v", reach, newest)
+	}
 }
 
 func TestEachStandbyHearsOnceOfACommandThoughItsWriterHasEnded(t *testing.T) {

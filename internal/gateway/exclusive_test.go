@@ -98,3 +98,35 @@ func TestHostNameAndAddressOfOneDeviceShareNoOutputWheneverTheNameIsFound(t *tes
 		}
 	}
 }
+
+func TestStandbyDoesNotPageForACommandThatItsWriterHasToldOf(t *testing.T) {
+	for told, alarm := range map[bool]string{true: unconfirmed, false: missed} {
+		onBench(t, shedTables, func(b *bench) {
+			b.with(func() { b.twin = true })
+			b.restart()
+			b.give(b.after("shed", "10", true))
+			b.with(func() { b.told["topic"] = told })
+			b.want(time.Minute, "", alarm)
+		})
+	}
+}
+
+func TestProposalLowersNoAmountThatAnotherGatewayWroteWhileThisOneWasDown(t *testing.T) {
+	for _, stillUp := range []bool{false, true} {
+		onBench(t, shedTables, func(b *bench) {
+			b.stop()
+			shed := b.after("shed", "20", true)
+			if !stillUp {
+				b.remember(b.g.markOf("topic"), shed.Opened)
+			}
+			time.Sleep(time.Minute)
+			b.with(func() { b.twin = stillUp })
+			b.start()
+			b.give(shed)
+			b.with(func() { b.twin = false })
+			time.Sleep(10 * second)
+			b.automatic("shed", "10")
+			b.want(5*second, "", heldBack)
+		})
+	}
+}

@@ -155,7 +155,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		orders, err := actuator.Open(actuator.Config{
 			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
 			Subject: g.subject, Steps: g.steps, AtLeast: true,
-			Seen: g.record, Missed: func(actuator.Order) {}, CaughtUp: func() { g.unread.Add(-1) }, Log: g.log,
+			Seen: g.record, Earlier: g.recordEarlier, Missed: func(actuator.Order) {}, CaughtUp: func() { g.unread.Add(-1) }, Log: g.log,
 		})
 		if err != nil {
 			return err

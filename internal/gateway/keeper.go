@@ -125,7 +125,7 @@ func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 	unread := looked && shows.Err != nil && !w.writeOnly
 	switch {
 	case w.bar != "" && w.Stage == due && (!current || shows.Value != row.shown(w.Value)):
-		w.Stage, w.Trouble = barred, w.bar
+		w.Stage, w.Trouble, w.Overruled = barred, w.bar, true
 	case current && w.opposed && w.Stage != taken && w.exceededBy(shows.Value, false):
 		w.Stage, w.Trouble = barred, byStranger
 	case current && w.raiseOnly && w.exceededBy(shows.Value, false),
@@ -145,55 +145,76 @@ func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 		return inForce
 	case settled:
 		w.Trouble = fmt.Sprintf("it reads %v after the command", shows.Value)
-		// A breaker that was closed may have tripped again at once, and must not be closed onto the fault twice.
-		// Only an unanswered command whose own output denies it is known to have been lost.
-		mayHaveClosed := w.direction() == closesBreaker && (row.question.restoring() || w.Accepted > 0 || !row.mayPulse)
-		return inForce && w.Spent < maxCommands && !mayHaveClosed
+		return inForce && w.Spent < maxCommands && !w.mayHaveClosed(w.progress)
 	case unread && time.Since(w.tried) >= row.within:
 		w.Trouble = "it cannot be read back: " + shows.Err.Error()
 	}
 	return false
 }
 
-// mayHaveMore reports whether more than is wanted was written last, or was ordered at a time of which the ledger has no record.
-func (g *Gateway) mayHaveMore(w *wanted) bool {
-	given := w.row.memory.Given
-	return (given != nil && w.exceededBy(*given, true)) || (w.passed != nil && w.passed.Opened.Before(g.ledger.Whole))
+// mayHaveClosed reports whether a claim's breaker may have been closed. It may have tripped again at once, and must not be closed
+// onto the fault twice. Only an unanswered command whose own output denies it is known to have been lost.
+func (c *claim) mayHaveClosed(p *progress) bool {
+	lost := !c.row.question.restoring() && c.row.mayPulse && !p.mayHavePulsed()
+	return c.closes() && (p.Stage == sent || p.Stage == taken) && !lost
 }
 
-// mayWrite holds back an order that may have been carried out already. One that sheds is sent all the same, unless it is a pulse or the state is a copy.
+// mayHaveMore reports whether more than is wanted was written last, or was ordered when another gateway may have written it, or at a time of which the ledger has no record.
+func (g *Gateway) mayHaveMore(w *wanted) bool {
+	given := w.row.memory.Given
+	return (given != nil && w.exceededBy(*given, true)) || (w.passed != nil && (w.passed.Opened.Before(g.ledger.Whole) || g.leftByAnother(w.passed)))
+}
+
+// mayWrite holds back an order that may have been carried out already.
 func (g *Gateway) mayWrite(w *wanted) bool {
-	row := w.row
-	copied, lost := w.Opened.Before(g.ledger.file.Restored), w.Opened.Before(g.ledger.Whole)
-	if !row.standby && g.doubted(w) && (copied || w.closes() || row.pulses(w.Value) || (lost && w.direction() == untold)) {
+	if !w.row.standby && g.doubted(w) && !g.goesInDoubt(w) {
 		w.Stage, w.Doubted, w.Trouble = barred, true, "it is from before this gateway took the output over, so it may have been carried out already"
 		return false
 	}
-	return w.unlocked()
+	return g.unlocked(w)
+}
+
+// goesInDoubt lets a shed go, unless the state is a copy. A pulse, or a command that nothing shows to shed or to close, goes only if it is known never to have left.
+func (g *Gateway) goesInDoubt(w *wanted) bool {
+	direction, guessed := w.inferred()
+	switch {
+	case w.Opened.Before(g.ledger.file.Restored), w.lowers(), direction == closesBreaker && !guessed:
+		return false
+	case direction != shedsLoad && w.Opened.Before(g.ledger.Whole):
+		return false
+	case w.row.pulses(w.Value), guessed:
+		w.fresh = w.fresh || (w.Stage == due && g.neverLeft(w))
+		return w.fresh
+	}
+	return true
 }
 
 // closes reports whether a command puts load back, by its row or because it is for less than the output has.
-func (w *wanted) closes() bool {
-	row := w.row
-	switch {
-	case w.direction() == closesBreaker:
-		return true
-	case row.shows != nil && row.readBack != nil:
-		return w.exceededBy(*row.shows, false)
+func (c *claim) closes() bool { return c.direction() == closesBreaker || c.lowers() }
+
+func (c *claim) lowers() bool {
+	row := c.row
+	if row.shows != nil && row.readBack != nil {
+		return c.exceededBy(*row.shows, false)
 	}
-	return row.memory.Given != nil && w.exceededBy(*row.memory.Given, true)
+	return row.memory.Given != nil && c.exceededBy(*row.memory.Given, true)
+}
+
+// lockedSince reports whether a row's lockout has been set since its order was opened, however late that came.
+func (g *Gateway) lockedSince(w *wanted) bool {
+	return w.row.lockout.setSince(w.since) || w.row.lockout.setSince(time.Now().Add(w.Opened.Sub(g.clock.Latest())))
 }
 
 // unlocked reports whether the lockout lets the row be written. One that is set bars the order for good, so that clearing it moves nothing.
-func (w *wanted) unlocked() bool {
+func (g *Gateway) unlocked(w *wanted) bool {
 	lockout := w.row.lockout
 	if lockout == nil {
 		return true
 	}
 	value, err := lockout.readUndisputed()
 	switch {
-	case (err == nil && value != 0) || lockout.setSince(w.since):
-		w.Stage, w.Trouble = barred, "its lockout "+lockout.name+" is set, or has been since the order came"
+	case (err == nil && value != 0) || g.lockedSince(w):
+		w.Stage, w.Trouble = barred, "its lockout "+lockout.name+" is set, or has been since the order was opened"
 	case err != nil:
 		w.waits, w.Trouble = true, "its lockout "+lockout.name+" cannot be read"
 	default:

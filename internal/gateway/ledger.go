@@ -122,6 +122,8 @@ type progress struct {
 	Trouble string `json:"trouble,omitempty"`
 	// Doubted is set if it is barred because it may have been carried out already.
 	Doubted bool `json:"doubted,omitempty"`
+	// Overruled is set if it is barred by the other orders.
+	Overruled bool `json:"overruled,omitempty"`
 	// Released is set once the output is no longer watched.
 	Released bool `json:"released,omitempty"`
 
@@ -131,6 +133,8 @@ type progress struct {
 	refused, writeOnly, lapsed bool
 	// waits is set while Trouble keeps the order from being written, and may pass.
 	waits bool
+	// fresh is set if no earlier process has sent a command for it.
+	fresh bool
 	// standby is set if its last command was left to another gateway.
 	standby bool
 }

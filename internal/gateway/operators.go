@@ -57,9 +57,33 @@ func (p *plan) setAside(o *order, claims []*claim) {
 	}
 }
 
+// restoresPart takes a restore, and reports whether it leaves some of a shed by hand in effect: it writes a value that sheds too,
+// or nothing says which outputs it restores, more of them were shed, and other such rows have yet to be written.
+func (p *plan) restoresPart(c *claim) bool {
+	shed := c.row.question.restored
+	byHand := slices.DeleteFunc(slices.Clone(c.row.undoes), func(o *output) bool { return !p.shed[o].byHand })
+	if c.row.guessed {
+		p.guessed[c.row.output] = true
+		return len(p.guessed) < len(byHand) && slices.ContainsFunc(shed.restoredBy, func(q *question) bool {
+			return slices.ContainsFunc(q.writes, func(row *write) bool { return row.guessed && !p.guessed[row.output] })
+		})
+	}
+	return slices.Contains(byHand, c.row.output) && slices.ContainsFunc(shed.options, func(option string) bool {
+		row := shed.writeTo(c.row.output, option)
+		if row == nil || option == shed.otherwise || row.values[option] != c.value() {
+			return false
+		}
+		// A pulse that toggles has one value for both, and only its read-back differs.
+		return row.scale != 0 || row.shown == nil || c.row.shown == nil || row.shown(c.value()) == c.row.shown(c.value())
+	})
+}
+
 // noteHolds applies an order that was given by hand.
 func (p *plan) noteHolds(q *question, o *order, claims []*claim) {
-	p.holds = slices.DeleteFunc(p.holds, func(h hold) bool { return h.yieldsTo(o) && h.touchedBy(q, o, claims) })
+	p.holds = slices.DeleteFunc(p.holds, func(h hold) bool {
+		left := q.restoring() && h.claim != nil && len(claims) > 0 && p.shed[h.claim.row.output].byHand
+		return h.yieldsTo(o) && h.touchedBy(q, o, claims) && !left
+	})
 	for _, c := range claims {
 		if c.direction() != closesBreaker {
 			p.holds = append(p.holds, hold{o, c})

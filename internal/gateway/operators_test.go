@@ -93,3 +93,65 @@ func TestOperatorsThatTheFileNamesAreTheOnlyOnes(t *testing.T) {
 		b.want(second, "a=0", "")
 	})
 }
+
+func TestOperatorsPartialRestoreOfAnAmountLeavesTheRestToAnOperator(t *testing.T) {
+	onBench(t, `
+		question.shed = { amounts = [0, 100, 10], write = [{ device = "rtu", at = "register" }] }
+		question.restore = { restores = "shed", amounts = [0, 100, 10], otherwise = 100, write = [{ device = "rtu", at = "register", lockout = "lockout" }] }
+	`, func(b *bench) {
+		propose := func(question, winner, purpose string) {
+			o := b.after(question, winner, false)
+			o.ID, o.Agents, o.Votes = o.ID+purpose, 1, []int{1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}
+			b.give(o)
+		}
+		order := func(agent, question, winner string) {
+			o := b.after(question, winner, true)
+			o.Proposer, o.Agents, o.Votes = agent, 1, []int{1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}
+			b.give(o)
+		}
+		order("dispatcher", "shed", "60")
+		order("dispatcher", "restore", "30")
+		b.want(second, "register=30 register=60", "")
+		propose("restore", "0", "-")
+		b.want(5*second, "", heldBack)
+		order("gateway-1", "restore", "0")
+		b.want(5*second, "", heldBack)
+		order("dispatcher", "restore", "0")
+		propose("shed", "30", "+")
+		propose("restore", "0", "-")
+		b.want(second, "register=0 register=0 register=30", "")
+	})
+}
+
+func TestOperatorsRestoreOfOneUnlinkedCoilFreesNoOther(t *testing.T) {
+	onBench(t, `
+		question.shed = { options = ["shed", "hold"], otherwise = "hold", write = [{ device = "rtu", at = "a", when = "shed", value = 1 }, { device = "rtu", at = "b", when = "shed", value = 1 }] }
+		[question.restore]
+		restores = "shed"
+		options = ["first", "second", "hold"]
+		otherwise = "hold"
+		write = [{ device = "rtu", at = "c", when = "first", value = 1, lockout = "lockout" }, { device = "rtu", at = "d", when = "second", value = 1, lockout = "lockout" }]
+	`, func(b *bench) {
+		event := func() {
+			for _, o := range [][3]string{{"shed", "shed", "0"}, {"restore", "second", "1"}} {
+				proposal := b.after(o[0], o[1], false)
+				proposal.ID += o[2]
+				b.give(proposal)
+			}
+			time.Sleep(5 * second)
+		}
+		closed := func() (times int) {
+			b.with(func() { times = strings.Count(strings.Join(b.commands, " "), "d=1") })
+			return times
+		}
+		b.orderAs("dispatcher", "shed", "shed")
+		b.orderAs("dispatcher", "restore", "first")
+		if event(); closed() != 0 {
+			t.Error("a proposal has restored the other")
+		}
+		b.orderAs("dispatcher", "restore", "second")
+		if event(); closed() != 2 {
+			t.Errorf("once both were restored, the next event left it with %d closes", closed())
+		}
+	})
+}

@@ -23,6 +23,7 @@ type source interface {
 	Trouble() (unjudged []*client.Result, refusal error)
 	Expires(*verify.Outcome) time.Time
 	Proposers(*verify.Outcome) []verify.Proposer
+	KnowsEarlier() bool
 	HostTime() time.Time
 	HandoverWaits() time.Duration
 }
@@ -88,6 +89,16 @@ func (g *Gateway) record(outcomes []*verify.Outcome) {
 	if slices.ContainsFunc(outcomes, func(o *verify.Outcome) bool { return o.Expires.Before(g.clock.Latest()) }) {
 		g.complain(context.Background(), "the orders cannot be recorded", g.ledger.save())
 	}
+}
+
+// recordEarlier is given the orders from before the state folder. One that was given by hand may still bar a restore.
+func (g *Gateway) recordEarlier(outcomes []*verify.Outcome) {
+	g.record(slices.DeleteFunc(outcomes, func(o *verify.Outcome) bool { return automatic(o.ID) }))
+}
+
+// knowsEarlier reports whether all of those are in the ledger.
+func (g *Gateway) knowsEarlier() bool {
+	return !slices.ContainsFunc(g.sources, func(s source) bool { return !s.KnowsEarlier() })
 }
 
 // enter puts orders in the ledger. It does not matter in which order they come, or how often.

@@ -25,6 +25,10 @@ type plan struct {
 	manual bool
 	// shed holds the outputs that have been ordered to shed, and not to be restored since.
 	shed map[*output]shedding
+	// guessed holds the outputs that have restored since the last shed by hand, and that the file links to no other.
+	guessed map[*output]bool
+	// restorable holds the questions that have not been put since a gateway's proposal shed, and since any order by hand.
+	restorable []*question
 	// holds has the sheds by hand that stand.
 	holds []hold
 	// elsewhere is set if other gateways may have shed on a lower bound, which this one does not act on.
@@ -56,6 +60,8 @@ type claim struct {
 	bar string
 	// news is the time from which an order that is not known could overrule it.
 	news time.Time
+	// encores are the later proposals of the same restore.
+	encores []*claim
 }
 
 func (c *claim) value() float64 { return c.row.values[c.Winner] }
@@ -72,7 +78,7 @@ func (g *Gateway) planOf(subject string) *plan {
 	if p != nil {
 		return p
 	}
-	p = &plan{shed: map[*output]shedding{}, claims: map[*output][]*claim{}, conflicts: map[*output]conflict{}}
+	p = &plan{shed: map[*output]shedding{}, guessed: map[*output]bool{}, claims: map[*output][]*claim{}, conflicts: map[*output]conflict{}}
 	for _, o := range g.ledger.Orders {
 		if q := g.questions[o.Question]; q != nil && q.subject == subject && !o.Void {
 			p.take(q, o)
@@ -98,6 +104,10 @@ func (p *plan) take(q *question, o *order) {
 	// Whoever may not undo a shed may not reduce it either.
 	raises := opposed && q.ordered && p.standing.Question == q.name && q.stages(o.ID, p.standing.Winner, o.Winner)
 	again := unasked && p.standing != nil && p.standing.Question != q.subject
+	if again {
+		p.noteEncores(q, o, claims)
+	}
+	p.restorable = slices.DeleteFunc(p.restorable, func(other *question) bool { return other == q || !automatic(o.ID) })
 	if p.elsewhere = false; again && len(claims) == 0 && len(q.writes) > 0 {
 		return // It has been restored already, so whatever is open now was opened by somebody else.
 	}
@@ -112,7 +122,9 @@ func (p *plan) take(q *question, o *order) {
 	if !followUp || q.deeper(o.ID, o.Winner, p.reach.Winner) || (o.Winner != p.reach.Winner && o.Opened.After(p.newest.Expires)) {
 		p.reach = o
 	}
-	p.newest = o
+	if p.newest = o; !q.restoring() && automatic(p.level.ID) {
+		p.restorable = slices.Clone(q.restoredBy)
+	}
 	barred := unasked && (p.manual || slices.ContainsFunc(claims, func(c *claim) bool { return c.bar == byOperator }))
 	before := maps.Clone(p.claims)
 	p.supersede(q, o, claims, adds, barred)
@@ -221,14 +233,17 @@ func (p *plan) noteShed(c *claim) {
 	switch {
 	case c.bar != "":
 	case q.restoring():
-		for _, undone := range c.row.undoes {
-			if c.Winner != q.otherwise {
+		if c.Winner != q.otherwise && !p.restoresPart(c) {
+			for _, undone := range c.row.undoes {
 				delete(p.shed, undone)
 			}
 		}
 	case c.Winner == q.otherwise:
 		delete(p.shed, o)
 	default:
+		if !automatic(c.ID) {
+			clear(p.guessed)
+		}
 		p.shed[o] = shedding{cmp.Or(p.shed[o].first, c.order), p.shed[o].byHand || !automatic(c.ID)}
 	}
 }

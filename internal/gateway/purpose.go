@@ -9,12 +9,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 const (
 	// The id of a motion that a gateway proposes begins with automaticPrefix, and ends with purposeMark and what it is for.
 	// The id is signed with the motion, so it binds the gateways that have no propose table too.
 	automaticPrefix, purposeMark = "auto/", "/for:"
+	// Before that, calmMark and a date say that the proposer has seen an event end since the order of that date.
+	calmMark = "/calm:"
 	// nameInID is how many bytes of a question's name an id has room for.
 	nameInID = 64
 )
@@ -23,6 +26,23 @@ func automatic(id string) bool { return strings.HasPrefix(id, automaticPrefix) }
 
 func (q *question) newID() string {
 	return automaticPrefix + strings.ToValidUTF8(q.name[:min(len(q.name), nameInID)], "") + "/" + rand.Text()[:10] + purposeMark + q.purposes()
+}
+
+// afterCalm marks an id with the date of an order whose event is over.
+func afterCalm(id string, opened time.Time) string {
+	at := strings.LastIndex(id, purposeMark)
+	return id[:at] + calmMark + strconv.FormatInt(opened.UnixMilli(), 36) + id[at:]
+}
+
+// calmSince reports whether the proposer of a motion had seen an event end since an order was opened.
+func calmSince(id string, opened time.Time) bool {
+	at := strings.LastIndex(id, calmMark)
+	if at < 0 || !automatic(id) {
+		return false
+	}
+	date, _, _ := strings.Cut(id[at+len(calmMark):], "/")
+	ended, err := strconv.ParseInt(date, 36, 64)
+	return err == nil && opened.UnixMilli() <= ended
 }
 
 // purpose is one character: an option's number, or whether an amount is above or below the one that asks for nothing.

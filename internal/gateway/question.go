@@ -35,7 +35,10 @@ type question struct {
 	subject string
 	// restorers counts the ways in which other questions restore it.
 	restorers int
-	writes    []*write
+	// restoredBy holds those questions, and restored is the one that it restores, or nil.
+	restoredBy []*question
+	restored   *question
+	writes     []*write
 
 	// The ledger's lock guards the rest. held is when the condition of propose was last seen to hold, and
 	// unbroken since when it has been seen so often that no event can have ended.
@@ -93,6 +96,7 @@ func (g *Gateway) checkRestores(_ string, q *question) error {
 		return fmt.Errorf("restores: %q is itself a question that restores", q.subject)
 	}
 	if err == nil && q.restoring() {
+		q.restored, restored.restoredBy = restored, append(restored.restoredBy, q)
 		if restored.restorers++; !q.ordered {
 			restored.restorers += len(q.options) - tally.MinOptions
 		}

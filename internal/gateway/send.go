@@ -22,6 +22,7 @@ const (
 
 var (
 	errOvertaken  = errors.New("a newer order may have been saved")
+	errHistory    = errors.New("an operator may have shed before the state folder was made, and those rounds are still being read")
 	errUnrecorded = errors.New("the command is not on record yet")
 	errLocked     = errors.New("it may be locked out")
 )
@@ -110,6 +111,9 @@ func (s *sending) ask(ctx context.Context, wait time.Duration) error {
 			})
 		}).Stop()
 	}
+	if s.closes && (automatic(s.w.ID) || s.w.Stranger) && !s.knowsEarlier() {
+		return field.NotSent(errHistory)
+	}
 	err := s.askForNewer(ctx, s.w.news, wait)
 	s.asked = time.Now()
 	if err != nil && s.closes {
@@ -130,11 +134,12 @@ func (s *sending) leave(ctx context.Context, peer string) error {
 		err = s.ask(ctx, shedWait)
 	}
 	s.locked(func() {
-		if err == nil && !s.w.unlocked() {
+		if err == nil && !s.unlocked(s.w) {
 			err = fmt.Errorf("%w: %s", errLocked, s.w.Trouble)
 		}
 	})
 	if err == nil && ctx.Err() == nil {
+		s.mark(s.w.row.output, s.w.Opened)
 		s.tellStandbys(s.w)
 	}
 	return err
@@ -147,9 +152,11 @@ func (s *sending) note(ctx context.Context, err error) bool {
 	untouched := !standby && (errors.Is(err, field.ErrNotSent) || errors.Is(err, field.ErrRefused))
 	s.ledger.mu.Lock()
 	defer s.ledger.mu.Unlock()
-	w.standby, w.waits = standby, errors.Is(err, errOvertaken) || errors.Is(err, errLocked)
+	w.standby, w.waits = standby, errors.Is(err, errOvertaken) || errors.Is(err, errHistory) || errors.Is(err, errLocked)
 	switch {
-	case untouched, standby, errors.Is(err, field.ErrFailed):
+	case untouched, standby, errors.Is(err, field.ErrFailed) && !s.closes:
+	case errors.Is(err, field.ErrFailed): // It may have closed, and failed because the breaker tripped at once.
+		w.Spent, w.Final = maxCommands, true
 	// With no answer, a pulse that was sent looks like a coil whose command was lost. A shed must not be lost.
 	case row.mayPulse && (err == nil || errors.Is(err, field.ErrOddAnswer)), row.mayReset(w.Value) && (s.closes || row.memory.Pulses):
 		w.Spent, w.Final = maxCommands, row.mayReset(w.Value)

@@ -30,12 +30,10 @@ func (g *Gateway) standBy(o *output) {
 	o.standby, o.heardUntil = true, time.Now()
 }
 
-// tellStandbys comes just before a command that may be a pulse, since no read would show them that it has gone.
+// tellStandbys comes just before a command, since no read may show them that it has gone.
 func (g *Gateway) tellStandbys(w *wanted) {
-	if w.row.fixed(w.Value) {
-		for _, cell := range w.row.AllCells() {
-			g.owners.machine.tell(cell)
-		}
+	for _, cell := range w.row.AllCells() {
+		g.owners.machine.tell(cell)
 	}
 }
 

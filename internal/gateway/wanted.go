@@ -37,7 +37,10 @@ func (g *Gateway) chosen(o *output) (choice *claim) {
 			choice = c
 		}
 	}
-	return choice
+	if choice == nil {
+		return nil
+	}
+	return g.performer(choice)
 }
 
 func (g *Gateway) outlasts(c, later *claim) bool {
@@ -134,6 +137,9 @@ func (c *claim) progressAfter(claims []*claim) *progress {
 		case !c.repeats(earlier):
 		case row.question.restoring(), p.Doubted && c.direction() == closesBreaker:
 			return &same
+		case c.mayHaveClosed(p) && (inForce || !calmSince(c.ID, earlier.Opened)):
+			return &same
+		case calmSince(c.ID, earlier.Opened) && (blind || row.mayReset(p.Value) || c.mayHaveClosed(p)): // It is a new event, which this gateway's meter has not shown.
 		case (blind || row.mayReset(p.Value)) && !inForce && !row.question.watchedSince(earlier.order): // It may be a new event, and no read would show that.
 		case p.Doubted && row.pulses(p.Value):
 			return &same

@@ -1,0 +1,90 @@
+package actuator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// KnowsEarlier reports whether Config.Earlier has had all that the host can show from before the state file was made.
+func (a *Actuator) KnowsEarlier() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return !a.state.LacksEarlier || a.earlierRead
+}
+
+// readEarlier reads the history that a new state file lacks. The file goes on lacking it until the backlog has begun, which takes a round.
+func (a *Actuator) readEarlier(ctx context.Context) {
+	for read := uint64(0); a.config.Earlier != nil && ctx.Err() == nil; pause(ctx, retryAfter, nil) {
+		below, _ := a.window()
+		a.mu.Lock()
+		lacks, last := a.state.LacksEarlier, a.state.Backlog.Next != 0
+		a.mu.Unlock()
+		if !lacks {
+			return
+		}
+		if read != 0 && !last {
+			continue
+		}
+		a.readBack(ctx, read, below)
+		if read = max(below, 1); ctx.Err() == nil {
+			a.mu.Lock()
+			a.earlierRead, a.state.LacksEarlier, a.unsaved = true, !last, a.unsaved || last
+			a.mu.Unlock()
+		}
+	}
+}
+
+// readBack goes from the newest slots to the oldest, and returns only when all are read or ctx ends.
+func (a *Actuator) readBack(ctx context.Context, floor, below uint64) {
+	for wait, oldest := time.Duration(0), uint64(0); below > max(floor, oldest) && ctx.Err() == nil; pause(ctx, wait, nil) {
+		var err error
+		if from := below - min(slotsAtOnce, below-max(floor, oldest)); oldest == 0 {
+			oldest, err = a.config.Host.OldestSlot(ctx, a.config.Authority)
+		} else if err = a.readOld(ctx, from, below); err == nil {
+			below = from
+		}
+		if err == nil && oldest != 0 {
+			wait = 0
+			continue
+		}
+		longer := min(2*wait+retryAfter, longestRest)
+		if longer == longestRest && wait < longer {
+			a.complain(ctx, "the orders from before the state file cannot be read yet", err)
+		}
+		wait = longer
+	}
+}
+
+// readOld passes over a slot that may never show more than it does now: one that is pruned or overdue, or whose term cannot be judged.
+func (a *Actuator) readOld(ctx context.Context, from, below uint64) error {
+	results, err := a.config.Host.SlotsWithEvidence(ctx, a.config.Authority, from, uint32(below-from))
+	if err != nil {
+		return err
+	}
+	var orders []*verify.Outcome
+	for at, r := range results {
+		switch {
+		case r.GetState() == client.Saved:
+			o, err := a.judge(ctx, r.GetEvidence())
+			if err != nil && !errors.Is(err, verify.ErrCannotJudge) {
+				return err
+			} else if err != nil {
+				continue
+			}
+			if _, isOrder := a.subject(o); isOrder {
+				orders = append(orders, o)
+			}
+		case r.GetState() == client.CatchingUp && !r.GetUnused():
+			return fmt.Errorf("the outcome of slot %d is not known", from+uint64(at))
+		}
+	}
+	if len(orders) > 0 {
+		a.config.Earlier(orders)
+	}
+	return nil
+}
