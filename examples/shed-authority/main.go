@@ -58,15 +58,24 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	network, err := verify.Open(*identity, bundle.GetManifests()...)
+	outcome, err := check(bundle, result)
 	if err != nil {
-		return err
-	}
-	outcome, err := network.Outcome(result.GetEvidence())
-	if err != nil {
-		return err
+		return fmt.Errorf("the host calls it saved, so actuators may obey it. Ask again with the same -event: %w", err)
 	}
 	return report(outcome, proposal)
+}
+
+// check judges a result as actuators do, also while a handover waits. It only reports. A program that acts must store the term too: see Network.Remember.
+func check(bundle *client.Bundle, result *client.Result) (*verify.Outcome, error) {
+	network, err := verify.Open(*identity, bundle.GetManifests()...)
+	if err != nil {
+		return nil, err
+	}
+	network.Remember(*authority, 0)
+	if err := network.Learn(bundle.GetBoundaries()...); err != nil {
+		return nil, err
+	}
+	return network.Outcome(result.GetEvidence())
 }
 
 func report(outcome *verify.Outcome, proposal *client.Proposal) error {
