@@ -32,3 +32,41 @@ func TestPulseWithNoConfirmIsNotRepeatedAfterALostFolder(t *testing.T) {
 func TestFirstPulseWithNoConfirmIsNotRepeatedAfterALostAnswer(t *testing.T) {
 	onBench(t, pulseTables, func(b *bench) { b.wantOnePulse(errSilent) })
 }
+
+func TestShedThatNothingTellsFromACloseIsSentAfterABoot(t *testing.T) {
+	onBench(t, namedTables("start", "stop", false), func(b *bench) {
+		b.orderAcrossABoot("start")
+		b.wantCommands("trip=1")
+	})
+}
+
+func TestCoilThatLosesItsVeryFirstValueAtOnceIsShedAgain(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.set("frequency", 49)
+		b.automatic("breaker", "open")
+		b.set("a", 0)
+		time.Sleep(time.Minute)
+		b.automatic("breaker", "open")
+		b.wantCommands("a=1 a=1")
+	})
+}
+
+func TestFirstCommandThatIsLostWithItsWriterIsShedAgain(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.with(func() { b.twin, b.values["frequency"] = true, 49 })
+		b.restart()
+		b.give(b.after("breaker", "open", false))
+		b.with(func() { b.told["a"], b.twin = true, false })
+		b.wantCommands("a=1")
+	})
+}
+
+// wantCommands is want for any alarms, and fails in this file.
+func (b *bench) wantCommands(commands string) {
+	time.Sleep(10 * second)
+	b.with(func() {
+		if got := strings.Join(b.commands, " "); got != commands {
+			b.t.Errorf("the commands are %q, want %q", got, commands)
+		}
+	})
+}

@@ -9,6 +9,9 @@ State: partly fixed
   The host's clock counts for the expiry, with what it has been behind its neighbours since its start. Before that, a machine that started with its clock where it had stopped sent a trip 8 s after its expiry. A lost answer repeats no close, and no output that is known to be a pulse.
 - **Test.** `TestLostStateFolderClosesNoBreakerAgainAndStillSheds`, `TestPulseIsSentOnceInAnEventThoughItsAnswerIsLost`, `TestNoOldOrderPassesForANewOne`, `TestActuatorAndHostThatAreBothSlowGoByTheNeighboursTime`.
 - **Cost.** A plain restart holds back a close that is unfinished. `Describe` has one more field, and is called before each command. Fast neighbours can [stop a shed](PF7-fast-relays-stop-a-shed.md).
+- **Commands of unknown direction.** One that only operators order, and whose row does not show what it does, was sent again after a snapshot, or else held back after every restart. Each command now leaves a mark in the machine's memory,
+  which a snapshot does not take back. Such a command, and a known pulse, go after a start only if the mark shows that they never left: `TestCommandOfUnknownDirectionGoesOnlyIfItIsKnownNeverToHaveLeft`, `TestTripPulseThatWasOrderedDuringARestartIsSentOnce`.
+  It costs a small file in `/dev/shm` for each output. After a boot nothing tells the two cases apart, so they are held back: `TestShedThatNothingTellsFromACloseIsSentAfterABoot` is expected to fail.
 - **Failed attempt.** Never to repeat a first command that may be a pulse. That lost the first shed of every plain coil whose command was lost, or [whose writer hung](NG6-standby-never-sends-a-first-shed.md), and was undone.
 - **What has no fix.** A Modbus pulse with no `confirm`, never yet seen to fall back, gives the same bytes as a plain coil that has not been written: no answer or no record, and a read of 0. The coil must be written, so a first pulse that sheds can
   come again after a lost answer, a kill in mid-command, a snapshot or a lost folder. Only another pulse could tell them apart. `TestPulseWithNoConfirmIsNotRepeatedAfterALostFolder` and `TestFirstPulseWithNoConfirmIsNotRepeatedAfterALostAnswer` are expected to fail.

@@ -17,7 +17,10 @@ State: partly fixed
 **The disk.** The next run missed 129 of 1,380. Other work shared its disk, and each save of an actuator's state took 0.3 to 1.5 s. An order needs two, so orders expired in line.
 With its folder in memory, seed 1 missed none in 137 s, where it stopped for [KH10](KH10-slow-refill-and-reads.md). Seed 2 ran to its end, and missed 1 of 3,068.
 
+Now one save ends an order and begins the next in line, and no save holds up the reading of slots. With each sync delayed by 0.8 s, and an order every 2 s that lasts 6 s, an actuator on real hosts got 30 of 30, and 5 of 30 before.
+The case "an order in line…" tests it. A kill just then reports the next order as interrupted or lapsed, though it had not been handed over.
+
 **Lost rounds.** Seed 1 saved 422 of 558 winnable rounds on the shared disk, and 119 of 124 in memory. Seed 2 saved 860 of 863 in memory. Seed 1 kept its 8 cores about 90% busy.
 Its calm rounds took 0.5 to 0.85 s, and about three times as long while six hosts copied their history, so close votes were late as in [KL1](KL1-slow-steps.md).
 
-**Still open.** No wide run has had the last fix of the table, which is for that one order. Seeds 201 to 210 have not been run, and a slow disk under an actuator still costs orders.
+**Still open.** No wide run has had the last fix of the table, which is for that one order. Seeds 201 to 210 have not been run, and a disk whose two syncs take longer than the time between orders still costs some.

@@ -1,13 +1,14 @@
-# NA10: any proposer can pass for an operator
+# NA10: any proposer could pass for an operator
 
-State: open
+State: partly fixed
 
 - **Found by** a model-run test of the clients.
 - **How it showed.** After an operator's shed, a gateway's agent proposed "restore" under the id `x`. Honest gateways voted for it at 50 Hz, and the breaker was closed.
-- **Cause.** An operator's motion is one whose id does not begin with `auto/`, and the proposer chooses the id.
-- **Failed attempt.** A gateway took a restore for an operator's only if its host has a proposer that does not vote, where the shed's host has one. That stopped the script, on real hosts. But the same command from the gateway's
-  agent on the dispatcher's host still closed the breaker. And a second control centre whose agent also votes, which the manual allows, had its true restore held back. So it was not kept.
-- **Why no gateway can mend it.** A manifest has proposers and no operators among its agents, and a motion names its host and not its agent. That control centre's restore and the false one have the same signed bytes, and version 3's manual says that the first must be obeyed.
-- **What it takes.** A new role in the manifest, which each network must assign, and the agent's name in the signed motion. Even then a compromised host could name any of its own agents.
-- **What limits it.** The restore needs the voters' readings to ask for it, and its lockout to be clear.
-- **Test.** `any-proposer-passes-for-an-operator.py`, an expected failure.
+- **Cause.** An operator's motion was one whose id does not begin with `auto/`, and the proposer chooses the id.
+- **Fix.** A shed by hand is undone only by the agent that gave it, or by an operator: a proposer that does not vote, or else one that `mesh.operators` names. That covers a restore, a close and a smaller amount, under any id.
+  The opener signs the agent into the motion. A name counts only if it is a proposer on that host.
+- **Test.** `TestGatewaysAgentCannotPassForAnOperator`, `TestNoOtherKindOfOrderUndoesAnOperatorsShed`, `TestMotionNamesItsAgentOnceNoEarlierVerifierIsLeft`.
+- **Cost.** A motion has 1 to 3 more bytes. A second control centre whose agent also votes must be named in `mesh.operators`, or its restore of the first one's shed is held back.
+- **Failed attempt.** To go by the host alone, with no setting. The gateway's agent on the dispatcher's host still passed, and that second centre had no remedy.
+- **What is left.** Under a manifest of format 1, which a network's first is, motions name no agent, since verifiers of version 3 could not judge them. Every proposer on an operator's host then passes for it.
+  `proposer-on-the-operators-host-passes-for-it.py` is expected to fail, and passes after a second manifest. A compromised host can always name any of its own agents.

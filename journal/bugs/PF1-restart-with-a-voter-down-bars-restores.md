@@ -22,3 +22,6 @@ The actuator goes by the mark until its clock is put back, and then reads again 
 and any reader marked lost and pruned ones ([QA3](QA3-lost-tally-reads-unused.md)). Each voter now says it for each slot.
 
 **Rejected.** Passing over the slots between a round and the one that it names as the last. Only its opener vouches for that name.
+
+**A restore that expired while it was held back** was never proposed again. Now its gateway proposes it once all slots since the shed are known, and only outputs that never got the first take it:
+`TestRestoreThatWasHeldBackForAllItsLifeIsProposedAgain`. A slot that stays `overdue` still bars it, since that may hold an operator's shed.

@@ -9,4 +9,6 @@ State: partly fixed
 - **Test.** `TestNeighboursThatRunAheadOverruleNoClockThatWasOnceRight`, `TestRoundThatAHostVotesInBearsOutItsClockAgainstItsNeighbours`.
 - **Cost.** A host whose clock is set back while it runs is not corrected.
 - **What is left.** A host that votes in no other's rounds, and starts while its neighbours are ahead, cannot tell that from a slow start of its own. Its gateway pages, and does not obey until the clocks agree.
-- **Not done.** Counting them only for orders from before the start, by this machine's clock. A clock that resumes where it stopped dates the orders of its downtime after the start.
+  `TestOutsiderThatStartsAmongFastRelaysKeepsItsTrueTime` is expected to fail.
+- **Not done.** Asking the voters for their time, which takes a new field in their reports. What they pledge does not tell: one that has just restarted can be as silent on a past slot as on a running one.
+  Or counting the neighbours only for orders from before the start, by this machine's clock. A clock that resumes where it stopped dates the orders of its downtime after the start.

@@ -4,9 +4,12 @@ package watch_test
 
 import (
 	"testing"
+	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 func TestAnOpenersLieAboutFailedRoundsMisleadsNoOutsider(t *testing.T) {
@@ -18,5 +21,19 @@ func TestAnOpenersLieAboutFailedRoundsMisleadsNoOutsider(t *testing.T) {
 	w.Run(3 * period)
 	if last, _ := w.watches[7].Ledger(0).Last(); last.State != round.Saved {
 		t.Errorf("a host with no vote believes in a failed round in slot %d, which had none", last.Slot)
+	}
+}
+
+func TestOutsiderThatStartsAmongFastRelaysKeepsItsTrueTime(t *testing.T) {
+	body := sim.Layout("a-b a-c b-d c-d")
+	body.Authorities[0].Voters = []manifest.AgentID{0}
+	w := newWorld(t, body)
+	w.Hosts[1].ClockError, w.Hosts[2].ClockError = time.Hour, time.Hour
+	w.Hosts[3].Crash()
+	w.Hosts[3].Start()
+	w.Run(time.Minute)
+	w.rounds(2)
+	if behind := w.watches[3].SlowFromStart(); behind != 0 {
+		t.Errorf("its gateways take every order for %v older than it is", behind)
 	}
 }
