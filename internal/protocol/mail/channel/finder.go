@@ -214,6 +214,11 @@ func (c *Channel) answered(serial uint64, path core.Path, now time.Duration) {
 	if isThis(out.trial) {
 		out.trial = nil
 	}
+	// A path that has stood still answers all the tries of the outage at once. The quickest says most about it.
+	if w := out.wayOf(path); w != nil && !w.silent && q.sent < out.mendedAt && roundTrip < w.smooth {
+		w.smooth = 0
+		w.measure(roundTrip, c.patience(), false, now)
+	}
 	if out.outage == nil && !c.worthTaking(path, roundTrip, now) {
 		return
 	}

@@ -24,6 +24,9 @@ const MaxAckDelay = 250 * time.Millisecond
 // lazyAckDelay is the longest for a packet that holds only answers, so that the next messages can take it along.
 const lazyAckDelay = time.Second
 
+// leastStall is how late a timer must be to show that its host has stood still, and was not just busy.
+const leastStall = 2 * minTimeout
+
 // End is this host's user of one channel.
 type End interface {
 	// Reset says that a channel has begun: the other host has had none of the earlier records,
@@ -62,6 +65,8 @@ type Set struct {
 	// due is when the alarm should ring, and excused says that it has been put off once.
 	due     time.Duration
 	excused bool
+	// missed is the last such time that passed during a stall.
+	missed time.Duration
 	// plain is scratch space for End.Fill, and sealed for one packet.
 	plain, sealed wire.Writer
 	segments      spare.Buffers
@@ -113,6 +118,7 @@ func (s *Set) receive(p core.Packet) {
 	if p.Origin == s.env.Self || !s.env.Manifest().Active(p.Origin) {
 		return
 	}
+	s.noticeStall()
 	if c := s.channel(p.Origin); c.open() {
 		c.receive(p)
 	}
@@ -142,7 +148,22 @@ func (s *Set) ringBy(due time.Duration) {
 	}
 }
 
+// noticeStall keeps the time for which this host has stood still out of its round trips.
+// Its paths would otherwise all seem slow, and it would wait as long again for one that has failed.
+func (s *Set) noticeStall() {
+	if s.due == 0 || s.due == s.missed || s.env.Now() < s.due+leastStall {
+		return
+	}
+	s.missed = s.due
+	for _, c := range s.waiting {
+		for _, w := range c.out.ways {
+			w.unechoed = nil
+		}
+	}
+}
+
 func (s *Set) checkTimeouts() {
+	s.noticeStall()
 	// If this host was itself held up, the answers may be waiting in its sockets.
 	excused := !s.excused && s.env.Now() > s.due+core.TickGap
 	s.due, s.excused = 0, excused

@@ -1,0 +1,37 @@
+package mailbox_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// The answers that a pause has held up are the last that the flow hears of its path before it loses a packet.
+func TestPauseOnAPathDoesNotPutOffTheRepeatOfALaterPacket(t *testing.T) {
+	for _, paused := range []string{"a", "b", "c"} {
+		for _, pause := range []time.Duration{3 * time.Second, 8 * time.Second} {
+			w := newWorld(t, "a-b b-c", 1)
+			a, c := w.agent("a"), w.agent("c")
+			for range 20 {
+				a.send(c, 100, 10*time.Second)
+				w.Run(50 * time.Millisecond)
+			}
+			for last := a.send(c, 100, 10*time.Second); last.delivered == 0; {
+				w.Run(time.Millisecond)
+			}
+			w.Host(paused).Pause()
+			w.Run(pause)
+			w.Host(paused).Resume()
+			w.Run(200 * time.Millisecond)
+			w.drops = func(core.HostID, core.Packet) bool { return true }
+			m := a.send(c, 100, 10*time.Second)
+			w.Run(200 * time.Millisecond)
+			w.drops = nil
+			w.Run(2500 * time.Millisecond)
+			if m.delivered == 0 {
+				t.Errorf("after %s paused for %v, a lost message has not been repeated in 2.5 s", paused, pause)
+			}
+		}
+	}
+}
