@@ -185,7 +185,10 @@ func (m *Mail) exchange() error {
 			m.clock, m.greeting = hostClock{update.GetClockMs(), steadyNow()}, hostClock{update.GetClockMs(), asked}
 			m.writeBy(steadyNow())
 			m.mu.Unlock()
-			writer.Go(func() { m.writeAll(ctx, stream) })
+			writer.Go(func() {
+				m.mendClock(ctx, steadyNow().Sub(asked))
+				m.writeAll(ctx, stream)
+			})
 		}
 		m.update(func() {
 			m.clock.hear(update.GetClockMs(), steadyNow())

@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"strings"
@@ -275,6 +277,68 @@ func TestMessageThatWaitsForAPausedHostGainsNoTime(t *testing.T) {
 		t.Errorf("after its sender was told that it had expired, came %+v", got[0])
 	}
 	wantNumbered(t, got[1:], 3, 3)
+}
+
+// holdFirstGreeting returns an address of a host, at which its first exchange's greeting takes some time. The channel closes then.
+func holdFirstGreeting(t *testing.T, socket string, hold time.Duration) (address string, released <-chan struct{}) {
+	t.Helper()
+	listener, err := net.Listen("unix", socket+"2")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	done := make(chan struct{})
+	relay := func(agent net.Conn, first bool) {
+		defer func() { _ = agent.Close() }()
+		host, err := net.Dial("unix", socket)
+		if err != nil {
+			return
+		}
+		go func() {
+			_, _ = io.Copy(host, agent)
+			_ = host.Close()
+		}()
+		answers := bufio.NewReader(host)
+		if first {
+			for line := ""; line != "\r\n" && err == nil; {
+				line, err = answers.ReadString('\n')
+				_, _ = io.WriteString(agent, line)
+			}
+			_, _ = answers.Peek(1)
+			time.Sleep(hold)
+			close(done)
+		}
+		_, _ = io.Copy(agent, answers)
+	}
+	go func() {
+		for first := true; ; first = false {
+			agent, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go relay(agent, first)
+		}
+	}()
+	return "unix:" + socket + "2", done
+}
+
+func TestVerySlowGreetingEndsNoBatchEarly(t *testing.T) {
+	t.Parallel()
+	const expiry = 10 * time.Second
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	mesh.AwaitReady("a", "b")
+	_, credential := mesh.Dial("a")
+	address, released := holdFirstGreeting(t, mesh.Socket("a"), expiry+time.Second)
+	conn, err := client.Dial(address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	from := newSender(t, conn.Agent(credential))
+	<-released
+	from.send("b", numbered(1), expiry)
+	from.await(client.MessageAcknowledged, 1, 1)
+	wantNumbered(t, receive(t, startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true}), 1), 1, 1)
 }
 
 func TestNameThatIsNotTextIsRefusedAndStopsNoOtherMessage(t *testing.T) {
