@@ -97,6 +97,29 @@ func TestNoWallClockHasASayWhenOnlyTheProcessRestarts(t *testing.T) {
 	}
 }
 
+// rebootAmongSlowClocks has the only copy of a message with 17 s left wait for a machine that is off, while its neighbours' clocks fall behind.
+func rebootAmongSlowClocks(t *testing.T, off, behind time.Duration) *reader {
+	t.Helper()
+	mesh, a, c := newWatchedRing()
+	if err := post(a, toHere(1), 1, "open", 20*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	mesh.Run(3 * time.Second)
+	c.Crash()
+	restart(a, sim.NewDisk())
+	mesh.Run(off)
+	a.ClockError, mesh.Host("b").ClockError = -behind, -behind
+	c.Start()
+	r := read(mesh, c, here)
+	mesh.Run(5 * time.Second)
+	return r
+}
+
+func TestNeighboursThatShowATimeBeforeARebootHaveNoSay(t *testing.T) {
+	rebootAmongSlowClocks(t, time.Minute, time.Hour).want(t, "gap")
+	rebootAmongSlowClocks(t, time.Second, time.Hour).want(t, "open?")
+}
+
 func TestNeighboursThatAreALittleBehindAtARestartPutOffNoExpiry(t *testing.T) {
 	mesh, a, c := newWatchedRing()
 	if err := post(a, toHere(1), 1, "open", 10*time.Second); err != nil {

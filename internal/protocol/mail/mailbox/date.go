@@ -158,7 +158,11 @@ func (m *Mailbox) redate(r *run, now time.Duration) {
 	if r.date == nil || !m.knowsTime() {
 		return
 	}
-	r.deadline = now + min(r.deadline-now, m.env.Until(r.date.Date))
+	left := m.env.Until(r.date.Date)
+	if now+left > r.date.limit+clockEvery { // Most clocks show a time before the run was written, so they say nothing of how long ago that was.
+		left = max(time.UnixMilli(r.date.Own).Sub(m.env.Wall()), 0)
+	}
+	r.deadline = now + min(r.deadline-now, left)
 	if m.env.ClockIsBacked() && !m.env.Wall().Before(m.env.Manifest().Issued) {
 		r.date = nil
 	}

@@ -9,20 +9,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
+// To the host this looks like a reboot of 10 s, after which its own clock is 110 s ahead.
 func TestNeighboursThatAreFarBehindAtARebootPutOffNoExpiry(t *testing.T) {
-	mesh, a, c := newWatchedRing()
-	if err := post(a, toHere(1), 1, "open", 20*time.Second); err != nil {
-		t.Fatal(err)
-	}
-	mesh.Run(3 * time.Second)
-	c.Crash()
-	restart(a, sim.NewDisk())
-	mesh.Run(time.Minute)
-	a.ClockError, mesh.Host("b").ClockError = -time.Hour, -time.Hour
-	c.Start()
-	r := read(mesh, c, here)
-	mesh.Run(5 * time.Second)
-	r.want(t, "gap")
+	rebootAmongSlowClocks(t, 2*time.Minute, 110*time.Second).want(t, "gap")
 }
 
 func TestQueuedMessageThatGoesWithItsDiskLeavesAGap(t *testing.T) {
