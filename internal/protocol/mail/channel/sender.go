@@ -285,7 +285,8 @@ func (c *Channel) acknowledged(p *packet, arrival core.Packet, now time.Duration
 			continue
 		}
 		// An echo that came by another path may be of a packet that crossed before its own failed.
-		if w.silent && (!isReverse(w.path, arrival.Path) || now-p.echoTime > c.patience()) {
+		// A path that is too slow for the messages is taken back only if there is no other.
+		if w.silent && (!isReverse(w.path, arrival.Path) || now-p.echoTime > c.patience() && out.outage == nil) {
 			break
 		}
 		if w.silent {

@@ -137,6 +137,10 @@ func (w *way) measure(roundTrip, patience time.Duration, alone bool, now time.Du
 	}
 	w.spread += ((w.smooth - roundTrip).Abs() - w.spread) / 4
 	w.smooth = max(w.smooth+(roundTrip-w.smooth)/4, roundTrip-w.spread/2)
+	// A stall on the way is over once a packet has come through quickly. The average would remember it for many more.
+	if most := 2*roundTrip + leastStall; w.smooth > most {
+		w.smooth, w.spread = most, min(w.spread, most/4)
+	}
 	w.queued, w.heardAt = max(0, roundTrip-min(w.base, patience/2)-ticks(w.path)), now
 	if w.queued == 0 {
 		w.least, w.leastAt = 0, now
