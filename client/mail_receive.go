@@ -59,6 +59,7 @@ func (m *Mail) Receive(ctx context.Context) ([]Message, error) {
 }
 
 // Confirm marks messages as consumed, each with all that came before it in its stream.
+// They never come again, whatever cursor the agent starts with. So store their effects first.
 func (m *Mail) Confirm(messages ...Message) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -75,11 +76,14 @@ func (m *Mail) Confirm(messages ...Message) {
 	m.writeSoon()
 }
 
-// Cursor returns the place after all that has been confirmed, as JSON text. An agent that stores it
-// together with the effects of its messages handles each exactly once, across its own restarts too.
-func (m *Mail) Cursor() ([]byte, error) {
+// Cursor returns the place after all that has been confirmed, as JSON text.
+func (m *Mail) Cursor() ([]byte, error) { return m.CursorAfter() }
+
+// CursorAfter returns what Cursor would once the messages are confirmed, and confirms nothing. An agent that stores it
+// together with their effects, and then confirms them, handles each exactly once, across its own crashes too.
+func (m *Mail) CursorAfter(messages ...Message) ([]byte, error) {
 	m.mu.Lock()
-	cursor := m.in.cursor()
+	cursor := m.in.cursor(messages...)
 	m.mu.Unlock()
 	return protojson.Marshal(&qmeshv1.ConfirmRequest{Cursor: cursor})
 }
@@ -147,18 +151,27 @@ func (in *inbox) stream(from string, session uint64) *inStream {
 	return s
 }
 
-func (in *inbox) cursor() []*qmeshv1.Position {
-	cursor := make([]*qmeshv1.Position, 0, len(in.streams))
-	long := 0
-	for _, s := range in.streams {
-		if len(s.confirmed.Gaps) > mark.FewGaps {
+// cursor counts some messages as confirmed.
+func (in *inbox) cursor(after ...Message) []*qmeshv1.Position {
+	through := map[inKey]uint64{}
+	for _, message := range after {
+		key := inKey{message.From, message.Session}
+		through[key] = max(through[key], message.Sequence)
+	}
+	streams, long := make([]inStream, 0, len(in.streams)), 0
+	for key, s := range in.streams {
+		moved := *s
+		moved.advance(through[key])
+		if moved.confirmed.Sequence > 0 {
+			streams = append(streams, moved)
+		}
+		if len(moved.confirmed.Gaps) > mark.FewGaps {
 			long++
 		}
 	}
-	for _, s := range in.streams {
-		if s.confirmed.Sequence > 0 {
-			cursor = append(cursor, s.confirmed.Keep(mark.CursorRoom(long)).Position(s.from, s.session, s.life))
-		}
+	cursor := make([]*qmeshv1.Position, 0, len(streams))
+	for _, s := range streams {
+		cursor = append(cursor, s.confirmed.Keep(mark.CursorRoom(long)).Position(s.from, s.session, s.life))
 	}
 	if len(cursor) > 0 {
 		cursor[0].To = in.agent
@@ -222,19 +235,23 @@ func (in *inbox) take() []Message {
 }
 
 func (in *inbox) confirm(message Message) {
-	s := in.streams[inKey{message.From, message.Session}]
-	if s == nil || message.Sequence <= s.confirmed.Sequence {
-		return
+	if s := in.streams[inKey{message.From, message.Session}]; s != nil && s.advance(message.Sequence) && !s.due {
+		s.due = true
+		in.due = append(in.due, s)
 	}
-	s.confirmed = s.confirmed.Extend(s.received.Through(min(message.Sequence, s.received.Sequence)))
+}
+
+// advance confirms what has come up to some number, and reports whether that is further than before.
+func (s *inStream) advance(sequence uint64) bool {
+	if sequence <= s.confirmed.Sequence {
+		return false
+	}
+	s.confirmed = s.confirmed.Extend(s.received.Through(min(sequence, s.received.Sequence)))
 	s.received = s.received.After(s.confirmed.Sequence)
 	if s.confirmed.Sequence >= s.nextLifeFrom {
 		s.life = max(s.life, s.nextLife)
 	}
-	if !s.due {
-		s.due = true
-		in.due = append(in.due, s)
-	}
+	return true
 }
 
 // takeConfirms returns the positions that have moved, and how many messages moved them.

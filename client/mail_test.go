@@ -165,6 +165,31 @@ func TestReceiverResumesFromItsCursor(t *testing.T) {
 	from.await(client.MessageConsumed, 1, 4)
 }
 
+func TestReceiverThatStoresItsCursorBeforeItConfirmsLosesAndRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	mesh := hosttest.Start(t, sim.Layout("a-b"))
+	from := newSender(t, mesh.Agent("a"))
+	for n := range uint64(6) {
+		from.send("b", numbered(n+1), time.Hour)
+	}
+	var stored []byte
+	// Each run dies before it confirms: the first before it has stored anything, and the second just after.
+	for run, first := range []uint64{1, 1, 5} {
+		to := startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true, Cursor: stored})
+		got := receive(t, to, int(7-first))
+		wantNumbered(t, got, first, 6)
+		cursor, err := to.CursorAfter(got[:len(got)-2]...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if run > 0 {
+			stored = cursor
+		}
+		to.Close()
+	}
+	from.await(client.MessageConsumed, 1, 4)
+}
+
 func TestLargestPayloadsArriveAndLargerAreRefused(t *testing.T) {
 	t.Parallel()
 	mesh := hosttest.Start(t, sim.Layout("a-b"))
