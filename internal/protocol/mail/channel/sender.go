@@ -28,6 +28,12 @@ func (c *Channel) Progress() (done, cut int) {
 	return int(c.out.base), int(c.out.base) + len(c.out.flight)
 }
 
+// Prod has one more segment sent, if need be an empty one.
+func (c *Channel) Prod() {
+	c.out.prod = true
+	c.Wake()
+}
+
 // Limited reports whether the paths set the pace, and not an outage or a window that is still opening. If so, there has been no outage since a time.
 func (c *Channel) Limited() (since time.Duration, ok bool) {
 	return c.out.mendedAt, c.out.outage == nil && c.out.full()

@@ -61,13 +61,39 @@ func (s *inStream) vouch(p *peer, through uint64) {
 }
 
 // orphaned reports whether only this inbox would know of a stream's unconfirmed messages, once some hosts have left.
-func (m *Mailbox) orphaned(s *inStream, leaving wire.Bits) bool {
+// A voucher that has not been heard since the inquiry began, at upTo, may be dead with its disk.
+func (m *Mailbox) orphaned(s *inStream, upTo uint64, leaving wire.Bits) bool {
 	v := s.voucher
 	if s.finished() || v.peer == nil {
 		return !s.finished()
 	}
 	host := v.peer.channel.Host
-	return v.epoch != v.peer.epoch || v.through < s.have || leaving.Has(int(host)) || !m.env.Manifest().Active(host) || m.env.Standing.Quarantined(host)
+	return v.epoch != v.peer.epoch || v.through < s.have || leaving.Has(int(host)) || !m.env.Manifest().Active(host) ||
+		m.env.Standing.Quarantined(host) || !v.peer.livedAt(upTo)
+}
+
+// pulse is what a channel shows of the other host's life. Its times are values of Mailbox.lastID.
+type pulse struct {
+	// That host was alive after heardAt. It was after askedAt too, if it acknowledges the segment with some number.
+	heardAt, askedAt uint64
+	segment          int
+}
+
+// livedAt reports whether the other host has answered since the last id was some value. If not, it is asked to.
+func (p *peer) livedAt(id uint64) bool {
+	k := &p.pulse
+	done, cut := p.channel.Progress()
+	if done > k.segment {
+		k.heardAt = k.askedAt
+	}
+	if k.heardAt >= id || p.channel.Host == p.m.env.Self {
+		return true
+	}
+	if k.heardAt == k.askedAt {
+		k.askedAt, k.segment = p.m.lastID, cut
+		p.channel.Prod()
+	}
+	return false
 }
 
 // Leftovers asks the hosts that the next manifest retires, or takes an agent from. It calls done once, later, with those that have not cleared it.
@@ -126,7 +152,11 @@ func (m *Mailbox) Leftovers(next *manifest.Manifest, done func([]Leftovers)) {
 func (p *peer) answerInquiry(id, upTo uint64, leaving wire.Bits) {
 	var all []leftover
 	whole := p.inquiries.Take(p.m.env.Now(), inquiryStep/2, inquiryBurst)
-	if upTo = cmp.Or(upTo, max(p.m.lastID, 1)); whole {
+	if upTo == 0 {
+		p.m.lastID++ // So that all that was heard before is older.
+		upTo = p.m.lastID
+	}
+	if whole {
 		all = p.m.leftovers(upTo, leaving)
 	}
 	p.say(kindLeftovers, Stream{Session: id}, func(w *wire.Writer) {
@@ -149,7 +179,7 @@ func (m *Mailbox) leftovers(upTo uint64, leaving wire.Bits) (all []leftover) {
 		}
 	}
 	for _, lane := range m.in.list {
-		if m.local(lane.To) && slices.ContainsFunc(lane.streams, func(s *inStream) bool { return m.orphaned(s, leaving) }) {
+		if m.local(lane.To) && slices.ContainsFunc(lane.streams, func(s *inStream) bool { return m.orphaned(s, upTo, leaving) }) {
 			note(lane.To, true)
 		}
 	}

@@ -140,6 +140,11 @@ func TestReceiverMayNotMoveFromTheOnlyHostThatKnowsOfItsMessage(t *testing.T) {
 		"the sender's host restarts": {func(_ *sim.Mesh, a *sim.Host) { restart(a, nil) }, false},
 		"its own host restarts":      {func(mesh *sim.Mesh, _ *sim.Host) { restart(mesh.Host("c"), nil) }, false},
 		"the sender's disk is lost":  {func(_ *sim.Mesh, a *sim.Host) { restart(a, sim.NewDisk()) }, true},
+		"the sender's host is dead":  {func(_ *sim.Mesh, a *sim.Host) { a.Crash() }, true},
+		"it dies after an inquiry, just before the next": {func(mesh *sim.Mesh, a *sim.Host) {
+			leftBy(t, mesh, 1, func(d *manifest.Draft) { d.Agents[here].Host = 1 })
+			mesh.After(5*time.Second-time.Millisecond, a.Crash)
+		}, true},
 		"the sender's host is retired": {func(mesh *sim.Mesh, a *sim.Host) {
 			amend(t, mesh, func(draft *manifest.Draft) { draft.Drop(a.ID) })
 		}, true},

@@ -53,6 +53,7 @@ type peer struct {
 	waiting  []*block // those that have not been told of room, oldest first
 	owing    []*block // those that are owed a record
 	pieces   pieces
+	pulse    pulse
 }
 
 // block is a pair whose runs are being dropped for want of room.
@@ -70,7 +71,7 @@ func newPeer(m *Mailbox, c *channel.Channel) *peer {
 // Reset implements channel.End.
 func (p *peer) Reset() {
 	p.early, p.blocked, p.waiting, p.owing = nil, nil, nil, nil
-	p.pieces, p.begun, p.taken = pieces{}, 0, nil
+	p.pieces, p.pulse, p.begun, p.taken = pieces{}, pulse{}, 0, nil
 	p.epoch, p.raised, p.toldLife = p.epoch+1, 0, 0
 	for _, lane := range p.lanes {
 		lane.rest, lane.credit = nil, credit{}
