@@ -16,4 +16,5 @@ The host goes by all of them, and appends to the key file what that lacks. A cop
 **What stays.** If the key file is old and `data/` is lost or as old, the credential works until a neighbour that has the copy connects. The same holds for good if no neighbour heard of the replacement.
 
 **Why that has no fix.** Such a folder is byte for byte one in which nothing was replaced. So a host could only refuse every credential after every start, until it has heard a neighbour.
-That would lock the operator out of a host that is cut off, and its agents could queue no message. `TestRestoredKeyFileRevivesNoCredentialOnALostDiskWithNoNeighbour` is an expected failure.
+That would lock the operator out of a host that is cut off, and its agents could queue no message. An empty `data/` is no sign either, since every first start has one.
+A short wait at each start would close the window only where a neighbour answers within it, and would delay every host that is cut off. `TestRestoredKeyFileRevivesNoCredentialOnALostDiskWithNoNeighbour` is an expected failure.

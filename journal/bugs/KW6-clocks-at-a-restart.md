@@ -9,16 +9,18 @@ State: partly fixed
 **Fix.**
 - If only the process has restarted, the kernel's time since boot decides, and no wall clock has a say.
 - After a reboot, clocks that differ by under a minute count by the one that leaves less.
+- If most clocks then show a time before the message was stored, they cannot be right, and the host goes by its own.
 - A Go sender's repeat replaces the date, as its host's does at the receiver.
 - If a receiver's host and its only neighbour disagree, a message that one of them calls alive is no gap. It is asked for again, and its sender's host decides.
 - A deadline is final once a neighbour has borne out the clock.
 
-**Tests.** `TestNoWallClockHasASayWhenOnlyTheProcessRestarts`, `TestDisputedClockAtTheReceiversRebootEndsNoMessageThatItsSenderHolds` and `TestNeighboursThatAreALittleBehindAtARestartPutOffNoExpiry`.
+**Tests.** `TestNoWallClockHasASayWhenOnlyTheProcessRestarts`, `TestDisputedClockAtTheReceiversRebootEndsNoMessageThatItsSenderHolds`, `TestNeighboursThatShowATimeBeforeARebootHaveNoSay` and `TestNeighboursThatAreALittleBehindAtARestartPutOffNoExpiry`.
 
 **Cost.** A row for each start, which [FM17](FM17-clock-steps-and-expiry.md) shares. After a reboot, one clock that is under a minute ahead can end a message that much early, and its sender is told. A disputed message travels twice, and its gap waits for its sender's host.
 
 **What is left, and why no fix is possible.** Take a machine that is off for a minute and comes back with its clock an hour ahead. Take another that is off for an hour and a minute, while its neighbours' clocks fall an hour behind.
 Their disks, clocks and inputs are the same. A message with ten minutes to live must be delivered by the first, and must not be by the second. The host goes by the majority, so it is right whenever only one clock is wrong.
+That needs neighbours that fall behind by less than the machine was off. We first applied it to any step, but a larger one gives itself away.
 With one neighbour it may not send or deliver its own copy. That ends the message if no other host has one, and its sender is told. With none, or with all clocks behind, it can be late ([mail-limits.md](../mail-limits.md)).
 
 **Not built.** Never letting neighbours lengthen a life. One fast clock would then end every waiting message at a reboot.

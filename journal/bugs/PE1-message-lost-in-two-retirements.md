@@ -9,9 +9,9 @@ State: fixed
 **Cause.** After the first manifest only the receiver's inbox knew of the message, and `publish` asked about outboxes alone.
 
 **Fix.** `publish` also asks each host that an agent leaves. An inbox notes which host has sent each stream since their channel began, for that one still holds it. A receiver may not move while it has a stream that no host that stays has sent.
-That covers a sender's lost disk too.
+That covers a sender's lost disk too, and with [QB5](QB5-receiver-moves-from-a-dead-senders-message.md) a dead host.
 
-**Test.** `TestReceiverMayNotMoveFromTheOnlyHostThatKnowsOfItsMessage`. The first script is refused now, and its control gets the gap.
+**Test.** `TestReceiverMayNotMoveFromTheOnlyHostThatKnowsOfItsMessage`. The first script's second manifest is refused now. A copy of it lets the receiver read, as the refusal says, and publishes again. That gets the gap and then "close", and still gets "close" alone on f74d572.
 
 **Cost.** Such a receiver must read its gaps before it can move, unless its host is revoked. Moving an agent from a host that is down takes 4 s longer.
 

@@ -6,6 +6,13 @@ Found by the simulator, in 5 of about 62,000 schedules, once a lost disk no long
 
 **How it showed.** The sender's host lost its disk. Its agent sent later messages, and then a numbered one again, with 12 hours to live. The receiver got a gap, and the sender `undeliverable`. Order held, and both ends were told.
 
-**Likely cause,** from the traces alone. The receiver's host knows the message's first place, and gives that up once later messages have come, although the sender's host has the message again.
+**Cause,** traced in seed 1700044122. The host queued message 7 and was backed up. On another disk it sent message 8 again, and then 9. The backup was restored and sent 7, which the receiver's host made a gap, as the manual says.
+The host lost that disk too, and the agent sent 7 again. The receiver was not reading, so it got the gap only afterwards. Had it read at once, the check would have accepted the same gap. The other four schedules were not traced.
 
-**Not tried.** A fix.
+**Why no fix is possible.** There are two places for the message. Behind 9 it is "open" after "close", which the manual rules out for a message from a backup, and the host has the evidence.
+Ahead of 8 it is right only if the receiver has had no later message. But 8 came marked as sent again. Take a second history, in which an agent with no cursor has read 8, and its host is back on a disk from before that.
+The host has the same disk and gets the same packets in both. So the gap is the only answer that is right in both, and both ends are told. An agent avoids it by the manual's second rule: send again before anything new.
+
+**Not built.** Putting the message first where every later one is unread, unmarked and from this start. That would not cover this seed, and needs places between those that are on the disk.
+
+The check is unchanged, so it still reports such schedules.

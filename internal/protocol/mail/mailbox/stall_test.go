@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 )
 
 // The answers that a pause has held up are the last that the flow hears of its path before it loses a packet.
@@ -33,5 +34,25 @@ func TestPauseOnAPathDoesNotPutOffTheRepeatOfALaterPacket(t *testing.T) {
 				t.Errorf("after %s paused for %v, a lost message has not been repeated in 2.5 s", paused, pause)
 			}
 		}
+	}
+}
+
+// The relay holds an answer for longer than the messages can afford, and the tries of that time are lost.
+func TestOnlyPathIsTakenBackAtItsFirstLateAnswer(t *testing.T) {
+	w := newWorld(t, "a-b b-c", 1)
+	a, b, c := w.agent("a"), w.Host("b"), w.agent("c")
+	w.await(time.Second, mailbox.Consumed, a.send(c, 100, 10*time.Second))
+	for last := a.send(c, 100, 10*time.Second); last.delivered == 0; {
+		w.Run(time.Millisecond)
+	}
+	b.Pause()
+	w.Run(3 * time.Second)
+	large := a.send(c, 20_000, 10*time.Second)
+	w.Run(time.Second)
+	w.drops = func(at core.HostID, p core.Packet) bool { return at == c.host.ID && len(p.Payload) < 2000 }
+	b.Resume()
+	w.Run(300 * time.Millisecond)
+	if large.delivered == 0 {
+		t.Error("the flow still waits for the answer to a try")
 	}
 }
