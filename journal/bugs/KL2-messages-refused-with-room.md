@@ -1,8 +1,23 @@
 # KL2: messages are refused, or expire, although a path has room
 
-State: open
+State: partly fixed
 
 Found by the lab: in `unsolved/messages-under-an-exhauster`, in about 2,400 messages a run of `radio-bursts`, and once in three runs of `silent-relays`. Each sender is told.
 The outside check sees it on hosts that are short of CPU: with messages taking 5 to 15 s, a path carried under 1 kB a second and was called full.
 
-No fix was tried since f74d572. [mail-credit.md](../mail-credit.md) and [mail-queues.md](../mail-queues.md) have the rules that were tried before, and what each gained. The first case is in [the list of open bugs](../../e2e/open-bugs/list.toml).
+**One cause.** A path that had timed out was taken back only by an answer within a quarter of the messages' expiry, or by that to a try. On a full ring, answers kept coming just later than that, while the flow sent nothing but tries.
+
+**Fix.** A flow with no other path takes a slow one back at its first answer. `TestOnlyPathIsTakenBackAtItsFirstLateAnswer` shows it.
+
+| `messages-under-an-exhauster`, owed messages missed | Seed 5014 | 1 | 2 |
+| --- | --: | --: | --: |
+| Before | 197 | 238 | 54 |
+| With this fix | 87 | 66 | 16 |
+| With [KL3](KL3-slow-past-droppers.md)'s bound on the average too, as kept | 132 | 82 | 45 |
+
+These are single runs, and any change of timing draws them anew.
+
+**Cost.** A flow stops searching once a slow path answers, and looks for a better one only by trials.
+
+**What is left.** In the flow that we traced, both ways round the ring drop packets or hold them for 2 s, and each repeat takes a round trip of over 1.5 s. The lab does not count the exhausters' load, and calls that room.
+[mail-credit.md](../mail-credit.md) and [mail-queues.md](../mail-queues.md) have the rules that were tried before, and what each gained. The case is in [the list of open bugs](../../e2e/open-bugs/list.toml).

@@ -1,6 +1,6 @@
 # KL3: a flow needs over 5 s to get past droppers that pass floods
 
-State: open
+State: partly fixed
 
 Found by running the mailbox's test of rings with four seeds, where CI uses two. That command is in [the list of open bugs](../../e2e/open-bugs/list.toml).
 
@@ -8,4 +8,16 @@ Found by running the mailbox's test of rings with four seeds, where CI uses two.
 
 **Tried.** Seven copies of each try, where it sends three, on ten seeds. With three, the slowest message of a seed took from 1.5 to 4.7 s, so none failed in that build. With seven, nine seeds took up to 3.7 s and one took 9.3 s. It was not kept.
 
-**A lead, not tried.** In `messages-past-droppers` a host wakes from a pause of 8 s, takes its own lateness for losses on every path, and moves to detours of 20 to 34 hops. One of its messages then takes over 5 s.
+## After a pause
+
+**How it showed.** `messages-past-droppers` passed at f74d572, and later lost one owed message. It is an ordinary scenario again.
+
+**Cause.** A host woke from a pause of 8 s, and took the answers in its sockets for round trips of that length. Its next packet was lost, and it waited over 9 s to send it again.
+A pause of a relay or of the far end did the same. Our first guess was the long detours that the host then tries, but those came from the same round trips, and carried no message.
+
+**Fix.** A host whose timer is over 0.5 s late takes no round trip from the packets that were under way. Of the answers to an outage's tries, the quickest counts. And the average is never far above twice the last round trip.
+
+**Tests.** `TestPauseOnAPathDoesNotPutOffTheRepeatOfALaterPacket` and `TestOneQuickRoundTripEndsTheMemoryOfAStall`.
+On its own seed and seeds 1 to 7, the scenario passes 7 times, as at f74d572, and passed 5 times before the fix. No owed message is missed in any. Seed 6 misses a round in all three builds.
+
+**Cost.** None that we measured.
