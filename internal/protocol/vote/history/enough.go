@@ -272,7 +272,8 @@ func (h hearing) accountFor(p purpose, term holding) bool {
 		}
 		untraced = h.patient && h.neverVoted(term.Agreement)
 	}
-	if h.speakFor(p, term, intactWord) || (h.allAnswered(term) && !slices.ContainsFunc(h.helpers(term.Agreement), silent)) {
+	nobodyElse := h.allAnswered(term) && !slices.ContainsFunc(h.helpers(term.Agreement), silent) && (p == toVote || !h.mayLackHeirs())
+	if h.speakFor(p, term, intactWord) || nobodyElse {
 		return true
 	}
 	if p == toAnswer {
@@ -290,4 +291,9 @@ func (h hearing) accountFor(p purpose, term holding) bool {
 // cameLate reports whether this host's disk is newer than its own term. The quorum that began the term was there before, and can speak for it.
 func (h hearing) cameLate(term holding) bool {
 	return term.start != 0 && term.start <= h.startedIn() && h.takesPart(term.Agreement) && !h.debt.intact && h.debt.madeUpIn == 0
+}
+
+// mayLackHeirs reports whether a term that has not been asked may have begun, and hold the history of those that are gone.
+func (h hearing) mayLackHeirs() bool {
+	return h.successor(h.debt.term) != 0 && !h.takesPart(h.held[0].Agreement)
 }

@@ -92,3 +92,51 @@ func TestForcedTermWaitsForTheHistoryOfATermThatItDoesNotList(t *testing.T) {
 	w.wantWhole(slot, 8, 9, 10, 11)
 	w.want(round.Saved, slot, 9)
 }
+
+// moveOn moves the authority from the site before, waits for the copying, and retires that site.
+func (w *world) moveOn(site int, slot uint64) {
+	w.t.Helper()
+	first := 4 * site
+	w.installAt(first, moveTo(site, true))
+	w.Run(10 * period)
+	w.wantWhole(slot, first, first+1, first+2, first+3)
+	var old []manifest.HostID
+	for host := first - 4; host < first; host++ {
+		old = append(old, manifest.HostID(host))
+	}
+	w.installAt(first, func(b *manifest.Body) { b.Drop(old...) })
+	w.Run(5 * period)
+	for _, host := range old {
+		w.Hosts[host].Crash()
+	}
+}
+
+// The last site reads a tally of the second term, and so knows where that began, and nothing of the third.
+func TestNewVotersWithOldBoundariesCopyTheOldestTerm(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(4))
+	slot := w.save()
+	w.moveOn(1, slot)
+	w.want(round.Saved, w.saveAt(4, "second"), 12, 13, 14, 15)
+	w.moveOn(2, slot)
+	w.moveOn(3, slot)
+	w.wantSavedOnce(12, "motion 1", slot)
+}
+
+func TestNewVotersFindTheTermInForceThoughItsVotersHaveRestarted(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(5))
+	slot := w.save()
+	for site := 1; site < 4; site++ {
+		w.moveOn(site, slot)
+	}
+	for _, h := range w.Hosts[16:] {
+		h.Crash()
+	}
+	w.installAt(12, moveTo(4, true))
+	for host := 12; host < 20; host++ {
+		w.Run(5 * period)
+		w.restart(host, nil)
+	}
+	w.Run(20 * period)
+	w.saveAt(16, "moved")
+	w.wantWhole(slot, 16, 17, 18, 19)
+}

@@ -18,6 +18,8 @@ type driver struct {
 	retried tally.Slot
 	// passing is the forced term for which this host has asked the voters of the terms that it would pass.
 	passing uint64
+	// questions counts those that askBetween has put.
+	questions int
 	// asked is the path of the last question about terms, until its answer comes.
 	asked core.Path
 	// toldBy holds the hosts that have told this one what they know of the terms.
@@ -259,9 +261,36 @@ func (a *authority) askForTerms() {
 				a.env.Routes.Lost(unanswered) // A relay may be dropping the questions.
 			}
 			a.driver.asked = a.notify(newest.Members[a.env.Rand.IntN(len(newest.Members))].Host, a.terms.news(CallAskTerms, 0))
+			a.askBetween()
 		}
 		a.askForTerms()
 	})
+}
+
+// askBetween asks a voter of one of the terms between the last that is known to have begun and the newest, from the latest down.
+// One of those may be in force, and the newest voters need never have heard of it.
+func (a *authority) askBetween() {
+	d, known := &a.driver, max(a.terms.first(), a.terms.certified.Last().Term)
+	between := slices.DeleteFunc(slices.Clone(a.env.Chain.Terms(a.id)), func(term uint64) bool { return term <= known || term >= a.spec().Term })
+	if len(between) == 0 {
+		return
+	}
+	term := between[len(between)-1]
+	if d.questions++; d.questions%2 == 0 { // The latest is the likeliest, so it gets every other question.
+		term = between[len(between)-1-d.questions/2%len(between)]
+	}
+	if electorate, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term}); err == nil {
+		if hosts := slices.DeleteFunc(electorate.HostIDs(), func(host core.HostID) bool { return !a.env.Manifest().Active(host) }); len(hosts) > 0 {
+			a.askVoterOf(term, hosts[a.env.Rand.IntN(len(hosts))])
+		}
+	}
+}
+
+// askVoterOf asks a host what it knows of the terms. A voter that has left answers only for a term of its own.
+func (a *authority) askVoterOf(term uint64, host core.HostID) {
+	question := a.terms.news(CallAskTerms, 0)
+	question.Slot.Term = term
+	a.notify(host, question)
 }
 
 // answeredBy notes that a host has told this one what it knows of the terms.

@@ -63,12 +63,10 @@ func (a *authority) askPassedTerms(forced uint64) bool {
 		if err != nil {
 			continue
 		}
-		question := a.terms.news(CallAskTerms, 0)
-		question.Slot.Term = term // A voter that has left answers only for a term of its own.
 		for _, host := range passed.HostIDs() {
 			if !asked.Has(int(host)) && host != a.env.Self && a.env.Manifest().Active(host) {
 				asked.Add(int(host))
-				a.notify(host, question)
+				a.askVoterOf(term, host)
 			}
 		}
 	}

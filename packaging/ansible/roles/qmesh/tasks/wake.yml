@@ -32,7 +32,8 @@
       register: qmesh_missed
       changed_when: false
 
-# One that stays silent is given the new manifests as a new host is. The operator has stopped the old voters of a forced handover, which would vote on without it.
+# One that stays silent is given the new manifests as a new host is.
+# The operator has stopped the old voters of a forced handover, which would vote on without it.
 - name: Start a stopped host on the manifests that it holds
   when: qmesh_missed is not skipped and qmesh_missed.stdout | length == 0
   block:
