@@ -21,7 +21,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -411,24 +410,24 @@ func TestPruneAgesNoRoundByAStepOfTheClocks(t *testing.T) {
 	hosttest.Eventually(t, "the round to be a second old", func() bool { return show(time.Second) > young.GetSlot() })
 }
 
-func TestArchiveOfALeftBranchTakesNoMoreRunsAndStaysGenuine(t *testing.T) {
+// Host d has no vote, and forgets what the opener has told it. An archive of it ends where it says.
+func TestOutsiderNamesTheLastRoundOfARetiredAuthorityThatLostItsQuorum(t *testing.T) {
 	t.Parallel()
-	s := startFourVoters(t, 3*time.Second)
-	kept := s.Chain.Latest().Next(time.Now(), "kept")
-	kept.SetTerms(s.Chain.Latest())
-	kept.Sign(keys.Standard.NewSigner(s.Operator.Signing))
-	s.amend(t, func(*manifest.Body) {})
-	s.save("tuesday")
-	s.upTo("tuesday")
-	left := writeFile(t, "left.manifest", string(s.Chain.Latest().File()))
-	for _, host := range theFourVoters {
-		s.Stop(host)
-		s.qmesh(t, host, "manifest", "install", "--leave-branch", writeFile(t, "kept.manifest", string(kept.Encode()))).Want(0)
-	}
-	for _, host := range theFourVoters {
-		s.Start(host)
-	}
-	s.AwaitReady(theFourVoters...)
-	s.qmesh(t, "a", "archive", s.folder).Want(2, "another branch")
-	harness.Qmesh(t, "verify", s.folder, "--manifest", left).Want(0, "1 saved")
+	s := startFourVoters(t, 3*time.Second, func(b *manifest.Body) { b.Authorities[0].Voters = b.Authorities[0].Voters[:3] })
+	s.save("monday")
+	drafted := time.Now()
+	time.Sleep(2 * time.Second) // A manifest's date is in whole seconds.
+	last := s.save("tuesday")
+	s.publish(t, drafted, func(b *manifest.Body) {
+		b.Authorities[0].Retired = true
+		b.Drop(2)
+		b.Hosts[2].Revoked = true
+	})
+	hosttest.Eventually(t, "the manifest to spread", func() bool { return harness.Qmesh(t, "manifest", "show", s.Folder("d").ManifestFile(2)).Wait() == 0 })
+	s.Stop("d")
+	s.Start("d")
+	hosttest.Eventually(t, "the host to name the last round", func() bool {
+		result, err := s.Agent("d").Result(hosttest.Context(t), "main", 0)
+		return err == nil && result.GetSlot() == last.GetSlot()
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -23,7 +24,9 @@ func newManifestInstallCommand() *cobra.Command {
 	}
 	folder := folderFlag(command)
 	leave := command.Flags().Bool("leave-branch", false, "if the folder holds other manifests under the same numbers, set those aside")
-	trustAgain := command.Flags().StringArray("trust-again", nil, "with --leave-branch, a host or operator whose key the left branch shut out by mistake")
+	var consent leavingConsent
+	command.Flags().BoolVar(&consent.dropMessages, "drop-messages", false, "with --leave-branch, let the host drop its messages if the left branch had other agents or keys")
+	command.Flags().StringArrayVar(&consent.trustAgain, "trust-again", nil, "with --leave-branch, a host, agent or operator that the left branch shut out by mistake")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		held, err := chainIfAny(*folder)
 		if err != nil {
@@ -37,7 +40,7 @@ func newManifestInstallCommand() *cobra.Command {
 			return err
 		}
 		if common != held {
-			err = leaveBranch(command, *folder, enrol.Fork{Common: common.Latest(), Left: held, Kept: chain}, *trustAgain)
+			err = leaveBranch(command, *folder, enrol.Fork{Common: common.Latest(), Left: held, Kept: chain}, consent)
 		} else {
 			err = checkLater(*folder, held, chain)
 		}
@@ -82,11 +85,17 @@ func adoptAll(held *manifest.Chain, paths []string, mayLeave bool) (chain, commo
 	return chain, common, nil
 }
 
-func leaveBranch(command *cobra.Command, folder config.Folder, fork enrol.Fork, trustAgain []string) error {
+// leavingConsent is what the operator agrees to give up with a branch.
+type leavingConsent struct {
+	trustAgain   []string
+	dropMessages bool
+}
+
+func leaveBranch(command *cobra.Command, folder config.Folder, fork enrol.Fork, consent leavingConsent) error {
 	if err := fork.CheckProofs(folder.Proofs(), remarker(command)); err != nil {
 		return err
 	}
-	if err := fork.CheckKeys(trustAgain); err != nil {
+	if err := fork.CheckKeys(consent.trustAgain); err != nil {
 		return err
 	}
 	data, err := os.ReadDir(folder.Data())
@@ -97,9 +106,16 @@ func leaveBranch(command *cobra.Command, folder config.Folder, fork enrol.Fork, 
 		if err := fork.CheckDuties(); err != nil {
 			return err
 		}
-		if !fork.Kept.KeepsMeaningOf(fork.Left) {
+		if !fork.Kept.KeepsTermsOf(fork.Left) {
 			return fmt.Errorf("%s: %w", folder.Data(), config.ErrDataOfOtherBranch)
 		}
+		if !fork.Kept.KeepsNamesOf(fork.Left) && !consent.dropMessages {
+			return errors.New("this host's messages were stored under agents or keys that the kept branch lacks: let its agents read and finish them, " +
+				"and then add --drop-messages. Its tallies stay")
+		}
+	}
+	if err := store.CheckIdle(folder.Data()); err != nil {
+		return fmt.Errorf("a host must be stopped to leave its branch: %w", err)
 	}
 	aside, err := folder.LeaveBranch(fork.Left, fork.Common.Number)
 	if err == nil {

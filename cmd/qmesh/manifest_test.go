@@ -99,6 +99,16 @@ func TestNoBranchIsLeftThatAloneHasShutOutAKey(t *testing.T) {
 	}
 }
 
+func TestNoBranchIsLeftThatAloneHasRetiredAnAgent(t *testing.T) {
+	body := sim.Layout("a-b")
+	body.Agents = append(body.Agents, manifest.Agent{Name: "logger", Host: 1})
+	mesh := hosttest.New(t, body)
+	folder, right := mesh.Folder("a"), signedAfter(t, mesh, "right", noChange)[0]
+	tooltest.Must(0, manifestCommand(folder, "install", signedAfter(t, mesh, "left", func(d *manifest.Draft) { d.Agents[2].Retired = true })...))
+	wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right), `agent "logger"`)
+	tooltest.Must(0, manifestCommand(folder, "install", "--leave-branch", right, "--trust-again", "logger"))
+}
+
 func TestNoBranchIsLeftThatAloneKnowsWhereRoundsOrMessagesAre(t *testing.T) {
 	for want, change := range map[string]func(*manifest.Draft){
 		`name "b" an archiver`:     func(d *manifest.Draft) { d.Archivers = []manifest.HostID{1, 2} },

@@ -51,20 +51,33 @@ func readRound[T any](ctx context.Context, s *Server, authority string, slot uin
 			done(none, err)
 			return
 		}
-		if last, used := s.watch.Ledger(id).Last(); slot == 0 && used && !n.Rounds.Serves(id) {
-			slot = last.Slot
-		}
-		if slot != 0 {
-			if err := n.Rounds.Read(id, slot, func(r round.Result) { done(answer(n, &r)) }); err != nil {
-				done(none, coded(err))
+		read := func(slot uint64) {
+			if slot != 0 {
+				if err := n.Rounds.Read(id, slot, func(r round.Result) { done(answer(n, &r)) }); err != nil {
+					done(none, coded(err))
+				}
+			} else if latest := n.Rounds.Latest(id, 1); len(latest) > 0 {
+				done(answer(n, &latest[0]))
+			} else {
+				done(none, refuse(connect.CodeFailedPrecondition, "this host holds no result of %q; name a slot to have it ask the mesh", authority))
 			}
-			return
 		}
-		if latest := n.Rounds.Latest(id, 1); len(latest) > 0 {
-			done(answer(n, &latest[0]))
-			return
+		switch last, used := s.watch.Ledger(id).Last(); {
+		case slot != 0 || n.Rounds.Serves(id):
+			read(slot)
+		case n.Rounds.Log(id).EndsElsewhere():
+			n.Rounds.LastRound(id, func(slot uint64, known bool) {
+				if known {
+					read(slot)
+					return
+				}
+				done(none, refuse(connect.CodeAborted, "%q is retired, and not all who may hold its last round have answered: ask one of its last voters, or an archiver", authority))
+			})
+		case used:
+			read(last.Slot)
+		default:
+			read(0)
 		}
-		done(none, refuse(connect.CodeFailedPrecondition, "this host holds no result of %q; name a slot to have it ask the mesh", authority))
 	})
 }
 

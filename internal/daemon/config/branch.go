@@ -13,8 +13,8 @@ import (
 )
 
 // ErrDataOfOtherBranch marks a host's data that cannot follow it to another branch of the manifests.
-var ErrDataOfOtherBranch = errors.New("it was written under manifests of another branch, whose terms, hosts or agents differ: " +
-	"move it away, and the host will fill a new one from its peers. Do that on one voter of an electorate at a time")
+var ErrDataOfOtherBranch = errors.New("it was written under manifests of another branch, which has begun a term: " +
+	"move it away, and the host will fill a new one from its peers on the kept branch. Rounds that none of those holds are then only in an archive, so archive first")
 
 // ManifestsAfter returns the files of the manifests that come after a number, in order, whether or not they follow each other.
 func (f Folder) ManifestsAfter(number uint64) ([]string, error) {

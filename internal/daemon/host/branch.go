@@ -7,10 +7,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 )
 
 // followBranch drops the store's manifests if the operator has given the folder others under the same numbers.
-// It refuses a store whose other rows would then mean something else.
+// It refuses a store whose rounds would then mean something else, and drops messages that would.
 func (h *incarnation) followBranch(kept core.Disk) error {
 	chain := h.Chain()
 	stored := func(number uint64) []byte { return kept.Get(manifestTable, manifestKey(number)) }
@@ -30,8 +31,11 @@ func (h *incarnation) followBranch(kept core.Disk) error {
 	for number := parted; err == nil && stored(number) != nil; number++ {
 		left, err = left.Extend(stored(number))
 	}
-	if err != nil || !chain.KeepsMeaningOf(left) {
+	if err != nil || !chain.KeepsTermsOf(left) {
 		return fmt.Errorf("%w: %s: %w", ErrHalted, h.Folder.Data(), errors.Join(config.ErrDataOfOtherBranch, err))
+	}
+	if !chain.KeepsNamesOf(left) {
+		mailbox.Erase(kept)
 	}
 	for number := left.Latest().Number; number >= parted; number-- {
 		kept.Delete(manifestTable, manifestKey(number))

@@ -120,6 +120,17 @@ func lock(file *os.File) error {
 	return ErrInUse
 }
 
+// CheckIdle returns ErrInUse if a process has the store in a folder open.
+func CheckIdle(dir string) error {
+	file, err := os.Open(filepath.Join(dir, dbName))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(lock(file), file.Close())
+}
+
 // follow goes on to the file's newest root. It returns once no read can still be using a page that the last commit freed.
 func (b *base) follow() error {
 	newest, err := newestPages(b.file)

@@ -50,7 +50,7 @@ func (f Fork) keepsHolder(finding blame.Finding) bool {
 	})
 }
 
-// CheckKeys refuses to trust a key again that only the left branch has revoked or replaced, unless its host or operator is among the meant.
+// CheckKeys refuses to trust a key again that only the left branch has revoked or replaced, unless its holder is among the meant.
 func (f Fork) CheckKeys(meant []string) (err error) {
 	left, kept := f.Left.Latest(), f.Kept.Latest()
 	refuse := func(whose, name string) {
@@ -62,6 +62,12 @@ func (f Fork) CheckKeys(meant []string) (err error) {
 	for at, host := range f.Common.Hosts {
 		if id := manifest.HostID(at); kept.Trusts(id, host.Key) && !left.Trusts(id, host.Key) {
 			refuse(strconv.Quote(host.Name), host.Name)
+		}
+	}
+	for at, agent := range f.Common.Agents {
+		// One that went with its host comes back with it.
+		if !kept.Agents[at].Retired && left.Agents[at].Retired && left.Active(agent.Host) {
+			refuse("agent "+strconv.Quote(agent.Name), agent.Name)
 		}
 	}
 	for at, key := range f.Common.Operators {

@@ -30,14 +30,15 @@ func TestAnInventoryAsASpreadsheetSavesItReadsTheSame(t *testing.T) {
 func TestABadInventoryIsRefusedWithItsLineAndCause(t *testing.T) {
 	const head = "agent,host,authority,role,period\na,1,north,both,2s\n"
 	for rows, want := range map[string]string{
-		"a,2,north":           `line 3: agent "a" is on host "2" here, and on "1" above`,
-		"b,2,North":           `line 3: "North" looks like another spelling of "north"`,
-		"z\ufffdrich,2,north": "is not valid UTF-8", // As sheet.Text reads a file in Windows-1252.
-		"b,2,north,boss":      `line 3: role "boss"`,
-		"b,2,north,voter,2":   `line 3: period "2" is not a time with a unit`,
-		"b,2,north,voter,3s":  `line 3: period "3s" differs`,
-		"b,2,south":           `"south" has 1 voters and 0 proposers`,
-		"b":                   "line 3: a row needs an agent and its host",
+		"a,2,north":                              `line 3: agent "a" is on host "2" here, and on "1" above`,
+		"b,2,North":                              `line 3: "North" looks like another spelling of "north"`,
+		"z\ufffdrich,2,north":                    "is not valid UTF-8", // As sheet.Text reads a file in Windows-1252.
+		"b,2,north,boss":                         `line 3: role "boss"`,
+		"b,2,north,voter,2":                      `line 3: period "2" is not a time with a unit`,
+		"b,2,north,voter,3s":                     `line 3: period "3s" differs`,
+		"b,2,north,voter,\"\nc,3,north,voter,\"": "line 3: a lone quotation mark",
+		"b,2,south":                              `"south" has 1 voters and 0 proposers`,
+		"b":                                      "line 3: a row needs an agent and its host",
 	} {
 		if _, err := parse(head + rows); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: want %q, got %v", rows, want, err)

@@ -106,6 +106,10 @@ func (t Table) each(repeats bool, visit func(Row) error) error {
 		} else if err != nil {
 			return err
 		}
+		if slices.ContainsFunc(cells, t.joinsRows) {
+			line, _ := r.FieldPos(0)
+			return fmt.Errorf("line %d: a lone quotation mark joins this row to a later one: write out what it repeats", line)
+		}
 		for i, cell := range cells {
 			cells[i] = forms.First(strings.TrimSpace(cell))
 		}
@@ -124,6 +128,13 @@ func (t Table) each(repeats bool, visit func(Row) error) error {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
 	}
+}
+
+// joinsRows reports whether a cell is all that lies between two ditto marks, which CSV reads as quotes.
+func (t Table) joinsRows(cell string) bool {
+	cell, edges := strings.Trim(cell, " "), string(t.separator)+"\n"
+	return strings.Contains(cell, "\n") && strings.ContainsRune(cell, t.separator) && strings.ContainsAny(cell[:1], edges) && strings.ContainsAny(cell[len(cell)-1:], edges) &&
+		strings.Count(cell, string(t.separator)) >= len(t.Headings)-1
 }
 
 func newReader(text string, separator rune) *csv.Reader {

@@ -78,6 +78,10 @@ func (h holdings) Put(w *wire.Writer) {
 	w.Bool(h.refilled)
 }
 
+func readHoldings(r *wire.Reader) holdings {
+	return holdings{readStanding(r), r.Uint(), r.Uint(), r.Bool()}
+}
+
 func (l *Log) holdings() holdings {
 	h := holdings{standing: l.standing(false), lastUsed: l.LastUsed(endOfTime)}
 	if h.refilled = l.archiver.running && l.archives() && !l.refilling(); h.refilled {
@@ -97,7 +101,7 @@ func (h *History) Outlives(risk Risk, next *manifest.Manifest, done func(bool)) 
 		}
 	}
 	c.onAnswer = func(host core.HostID, r *wire.Reader) bool {
-		said := holdings{readStanding(r), r.Uint(), r.Uint(), r.Bool()}
+		said := readHoldings(r)
 		if r.Finish() != nil {
 			return false
 		}
