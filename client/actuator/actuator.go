@@ -77,7 +77,7 @@ type Config struct {
 	// Seen, if set, is given orders as soon as they are verified: also those that are finished, expired or dated ahead, in any order,
 	// and again after each start. After a long absence it gets those of that time too. It is for a program that works out from all of them what is wanted. It must be safe for concurrent use.
 	Seen func([]*verify.Outcome)
-	// Earlier, if set beside Seen, is given the expired orders from before the state file was made, newest first, as far as the host can show them.
+	// Earlier, if set beside Seen, is given the orders from before the state file was made, newest first, as far as the host can show them.
 	Earlier func([]*verify.Outcome)
 	// CaughtUp, if set, is called once: when the orders found at the start have been handed over, or after 2 s if the host is down.
 	CaughtUp func()

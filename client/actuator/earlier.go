@@ -20,7 +20,7 @@ func (a *Actuator) KnowsEarlier() bool {
 // readEarlier reads the history that a new state file lacks. The file goes on lacking it until the backlog has begun, which takes a round.
 func (a *Actuator) readEarlier(ctx context.Context) {
 	for read := uint64(0); a.config.Earlier != nil && ctx.Err() == nil; pause(ctx, retryAfter, nil) {
-		below, _ := a.window()
+		_, below := a.window()
 		a.mu.Lock()
 		lacks, last := a.state.LacksEarlier, a.state.Backlog.Next != 0
 		a.mu.Unlock()
@@ -43,6 +43,10 @@ func (a *Actuator) readEarlier(ctx context.Context) {
 func (a *Actuator) readBack(ctx context.Context, floor, below uint64) {
 	for wait, oldest := time.Duration(0), uint64(0); below > max(floor, oldest) && ctx.Err() == nil; pause(ctx, wait, nil) {
 		var err error
+		if _, present := a.window(); below > present { // The clock has been put right.
+			below = present
+			continue
+		}
 		if from := below - min(slotsAtOnce, below-max(floor, oldest)); oldest == 0 {
 			oldest, err = a.config.Host.OldestSlot(ctx, a.config.Authority)
 		} else if err = a.readOld(ctx, from, below); err == nil {

@@ -35,6 +35,24 @@ func TestRestoreClosesOnceInWhateverOrderItsTalliesCome(t *testing.T) {
 	}
 }
 
+func TestLaterRestoreThatHasSentNothingGivesWayToTheFirst(t *testing.T) {
+	onBench(t, bothTables, func(b *bench) {
+		b.automatic("shed", "30")
+		first, later := b.after("restore", "restore", false), b.after("restore", "restore", false)
+		var closedFor []string
+		b.with(func() {
+			b.unseen, b.witness = []*verify.Outcome{first}, func(_ string, c field.Command) { closedFor = append(closedFor, c.Order) }
+		})
+		b.give(later)
+		b.want(5*second, "a=0 a=1", "")
+		b.with(func() {
+			if closedFor[0] != first.ID {
+				t.Errorf("it was closed for %v", closedFor)
+			}
+		})
+	})
+}
+
 func TestCloseThatGatewaysProposeIsNotRepeatedWithinItsEvent(t *testing.T) {
 	onBench(t, strings.Replace(breakerTables, "propose = { below = 49.5 }", "propose = { above = 49.9 }", 1), func(b *bench) {
 		b.set("a", 1)

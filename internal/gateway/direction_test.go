@@ -92,6 +92,13 @@ func TestCommandOfUnknownDirectionGoesOnlyIfItIsKnownNeverToHaveLeft(t *testing.
 	}
 }
 
+func TestGuessedCloseThatHasALockoutIsHeldBackAfterAnyRestart(t *testing.T) {
+	onBench(t, strings.Replace(namedTables("on", "", false), `value = 1,`, `value = 1, lockout = "lockout",`, 1), func(b *bench) {
+		b.orderWhileDown("on", true, false)
+		b.want(10*second, "", heldBack)
+	})
+}
+
 func TestTripPulseThatWasOrderedDuringARestartIsSentOnce(t *testing.T) {
 	onBench(t, strings.Replace(breakerTables, `at = "a", when = "open", value = 1`, `at = "trip", when = "open", value = 1, confirm = "none"`, 1), func(b *bench) {
 		b.orderWhileDown("open", true, false)

@@ -19,14 +19,13 @@ func (p *plan) noteEncores(q *question, o *order, claims []*claim) {
 	}
 }
 
-// performer returns which of the orders for one restore the output follows. It is the first, unless the output began on another
+// performer returns which of the orders for one restore the output follows. It is the first, unless the output has dealt with another
 // before that one came, or it was held back for all its life. So the breaker gets one close, in whatever order they arrive.
 func (g *Gateway) performer(first *claim) *claim {
 	choice := first
 	for _, c := range first.encores {
 		p := c.Outputs[c.row.key()]
-		begun := p != nil && !p.Overruled && (p.Stage != due || automatic(choice.ID))
-		if begun || g.waitedInVain(choice) {
+		if (p != nil && p.Stage != due && !p.Overruled) || g.waitedInVain(choice) {
 			c.overtaken, c.mayBeUndone = first.overtaken, first.mayBeUndone
 			choice = c
 		}

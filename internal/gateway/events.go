@@ -116,7 +116,7 @@ func (g *Gateway) needOf(q *question) need {
 	p := g.planOf(q.subject)
 	n, lasts := need{depth: 1 + q.depth(option), level: p.reach}, p.lasts(q, g.clock.Own())
 	switch {
-	case option == "":
+	case option == "", option == p.refused && !q.restoring():
 	case lasts && q.depth(option) > q.depth(p.reach.Winner):
 		return n
 	case q.restoring():

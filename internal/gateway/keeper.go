@@ -178,7 +178,7 @@ func (g *Gateway) mayWrite(w *wanted) bool {
 func (g *Gateway) goesInDoubt(w *wanted) bool {
 	direction, guessed := w.inferred()
 	switch {
-	case w.Opened.Before(g.ledger.file.Restored), w.lowers(), direction == closesBreaker && !guessed:
+	case w.Opened.Before(g.ledger.file.Restored), w.lowers(), direction == closesBreaker && (!guessed || w.row.lockout != nil): // A lockout may have been set and cleared meanwhile.
 		return false
 	case direction != shedsLoad && w.Opened.Before(g.ledger.Whole):
 		return false

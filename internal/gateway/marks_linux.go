@@ -51,8 +51,10 @@ func updateMark(cell string, newest int64) (m mark, ok bool) {
 	}
 	if binary.Read(file, binary.LittleEndian, &m) != nil {
 		m = mark{Made: sinceBoot()}
+	} else if newest <= m.Newest { // A standby must not write back what it has read.
+		return m, true
 	}
-	m.Newest = max(m.Newest, newest)
+	m.Newest = newest
 	data, _ := binary.Append(nil, binary.LittleEndian, m) // Its size is fixed.
 	_, err = file.WriteAt(data, 0)
 	return m, err == nil

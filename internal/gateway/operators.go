@@ -49,10 +49,12 @@ func (p *plan) meetsHold(q *question, o *order, claims []*claim) bool {
 
 // setAside leaves all as it was, but for the alarm of each output that the order would have written.
 func (p *plan) setAside(o *order, claims []*claim) {
+	why := byStranger
+	if automatic(o.ID) {
+		why, p.refused = byOperator, o.Winner
+	}
 	for _, c := range claims {
-		if c.event, c.bar = o, byStranger; automatic(o.ID) {
-			c.bar = byOperator
-		}
+		c.event, c.bar = o, why
 		p.claims[c.row.output] = append(p.claims[c.row.output], c)
 	}
 }

@@ -68,6 +68,16 @@ func TestNoOtherKindOfOrderUndoesAnOperatorsShed(t *testing.T) {
 	}
 }
 
+func TestProposalThatAnOperatorsShedBarsIsNotPutAgain(t *testing.T) {
+	onBench(t, strings.Replace(breakerTables, "propose = { below = 49.5 }", "propose = { above = 49.9 }", 1), func(b *bench) {
+		b.order("breaker", "open")
+		b.wantAsked(second, "breaker")
+		b.automatic("breaker", "close")
+		b.wantAsked(time.Minute, "")
+		b.want(0, "a=1", heldBack)
+	})
+}
+
 func TestAgentThatVotesUndoesItsOwnShedAndAGatewaysProposal(t *testing.T) {
 	onBench(t, breakerTables, func(b *bench) {
 		b.orderAs("gateway-1", "breaker", "open")

@@ -25,6 +25,8 @@ type plan struct {
 	manual bool
 	// shed holds the outputs that have been ordered to shed, and not to be restored since.
 	shed map[*output]shedding
+	// refused is the option of a gateway's proposal that has been set aside since the last order, if any.
+	refused string
 	// guessed holds the outputs that have restored since the last shed by hand, and that the file links to no other.
 	guessed map[*output]bool
 	// restorable holds the questions that have not been put since a gateway's proposal shed, and since any order by hand.
@@ -101,6 +103,7 @@ func (p *plan) take(q *question, o *order) {
 		p.setAside(o, claims)
 		return
 	}
+	p.refused = ""
 	// Whoever may not undo a shed may not reduce it either.
 	raises := opposed && q.ordered && p.standing.Question == q.name && q.stages(o.ID, p.standing.Winner, o.Winner)
 	again := unasked && p.standing != nil && p.standing.Question != q.subject

@@ -8,3 +8,4 @@ State: fixed
 - **Fix.** The orders for one restore stay together, and the output goes on with the one that it began on (`encore.go`).
 - **Test.** `TestRestoreClosesOnceInWhateverOrderItsTalliesCome`.
 - **Cost.** None.
+- **Wrong guess.** At first the output also stayed with a later order for which it had sent nothing. The seeded test showed that, at seed 2262.
