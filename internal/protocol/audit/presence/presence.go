@@ -228,7 +228,11 @@ func (p *Presence) Heard(s *core.Statement) bool {
 		}
 	}
 	// One long gap shows nothing: either end may have been paused, with a frame on its way.
+	before := e.lingered
 	e.lingered, e.heardAt = e.lingered+min(now-e.heardAt, limit/2), now
+	if before < limit/2 && e.lingered >= limit/2 { // A slow link may hold any number of an ended process's frames. Only one that runs can connect again.
+		p.env.Links.Reset(host)
+	}
 	if e.lingered >= limit && e.announced == e.newest {
 		if newer, ok := p.Announcement(s.Host); ok {
 			p.raise(incarnation.TwinEvidence(incarnation.TwinHeard, s, &newer.Statement))

@@ -115,6 +115,21 @@ func TestHostPausedBeforeItHearsOfItsEarlierLifeRaisesNoAlarm(t *testing.T) {
 	}
 }
 
+func TestRestartBehindASlowLinkRaisesNoAlarm(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b b-c c-a")})
+	a, b := mesh.Host("a"), mesh.Host("b")
+	mesh.Run(3 * time.Second)
+	mesh.Link(a.ID, b.ID).Delay = 4 * time.Second
+	for range 50 {
+		b.Do(func(n *node.Node) { n.Env.Net.Send(core.Path{b.ID, a.ID}, core.PortPresence, core.ClassProof, presence.EncodeNews()) })
+		mesh.Run(100 * time.Millisecond)
+	}
+	b.Crash()
+	b.Start()
+	mesh.Run(time.Minute)
+	wantAlarms(t, mesh)
+}
+
 func TestShutOutIncarnationThatKeepsSendingIsReported(t *testing.T) {
 	mesh := start()
 	a, b := mesh.Host("a"), mesh.Host("b")

@@ -20,7 +20,7 @@ const (
 	// alarmGap limits how often one host's twins are reported.
 	alarmGap = 10 * time.Second
 	// lingering is how long a shut-out incarnation must go on sending before its
-	// neighbour reports it. Frames that were in flight at a restart arrive sooner.
+	// neighbour reports it. Its connection is ended halfway.
 	lingering = 2 * time.Second
 	// straggling is how much longer frames may take to arrive than they took to send.
 	straggling = 400 * time.Millisecond
