@@ -233,6 +233,7 @@ func (a *authority) certifyStart(newest tally.Agreement, start tally.Slot, hando
 		// More terms may be waiting, and those ahead in the queue have shown that they are not at work.
 		a.driveAfter(0, 0)
 	})
+	a.driver.step.preferTrusted(pace(electorate) / 4)
 }
 
 // concerned returns the hosts of a term, which is the first if it is 0, and of the newest.

@@ -46,7 +46,7 @@ func (from caller) certify(c *Call, digest keys.Hash, onReport func(int, *Report
 
 // preferTrusted waits a little for a quorum whose word stands, since an actuator takes no other while a handover waits.
 // If there is none, it waits for one whose keys no manifest has replaced, which the other hosts of the term can read.
-// The wait takes at most half of the time that the round has left.
+// The wait takes at most half of the time that is left.
 func (c *signedShares) preferTrusted(left time.Duration) {
 	trusted := func(members wire.Bits) bool { return tally.Word{Slot: c.Slot, Members: members}.Stands(c.env.Chain) }
 	if tally.InOffice(c.env.Chain, c.Slot.Authority, c.Slot.Term) {
