@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 264, 218 are fixed, 33 partly fixed and 13 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 300, 249 are fixed, 41 partly fixed and 10 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -223,8 +223,8 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | | What happened | State |
 | --- | --- | --- |
 | [KL1](KL1-slow-steps.md) | Where a step takes over 0.3 s, owed rounds are late | **open** |
-| [KL2](KL2-messages-refused-with-room.md) | Messages are refused, or expire, although a path has room | **open** |
-| [KL3](KL3-slow-past-droppers.md) | A flow needs over 5 s to get past droppers that pass floods | **open** |
+| [KL2](KL2-messages-refused-with-room.md) | Messages are refused, or expire, although a path has room | **partly fixed** |
+| [KL3](KL3-slow-past-droppers.md) | A flow needs over 5 s to get past droppers that pass floods | **partly fixed** |
 | [KL4](KL4-two-honest-openers.md) | Two honest hosts open one slot when a partition heals just as it begins | **open** |
 | [KL5](KL5-missed-rounds-at-full-size.md) | Owed rounds are missed under attack at 800 hosts | **open** |
 | [KL6](KL6-record-comes-late.md) | A relay that dropped only records made voters learn a tally late | **partly fixed** |
@@ -247,7 +247,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 
 | | What happened | State |
 | --- | --- | --- |
-| [KL8](KL8-given-up-early-under-overload.md) | Overloaded hosts gave a few messages up before their expiry | **partly fixed** |
+| [KL8](KL8-given-up-early-under-overload.md) | Overloaded hosts gave a few messages up before their expiry | fixed |
 | [NA1](NA1-restore-of-what-was-never-shed.md) | A proposal restored a breaker that no order had opened | fixed |
 | [NA2](NA2-retained-lockout.md) | A lockout that came with the retain flag was ignored | fixed |
 | [NA3](NA3-partial-restore.md) | An operator's partial restore freed the rest for gateways | fixed |
@@ -257,7 +257,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NA7](NA7-falling-amount.md) | An amount below otherwise won with one vote | fixed |
 | [NA8](NA8-slow-disk-and-lockout.md) | A close was sent 3 s after its lockout was set | fixed |
 | [NA9](NA9-barred-restore-hides-loss.md) | A barred restore hid the loss of a shed | fixed |
-| [NA10](NA10-any-proposer-is-an-operator.md) | Any proposer can pass for an operator | **open** |
+| [NA10](NA10-any-proposer-is-an-operator.md) | Any proposer can pass for an operator | **partly fixed** |
 | [NA11](NA11-dead-health-unit.md) | A dead health display stopped a restore | fixed |
 | [NA12](NA12-lower-bound-never-restored.md) | What a lower bound had shed was never restored | fixed |
 | [NA13](NA13-another-agents-cursor.md) | Another agent's cursor confirmed messages that nobody had | fixed |
@@ -270,17 +270,17 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NC6](NC6-standby-refuses-a-running-id.md) | A standby refused the id of a round that was still open | fixed |
 | [ND1](ND1-comparisons-crowd-out-messages.md) | Comparisons of history crowded out messages, and kept returning voters out | fixed |
 | [ND2](ND2-slow-clock-ends-an-interrupted-order.md) | Under a slow clock, an interrupted order lapses early | fixed |
-| [NG1](NG1-dead-meter-swallows-the-next-shed.md) | With a dead meter, the next sag's shed is never sent | fixed |
+| [NG1](NG1-dead-meter-swallows-the-next-shed.md) | With a dead meter, the next sag's shed is never sent | **partly fixed** |
 | [NG2](NG2-close-named-like-a-shed-is-repeated.md) | A close that is named like a shed is repeated after a restore of the state | fixed |
 | [NG3](NG3-missed-restore-is-forgotten.md) | A smaller shed clears the alarm of a missed restore | fixed |
 | [NG4](NG4-partial-restore-ends-the-watch.md) | A partial restore stops the read-back of feeders that are still shed | fixed |
 | [NG5](NG5-upgrade-merges-two-events.md) | After an upgrade in the middle of a sag, the deeper shed is never proposed | fixed |
-| [NG6](NG6-standby-never-sends-a-first-shed.md) | A standby that takes over never sends a coil's first shed | fixed |
+| [NG6](NG6-standby-never-sends-a-first-shed.md) | A standby that takes over never sends a coil's first shed | **partly fixed** |
 | [NG7](NG7-shed-named-like-a-close-is-held.md) | A shed that is named like a close is held back after a restart | fixed |
 | [NG8](NG8-old-missed-amount-pages-later-events.md) | An old missed amount pages falsely in a later event | fixed |
 | [NH1](NH1-publish-retires-the-last-archivers.md) | `publish` let both archivers go once an authority's voters were gone | fixed |
 | [NH2](NH2-only-voter-waits-for-absent-hosts.md) | A new authority of one voter saves nothing while a standby or an archiver is absent | fixed |
-| [NH3](NH3-upgraded-heirs-wait-for-old-voters.md) | After an upgrade, a new disk waits for former voters that were switched off | fixed |
+| [NH3](NH3-upgraded-heirs-wait-for-old-voters.md) | After an upgrade, a new disk waits for former voters that were switched off | **partly fixed** |
 | [NM1](NM1-live-session-leaves-the-cursor.md) | A receiver was told to forget a session that was in use | fixed |
 | [NO1](NO1-override-passes-behind-32-rounds.md) | An old voter installed a forced handover over a tally that it held | fixed |
 | [NO2](NO2-first-archive-on-a-voter.md) | The first `archive` on a voter left out what only the archivers held | fixed |
@@ -325,7 +325,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [PE3](PE3-left-branch-frees-a-cheat.md) | Leaving a branch freed a cheat that had been proved on it | fixed |
 | [PE4](PE4-replace-ends-before-the-copy.md) | `credential --replace` ended before any neighbour had the copy | fixed |
 | [PE5](PE5-sender-moved-back-sends-an-old-message.md) | A sender that was moved back sent an old message after a later one | fixed |
-| [PF1](PF1-restart-with-a-voter-down-bars-restores.md) | With one voter down, another's restart held every restore back | fixed |
+| [PF1](PF1-restart-with-a-voter-down-bars-restores.md) | With one voter down, another's restart held every restore back | **partly fixed** |
 | [PF2](PF2-waiting-handover-holds-restores.md) | While a handover waited, gateways held every restore back | fixed |
 | [PF3](PF3-close-sent-three-times.md) | A close was sent three times onto a fault | fixed |
 | [PF4](PF4-short-restart-repeats-a-pulse.md) | A short restart repeated a pulse within one event | fixed |
@@ -336,3 +336,39 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [PS2](PS2-tally-that-only-its-opener-holds.md) | A saved tally stayed overdue at every voter, though its opener held it | fixed |
 | [PS3](PS3-message-sent-again-gets-a-gap.md) | A message that is sent again after a lost disk gets a gap, though it could be delivered | **open** |
 | [PS4](PS4-queue-of-manifests-delays-rounds.md) | After restarts, a queue of manifests keeps rounds away for over 6 s | **open** |
+| [QA1](QA1-pruned-ids-are-lost-in-a-move.md) | New voters forgot what was pruned after their manifest was drafted | fixed |
+| [QA2](QA2-restored-only-voter-saves-an-id-again.md) | A restored only voter voted without its standby | fixed |
+| [QA3](QA3-lost-tally-reads-unused.md) | A slot whose tally its only voter had lost was marked `unused` | fixed |
+| [QA4](QA4-pruned-tally-reads-archived-without-a-quorum.md) | While a handover waited, a pruned tally read `archived` though the archivers were up | fixed |
+| [QA5](QA5-forced-handover-skips-a-term.md) | A forced handover skipped the term that it replaced | fixed |
+| [QA6](QA6-new-disk-passes-for-intact.md) | A new disk called itself intact without asking anybody | fixed |
+| [QA7](QA7-moved-authority-passes-for-new.md) | After a move, an authority whose rounds were all pruned passed for new | fixed |
+| [QA8](QA8-new-voters-skip-the-oldest-terms.md) | New voters skipped the oldest terms, and the last copies were retired | fixed |
+| [QA9](QA9-former-archivers-forget-pruned-ids.md) | Former archivers that became voters saved a pruned id again | fixed |
+| [QA11](QA11-handover-never-finds-the-old-voters.md) | A handover never happened, with both quorums up | fixed |
+| [QB1](QB1-restore-closes-twice.md) | One restore closed a breaker twice | fixed |
+| [QB2](QB2-proposed-close-repeated.md) | A close that gateways propose was sent onto a fault every 5 s | fixed |
+| [QB3](QB3-flaky-meter-swallows-a-sag.md) | A meter that dropped a poll now and then swallowed the next sag | fixed |
+| [QB4](QB4-close-repeated-after-a-failure.md) | A close that was answered with "device failure" was repeated until it expired | fixed |
+| [QB5](QB5-receiver-moves-from-a-dead-senders-message.md) | An acknowledged message was lost with no gap when its receiver moved while its sender's host was dead | fixed |
+| [QB6](QB6-second-restore-never-proposed.md) | Of two questions that restore, the second was never proposed | fixed |
+| [QB7](QB7-lowered-amount-sent-three-times.md) | An order that lowers an amount was sent three times onto a fault | fixed |
+| [QB8](QB8-cleared-lockout-frees-a-late-restore.md) | Clearing a lockout let a late restore close the breaker | fixed |
+| [QB9](QB9-standby-pages-for-a-sent-order.md) | A standby paged for every order to an output with no read-back | fixed |
+| [QB10](QB10-new-state-restores-an-operators-shed.md) | A gateway with a new state folder restored an operator's shed | **partly fixed** |
+| [QB11](QB11-recipe-for-exactly-once.md) | The Go library's recipe for "exactly once" lost a message | fixed |
+| [QB12](QB12-partial-restore-frees-the-rest.md) | After an operator restored part of an amount, gateways restored the rest | fixed |
+| [QB13](QB13-standby-lowers-an-amount.md) | A standby that was down for one order lowered an operator's amount | fixed |
+| [QB14](QB14-example-authority-denies-an-order.md) | The example authority failed on an order that was obeyed | fixed |
+| [QC1](QC1-deploy-wakes-old-voters.md) | `deploy.yml` started the stopped old voters of a forced handover | fixed |
+| [QC2](QC2-left-branch-frees-a-rotated-cheat.md) | Leaving a branch freed a proved cheat whose key the kept one had rotated | fixed |
+| [QC3](QC3-archive-spoilt-by-a-left-branch.md) | `archive` spoilt a folder that it had written on a left branch | fixed |
+| [QC4](QC4-left-branch-forgets-holders.md) | A left branch took queued messages and pruned rounds along | fixed |
+| [QC5](QC5-deploy-fails-to-replace-a-machine.md) | `deploy.yml` did not start a new machine when the same manifest retired another | fixed |
+| [QC6](QC6-deploy-passes-an-office-that-is-behind.md) | `deploy.yml` exited with 0 for an office that lacked the newest manifest | fixed |
+| [QC7](QC7-left-branch-forgets-tallies.md) | The way back from two branches lost saved tallies | **partly fixed** |
+| [QC8](QC8-deploy-starts-a-stolen-host.md) | `deploy.yml` started the stolen host that it was about to revoke | fixed |
+| [QC9](QC9-archive-ends-a-retired-authority-early.md) | `archive` on a host that never voted ended a retired authority early | fixed |
+| [QC10](QC10-ditto-marks-drop-rows.md) | Ditto marks in a CSV file dropped every second row | fixed |
+| [QE1](QE1-restart-behind-a-slow-link-is-a-twin.md) | A restart behind a slow link raised a twin alarm | fixed |
+| [QL1](QL1-raised-cap-revives-a-tally.md) | A cap that was lowered and raised again revived expired tallies | fixed |
