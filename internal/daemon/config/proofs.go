@@ -17,9 +17,12 @@ func (f Folder) SaveProofs(export []byte) error {
 	if err := os.Mkdir(f.Proofs(), 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	path := filepath.Join(f.Proofs(), "held.json")
+	path := f.HeldProofs()
 	if err := disk.Replace(path, export, 0o640); err != nil {
 		return err
 	}
 	return f.GiveToOwner(f.Proofs(), path)
 }
+
+// HeldProofs is the file that SaveProofs writes.
+func (f Folder) HeldProofs() string { return filepath.Join(f.Proofs(), "held.json") }

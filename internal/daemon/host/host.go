@@ -91,7 +91,7 @@ func Run(ctx context.Context, options Options) error {
 		Dir: options.Folder.Data(), FS: options.FS, ReserveBytes: settings.ReserveMiB << 20, Secret: mailbox.PayloadTables, Log: options.Log,
 	})
 	defer keeper.Close()
-	for last := (legacy{newestManifest: newest}); ; {
+	for last := (legacy{newestManifest: newest, proofs: options.copiedProofs()}); ; {
 		life := &incarnation{Options: options, settings: settings, loop: loop.New(options.Wall), legacy: last}
 		life.chain.Store(chain)
 		err := life.run(ctx, keeper)
@@ -103,7 +103,10 @@ func Run(ctx context.Context, options Options) error {
 		}
 		options.Log.Warn("beginning a new incarnation", "cause", err)
 		chain = life.Chain()
-		last = legacy{life.env.LastStart, life.env.Incarnation.Number, life.identity, max(last.newestManifest, chain.Latest().Number)}
+		last = legacy{life.env.LastStart, life.env.Incarnation.Number, life.identity, max(last.newestManifest, chain.Latest().Number), last.proofs}
+		if life.node != nil {
+			last.proofs = life.node.Quarantine.Encoded()
+		}
 		if damage := life.damage.Load(); damage != nil {
 			if chain, err = shelf.before(*damage); err != nil {
 				return err
@@ -120,6 +123,7 @@ type legacy struct {
 	identity  config.Identity
 	// newestManifest is ahead of the chain while a damaged file is being replaced.
 	newestManifest uint64
+	proofs         [][]byte
 }
 
 // incarnation is one life of the host, from opening its store to closing it.
@@ -168,6 +172,7 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 	defer h.keepOldKeys(ctx)()
 
 	h.node = h.Build(h.env, h.loop.Post)
+	h.node.Quarantine.Recall(h.proofs)
 	h.node.Rounds.KeepFor = time.Duration(h.settings.ArchiveKeepS) * time.Second
 	if !kept.Unreachable() {
 		defer h.keepLog(kept.Patience)()

@@ -161,3 +161,22 @@ func wantSoundLogAtB(t *testing.T, m *hosttest.Mesh, file []byte) {
 		t.Errorf("%d blocks, %d damaged: %q", replay.Blocks, replay.Damaged, replay.Notes)
 	}
 }
+
+func TestQuarantineOutlastsALostStoreWithNoNeighbourToBringTheProof(t *testing.T) {
+	t.Parallel()
+	m := hosttest.Start(t, sim.Layout("a-b b-c"))
+	m.Stop("b")
+	m.Convict("b", "a")
+	hosttest.Eventually(t, "the copy of the proof", func() bool {
+		_, err := os.Stat(m.Folder("a").HeldProofs())
+		return err == nil
+	})
+	m.Stop("a")
+	must(t, os.RemoveAll(m.Folder("a").Data()))
+	m.Start("a")
+	m.Do("a", func(n *node.Node) {
+		if !n.Quarantine.Quarantined(1) {
+			t.Error("the culprit is free")
+		}
+	})
+}

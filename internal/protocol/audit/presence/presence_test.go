@@ -121,7 +121,9 @@ func TestRestartBehindASlowLinkRaisesNoAlarm(t *testing.T) {
 	mesh.Run(3 * time.Second)
 	mesh.Link(a.ID, b.ID).Delay = 4 * time.Second
 	for range 50 {
-		b.Do(func(n *node.Node) { n.Env.Net.Send(core.Path{b.ID, a.ID}, core.PortPresence, core.ClassProof, presence.EncodeNews()) })
+		b.Do(func(n *node.Node) {
+			n.Env.Net.Send(core.Path{b.ID, a.ID}, core.PortPresence, core.ClassProof, presence.EncodeNews())
+		})
 		mesh.Run(100 * time.Millisecond)
 	}
 	b.Crash()

@@ -77,6 +77,33 @@ func (k *Keeper) load() {
 	})
 }
 
+// Recall takes up those of some proofs, which this host held once, that its store has lost. A confined culprit brings none against itself,
+// so the hosts behind it have no other source. Call it before the host starts.
+func (k *Keeper) Recall(proofs [][]byte) {
+	held := map[string]bool{}
+	for _, encoded := range k.Encoded() {
+		held[string(encoded)] = true
+	}
+	for _, encoded := range proofs {
+		p, err := proof.Decode(encoded)
+		if err != nil || held[string(encoded)] {
+			continue
+		}
+		// One that is false here was found on another branch.
+		if verdict, err := establishFrom(k.env.Chain, p, 1); err == nil && k.byKey[verdict.Finding.Key] == nil {
+			k.keep(&Record{Conviction: verdict, Received: k.env.Wall(), since: longAgo, drained: true})
+		}
+	}
+}
+
+// Encoded returns the proofs in the form that Recall takes.
+func (k *Keeper) Encoded() (proofs [][]byte) {
+	for _, record := range k.records {
+		proofs = append(proofs, proof.Encode(record.Proof))
+	}
+	return proofs
+}
+
 // establishFrom judges a proof as of the first manifest, from a given one on, that is new enough. Version 2 stored no number.
 func establishFrom(chain *manifest.Chain, p core.Proof, asOf uint64) (proof.Conviction, error) {
 	for asOf = max(asOf, 1); asOf < chain.Horizon(); asOf++ {
@@ -94,15 +121,7 @@ func (k *Keeper) admit(verdict proof.Conviction) *Record {
 		return nil
 	}
 	record := &Record{Conviction: verdict, Received: k.env.Wall(), since: k.env.Now()}
-	k.index(record)
-
-	var key, value wire.Writer
-	key.Fixed64(k.nextKey)
-	key.Uint(verdict.AsOf)
-	k.nextKey++
-	value.Int(record.Received.UnixMilli())
-	value.Raw(proof.Encode(verdict.Proof))
-	k.env.Disk.Put(table, key, value)
+	k.keep(record)
 	k.env.Disk.Sync(func(error) {}) // Nothing waits for it, and the store tries again if it fails.
 
 	news := "host quarantined"
@@ -117,6 +136,18 @@ func (k *Keeper) admit(verdict proof.Conviction) *Record {
 	k.Added.Fire(record)
 	k.env.StandingChanged.Fire()
 	return record
+}
+
+func (k *Keeper) keep(record *Record) {
+	k.index(record)
+
+	var key, value wire.Writer
+	key.Fixed64(k.nextKey)
+	key.Uint(record.AsOf)
+	k.nextKey++
+	value.Int(record.Received.UnixMilli())
+	value.Raw(proof.Encode(record.Proof))
+	k.env.Disk.Put(table, key, value)
 }
 
 func (k *Keeper) longestRound() (longest time.Duration) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
@@ -183,9 +184,12 @@ func (sl *slot) onTally(req request, v *tally.Value) {
 	}
 	for member := range sl.Count(v.Tally, v.Motion).Members.All() {
 		host := sl.Members[member].Host
-		if proof, since, ok := sl.env.Standing.Convicted(sl.Manifest.Hosts[host].Key); ok && since <= sl.voting.opened {
-			sl.refuse(req, &Report{Refusal: "the tally counts quarantined host " + sl.auth.hostName(host), Proof: &proof})
-			return
+		// A rotated host votes with its term's key, and offends with its present one.
+		for _, m := range []*manifest.Manifest{sl.Manifest, sl.env.Manifest()} {
+			if proof, since, ok := sl.env.Standing.Convicted(m.Hosts[host].Key); ok && since <= sl.voting.opened {
+				sl.refuse(req, &Report{Refusal: "the tally counts quarantined host " + sl.auth.hostName(host), Proof: &proof})
+				return
+			}
 		}
 	}
 	if sl.auth.repeats(v.Motion) { // The other round may have had no tally yet when this host followed.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -181,6 +182,26 @@ func TestRotatedHostOpensAndVotesWhileAHandoverWaits(t *testing.T) {
 	w.Run(5 * period)
 	w.Hosts[3].Crash()
 	w.want(round.Saved, w.propose(0), period, 0, 1, 2)
+}
+
+func TestNoTallyOfAWaitCountsAHostThatIsProvedUnderItsNextKey(t *testing.T) {
+	w := growing(t, sim.Cheap, nothingElse)
+	w.rekey(1, true, 3)
+	w.Run(5 * period)
+	culprit := w.Hosts[3]
+	w.guilty[3] = true
+	w.Hosts[1].Do(func(n *node.Node) { n.Env.Standing.Report(prooftest.Guilt(culprit)) })
+	r := w.rogue()
+	m := r.motion("open")
+	ballot := r.NewBallot(culprit.OldSigners[0], 3, m, []int{yes})
+	ballot.Sign(culprit.Node.Env.Sign)
+	counted := r.tally(m, append(r.ballots(m, 1, 2), ballot))
+	for _, reply := range r.ask(&round.Call{Kind: round.CallEndorse, Value: counted}, 1, 2) {
+		if reply.Report != nil && reply.Report.Proof != nil {
+			return
+		}
+	}
+	t.Error("no voter refuses the tally, and shows the proof")
 }
 
 func TestVoterThatWasDownWhenTheManifestCameVotesWhileTheHandoverWaits(t *testing.T) {

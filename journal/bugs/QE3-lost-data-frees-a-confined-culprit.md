@@ -1,0 +1,17 @@
+# QE3: a host behind a confined culprit forgot the quarantine with its `data/`
+
+State: partly fixed
+
+Found by a model-run test of containment, on real hosts.
+
+**How it showed.** The culprit was its only neighbour, and did not bring the proof again. The host called it ok, and handed its command to an agent.
+
+**Cause.** The host kept a copy of its proofs in `proofs/`, and never read it.
+
+**Fix.** It takes up the proofs of that file at a start, and those of its last incarnation when it restarts by itself.
+
+**Test.** `TestQuarantineOutlastsALostStoreWithNoNeighbourToBringTheProof`.
+
+**Cost.** One more file is read at a start.
+
+**What has no fix.** If the whole disk is lost, the host sees just what it would had no proof ever been found. Give it another host's `proofs/held.json` before you start it.
