@@ -194,12 +194,17 @@ func (a *archived) amend(t *testing.T, change func(*manifest.Body)) {
 }
 
 func (a *archived) publish(t *testing.T, drafted time.Time, change func(*manifest.Body)) {
+	a.qmesh(t, "a", "manifest", "publish", a.signNext(t, drafted, change)).Want(0)
+}
+
+// signNext returns the file of the next manifest.
+func (a *archived) signNext(t *testing.T, drafted time.Time, change func(*manifest.Body)) string {
 	draft := a.Chain.Latest().Next(drafted, "")
 	change(&draft.Body)
 	draft.SetTerms(a.Chain.Latest())
 	draft.Sign(keys.Standard.NewSigner(a.Operator.Signing))
-	a.qmesh(t, "a", "manifest", "publish", writeFile(t, "next.manifest", string(draft.Encode()))).Want(0)
 	a.Chain = tooltest.Must(a.Chain.Extend(draft.Encode()))
+	return writeFile(t, "next.manifest", string(draft.Encode()))
 }
 
 func TestArchiveHoldsTheLastRoundsOfARetiredAuthority(t *testing.T) {

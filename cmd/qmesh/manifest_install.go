@@ -44,6 +44,9 @@ func newManifestInstallCommand() *cobra.Command {
 		} else {
 			err = checkLater(*folder, held, chain)
 		}
+		if err == nil && chain != held {
+			err = folder.NoteByHand(chain.Latest().Number)
+		}
 		if err != nil {
 			return err
 		}

@@ -23,10 +23,7 @@ func (s adminService) InstallManifest(
 	chain := s.loop.Chain()
 	longer, err := chain.Extend(r.Msg.GetFile())
 	if err == nil {
-		if err := s.keepsHistory(ctx, chain, longer.Latest()); err != nil {
-			return nil, err
-		}
-		if err := s.keepsMessages(ctx, longer.Latest()); err != nil {
+		if err := s.LosesNothing(ctx, chain, longer.Latest()); err != nil {
 			return nil, err
 		}
 		stays, err = onLoop(ctx, s.Server, func(n *node.Node) (bool, error) {

@@ -10,6 +10,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
+// LosesNothing refuses a chain's next manifest if saved tallies or queued messages would leave the mesh with it.
+func (s *Server) LosesNothing(ctx context.Context, chain *manifest.Chain, next *manifest.Manifest) error {
+	if err := s.keepsHistory(ctx, chain, next); err != nil {
+		return err
+	}
+	return s.keepsMessages(ctx, next)
+}
+
 // keepsHistory refuses a manifest that retires the hosts which hold the last copies of saved tallies.
 func (s *Server) keepsHistory(ctx context.Context, chain *manifest.Chain, next *manifest.Manifest) error {
 	risks, err := history.Risks(chain, next)

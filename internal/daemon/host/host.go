@@ -91,9 +91,11 @@ func Run(ctx context.Context, options Options) error {
 		Dir: options.Folder.Data(), FS: options.FS, ReserveBytes: settings.ReserveMiB << 20, Secret: mailbox.PayloadTables, Log: options.Log,
 	})
 	defer keeper.Close()
+	byHand := loadByHand(options.Folder)
 	for last := (legacy{newestManifest: newest, proofs: options.copiedProofs()}); ; {
 		life := &incarnation{Options: options, settings: settings, loop: loop.New(options.Wall), legacy: last}
 		life.chain.Store(chain)
+		life.byHand = byHand
 		err := life.run(ctx, keeper)
 		switch {
 		case ctx.Err() != nil:
@@ -131,6 +133,7 @@ type incarnation struct {
 	Options
 	legacy
 	manifests
+	unpublished
 	troubles
 	settings config.Config
 	loop     *loop.Loop
@@ -218,7 +221,7 @@ func (h *incarnation) connect(kept core.Disk) (closeLinks func() error, err erro
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for neighbours: %w", err)
 	}
-	h.links, err = link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post})
+	h.links, err = link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Unpublished: h, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}

@@ -173,7 +173,12 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer, 
 		return fmt.Errorf("key %v is not a neighbour's in manifest %d", c.peerKey, m.Number)
 	}
 	c.manifestLimit = manifest.MaxBytes
-	return l.bringUpToDate(c, timeout, func(uint64) bool { return true })
+	l.notePublished(c)
+	err = l.bringUpToDate(c, timeout, func(uint64) bool { return true })
+	if err == nil && claimed.number < c.byHand {
+		return awaitVerdict(c, timeout)
+	}
+	return err
 }
 
 // catchUp takes the manifests that a peer claims, and makes sure that both ends then agree on them.
@@ -205,6 +210,9 @@ func (l *Links) exchangeHellos(c *connection) (edition, error) {
 	hello.Raw(network[:])
 	hello.Raw(edition{m.Number, m.Hash}.encode())
 	hello.Fixed64(l.nonce)
+	if c.byHand = min(l.byHand(), m.Number); c.byHand != 0 {
+		hello.Uint(c.byHand)
+	}
 	if _, err := c.Write(appendMessage(nil, kindHello, hello)); err != nil {
 		return edition{}, err
 	}
@@ -216,7 +224,9 @@ func (l *Links) exchangeHellos(c *connection) (edition, error) {
 	r := wire.NewReader(body) // Later versions may add fields.
 	r.Fill(theirs[:])
 	claimed := readEdition(r)
-	c.peerNonce = r.Fixed64()
+	if c.peerNonce = r.Fixed64(); r.Left() > 0 {
+		c.peerByHand = r.Uint()
+	}
 	if k != kindHello || r.Err() != nil || claimed.number == 0 {
 		return edition{}, errors.New("the peer's greeting is malformed")
 	}

@@ -37,9 +37,11 @@ type Manifests interface {
 type Options struct {
 	Seed      keys.Seed
 	Manifests Manifests
-	Listener  net.Listener
-	Dial      func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
-	Post      func(func())
+	// Unpublished may be nil, if no manifest needs a check.
+	Unpublished Unpublished
+	Listener    net.Listener
+	Dial        func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
+	Post        func(func())
 	// LookUp gives a name's addresses. It defaults to the system's resolver.
 	LookUp func(ctx context.Context, name string) ([]string, error)
 }

@@ -78,6 +78,9 @@ func (l *Links) install(c *connection, file []byte) error {
 	if err == nil {
 		c.received = number
 		c.peerHolds.Store(max(c.peerHolds.Load(), number))
+		err = l.checkIfByHand(c, number, file)
+	}
+	if err == nil {
 		err = l.Manifests.Install(file)
 	}
 	if err != nil {
