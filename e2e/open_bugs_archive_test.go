@@ -5,6 +5,8 @@ package e2e
 import (
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
 func TestVerifyNoticesAnArchiveThatWasCutBackToAnEarlierRun(t *testing.T) {
@@ -16,5 +18,21 @@ func TestVerifyNoticesAnArchiveThatWasCutBackToAnEarlierRun(t *testing.T) {
 	s.upTo("tuesday")
 	if s.offline(t, "verify", cutBack).Wait() == 0 {
 		t.Error("bug: an archive without its last run's files verifies")
+	}
+}
+
+func TestManifestThatRetiresTheLastHoldersIsNotInstalledOnEveryStoppedHost(t *testing.T) {
+	a := startArchived(t)
+	a.decideAndPrune(t)
+	file, voters := a.signNext(t, time.Now(), func(b *manifest.Body) { b.Drop(4, 5) }), []string{"a", "b", "c"}
+	for _, host := range []string{"a", "b", "c", "d", "e", "f"} {
+		a.Stop(host)
+	}
+	for _, host := range voters {
+		a.qmesh(t, host, "manifest", "install", file).Wait()
+		a.Start(host)
+	}
+	if a.manifestOn("a") == 2 {
+		t.Error("bug: the archivers have left the mesh with the only copies")
 	}
 }

@@ -7,12 +7,14 @@ Found by a model-run test of the operator's tools, on real hosts. One manifest r
 **Cause.** Only `publish` asks whether the last copies stay. A host that starts with a manifest spreads it, and its neighbours must take it, or they would split.
 
 **Fix.** `deploy.yml` starts stopped hosts on the manifests that they hold, then publishes, and starts no new host with a manifest that a running one has refused. `draft` refuses to bring in a host while it retires every possible holder, which it can tell from the manifests alone.
+`manifest install` leaves the note `by-hand` in a host's folder, and the host says so in its greeting. A neighbour that lacks such a manifest runs the checks of `publish` before it takes it.
+What a neighbour has checked, or an operator has published, spreads unchecked as before, so the mesh does not split.
 
-**Tests.** `TestNoNewHostIsGivenAManifestThatRetiresTheLastHolders`, and `.ci/check-fleet`.
+**Tests.** `TestNoNewHostIsGivenAManifestThatRetiresTheLastHolders`, `TestManifestThatWasInstalledByHandSpreadsOnlyIfItLosesNothing`, and `.ci/check-fleet`.
 
-**Cost.** Replacing all archivers takes two manifests, even if nothing has been pruned.
+**Cost.** Replacing all archivers takes two manifests, even if nothing has been pruned. A link over which such a manifest goes is dialled twice, and stays down while the neighbour refuses.
 
 **Failed attempt.** At first one running host that took the manifest was enough, and stopped hosts got it by `manifest install`. A host that was cut off took it, and `--limit` left out all that could refuse (PE2).
 
-**What is left.** Where heirs exist but have not finished copying, only a running host can tell. An operator who installs such a manifest by hand on a stopped host, or limits the playbook to new hosts, passes that check by.
-Refusing every such draft would forbid the replacing of one machine by another. The retired hosts keep their disks, and can be readmitted.
+**What is left.** An operator can stop every host and install the manifest on each. Nobody is then left to ask, and the manifests alone do not show whether the heirs have copied.
+Refusing every such manifest would forbid the replacing of one machine by another. The retired hosts keep their disks, and can be readmitted. `TestManifestThatRetiresTheLastHoldersIsNotInstalledOnEveryStoppedHost` is the expected failure.
