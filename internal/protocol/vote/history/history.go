@@ -124,6 +124,7 @@ func (h *History) manifestChanged() {
 		l.deleteSoon()
 		l.archiveSoon()
 		l.leaveTrace(0)
+		l.findKeepers()
 	}
 	if h.any(func(l *Log) bool { return !l.informed }) {
 		h.greetVoters()

@@ -36,14 +36,24 @@ type tracer struct {
 
 // traced is what a neighbour has of the trace.
 type traced struct {
-	has         uint64
+	// term is the newest whose start it has been shown.
+	has, term   uint64
 	heard, busy bool
 	failures    int
 }
 
-type trace uint64
+// trace carries the terms' boundaries too, since no other host need hold them, and a new disk cannot vote without them.
+type trace struct {
+	slot       uint64
+	boundaries []byte
+}
 
-func (t trace) Put(w *wire.Writer) { w.Uint(uint64(t)) }
+func (t trace) Put(w *wire.Writer) {
+	w.Uint(t.slot)
+	w.Bytes(t.boundaries)
+}
+
+func readTrace(r *wire.Reader) trace { return trace{r.Uint(), r.Bytes(core.MaxPayload)} }
 
 func (l *Log) loadTracer() {
 	l.tracer.neighbours = map[core.HostID]*traced{}
@@ -52,29 +62,40 @@ func (l *Log) loadTracer() {
 
 // onTrace keeps a neighbour's trace if it is newer, and answers with the newest.
 func (l *Log) onTrace(asker core.HostID, r *wire.Reader, answer func([]byte)) {
-	slot, key := r.Uint(), l.key(uint64(asker))
+	told, key := readTrace(r), l.key(uint64(asker))
 	if r.Finish() != nil || !slices.Contains(l.env.Manifest().Neighbours(l.env.Self), asker) {
 		return
 	}
-	held, _ := l.env.GetNumber(traceTable, key)
-	if slot > held {
-		l.env.PutNumber(traceTable, key, slot)
-	}
-	l.env.Disk.Sync(func(err error) {
-		if err == nil {
-			answer(tally.Encode(trace(max(slot, held))))
+	l.judge.TakeBoundaries(l.id, asker, told.boundaries, func() {
+		held, _ := l.env.GetNumber(traceTable, key)
+		if told.slot > held {
+			l.env.PutNumber(traceTable, key, told.slot)
 		}
+		newest := trace{slot: max(told.slot, held)}
+		if told.slot == 0 {
+			newest.boundaries = l.judge.Boundaries(l.id)
+		}
+		l.env.Disk.Sync(func(err error) {
+			if err == nil {
+				answer(tally.Encode(newest))
+			}
+		})
 	})
 }
 
 // alone reports whether this host is the only voter of the newest term that has begun.
-func (l *Log) alone() bool {
+func (l *Log) alone() bool { return l.aloneIn(l.debt.term) }
+
+func (l *Log) aloneIn(term uint64) bool {
 	if l.rounds == nil {
 		return false
 	}
-	a, err := l.term(l.debt.term)
+	a, err := l.term(term)
 	return err == nil && len(a.Members) == 1 && a.Members[0].Host == l.env.Self
 }
+
+// traces also holds in a later term, which may have begun without this disk's knowing.
+func (l *Log) traces() bool { return l.alone() || l.aloneIn(l.spec().Term) }
 
 func (l *Log) tracedOn() []core.HostID {
 	return slices.DeleteFunc(slices.Clone(l.env.Manifest().Neighbours(l.env.Self)), func(host core.HostID) bool { return !l.inMesh(host) })
@@ -82,35 +103,52 @@ func (l *Log) tracedOn() []core.HostID {
 
 // leaveTrace brings the neighbours' traces up to a slot. It first hears what each has, which the new one would replace.
 func (l *Log) leaveTrace(slot uint64) {
-	if !l.alone() {
+	if !l.traces() {
 		return
 	}
 	t := &l.tracer
-	t.last = max(t.last, slot)
-	for _, host := range l.tracedOn() {
-		n, sent := core.Entry(t.neighbours, host), uint64(0)
-		if n.busy || (n.heard && n.has >= t.last) {
-			continue
-		}
-		if n.busy = true; n.heard {
-			sent = t.last
-		}
-		l.ask(asking{query: l.query(kindTrace, trace(sent)), to: host, wanted: l.alone, done: func(r *wire.Reader) {
-			if n.failures++; r != nil {
-				l.hearTrace(n, r.Uint())
-				n.has, n.failures = max(n.has, sent), 0
-				l.debt.comparison.judgeSoon()
-			}
-			pause := max(tracePause, min(backoff(n.failures), answerWait))
-			if r != nil && sent == 0 { // The first round may wait for the next trace.
-				pause = 0
-			}
-			l.env.After(pause, func() {
-				n.busy = false
-				l.leaveTrace(0)
-			})
-		}})
+	if l.alone() {
+		t.last = max(t.last, slot)
 	}
+	for _, host := range l.tracedOn() {
+		if n := core.Entry(t.neighbours, host); !n.busy && (!n.heard || n.has < t.last || n.term != l.debt.term) {
+			l.sendTrace(host, n)
+		}
+	}
+}
+
+func (l *Log) sendTrace(host core.HostID, n *traced) {
+	var sent trace
+	if n.busy = true; n.heard {
+		sent.slot = l.tracer.last
+	}
+	term := l.debt.term
+	if n.term != term {
+		sent.boundaries = l.judge.Boundaries(l.id)
+	}
+	next := func(pause time.Duration) {
+		l.env.After(pause, func() {
+			n.busy = false
+			l.leaveTrace(0)
+		})
+	}
+	l.ask(asking{query: l.query(kindTrace, sent), to: host, wanted: l.traces, done: func(r *wire.Reader) {
+		if n.failures++; r == nil {
+			next(max(tracePause, min(backoff(n.failures), answerWait)))
+			return
+		}
+		held := readTrace(r)
+		l.judge.TakeBoundaries(l.id, host, held.boundaries, func() {
+			l.hearTrace(n, held.slot)
+			n.has, n.term, n.failures = max(n.has, sent.slot), term, 0
+			l.debt.comparison.judgeSoon()
+			if sent.slot == 0 { // The first round may wait for the next trace.
+				next(0)
+			} else {
+				next(tracePause)
+			}
+		})
+	}})
 }
 
 func (l *Log) hearTrace(n *traced, slot uint64) {

@@ -177,3 +177,33 @@ func TestRestoredOnlyVoterWaitsForItsStandby(t *testing.T) {
 	w.wantWhole(slot, 0)
 	w.wantSavedOnce(0, "motion 2", slot)
 }
+
+func TestOnlyVoterWithANewDiskTakesPrunedIDsFromItsStandby(t *testing.T) {
+	w := withStandby(t)
+	slot := w.save()
+	w.Run(5 * period)
+	w.prune(slot+1, 0, 1)
+	w.wantHolders(slot)
+	w.replaceDisk(0, sim.NewDisk())
+	w.wantSavedOnce(0, "motion 1", slot)
+}
+
+func TestOnlyVoterOfALaterTermVotesAgainWithANewDisk(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	slot := w.save()
+	w.amend(func(b *manifest.Body) {
+		moveTo(1, true)(b)
+		b.Authorities[0].Voters = b.Authorities[0].Voters[:1]
+	})
+	w.wantWhole(slot, 4)
+	w.install(func(b *manifest.Body) { b.Drop(0, 1, 2, 3) })
+	w.Hosts[4].Install(w.Hosts[0].Chain)
+	w.Run(5 * period)
+	w.restart(4, sim.NewDisk())
+	w.Run(time.Minute)
+	opened, err := w.try(4, question("next"))
+	if w.Run(period); err != nil || !w.saved[opened.Motion.Slot.Number] {
+		t.Fatalf("it saves no round: %v", err)
+	}
+	w.want(history.CatchingUp, slot, 4)
+}

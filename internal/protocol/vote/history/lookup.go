@@ -95,7 +95,9 @@ type lookup struct {
 	heard   wire.Bits
 	allUp   bool
 	untried []core.HostID
-	fetches map[core.HostID]int
+	// archivers holds the present and former ones, once they are asked.
+	archivers []core.HostID
+	fetches   map[core.HostID]int
 	// fetching counts the fetches under way. At hedgeAt another host is tried beside them.
 	fetching     int
 	hedgeAt      time.Duration
@@ -159,10 +161,12 @@ func (k *lookup) run(done func()) error {
 	return nil
 }
 
-// addArchivers brings them in if an unknown slot has been pruned.
+// addArchivers brings them in if an unknown slot has been pruned. The former ones hold what the present ones have yet to copy.
 func (k *lookup) addArchivers() {
 	if k.running() && slices.ContainsFunc(slices.Collect(k.unknown.All()), func(i int) bool { return k.Archived(k.from + uint64(i)) }) {
-		k.survey.add(k.env.Manifest().Archivers)
+		former, _ := k.keepers()
+		k.archivers = slices.Compact(slices.Sorted(slices.Values(append(former, k.env.Manifest().Archivers...))))
+		k.survey.add(k.archivers)
 	}
 }
 
@@ -281,7 +285,6 @@ func (k *lookup) hasRound(i int) bool { return k.results[i].Motion != nil && !k.
 
 // awaits reports whether more answers could change what is said of a slot that has not been found.
 func (k *lookup) awaits(i int, heardQuorum bool) bool {
-	archivers := k.env.Manifest().Archivers
 	_, goesOn := k.goesOn(i)
 	switch {
 	case !heardQuorum && (k.enough != nil || !k.Archived(k.from+uint64(i))) && !goesOn, !k.heardAnyQuorum():
@@ -290,14 +293,14 @@ func (k *lookup) awaits(i int, heardQuorum bool) bool {
 		return !k.enough()
 	case k.Archived(k.from + uint64(i)):
 		// One archiver may have a new disk, so the others get their time.
-		answered := len(slices.DeleteFunc(slices.Clone(archivers), func(host core.HostID) bool { return k.reports[host] == nil }))
-		return answered < len(archivers) && (answered == 0 || !k.patient)
+		answered := len(slices.DeleteFunc(slices.Clone(k.archivers), func(host core.HostID) bool { return k.reports[host] == nil }))
+		return answered < len(k.archivers) && (answered == 0 || !k.patient)
 	}
 	return (k.results[i].Motion == nil || k.forArchive) && !k.mayBeOpen(i, k.began) && !k.vouched(i)
 }
 
 func (k *lookup) archiverHolds(i int) bool {
-	return slices.ContainsFunc(k.env.Manifest().Archivers, func(host core.HostID) bool { return k.reports[host] != nil && k.reports[host].Used.Has(i) })
+	return slices.ContainsFunc(k.archivers, func(host core.HostID) bool { return k.reports[host] != nil && k.reports[host].Used.Has(i) })
 }
 
 func (k *lookup) mayBeOpen(i int, now time.Time) bool {

@@ -331,6 +331,7 @@ func (l *Log) keepMark(mark *Mark) {
 	m.excepted = mark.except(m.excepted, reached, below)
 	l.addUnnamed(mark.Unnamed.within(Span{0, below})...)
 	l.storeMarks()
+	l.findKeepers()
 	l.skipToMark()
 	if missed := l.forgetArchived(); missed != 0 {
 		l.copyIDs(missed)

@@ -79,3 +79,16 @@ func TestFormerArchiversThatBecomeVotersKnowTheIDsThatTheyHavePruned(t *testing.
 	w.amend(moveTo(1, true))
 	w.wantSavedOnce(4, "motion 1", slot)
 }
+
+func TestPrunedTallyIsReadFromAFormerArchiverUntilTheNewOnesHaveIt(t *testing.T) {
+	body := layout(8, 4)
+	body.Archivers = []manifest.HostID{4, 5}
+	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.KeepFor = 2 * period }}).start(body)
+	slot := w.save()
+	w.Run(3 * time.Minute)
+	w.wantHolders(slot, 4, 5)
+	w.Hosts[6].Crash()
+	w.Hosts[7].Crash()
+	w.amend(func(b *manifest.Body) { b.Archivers = []manifest.HostID{6, 7} })
+	w.want(history.Saved, slot)
+}

@@ -44,6 +44,7 @@ func (l *Log) onIDs(r *wire.Reader, answer func([]byte)) {
 
 // copyIDs fetches the ids of the rounds, from a slot on, that were pruned before this host could copy them and are too young to be
 // forgotten. There are none unless rounds are kept for less than a day. No record is left to prove an id, so it takes over a third's word.
+// An only voter has no peers, and takes any helper's.
 func (l *Log) copyIDs(from uint64) {
 	if stored, ok := l.state(rowIDGap); ok {
 		from = min(from, stored)
@@ -139,7 +140,8 @@ func (p *idPage) finish() {
 	for _, used := range slices.SortedFunc(maps.Keys(p.vouchers), func(a, b usedID) int { return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(a.id, b.id)) }) {
 		vouched := slices.ContainsFunc(p.held, func(term holding) bool {
 			members := among(term.Agreement, p.vouchers[used])
-			return term.IncludesHonest(members) || (len(members) > 0 && p.othersSuffice(term.Agreement, members))
+			kept := len(term.Members) == 1 && slices.ContainsFunc(p.helpers(term.Agreement), func(host core.HostID) bool { return p.vouchers[used].Has(int(host)) })
+			return kept || term.IncludesHonest(members) || (len(members) > 0 && p.othersSuffice(term.Agreement, members))
 		}) || p.archiversVouch(p.vouchers[used])
 		if first, taken := p.RoundOf(used.id); vouched && used.id != "" && (!taken || first.Slot != used.slot) {
 			p.env.Disk.Put(prunedIDTable, p.key(used.slot), []byte(used.id))

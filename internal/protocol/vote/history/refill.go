@@ -37,6 +37,13 @@ func (h *History) keepers() (hosts []core.HostID, all bool) {
 	return hosts, f.upTo+1 >= m.Number
 }
 
+// findKeepers has them ready for the first read of a pruned slot.
+func (l *Log) findKeepers() {
+	if l.archivedBelow() != 0 {
+		l.keepers()
+	}
+}
+
 // readFormer reads the next of the old manifests. One that is damaged is tried again when keepers is next called.
 func (h *History) readFormer() {
 	f := &h.former
