@@ -71,7 +71,7 @@ func resultMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result
 	}
 	// A program that checks only the expiry must not act either.
 	if r.State == round.Saved && n.Env.Wall().Before(r.Motion.InForceFrom()) {
-		message.Expires, message.Reason = nil, "not in force, since it was opened under clocks that ran ahead: "+message.GetReason()
+		message.Expires, message.Reason = nil, "not in force yet by this host's clock, which is slow, or else the round was opened under clocks that ran ahead: "+message.GetReason()
 	}
 	if r.State == round.Saved && !n.Rounds.Confirmed(r.Record) {
 		message.Unconfirmed, message.Expires = true, nil

@@ -146,4 +146,7 @@ func TestTallySavedUnderClocksThatRanAheadIsNotInForce(t *testing.T) {
 	if !errors.Is(err, client.ErrNotInForce) || result.GetSlot() != slot || result.GetExpires() != nil || !strings.Contains(result.GetReason(), "not in force") {
 		t.Errorf("got %v, with the expiry %v and the reason %q", err, result.GetExpires(), result.GetReason())
 	}
+	if !strings.Contains(result.GetReason(), "this host's clock") { // A slow clock looks the same.
+		t.Errorf("the reason %q blames only other clocks", result.GetReason())
+	}
 }
