@@ -99,6 +99,48 @@ func TestNoBranchIsLeftThatAloneHasShutOutAKey(t *testing.T) {
 	}
 }
 
+func rotating(mesh *hosttest.Mesh, seed byte) func(*manifest.Draft) {
+	return func(d *manifest.Draft) {
+		d.Settings.Version, d.Hosts[2].Key = 2, keys.Standard.NewSigner([32]byte{seed}).Public()
+		d.SetRotations(mesh.Chain.Latest())
+	}
+}
+
+func TestRotationOnTheKeptBranchIsNoRevocation(t *testing.T) {
+	mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
+	right := signedAfter(t, mesh, "right", rotating(mesh, 7))[0]
+	revoke := func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true }
+	tooltest.Must(0, manifestCommand(mesh.Folder("a"), "install", signedAfter(t, mesh, "left", revoke)...))
+	wantFailure(t, manifestCommand(mesh.Folder("a"), "install", "--leave-branch", right), `shut out the key of "c"`)
+	tooltest.Must(0, manifestCommand(mesh.Folder("b"), "install", signedAfter(t, mesh, "left", rotating(mesh, 8))...))
+	tooltest.Must(0, manifestCommand(mesh.Folder("b"), "install", "--leave-branch", right))
+}
+
+func TestNoHostIsReadmittedUnderTheKeyThatIsProvedGuilty(t *testing.T) {
+	mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
+	folder, files := mesh.Folder("a"), signedAfter(t, mesh, "next", rotating(mesh, 7), func(d *manifest.Draft) { d.Rotations = nil })
+	tooltest.Must(0, manifestCommand(folder, "install", files[0]))
+	cheat := &sim.Host{ID: 2, Chain: tooltest.Must(chainIfAny(folder)), Signer: keys.Standard.NewSigner([32]byte{7})}
+	tooltest.Must(0, folder.SaveProofs(tooltest.Must(protojson.Marshal(&qmeshv1.Bundle{Proofs: [][]byte{proof.Encode(prooftest.Guilt(cheat))}}))))
+	wantFailure(t, manifestCommand(folder, "install", files[1]), "only with a new key")
+}
+
+func TestNoBranchIsLeftThatHasAddedAnAgentOrAnArchiverElsewhere(t *testing.T) {
+	adding := func(host manifest.HostID) func(*manifest.Draft) {
+		return func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: "tx", Host: host}) }
+	}
+	for want, changes := range map[string][2]func(*manifest.Draft){
+		`move "tx" to "b"`:     {adding(1), adding(0)},
+		`name "c" an archiver`: {func(d *manifest.Draft) { d.Archivers = []manifest.HostID{0, 2} }, func(d *manifest.Draft) { d.Drop(2) }},
+	} {
+		mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
+		tooltest.Must(0, manifestCommand(mesh.Folder("a"), "install", signedAfter(t, mesh, "left", changes[0])...))
+		mesh.Start("a")
+		mesh.Stop("a")
+		wantFailure(t, manifestCommand(mesh.Folder("a"), "install", "--leave-branch", signedAfter(t, mesh, "right", changes[1])[0]), want)
+	}
+}
+
 func TestNoBranchIsLeftThatAloneHasRetiredAnAgent(t *testing.T) {
 	body := sim.Layout("a-b")
 	body.Agents = append(body.Agents, manifest.Agent{Name: "logger", Host: 1})

@@ -46,6 +46,11 @@ func (b *Body) RotatesOut(earlier *Manifest, host HostID, key keys.Public) bool 
 	return b.Active(host) && earlier.Hosts[host].Key == key && b.Hosts[host].Key != key && since != 0 && since <= earlier.Number
 }
 
+// Reinstates reports whether the body readmits a rotated host under the key that an earlier manifest gave it. That would not free it from a proof against that key.
+func (b *Body) Reinstates(earlier *Manifest, host HostID, key keys.Public) bool {
+	return b.Active(host) && earlier.Hosts[host].Key == key && b.Hosts[host].Key == key && earlier.RotatedSince(host) != 0 && b.RotatedSince(host) == 0
+}
+
 // SetRotations notes each key that replaces one of the last manifest's, but for the hosts that the operator readmits.
 func (b *Body) SetRotations(last *Manifest, readmitted ...HostID) {
 	for id, was := range last.Hosts {

@@ -20,6 +20,19 @@ type Fork struct {
 	Left, Kept *manifest.Chain
 }
 
+// since returns a branch's manifests from the common one on.
+func (f Fork) since(branch *manifest.Chain) ([]*manifest.Manifest, error) {
+	all := []*manifest.Manifest{f.Common}
+	for number := f.Common.Number + 1; number <= branch.Latest().Number; number++ {
+		m, err := branch.At(number)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, m)
+	}
+	return all, nil
+}
+
 // CheckProofs refuses to leave a branch on which alone a host is proved guilty, unless the kept one has revoked or readmitted that host.
 // Signatures cover their branch, so the proof would count for nothing afterwards.
 func (f Fork) CheckProofs(dir string, remark func(string)) error {
@@ -27,55 +40,86 @@ func (f Fork) CheckProofs(dir string, remark func(string)) error {
 	if err != nil {
 		return err
 	}
+	left, err := f.since(f.Left)
+	if err != nil {
+		return err
+	}
 	stillGuilty, err := convictions(f.Kept, dir, func(string) {})
 	for _, finding := range guilty {
-		if !slices.ContainsFunc(stillGuilty, func(still blame.Finding) bool { return still.Key == finding.Key }) && f.keepsHolder(finding) {
+		name, held := f.Left.Latest().Hosts[finding.Host].Name, keysOf(left, finding.Host)
+		held = held[:slices.Index(held, finding.Key)+1]
+		if !slices.ContainsFunc(stillGuilty, func(still blame.Finding) bool { return still.Key == finding.Key }) && f.keepsHolder(name, held...) {
 			return fmt.Errorf("%s The proof holds only on the branch that is left. First draft a manifest on the kept one with --revoke %[2]s, "+
-				"or with --readmit %[2]s and a new key, and install that too", proof.Explain(f.Left, finding), f.Left.Latest().Hosts[finding.Host].Name)
+				"or with --readmit %[2]s and a new key, and install that too", proof.Explain(f.Left, finding), name)
 		}
 	}
 	return err
 }
 
-// keepsHolder reports whether the kept branch has a culprit's machine in the mesh, under any key that it had or has rotated to.
-func (f Fork) keepsHolder(finding blame.Finding) bool {
-	kept := f.Kept.Latest()
-	host, named := kept.HostByName(f.Left.Latest().Hosts[finding.Host].Name)
-	held := []keys.Public{finding.Key}
-	if int(finding.Host) < len(f.Common.Hosts) {
-		held = append(held, f.Common.Hosts[finding.Host].Key)
+// keysOf returns the key that each of some manifests gives a host.
+func keysOf(manifests []*manifest.Manifest, host manifest.HostID) (held []keys.Public) {
+	for _, m := range manifests {
+		if int(host) < len(m.Hosts) {
+			held = append(held, m.Hosts[host].Key)
+		}
 	}
-	return named && kept.Active(host) && slices.ContainsFunc(held, func(key keys.Public) bool {
-		return kept.Trusts(host, key) || f.Kept.RotatedIn(host, key) != 0
+	return held
+}
+
+// keepsHolder reports whether the kept branch has a host in the mesh under one of some keys, or under one that it has rotated to from there.
+func (f Fork) keepsHolder(name string, held ...keys.Public) bool {
+	host, named := f.Kept.Latest().HostByName(name)
+	return named && f.Kept.Latest().Active(host) && slices.ContainsFunc(held, func(key keys.Public) bool {
+		return f.Kept.Latest().Trusts(host, key) || f.Kept.RotatedIn(host, key) != 0
 	})
 }
 
-// CheckKeys refuses to trust a key again that only the left branch has revoked or replaced, unless its holder is among the meant.
-func (f Fork) CheckKeys(meant []string) (err error) {
+// CheckKeys refuses to trust a host, an agent or an operator's key again that only the left branch has shut out, unless it is among the meant.
+func (f Fork) CheckKeys(meant []string) error {
+	history, err := f.since(f.Left)
+	if err != nil {
+		return err
+	}
 	left, kept := f.Left.Latest(), f.Kept.Latest()
 	refuse := func(whose, name string) {
 		if !slices.Contains(meant, name) {
+			meant = append(slices.Clip(meant), name)
 			err = errors.Join(err, fmt.Errorf("only the branch that is left has shut out the key of %s: first do that on the kept one, and install that manifest too; "+
 				"or add --trust-again %q", whose, name))
 		}
 	}
-	for at, host := range f.Common.Hosts {
-		if id := manifest.HostID(at); kept.Trusts(id, host.Key) && !left.Trusts(id, host.Key) {
+	for at, host := range left.Hosts {
+		id := manifest.HostID(at)
+		if slices.ContainsFunc(keysOf(history, id), func(key keys.Public) bool { return !left.Trusts(id, key) && f.comesBack(id, key) }) {
 			refuse(strconv.Quote(host.Name), host.Name)
 		}
 	}
-	for at, agent := range f.Common.Agents {
+	for at, agent := range left.Agents {
 		// One that went with its host comes back with it.
-		if !kept.Agents[at].Retired && left.Agents[at].Retired && left.Active(agent.Host) {
+		if id, named := kept.AgentByName(agent.Name); named && !kept.Agents[id].Retired && agent.Retired && left.Active(agent.Host) &&
+			(at >= len(f.Common.Agents) || !f.Common.Agents[at].Retired) {
 			refuse("agent "+strconv.Quote(agent.Name), agent.Name)
 		}
 	}
-	for at, key := range f.Common.Operators {
-		if slices.Contains(kept.Operators, key) && !slices.Contains(left.Operators, key) {
-			refuse("operator "+f.Common.OperatorAt(at), key.String())
+	for _, m := range history {
+		for at, key := range m.Operators {
+			if slices.Contains(kept.Operators, key) && !slices.Contains(left.Operators, key) {
+				refuse("operator "+m.OperatorAt(at), key.String())
+			}
 		}
 	}
 	return err
+}
+
+// comesBack reports whether the holder of a key that the left branch has put out of use has a say on the kept one.
+// A rotation shuts out the key alone. Anything else shuts out the machine, with the next key that it holds.
+func (f Fork) comesBack(host manifest.HostID, key keys.Public) bool {
+	left, kept := f.Left.Latest(), f.Kept.Latest()
+	id, named := kept.HostByName(left.Hosts[host].Name)
+	if left.Active(host) && (f.Left.RotatedIn(host, key) != 0 || (named && kept.Hosts[id].Key == left.Hosts[host].Key)) {
+		return named && kept.Trusts(id, key)
+	}
+	return f.keepsHolder(left.Hosts[host].Name, key)
 }
 
 // duty is a host's part in keeping an agent's messages, or the pruned rounds if there is no agent.
@@ -91,14 +135,18 @@ func (f Fork) CheckDuties() error {
 	if err != nil {
 		return err
 	}
+	m := f.Kept.Latest()
 	var lacks []string
 	for d := range left {
-		switch host, named := f.Kept.Latest().HostByName(d.host); {
-		case !named || !f.Kept.Latest().Active(host):
+		host, hostNamed := m.HostByName(d.host)
+		_, agentNamed := m.AgentByName(d.agent)
+		switch {
+		case hostNamed && m.Hosts[host].Revoked:
 		case d.agent == "" && kept[d] == 0:
-			lacks = append(lacks, fmt.Sprintf("name %q an archiver", d.host))
-		case d.agent != "" && kept[d] < left[d]: // Receivers order an agent's messages by the numbers of its moves.
-			lacks = append(lacks, fmt.Sprintf("move %q to %q, in manifest %d or a later one", d.agent, d.host, left[d]))
+			lacks = append(lacks, fmt.Sprintf("name %q an archiver, or revoke it", d.host))
+		// Receivers order an agent's messages by the numbers of its moves. Those of an unknown agent or host are dropped, with the operator's consent.
+		case agentNamed && hostNamed && kept[d] < left[d]:
+			lacks = append(lacks, fmt.Sprintf("move %q to %q, in manifest %d or a later one", d.agent, d.host, max(left[d], f.Common.Number+1)))
 		}
 	}
 	if slices.Sort(lacks); len(lacks) > 0 {
@@ -108,25 +156,24 @@ func (f Fork) CheckDuties() error {
 	return nil
 }
 
-// duties returns those that a branch has given since the fork, each with the last manifest that did.
+// duties returns those that a branch has given since the fork, each with the last manifest that did. An agent's first place counts from manifest 1.
 func (f Fork) duties(branch *manifest.Chain) (map[duty]uint64, error) {
+	all, err := f.since(branch)
 	given := map[duty]uint64{}
-	for last := f.Common; last.Number < branch.Latest().Number; {
-		m, err := branch.At(last.Number + 1)
-		if err != nil {
-			return nil, err
-		}
+	for i := 1; i < len(all); i++ {
+		last, m := all[i-1], all[i]
 		for _, host := range m.Archivers {
 			if !slices.Contains(last.Archivers, host) {
 				given[duty{host: m.Hosts[host].Name}] = m.Number
 			}
 		}
-		for id, was := range last.Agents {
-			if now := m.Agents[id]; now.Host != was.Host {
-				given[duty{m.Hosts[now.Host].Name, now.Name}] = m.Number
+		for id, agent := range m.Agents {
+			if d := (duty{m.Hosts[agent.Host].Name, agent.Name}); id >= len(last.Agents) {
+				given[d] = 1
+			} else if agent.Host != last.Agents[id].Host {
+				given[d] = m.Number
 			}
 		}
-		last = m
 	}
-	return given, nil
+	return given, err
 }

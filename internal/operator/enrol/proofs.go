@@ -65,7 +65,7 @@ func convictions(chain *manifest.Chain, dir string, remark func(string)) (guilty
 
 func rotatesAny(last *manifest.Manifest, later *manifest.Body) bool {
 	for id, host := range last.Hosts {
-		if later.RotatesOut(last, manifest.HostID(id), host.Key) {
+		if later.RotatesOut(last, manifest.HostID(id), host.Key) || later.Reinstates(last, manifest.HostID(id), host.Key) {
 			return true
 		}
 	}

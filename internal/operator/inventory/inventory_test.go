@@ -37,6 +37,7 @@ func TestABadInventoryIsRefusedWithItsLineAndCause(t *testing.T) {
 		"b,2,north,voter,2":                      `line 3: period "2" is not a time with a unit`,
 		"b,2,north,voter,3s":                     `line 3: period "3s" differs`,
 		"b,2,north,voter,\"\nc,3,north,voter,\"": "line 3: a lone quotation mark",
+		"b,2,north,\" too\nc,3,\"":               "line 3: a lone quotation mark",
 		"b,2,south":                              `"south" has 1 voters and 0 proposers`,
 		"b":                                      "line 3: a row needs an agent and its host",
 	} {

@@ -130,11 +130,10 @@ func (t Table) each(repeats bool, visit func(Row) error) error {
 	}
 }
 
-// joinsRows reports whether a cell is all that lies between two ditto marks, which CSV reads as quotes.
+// joinsRows reports whether a cell is all that lies between two ditto marks, which CSV reads as quotes. It then ends where a cell of a later row begins.
 func (t Table) joinsRows(cell string) bool {
-	cell, edges := strings.Trim(cell, " "), string(t.separator)+"\n"
-	return strings.Contains(cell, "\n") && strings.ContainsRune(cell, t.separator) && strings.ContainsAny(cell[:1], edges) && strings.ContainsAny(cell[len(cell)-1:], edges) &&
-		strings.Count(cell, string(t.separator)) >= len(t.Headings)-1
+	cell, separator := strings.Trim(cell, " "), string(t.separator)
+	return strings.Contains(cell, "\n") && (strings.HasSuffix(cell, separator) || (strings.HasPrefix(cell, separator) && strings.HasSuffix(cell, "\n")))
 }
 
 func newReader(text string, separator rune) *csv.Reader {

@@ -12,6 +12,12 @@
     fail_msg: "{{ qmesh_office_path }}/manifests is empty: draft, sign and install a manifest there first"
     quiet: true
 
+- name: Leave a host stopped that has missed a forced handover or its revocation, unless it gets all manifests
+  ansible.builtin.assert:
+    that: qmesh_running or qmesh_missed.stdout | default('') | length == 0 or qmesh_manifests == qmesh_signed
+    fail_msg: "{{ inventory_hostname }} stays stopped until the running hosts have taken all manifests: {{ qmesh_missed.stdout | default('') }}"
+    quiet: true
+
 # Only the host can tell whether what it holds under a number is the office's, so it is always given the newest.
 - name: Give the host the manifests that it lacks
   vars:

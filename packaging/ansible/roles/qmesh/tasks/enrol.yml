@@ -21,7 +21,7 @@
 - name: Bring the host's proofs to the office, so that no draft rotates a convicted key
   ansible.builtin.fetch:
     src: "{{ qmesh_dir }}/proofs/held.json"
-    dest: "{{ qmesh_office_path }}/proofs/{{ inventory_hostname }}.json"
+    dest: "{{ qmesh_office_path }}/proofs/{{ inventory_hostname }}.held.json"
     flat: true
     fail_on_missing: false
     validate_checksum: false # The host may replace the file meanwhile.
