@@ -231,6 +231,18 @@ func TestClockThatIsAheadForAMomentLosesNoOrder(t *testing.T) {
 	})
 }
 
+func TestClockThatIsAheadForAMomentEndsNoWatch(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.order("breaker", "open")
+		b.want(time.Minute, "a=1", "")
+		b.set("a", 0)
+		b.setClocks(2*watchFor, 0)
+		time.Sleep(5 * second)
+		b.setClocks(0, 0)
+		b.want(5*second, "", mismatched)
+	})
+}
+
 func TestSlowClockObeysNoOrderThatOneDatedAheadHasOvertaken(t *testing.T) {
 	onBench(t, breakerTables, func(b *bench) {
 		b.setClocks(-15*second, -15*second)

@@ -124,8 +124,9 @@ type progress struct {
 	Doubted bool `json:"doubted,omitempty"`
 	// Overruled is set if it is barred by the other orders.
 	Overruled bool `json:"overruled,omitempty"`
-	// Released is set once the output is no longer watched.
+	// Released is set once the output is no longer watched, and Aged if that is only because the order is old by the wall clock.
 	Released bool `json:"released,omitempty"`
+	Aged     bool `json:"aged,omitempty"`
 
 	// since is when this process began on the order, and tried when its last write ended.
 	since, tried time.Time

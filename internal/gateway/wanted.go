@@ -92,11 +92,12 @@ func (g *Gateway) follow(o *output) *wanted {
 	// Once an event is over, people are free to undo by hand what it did.
 	byHand := slices.ContainsFunc(claims, func(c *claim) bool { return !automatic(c.ID) })
 	old := g.clock.Own().Sub(c.Expires) > watchFor
-	over := old || (g.planOf(o.subject).newest.Cleared && !byHand && w.Stage == taken)
-	if g.left(c.order); c.Over && over && (c.row.question.restoring() || c.row.question.asked() == "") {
-		w.Released = true
+	ended := g.planOf(o.subject).newest.Cleared && !byHand && w.Stage == taken
+	w.Released = w.Released && (old || !w.Aged) // If only a clock that ran ahead made it old, its alarm comes back.
+	if g.left(c.order); !w.Released && c.Over && (old || ended) && (c.row.question.restoring() || c.row.question.asked() == "") {
+		w.Released, w.Aged = true, !ended
 	}
-	if (w.Released && old) || ((w.Released || c.mayBeUndone) && w.Stage == taken) { // If only a clock that ran ahead made it old, its alarm comes back.
+	if (w.Released && old) || ((w.Released || c.mayBeUndone) && w.Stage == taken) {
 		return nil
 	}
 	o.wanted = w
