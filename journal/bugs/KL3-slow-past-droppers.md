@@ -13,7 +13,7 @@ Found by running the mailbox's test of rings with four seeds, where CI uses two.
 **How it showed.** `messages-past-droppers` passed at f74d572, and later lost one owed message. It is an ordinary scenario again.
 
 **Cause.** A host woke from a pause of 8 s, and took the answers in its sockets for round trips of that length. Its next packet was lost, and it waited over 9 s to send it again.
-A pause of a relay or of the far end did the same. Our first guess was the long detours that the host then tries, but those came from the same round trips, and carried no message.
+A pause of a relay or of the far end did the same. Our first guess was the long detours that the host then tries, but the late message took none of them.
 
 **Fix.** A host whose timer is over 0.5 s late takes no round trip from the packets that were under way. Of the answers to an outage's tries, the quickest counts. And the average is never far above twice the last round trip.
 
