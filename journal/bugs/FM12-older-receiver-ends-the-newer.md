@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The word that it was replaced waited behind a full socket, and the host hung up after 10 s. The library took that for a restart, and attached as a new receiver. A real restart of the host did the same.
 
-**Fix.** A receiver gets a ticket, and shows it when it connects again. The host ends one whose ticket is below the newest. Tickets follow the clock, so they rise across the host's restarts.
+**Fix.** A receiver gets a ticket, and shows it when it connects again. The host ends one whose ticket is below the newest. Tickets rise across the host's restarts ([QE7](QE7-tickets-followed-the-clock.md)).
 
 **Test.** `TestOlderReceiverThatConnectsAgainDoesNotEndTheNewer`.
 

@@ -36,6 +36,8 @@ const (
 	maxSegments = 1 << 16
 	// indexed is how many of the latest blocks can be found by height. Audits ask for them within seconds.
 	indexed = 4096
+	// While the disk fails or is short of room, up to keptBatches of the latest, and about keptBytes, stay in memory for them.
+	keptBatches, keptBytes = 32, 4 << 20
 	// readWait is how long such a block is waited for.
 	readWait = time.Second
 )
@@ -52,8 +54,9 @@ type Ring struct {
 	hungReads atomic.Int32
 
 	mu       sync.Mutex
-	waiting  batch // Append adds to it.
-	writing  batch // The writer has it.
+	waiting  batch   // Append adds to it.
+	writing  batch   // The writer has it.
+	kept     []batch // The disk may lack them. Only the writer changes it.
 	spare    []byte
 	index    []place // By height.
 	timer    *time.Timer
@@ -116,7 +119,7 @@ func (r *Ring) Record(height uint64) []byte {
 	r.mu.Lock()
 	p := r.index[height%indexed]
 	var entry []byte
-	for _, b := range []batch{r.waiting, r.writing} {
+	for _, b := range append([]batch{r.waiting, r.writing}, r.kept...) {
 		if start := p.at - b.at; p.at >= b.at && start < block.LogPosition(len(b.data)) {
 			entry = bytes.Clone(b.data[start:][:p.size])
 		}
@@ -200,7 +203,13 @@ func (r *Ring) Flush() {
 	r.writing, r.waiting = b, batch{next, r.spare[:0]}
 	r.mu.Unlock()
 
-	err := r.write(b, room)
+	var err error
+	if r.failing && b.at.Offset() > 0 { // The batch before it is missing, and a hole in a segment would read as damage.
+		err = r.write(r.kept[len(r.kept)-1], room)
+	}
+	if err == nil {
+		err = r.write(b, room)
+	}
 	if next.Offset() == 0 {
 		err = errors.Join(err, r.endSegment())
 	}
@@ -210,8 +219,22 @@ func (r *Ring) Flush() {
 	r.failing = err != nil
 
 	r.mu.Lock()
-	r.writing, r.spare = batch{}, b.data
+	r.writing, r.spare = batch{}, nil
+	if r.failing || room < r.budget {
+		r.keep(b)
+	} else {
+		r.kept, r.spare = r.kept[min(1, len(r.kept)):], b.data
+	}
 	r.mu.Unlock()
+}
+
+func (r *Ring) keep(b batch) {
+	r.kept = append(r.kept, b)
+	from, size := len(r.kept)-1, len(b.data)
+	for ; from > 0 && len(r.kept)-from < keptBatches && size < keptBytes; from-- {
+		size += len(r.kept[from-1].data)
+	}
+	r.kept = slices.Delete(r.kept, 0, from)
 }
 
 // room returns how much the log may take now: its budget, unless the disk has less to spare.

@@ -28,6 +28,7 @@ type writer struct {
 	dir     hostlog.Dir
 	builder *block.Builder
 	last    []byte
+	height  uint64
 }
 
 func newWriter(t *testing.T, fs disk.FS, budget int64) *writer {
@@ -54,7 +55,7 @@ func (w *writer) build(blocks int) {
 		packet := block.NewPacket(core.Path{0, 1}, core.PortMail, core.ClassMessage, uint32(i), nil)
 		built := w.builder.Build(&block.Draft{Slices: []block.Slice{{To: 1, Packets: []block.Packet{packet}}}})
 		w.Append(built.Header.Height, sim.Epoch, built.Record)
-		w.last = slices.Clone(built.Record)
+		w.last, w.height = slices.Clone(built.Record), built.Header.Height
 	}
 }
 
@@ -183,6 +184,37 @@ func TestLogGoesOnByItselfAfterAFullDisk(t *testing.T) {
 	}
 	if r := w.replay(1 << 10); r.Blocks != 100 || r.Missing != 100 || r.Damaged > 0 || r.Proof != nil || len(w.files()) > 3 {
 		t.Errorf("%+v in %d files", r, len(w.files()))
+	}
+}
+
+func TestLatestBlocksCanBeAuditedWhileTheDiskTakesNone(t *testing.T) {
+	fs := fillable{full: new(atomic.Bool)}
+	fs.full.Store(true)
+	w := newWriter(t, fs, 1<<20)
+	var records [][]byte
+	for range 100 {
+		w.build(1)
+		w.Flush()
+		records = append(records, w.last)
+	}
+	if !slices.Equal(w.Record(w.height-20), records[79]) {
+		t.Error("a recent block is gone")
+	}
+	if w.Record(w.height-90) != nil {
+		t.Error("the blocks in memory have no bound")
+	}
+}
+
+func TestWriteThatFailsOnceLeavesNoHole(t *testing.T) {
+	fs := fillable{full: new(atomic.Bool)}
+	w := newWriter(t, fs, 1<<20)
+	for i := range 5 {
+		fs.full.Store(i == 2)
+		w.build(10)
+		w.Flush()
+	}
+	if r := w.replay(1 << 10); r.Blocks != 50 || r.Damaged > 0 {
+		t.Errorf("%+v", r)
 	}
 }
 

@@ -21,6 +21,9 @@ const (
 	maxUpdate = 128 << 10
 )
 
+// ticketBits is the part of a ticket that counts an agent's receivers within one incarnation.
+const ticketBits = 18
+
 // window is how far one sender's messages are ahead of the reader's confirms.
 type window struct {
 	bytes, messages int
@@ -70,14 +73,15 @@ func (p *Port) Resume(ticket uint64) {
 	if p.closed || b.reader == p {
 		return
 	}
-	if ticket == 0 { // The clock puts it above those of earlier starts.
-		ticket = max(b.ticket+1, uint64(max(p.m.env.Wall().UnixMilli(), 0)))
+	shown := ticket != 0
+	if !shown { // The incarnation puts it above those of earlier starts, whatever the clock says.
+		ticket = max(b.ticket+uint64(bit(b.ticketShown, 1)), min(p.m.env.Incarnation.Number, incarnationMask)<<ticketBits)
 	}
 	if ticket = min(ticket, MaxSequence); ticket < b.ticket {
 		p.end(ErrReplaced)
 		return
 	}
-	b.ticket = ticket
+	b.ticket, b.ticketShown = ticket, shown
 	if b.reader != nil {
 		b.reader.end(ErrReplaced)
 	}
@@ -101,6 +105,7 @@ func (p *Port) Ticket() uint64 {
 	if p.box == nil {
 		return 0
 	}
+	p.box.ticketShown = true
 	return p.box.ticket
 }
 

@@ -27,8 +27,9 @@ type box struct {
 	listed int
 	forget []*inStream
 	reader *Port
-	// ticket is that of its newest receiver.
-	ticket uint64
+	// ticket is that of its newest receiver. One that nobody has been shown serves again, so that plain calls use none up.
+	ticket      uint64
+	ticketShown bool
 	// confirmedAt is when the agent last confirmed a message.
 	confirmedAt time.Duration
 }

@@ -1,0 +1,50 @@
+package mailbox_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+)
+
+func TestOlderReceiverDoesNotEndTheNewerWhateverTheClocksOfTheirStarts(t *testing.T) {
+	for _, clocks := range [][2]time.Duration{{0, 0}, {0, to1970}, {time.Hour, 0}} {
+		mesh := newCrowd()
+		c := mesh.Host("c")
+		attach := func(ticket uint64, shown *uint64) *error {
+			ended := new(error)
+			c.Do(func(n *node.Node) {
+				port := n.Mailbox.Attach(here, func(mailbox.Update) bool { return true }, func(err error) { *ended = err })
+				if port.Resume(ticket); shown != nil {
+					*shown = port.Ticket()
+				}
+			})
+			return ended
+		}
+		var old, ticket uint64
+		c.ClockError = clocks[0]
+		restart(c, nil)
+		mesh.Run(time.Minute)
+		for range 300_000 { // As plain calls do.
+			attach(0, nil)
+		}
+		attach(0, &old)
+		c.ClockError = clocks[1]
+		restart(c, nil)
+		mesh.Run(time.Second)
+		newer := attach(0, &ticket)
+		older := attach(old, nil)
+		mesh.Run(time.Second)
+		if *newer != nil || !errors.Is(*older, mailbox.ErrReplaced) {
+			t.Errorf("under clocks %v the older ended with %v, and the newer with %v", clocks, *older, *newer)
+		}
+		attach(0, nil)
+		overtaken := attach(ticket, nil)
+		mesh.Run(time.Second)
+		if !errors.Is(*overtaken, mailbox.ErrReplaced) {
+			t.Errorf("under clocks %v a receiver that a plain call had ended came back with %v", clocks, *overtaken)
+		}
+	}
+}
