@@ -8,6 +8,9 @@ Found by running the mailbox's test of rings with four seeds, where CI uses two.
 
 **Tried.** Seven copies of each try, where it sends three, on ten seeds. With three, the slowest message of a seed took from 1.5 to 4.7 s, so none failed in that build. With seven, nine seeds took up to 3.7 s and one took 9.3 s. It was not kept.
 
+In seed 3 only searches get through, and the mesh's budget gave the flow none for 5 s. We narrowed the random factor of that wait from between 0 and 2 to between 0.75 and 1.25.
+Over ten seeds the slowest message then took 3.9 s, from 5.1. That is one seed's gain, and sets no bound. The same factor spreads the first searches of 800 hosts, which we did not measure, so it was not kept.
+
 ## After a pause
 
 **How it showed.** `messages-past-droppers` passed at f74d572, and later lost one owed message. It is an ordinary scenario again.
