@@ -431,3 +431,34 @@ func TestOutsiderNamesTheLastRoundOfARetiredAuthorityThatLostItsQuorum(t *testin
 		return err == nil && result.GetSlot() == last.GetSlot()
 	})
 }
+
+func TestVoterThatMissedTheLastRoundOfARetiredAuthorityNamesNoOther(t *testing.T) {
+	t.Parallel()
+	s := startFourVoters(t, 3*time.Second)
+	first := s.save("monday")
+	hosttest.Eventually(t, "d to hold the first round", func() bool {
+		result, _ := s.Agent("d").Result(hosttest.Context(t), "main", 0)
+		return result.GetSlot() == first.GetSlot()
+	})
+	s.Stop("d")
+	last := s.save("tuesday")
+	for _, host := range []string{"a", "b", "c"} {
+		s.Stop(host)
+	}
+	retirement := s.signNext(t, time.Now(), func(b *manifest.Body) {
+		b.Authorities[0].Retired = true
+		b.Drop(0, 1)
+	})
+	for _, host := range []string{"c", "d"} {
+		s.qmesh(t, host, "manifest", "install", retirement).Want(0)
+	}
+	s.Start("d")
+	if result, err := s.Agent("d").Result(hosttest.Context(t), "main", 0); err == nil {
+		t.Fatalf("it names slot %d, though c has not answered", result.GetSlot())
+	}
+	s.Start("c")
+	hosttest.Eventually(t, "d to name the last round", func() bool {
+		result, err := s.Agent("d").Result(hosttest.Context(t), "main", 0)
+		return err == nil && result.GetSlot() == last.GetSlot()
+	})
+}

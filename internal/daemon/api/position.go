@@ -179,7 +179,7 @@ func (f *feed) oldestRunning(id manifest.AuthorityID, ago time.Duration) uint64 
 // rewind mends a place that was made, or moved on, under a clock that was ahead.
 func (f *feed) rewind(p *place) {
 	m, now := f.node.Env.Manifest(), f.node.Env.Wall()
-	if now.Before(m.Issued.Add(-clockSlack)) { // It is this clock that is wrong.
+	if now.Before(m.Issued.Add(-clockSlack)) || f.node.Env.ClockMayBeBehind() { // It is this clock that is wrong.
 		return
 	}
 	a := &m.Authorities[p.authority]

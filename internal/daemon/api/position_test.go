@@ -212,6 +212,25 @@ func TestCursorThatBeganOnAFastHostMissesNoRound(t *testing.T) {
 	}
 }
 
+func TestSlowClockWindsNoCursorBack(t *testing.T) {
+	for _, host := range []string{"b", "e"} {
+		r := newRoamer(t, nil)
+		r.Run(5 * time.Minute)
+		r.save(0, "before")
+		r.want(host)
+		r.save(0, "after")
+		r.Host(host).ClockError = -2 * time.Minute
+		for range 4 {
+			if err := r.poll(host); err != nil {
+				t.Fatal(err)
+			}
+			r.Run(time.Second / 2)
+		}
+		r.Host(host).ClockError = 0
+		r.want(host, "after")
+	}
+}
+
 func TestCursorGivesNoticesOnceUnderALongPeriod(t *testing.T) {
 	r := newRoamer(t, func(a *manifest.Authority) { a.Period, a.Deadline = 5*time.Minute, 4*time.Second })
 	r.who, r.interest.Motions = caller{role: agentRole}, true

@@ -63,7 +63,7 @@ func readRound[T any](ctx context.Context, s *Server, authority string, slot uin
 			}
 		}
 		switch last, used := s.watch.Ledger(id).Last(); {
-		case slot != 0 || n.Rounds.Serves(id):
+		case slot != 0:
 			read(slot)
 		case n.Rounds.Log(id).EndsElsewhere():
 			n.Rounds.LastRound(id, func(slot uint64, known bool) {
@@ -71,9 +71,9 @@ func readRound[T any](ctx context.Context, s *Server, authority string, slot uin
 					read(slot)
 					return
 				}
-				done(none, refuse(connect.CodeAborted, "%q is retired, and not all who may hold its last round have answered: ask one of its last voters, or an archiver", authority))
+				done(none, refuse(connect.CodeAborted, "%q is retired, and not all who may hold its last round have answered: bring up its last voters and openers and the archivers, or revoke those that are lost", authority))
 			})
-		case used:
+		case used && !n.Rounds.Serves(id):
 			read(last.Slot)
 		default:
 			read(0)
@@ -97,7 +97,7 @@ func heldResult(n *node.Node, r *qmeshv1.GetResultRequest) *qmeshv1.Result {
 		if result, _ := n.Rounds.Log(id).Held(r.GetSlot()); result.Record != nil {
 			return readMessage(n, &result, true)
 		}
-	} else if latest := n.Rounds.Latest(id, 1); len(latest) > 0 && n.Rounds.Serves(id) {
+	} else if latest := n.Rounds.Latest(id, 1); len(latest) > 0 && n.Rounds.Serves(id) && !n.Rounds.Log(id).EndsElsewhere() {
 		return readMessage(n, &latest[0], true)
 	}
 	return nil

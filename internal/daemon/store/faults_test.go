@@ -234,6 +234,26 @@ func TestNothingIsSetAsideHoweverLongTheWholeDiskFailsItsReads(t *testing.T) {
 	}
 }
 
+// fullDrive has no room for a probe.
+type fullDrive struct{ *drive }
+
+func (d fullDrive) Open(path string) (disk.File, error) {
+	if strings.HasPrefix(filepath.Base(path), ".probe-") {
+		return nil, syscall.ENOSPC
+	}
+	return d.drive.Open(path)
+}
+
+func TestAStoreOnAFullDiskOpensOnceItsReadsWorkAgain(t *testing.T) {
+	b := newBench(t)
+	b.logThreeRows()
+	var mended atomic.Bool
+	b.onDrive(fullDrive{&drive{bad: func(os.FileInfo, int64, int64) bool { return !mended.Load() }}}, func() { mended.Store(true) })
+	if !slices.Equal(b.rows("t", ""), threeRows) || len(b.setAside()) > 0 {
+		t.Errorf("%v are left, and %v set aside", b.rows("t", ""), b.setAside())
+	}
+}
+
 func TestAHostOnAHungDiskStartsWithoutItsStoreAndGetsItLater(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)

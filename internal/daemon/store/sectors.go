@@ -50,12 +50,12 @@ func (s *suspect) reread(options Options) error {
 	return nil
 }
 
-// examine reports whether the disk works. If it does, and the part still cannot be read, its file is at last replaced.
+// examine reports whether the disk may work. If it does, and the part still cannot be read, its file is at last replaced.
+// A full disk shows nothing about a sector, but a store can be opened on it.
 func (s *suspect) examine(options Options) (works bool) {
-	works = probe(options) == nil
-	if !works || s.readError == nil {
+	if err := probe(options); err != nil || s.readError == nil {
 		s.failures = 0
-		return works
+		return err == nil || errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)
 	}
 	data, bad, _ := readSectors(options.FS, s.path, s.at, s.length)
 	if s.failures++; bad == 0 || probe(options) != nil {

@@ -66,6 +66,15 @@ func (e *Env) ClockIsBacked() bool {
 	return slices.Contains(leads[slices.Index(leads, 0)+1:], 0)
 }
 
+// ClockMayBeBehind reports whether most neighbours' clocks are ahead of this host's, or none has yet shown that it is not behind.
+func (e *Env) ClockMayBeBehind() bool {
+	now := e.DateIn(0)
+	if !now.Heard {
+		return len(e.Manifest().Neighbours(e.Self)) > 0
+	}
+	return now.Near > 0 || (now.Far > 0 && !e.ClockIsBacked())
+}
+
 // DateIn returns the moment after so long.
 func (e *Env) DateIn(d time.Duration) Date {
 	leads := e.leads()

@@ -9,9 +9,8 @@ import (
 )
 
 // EndsElsewhere reports whether only other hosts can tell which round was an authority's last: it is retired, and has no quorum left to vouch for later slots.
-func (l *Log) EndsElsewhere() bool {
-	return l.spec().Retired && l.Stranded(l.present()) && !l.holdsAll()
-}
+// Even a voter that has caught up may have been cut off during the last round.
+func (l *Log) EndsElsewhere() bool { return l.spec().Retired && l.Stranded(l.present()) }
 
 // LastRound asks all that keep an authority's history for the newest slot with a round, which is 0 if none has any.
 // It calls done once, later, with false unless each has answered.
