@@ -418,6 +418,7 @@ func TestOutsiderNamesTheLastRoundOfARetiredAuthorityThatLostItsQuorum(t *testin
 	drafted := time.Now()
 	time.Sleep(2 * time.Second) // A manifest's date is in whole seconds.
 	last := s.save("tuesday")
+	s.Stop("c") // It would halt on hearing that it is revoked.
 	s.publish(t, drafted, func(b *manifest.Body) {
 		b.Authorities[0].Retired = true
 		b.Drop(2)

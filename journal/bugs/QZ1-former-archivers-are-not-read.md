@@ -1,4 +1,4 @@
-# QH1: a pruned tally read `archived` until new archivers had copied it
+# QZ1: a pruned tally read `archived` until new archivers had copied it
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# QH2: an only voter of a later term never voted again after it lost its disk
+# QZ2: an only voter of a later term never voted again after it lost its disk
 
 State: fixed
 
