@@ -26,6 +26,7 @@ const staleAfter = 3 * time.Second
 // A full frame should hold a link for about frameTime, since a vote may have to wait behind it.
 const (
 	frameTime   = 10 * time.Millisecond
+	longStall   = 3 * frameTime / 2
 	minBudget   = 4 << 10
 	startBudget = 16 << 10
 	maxBudget   = 32 << 10
@@ -33,6 +34,13 @@ const (
 	maxRiders = 256
 	// maxBacklog is how much may be on its way out when another frame is written.
 	maxBacklog = 2 << 10
+)
+
+// Bursts that never fill a frame leave its budget large. So a link counts as slow for slowFor after a long stall of any large frame.
+// Its frames then end after maxLowly bytes of the classes with the least share. Messages keep the budget, since small frames would waste the link.
+const (
+	slowFor  = 10 * time.Second
+	maxLowly = 1 << 10
 )
 
 // A host that only listens builds a block once its receipts are this old, or this large.
@@ -121,7 +129,10 @@ func (r *Relay) flush() {
 			r.awaitDrain(l, 0)
 			continue
 		}
-		urgent = urgent || reason <= withBundles
+		if l.large && r.env.Links.Stall(l.peer) > longStall && r.env.Overload() == 0 {
+			l.slowUntil = now + slowFor
+		}
+		urgent, l.large = urgent || reason <= withBundles, false
 		l.prompt = r.hurried || l.queue.pressing()
 		l.full = r.fill(l, now)
 		l.eager = l.queue.bytes > 0 && (l.eager || l.full)
@@ -145,12 +156,16 @@ func (l *link) needless(it *item, now time.Duration) bool {
 
 // fill adds a link's next frame to the draft, and reports whether it was too small for all that waits.
 func (r *Relay) fill(l *link, now time.Duration) (full bool) {
-	urgent, braked := l.queue.count[atOnce] > 0, now < l.brake.freeAt()
+	urgent, braked, slow := l.queue.count[atOnce] > 0, now < l.brake.freeAt(), now < l.slowUntil
 	// On a slow link, whatever rides with a reply delays it at each hop.
-	noRiders := braked || l.budget < startBudget && l.queue.pressing()
-	for size := 0; l.queue.bytes > 0; {
+	noRiders := braked || (slow || l.budget < startBudget) && l.queue.pressing()
+	for size, lowly := 0, 0; l.queue.bytes > 0; {
 		full = size >= l.budget || len(r.picked) > block.MaxPackets-block.MaxGroup
 		if full || (urgent && l.queue.count[atOnce] == 0 && (braked || size >= maxRiders)) {
+			break
+		}
+		if slow && lowly >= maxLowly && !l.queue.pressing() {
+			l.eager = true
 			break
 		}
 		if size > 0 && noRiders && !l.queue.pressing() {
@@ -169,6 +184,9 @@ func (r *Relay) fill(l *link, now time.Duration) (full bool) {
 		}
 		for _, it := range r.picked[start:] {
 			size += len(it.Raw) + len(it.Trail) + len(it.Source) + 8
+			if it.haste >= withBulk && it.Entry.Class() != core.ClassMessage {
+				lowly += len(it.Raw)
+			}
 		}
 		if group := r.picked[start].Group; group != nil && !r.included[group] {
 			r.included[group] = true
@@ -221,6 +239,7 @@ func (r *Relay) build(now time.Duration) {
 		r.stats.BytesSent += uint64(len(frame))
 		if l := r.link(r.draft.Slices[i].To); l != nil {
 			l.brake.wrote(now, len(frame))
+			l.large = len(frame) > minBudget
 			// A lone packet is likely to be a question or its answer, and to have no company coming.
 			r.env.Links.Write(l.peer, frame, !l.prompt && !l.full && len(l.packets) != 1)
 		}
@@ -272,7 +291,7 @@ func (r *Relay) linkDrained(peer core.HostID) {
 		l.budget = minBudget
 	case took < frameTime/2:
 		l.budget = min(maxBudget, l.budget*5/4)
-	case took > 3*frameTime/2:
+	case took > longStall:
 		l.budget = max(minBudget, l.budget/2)
 	}
 }

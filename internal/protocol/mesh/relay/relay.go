@@ -125,6 +125,9 @@ type link struct {
 	crossed recent
 	// budget is the size of a full frame, which follows the link's speed.
 	budget int
+	// large says that the last frame was large enough to show a slow link. One has done so, until slowUntil.
+	large     bool
+	slowUntil time.Duration
 	// blocked says that a LinkDrained is due. filledAt is when a full frame caused that, or 0.
 	blocked  bool
 	filledAt time.Duration

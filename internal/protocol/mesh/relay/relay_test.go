@@ -178,6 +178,31 @@ func TestShutOutIncarnationIsHeardOnlyOnPresence(t *testing.T) {
 }
 
 // A full frame holds this link for 18 ms. On average a reply must wait for half of one, and for no other packet.
+// Each burst holds the link for 50 ms, and is less than a full frame.
+func TestRepliesWaitForNoBurstThatNeverFillsAFrame(t *testing.T) {
+	for port, class := range map[core.Port]core.Class{core.PortGather: core.ClassAudit, core.PortBundles: core.ClassMessage} {
+		m := newMesh(t, "a-b")
+		m.Link(m.id("a"), m.id("b")).BytesPerSecond = 250_000
+		var sentAt, took time.Duration
+		m.Host("b").Node.Env.Ports[port] = func(core.Packet) { took = m.Now() - sentAt }
+		for range 3 {
+			for range 25 {
+				m.send("a b", class, strings.Repeat("x", 480))
+			}
+			// The audits have begun to leave, where the messages still wait for a frame to ride in.
+			for class == core.ClassAudit && m.relay("a").Queued(m.id("b")) > 14<<10 {
+				m.Run(time.Millisecond)
+			}
+			sentAt, took = m.Now(), 0
+			m.Host("a").Do(func(n *node.Node) { n.Relay.Send(m.path("a b"), port, core.ClassRound, []byte("yes")) })
+			m.Run(time.Second)
+		}
+		if took == 0 || took > 25*time.Millisecond {
+			t.Errorf("on port %d, the last reply took %v", port, took)
+		}
+	}
+}
+
 func TestRepliesOvertakeAllThatWaitsForASlowLink(t *testing.T) {
 	for _, port := range []core.Port{core.PortGather, core.PortBundles} {
 		m := newMesh(t, "a-b")
