@@ -38,6 +38,8 @@ type Call struct {
 	stopped bool
 	// cutoff is the age from which every missing voter floods its reply.
 	cutoff time.Duration
+	// listedAt is the age at the first list, or 0.
+	listedAt time.Duration
 
 	arrivals
 }
@@ -103,7 +105,7 @@ func (c *Call) chooseWays() {
 	if s.tree != nil && s.tree.Manifest == c.g.env.Manifest() && (last == nil || !s.flooding) {
 		c.tree = s.tree
 	}
-	if s.flooding {
+	if s.flooding || s.braced && len(c.voters) > 0 {
 		m.FloodAll, m.Flood = true, nil
 	}
 }

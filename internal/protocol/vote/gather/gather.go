@@ -3,6 +3,7 @@
 //
 // A reply has two ways: a tree, and a flood. Once the tree has gone quiet the caller lists the missing, who
 // flood their replies. If only floods brought a quorum, later calls order floods at once, until it does again.
+// So do calls that have no time left for a timeout.
 // An overloaded caller waits longer, so that lateness and floods cannot feed each other. docs/replies.md has the rules and their costs.
 package gather
 
@@ -119,6 +120,8 @@ type Series struct {
 	calls int
 	// flooding says that all voters flood their replies. It never ends within a series, which so pays for one timeout.
 	flooding bool
+	// braced says that replies take floods as well as the tree, since no time is left for a timeout.
+	braced bool
 }
 
 // NewSeries begins a series of calls about an authority. The deadline is on Loop.Now's clock.

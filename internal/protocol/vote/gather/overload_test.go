@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 )
 
@@ -44,6 +45,26 @@ func TestOverloadedCloserTriesRoutesFirstAndStillGetsPastDroppers(t *testing.T) 
 		ordered := floodsInAdvance(d.Host("r").Node.Env)
 		if took := d.call(d.series("r"), gather.Request{}); took > period/3+overload || (*ordered > 0) != (overload == 0) {
 			t.Errorf("with an overload of %v, %d calls ordered floods, and the reply took %v", overload, *ordered, took)
+		}
+	}
+}
+
+func TestCallerFloodsInAdvanceOnlyIfNoTimeoutFitsAndItIsNotOverloaded(t *testing.T) {
+	for _, c := range []struct {
+		needed, overload time.Duration
+		floods           int
+	}{{period, 0, 1}, {period / 2, 0, 0}, {period, period / 4, 0}} {
+		d := newDetour(t)
+		d.round()
+		d.Host("a").Overload = c.overload
+		ordered, series := floodsInAdvance(d.Host("a").Node.Env), d.series("a")
+		var first *gather.Call
+		d.Host("a").Do(func(*node.Node) { first = series.Call(gather.Request{Voters: d.IDs("q")}) })
+		d.Run(period / 20)
+		first.Brace(c.needed)
+		d.call(series, gather.Request{})
+		if *ordered != c.floods {
+			t.Errorf("%+v: %d calls ordered floods", c, *ordered)
 		}
 	}
 }

@@ -96,6 +96,7 @@ func (c *Call) list() {
 		return
 	}
 	m.Attempt++
+	c.listedAt = cmp.Or(c.listedAt, age)
 	// The answers to a list that is a round trip before the cutoff could not prevent the next.
 	m.Audience, m.Flood, m.FloodAll, m.ReadyBy = missing, nil, age+s.roundTrip() >= c.cutoff, max(age-s.roundTrip(), age/4)
 	c.listAfter(max(s.floodStep(), s.span()/16<<(m.Attempt-1)))
@@ -124,4 +125,18 @@ func (c *Call) IfAmbushed(calls int) time.Duration {
 		return time.Duration(calls) * c.NextStep() * 3 / 2
 	}
 	return c.patience() + time.Duration(calls)*c.series.floodStep()
+}
+
+// Brace has the replies to all later calls flooded as well as routed, if the time that is left is less than needed.
+// An overloaded caller does not, since floods would make its replies later still.
+func (c *Call) Brace(needed time.Duration) {
+	c.series.braced = c.series.left() < needed && c.g.env.Overload() == 0
+}
+
+// HeardBy returns the age at which voters may first have heard the call: that of its first list, once floods have brought what the tree did not.
+func (c *Call) HeardBy() time.Duration {
+	if c.heard.Count() == c.routed.Count() {
+		return 0
+	}
+	return c.listedAt
 }

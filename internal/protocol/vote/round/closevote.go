@@ -81,6 +81,7 @@ func (o *opening) awaitsTheLiving() bool {
 
 // keepWaiting waits for all ballots for a fixed time. For hosts that were alive a round ago it goes on while the last
 // two steps would still survive a timeout and floods. They are then only slow, and a tally without them would be inconclusive.
+// If the wait has left no time for that timeout, those steps use floods from the start.
 func (o *opening) keepWaiting() {
 	w, age, lull := &o.wait, o.age(), lull(o.Deadline)
 	if o.signed || o.gone {
@@ -89,10 +90,14 @@ func (o *opening) keepWaiting() {
 	// Hosts that were slow to vote may be quick in the next step, so each ballot can only shorten the guess.
 	step := max(o.ballots.call.NextStep(), o.auth.lately.steps/2)
 	w.latest = max(w.latest, latestClose(o.Deadline, step))
-	until := min(w.within, w.latest)
+	until, ambushed := min(w.within, w.latest), o.ballots.call.IfAmbushed(2)+o.auth.lately.steps
 	if o.awaitsTheLiving() {
-		until = max(until, latestClose(o.Deadline, (o.ballots.call.IfAmbushed(2)+o.auth.lately.steps)/2))
+		until = max(until, latestClose(o.Deadline, ambushed/2))
 		until = max(until, min(w.quorumAfter+lull, w.latest)) // They may be just behind a quorum that was itself late.
+		// A host that got the motion late gives its agents half of what was left.
+		if late := o.ballots.call.HeardBy(); late > 0 {
+			until = max(until, min((o.Deadline+late)/2+o.ballots.call.NextStep(), w.latest))
+		}
 	} else { // Those who are missing were so a round ago. They get no time that slow steps may need.
 		until = min(until, latestClose(o.Deadline, step*3/2))
 	}
@@ -102,6 +107,7 @@ func (o *opening) keepWaiting() {
 	w.over = w.over || age >= until
 	if w.over {
 		until = o.firstHalfIn()
+		o.ballots.call.Brace(ambushed)
 		o.tryToClose()
 	}
 	if age < until {

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -126,8 +127,38 @@ func (w *world) loseRoutedReplies(voter core.HostID) {
 	}
 }
 
-// The last ballot's host waits for a silent agent, and a stall at the opening has made the paths look long.
-func TestVotesThatAHostHoldsForASilentAgentAreWaitedFor(t *testing.T) {
+// Ballots trickle in, so hosts 8 and 9 get the motion only with a late list. Host 9 then holds the deciding vote until 1.36 s, for a silent agent.
+func TestHostThatGotTheMotionByAListIsWaitedForAsLongAsItWaitsForItsAgents(t *testing.T) {
+	w := worldWithASilentAgent(t)
+	w.delayLinks(60 * time.Millisecond)
+	w.want(round.Saved, w.propose(0), period, 0)
+	for _, h := range w.Hosts[8:] {
+		deliver := h.Node.Env.Ports[core.PortGather]
+		h.Node.Env.Ports[core.PortGather] = func(p core.Packet) {
+			if m, err := gather.DecodeCall(p.Payload); err != nil || m.Attempt > 0 {
+				deliver(p)
+			}
+		}
+	}
+	choose := w.choose
+	w.choose = func(agent manifest.AgentID) int {
+		if agent < 7 {
+			return silent
+		}
+		return choose(agent)
+	}
+	slot := w.propose(0)
+	for agent := range manifest.AgentID(7) {
+		w.Run(90 * time.Millisecond)
+		w.Hosts[agent].Do(func(n *node.Node) { n.Rounds.Vote(agent, 0, slot, choose(agent)) })
+	}
+	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes || result.Late {
+		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
+	}
+}
+
+// In worldWithASilentAgent, "yes" needs the vote of host 9, whose second agent is silent.
+func worldWithASilentAgent(t *testing.T) *world {
 	body := sim.Layout(complete(10))
 	body.Authorities[0].Voters = append(body.Authorities[0].Voters, manifest.AgentID(len(body.Agents)))
 	body.Agents = append(body.Agents, manifest.Agent{Name: "silent", Host: 9})
@@ -135,6 +166,12 @@ func TestVotesThatAHostHoldsForASilentAgentAreWaitedFor(t *testing.T) {
 	w.choose = func(agent manifest.AgentID) int {
 		return []int{no, no, no, no, yes, yes, yes, yes, yes, yes, silent}[min(10, agent)]
 	}
+	return w
+}
+
+// The last ballot's host waits for a silent agent, and a stall at the opening has made the paths look long.
+func TestVotesThatAHostHoldsForASilentAgentAreWaitedFor(t *testing.T) {
+	w := worldWithASilentAgent(t)
 	w.propose(0)
 	slot := w.propose(0)
 	w.stall(0, 600*time.Millisecond)
