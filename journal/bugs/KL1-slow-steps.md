@@ -1,19 +1,38 @@
 # KL1: where a step takes over 0.3 s, owed rounds are late
 
-State: open
+State: partly fixed
 
-Found by drawn scenarios. `attacks-on-thin-links` showed it again in `.ci/check-drawn`, in each build that we tried from 90f1ea8 to 0230bfc.
+Found by drawn scenarios. `attacks-on-thin-links` and `deciding-votes-behind-a-dead-relay`, which passed at f74d572, each missed a round at a7930d5.
 
-**Cause, in that run.** Steps take 450 ms on its 2 Mbit/s chains. The last call of one round is lost at a relay, most likely as the exhauster breaks a link, with 815 ms left.
-The list leaves after half of that, and floods need 620 ms. With 64 seeds the scenario breaks a promise twice at f74d572, and five times just after the fix of FR2, counting its own seed.
+**How they missed.** In both a link broke and lost some ballots, and the floods that should have made up for that were too slow.
+In the second, the list of the missing took 30 ms a hop on links of 1 ms. In the first, flooded ballots took 350 ms for 17 hops, and the last two steps 420 ms each.
 
-**Tried.** Each was played with 32 seeds of that and two unsolved scenarios.
+**Cause.** A link learned that it was slow only from a full frame, and the first is 16 KiB. Bursts of junk and audits of 5 to 10 KiB never filled one, so each left as one frame, which holds a 2 Mbit/s link for 20 to 40 ms.
+A vote that follows such a frame waits for it at every hop. Flooded replies even shared their frames with it.
+
+**Fix.**
+
+| Rule | Test |
+| --- | --- |
+| Any frame of over 4 KiB can show a slow link. Flooded replies then take no riders there, and a frame ends after 1 KiB of audits or of a sender's excess | `TestRepliesWaitForNoBurstThatNeverFillsAFrame` |
+| A host that gets the motion late gives its agents half of what is left. The opener now waits that long too, if a list has brought a reply and the last steps still fit | `TestHostThatGotTheMotionByAListIsWaitedForAsLongAsItWaitsForItsAgents` |
+
+The second rule came from `ballots-behind-a-late-quorum`, where a trial build closed the vote just before the deciding ballots came. Both scenarios are back in `.ci/check-drawn`, with their seeds and limits unchanged.
+
+**Cost.** Audits and excess take more frames on a slow link. A close vote that has needed a list can close later, by up to the time that its last steps can spare.
+A real socket takes about 8 KiB without a stall, so real links learn only from bursts that fill it. The gain was measured on simulated links alone.
+
+**Still open.** Where links are full of messages, or a step takes over 0.3 s with no queue at all, rounds are still late. `scenarios/drawn/unsolved` has those. Faster links or a longer deadline cure them.
+
+**Tried.** Shrinking all frames after such a stall broke 1 of 64 runs of the two scenarios, against 5. But small frames waste a link on inclusion proofs: in `messages-on-thin-rings` about 10,000 messages expired, and not 1,200.
+
+These were each played with 32 seeds of the first scenario and of two unsolved ones.
 
 | Rule | Rounds saved | Owed and missed | Its own seed |
 | --- | --: | --: | --- |
-| As it is | 1,242 | 11 | fails |
+| None | 1,242 | 11 | fails |
 | A step gets its usual time, up to 2/3 of what is left | 1,239 | 9 | fails |
 | The same, up to 7/8 | 1,240 | 7 | fails |
-| A last step with no time for a timeout floods at once | 1,224 | 9 | passes |
+| Any last step with no time for a timeout floods at once | 1,224 | 9 | passes |
 
-The last passes that one seed, and saves fewer rounds, since its floods fill the links. None was kept. Faster links or a longer deadline cure it.
+The last saves fewer rounds, since its floods fill the links. [KL7](KL7-plan-accepts-too-little.md) keeps it for close votes that have waited in vain.

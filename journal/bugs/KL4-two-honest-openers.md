@@ -2,4 +2,15 @@
 
 State: open
 
-Known from [claims.md](../claims.md). Neither can know of the other, so no rule avoids it, and the round fails openly. `TestSlotIsSavedThoughItsClaimWasMadeBehindAPartitionThatLeftNoQuorum` shows a slot that is lost so. That account has the rules that were tried. The owed slot that an opener leaves unopened after a hidden claim was not tried.
+Known from [claims.md](../claims.md), which has the earlier attempts. `TestSlotIsSavedThoughItsClaimWasMadeBehindAPartitionThatLeftNoQuorum` shows a slot that is lost so. The round fails openly.
+
+**Cause.** A standby claims a slot behind a partition. The acting host cannot hear that, and opens as the links come back. Its side follows it, and the standby's side holds the claim against it.
+A voter shows its agents one motion a slot, so the round can be saved only if the standby gives way.
+
+**Tried.** A standby that hears a motion from a host which never answered its claim withdraws the claim, at most once until it saves a round. Voters then take the refused motion up again.
+That test passed, and `TestRogueMotionUnderTheSameIDDoesNotKeepAHostFromItsSlot` and `TestHostThatHasSeenARivalsRoundAsksBeforeItOpensTheNextSlot` failed. It was not kept.
+
+To the standby, a host that could not hear its claim looks just like a rogue that ignores it. So any rule that gives way to the first hands the rogue a slot that the standby had won, with no partition at all.
+To tell them apart, the voters would have to acknowledge every claim.
+
+The owed slot that an opener leaves unopened after a hidden claim was not tried.

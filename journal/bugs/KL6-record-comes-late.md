@@ -10,4 +10,10 @@ Known from [outside-check.md](../outside-check.md). A voter that had committed a
 An opener to which floods bring no quorum now orders none in advance: see [FR2](FR2-no-recovery-after-a-stall.md), and `TestOpenerThatNoFloodCanHelpKeepsNoVoterFlooding`.
 
 **Still open.** Each of its rounds still lists the missing, and those that hear a list flood their replies.
-`TestVotersStopFloodingForAnOpenerThatNeverGetsAQuorum` shows it. An opener that left the lists out would lose its first round after a heal.
+`TestVotersStopFloodingForAnOpenerThatNeverGetsAQuorum` shows it.
+
+No rule can end that and keep the promise that a reply arrives if any honest path exists. The test's one flooding voter has no other way past its relays, so its reply costs a flood in each round.
+`TestOpenerThatNoFloodCanHelpKeepsNoVoterFlooding` wants that very reply, in the same mesh. Nor can an opener know beforehand that the rest are down, and not just behind the same relays.
+Each voter floods at most 6 replies a slot for an opener, which `plan` allows for.
+
+**Cost.** A voter whose record is over a quarter of a deadline late sends a request that it might have done without. A round after one that had no quorum pays one timeout again.

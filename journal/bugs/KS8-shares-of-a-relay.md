@@ -11,3 +11,6 @@ In `TestHostShortOfTimeTakesOnlySoMuchBulkOfOneNeighbourWhateverItsOrigins` it t
 One turn for each link was tried: the near sender then had 0.49 of a full link beside 7 far ones, where its share is 0.125, and `TestOriginsShareAFullLinkEquallyUpToABoundForOneNeighbour` failed.
 To tell true origins from false ones, each relay would have to check a signature of the origin on each packet.
 `TestNeighbourGetsNoMoreOfALinkByNamingMoreOrigins` shows the shares. Its origins are true ones, since the link sees no difference.
+So the two tests give a relay the same kind of traffic and want opposite shares, and no rule of service can pass both.
+
+**Cost.** An overloaded host drops what one neighbour sends it past 16 MiB a second of bulk, honest or not, and the senders send it again.
