@@ -54,3 +54,24 @@ func TestCursorAloneTellsOfEveryConfirmedMessage(t *testing.T) {
 		t.Errorf("the agent got %d of %d messages, and %d are called consumed", len(k.texts), len(want), len(got))
 	}
 }
+
+func TestLifeThatFastNeighboursRaisedMakesNoGapAfterALostDisk(t *testing.T) {
+	mesh, a, c := newWatchedRing()
+	b := mesh.Host("b")
+	b.ClockError, c.ClockError = time.Hour, time.Hour
+	restart(a, nil)
+	mesh.Run(5 * time.Second)
+	r := read(mesh, c, here)
+	mustPost(t, a, toHere(1), 1, "first")
+	mesh.Run(3 * time.Second)
+	b.ClockError, c.ClockError = 0, 0
+	restart(a, sim.NewDisk())
+	mesh.Run(5 * time.Second)
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(2), 1, "second")
+	mesh.Run(time.Second)
+	restart(a, nil)
+	mesh.Heal()
+	mesh.Run(15 * time.Second)
+	r.want(t, "first", "second?")
+}

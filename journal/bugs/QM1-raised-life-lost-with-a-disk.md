@@ -1,0 +1,17 @@
+# QM1: a queued message becomes a gap after fast clocks and a lost disk
+
+State: open
+
+**Found by** a model's reading of `mailbox/order.go`, and then shown in a simulated mesh. It was not tried on real hosts.
+
+**How it shows.** A host starts while most clocks around it are an hour ahead, and sends a message. It then loses its disk. Within that hour it queues another, and restarts before that has left.
+The receiver gets a gap, and the sender `undeliverable`. No order is broken.
+
+**Cause.** The host took its own clock for slow, and raised the life by which receivers order its messages. Only its disk kept that. The later message has a lower life, and is not of the running incarnation, so it looks like one from a backup.
+
+**Why the receiver's host cannot deliver it.** A true backup, from before the first message, sends the same packets but for the value of that life. Only wall clocks could tell the two apart, and they have been wrong.
+Delivering the backup's would be "open" after "close".
+
+**Not built.** Having receivers tell a sender its highest life. A stolen one could then raise it to the limit, and end the order for all others. Neighbours could keep it, as they keep the incarnation's number, with the same risk.
+
+**Test.** `TestLifeThatFastNeighboursRaisedMakesNoGapAfterALostDisk` is an expected failure. It passes with the clocks left right.
