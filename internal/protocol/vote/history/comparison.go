@@ -344,7 +344,7 @@ func (c *comparison) conclude() {
 	}
 	next := c.debt.custody
 	if c.copyingIDs && c.ids == nil {
-		c.hasIDs, next.idsIn, c.debt.joining = true, c.debt.term, false
+		c.hasIDs, next.idsIn, c.debt.joining, c.debt.copiedIn = true, c.debt.term, false, c.present()
 		next.upgradedIn = max(next.upgradedIn, c.upgradedIn)
 		if !next.intact {
 			next.lostBy, next.madeUpIn = c.startedIn(), c.debt.term

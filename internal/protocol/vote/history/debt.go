@@ -55,6 +55,8 @@ type debt struct {
 	openWhenSealed []uint64
 	// awaited is set while this host's start waits for the recent outcomes, and joining while it copies what it missed when it was no voter.
 	awaited, joining bool
+	// copiedIn is the slot in which a comparison last gave it the ids.
+	copiedIn uint64
 }
 
 func (l *Log) loadCustody() {
@@ -269,6 +271,11 @@ func (l *Log) KnowsIDs(term uint64) bool {
 // enough to be ready for the next term, and to open a round, since the voters refuse a saved id.
 func (l *Log) LacksFewIDs() bool {
 	return l.KnowsIDs(l.judge.TermAt(l.id, l.present()-2)) && !l.debt.joining
+}
+
+// HasCopiedIDsLately reports whether this host had the saved ids a few slots ago. While a queue of terms passes, each makes it compare again.
+func (l *Log) HasCopiedIDsLately() bool {
+	return l.debt.copiedIn != 0 && l.debt.idsIn != 0 && l.present() <= l.debt.copiedIn+overlap
 }
 
 // knows reports whether this host would know of a slot's round, or that it has been archived, even if its disk is new.

@@ -220,7 +220,7 @@ func (a *authority) onProbe(req request, c *Call) {
 func (a *authority) offerToStart(req request, own seat) {
 	switch {
 	case !a.isNear(own.Agreement):
-	case a.history.LacksFewIDs():
+	case a.history.LacksFewIDs() || a.history.HasCopiedIDsLately():
 		a.replyOnceSynced(req, own, own.ReadyDigest(a.env.Chain, own.Slot.Term))
 	default:
 		a.env.After(pace(own.Agreement)/32, func() { a.offerToStart(req, own) })
