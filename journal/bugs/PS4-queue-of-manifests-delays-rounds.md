@@ -1,12 +1,19 @@
 # PS4: after restarts, a queue of manifests keeps rounds away for over 6 s
 
-State: open
+State: partly fixed
 
-Found by the simulator, in 5 of about 47,000 schedules. It was not tried on real hosts.
+Found by the simulator, in 5 of about 47,000 schedules, and then by a model-run check of clients' records on real hosts.
 
-**How it showed.** Two to four terms waited, and voters had restarted since their manifests came. 6 s after the last fault the opener was refused, or its round failed: "the electorate is handing over". No answer was wrong.
+**How it showed.** Terms waited, and voters had restarted since their manifests came, so they sat out all but the last. With 4, 10 and 16 terms, no round was saved for 9, 15 and 23 s. No answer was wrong.
 
-**Cause.** Each term in the queue takes a slot, since its voters first copy the ids of the one before ([FH11](FH11-id-saved-again-while-copying.md)). An attempt that came too soon after a restart is repeated only after 4 s.
-Restarted voters sit out the terms in between. In one schedule two of four voters had lost their disks and a third was cut off, and that handover had not ended when the run did.
+**Cause.** Before each term was stopped, the last one's voters were asked whether they were ready. Each term that began made them compare anew, which takes until its first slot.
 
-**Not tried.** A fix.
+**Fix.** A voter that had the ids a few slots ago is ready. It still votes only with all of them. On real hosts 16 terms now cost 9 s, against 8 s with no restart.
+
+**Test.** `TestLongQueueOfTermsIsPassedInAFewSlots`.
+
+**Cost.** The last term's first round may wait for the ids of a few slots.
+
+**Wrong guess.** That the voters of the terms in between waited for ids which they did not need. Excusing them changed nothing, and was undone.
+
+**What is left.** An attempt that comes too soon after a restart is repeated only after 4 s. In one schedule two of four voters had lost their disks and a third was cut off, and that handover had not ended when the run did.

@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 300, 249 are fixed, 41 partly fixed and 10 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 315, 263 are fixed, 43 partly fixed and 9 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -335,7 +335,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [PH1](PH1-archive-ends-before-a-retired-authoritys-last-round.md) | The archive of a retired authority ended before its last rounds, and exited with 0 | fixed |
 | [PS2](PS2-tally-that-only-its-opener-holds.md) | A saved tally stayed overdue at every voter, though its opener held it | fixed |
 | [PS3](PS3-message-sent-again-gets-a-gap.md) | A message that is sent again after a lost disk gets a gap, though it could be delivered | **open** |
-| [PS4](PS4-queue-of-manifests-delays-rounds.md) | After restarts, a queue of manifests keeps rounds away for over 6 s | **open** |
+| [PS4](PS4-queue-of-manifests-delays-rounds.md) | After restarts, a queue of manifests keeps rounds away for over 6 s | **partly fixed** |
 | [QA1](QA1-pruned-ids-are-lost-in-a-move.md) | New voters forgot what was pruned after their manifest was drafted | fixed |
 | [QA2](QA2-restored-only-voter-saves-an-id-again.md) | A restored only voter voted without its standby | fixed |
 | [QA3](QA3-lost-tally-reads-unused.md) | A slot whose tally its only voter had lost was marked `unused` | fixed |
@@ -345,6 +345,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QA7](QA7-moved-authority-passes-for-new.md) | After a move, an authority whose rounds were all pruned passed for new | fixed |
 | [QA8](QA8-new-voters-skip-the-oldest-terms.md) | New voters skipped the oldest terms, and the last copies were retired | fixed |
 | [QA9](QA9-former-archivers-forget-pruned-ids.md) | Former archivers that became voters saved a pruned id again | fixed |
+| [QA10](QA10-only-voter-ignores-pruned-ids.md) | An only voter with a new disk ignored the pruned ids that its standby remembered | fixed |
 | [QA11](QA11-handover-never-finds-the-old-voters.md) | A handover never happened, with both quorums up | fixed |
 | [QB1](QB1-restore-closes-twice.md) | One restore closed a breaker twice | fixed |
 | [QB2](QB2-proposed-close-repeated.md) | A close that gateways propose was sent onto a fault every 5 s | fixed |
@@ -370,5 +371,19 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QC8](QC8-deploy-starts-a-stolen-host.md) | `deploy.yml` started the stolen host that it was about to revoke | fixed |
 | [QC9](QC9-archive-ends-a-retired-authority-early.md) | `archive` on a host that never voted ended a retired authority early | fixed |
 | [QC10](QC10-ditto-marks-drop-rows.md) | Ditto marks in a CSV file dropped every second row | fixed |
+| [QD2](QD2-slow-host-blames-other-clocks.md) | A host with a slow clock called a good order not in force, and blamed the other clocks | fixed |
 | [QE1](QE1-restart-behind-a-slow-link-is-a-twin.md) | A restart behind a slow link raised a twin alarm | fixed |
+| [QE2](QE2-rotated-culprit-is-counted-in-a-wait.md) | Voters endorsed tallies that counted a quarantined host whose key had been rotated | fixed |
+| [QE3](QE3-lost-data-frees-a-confined-culprit.md) | A host behind a confined culprit forgot the quarantine with its `data/` | **partly fixed** |
+| [QE4](QE4-readmission-with-the-guilty-key.md) | `--readmit` succeeded with no new key, for a host that had ever been rotated | fixed |
+| [QG1](QG1-rotation-passes-for-a-revocation.md) | Leaving a branch trusted a revoked host again, if the kept one had rotated its key | fixed |
+| [QG2](QG2-agent-added-on-both-branches.md) | A queued message vanished if both branches had added its sender, on different hosts | fixed |
+| [QG4](QG4-new-archivers-of-a-left-branch.md) | Pruned tallies were lost if the left branch's archivers were new hosts | fixed |
+| [QG5](QG5-deploy-starts-a-stolen-host-after-a-refusal.md) | `deploy.yml` still started a stolen host, if a manifest before its revocation was refused | fixed |
+| [QG6](QG6-uneven-ditto-marks.md) | Ditto marks still dropped a row, if rows left out their last cells | fixed |
+| [QG7](QG7-enrol-overwrites-a-proof.md) | `enrol.yml` let a culprit overwrite the office's proof against it | fixed |
+| [QG8](QG8-deploy-wakes-after-a-refusal.md) | `deploy.yml` still started the old voters of a forced handover, if one running host refused it | fixed |
+| [QH1](QH1-former-archivers-are-not-read.md) | A pruned tally read `archived` until new archivers had copied it | fixed |
+| [QH2](QH2-only-voter-loses-its-terms-start.md) | An only voter of a later term never voted again after it lost its disk | fixed |
 | [QL1](QL1-raised-cap-revives-a-tally.md) | A cap that was lowered and raised again revived expired tallies | fixed |
+| [QS1](QS1-fast-clock-ends-a-watch.md) | A clock that was ahead for a moment ended an output's alarm for good | fixed |

@@ -162,8 +162,8 @@ func wantSoundLogAtB(t *testing.T, m *hosttest.Mesh, file []byte) {
 	}
 }
 
-func TestQuarantineOutlastsALostStoreWithNoNeighbourToBringTheProof(t *testing.T) {
-	t.Parallel()
+// remembersCulprit has a host behind a culprit lose its store, and perhaps its copy of the proof.
+func remembersCulprit(t *testing.T, losesCopy bool) (remembers bool) {
 	m := hosttest.Start(t, sim.Layout("a-b b-c"))
 	m.Stop("b")
 	m.Convict("b", "a")
@@ -173,10 +173,17 @@ func TestQuarantineOutlastsALostStoreWithNoNeighbourToBringTheProof(t *testing.T
 	})
 	m.Stop("a")
 	must(t, os.RemoveAll(m.Folder("a").Data()))
+	if losesCopy {
+		must(t, os.RemoveAll(m.Folder("a").Proofs()))
+	}
 	m.Start("a")
-	m.Do("a", func(n *node.Node) {
-		if !n.Quarantine.Quarantined(1) {
-			t.Error("the culprit is free")
-		}
-	})
+	m.Do("a", func(n *node.Node) { remembers = n.Quarantine.Quarantined(1) })
+	return remembers
+}
+
+func TestQuarantineOutlastsALostStoreWithNoNeighbourToBringTheProof(t *testing.T) {
+	t.Parallel()
+	if !remembersCulprit(t, false) {
+		t.Error("the culprit is free")
+	}
 }
