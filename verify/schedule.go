@@ -16,6 +16,8 @@ type Schedule struct {
 	life time.Duration
 	// uncapped is set while the term in office is one that the first release may have served.
 	uncapped bool
+	// began is the earliest date among the manifests of its terms.
+	began time.Time
 }
 
 // Schedule returns an authority's schedule, by the newest manifest held.
@@ -25,20 +27,24 @@ func (n *Network) Schedule(authority string) (Schedule, error) {
 		return Schedule{}, fmt.Errorf("manifest %d has no authority %q", n.Manifest(), authority)
 	}
 	a := n.chain.Latest().Authorities[id]
-	deadline, uncapped := a.Deadline, false
+	deadline, uncapped, began := a.Deadline, false, n.chain.Latest().Issued
 	for _, term := range n.chain.Terms(id) {
 		m, err := n.chain.Term(id, term)
 		if err != nil {
 			return Schedule{}, err
 		}
 		deadline = max(deadline, m.Authorities[id].Deadline)
+		began = slices.MinFunc([]time.Time{began, m.Issued}, time.Time.Compare)
 		uncapped = m.FirstLayout && tally.InOffice(n.chain, id, term)
 	}
-	return Schedule{authority: a, life: deadline + a.MaxValidity, uncapped: uncapped}, nil
+	return Schedule{authority: a, life: deadline + a.MaxValidity, uncapped: uncapped, began: began}, nil
 }
 
 // Deadline returns how long a round of the newest term may take.
 func (s Schedule) Deadline() time.Duration { return s.authority.Deadline }
+
+// First returns the slot in which the authority's first manifest was dated.
+func (s Schedule) First() uint64 { return s.authority.SlotAt(s.began) }
 
 // InForce returns the oldest slot whose tally may still be in force at a time under the manifest's cap, and the slot of that time.
 func (s Schedule) InForce(now time.Time) (oldest, present uint64) {

@@ -41,19 +41,21 @@ func (a *Actuator) readEarlier(ctx context.Context) {
 
 // readBack goes from the newest slots to the oldest, and returns only when all are read or ctx ends.
 func (a *Actuator) readBack(ctx context.Context, floor, below uint64) {
-	for wait, oldest := time.Duration(0), uint64(0); below > max(floor, oldest) && ctx.Err() == nil; pause(ctx, wait, nil) {
-		var err error
-		if _, present := a.window(); below > present { // The clock has been put right.
-			below = present
-			continue
+	oldest, err := a.config.Host.OldestSlot(ctx, a.config.Authority)
+	if err != nil { // No quorum says where the history begins while a handover waits.
+		a.mu.Lock()
+		oldest = a.schedule.First()
+		a.mu.Unlock()
+	}
+	floor = max(floor, oldest)
+	for wait := time.Duration(0); ctx.Err() == nil; pause(ctx, wait, nil) {
+		_, present := a.window()
+		if below = min(below, present); below <= floor { // The clock may have been put right.
+			return
 		}
-		if from := below - min(slotsAtOnce, below-max(floor, oldest)); oldest == 0 {
-			oldest, err = a.config.Host.OldestSlot(ctx, a.config.Authority)
-		} else if err = a.readOld(ctx, from, below); err == nil {
-			below = from
-		}
-		if err == nil && oldest != 0 {
-			wait = 0
+		from := below - min(slotsAtOnce, below-floor)
+		if err = a.readOld(ctx, from, below); err == nil {
+			below, wait = from, 0
 			continue
 		}
 		longer := min(2*wait+retryAfter, longestRest)

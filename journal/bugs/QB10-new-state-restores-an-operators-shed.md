@@ -8,4 +8,5 @@ State: partly fixed
 - **Fix.** It reads all the history that its host can show, and takes the orders that were given by hand. Until then only an operator's order closes.
 - **Test.** `TestProposalRestoresNothingUntilTheOrdersFromBeforeTheStateAreKnown`, and "a new state file…" in `TestNoOldOrderPassesForANewOne`.
 - **Cost.** One reading of the history for each new folder. Sheds do not wait for it.
+- **Wrong guess.** That the voters always say where their history begins. While a handover waits they do not, and a new gateway held every restore back. It now reads from the first manifest's date then.
 - **What is left.** An operator's shed that has been pruned cannot be read. To bar restores wherever history is pruned would bar them for good on every gateway that is added to such a network.
