@@ -37,10 +37,10 @@ and links the least that `plan` accepted, and played them.
 | Six syncs | 100 | 1: close votes on links of 20 ms | A rule for the last 35% of a close vote, and five round trips |
 | That rule, with two syncs | 126 | 2: one at 240 ms, and one that passed after the flood's pace changed | Three syncs |
 | That rule, with three | 83 | 0 | Kept |
-| The final prices | 56 | 1 | Open. It passes on a quarter more hardware |
+| The final prices | 56 | 1 | It passes on a quarter more hardware. [KL7](bugs/KL7-plan-accepts-too-little.md) has the fix |
 
 The wrong guess was that a close vote adapts to any mesh. It does to slow steps that it has seen, but not to an attack that begins while it waits.
-The open case is of that kind: a host died and a relay turned as the round opened, the opener waited 1,455 ms of 2,000 for the dead host, and the next step alone took 260.
+The last case is of that kind: a host died and a relay turned as the round opened, the opener waited 1,455 ms of 2,000 for the dead host, and the next step alone took 260.
 
 **Simulated lateness.** A simulated host's frames used to leave before their price was paid, and it was never overloaded. Now its timers ring late behind its work,
 and the real rule turns that into overload. This exposed a drawn case in which a twin alarm had come by luck: both faces shared every link in `play`,

@@ -19,6 +19,14 @@ A vote that follows such a frame waits for it at every hop. Flooded replies even
 
 The second rule came from `ballots-behind-a-late-quorum`, where a trial build closed the vote just before the deciding ballots came. Both scenarios are back in `.ci/check-drawn`, with their seeds and limits unchanged.
 
+| Runs that broke a promise, of seeds 1 to 32 | f74d572 | a7930d5 | With the fix |
+| --- | --: | --: | --: |
+| `attacks-on-thin-links` | 2 | 3 | 1 |
+| `deciding-votes-behind-a-dead-relay` | 2 | 2 | 2 |
+
+Those counts are too small to show a gain. The share of saved rounds that took over 1.7 s fell from 8.4% at f74d572 to 6.1% in the first, and from 0.9% to 0.6% in the second.
+So both still lie near the edge, and a change that draws the runs anew can tip either.
+
 **Cost.** Audits and excess take more frames on a slow link. A close vote that has needed a list can close later, by up to the time that its last steps can spare.
 A real socket takes about 8 KiB without a stall, so real links learn only from bursts that fill it. The gain was measured on simulated links alone.
 
@@ -36,3 +44,6 @@ These were each played with 32 seeds of the first scenario and of two unsolved o
 | Any last step with no time for a timeout floods at once | 1,224 | 9 | passes |
 
 The last saves fewer rounds, since its floods fill the links. [KL7](KL7-plan-accepts-too-little.md) keeps it for close votes that have waited in vain.
+
+**A lead, not traced.** In two trial builds, the readmitted host of `tally-comes-while-asking` took 5 and 11 s to vote again, where it usually takes 3 to 4, and the checker called it ignored.
+In the slower run it first blamed paths of up to 19 hops of 10 ms after 400 ms of silence, and then sent searches.

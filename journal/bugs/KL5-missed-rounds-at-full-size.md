@@ -4,4 +4,12 @@ State: open
 
 Found by runs of the lab on 40 machines, in which 1 to 70 of about 600 owed rounds were missed, most when a busy junction's machine was slow: see [performance](../../docs/performance.md#under-attack).
 
-No fix was tried, and it has no expected failure, since a run needs 320 cores.
+No fix was aimed at it. Those of [KL1](KL1-slow-steps.md) and [KL7](KL7-plan-accepts-too-little.md) have not been run at that size.
+
+It has no expected failure. A real run needs 320 cores, and we found no simulated one that CI can afford. Each of these was stopped unfinished, and had no messages:
+
+| Played | Simulated time asked for | Stopped after |
+| --- | --- | --- |
+| `thirty-central`, with its attacks at 0 and 2 s | 8 s | 12 minutes of CPU, at 7 GB |
+| `long-chains`, with its droppers and delayers at 0 s | 4 s | 12 minutes of CPU, at 6.6 GB |
+| The first, with 4 authorities on hosts 8 times slower | 6 s | 4 minutes of CPU |
