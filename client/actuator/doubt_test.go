@@ -396,6 +396,21 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				t.Error("it has not been given both orders")
 			}
 		},
+		"a new state file is given them though no quorum says where the history begins": func(t *testing.T, s *ticking) {
+			time.Sleep(time.Hour)
+			s.listed, s.takes = []*client.Result{h.older}, 200*time.Millisecond
+			s.noOldest.Store(true)
+			config, earlier := s.config(), make(chan int, 8)
+			config.Now, config.Seen, config.Earlier = s.trueTime, func([]*verify.Outcome) {}, func(orders []*verify.Outcome) { earlier <- len(orders) }
+			r := run(t, config)
+			if r.wantNone(time.Minute); len(earlier) != 1 {
+				t.Error("it is not")
+			}
+			s.noOldest.Store(false)
+			if r.wantNone(time.Minute); !r.KnowsEarlier() {
+				t.Error("it reads on, though a quorum has said so since")
+			}
+		},
 		"an order in line is recorded with the end of the one before it, and is not marked for that": func(t *testing.T, s *ticking) {
 			r := s.start()
 			s.until(h.newer)

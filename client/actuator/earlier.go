@@ -41,20 +41,23 @@ func (a *Actuator) readEarlier(ctx context.Context) {
 
 // readBack goes from the newest slots to the oldest, and returns only when all are read or ctx ends.
 func (a *Actuator) readBack(ctx context.Context, floor, below uint64) {
-	oldest, err := a.config.Host.OldestSlot(ctx, a.config.Authority)
-	if err != nil { // No quorum says where the history begins while a handover waits.
-		a.mu.Lock()
-		oldest = a.schedule.First()
-		a.mu.Unlock()
-	}
-	floor = max(floor, oldest)
-	for wait := time.Duration(0); ctx.Err() == nil; pause(ctx, wait, nil) {
+	a.mu.Lock()
+	floor = max(floor, a.schedule.First())
+	a.mu.Unlock()
+	var asked time.Time
+	for wait, told := time.Duration(0), false; ctx.Err() == nil; pause(ctx, wait, nil) {
+		// The voters' word only shortens the reading. They give none while a handover waits.
+		if !told && time.Since(asked) > rereadAfter {
+			oldest, err := a.config.Host.OldestSlot(ctx, a.config.Authority)
+			floor, told, asked = max(floor, oldest), err == nil, time.Now()
+		}
 		_, present := a.window()
 		if below = min(below, present); below <= floor { // The clock may have been put right.
 			return
 		}
 		from := below - min(slotsAtOnce, below-floor)
-		if err = a.readOld(ctx, from, below); err == nil {
+		err := a.readOld(ctx, from, below)
+		if err == nil {
 			below, wait = from, 0
 			continue
 		}

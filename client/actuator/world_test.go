@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,6 +76,8 @@ type script struct {
 	stalls bool
 	// readsStall does so to the read of one result, as on a host outside the electorate.
 	readsStall bool
+	// noOldest is set if no quorum says where the history begins.
+	noOldest atomic.Bool
 	// readTakes is how long the read of a named slot lasts.
 	readTakes time.Duration
 	// takes is how long each listing lasts.
@@ -180,6 +183,9 @@ func (s *script) listedIn(slot uint64) *client.Result {
 }
 
 func (s *script) OldestSlot(context.Context, string) (oldest uint64, err error) {
+	if s.noOldest.Load() {
+		return 0, errors.New("no quorum has said")
+	}
 	s.with(func() { oldest = s.listed[0].GetSlot() })
 	return oldest, nil
 }
