@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model's reading of the rules for handovers, and shown in the simulator. It took an authority with no standby, whose earlier hosts were retired.
+Found by a model's reading of the rules for handovers, and shown in the simulator, and on real hosts as QF3. It took an authority with no standby, whose earlier hosts were retired.
 
 **Cause.** No other host had to hold the certificate of the term's start.
 

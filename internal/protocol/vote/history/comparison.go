@@ -337,7 +337,7 @@ func (c *comparison) conclude() {
 		}
 	}
 	recent, busy := c.hearing(max(c.bottom(), c.rememberedFrom()))
-	c.noteHelpers(recent)
+	c.consultHelpers(recent)
 	if !c.copyingIDs && !busy && recent.enoughForIDs() && (c.wasIntact || c.leftFirstTrace()) {
 		c.copyingIDs, c.upgradedIn = true, recent.upgradedTerm()
 		c.copyIDs(c.from)
@@ -358,7 +358,7 @@ func (c *comparison) conclude() {
 			all, _ = c.hearing(c.bottom())
 		}
 	}
-	whole := next.intact && c.hasIDs && !busy && all.enough(toAnswer)
+	whole := next.intact && c.hasIDs && !busy && all.enough(toAnswer) && !c.mayBeRestored()
 	if whole {
 		next.wholeIn, next.wholeBelow = c.debt.term, c.debt.start
 	}

@@ -101,6 +101,7 @@ func (l *Log) owe() {
 		}
 		if !d.intact {
 			d.since = 0
+			l.setState(rowNewIn, l.newIn())
 		}
 		l.checkLater()
 	}
@@ -121,7 +122,16 @@ func (h *History) rowsLost(table core.Table) {
 	}
 }
 
+// newIn returns the slot since which a disk that is not intact has lost nothing. A restart does not make it newer.
+func (l *Log) newIn() uint64 {
+	if slot, noted := l.state(rowNewIn); noted {
+		return slot
+	}
+	return l.startedIn()
+}
+
 func (l *Log) lose() {
+	l.env.Disk.Delete(stateTable, l.key(rowNewIn))
 	l.setCustody(custody{idsIn: l.debt.idsIn})
 	l.env.Disk.Delete(stateTable, l.key(rowIndexed))
 	if l.rounds != nil {

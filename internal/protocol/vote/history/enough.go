@@ -290,7 +290,7 @@ func (h hearing) accountFor(p purpose, term holding) bool {
 
 // cameLate reports whether this host's disk is newer than its own term. The quorum that began the term was there before, and can speak for it.
 func (h hearing) cameLate(term holding) bool {
-	return term.start != 0 && term.start <= h.startedIn() && h.takesPart(term.Agreement) && !h.debt.intact && h.debt.madeUpIn == 0
+	return term.start != 0 && term.start <= h.newIn() && h.takesPart(term.Agreement) && !h.debt.intact && h.debt.madeUpIn == 0
 }
 
 // mayLackHeirs reports whether a term that has not been asked may have begun, and hold the history of those that are gone.

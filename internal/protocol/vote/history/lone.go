@@ -28,8 +28,8 @@ type tracer struct {
 	neighbours map[core.HostID]*traced
 	// found is set if a neighbour had a trace from before this host started.
 	found bool
-	// helped is set once all helpers have shown their recent rounds.
-	helped bool
+	// helped holds the helpers that have shown their recent rounds.
+	helped wire.Bits
 	// lost holds a span from each trace that this host's disk lacked, to the start at which it found that.
 	lost Spans
 }
@@ -176,32 +176,45 @@ func (l *Log) neverVoted(a tally.Agreement) bool {
 	return !l.tracer.found && l.heardMost(l.tracedOn()) && l.heardMost(a.Manifest.Neighbours(l.env.Self))
 }
 
-// hasHelpers reports whether this host is the only voter, and others keep its outcomes.
-func (l *Log) hasHelpers() bool {
+// loneHelpers returns the other hosts that keep an only voter's outcomes, and nil on any other host.
+// It includes those of the later terms, which may have begun without this disk's knowing.
+func (l *Log) loneHelpers() (hosts []core.HostID) {
 	if !l.alone() {
-		return false
+		return nil
 	}
-	a, err := l.term(l.debt.term)
-	return err == nil && slices.ContainsFunc(l.helpers(a), func(host core.HostID) bool { return host != l.env.Self })
+	for term := l.debt.term; term != 0; term = l.successor(term) {
+		if a, err := l.term(term); err == nil && l.aloneIn(term) {
+			hosts = append(hosts, l.helpers(a)...)
+		}
+	}
+	return slices.DeleteFunc(hosts, func(host core.HostID) bool { return host == l.env.Self })
 }
 
-// mayBeRestored reports whether an only voter has yet to hear that its disk lacks no id which a helper holds.
+// mayBeRestored reports whether an only voter has yet to hear that its disk lacks no id which a helper holds. Until then it neither votes nor hands over.
 func (l *Log) mayBeRestored() bool {
-	if l.debt.comparison == nil || l.tracer.helped || l.startedIn() < l.debt.start || !l.hasHelpers() {
+	if l.debt.comparison == nil || l.startedIn() < l.debt.start {
+		return false
+	}
+	if !slices.ContainsFunc(l.loneHelpers(), func(host core.HostID) bool { return !l.tracer.helped.Has(int(host)) }) {
 		return false
 	}
 	return !l.heardMost(l.tracedOn()) || len(l.tracer.lost.within(Span{l.rememberedFrom(), endOfTime})) > 0
 }
 
-// noteHelpers takes note of a hearing of the recent slots.
-func (l *Log) noteHelpers(recent hearing) {
-	silent := func(host core.HostID) bool { _, answered := recent.words[host]; return !answered }
-	l.tracer.helped = l.tracer.helped || !slices.ContainsFunc(l.helpers(recent.held[0].Agreement), silent)
+// consultHelpers asks them, and takes note of a hearing of the recent slots.
+func (c *comparison) consultHelpers(recent hearing) {
+	helpers := c.loneHelpers()
+	c.ask(helpers)
+	for _, host := range helpers {
+		if _, answered := recent.words[host]; answered && !recent.unjudged {
+			c.tracer.helped.Add(int(host))
+		}
+	}
 }
 
 // leftFirstTrace reports whether a later disk would know to wait for the helpers. Until then it sends the trace.
 func (l *Log) leftFirstTrace() bool {
-	if !l.hasHelpers() {
+	if len(l.loneHelpers()) == 0 {
 		return true
 	}
 	l.leaveTrace(firstTrace)

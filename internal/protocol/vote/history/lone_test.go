@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -206,4 +207,38 @@ func TestOnlyVoterOfALaterTermVotesAgainWithANewDisk(t *testing.T) {
 		t.Fatalf("it saves no round: %v", err)
 	}
 	w.want(history.CatchingUp, slot, 4)
+}
+
+func TestOnlyVoterThatIsRestoredFromBeforeItsStandbyWasNamedWaitsForIt(t *testing.T) {
+	for name, down := range map[string]bool{"up": false, "down": true} {
+		for _, wiped := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, wiped), func(t *testing.T) {
+				w := newWorld(t, loneVoter())
+				w.save()
+				w.Run(time.Minute)
+				disk := w.Hosts[0].Disk.Copy()
+				if wiped {
+					disk = sim.NewDisk()
+				}
+				w.amend(func(b *manifest.Body) { b.Authorities[0].Openers = []manifest.HostID{0, 1} })
+				slot := w.save()
+				w.Run(time.Minute)
+				if down {
+					w.Partition(1)
+				}
+				unmute := w.muteHistory(0)
+				w.restart(0, disk)
+				w.Run(10 * period)
+				unmute()
+				w.Run(10 * period)
+				if opened, err := w.try(0, question("motion 2")); err == nil && !opened.Repeated {
+					t.Fatal("it opens a saved id again")
+				}
+				w.Heal()
+				w.wantWhole(slot, 0)
+				w.wantSavedOnce(0, "motion 2", slot)
+				w.save()
+			})
+		}
+	}
 }

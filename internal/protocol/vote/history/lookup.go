@@ -336,6 +336,9 @@ func (k *lookup) vouchedAs(i int, enough func(a tally.Agreement, i int) bool) bo
 		}
 		gone := k.forArchive && at > 0 && k.depleted(a) && !slices.ContainsFunc(a.HostIDs(), silent)
 		if !gone && !enough(a, i) {
+			if at > 0 && k.beginsAfter(a, k.from+uint64(i)) {
+				continue
+			}
 			return false
 		}
 		if (at == len(k.electorates)-1 && len(k.older) == 0) || k.since(a.Slot.Term, i) {
@@ -343,6 +346,21 @@ func (k *lookup) vouchedAs(i int, enough func(a tally.Agreement, i int) bool) bo
 		}
 	}
 	return false
+}
+
+// beginsAfter reports whether a replaced term can have saved nothing in a slot, by its start or else by its date.
+func (l *Log) beginsAfter(a tally.Agreement, slot uint64) bool {
+	if start, known := l.judge.Start(l.id, a.Slot.Term); known {
+		return slot < start
+	}
+	a.Slot.Number = slot
+	return l.passedOver(a.Slot.Term) && !a.MayFail()
+}
+
+// passedOver reports whether a forced term has begun that does not list an earlier one, which may have begun all the same.
+func (l *Log) passedOver(term uint64) bool {
+	_, listed := l.judge.Start(l.id, term)
+	return !listed && l.predecessor(term) != 0 && term < l.judge.TermAt(l.id, endOfTime)
 }
 
 // pledgedBy reports whether those who pledged a slot include an honest holder of any lock in it. They

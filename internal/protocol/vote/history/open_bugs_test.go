@@ -64,3 +64,21 @@ func TestNoTallyIsSavedInASlotThatWasMarkedUnusedUnderClocksThatWereAhead(t *tes
 		t.Error("bug: it was marked")
 	}
 }
+
+func TestRestoredOnlyVoterSavesNoIDThatOnlyItsSilentStandbyHasHeardOf(t *testing.T) {
+	w := withStandby(t)
+	w.save()
+	w.Run(time.Minute)
+	backup := w.Hosts[0].Disk.Copy()
+	w.Partition(2, 3, 4)
+	slot := w.save()
+	w.Run(period)
+	w.Hosts[0].Crash()
+	w.Heal()
+	w.Partition(1)
+	w.restart(0, backup)
+	w.Run(time.Minute)
+	if opened, err := w.try(0, question("motion 2")); err == nil && opened.Motion.Slot.Number != slot {
+		t.Error("bug: it opens the id again")
+	}
+}

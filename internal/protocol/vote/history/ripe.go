@@ -74,6 +74,11 @@ func (l *Log) Stranded(slot uint64) bool {
 	if _, ended := l.judge.End(l.id, term); !ended && !l.spec().Retired {
 		return false
 	}
+	for next := l.successor(term); l.passedOver(next); next = l.successor(next) {
+		if a, err := l.term(next); err == nil && !l.beginsAfter(a, slot) && l.depleted(a) {
+			return true
+		}
+	}
 	a, err := l.term(term)
 	return err == nil && l.depleted(a)
 }

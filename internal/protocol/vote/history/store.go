@@ -42,6 +42,7 @@ const (
 	rowUnnamed   uint64 = 27
 	rowLocked    uint64 = 28
 	rowLost      uint64 = 29
+	rowNewIn     uint64 = 30 // A disk that is not intact yet was first used by this slot.
 )
 
 // endOfTime is above every slot.

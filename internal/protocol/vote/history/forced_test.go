@@ -1,0 +1,61 @@
+package history_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+)
+
+func TestForcedVotersThatRestartBeforeTheyHaveTheIDsStillVote(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	w.save()
+	w.Hosts[7].Crash()
+	unmute := w.muteHistory(4, 5, 6)
+	w.amend(func(b *manifest.Body) {
+		moveTo(1, true)(b)
+		b.Authorities[0].ForcedFrom = w.slot() + 2
+	})
+	if len(w.Hosts[4].Node.Rounds.Boundaries()) == 0 {
+		t.Fatal("the term has not begun")
+	}
+	for host := 4; host < 7; host++ {
+		w.restart(host, w.Hosts[host].Disk.Copy())
+	}
+	unmute()
+	w.Run(10 * period)
+	w.saveAt(4, "next")
+}
+
+func TestTermWhoseHostsNeverCameHoldsUpNoArchive(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	before := w.save() + 2
+	w.Run(10 * period)
+	w.Hosts[4].Crash()
+	w.Hosts[5].Crash()
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Voters = []manifest.AgentID{0, 1, 4, 5} })
+	during := w.slot() - 2
+	w.amend(func(b *manifest.Body) {
+		moveTo(0, true)(b)
+		b.Authorities[0].ForcedFrom = w.slot() + 2
+		b.Drop(4, 5)
+	})
+	w.Run(time.Minute)
+	w.want(history.Empty, before, 1)
+	if log := w.Hosts[1].Node.Rounds.Log(0); log.Stranded(before) || !log.Stranded(during) || log.Stranded(w.save()) {
+		t.Error("it does not name just those slots as stranded that the lost term may have held")
+	}
+}
+
+func TestSlotFromBeforeATermWhoseHostsAreGoneReadsEmpty(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	slot := w.save()
+	w.Run(5 * period)
+	w.amend(moveTo(1, true))
+	w.wantWhole(slot, 4, 5, 6, 7)
+	w.amend(moveTo(0, true))
+	w.Run(10 * period)
+	w.amend(func(b *manifest.Body) { b.Drop(4, 5, 6, 7) })
+	w.want(history.Empty, slot+2, 1)
+}
