@@ -126,10 +126,7 @@ func (n *Network) outcome(encoded []byte, lenient bool) (*Outcome, error) {
 		Opened: m.Opened.UTC(), Deadline: m.Deadline(n.chain).UTC(), Expires: m.Expires(n.chain).UTC(),
 		Agents: len(a.Voters), Hosts: len(a.Members), Unconfirmed: unconfirmed,
 	}
-	if agents := n.chain.Latest().Agents; m.Proposer != nil && int(*m.Proposer) < len(agents) {
-		o.Proposer = agents[*m.Proposer].Name
-	}
-	o.replaced = n.dateRelied(record)
+	o.Proposer, o.replaced = m.Proposer, n.dateRelied(record)
 	if o.Saved {
 		o.count(a, record.Tally, m)
 	} else if record.Tally != nil {

@@ -8,11 +8,22 @@ import (
 
 const byStranger = "it would undo what another agent has shed by hand, and its proposer is no operator. See mesh.operators"
 
+// unlisted is no name that an agent can have.
+const unlisted = "\t"
+
 // fromOperator reports whether a motion may have come from an agent that can undo another's shed. It is the opener's signed word, and not the id, which any proposer can choose.
 func (g *Gateway) fromOperator(o *verify.Outcome) bool {
 	return slices.ContainsFunc(g.sourceOf(o.Authority).Proposers(o), func(p verify.Proposer) bool {
 		return slices.Contains(g.mesh.Operators, p.Name) || (g.mesh.Operators == nil && !p.Votes)
 	})
+}
+
+// proposerOf takes all names that the manifest does not have on a motion's host for one, so that a lying host cannot fill the ledger with them.
+func (g *Gateway) proposerOf(o *verify.Outcome) string {
+	if o.Proposer != "" && len(g.sourceOf(o.Authority).Proposers(o)) == 0 {
+		return unlisted
+	}
+	return o.Proposer
 }
 
 // hold is a shed that was ordered by hand, and that nobody with the right has taken back. Its claim is nil if other gateways carry it out.

@@ -109,7 +109,7 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 	var entered []*order
 	for _, outcome := range outcomes {
 		if ref, ok := g.orderIn(outcome); ok {
-			ref.Opener, ref.Proposer, ref.Stranger = outcome.Opener, outcome.Proposer, !g.fromOperator(outcome)
+			ref.Opener, ref.Proposer, ref.Stranger = outcome.Opener, g.proposerOf(outcome), !g.fromOperator(outcome)
 			o, isNew := l.add(ref)
 			if o.Opener == "" && ref.Opener != "" { // An earlier release did not keep it.
 				o.Opener, o.Proposer = ref.Opener, ref.Proposer

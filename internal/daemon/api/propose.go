@@ -110,7 +110,7 @@ func (p *proposal) question(n *node.Node) tally.Question {
 	}
 	// Verifiers of earlier releases could not judge such a motion. They are gone once a manifest has this format.
 	if n.Env.Manifest().Settings.Version >= manifest.BranchVersion {
-		q.Proposer = new(p.who.agent)
+		q.Proposer = p.who.name
 	}
 	return q
 }

@@ -50,8 +50,9 @@ type Question struct {
 	Payload []byte
 	// ValidFor is how long after the deadline the result may still be acted on.
 	ValidFor time.Duration
-	// Proposer is the agent that asked, by the opener's word, or nil. It is no part of what is asked.
-	Proposer *manifest.AgentID
+	// Proposer names the agent that asked, by the opener's word, or is empty. It is no part of what is asked.
+	// An id would not do, since another branch of the manifests can give it to another agent.
+	Proposer string
 }
 
 // Validate names the first limit of the format that the question breaks.
@@ -183,11 +184,11 @@ func (m *Motion) Sign(sign Sign) {
 func (m *Motion) putRule(w *wire.Writer) {
 	switch {
 	case m.Legacy:
-	case m.Proposer == nil:
+	case m.Proposer == "":
 		w.Byte(motionVersion)
 	default:
 		w.Byte(motionVersion + namesProposer)
-		wire.PutID(w, *m.Proposer)
+		w.Text(m.Proposer)
 	}
 	w.Bool(m.Ordered)
 }
@@ -197,7 +198,9 @@ func (m *Motion) readRule(r *wire.Reader) {
 	case 0, 1:
 		m.Legacy, m.Ordered = true, version == 1
 	case motionVersion + namesProposer:
-		m.Proposer = new(wire.ID[manifest.AgentID](r))
+		if m.Proposer = r.Text(manifest.MaxName); m.Proposer == "" || !utf8.ValidString(m.Proposer) {
+			r.Fail("the motion's proposer has no name")
+		}
 		fallthrough
 	case motionVersion:
 		m.Legacy, m.Ordered = false, r.Bool()

@@ -106,13 +106,13 @@ func TestMotionOfALaterFormatVersionIsNotJudged(t *testing.T) {
 func TestMotionKeepsItsProposerWhenItIsSentAndStored(t *testing.T) {
 	f := four()
 	r := f.recipe()
-	r.motion = func(m *tally.Motion) { m.Proposer = new(manifest.AgentID(300)) }
+	r.motion = func(m *tally.Motion) { m.Proposer = "dispatcher" }
 	record := f.record(r)
 	var row wire.Writer
 	record.PutCompact(&row, f.Start())
 	stored := tally.ReadCompact(wire.NewReader(row), 0, f.Slot.Number, f.Start()).Motion
 	for _, m := range []*tally.Motion{stored, tooltest.Must(tally.Decode(tally.Encode(record.Motion), tally.ReadMotion))} {
-		if err := m.Verify(f.chain); err != nil || m.Proposer == nil || *m.Proposer != 300 || m.Hash != record.Motion.Hash {
+		if err := m.Verify(f.chain); err != nil || m.Proposer != "dispatcher" || m.Hash != record.Motion.Hash {
 			t.Errorf("it came back as %+v: %v", m, err)
 		}
 	}
