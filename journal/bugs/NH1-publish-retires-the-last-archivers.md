@@ -9,3 +9,5 @@ Found by a model-run test of the changes to history. The authority was retired, 
 **Fix.** With the voters gone, an archiver that stays must hold all, or every archiver must say that it holds nothing.
 
 **Test.** `TestArchiversOfAnAuthorityWhoseVotersAreGoneAreNotBothRetired`.
+
+**Cost.** Once an authority's voters are gone, its last archiver can leave only by `--revoke`, even if the operator has an archive. So can one that is down, while no other has refilled.

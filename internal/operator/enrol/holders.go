@@ -9,7 +9,7 @@ import (
 )
 
 // checkHolders refuses a manifest that retires all who can hold some history, and also brings in a host.
-// Running hosts would refuse it, but the newcomer starts with it and spreads it unasked.
+// Running hosts would refuse it, and the newcomer that starts with it could get no link by which to copy.
 func checkHolders(chain *manifest.Chain, next *manifest.Body) error {
 	if chain == nil || slices.ContainsFunc(chain.Latest().Archivers, next.Active) {
 		return nil
