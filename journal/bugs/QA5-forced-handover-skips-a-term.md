@@ -12,4 +12,4 @@ Found by a model-run test of handovers, on real hosts.
 
 **Test.** `TestForcedTermListsAndCopiesTheTermThatItReplaces` and `TestForcedTermWaitsForTheHistoryOfATermThatItDoesNotList`.
 
-**Cost.** A forced term that passes another begins half a period later. If the passed term's hosts never came up, the new voters say that they are copying until those answer or are revoked.
+**Cost.** A forced term that passes another begins half a period later. If the passed term's hosts never came up, the term before must [answer for it](QF4-undone-move-stops-the-archive.md).

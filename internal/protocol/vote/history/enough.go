@@ -18,22 +18,31 @@ import (
 type standing struct {
 	// intactIn is the newest term that it knows to have begun, if it has lost nothing, and otherwise 0. Of a later term it may have lost all, unawares.
 	intactIn uint64
+	// stoppedForNone is what Log.stoppedForNone says.
+	stoppedForNone bool
 	// It answers for the terms before wholeIn, and will follow no new round below sealed.
 	wholeIn, sealed uint64
 	upgradedIn      uint64
 }
 
 func (s standing) Put(w *wire.Writer) {
-	w.Uint(s.intactIn)
+	intact := s.intactIn << 1
+	if s.stoppedForNone {
+		intact++
+	}
+	w.Uint(intact)
 	w.Uint(s.wholeIn)
 	w.Uint(s.sealed)
 	w.Uint(s.upgradedIn)
 }
 
-func readStanding(r *wire.Reader) standing { return standing{r.Uint(), r.Uint(), r.Uint(), r.Uint()} }
+func readStanding(r *wire.Reader) standing {
+	intact := r.Uint()
+	return standing{intact >> 1, intact&1 != 0, r.Uint(), r.Uint(), r.Uint()}
+}
 
 func (l *Log) standing(seal bool) standing {
-	s := standing{intactIn: l.intactIn(l.debt.intact), wholeIn: l.debt.wholeIn, upgradedIn: l.debt.upgradedIn}
+	s := standing{intactIn: l.intactIn(l.debt.intact), stoppedForNone: l.stoppedForNone(), wholeIn: l.debt.wholeIn, upgradedIn: l.debt.upgradedIn}
 	if seal {
 		s.sealed = l.seal()
 	}
@@ -157,7 +166,7 @@ type hearing struct {
 
 // newHearing returns a hearing with only this host's own word, which counts if it was intact.
 func (l *Log) newHearing(from uint64, wasIntact bool) hearing {
-	own := standing{intactIn: l.intactIn(wasIntact), wholeIn: l.debt.wholeIn, sealed: l.seal()}
+	own := standing{intactIn: l.intactIn(wasIntact), stoppedForNone: l.stoppedForNone(), wholeIn: l.debt.wholeIn, sealed: l.seal()}
 	return hearing{Log: l, from: from, words: map[core.HostID]standing{l.env.Self: own}}
 }
 
@@ -219,7 +228,7 @@ func (h hearing) enoughWith(p purpose, heirs func(standing, holding) bool) bool 
 			return true
 		}
 		ownTerm := i == 0 && p == toVote && intactWord(h.words[h.env.Self], term) && h.takesPart(term.Agreement)
-		if !ownTerm && !h.accountFor(p, term) {
+		if !ownTerm && !h.accountFor(p, term) && !h.neverBegan(p, term) {
 			return false
 		}
 		if (term.start != 0 && term.start <= h.from) || h.predecessor(term.Slot.Term) == 0 {

@@ -51,6 +51,9 @@ type Terms interface {
 	End(id manifest.AuthorityID, term uint64) (slot uint64, known bool)
 	// Start returns the first slot of a term, if that is known. The first term has none.
 	Start(id manifest.AuthorityID, term uint64) (slot uint64, known bool)
+	// StoppedForNonePassed reports whether the boundaries leave terms out, and this host has signed no stop of a term before such a gap.
+	// Its disk shows only the stops from the slot since on.
+	StoppedForNonePassed(id manifest.AuthorityID, since uint64) bool
 	// TakeUp makes this host follow an authority again, if it voted in the term that holds a slot.
 	TakeUp(id manifest.AuthorityID, slot uint64)
 }

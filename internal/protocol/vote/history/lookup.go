@@ -335,7 +335,7 @@ func (k *lookup) vouchedAs(i int, enough func(a tally.Agreement, i int) bool) bo
 			return k.inMesh(host) && (k.reports[host] == nil || !k.reports[host].Pledged.Has(i))
 		}
 		gone := k.forArchive && at > 0 && k.depleted(a) && !slices.ContainsFunc(a.HostIDs(), silent)
-		if !gone && !enough(a, i) {
+		if !gone && !enough(a, i) && !k.neverBegan(a, i) {
 			if at > 0 && k.beginsAfter(a, k.from+uint64(i)) {
 				continue
 			}

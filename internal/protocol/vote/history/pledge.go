@@ -84,7 +84,7 @@ type Report struct {
 	OtherTerm bool
 	// Awaited holds the slots before From whose rounds have no outcome on the host, and have not expired.
 	Awaited []uint64
-	// Unstopped holds the slots of a term that has been replaced, and that the host has not left there.
+	// Unstopped holds the slots of a term that has been replaced, and that the host has not left there. Those before a forced term count if it stopped for no term that was passed.
 	Unstopped wire.Bits
 	// Late holds some slots that have failed after the host pledged them.
 	Late []uint64
@@ -218,7 +218,7 @@ func (l *Log) used(s survey) (offsets wire.Bits) {
 }
 
 func (l *Log) report(s survey) *Report {
-	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn(), Used: l.used(s), Late: l.late}
+	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn(), Used: l.used(s), Unstopped: l.unstopped(s), Late: l.late}
 	synced, doubtful := l.pledges.synced, l.doubtful()
 	archived, caughtUp := l.archived(), l.rounds != nil && !l.CatchingUp()
 	running := l.spec().SlotAt(l.env.Wall().Add(-l.deadline()))
@@ -240,7 +240,6 @@ func (l *Log) report(s survey) *Report {
 			report.terms, last = append(report.terms, termStart{term, i}), term
 		}
 	}
-	report.Unstopped = l.unstopped(s)
 	if caughtUp {
 		report.Oldest = min(append(l.closable().within(Span{l.floor(), endOfTime}), Span{From: endOfTime})[0].From, l.oldest())
 	}

@@ -140,3 +140,19 @@ func TestNewVotersFindTheTermInForceThoughItsVotersHaveRestarted(t *testing.T) {
 	w.saveAt(16, "moved")
 	w.wantWhole(slot, 16, 17, 18, 19)
 }
+
+// Hosts 4 and 5 never start.
+func TestMistakenMoveThatIsUndoneByForceLeavesNothingUnknown(t *testing.T) {
+	w := newWorld(t, layout(6, 4))
+	w.Hosts[4].Crash()
+	w.Hosts[5].Crash()
+	slot := w.save()
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Voters = []manifest.AgentID{0, 1, 4, 5} })
+	unused := w.slot()
+	w.Run(2 * period)
+	w.amend(func(b *manifest.Body) {
+		b.Authorities[0].Voters, b.Authorities[0].ForcedFrom = []manifest.AgentID{0, 1, 2, 3}, w.slot()+2
+	})
+	w.wantWhole(slot, 0, 1, 2, 3)
+	w.want(round.Empty, unused, 1, 2)
+}

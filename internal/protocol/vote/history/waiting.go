@@ -18,11 +18,13 @@ func (l *Log) waitingTerm(number uint64) (slot tally.Slot, waits bool) {
 }
 
 func (l *Log) unstopped(s survey) (offsets wire.Bits) {
-	if l.judge.TermAt(l.id, endOfTime) == s.Term {
+	begun, passed := l.judge.TermAt(l.id, endOfTime), l.stoppedForNone()
+	if begun == s.Term && !passed {
 		return nil
 	}
 	for i := range s.Count {
-		if slot, waits := l.waitingTerm(s.From + uint64(i)); waits && l.rounds.GoesOn(slot) {
+		slot, waits := l.waitingTerm(s.From + uint64(i))
+		if (waits && begun != s.Term && l.rounds != nil && l.rounds.GoesOn(slot)) || (passed && slot.Term < begun) {
 			offsets.Add(i)
 		}
 	}

@@ -95,6 +95,25 @@ func (j judgedTerms) Start(id manifest.AuthorityID, term uint64) (slot uint64, k
 	return j.termsOf(id).starts.Start(term)
 }
 
+func (j judgedTerms) StoppedForNonePassed(id manifest.AuthorityID, since uint64) (gap bool) {
+	t := j.termsOf(id)
+	if t.certified == nil {
+		return false
+	}
+	last := t.first()
+	for _, listed := range t.certified.Starts {
+		if t.next(last) != listed.Term {
+			passed, err := tally.Of(j.env.Chain, tally.Slot{Authority: id, Term: t.next(last), Number: since})
+			if _, stopped := j.env.GetNumber(stopTable, core.RowKey(id, last)); stopped || err != nil || passed.Start().After(passed.Manifest.Issued) {
+				return false
+			}
+			gap = true
+		}
+		last = listed.Term
+	}
+	return gap
+}
+
 func (j judgedTerms) TakeUp(id manifest.AuthorityID, number uint64) {
 	j.called(tally.Slot{Authority: id, Term: j.TermAt(id, number)})
 }
