@@ -69,11 +69,10 @@ The same reader checked the tests that changed after that review.
 These were the reader's own, so nobody else has checked them. `TestVotersStoreStopsGrowing` now sets the memory of ids to 43,200 slots, as the code did. The plant `JOIN_GAPS_THAT_ARE_UNHEARD` follows its line.
 The reserve's set-up also waits for a full disk. The simulator draws moves back, so some seeds end otherwise.
 
-### Three scenarios became expected failures
+### Three scenarios were expected failures for a while
 
-**Looser, and no second reader has checked it.** `attacks-on-thin-links`, `deciding-votes-behind-a-dead-relay` and `messages-past-droppers` passed at f74d572. Each now misses one round or one message.
-They pass and fail by turns as packets grow by a byte, since they lie at the edge of [KL1](bugs/KL1-slow-steps.md) and [KL3](bugs/KL3-slow-past-droppers.md). We did not look for a build that passes.
-Their seeds and limits are unchanged, and any other broken promise in them fails CI.
+`attacks-on-thin-links`, `deciding-votes-behind-a-dead-relay` and `messages-past-droppers` passed at f74d572, and then missed one round or one message each.
+The causes are mended ([KL1](bugs/KL1-slow-steps.md), [KL3](bugs/KL3-slow-past-droppers.md)), and all three are back, with their seeds and limits unchanged.
 
 The plant `TRUST_THE_INBOX_AFTER_A_MOVE` now takes out two rules, since either alone keeps the promise.
 

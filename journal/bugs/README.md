@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 315, 263 are fixed, 43 partly fixed and 9 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 326, 273 are fixed, 44 partly fixed and 9 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -222,13 +222,13 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 
 | | What happened | State |
 | --- | --- | --- |
-| [KL1](KL1-slow-steps.md) | Where a step takes over 0.3 s, owed rounds are late | **open** |
+| [KL1](KL1-slow-steps.md) | Where a step takes over 0.3 s, owed rounds are late | **partly fixed** |
 | [KL2](KL2-messages-refused-with-room.md) | Messages are refused, or expire, although a path has room | **partly fixed** |
 | [KL3](KL3-slow-past-droppers.md) | A flow needs over 5 s to get past droppers that pass floods | **partly fixed** |
 | [KL4](KL4-two-honest-openers.md) | Two honest hosts open one slot when a partition heals just as it begins | **open** |
 | [KL5](KL5-missed-rounds-at-full-size.md) | Owed rounds are missed under attack at 800 hosts | **open** |
 | [KL6](KL6-record-comes-late.md) | A relay that dropped only records made voters learn a tally late | **partly fixed** |
-| [KL7](KL7-plan-accepts-too-little.md) | `plan` accepted a network that missed a round | **open** |
+| [KL7](KL7-plan-accepts-too-little.md) | `plan` accepted a network that missed a round | fixed |
 
 ## Checks that hid bugs
 
@@ -376,14 +376,25 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QE2](QE2-rotated-culprit-is-counted-in-a-wait.md) | Voters endorsed tallies that counted a quarantined host whose key had been rotated | fixed |
 | [QE3](QE3-lost-data-frees-a-confined-culprit.md) | A host behind a confined culprit forgot the quarantine with its `data/` | **partly fixed** |
 | [QE4](QE4-readmission-with-the-guilty-key.md) | `--readmit` succeeded with no new key, for a host that had ever been rotated | fixed |
+| [QE5](QE5-slow-clock-winds-a-cursor-back.md) | A clock that was behind for a moment wound a follower's cursor back | fixed |
+| [QE6](QE6-full-disk-keeps-the-store-shut.md) | After a failed read on a full disk, a host never opened its store again | fixed |
+| [QE7](QE7-tickets-followed-the-clock.md) | After a restart with a dead clock, an older receiver threw out the newer one | fixed |
+| [QE8](QE8-low-disk-makes-a-suspect.md) | An honest host whose disk was low stayed suspect | fixed |
+| [QF1](QF1-restored-only-voter-hands-over-again.md) | A restored only voter handed over to itself again, and saved an id twice | fixed |
+| [QF2](QF2-forced-voters-restart-and-never-vote.md) | The voters of a forced term never voted if they restarted before they had the ids | fixed |
+| [QF4](QF4-undone-move-stops-the-archive.md) | After a move was undone and its hosts retired, `archive` stopped for good | fixed |
+| [QF5](QF5-restored-only-voter-trusts-old-traces.md) | A restored only voter trusts neighbours with old traces, and saves an id again | **open** |
 | [QG1](QG1-rotation-passes-for-a-revocation.md) | Leaving a branch trusted a revoked host again, if the kept one had rotated its key | fixed |
 | [QG2](QG2-agent-added-on-both-branches.md) | A queued message vanished if both branches had added its sender, on different hosts | fixed |
+| [QG3](QG3-lagging-voter-ends-an-archive-early.md) | `archive` on a voter that had been down ended a retired authority early | fixed |
 | [QG4](QG4-new-archivers-of-a-left-branch.md) | Pruned tallies were lost if the left branch's archivers were new hosts | fixed |
 | [QG5](QG5-deploy-starts-a-stolen-host-after-a-refusal.md) | `deploy.yml` still started a stolen host, if a manifest before its revocation was refused | fixed |
 | [QG6](QG6-uneven-ditto-marks.md) | Ditto marks still dropped a row, if rows left out their last cells | fixed |
 | [QG7](QG7-enrol-overwrites-a-proof.md) | `enrol.yml` let a culprit overwrite the office's proof against it | fixed |
 | [QG8](QG8-deploy-wakes-after-a-refusal.md) | `deploy.yml` still started the old voters of a forced handover, if one running host refused it | fixed |
-| [QH1](QH1-former-archivers-are-not-read.md) | A pruned tally read `archived` until new archivers had copied it | fixed |
-| [QH2](QH2-only-voter-loses-its-terms-start.md) | An only voter of a later term never voted again after it lost its disk | fixed |
+| [QG9](QG9-tally-names-another-proposer.md) | After a branch was left, a saved tally named another proposer | fixed |
 | [QL1](QL1-raised-cap-revives-a-tally.md) | A cap that was lowered and raised again revived expired tallies | fixed |
+| [QM1](QM1-raised-life-lost-with-a-disk.md) | A queued message becomes a gap after fast clocks and a lost disk | **open** |
 | [QS1](QS1-fast-clock-ends-a-watch.md) | A clock that was ahead for a moment ended an output's alarm for good | fixed |
+| [QZ1](QZ1-former-archivers-are-not-read.md) | A pruned tally read `archived` until new archivers had copied it | fixed |
+| [QZ2](QZ2-only-voter-loses-its-terms-start.md) | An only voter of a later term never voted again after it lost its disk | fixed |
