@@ -66,15 +66,45 @@ The same reader checked the tests that changed after that review.
 | The expected failures of KS4, KW10 and KW12 are renamed, and KS4's also stops the neighbour | Each shows what is left of its bug. KS4's old case, and NA5's, are ordinary tests |
 | Several tests' bodies moved into helpers | The same assertions and limits |
 
-These were the reader's own, so nobody else has checked them. `TestVotersStoreStopsGrowing` now sets the memory of ids to 43,200 slots, as the code did. The plant `JOIN_GAPS_THAT_ARE_UNHEARD` follows its line.
-The reserve's set-up also waits for a full disk. The simulator draws moves back, so some seeds end otherwise.
+The simulator draws moves back, so some seeds end otherwise.
 
-### Three scenarios were expected failures for a while
+### What that review left
 
-`attacks-on-thin-links`, `deciding-votes-behind-a-dead-relay` and `messages-past-droppers` passed at f74d572, and then missed one round or one message each.
-The causes are mended ([KL1](bugs/KL1-slow-steps.md), [KL3](bugs/KL3-slow-past-droppers.md)), and all three are back, with their seeds and limits unchanged.
+Another model that wrote none of the changes read these, the first reader's own among them.
 
-The plant `TRUST_THE_INBOX_AFTER_A_MOVE` now takes out two rules, since either alone keeps the promise.
+| Change | Verdict |
+| --- | --- |
+| `TestNothingIsWrittenUntilEveryAuthority…` became `TestNothingIsClosedUntilEveryAuthority…` | As strict. Both try only a close, with the same commands and times. The new one cuts the gateway off, where the old one set a counter |
+| `TestOrderFromBeforeTheStartIsReadFirstUnless…` became `…AndClosesNothing` | Stricter on a close, which must be held back ([KW2](bugs/KW2-snapshot-repeats.md)). **Looser** on an order whose output still shows the one before: it had to be written, and now must not be. We tried a shed. It is written while the gateway runs, but after downtime it counts as confirmed, with no command and no alarm |
+| `TestBusyHostsWriteNoMessage…` became `TestOnlyItsSendersHostWritesAMessage…` | **Looser,** as [KW5](bugs/KW5-unwritten-message-given-up.md) demands. The sender's host may write each message once. Both keep the old allowance of 500 kB besides |
+| `TestReceiptsWaitForTheDisk…` became `TestReceiptsWaitForBothDisks…` | As strict. Receipts and the receiver's case are unchanged. Delivery before the sender's sync was demanded, and is now forbidden |
+| The plant `TRUST_THE_INBOX_AFTER_A_MOVE` takes out two rules, since either alone keeps the promise | **A little looser,** since a larger bug is easier to catch. Two of the mailbox's tests fail without `dropLeftBehind` alone. None of its tests of moved agents fails without that call of `doubt` |
+| a7930d55: the runner of open bugs matches whole lines, not their first 240 characters | Right. `never` sees more. So does `shows`, but a test must still fail, and print the same symptom |
+| 1215f999: the gaps of followers, `overdue-ends`, the lab's excuse for a standby, `never`, `limit_s`, and the tests that came back | Each is stricter. `overdue-ends` still does without a voter that was only paused or had a wrong clock, though the manual says "restarted" |
+| `TestVotersStoreStopsGrowing` sets the memory of ids to 43,200 slots | The same limits, and a day at its speed. But the code now keeps ids for a day at any period, and this test does not show the larger store of a period under 2 s |
+| The plant `JOIN_GAPS_THAT_ARE_UNHEARD` follows its line, and the reserve's set-up waits for a full disk | The same bug and symptom, and the same assertions |
+| `mayHavePruned` excused a gap, and had no test | `TestOnlyAGapThatPruningExplainsIsExcused` fails if any of its conditions goes. The excuse does not look at the gap's slots: `followed-once` and `cursor-roams` judge which may be missed |
+
+**Still loose.** A gap that pruning cannot explain breaks `recovers`, which `never` does not name. Nor does it name `kept`, `followed-once`, `cursor-roams`, `archive-whole`, `archived-is-true`, `true-verdict` or `orders-once`.
+So in a wide run those count as the expected failure ([KT1](bugs/KT1-wide-runs-out-of-ci.md)).
+
+### Since a7930d55
+
+That second reader also read every later hunk that takes a line out of a test, a scenario, the list of open bugs or a CI script.
+
+| Change | Verdict |
+| --- | --- |
+| `TestNoNameLetsACloseInDoubtPass` had a boot in place of a plain restart | **Strict again.** The old form still passes for three of its five pairs of names, and is back for them. With the other two the close goes after a plain restart, since it has never left. All five now also get a snapshot with no boot, which the old form stood for |
+| `TestNoBranchIsLeftThatAloneHasProvedACheat` got a rotation before the revocation | **Strict again.** It has both cases |
+| `TestOrderStaysInForceWhenAQueuedTermBegins…` keeps two voters in its last electorate, where it kept none | **Looser,** as [KW11](bugs/KW11-forged-round-in-a-wait.md) demands. The old form fails with "cannot judge". So that case of [PA2](bugs/PA2-order-loses-force-in-a-queue.md) is given up, and has no expected failure |
+| The expected failures of KW11 and KW6 show narrower cases | Their old cases are ordinary tests, and ask for more: `TestFormerQuorumMakesNoOrder…` and `TestNeighboursThatShowATimeBeforeARebootHaveNoSay` |
+| NA10's script has the proposer on the operator's own host | That is what is left of the bug. Another host's proposer has ordinary tests, but no script on real hosts |
+| `TestVerySlowGreetingEndsNoBatchEarly` runs on real hosts, and is no expected failure | The old one was wrong: it asked `date` for what another test forbids. The new one holds the greeting for longer than the expiry, and wants the message. It would miss a life that is only shortened |
+| `TestLeavingABranchNamesTheKeys…` became `TestNoBranchIsLeftThatAloneHasShutOutAKey` | Stricter: a refusal, where it wanted a warning |
+| `TestLeastHardware…IsAmbushed` is no expected failure | Stricter. The same scenario, and it fails if `plan` accepts no hardware |
+| `attacks-on-thin-links`, `deciding-votes-behind-a-dead-relay` and `messages-past-droppers` were expected failures for a while | They are back in `.ci/check-drawn`, and it and they are byte for byte those of f74d572. The causes are mended ([KL1](bugs/KL1-slow-steps.md), [KL3](bugs/KL3-slow-past-droppers.md)) |
+| `TestOutsiderNamesTheLastRound…` stops a host before it is revoked | A race in its set-up. The same assertions |
+| Helpers took new arguments, the gateway's bench has a source for each authority, and `.ci/check-fleet` and the inventory's test got cases | No assertion or limit changed |
 
 ## From db54d11 to f74d572
 

@@ -169,21 +169,23 @@ func TestNoBranchIsLeftThatAloneKnowsWhereRoundsOrMessagesAre(t *testing.T) {
 }
 
 func TestNoBranchIsLeftThatAloneHasProvedACheat(t *testing.T) {
-	mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
-	format2 := func(d *manifest.Draft) { d.Settings.Version = 2 }
-	left, folder := signedAfter(t, mesh, "left", format2), mesh.Folder("a")
-	rotate := func(d *manifest.Draft) {
-		d.Hosts[2].Key = keys.Standard.NewSigner([32]byte{7}).Public()
-		d.SetRotations(mesh.Chain.Latest())
+	for _, rotated := range []bool{false, true} {
+		mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
+		changes := []func(*manifest.Draft){func(d *manifest.Draft) { d.Settings.Version = 2 }}
+		left, folder := signedAfter(t, mesh, "left", changes...), mesh.Folder("a")
+		if rotated {
+			changes = append(changes, rotating(mesh, 7))
+		}
+		right := signedAfter(t, mesh, "right", append(changes, func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true })...)
+		tooltest.Must(0, manifestCommand(folder, "install", left...))
+		cheat := &sim.Host{ID: 2, Chain: tooltest.Must(chainIfAny(folder)), Signer: keys.Standard.NewSigner(mesh.Secrets[2].Signing)}
+		export := &qmeshv1.Bundle{Proofs: [][]byte{proof.Encode(prooftest.Guilt(cheat))}}
+		tooltest.Must(0, folder.SaveProofs(tooltest.Must(protojson.Marshal(export))))
+		for i := range changes {
+			wantFailure(t, manifestCommand(folder, "install", append([]string{"--leave-branch"}, right[:i+1]...)...), "--revoke c")
+		}
+		tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
 	}
-	right := signedAfter(t, mesh, "right", format2, rotate, func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true })
-	tooltest.Must(0, manifestCommand(folder, "install", left...))
-	cheat := &sim.Host{ID: 2, Chain: tooltest.Must(chainIfAny(folder)), Signer: keys.Standard.NewSigner(mesh.Secrets[2].Signing)}
-	export := &qmeshv1.Bundle{Proofs: [][]byte{proof.Encode(prooftest.Guilt(cheat))}}
-	tooltest.Must(0, folder.SaveProofs(tooltest.Must(protojson.Marshal(export))))
-	wantFailure(t, manifestCommand(folder, "install", right[0], "--leave-branch"), "--revoke c")
-	wantFailure(t, manifestCommand(folder, "install", right[0], right[1], "--leave-branch"), "--revoke c")
-	tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
 }
 
 func TestDataOfATermOnAnotherBranchIsNeverRead(t *testing.T) {

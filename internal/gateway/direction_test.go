@@ -44,14 +44,41 @@ func (b *bench) orderAcrossABoot(winner string) {
 	b.give(o)
 }
 
+// orderBeforeASnapshotReturns has an order carried out. The breaker then trips, and the state goes back to before the order, with no boot.
+func (b *bench) orderBeforeASnapshotReturns(winner, command string) {
+	snapshot := tooltest.Must(os.ReadFile(b.g.ledger.file.Path))
+	o := b.after("breaker", winner, true)
+	again := *o
+	b.give(o)
+	b.want(5*second, command, "")
+	b.stop()
+	b.set("position", 1)
+	tooltest.Must(0, b.g.ledger.file.Replace(snapshot))
+	b.start()
+	b.give(&again)
+}
+
 func TestNoNameLetsACloseInDoubtPass(t *testing.T) {
-	for _, names := range [][2]string{{"shed", "end-shed"}, {"trip", "trip-reset"}, {"open", "shed off"}, {"open-cb", "open-cancel"}, {"off", "on"}} {
-		for _, proposes := range []bool{false, true} {
-			onBench(t, namedTables(names[0], names[1], proposes), func(b *bench) {
-				b.set("position", 1)
-				b.orderAcrossABoot(names[1])
-				b.want(10*second, "", heldBack)
-			})
+	for _, c := range []struct {
+		opens, closes string
+		// known is whether the names show a close. If not, it goes after a plain restart, since it has never left.
+		known bool
+	}{{"shed", "end-shed", true}, {"trip", "trip-reset", true}, {"open", "shed off", true}, {"open-cb", "open-cancel", false}, {"off", "on", false}} {
+		stories := []func(*bench){
+			func(b *bench) { b.orderAcrossABoot(c.closes) },
+			func(b *bench) { b.orderBeforeASnapshotReturns(c.closes, "shut=1") },
+		}
+		if c.known {
+			stories = append(stories, func(b *bench) { b.orderWhileDown(c.closes, true, false) })
+		}
+		for _, story := range stories {
+			for _, proposes := range []bool{false, true} {
+				onBench(t, namedTables(c.opens, c.closes, proposes), func(b *bench) {
+					b.set("position", 1)
+					story(b)
+					b.want(10*second, "", heldBack)
+				})
+			}
 		}
 	}
 }
