@@ -396,6 +396,16 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				t.Error("it has not been given both orders")
 			}
 		},
+		"a new state file does not wait for a slot that is stranded": func(t *testing.T, s *ticking) {
+			time.Sleep(time.Hour)
+			s.listed = []*client.Result{h.older, {Slot: h.newer.GetSlot(), State: client.CatchingUp, Stranded: true}}
+			config := s.config()
+			config.Now, config.Seen, config.Earlier = s.trueTime, func([]*verify.Outcome) {}, func([]*verify.Outcome) {}
+			r := run(t, config)
+			if r.wantNone(time.Minute); !r.KnowsEarlier() {
+				t.Error("it does")
+			}
+		},
 		"a new state file is given them though no quorum says where the history begins": func(t *testing.T, s *ticking) {
 			time.Sleep(time.Hour)
 			s.listed, s.takes = []*client.Result{h.older}, 200*time.Millisecond

@@ -69,7 +69,7 @@ func (a *Actuator) readBack(ctx context.Context, floor, below uint64) {
 	}
 }
 
-// readOld passes over a slot that may never show more than it does now: one that is pruned or overdue, or whose term cannot be judged.
+// readOld passes over a slot that may never show more than it does now: one that is pruned, stranded or overdue, or whose term cannot be judged.
 func (a *Actuator) readOld(ctx context.Context, from, below uint64) error {
 	results, err := a.config.Host.SlotsWithEvidence(ctx, a.config.Authority, from, uint32(below-from))
 	if err != nil {
@@ -88,7 +88,7 @@ func (a *Actuator) readOld(ctx context.Context, from, below uint64) error {
 			if _, isOrder := a.subject(o); isOrder {
 				orders = append(orders, o)
 			}
-		case r.GetState() == client.CatchingUp && !r.GetUnused():
+		case r.GetState() == client.CatchingUp && !r.GetUnused() && !r.GetStranded():
 			return fmt.Errorf("the outcome of slot %d is not known", from+uint64(at))
 		}
 	}

@@ -79,6 +79,8 @@ type bench struct {
 	// answer is the equipment's to a command, and deaf makes it ignore one. Reads fail with unreadable.
 	answer, unreadable error
 	deaf               bool
+	// dark is an input that cannot be read.
+	dark string
 	// outOfReach is an output to which no command can be sent.
 	outOfReach string
 	// slow, if set, is called each time that a command is about to get its turn.
@@ -236,7 +238,11 @@ func (b *bench) Run(ctx context.Context) error {
 	for alive := true; alive; alive = field.Sleep(ctx, 100*time.Millisecond) {
 		b.with(func() {
 			for at, report := range b.reports {
-				report(field.Sample{Value: b.values[at], Taken: time.Now()})
+				sample := field.Sample{Value: b.values[at], Taken: time.Now()}
+				if at == b.dark {
+					sample.Err = errSilent
+				}
+				report(sample)
 			}
 		})
 	}

@@ -18,7 +18,8 @@ type storedEvent struct {
 	Outputs map[string]struct {
 		orderRef
 		progress
-		Given *float64 `json:"given"`
+		Given  *float64 `json:"given"`
+		ByHand bool     `json:"byHand"`
 	} `json:"outputs"`
 }
 
@@ -37,6 +38,7 @@ func (b *books) decodeEvents(data []byte) (stamped bool, err error) {
 		for key, w := range e.Outputs {
 			o, _ := b.add(w.orderRef)
 			o.Cleared = o.Cleared || (o.Question == e.Question && o.Opened.Before(e.From))
+			o.TakenBack = !e.Manual && !w.ByHand && (o.TakenBack || len(o.Outputs) == 0) && o != newest
 			o.begin(key, &w.progress)
 			b.Outputs[key] = &memory{Given: w.Given}
 		}

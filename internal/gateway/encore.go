@@ -40,7 +40,7 @@ func (g *Gateway) waitedInVain(c *claim) bool {
 		return false
 	}
 	w := &wanted{claim: c, progress: p}
-	return p.Stage == due && p.waits && !p.Released && g.left(c.order) <= 0 && !g.lockedSince(w) && !g.doubted(w)
+	return p.Stage == due && p.waits && !p.blind && !p.Released && g.left(c.order) <= 0 && !g.lockedSince(w) && !g.doubted(w)
 }
 
 // encoreFor returns a restore that should be proposed again, and the time from which all orders must be known for that to be of use.

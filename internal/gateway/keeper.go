@@ -216,7 +216,7 @@ func (g *Gateway) unlocked(w *wanted) bool {
 	case (err == nil && value != 0) || g.lockedSince(w):
 		w.Stage, w.Trouble = barred, "its lockout "+lockout.name+" is set, or has been since the order was opened"
 	case err != nil:
-		w.waits, w.Trouble = true, "its lockout "+lockout.name+" cannot be read"
+		w.waits, w.blind, w.Trouble = true, true, "its lockout "+lockout.name+" cannot be read"
 	default:
 		return true
 	}

@@ -72,6 +72,8 @@ type order struct {
 	Watched time.Time `json:"watched,omitzero"`
 	// Over is set once its time has run out, whatever the wall clock may say later.
 	Over bool `json:"over,omitempty"`
+	// TakenBack is set on an order by hand that an earlier release had followed with others, and no longer held to bar a restore.
+	TakenBack bool `json:"takenBack,omitempty"`
 	// Void is set if it was saved under clocks that ran ahead, and true orders have followed.
 	Void bool `json:"void,omitempty"`
 	// Outputs is by the output's key, and has those that have begun on it.
@@ -134,6 +136,8 @@ type progress struct {
 	refused, writeOnly, lapsed bool
 	// waits is set while Trouble keeps the order from being written, and may pass.
 	waits bool
+	// blind is set once it has waited for a lockout that could not be read, and may have been set meanwhile.
+	blind bool
 	// fresh is set if no earlier process has sent a command for it.
 	fresh bool
 	// standby is set if its last command was left to another gateway.

@@ -4,11 +4,13 @@ package gateway
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 func TestPulseWithNoConfirmIsNotRepeatedAfterALostFolder(t *testing.T) {
@@ -68,5 +70,23 @@ func (b *bench) wantCommands(commands string) {
 		if got := strings.Join(b.commands, " "); got != commands {
 			b.t.Errorf("the commands are %q, want %q", got, commands)
 		}
+	})
+}
+
+func TestNewGatewaySendsItsFirstAmountThoughAnOperatorOnceOrderedMore(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		b.stop()
+		old := b.outcome("shed", "60", true)
+		time.Sleep(24 * time.Hour)
+		tooltest.Must(0, os.Remove(b.g.ledger.file.Path))
+		b.start()
+		b.g.recordEarlier([]*verify.Outcome{old})
+		b.automatic("shed", "30")
+		time.Sleep(5 * second)
+		b.with(func() {
+			if !slices.Contains(b.commands, "topic=30") {
+				t.Errorf("the commands are %q", b.commands)
+			}
+		})
 	})
 }

@@ -30,12 +30,18 @@ func (g *Gateway) proposerOf(o *verify.Outcome) string {
 type hold struct {
 	*order
 	claim *claim
+	// resets is set if it only takes back what a gateway's proposal had switched, as when a reserve feeder is opened after a sag.
+	resets bool
 }
 
-// yieldsTo reports whether an order is an operator's, or of the agent that has shed. A motion that names none may be of any on its host.
+// yieldsTo reports whether an order is an operator's, or of the agent that has shed. A motion that names none may be of any on its host,
+// and an earlier release did not keep even the host.
 func (h hold) yieldsTo(o *order) bool {
-	same := h.Opener == o.Opener && (h.Proposer == o.Proposer || h.Proposer == "" || o.Proposer == "")
-	return !automatic(o.ID) && (same || !o.Stranger)
+	if automatic(o.ID) {
+		return h.resets
+	}
+	same := h.Opener+h.Proposer == "" || (h.Opener == o.Opener && (h.Proposer == o.Proposer || h.Proposer == "" || o.Proposer == ""))
+	return same || !o.Stranger
 }
 
 // touchedBy reports whether an order with these claims ends the shed, or may put its load back.
@@ -58,14 +64,38 @@ func (p *plan) meetsHold(q *question, o *order, claims []*claim) bool {
 	})
 }
 
+// onlyTakesBack is takesBack for an order of which no part sheds.
+func onlyTakesBack(q *question, o *order, claims []*claim) bool {
+	sheds := !q.restoring() && o.Winner != q.otherwise && slices.ContainsFunc(claims, func(c *claim) bool { return c.direction() == shedsLoad })
+	return takesBack(q, o, claims) && !sheds
+}
+
+// barCloses holds back those parts of a shed that would close what it has no right to.
+func (p *plan) barCloses(o *order, claims []*claim) {
+	for _, c := range claims {
+		held := func(h hold) bool {
+			return !h.yieldsTo(o) && h.claim != nil && (c.row.sharesEquipment(h.claim.row) || slices.Contains(c.row.undoes, h.claim.row.output))
+		}
+		if c.direction() == closesBreaker && slices.ContainsFunc(p.holds, held) {
+			c.bar = barFor(o)
+		}
+	}
+}
+
+func barFor(o *order) string {
+	if automatic(o.ID) {
+		return byOperator
+	}
+	return byStranger
+}
+
 // setAside leaves all as it was, but for the alarm of each output that the order would have written.
 func (p *plan) setAside(o *order, claims []*claim) {
-	why := byStranger
 	if automatic(o.ID) {
-		why, p.refused = byOperator, o.Winner
+		p.refused = o.Winner
 	}
 	for _, c := range claims {
-		c.event, c.bar = o, why
+		c.event, c.bar = o, barFor(o)
 		p.claims[c.row.output] = append(p.claims[c.row.output], c)
 	}
 }
@@ -91,18 +121,27 @@ func (p *plan) restoresPart(c *claim) bool {
 	})
 }
 
-// noteHolds applies an order that was given by hand.
-func (p *plan) noteHolds(q *question, o *order, claims []*claim) {
+// noteHolds applies an order that was given by hand. before holds the claims that it found.
+func (p *plan) noteHolds(q *question, o *order, claims []*claim, before map[*output][]*claim) {
 	p.holds = slices.DeleteFunc(p.holds, func(h hold) bool {
 		left := q.restoring() && h.claim != nil && len(claims) > 0 && p.shed[h.claim.row.output].byHand
 		return h.yieldsTo(o) && h.touchedBy(q, o, claims) && !left
 	})
 	for _, c := range claims {
 		if c.direction() != closesBreaker {
-			p.holds = append(p.holds, hold{o, c})
+			p.holds = append(p.holds, hold{o, c, resets(c, before)})
 		}
 	}
 	if len(q.writes) == 0 && q.restorers > 0 && o.Winner != q.otherwise {
 		p.holds = append(p.holds, hold{order: o})
 	}
+}
+
+// resets reports whether a claim follows a gateway's proposal on its own question that closed the same equipment.
+func resets(c *claim, before map[*output][]*claim) bool {
+	return slices.ContainsFunc(c.row.question.writes, func(row *write) bool {
+		return row.sharesEquipment(c.row) && slices.ContainsFunc(before[row.output], func(old *claim) bool {
+			return automatic(old.ID) && old.Question == c.Question && old.bar == "" && old.direction() == closesBreaker
+		})
+	})
 }

@@ -165,3 +165,61 @@ func TestOperatorsRestoreOfOneUnlinkedCoilFreesNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestRowThatClosesOtherEquipmentHoldsNoShedBack(t *testing.T) {
+	tables := strings.Replace(shedTables, `{ device = "rtu", at = "topic" }`, `{ device = "rtu", at = "diesel", at_least = 60, value = 1, closes = true }`, 1)
+	onBench(t, tables, func(b *bench) {
+		b.orderAs("dispatcher", "shed", "30")
+		b.want(second, "a=1", "")
+		b.automatic("shed", "60")
+		b.want(second, "b=1 diesel=1", "")
+	})
+}
+
+func TestGatewaysCloseAReserveFeederAgainThatAnOperatorHasOpened(t *testing.T) {
+	onBench(t, strings.Replace(breakerTables, "propose = { below = 49.5 }", "propose = { above = 49.9 }", 1), func(b *bench) {
+		b.set("a", 1)
+		for range 2 {
+			b.automatic("breaker", "close")
+			b.want(second, "a=0", "")
+			b.orderAs("dispatcher", "breaker", "open")
+			b.want(time.Minute, "a=1", "")
+		}
+	})
+}
+
+func TestAgentThatVotesRestoresAShedWhoseProposerWasNotKept(t *testing.T) {
+	onBench(t, bothTables, func(b *bench) {
+		b.order("shed", "30")
+		b.want(second, "a=1", "")
+		b.orderAs("gateway-1", "restore", "restore")
+		b.want(second, "a=0 b=0", "")
+	})
+}
+
+// The file is version 3's, but says that the operator's 60 had been restored before the gateway's 30.
+func TestUpgradeRevivesNoShedByHandThatWasRestored(t *testing.T) {
+	onBench(t, restoreTables, func(b *bench) {
+		b.stop()
+		stored := strings.NewReplacer(`"manual":true`, `"manual":false`, `"byHand":true`, `"byHand":false`).Replace(string(tooltest.Must(os.ReadFile("testdata/events-3.json"))))
+		tooltest.Must(0, os.WriteFile(b.g.ledger.file.Path, []byte(stored), 0o600))
+		b.set("a", 1)
+		time.Sleep(2 * watchFor)
+		b.start()
+		b.automatic("restore", "restore")
+		b.want(5*second, "a=0", "")
+	})
+}
+
+func TestRestoreThatWaitedForItsLockoutIsNotProposedAgain(t *testing.T) {
+	onBench(t, strings.Replace(bothTables, `, for = "5s"`, "", 1), func(b *bench) {
+		b.automatic("shed", "30")
+		b.want(second/4, "a=1", "")
+		b.with(func() { b.dark = "lockout" })
+		time.Sleep(10 * second)
+		b.automatic("restore", "restore")
+		b.want(2*validFor, "", heldBack)
+		b.with(func() { b.dark, b.asked = "", nil })
+		b.wantAsked(time.Minute, "")
+	})
+}

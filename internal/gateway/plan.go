@@ -99,9 +99,11 @@ func (p *plan) take(q *question, o *order) {
 	p.manual = p.manual || o.Manual
 	claims, unasked := p.claimsOf(q, o), q.restoring() && automatic(o.ID)
 	opposed := !unasked && p.meetsHold(q, o, claims)
-	if opposed && takesBack(q, o, claims) {
+	if opposed && onlyTakesBack(q, o, claims) {
 		p.setAside(o, claims)
 		return
+	} else if opposed {
+		p.barCloses(o, claims)
 	}
 	p.refused = ""
 	// Whoever may not undo a shed may not reduce it either.
@@ -141,9 +143,9 @@ func (p *plan) take(q *question, o *order) {
 	if !barred {
 		p.standing = o
 	}
-	if !automatic(o.ID) {
+	if !automatic(o.ID) && !o.TakenBack {
 		p.manual = o.Manual || (!q.restoring() && o.Winner != q.otherwise)
-		p.noteHolds(q, o, claims)
+		p.noteHolds(q, o, claims, before)
 	}
 }
 
@@ -247,7 +249,7 @@ func (p *plan) noteShed(c *claim) {
 		if !automatic(c.ID) {
 			clear(p.guessed)
 		}
-		p.shed[o] = shedding{cmp.Or(p.shed[o].first, c.order), p.shed[o].byHand || !automatic(c.ID)}
+		p.shed[o] = shedding{cmp.Or(p.shed[o].first, c.order), p.shed[o].byHand || (!automatic(c.ID) && !c.TakenBack)}
 	}
 }
 

@@ -10,4 +10,4 @@ Found by a model-run check of clients' records under changing manifests. Hosts c
 
 **Test.** `TestOrderStaysInForceWhenAQueuedTermBeginsAndAnotherWaits`.
 
-**Cost.** None. Hosts outside the first term may still not read its tally until the queue has passed: that is [FR3](FR3-rounds-of-a-wait-unreadable.md).
+**Cost.** If the last electorate keeps under a third of the one that has begun, the order is `unconfirmed` until the queue has passed: see [KW11](KW11-forged-round-in-a-wait.md). Hosts outside the first term may still not read its tally until the queue has passed: that is [FR3](FR3-rounds-of-a-wait-unreadable.md).

@@ -10,3 +10,5 @@ State: partly fixed
 - **Cost.** One reading of the history for each new folder. Sheds do not wait for it.
 - **Wrong guess.** That the voters always say where their history begins. While a handover waits they do not, and a new gateway held every restore back. It now reads from the first manifest's date then.
 - **What is left.** An operator's shed that has been pruned cannot be read. To bar restores wherever history is pruned would bar them for good on every gateway that is added to such a network.
+
+A review found that the reading waited for ever at a stranded slot, which it now passes over. It reads every slot that has not been pruned, and restores wait meanwhile. That time was not measured for a long history.

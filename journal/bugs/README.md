@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 326, 273 are fixed, 44 partly fixed and 9 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 333, 278 are fixed, 44 partly fixed and 11 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -393,6 +393,13 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QG7](QG7-enrol-overwrites-a-proof.md) | `enrol.yml` let a culprit overwrite the office's proof against it | fixed |
 | [QG8](QG8-deploy-wakes-after-a-refusal.md) | `deploy.yml` still started the old voters of a forced handover, if one running host refused it | fixed |
 | [QG9](QG9-tally-names-another-proposer.md) | After a branch was left, a saved tally named another proposer | fixed |
+| [QH1](QH1-reserve-feeder-is-never-closed-again.md) | After an operator had opened a reserve feeder, gateways never closed it again | fixed |
+| [QH2](QH2-closing-row-holds-a-shed-back.md) | One row that closes held a whole shed back | fixed |
+| [QH3](QH3-upgrade-bars-an-agents-own-restore.md) | After the upgrade an agent could not restore its own shed | fixed |
+| [QH4](QH4-upgrade-revives-an-operators-shed.md) | The upgrade revived an operator's shed that had been restored | fixed |
+| [QH5](QH5-new-gateway-holds-its-first-amount-back.md) | A new gateway holds an amount back because of an operator's order of any age | **open** |
+| [QH6](QH6-retired-operators-restore-is-forgotten.md) | A new state forgets the restore of an operator who has since been retired | **open** |
+| [QH7](QH7-restore-comes-back-after-an-unread-lockout.md) | A restore that had expired with its lockout unreadable was proposed again | fixed |
 | [QL1](QL1-raised-cap-revives-a-tally.md) | A cap that was lowered and raised again revived expired tallies | fixed |
 | [QM1](QM1-raised-life-lost-with-a-disk.md) | A queued message becomes a gap after fast clocks and a lost disk | **open** |
 | [QS1](QS1-fast-clock-ends-a-watch.md) | A clock that was ahead for a moment ended an output's alarm for good | fixed |

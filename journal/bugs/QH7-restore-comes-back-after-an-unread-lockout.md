@@ -1,0 +1,15 @@
+# QH7: a restore that had expired with its lockout unreadable was proposed again
+
+State: fixed
+
+Found by a model-run test of the gateway's fixes.
+
+**How it showed.** When the lockout read 0 again, the breaker closed, and nobody had asked. Version 3 left that to an operator.
+
+**Cause.** Any wait counted as one for want of news.
+
+**Fix.** A restore that has waited for its lockout is not proposed again, since that may have been set meanwhile.
+
+**Test.** `TestRestoreThatWaitedForItsLockoutIsNotProposedAgain`.
+
+**Cost.** An operator must restore then.
