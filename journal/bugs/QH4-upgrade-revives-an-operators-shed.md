@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model-run test of the gateway's fixes.
+Found by a model's reading of the gateway's fixes, and shown in a test. Its script did not show it on the real programs.
 
 **How it showed.** Gateways' restores were held back from then on.
 
