@@ -103,7 +103,7 @@ func (g *Gateway) review(o *output) alarm {
 	if a.conflict != "" && a.conflict != last.conflict {
 		g.logOutput(slog.LevelError, "orders conflict, and this one stands", w, "alarm", conflicting, "why", a.conflict)
 	}
-	if a.kind == missed && !w.lapsed && expired {
+	if (a.kind == missed || (a.kind == heldBack && w.waits)) && !w.lapsed && expired {
 		w.lapsed = true
 		g.logOutput(slog.LevelError, "order expired unfinished", w, "why", a.why)
 	}

@@ -223,3 +223,16 @@ func TestRestoreThatWaitedForItsLockoutIsNotProposedAgain(t *testing.T) {
 		b.wantAsked(time.Minute, "")
 	})
 }
+
+func TestCloseThatExpiresWhileItWaitsIsLoggedAsUnfinished(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.with(func() { b.cutOff, b.values["a"] = true, 1 })
+		b.order("breaker", "close")
+		b.want(2*validFor, "", heldBack)
+		b.with(func() {
+			if strings.Count(b.log.String(), "order expired unfinished") != 1 {
+				t.Errorf("the log is:\n%s", b.log.String())
+			}
+		})
+	})
+}

@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 333, 278 are fixed, 44 partly fixed and 11 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 335, 280 are fixed, 44 partly fixed and 11 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -401,6 +401,8 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QH6](QH6-retired-operators-restore-is-forgotten.md) | A new state forgets the restore of an operator who has since been retired | **open** |
 | [QH7](QH7-restore-comes-back-after-an-unread-lockout.md) | A restore that had expired with its lockout unreadable was proposed again | fixed |
 | [QL1](QL1-raised-cap-revives-a-tally.md) | A cap that was lowered and raised again revived expired tallies | fixed |
+| [QL2](QL2-open-slots-pass-for-copying.md) | A host with overdue slots said again and again that it was copying history | fixed |
+| [QL3](QL3-held-order-expires-unlogged.md) | A close that expired while it was held back was not logged as unfinished | fixed |
 | [QM1](QM1-raised-life-lost-with-a-disk.md) | A queued message becomes a gap after fast clocks and a lost disk | **open** |
 | [QS1](QS1-fast-clock-ends-a-watch.md) | A clock that was ahead for a moment ended an output's alarm for good | fixed |
 | [QZ1](QZ1-former-archivers-are-not-read.md) | A pruned tally read `archived` until new archivers had copied it | fixed |

@@ -49,6 +49,19 @@ func TestOpenSlotHoldsUpNoPruningAndStillCloses(t *testing.T) {
 	w.want(history.Archived, open)
 }
 
+func TestHostThatAsksAgainForAnOpenSlotDoesNotSayThatItIsCopying(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	w.save()
+	open, rounds := w.leaveOpen(), w.Hosts[1].Node.Rounds
+	rounds.Log(0).Fetch(open)
+	if rounds.Status()[0].CatchingUp {
+		t.Error("it does")
+	}
+	if rounds.Log(0).Fetch(open + 1); !rounds.Status()[0].CatchingUp {
+		t.Error("nor does it for a slot of which it knows nothing")
+	}
+}
+
 func TestArchiversGoPastAnOpenSlotAndFetchItsOutcomeLater(t *testing.T) {
 	w := newWorld(t, withArchivers())
 	w.save()

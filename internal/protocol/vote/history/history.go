@@ -204,8 +204,19 @@ func (h *History) any(test func(*Log) bool) (found bool) {
 
 // CatchingUp reports whether this host may still lack outcomes or marks that its peers hold.
 func (l *Log) CatchingUp() bool {
-	return l.debt.comparison != nil || len(l.copier.missing.within(Span{l.expendable(), endOfTime})) > 0 || l.ids != nil || !l.informed || !l.env.CatchUp.Complete()
+	return l.owes() || len(l.missed()) > 0
 }
+
+// LacksRounds is CatchingUp, but for the outcomes of slots that this host knows to be open. It asks for those again and again.
+func (l *Log) LacksRounds() bool {
+	return l.owes() || slices.ContainsFunc(l.missed(), func(span Span) bool { return uint64(len(l.openSlots(span))) < span.Below-span.From })
+}
+
+func (l *Log) owes() bool {
+	return l.debt.comparison != nil || l.ids != nil || !l.informed || !l.env.CatchUp.Complete()
+}
+
+func (l *Log) missed() Spans { return l.copier.missing.within(Span{l.expendable(), endOfTime}) }
 
 func (l *Log) spec() *manifest.Authority { return &l.env.Manifest().Authorities[l.id] }
 

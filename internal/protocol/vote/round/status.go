@@ -44,7 +44,7 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 	}
 	status := Status{
 		Term: agreement.Slot.Term, HandingOver: agreement.Slot.Term != a.spec().Term,
-		CatchingUp: a.history.CatchingUp(), LeftOut: a.leftOut(),
+		CatchingUp: a.history.LacksRounds(), LeftOut: a.leftOut(),
 	}
 	if last := s.Latest(a.id, 1); len(last) > 0 {
 		status.Last = &last[0]
