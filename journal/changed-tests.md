@@ -85,7 +85,7 @@ Another model that wrote none of the changes read these, the first reader's own 
 | The plant `JOIN_GAPS_THAT_ARE_UNHEARD` follows its line, and the reserve's set-up waits for a full disk | The same bug and symptom, and the same assertions |
 | `mayHavePruned` excused a gap, and had no test | `TestOnlyAGapThatPruningExplainsIsExcused` fails if any of its conditions goes. The excuse does not look at the gap's slots: `followed-once` and `cursor-roams` judge which may be missed |
 
-**Still loose.** A gap that pruning cannot explain breaks `recovers`, which `never` does not name. Nor does it name `kept`, `followed-once`, `cursor-roams`, `archive-whole`, `archived-is-true`, `true-verdict` or `orders-once`.
+**Still loose.** A gap that pruning cannot explain breaks `recovers`, which `never` does not name. Nor does it name `kept`, `followed-once`, `cursor-roams`, `archive-whole` or `archived-is-true`.
 So in a wide run those count as the expected failure ([KT1](bugs/KT1-wide-runs-out-of-ci.md)).
 
 ### Since a7930d55
