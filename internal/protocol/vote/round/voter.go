@@ -17,6 +17,8 @@ type voting struct {
 	followed *tally.Motion
 	// opened is when that round opened, on the loop's clock.
 	opened time.Duration
+	// newest is the manifest that this host held when it began to follow.
+	newest *manifest.Manifest
 	// choices holds each seat's vote, or tally.Silent, from when the agents are told of the motion.
 	choices []int
 	// asked is the opener's call for the ballot; ballotCast is set once the agents can add nothing.
@@ -95,7 +97,7 @@ func (sl *slot) follows(req request, m *tally.Motion) bool {
 	if sl.voting.followed != nil {
 		return true
 	}
-	sl.voting.followed, sl.voting.opened = m, sl.env.Now()-sl.env.Wall().Sub(m.Opened)
+	sl.voting.followed, sl.voting.opened, sl.voting.newest = m, sl.env.Now()-sl.env.Wall().Sub(m.Opened), sl.env.Manifest()
 	if sl.opening == nil {
 		if sl.cause.Motion.Hash != m.Hash {
 			sl.cause, sl.gaveUp = tally.Value{Slot: sl.Slot, Motion: m}, false
@@ -184,6 +186,10 @@ func (sl *slot) onTally(req request, v *tally.Value) {
 	}
 	for member := range sl.Count(v.Tally, v.Motion).Members.All() {
 		host := sl.Members[member].Host
+		if !sl.voting.newest.Active(host) {
+			sl.refuse(req, &Report{Refusal: "the tally counts revoked host " + sl.auth.hostName(host)})
+			return
+		}
 		// A rotated host votes with its term's key, and offends with its present one.
 		for _, m := range []*manifest.Manifest{sl.Manifest, sl.env.Manifest()} {
 			if proof, since, ok := sl.env.Standing.Convicted(m.Hosts[host].Key); ok && since <= sl.voting.opened {

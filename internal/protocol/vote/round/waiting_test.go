@@ -2,6 +2,7 @@ package round_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -202,6 +203,27 @@ func TestNoTallyOfAWaitCountsAHostThatIsProvedUnderItsNextKey(t *testing.T) {
 		}
 	}
 	t.Error("no voter refuses the tally, and shows the proof")
+}
+
+// The opener holds the stolen key of host 3, whose revocation waits for its handover.
+func TestNoTallyOfAWaitCountsARevokedHost(t *testing.T) {
+	w := newWorld(t, 4)
+	stolen := w.Hosts[3].Node.Env
+	w.Hosts[3].Crash()
+	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind != round.CallMayStop }
+	w.publish(1, func(b *manifest.Body) { b.Drop(3) })
+	w.Run(2 * period)
+	for _, counts := range []bool{false, true} {
+		r := w.rogue()
+		m := r.motion(fmt.Sprint(counts))
+		ballots := r.ballots(m, 0, 1, 2)
+		if counts {
+			ballots = append(ballots, r.NewBallot(stolen.Signer, 3, m, []int{no}))
+		}
+		if endorsed := r.endorsements(r.tally(m, ballots), 1, 2); (len(endorsed) == 0) != counts || len(endorsed) == 1 {
+			t.Errorf("with the revoked host counted (%v), %d voters endorse", counts, len(endorsed))
+		}
+	}
 }
 
 func TestVoterThatWasDownWhenTheManifestCameVotesWhileTheHandoverWaits(t *testing.T) {
