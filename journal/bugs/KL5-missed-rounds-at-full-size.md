@@ -6,7 +6,7 @@ Found by runs of the lab on 40 machines, in which 1 to 70 of about 600 owed roun
 
 No fix was aimed at it. Those of [KL1](KL1-slow-steps.md) and [KL7](KL7-plan-accepts-too-little.md) have not been run at that size.
 
-It has no expected failure. A real run needs 320 cores, and we found no simulated one that CI can afford. Each of these was stopped unfinished, and had no messages:
+Its expected failure is that real run, which needs 320 cores, so CI leaves it out. We found no simulated one that CI can afford. Each of these was stopped unfinished, and had no messages:
 
 | Played | Simulated time asked for | Stopped after |
 | --- | --- | --- |

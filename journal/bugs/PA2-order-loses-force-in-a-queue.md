@@ -1,6 +1,6 @@
 # PA2: an order lost its force when a queued term began and another still waited
 
-State: fixed
+State: partly fixed
 
 Found by a model-run check of clients' records under changing manifests. Hosts called the tally `unconfirmed`, and the new voters could not read it.
 
@@ -10,4 +10,7 @@ Found by a model-run check of clients' records under changing manifests. Hosts c
 
 **Test.** `TestOrderStaysInForceWhenAQueuedTermBeginsAndAnotherWaits`.
 
-**Cost.** If the last electorate keeps under a third of the one that has begun, the order is `unconfirmed` until the queue has passed: see [KW11](KW11-forged-round-in-a-wait.md). Hosts outside the first term may still not read its tally until the queue has passed: that is [FR3](FR3-rounds-of-a-wait-unreadable.md).
+**Cost.** None.
+
+**What is left.** If the last electorate keeps under a third of the one that has begun, the order is `unconfirmed` until the queue has passed, and gateways page. The first fix covered that case, and
+[KW11](KW11-forged-round-in-a-wait.md) shows why it cannot be: a thief of the former voters could give the same bytes. Hosts outside the first term may still not read its tally until the queue has passed: that is [FR3](FR3-rounds-of-a-wait-unreadable.md).

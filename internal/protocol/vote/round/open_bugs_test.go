@@ -29,6 +29,17 @@ func TestOutsiderReadsATallyWhileAMoveToOtherHostsWaits(t *testing.T) {
 	}
 }
 
+func TestOrderStaysInForceThoughTheLastQueuedTermKeepsNoVoter(t *testing.T) {
+	w := queued(t, sim.Cheap, func(w *world) { w.Partition(4, 5, 6, 7) }, []manifest.AgentID{4, 5, 6, 7}, []manifest.AgentID{8, 9})
+	record := w.want(round.Saved, w.propose(0), period, 0).Record
+	w.Heal()
+	w.Run(10 * period)
+	w.wantTerm(2)
+	if !w.Hosts[0].Node.Rounds.Confirmed(record) {
+		t.Error("bug: it is unconfirmed")
+	}
+}
+
 func TestLastTallyOfARetiredAuthorityVerifiesAfterItsKeysAreRotated(t *testing.T) {
 	w := realPilot(t)
 	w.Partition(7)
