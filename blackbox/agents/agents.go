@@ -25,6 +25,8 @@ const (
 	callLimit        = 5 * time.Second
 	// settleLimit is how long the mesh gets after the load to finish all rounds and messages.
 	settleLimit = longExpiry + 15*time.Second
+	// lastLimit is how long the judge's own needs may take at the end. No promise depends on it, so it outlasts any stall.
+	lastLimit = time.Minute
 )
 
 // Load is the agents of a site at work.
@@ -34,7 +36,7 @@ type Load struct {
 	hosts  []*host
 
 	// Proposing, sending and reading end first. Voting, following and receiving go on until all has settled.
-	working, listening         context.Context
+	whole, working, listening  context.Context
 	stopWorking, stopListening context.CancelFunc
 	workers, listeners         sync.WaitGroup
 
@@ -68,7 +70,7 @@ func (h *host) operator() qmeshv1connect.OperatorServiceClient {
 // Start waits until all hosts can vote, and sets the agents to work. Each honest host sends rate messages a second.
 func Start(ctx context.Context, s *site.Site, office site.Office, config *tls.Config, rate int) (*Load, error) {
 	l := &Load{
-		site: s, office: office, record: &record.Record{Start: time.Now()}, evidence: map[string]int{},
+		site: s, office: office, whole: ctx, record: &record.Record{Start: time.Now()}, evidence: map[string]int{},
 		saved: map[string][]uint64{}, savedIDs: map[string][]string{}, seen: map[record.Slot]bool{}, streams: map[[2]int]*record.Stream{},
 	}
 	l.listening, l.stopListening = context.WithCancel(ctx)
@@ -168,7 +170,16 @@ func (l *Load) Finish() *record.Record {
 	for !l.settled() && ctx.Err() == nil {
 		sleep(ctx, 200*time.Millisecond)
 	}
-	network := l.openNetwork()
+	last, cancelLast := context.WithTimeout(l.whole, lastLimit)
+	defer cancelLast()
+	for l.awaitsProof() && last.Err() == nil {
+		sleep(last, readyEvery)
+	}
+	l.stop()
+	last, cancelLast = context.WithTimeout(l.whole, lastLimit)
+	defer cancelLast()
+	l.readUnseenOrders(last)
+	network := l.openNetwork(last)
 	l.Close()
 	if network != nil {
 		l.verifyEvidence(network)
@@ -204,12 +215,30 @@ func (l *Load) owesEveryTally(h *host, authority string) bool {
 	return !slices.Contains(l.site.Changes[0].Join, h.index) && !slices.Contains(l.site.Changes[0].Leave, h.index)
 }
 
-// Close stops all agents.
-func (l *Load) Close() {
+// awaitsProof reports whether a host quarantines another, and its follower has not had the alarm yet.
+func (l *Load) awaitsProof() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, view := range l.record.Views {
+		for _, name := range view.Quarantined {
+			if !slices.ContainsFunc(l.record.Alarms, func(a record.Alarm) bool { return a.Host == view.Host && a.Accused == name && !a.Twin }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (l *Load) stop() {
 	l.stopWorking()
 	l.stopListening()
 	l.workers.Wait()
 	l.listeners.Wait()
+}
+
+// Close stops all agents.
+func (l *Load) Close() {
+	l.stop()
 	for _, h := range l.hosts {
 		h.close()
 	}
@@ -233,10 +262,14 @@ func (l *Load) note(change func(*record.Record)) {
 // refused records the end of a call that should have lasted as long as the agents listen.
 func (l *Load) refused(h *host, call string, err error) {
 	if h.Honest() && l.listening.Err() == nil {
-		l.note(func(r *record.Record) {
-			r.Errors = append(r.Errors, fmt.Sprintf("%s on %s at %v: %v", call, h.Name, l.now(), err))
-		})
+		l.addError(h, call, err)
 	}
+}
+
+func (l *Load) addError(h *host, call string, err error) {
+	l.note(func(r *record.Record) {
+		r.Errors = append(r.Errors, fmt.Sprintf("%s on %s at %v: %v", call, h.Name, l.now(), err))
+	})
 }
 
 // sleep reports false if ctx ended first.

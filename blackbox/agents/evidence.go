@@ -2,7 +2,9 @@ package agents
 
 import (
 	"context"
+	"maps"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,22 +51,30 @@ func (l *Load) keep(evidence []byte) int {
 
 // openNetwork takes the newest manifests from the hosts, and the boundaries of each authority's terms from one of its own.
 // If that fails, it returns nil and the record says why.
-func (l *Load) openNetwork() (network *verify.Network) {
+func (l *Load) openNetwork(ctx context.Context) (network *verify.Network) {
+	bundles := map[*host]*client.Bundle{}
 	for _, h := range l.honest() {
 		if len(h.proposers) == 0 {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(l.listening, callLimit)
 		bundle, err := h.first(h.reads).Manifests(ctx)
-		cancel()
-		if err == nil && network == nil {
-			network, err = verify.Open(l.site.Identity, bundle.Manifests...)
+		if err != nil {
+			l.addError(h, "Export", err)
+			continue
+		}
+		bundles[h] = bundle
+	}
+	newestFirst := slices.SortedFunc(maps.Keys(bundles), func(a, b *host) int { return len(bundles[b].Manifests) - len(bundles[a].Manifests) })
+	for _, h := range newestFirst {
+		var err error
+		if network == nil {
+			network, err = verify.Open(l.site.Identity, bundles[h].Manifests...)
 		}
 		if err == nil {
-			err = network.Learn(bundle.Boundaries...)
+			err = network.Learn(bundles[h].Boundaries...)
 		}
 		if err != nil {
-			l.refused(h, "Export", err)
+			l.addError(h, "Export", err)
 		}
 	}
 	return network

@@ -116,6 +116,7 @@ var wideChecks = []check{
 	{"archive-whole", false, (*run).archiveWhole},
 	{"archived-is-true", false, (*run).archivedIsTrue},
 	{"orders-true", false, (*run).ordersTrue},
+	{"orders-in-time", true, (*run).ordersInTime},
 	{"orders-once", false, (*run).ordersOnce},
 	{"orders-arrive", true, (*run).ordersArrive},
 	{"orders-retried", true, (*run).ordersRetried},

@@ -6,12 +6,28 @@ import (
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
 )
 
-// ordersTrue: an actuator is handed only saved tallies with their winners, before they expire.
+// ordersTrue: an actuator is handed only saved tallies with their winners, for no longer than they are in force. Each was still in force when the
+// actuator had recorded and logged it. A stall after the actuator's last look at the clock changes none of this.
 func (r *run) ordersTrue(v *Verdict) {
 	for _, order := range r.Orders {
-		o := r.tallies[order.Slot]
-		v.want(o != nil && o.ID == order.ID && o.Winner != "" && o.Winner == order.Winner && order.At < o.Expires.Sub(r.Start)+arrival,
-			"%v: at %v the actuator on %s was told %q, which no tally in force says", order.Round, order.At, r.name(order.Host), order.Winner)
+		o, name := r.tallies[order.Slot], r.name(order.Host)
+		if o == nil || o.ID != order.ID || o.Winner == "" || o.Winner != order.Winner {
+			v.want(false, "%v: at %v the actuator on %s was told %q, which no tally says", order.Round, order.At, name, order.Winner)
+			continue
+		}
+		expires := o.Expires.Sub(r.Start)
+		v.want(order.Begun > 0 && max(order.Begun, order.Until) < expires+arrival,
+			"%v expired at %v, but the actuator on %s logged it at %v, and handed it over until %v", order.Round, expires, name, order.Begun, order.Until)
+	}
+}
+
+// ordersInTime: the program has each order before it expires. Nothing can help being frozen between its look at the clock and its call.
+func (r *run) ordersInTime(v *Verdict) {
+	for _, order := range r.Orders {
+		if o := r.tallies[order.Slot]; o != nil {
+			expires := o.Expires.Sub(r.Start)
+			v.want(order.At < expires+arrival, "%v expired at %v, but the program on %s had it at %v. It was logged at %v", order.Round, expires, r.name(order.Host), order.At, order.Begun)
+		}
 	}
 }
 

@@ -103,7 +103,7 @@ func (st *story) addWideRound(a *site.Authority, at time.Duration) {
 		o.Amount = &verify.Amount{AtLeast: "5", AtMost: "5", Low: "5", High: "5", Tolerance: site.Tolerance}
 	}
 	for _, host := range st.site.Actuators(a) {
-		st.Orders = append(st.Orders, record.Order{Round: round, Host: host, At: result.At, Winner: o.Winner})
+		st.Orders = append(st.Orders, record.Order{Round: round, Host: host, Begun: result.At, At: result.At, Until: o.Expires.Sub(st.Start), Winner: o.Winner})
 	}
 	if a.Name == site.Pruned && at < prunedAt {
 		st.Archive = record.Archive{Outcomes: append(st.Archive.Outcomes, result.Evidence), Below: round.Number + 1}

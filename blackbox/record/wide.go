@@ -23,7 +23,7 @@ type Archive struct {
 type Order struct {
 	Round
 	Host                    int
-	At                      time.Duration
+	Begun, At, Until        time.Duration // when its line in the log had been written, when the program had it, and when its context ends
 	Subject, Winner         string
 	Superseded, Interrupted bool
 	Failed                  bool // the program returned an error

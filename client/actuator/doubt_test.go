@@ -72,6 +72,9 @@ func (l onBegun) Handle(_ context.Context, line slog.Record) error {
 	return nil
 }
 
+// justUnderASecond is a stall too short to make an actuator ask for newer orders again.
+const justUnderASecond = 900 * time.Millisecond
+
 var errJammed = errors.New("the breaker is stuck")
 
 func TestNoOldOrderPassesForANewOne(t *testing.T) {
@@ -201,6 +204,29 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 			s.send(h.older)
 			if order := <-r.orders; !order.Superseded {
 				t.Errorf("got %+v", order)
+			}
+		},
+		"an order that expires while its line is logged is not handed over": func(t *testing.T, s *ticking) {
+			config := s.config()
+			config.Now, config.Log = s.trueTime, slog.New(onBegun{config.Log.Handler(), func() { time.Sleep(justUnderASecond) }})
+			r := run(t, config)
+			time.Sleep(h.older.GetMotion().GetExpires().AsTime().Sub(s.trueTime()) - justUnderASecond/2)
+			s.send(h.older)
+			r.wantNone(time.Minute)
+			if len(r.lapsed) != 1 {
+				t.Errorf("%d reports", len(r.lapsed))
+			}
+		},
+		"nor is one whose date the clock passes meanwhile, as in a suspension": func(t *testing.T, s *ticking) {
+			config := s.config()
+			config.Now = func() time.Time { return s.trueTime().Add(time.Duration(s.ownOff.Load())) }
+			config.Log = slog.New(onBegun{config.Log.Handler(), func() { s.setClocks(time.Hour, time.Hour) }})
+			r := run(t, config)
+			s.until(h.older)
+			s.send(h.older)
+			r.wantNone(2 * time.Minute)
+			if len(r.lapsed) != 1 {
+				t.Errorf("%d reports", len(r.lapsed))
 			}
 		},
 		"a start is not caught up on while it holds an order": func(t *testing.T, s *ticking) {

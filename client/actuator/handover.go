@@ -87,7 +87,7 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 		}
 		return a.lapse(w, order)
 	}
-	inForce, cancel := context.WithTimeout(ctx, left)
+	inForce, cancel := context.WithDeadline(ctx, asked.Add(left))
 	defer cancel()
 	if err := a.begin(w, order); err != nil || inForce.Err() != nil {
 		return err
@@ -98,9 +98,10 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 		err := a.askForNewer(ctx, w)
 		since := a.describe(ctx, w)
 		order.Superseded, order.Unsure = since.Superseded, !since.Superseded && (since.Unsure || err != nil)
-		if inForce.Err() != nil {
-			return ctx.Err()
-		}
+	}
+	// Nothing may come between this look at the clock and act. The context alone would not do, since its timer can be late.
+	if inForce.Err() != nil || a.left(w) < 0 {
+		return ctx.Err()
 	}
 	failure := act(inForce, order)
 	if failure != nil {
