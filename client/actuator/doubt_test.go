@@ -72,8 +72,8 @@ func (l onBegun) Handle(_ context.Context, line slog.Record) error {
 	return nil
 }
 
-// justUnderASecond is a stall too short to make an actuator ask for newer orders again.
-const justUnderASecond = 900 * time.Millisecond
+// briefStall is a stall too short to make an actuator ask for newer orders again.
+const briefStall = 900 * time.Millisecond
 
 var errJammed = errors.New("the breaker is stuck")
 
@@ -208,9 +208,9 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 		},
 		"an order that expires while its line is logged is not handed over": func(t *testing.T, s *ticking) {
 			config := s.config()
-			config.Now, config.Log = s.trueTime, slog.New(onBegun{config.Log.Handler(), func() { time.Sleep(justUnderASecond) }})
+			config.Now, config.Log = s.trueTime, slog.New(onBegun{config.Log.Handler(), func() { time.Sleep(briefStall) }})
 			r := run(t, config)
-			time.Sleep(h.older.GetMotion().GetExpires().AsTime().Sub(s.trueTime()) - justUnderASecond/2)
+			time.Sleep(h.older.GetMotion().GetExpires().AsTime().Sub(s.trueTime()) - briefStall/2)
 			s.send(h.older)
 			r.wantNone(time.Minute)
 			if len(r.lapsed) != 1 {
