@@ -90,6 +90,8 @@ func New(n *node.Node) *Watch {
 		env: n.Env, node: n, neighbours: map[core.HostID]*neighbour{}, unanswered: map[round.Voter]int{}, reports: map[core.HostID]*heldReport{},
 		troubledAt: map[core.HostID]time.Time{n.Env.Self: n.Env.Wall()}, ledgers: map[manifest.AuthorityID]*Ledger{},
 	}
+	// A start ends an outage too, and hosts that start seconds apart are never reported as down.
+	w.reach.unsettledSince, w.reach.explainsUntil = w.env.Now(), w.env.Now()+aftermath
 	w.sent.body = tally.Encode(&Report{})
 	w.reports[w.env.Self] = &heldReport{Report: &Report{}}
 	w.env.Ports[core.PortWatch] = w.receive

@@ -475,6 +475,12 @@ func TestRoundsThatEndAfterLaterOnesAreInTheIncidents(t *testing.T) {
 func TestAHostThatStaysDownOrFlapsExcusesNoRelayForEver(t *testing.T) {
 	w := newWorld(t, sim.Layout(ring(4, 0)))
 	viewer := w.watches[0]
+	if !viewer.LostLately() {
+		t.Error("relays are blamed for what was sent to hosts that had not yet started")
+	}
+	if w.Run(3 * time.Minute); viewer.LostLately() || viewer.Lossy() {
+		t.Error("three minutes later, the start still excuses them")
+	}
 	for _, change := range []func(){w.Hosts[2].Crash, w.Hosts[2].Start} {
 		change()
 		if w.Run(10 * time.Second); !viewer.LostLately() {
