@@ -66,7 +66,7 @@ func (s *fourVoters) save(id string) *client.Result {
 	return result
 }
 
-// upTo archives until the folder is up to date, and holds a round.
+// upTo archives until the folder is up to date, and holds a round's tally. On a busy machine, tries that failed may come before it.
 func (s *fourVoters) upTo(id string) {
 	hosttest.Eventually(s.t, "the archive to hold "+id, func() bool {
 		if s.qmesh(s.t, "a", "archive", s.folder).Wait() != 0 {
@@ -74,7 +74,7 @@ func (s *fourVoters) upTo(id string) {
 		}
 		listed := s.offline(s.t, "decisions", "--archive", s.folder)
 		listed.Wait()
-		return strings.Contains(listed.Output(), ","+id+",")
+		return strings.Count(listed.Output(), ","+id+",") > strings.Count(listed.Output(), ","+id+",failed,")
 	})
 }
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -63,7 +64,7 @@ func startArchived(t *testing.T) *archived {
 
 func (a *archived) decide(t *testing.T, authority, id string) {
 	result, err := a.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: authority, Id: id, Body: []byte("feeder 7, \"east\""), Options: []string{"shed", "hold"}})
-	if err != nil {
+	if err != nil && !errors.Is(err, client.ErrNotInForce) { // An archive takes a tally that came late too.
 		t.Fatal(err)
 	}
 	a.results = append(a.results, result)
@@ -131,7 +132,12 @@ func (a *archived) testDecisions(t *testing.T) {
 		"second":                        {"main", "--from", opened(1), "--to", opened(3)},
 	} {
 		args = append([]string{"decisions"}, args...)
-		for _, run := range []*harness.Process{a.qmesh(t, "e", args...), a.offline(t, slices.Concat(args, []string{"--archive", a.folder})...)} {
+		var live *harness.Process
+		hosttest.Eventually(t, "the voters to answer in time", func() bool {
+			live = a.qmesh(t, "e", args...)
+			return live.Wait() != 1 || !strings.Contains(live.Output(), "has answered yet")
+		})
+		for _, run := range []*harness.Process{live, a.offline(t, slices.Concat(args, []string{"--archive", a.folder})...)} {
 			if got := strings.Join(motionsIn(t, run.Want(0)), " "); got != want {
 				t.Errorf("%v lists %q, want %q", args, got, want)
 			}

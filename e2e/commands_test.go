@@ -88,7 +88,7 @@ func TestPersonAtAShellVotesExportsAndVerifies(t *testing.T) {
 
 func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 	t.Parallel()
-	mesh, ctx := harness.New(t, square, "--deadline=8s"), hosttest.Context(t)
+	mesh := harness.New(t, square, "--deadline=8s")
 	mesh.Start(fourHosts...)
 	a := mesh.Host("a")
 	proposer := a.Agent(1)
@@ -96,19 +96,19 @@ func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 	motion := func(id string) *client.Proposal {
 		return &client.Proposal{Authority: "main", Id: id, Options: []string{"shed", "hold"}, ValidForMs: 1}
 	}
-	if _, err := proposer.Decide(ctx, motion("first")); err != nil {
+	if result, err := proposer.Decide(hosttest.Context(t), motion("first")); result.GetState() != client.Saved { // It expires at its deadline.
 		t.Fatal(err)
 	}
 
 	mesh.Host("c").Pause()
 	mesh.Host("d").Pause()
-	opened, err := proposer.Propose(ctx, motion("second\x1b[2J"))
+	opened, err := proposer.Propose(hosttest.Context(t), motion("second\x1b[2J"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	awaitResult := func(what string, done func(*client.Result) bool) {
 		hosttest.Eventually(t, what, func() bool {
-			result, _ := proposer.Result(ctx, "main", opened.GetSlot())
+			result, _ := proposer.Result(hosttest.Context(t), "main", opened.GetSlot())
 			return done(result)
 		})
 	}
@@ -140,7 +140,7 @@ func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 	a.Qmesh("prune", tail, "--keep", "0s").Want(1, "deleted 0 outcomes", "the archive has no outcome of it")
 	lasting := motion("third")
 	lasting.ValidForMs = uint32(time.Hour.Milliseconds())
-	if _, err := proposer.Decide(ctx, lasting); err != nil {
+	if _, err := proposer.Decide(hosttest.Context(t), lasting); err != nil {
 		t.Fatal(err)
 	}
 	hosttest.Eventually(t, "the archive to reach the third round", func() bool {

@@ -80,12 +80,9 @@ func pythonAgent(t *testing.T, verifier string) (agent *harness.Process, decide 
 	hosttest.KeepVoting(t, own.Agent(1))
 	agent.Await("ready")
 	return agent, func(winner, loser string) {
-		var result *client.Result
-		for try := 0; result.GetWinner() == ""; try++ {
-			result = tooltest.Must(mesh.Host("a").Agent(1).Decide(hosttest.Context(t), &client.Proposal{
-				Authority: "main", Id: fmt.Sprint(winner, try), Body: []byte("feeder 7"), Options: []string{winner, loser}, ValidForMs: 600_000,
-			}))
-		}
+		result := hosttest.Win(t, mesh.Host("a").Agent(1), &client.Proposal{
+			Authority: "main", Id: winner, Body: []byte("feeder 7"), Options: []string{winner, loser}, ValidForMs: 600_000,
+		})
 		hosttest.Eventually(t, "its host to have the tally", func() bool {
 			latest, _ := own.Agent(1).Result(hosttest.Context(t), "main", 0) // It may hold none yet.
 			return latest.GetSlot() == result.GetSlot() && latest.GetState() == client.Saved

@@ -14,7 +14,7 @@ import (
 
 func TestPersonAtAShellDecidesAnAmountThroughAStandbyAndReplacesCredentials(t *testing.T) {
 	t.Parallel()
-	mesh := harness.New(t, square, "--period", "2s")
+	mesh := harness.New(t, square, "--period", "2s", harness.Unhurried)
 	a, b := mesh.Host("a"), mesh.Host("b")
 	whileStopped := a.Credential("a.1")
 	a.Qmesh("credential", "a.1", "--replace").Want(0)
@@ -32,7 +32,7 @@ func TestPersonAtAShellDecidesAnAmountThroughAStandbyAndReplacesCredentials(t *t
 	file := writeFile(t, "tally.json", a.Qmesh("export", round).Want(0))
 	harness.Qmesh(t, "verify", file, "--network", mesh.Network).Want(0, `The amount is "40"`)
 	harness.Qmesh(t, "verify", file, "--network", mesh.Network, "--authority", "main", "--allows", "40").Want(3)
-	time.Sleep(2 * time.Second)
+	time.Sleep(hosttest.Deadline)
 	if said := b.Qmesh(propose...).Want(1, round, "it is old"); strings.Contains(said, "saved: 40") {
 		t.Errorf("an expired tally reads as an order: %s", said)
 	}
@@ -58,12 +58,9 @@ func TestPersonAtAShellDecidesAnAmountThroughAStandbyAndReplacesCredentials(t *t
 // The voter may mean feeder 8. As an amount its vote would back feeder 7 too.
 func TestNumberThatWasNotCastAsAnAmountIsRefusedOnAnOrderedMotion(t *testing.T) {
 	t.Parallel()
-	mesh := harness.New(t, square, "--period", "1s")
+	mesh := harness.New(t, square, harness.Unhurried)
 	mesh.Start(fourHosts...)
 	voter := mesh.Host("a").Qmesh("vote", "feeder", "8", "--as", "a.1")
-	hosttest.Eventually(t, "the voter to see the motion", func() bool {
-		mesh.Host("b").Qmesh("propose", "main", "feeder", "--as", "b.1", "--amounts", "7:9:1").Wait()
-		return voter.Ended()
-	})
+	mesh.Host("b").Qmesh("propose", "main", "feeder", "--as", "b.1", "--amounts", "7:9:1")
 	voter.Want(1, "refused", "--amount")
 }

@@ -84,7 +84,7 @@ func TestARoundIsExplainedAlikeAWeekLater(t *testing.T) {
 		hosttest.KeepVoting(t, mesh.Agent(name))
 	}
 	mesh.AwaitReady(names...)
-	result, err := mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "storm", Options: []string{"shed", "hold"}})
+	result, err := mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "storm", Options: []string{"shed", "hold"}, ValidForMs: 600_000})
 	must(t, err)
 	explained := func() {
 		for _, name := range names {

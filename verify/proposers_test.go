@@ -19,7 +19,7 @@ func TestMotionNamesItsAgentOnceNoEarlierVerifierIsLeft(t *testing.T) {
 		body := sim.Layout("a-b b-c c-a")
 		main := &body.Authorities[0]
 		body.Settings = manifest.DefaultSettings
-		body.Settings.Version, main.Period, main.Deadline = version, 50*time.Millisecond, 5*time.Second
+		body.Settings.Version, main.Period, main.Deadline = version, 50*time.Millisecond, hosttest.Deadline
 		main.Proposers = append(main.Proposers, manifest.AgentID(len(body.Agents)))
 		body.Agents = append(body.Agents, manifest.Agent{Name: dispatcher.Name})
 		mesh := hosttest.Start(t, body)

@@ -33,7 +33,7 @@ type record struct {
 
 func makeRecord(t *testing.T) (r record) {
 	body := sim.Layout("a-b b-c c-d d-a")
-	body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, 5*time.Second
+	body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, hosttest.Deadline
 	r.mesh = hosttest.Start(t, body)
 	r.mesh.AwaitReady("a", "b", "c", "d")
 	a, ctx := r.mesh.Agent("a"), hosttest.Context(t)

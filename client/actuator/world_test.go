@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"log/slog"
 	"path/filepath"
@@ -42,17 +41,9 @@ func startMesh(t *testing.T) *hosttest.Mesh {
 
 // decide returns a tally that "shed" has won.
 func decide(t *testing.T, m *hosttest.Mesh, authority, id, body string, validFor time.Duration) *client.Result {
-	for try := 0; ; try++ {
-		result, err := m.Agent("a").Decide(hosttest.Context(t), &client.Proposal{
-			Authority: authority, Id: fmt.Sprint(id, "/", try), Body: []byte(body), Options: []string{"shed", "hold"}, ValidForMs: uint32(validFor.Milliseconds()),
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		if result.GetWinner() != "" {
-			return result
-		}
-	}
+	return hosttest.Win(t, m.Agent("a"), &client.Proposal{
+		Authority: authority, Id: id + "/", Body: []byte(body), Options: []string{"shed", "hold"}, ValidForMs: uint32(validFor.Milliseconds()),
+	})
 }
 
 // amend returns a chain with one more manifest, in which the authorities have a new term.

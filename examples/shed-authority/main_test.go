@@ -14,7 +14,7 @@ import (
 
 func TestExampleAuthorityDeniesNoOrderOfAWaitingHandover(t *testing.T) {
 	body := sim.Layout("a-b b-c c-a")
-	body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, 5*time.Second
+	body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, hosttest.Deadline
 	mesh := hosttest.Start(t, body)
 	mesh.AwaitReady("a", "b", "c")
 	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"))

@@ -152,14 +152,26 @@ func TestProposalGivenUpWhileItWaitsNeverOpens(t *testing.T) {
 		t.Errorf("a proposal for a past slot got %v", err)
 	}
 
-	abandoned.Slot = body.Authorities[0].SlotAt(time.Now()) + 3
-	brief, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
-	defer cancel()
-	if _, err := a.Propose(brief, abandoned); !errors.Is(err, client.ErrUncertain) {
-		t.Fatalf("got %v, want ErrUncertain", err)
+	for {
+		abandoned.Slot = body.Authorities[0].SlotAt(time.Now()) + 3
+		brief, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+		_, err := a.Propose(brief, abandoned)
+		if cancel(); errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, client.ErrUncertain) && ctx.Err() == nil {
+			continue // The machine stalled, and it never left.
+		} else if !errors.Is(err, client.ErrUncertain) {
+			t.Fatalf("got %v, want ErrUncertain", err)
+		}
+		wanted.Slot = abandoned.GetSlot()
+		opening, err := a.Propose(ctx, wanted)
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			// A host that stalls for a whole slot opens nothing in it.
+			if result := checked(a.Result(ctx, "main", wanted.GetSlot()))(t); result.GetMotion() == nil {
+				continue
+			}
+		}
+		checked(opening, err)(t)
+		break
 	}
-	wanted.Slot = abandoned.GetSlot()
-	checked(a.Propose(ctx, wanted))(t)
 	if result := checked(a.Result(ctx, "main", wanted.GetSlot()))(t); result.GetMotion().GetId() != "wanted" {
 		t.Errorf("the slot holds %v", result)
 	}

@@ -29,6 +29,7 @@ func TestRefusedBatchesOfAnExchangeDoNotHoldUpTheLoop(t *testing.T) {
 	conn, credential := mesh.Dial("a")
 	ctx, hangUp := context.WithCancel(hosttest.Context(t))
 	defer hangUp()
+	checked(conn.Agent(credential).Describe(ctx))(t) // The API needs the loop in order to start.
 	mesh.Do("a", func(*node.Node) {
 		stream := client.Service(conn, credential, qmeshv1connect.NewMailServiceClient).Exchange(ctx)
 		// These refusals are more than the connection takes unread, so the rest pile up behind them.
@@ -82,6 +83,7 @@ func TestDecodedCallsThatWaitCountAgainstTheirAgent(t *testing.T) {
 	ctx, calls := hosttest.Context(t), client.Service(conn, credential, qmeshv1connect.NewMailServiceClient)
 	request := &qmeshv1.ConfirmRequest{Cursor: []*qmeshv1.Position{{From: "b", Gaps: slices.Repeat([]*qmeshv1.Gap{{}}, 200_000)}}}
 	answers := make(chan error, 2)
+	checked(conn.Agent(credential).Describe(ctx))(t) // The API needs the loop in order to start.
 	mesh.Do("a", func(*node.Node) {
 		for range cap(answers) {
 			go func() {

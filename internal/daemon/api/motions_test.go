@@ -97,11 +97,13 @@ func TestDecideGoesOnWhenItsHostRestartsWhileTheProposalWaits(t *testing.T) {
 	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"), mesh.Agent("d"))
 	a, p := mesh.Agent("a"), proposal("second")
 	p.ValidForMs = 60_000
-	checked(a.Propose(ctx, proposal("first")))(t)
+	first := checked(a.Propose(ctx, proposal("first")))(t).GetSlot()
 	checked(a.Propose(ctx, proposal("at the start of a slot")))(t)
+	var result *client.Result
 	decided := make(chan error)
 	go func() {
-		_, err := a.Decide(ctx, p)
+		var err error
+		result, err = a.Decide(ctx, p)
 		decided <- err
 	}()
 	time.Sleep(200 * time.Millisecond)
@@ -110,8 +112,13 @@ func TestDecideGoesOnWhenItsHostRestartsWhileTheProposalWaits(t *testing.T) {
 	if err := <-decided; err != nil {
 		t.Fatal(err)
 	}
+	// On a slow machine the round can end before the restart, and the host must then learn its outcome again.
+	hosttest.Eventually(t, "the host to know the outcome", func() bool {
+		state := checked(a.Result(ctx, "main", result.GetSlot()))(t).GetState()
+		return state == client.Saved || state == client.Failed || state == client.Empty
+	})
 	saved := 0
-	for _, slot := range checked(a.Slots(ctx, "main", 0, 60))(t) {
+	for _, slot := range checked(a.Slots(ctx, "main", first, 512))(t) {
 		if slot.GetState() == client.Saved && slot.GetMotion().GetId() == "second" {
 			saved++
 		}

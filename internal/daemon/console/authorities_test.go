@@ -67,10 +67,11 @@ func fortyAuthorities() manifest.Body {
 	for i := range 40 {
 		first := manifest.AgentID(1 + i%5)
 		body.Authorities = append(body.Authorities, manifest.Authority{
-			Name: fmt.Sprint("feeder ", i+1), Period: time.Second, Deadline: 3 * time.Second,
+			Name: fmt.Sprint("feeder ", i+1), Period: time.Second, Deadline: hosttest.Deadline,
 			Openers: []manifest.HostID{manifest.HostID(first)}, Proposers: []manifest.AgentID{first}, Voters: []manifest.AgentID{first, first + 1, first + 2, first + 3},
 		})
 	}
+	body.Authorities[3].Deadline = 3 * time.Second // The test waits for a round of it to fail.
 	return body
 }
 
@@ -98,8 +99,8 @@ func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
 		proposer := mesh.Agent(body.Agents[authority.Proposers[0]].Name)
 		deciding.Go(func() {
 			ctx := hosttest.Context(t)
-			for try := 0; ; try++ { // On a busy machine the agents may be too late, and the round undecided.
-				result, err := proposer.Decide(ctx, &client.Proposal{Authority: authority.Name, Id: fmt.Sprint("shed ", try), Options: steps, Ordered: true})
+			for try := 0; ; try++ { // On a busy machine the agents may be too late, and the round undecided or late.
+				result, err := proposer.Decide(ctx, &client.Proposal{Authority: authority.Name, Id: fmt.Sprint("shed ", try), Options: steps, Ordered: true, ValidForMs: 600_000})
 				if err != nil {
 					t.Error(err)
 				}

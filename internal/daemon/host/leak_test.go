@@ -13,7 +13,9 @@ import (
 func TestHostsThatHaveVotedAndRestartedLeaveNoGoroutine(t *testing.T) {
 	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
 	t.Run("mesh", func(t *testing.T) {
-		m := hosttest.Start(t, sim.Layout("a-b b-c c-d d-a"))
+		body := sim.Layout("a-b b-c c-d d-a")
+		body.Authorities[0].Deadline = hosttest.Deadline
+		m := hosttest.Start(t, body)
 		m.Stop("d")
 		m.Start("d")
 		m.AwaitReady("a", "b", "c", "d")

@@ -28,7 +28,7 @@ func TestRotationWithOneVoterGoneHandsOverAndOldTalliesStillVerify(t *testing.T)
 	proposer, proposed := m.Agent("a"), 0
 	decide := func() *client.Result {
 		proposed++
-		result, err := proposer.Decide(ctx, &client.Proposal{Authority: "main", Id: fmt.Sprint(proposed), Options: []string{"shed", "hold"}})
+		result, err := proposer.Decide(ctx, &client.Proposal{Authority: "main", Id: fmt.Sprint(proposed), Options: []string{"shed", "hold"}, ValidForMs: 600_000})
 		must(t, err)
 		return result
 	}

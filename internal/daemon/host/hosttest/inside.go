@@ -2,9 +2,13 @@ package hosttest
 
 import (
 	"context"
+	"errors"
 	"flag"
+	"fmt"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -61,6 +65,24 @@ func VoteUntil(ctx context.Context, agents ...*client.Agent) {
 				}
 			}
 		}()
+	}
+}
+
+// Win returns a tally in force that an option has won. On a busy machine the agents may be too late for
+// a round, or its tally may have expired, so the motion is put again, with the number of the try after its id.
+func Win(t testing.TB, proposer *client.Agent, motion *client.Proposal) *client.Result {
+	t.Helper()
+	ctx, id := Context(t), motion.GetId()
+	motion = proto.CloneOf(motion)
+	for try := 0; ; try++ {
+		motion.Id = fmt.Sprint(id, try)
+		result, err := proposer.Decide(ctx, motion)
+		if err != nil && !errors.Is(err, client.ErrNotInForce) {
+			t.Fatalf("no try of %q was won: %v", id, err)
+		}
+		if err == nil && result.GetWinner() != "" {
+			return result
+		}
 	}
 }
 

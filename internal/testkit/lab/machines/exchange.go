@@ -18,10 +18,12 @@ const (
 	// taken for dead, and further notes for it are dropped.
 	maxQueuedNotes = 4096
 	maxNoteBytes   = 1 << 20
-	requestTimeout = 2 * time.Second
 	retryPause     = 100 * time.Millisecond
 	clockProbes    = 9
 )
+
+// requestTimeout is a variable for the tests, which must outlast a machine that stalls.
+var requestTimeout = 2 * time.Second
 
 // Exchange carries notes of type N among the labs of one run, each to all.
 // A note tells what its lab observed, and never orders anything. Notes from one

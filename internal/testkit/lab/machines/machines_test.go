@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
@@ -71,6 +72,11 @@ func labs(t *testing.T, runs ...string) (all []*Exchange[int], heard []chan int)
 		all, heard = append(all, e), append(heard, notes)
 	}
 	return all, heard
+}
+
+func TestMain(m *testing.M) {
+	requestTimeout = time.Minute
+	m.Run()
 }
 
 func TestADeadMachineHoldsNobodyUp(t *testing.T) {
