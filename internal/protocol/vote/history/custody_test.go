@@ -226,6 +226,44 @@ func TestVotersThatLostTheirDisksTogetherSaveNoIDAgain(t *testing.T) {
 	w.wantSavedOnce(0, "motion 2", slot)
 }
 
+// Hosts 0 to 2 are the same in both runs, so they cannot vote in one and wait in the other.
+func TestTwoNewDisksWaitForADeadVoterAndNameItUntilItIsBackOrRevoked(t *testing.T) {
+	for name, savesUnseen := range map[string]bool{"it alone holds a tally": true, "it holds nothing more": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, layout(4, 4))
+			w.save()
+			w.Run(5 * period)
+			if savesUnseen {
+				w.Hosts[2].Crash()
+			}
+			slot := w.save()
+			w.save() // Its sync puts the first record on disk.
+			w.Hosts[2].Crash()
+			w.Hosts[3].Crash()
+			w.Hosts[2].Start()
+			w.restart(0, sim.NewDisk())
+			w.restart(1, sim.NewDisk())
+			w.Run(time.Minute)
+			for _, id := range []string{"motion 2", "new"} {
+				if opened, err := w.try(0, question(id)); err == nil && !opened.Repeated {
+					t.Fatalf("%q is opened, in slot %d", id, opened.Motion.Slot.Number)
+				}
+			}
+			if copying := w.Hosts[0].Node.Rounds.Copying(); len(copying) != 1 || copying[0].Votes || !slices.Equal(copying[0].Silent, []core.HostID{3}) {
+				t.Fatalf("host 0 says %+v", copying)
+			}
+			if savesUnseen {
+				w.Hosts[3].Start()
+				w.wantSavedOnce(0, "motion 2", slot)
+			} else {
+				w.amend(func(b *manifest.Body) { b.Drop(3); b.Hosts[3].Revoked = true })
+			}
+			w.wantWhole(slot, 0, 1)
+			w.save()
+		})
+	}
+}
+
 func TestOnlyVoterWithANewDiskAsksTheArchivers(t *testing.T) {
 	body := layout(3, 1)
 	body.Archivers, body.Authorities[0].Openers = []manifest.HostID{1, 2}, []manifest.HostID{0}

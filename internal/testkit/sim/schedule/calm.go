@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
@@ -51,6 +52,13 @@ func (w *world) calm() (healthy []core.HostID) {
 	if len(healthy) == 0 {
 		return nil
 	}
+	if slices.ContainsFunc(w.authorities(), func(a authority) bool { return a.waitsForAnAbsentHolder(healthy) }) {
+		w.tell("new disks wait for a voter that is out of reach, which comes back")
+		w.count("absent holders brought back")
+		w.bringBack()
+		w.Run(settleTime)
+		healthy = w.healthy()
+	}
 	w.post.send(pick(w.Rand, healthy...), pick(w.Rand, healthy...), longExpiry)
 	for _, a := range w.authorities() {
 		if !a.live(healthy) {
@@ -65,6 +73,30 @@ func (w *world) calm() (healthy []core.HostID) {
 	}
 	w.post.demand(healthy)
 	return healthy
+}
+
+// waitsForAnAbsentHolder reports whether a healthy voter sits out, and names an absent one as the reason, where it must:
+// the absent voters and those that have lost their disks are a quorum, so an id may be saved that no healthy host knows.
+func (a authority) waitsForAnAbsentHolder(healthy []core.HostID) bool {
+	absent := func(h core.HostID) bool { return !slices.Contains(healthy, h) }
+	unknowing := a.ledger.book(tally.Slot{Authority: a.id, Term: a.spec().Term}).share(func(h core.HostID) bool {
+		return absent(h) || a.post.lostWholeDisk(h)
+	})
+	return a.live(healthy) && unknowing.quorum() && slices.ContainsFunc(healthy, func(h core.HostID) bool {
+		return a.post.lostWholeDisk(h) && slices.ContainsFunc(a.Hosts[h].Node.Rounds.Copying(), func(c history.Copying) bool {
+			return c.Authority == a.id && !c.Votes && slices.ContainsFunc(c.Silent, absent)
+		})
+	})
+}
+
+// bringBack starts the dead, and restarts the colluders, which may drop all or be shut out as twins.
+func (w *world) bringBack() {
+	for _, h := range w.originals() {
+		if w.colludes(h.ID) {
+			h.Crash()
+		}
+		w.restart(h)
+	}
 }
 
 func (w *world) repair() {

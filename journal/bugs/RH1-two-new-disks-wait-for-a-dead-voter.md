@@ -1,0 +1,16 @@
+# RH1: with two new disks and a dead voter, the other three of four did not vote
+
+State: no fix is possible; the simulator's check was wrong
+
+Found by a model's run of fresh simulated schedules, as seeds 1900000537, 1900011294 and 1900018292. A healthy host could not open a round, since it was copying the saved ids.
+
+**Cause.** Two of four voters had lost their disks, and a third was dead or behind a liar. Those three are a quorum, and may have saved an id that the fourth never heard of.
+
+**Why the hosts must wait.** The three that are up see the same whether or not that happened. To vote is to save such an id twice, as in [FH11](FH11-id-saved-again-while-copying.md).
+`status` names the voter that they wait for, and they vote once it is back or revoked.
+
+**Fix.** The simulator demanded a round there. If such a quorum exists, and a voter with a new disk says that it waits for an absent one, it now brings the absent back. It then demands all that it did before.
+
+**Test.** `TestTwoNewDisksWaitForADeadVoterAndNameItUntilItIsBackOrRevoked` runs both cases, and the seeds are among those that once failed.
+
+**Cost.** None.
