@@ -28,6 +28,7 @@ func (w *Writer) begin(ctx context.Context, authority string, skipTo uint64) (fr
 	case err != nil:
 	case skipTo == 0:
 		from, missingBelow, err = w.oldest(ctx, authority, held)
+		missingBelow = max(missingBelow, w.overrides.lostBelow(from))
 	case held != nil && held.GetSlot() < skipTo:
 		from, missingBelow = skipTo, skipTo
 	default:
@@ -56,7 +57,7 @@ func (w *Writer) begin(ctx context.Context, authority string, skipTo uint64) (fr
 func (w *Writer) oldest(ctx context.Context, authority string, held *qmeshv1.Result) (from, missingBelow uint64, err error) {
 	extent, err := w.host.extent(ctx, authority)
 	switch unanswered := connect.CodeOf(err) == connect.CodeFailedPrecondition; {
-	case unanswered && held != nil && previous(held) == 0:
+	case unanswered && held != nil && previous(held) == 0 && !w.overrides.precede(held.GetSlot()):
 		return held.GetSlot(), 0, nil
 	case unanswered:
 		return 0, 0, fmt.Errorf("%w: this host does not hold the first round, and no quorum of the voters has answered. --from begins at a slot of your choice", ErrNoStart)

@@ -26,11 +26,12 @@ const (
 // hostList is one authority's part of a list that is read from a host.
 type hostList struct {
 	*Decisions
-	host    Host
-	chain   *manifest.Chain
-	network *verify.Network
-	a       *manifest.Authority
-	extent  *qmeshv1.ListSlotsResponse
+	host      Host
+	chain     *manifest.Chain
+	network   *verify.Network
+	a         *manifest.Authority
+	extent    *qmeshv1.ListSlotsResponse
+	overrides overrides
 	// unsure is the first and the last of a run of slots in one state that is no outcome, and not empty either.
 	unsure []*qmeshv1.Result
 }
@@ -79,6 +80,10 @@ func (l *hostList) addAll(ctx context.Context) error {
 		return err
 	}
 	l.lack(l.a, from, min(extent.GetArchivedBelow(), extent.GetOldestSlot()), "the hosts have pruned these rounds, so list them from an archive")
+	if l.overrides, err = l.host.overrides(ctx, l.chain, l.a.Name); err != nil {
+		return err
+	}
+	l.lack(l.a, from, l.overrides.lostBelow(extent.GetOldestSlot()), "their voters were overridden and have left the mesh, and no other host has a round of that time")
 	l.extent, from = extent, max(from, extent.GetOldestSlot())
 	if from, err = l.addMisdated(ctx, from, extent.GetOldestSlot()); err != nil {
 		return err
@@ -175,7 +180,7 @@ func (l *hostList) inArchived() bool {
 }
 
 func (l *hostList) note(slot *qmeshv1.Result) {
-	if l.inArchived() && noRoundSince(l.unsure[0], slot) {
+	if l.inArchived() && l.overrides.noRoundSince(l.unsure[0], slot) {
 		l.unsure = nil
 	}
 	decided := len(slot.GetEvidence()) > 0

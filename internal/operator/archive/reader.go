@@ -11,11 +11,6 @@ import (
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-// noRoundSince reports whether an outcome's motion says that there was no round from an earlier slot up to its own.
-func noRoundSince(earlier, outcome *qmeshv1.Result) bool {
-	return len(outcome.GetEvidence()) > 0 && previous(outcome) < earlier.GetSlot()
-}
-
 // previous returns the slot that an outcome's motion names as the last in use before it. A result without evidence names its own.
 func previous(outcome *qmeshv1.Result) uint64 {
 	decoded, err := tally.DecodeEvidence(outcome.GetEvidence())
@@ -43,6 +38,7 @@ func mayStayOpen(slot *qmeshv1.Result) bool {
 type reader struct {
 	host        Host
 	authority   string
+	overrides   overrides
 	next, below uint64
 	// unsure is the first slot since the last outcome that may be empty.
 	unsure *qmeshv1.Result
@@ -64,7 +60,7 @@ func (r *reader) addSettled(bundle *qmeshv1.Bundle, slots []*qmeshv1.Result) boo
 	for _, slot := range slots {
 		switch evidence := slot.GetEvidence(); {
 		case len(evidence) > 0:
-			if r.unsure != nil && !noRoundSince(r.unsure, slot) {
+			if r.unsure != nil && !r.overrides.noRoundSince(r.unsure, slot) {
 				r.stuck = r.unsure
 				return false
 			}

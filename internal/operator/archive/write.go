@@ -31,6 +31,8 @@ type Writer struct {
 	chain *manifest.Chain
 	// index is the next to be signed.
 	index *qmeshv1.ArchiveIndex
+	// overrides are those of the authority that is being archived.
+	overrides overrides
 }
 
 // Progress is how far one authority's slots were archived.
@@ -94,6 +96,9 @@ func (w *Writer) end(authority string) (below uint64) {
 // Rounds tries again the slots that earlier runs went past, and those of lost files. Then it archives an authority's slots, from where
 // its files end or from skipTo, to the first that is not settled, and soon may be. Last it looks for outcomes that have come late.
 func (w *Writer) Rounds(ctx context.Context, authority string, skipTo uint64) (p Progress, err error) {
+	if w.overrides, err = w.host.overrides(ctx, w.chain, authority); err != nil {
+		return p, err
+	}
 	p.From = max(w.end(authority), skipTo)
 	if w.end(authority) == 0 {
 		if p.From, err = w.begin(ctx, authority, skipTo); err != nil {
@@ -111,7 +116,7 @@ func (w *Writer) Rounds(ctx context.Context, authority string, skipTo uint64) (p
 	if err != nil {
 		return p, err
 	}
-	err = w.walk(ctx, &p, reader{host: w.host, authority: authority, next: p.From, below: below}, func(skipped *qmeshv1.SlotRange) error {
+	err = w.walk(ctx, &p, reader{host: w.host, authority: authority, overrides: w.overrides, next: p.From, below: below}, func(skipped *qmeshv1.SlotRange) error {
 		w.index.Stranded, p.Skipped = append(w.index.Stranded, skipped), true
 		return w.saveIndex(ctx) // Before any later file, or a run that is cut short would leave a gap that no other comes back to.
 	})
@@ -134,7 +139,7 @@ func (w *Writer) mend(ctx context.Context, p *Progress, authority string) error 
 			continue
 		}
 		outcomes := Progress{}
-		if err := w.walk(ctx, &outcomes, reader{host: w.host, authority: authority, next: r.GetFromSlot(), below: r.GetBelowSlot()}, nil); err != nil {
+		if err := w.walk(ctx, &outcomes, reader{host: w.host, authority: authority, overrides: w.overrides, next: r.GetFromSlot(), below: r.GetBelowSlot()}, nil); err != nil {
 			return err
 		}
 		p.Outcomes, p.Open = p.Outcomes+outcomes.Outcomes, append(p.Open, outcomes.Open...)

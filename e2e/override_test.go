@@ -1,0 +1,94 @@
+package e2e
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// startOverridden has a, the only voter, save a round that nobody else holds. It is then revoked, and b and c are given its authority by force.
+// With afterAnother, they have voted in its term before, and hold that round.
+func startOverridden(t *testing.T, afterAnother bool) *fourVoters {
+	body := sim.Layout("a-b b-c c-a")
+	body.Issued = time.Now().Add(-time.Second).Truncate(time.Second)
+	main := &body.Authorities[0]
+	main.Period, main.Deadline = 100*time.Millisecond, 3*time.Second
+	giveTo := func(b *manifest.Body, voters ...manifest.AgentID) {
+		b.Authorities[0].Voters, b.Authorities[0].Openers = voters, []manifest.HostID{manifest.HostID(voters[0])}
+		b.Authorities[0].Proposers = voters[:1]
+	}
+	if giveTo(&body, 0); afterAnother {
+		giveTo(&body, 1, 2)
+	}
+	s := &fourVoters{archived: archived{Mesh: hosttest.New(t, body), folder: filepath.Join(t.TempDir(), "archive")}, t: t}
+	for _, host := range []string{"a", "b", "c"} {
+		s.Start(host)
+	}
+	s.AwaitReady("a", "b", "c")
+	hosttest.KeepVoting(t, s.Agent("a"), s.Agent("b"), s.Agent("c"))
+	if afterAnother {
+		s.saveOn("b", "sunday")
+		s.amend(t, func(b *manifest.Body) { giveTo(b, 0) })
+		hosttest.Eventually(t, "a round of the next term", func() bool {
+			return tooltest.Must(tally.DecodeEvidence(s.saveOn("a", time.Now().Format("150405.000")).GetEvidence())).Record.Slot.Term == 2
+		})
+	}
+	s.Stop("b")
+	s.Stop("c")
+	s.saveOn("a", "monday")
+	s.Stop("a")
+	s.Start("b")
+	s.Start("c")
+	s.AwaitReady("b", "c")
+	s.qmesh(t, "b", "manifest", "publish", s.signNext(t, time.Now(), func(b *manifest.Body) {
+		giveTo(b, 1, 2)
+		b.Authorities[0].ForcedFrom = b.Authorities[0].SlotAt(time.Now()) + 1
+		b.Drop(0)
+		b.Hosts[0].Revoked = true
+	})).Want(0)
+	s.saveOn("b", "tuesday")
+	time.Sleep(main.Deadline + 2*time.Second) // Until then a list begins before the override, whatever the voters hold.
+	return s
+}
+
+func (s *fourVoters) saveOn(host, id string) (result *client.Result) {
+	hosttest.Eventually(s.t, id+" to be saved", func() bool {
+		result, _ = s.Agent(host).Decide(hosttest.Context(s.t), &client.Proposal{Authority: "main", Id: id, Options: []string{"shed", "hold"}, ValidForMs: 1})
+		return result.GetState() == client.Saved
+	})
+	return result
+}
+
+func TestNoListIsCalledWholeWithoutTheRoundsOfOverriddenVoters(t *testing.T) {
+	t.Parallel()
+	for name, afterAnother := range map[string]bool{"the first round": false, "a round between others": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startOverridden(t, afterAnother)
+			// lists reports whether a list has the last round. It must then have the lost one too, or say that some may be missing.
+			lists := func(status int, output string) bool {
+				if status == 0 && strings.Contains(output, ",tuesday,") && !strings.Contains(output, ",monday,") {
+					t.Fatalf("this list is called whole:\n%s", output)
+				}
+				return strings.Contains(output, ",tuesday,") && !strings.Contains(output, "no quorum of its voters")
+			}
+			hosttest.Eventually(t, "the host's list", func() bool {
+				listed := s.qmesh(t, "b", "decisions")
+				return lists(listed.Wait(), listed.Output())
+			})
+			hosttest.Eventually(t, "the archive's list", func() bool {
+				archived := s.qmesh(t, "b", "archive", s.folder).Wait()
+				listed := s.offline(t, "decisions", "--archive", s.folder)
+				return lists(listed.Wait(), listed.Output()) && archived == 0
+			})
+		})
+	}
+}

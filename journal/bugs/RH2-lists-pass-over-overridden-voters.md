@@ -1,0 +1,14 @@
+# RH2: `decisions` and `archive` exited with 0 without the rounds of overridden voters
+
+State: fixed
+
+Found by a model-run test of moves, on real hosts. A forced handover revoked the old voters before any other host had their last rounds, or any of them.
+
+**Cause.** Both commands took the new term's word for the time before it: its quorum said where the history begins, and its first motion named the last round that it knew.
+
+**Fix.** A forced term vouches for no stranded slot before its start. The archive names those slots as stranded. If no round from before it is known, and a quorum of those voters has left, the list says that earlier ones may be missing.
+While the overridden voters are only silent, a new archive does not begin with the forced term's first round unless `--from` says so.
+
+**Test.** `TestNoListIsCalledWholeWithoutTheRoundsOfOverriddenVoters`.
+
+**Cost.** A list that covers that time exits with 1 for good, even if nothing was saved then.
