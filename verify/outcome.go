@@ -65,6 +65,8 @@ type Outcome struct {
 
 	// replaced is the date of the manifest that replaced the electorate, if only that date shows that it held the slot.
 	replaced time.Time
+	// capsLacking lists the later manifests that were not given, and may have ended it before Expires.
+	capsLacking []uint64
 	// grounds says why the votes give the verdict.
 	grounds string
 }
@@ -128,6 +130,7 @@ func (n *Network) outcome(encoded []byte, lenient bool) (*Outcome, error) {
 	}
 	o.Proposer, o.replaced = m.Proposer, n.dateRelied(record)
 	if o.Saved {
+		o.capsLacking = m.CapsLacking(n.chain)
 		o.count(a, record.Tally, m)
 	} else if record.Tally != nil {
 		o.Reason, _ = record.Tally.Failure()
@@ -233,6 +236,8 @@ func (o *Outcome) inForce(authority string, now time.Time) error {
 		return fmt.Errorf("%w: the round is of authority %q, not %q", ErrDoNotAct, o.Authority, authority)
 	case o.Unconfirmed || now.Before(o.replaced): // A date that is still to come is wrong, and the term may have ended long before it.
 		return fmt.Errorf("%w: %w", ErrDoNotAct, tally.ErrNoBoundary)
+	case len(o.capsLacking) > 0:
+		return fmt.Errorf("%w: %w: manifests %v may have ended it early, so give those too, or export it again", ErrDoNotAct, ErrCannotJudge, o.capsLacking)
 	case !o.Saved:
 		return fmt.Errorf("%w: the round failed", ErrDoNotAct)
 	case now.Before(o.InForceFrom()):
@@ -274,6 +279,8 @@ func (o *Outcome) Explain(now time.Time) string {
 		line("It is NOT IN FORCE: its date is still to come, so the voters' clocks were wrong, or this machine's is.")
 	case now.After(o.Expires):
 		line("It EXPIRED at %s: it is a true record, and no longer a ground to act.", formatTime(o.Expires))
+	case len(o.capsLacking) > 0:
+		line("It MAY HAVE EXPIRED: manifests %v could have shortened its validity, and were not given.", o.capsLacking)
 	default:
 		line("It is in force until %s.", formatTime(o.Expires))
 	}

@@ -147,8 +147,8 @@ func (a *Actuator) outcome(evidence []byte) (*verify.Outcome, error) {
 	if o.Authority != a.config.Authority {
 		return nil, fmt.Errorf("%w: it is of authority %q", verify.ErrInvalid, o.Authority)
 	}
-	// The manifest that replaces its term may be dated ahead of the clock.
-	if err := o.Allows(o.Authority, o.Winner, a.clock.Own()); errors.Is(err, verify.ErrNoBoundary) {
+	// The manifest that replaces its term may be dated ahead of the clock, or one that caps it may be missing.
+	if err := o.Allows(o.Authority, o.Winner, a.clock.Own()); errors.Is(err, verify.ErrCannotJudge) {
 		return nil, err
 	}
 	return o, nil

@@ -202,34 +202,45 @@ func (m *Motion) Expires(chain *manifest.Chain) time.Time {
 	if whileRetired(chain, m.Slot) {
 		return m.Opened
 	}
-	validity, _ := m.capped(chain)
+	validity, _, _ := m.capped(chain)
 	return m.Deadline(chain).Add(validity)
 }
 
-// capped returns the validity of an ended term's motion under the lowest cap of the later terms, and the term that has that cap.
-// So a cap that is raised again revives nothing.
-func (m *Motion) capped(chain *manifest.Chain) (validity time.Duration, by uint64) {
+// capped returns the validity of an ended term's motion under the lowest cap of the later terms, so a cap that is raised again
+// revives nothing. It sorts the terms whose caps matter into those that the chain shows, and those that it lacks.
+func (m *Motion) capped(chain *manifest.Chain) (validity time.Duration, shown, lacking []uint64) {
 	id := m.Slot.Authority
 	terms := chain.Terms(id)
-	by = slices.Max(terms)
 	validity = chain.Latest().Authorities[id].MaxValidity
 	if validity == 0 { // An excerpt has it only in the sheet.
-		if newest, err := Of(chain, Slot{Authority: id, Term: by}); err == nil {
+		if newest, err := Of(chain, Slot{Authority: id, Term: slices.Max(terms)}); err == nil {
 			validity = newest.MaxValidity
 		}
 	}
 	validity = min(validity, m.ValidFor)
 	if !m.Deadline(chain).Add(validity).After(chain.Latest().Issued) { // It has expired either way, and old manifests are slow to read.
-		return validity, by
+		return validity, nil, nil
 	}
 	for _, term := range terms {
-		if term > m.Slot.Term {
-			if later, err := Of(chain, Slot{Authority: id, Term: term}); err == nil && later.MaxValidity < validity {
-				validity, by = later.MaxValidity, term
-			}
+		if term <= m.Slot.Term {
+			continue
+		}
+		if later, err := Of(chain, Slot{Authority: id, Term: term}); err != nil {
+			lacking = append(lacking, term)
+		} else {
+			validity, shown = min(validity, later.MaxValidity), append(shown, term)
 		}
 	}
-	return validity, by
+	if !m.Deadline(chain).Add(validity).After(chain.Latest().Issued) {
+		lacking = nil
+	}
+	return validity, shown, lacking
+}
+
+// CapsLacking returns the later terms that may have ended a motion's tally before Expires, and whose manifests the chain lacks.
+func (m *Motion) CapsLacking(chain *manifest.Chain) []uint64 {
+	_, _, lacking := m.capped(chain)
+	return lacking
 }
 
 // Evidence is a record as programs get it. Boundaries follows it only where the manifests' dates do not vouch for its term.
@@ -244,10 +255,15 @@ func (e Evidence) Terms() []uint64 {
 	return []uint64{m.Slot.Term, m.Statement.Manifest, e.Record.Slot.Term, e.Boundaries.after(e.Record.Slot.Term), e.Boundaries.Last().Term}
 }
 
-// Excerpt returns the manifests that a verifier needs to judge the evidence, and to tell when it expires.
+// Needs returns the terms whose manifests a verifier needs to judge the evidence, and to tell when it expires.
+func (e Evidence) Needs(chain *manifest.Chain) []uint64 {
+	_, capping, _ := e.Record.Motion.capped(chain)
+	return append(e.Terms(), capping...)
+}
+
+// Excerpt returns those manifests.
 func (e Evidence) Excerpt(chain *manifest.Chain) ([][]byte, error) {
-	_, cappedBy := e.Record.Motion.capped(chain)
-	return chain.Excerpt(e.Record.Slot.Authority, append(e.Terms(), cappedBy)...)
+	return chain.Excerpt(e.Record.Slot.Authority, e.Needs(chain)...)
 }
 
 // EvidenceOf returns the bytes from which a verifier can judge a record. b may be nil.

@@ -268,7 +268,7 @@ func cutManifests(bundle *qmeshv1.Bundle) error {
 		if err != nil {
 			return err
 		}
-		terms = slices.Compact(slices.Sorted(slices.Values(append(terms, decoded.Terms()...))))
+		terms = slices.Compact(slices.Sorted(slices.Values(append(terms, decoded.Needs(chain)...))))
 	}
 	id, _ := chain.Latest().AuthorityByName(bundle.GetCovers().GetAuthority())
 	bundle.Manifests, err = chain.Excerpt(id, terms...)

@@ -75,18 +75,37 @@ func TestCapThatIsRaisedAgainRevivesNoTally(t *testing.T) {
 	q.ValidFor = high
 	w.nextSlot()
 	saved := w.want(round.Saved, sure(w.try(0, q)).Motion.Slot.Number, period, 0)
+	var early [][]byte
 	for _, limit := range []time.Duration{high / 2, period, high, high - period} {
-		w.publish(0, func(b *manifest.Body) { b.Authorities[0].MaxValidity = limit })
-		w.Run(3 * period)
+		chain := w.publish(0, func(b *manifest.Body) { b.Authorities[0].MaxValidity = limit })
+		if w.Run(3 * period); early == nil {
+			early = sure(tally.Evidence{Record: saved.Record}.Excerpt(chain))
+		}
 	}
 	exported, evidence := w.export(0, saved.Record)
-	for name, network := range map[string]*verify.Network{"an export": exported, "the whole chain": w.verifier(0)} {
+	older := sure(verify.OpenTrusting([][]byte{w.Hosts[0].Chain.Latest().File()}, early))
+	for name, network := range map[string]*verify.Network{"an export": exported, "an older export": older, "the whole chain": w.verifier(0)} {
 		if err := w.allows(network, evidence); !errors.Is(err, verify.ErrDoNotAct) {
 			t.Errorf("by %s: %v", name, err)
 		}
 	}
 	if expires := w.known(0, saved.Slot).Expires; !expires.Equal(saved.Deadline.Add(period)) {
 		t.Errorf("its host lets it last for %v", expires.Sub(saved.Deadline))
+	}
+}
+
+func TestExportAllowsATallyThatHasOutlastedSeveralTerms(t *testing.T) {
+	w := realPilot(t)
+	q := question("shed")
+	q.ValidFor = w.Chain.Latest().Authorities[0].MaxValidity
+	w.nextSlot()
+	saved := w.want(round.Saved, sure(w.try(0, q)).Motion.Slot.Number, period, 0)
+	for range 4 {
+		w.publish(0, changeRules)
+		w.Run(3 * period)
+	}
+	if err := w.allows(w.export(0, saved.Record)); err != nil {
+		t.Error(err)
 	}
 }
 
