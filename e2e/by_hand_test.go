@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 func (a *archived) decideAndPrune(t *testing.T) {
@@ -26,6 +27,40 @@ func (a *archived) installByHand(t *testing.T, host string, change func(*manifes
 func (a *archived) manifestOn(host string) (number uint64) {
 	a.Do(host, func(n *node.Node) { number = n.Env.Manifest().Number })
 	return number
+}
+
+func TestHarmlessManifestByHandSpreadsNoRefusedOneBeforeIt(t *testing.T) {
+	t.Parallel()
+	a := startArchived(t)
+	a.decideAndPrune(t)
+	a.Stop("b")
+	a.Stop("c")
+	refused := a.signNext(t, time.Now(), func(b *manifest.Body) { b.Drop(4, 5) })
+	a.qmesh(t, "b", "manifest", "install", refused).Want(0)
+	a.qmesh(t, "c", "manifest", "install", refused).Want(0)
+	a.qmesh(t, "c", "manifest", "install", a.signNext(t, time.Now(), func(b *manifest.Body) { b.Authorities[2].Deadline += time.Second })).Want(0)
+	a.Start("b")
+	a.Start("c")
+	hosttest.Eventually(t, "c to learn that b has taken the harmless one", func() bool { return a.Folder("c").ByHand() < 3 })
+	if noted := a.Folder("c").ByHand(); noted != 2 {
+		t.Errorf("c no longer says that manifest 2 was installed by hand, but %d", noted)
+	}
+}
+
+func TestHostThatMissedAManifestWhichAllOthersGotByHandCatchesUp(t *testing.T) {
+	t.Parallel()
+	a := &archived{Mesh: hosttest.Start(t, sim.Layout("a-b b-c c-a c-d d-a e-a e-b"))}
+	a.AwaitReady("a", "b", "c", "d", "e")
+	for _, host := range []string{"a", "b", "c", "d", "e"} {
+		a.Stop(host)
+	}
+	retirement := a.signNext(t, time.Now(), func(b *manifest.Body) { b.Drop(4) })
+	for _, host := range []string{"a", "b", "c"} {
+		a.qmesh(t, host, "manifest", "install", retirement).Want(0)
+		a.Start(host)
+	}
+	a.Start("d")
+	hosttest.Eventually(t, "d to take the manifest", func() bool { return a.manifestOn("d") == 2 })
 }
 
 func TestManifestThatWasInstalledByHandSpreadsOnlyIfItLosesNothing(t *testing.T) {

@@ -43,3 +43,9 @@ func (s *Server) keepsHistory(ctx context.Context, chain *manifest.Chain, next *
 	}
 	return nil
 }
+
+// AwaitMost returns once this host is surely linked to most of the hosts that the network has ever had.
+func (s *Server) AwaitMost(ctx context.Context) error {
+	_, err := await(ctx, s, func(_ *node.Node, done func(struct{}, error)) { s.watch.AwaitMost(func() { done(struct{}{}, nil) }) })
+	return err
+}

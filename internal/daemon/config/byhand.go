@@ -13,8 +13,11 @@ import (
 
 func (f Folder) byHandFile() string { return f.Path("by-hand") }
 
-// NoteByHand notes in a host's folder that its manifests up to a number may not have been published.
+// NoteByHand notes in a host's folder that its manifests up to a number may not have been published. 0 removes the note.
 func (f Folder) NoteByHand(number uint64) error {
+	if number == 0 {
+		return os.Remove(f.byHandFile())
+	}
 	if _, err := os.Stat(f.KeyFile()); number == 1 || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -36,6 +39,3 @@ func (f Folder) ByHand() uint64 {
 	}
 	return number
 }
-
-// ForgetByHand removes the note.
-func (f Folder) ForgetByHand() error { return os.Remove(f.byHandFile()) }

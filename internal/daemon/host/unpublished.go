@@ -36,10 +36,19 @@ func loadByHand(folder config.Folder) *atomic.Uint64 {
 // ByHand implements link.Unpublished.
 func (h *incarnation) ByHand() uint64 { return h.byHand.Load() }
 
-// Published implements link.Unpublished.
-func (h *incarnation) Published() {
-	if h.byHand.Swap(0) != 0 {
-		_, _ = disk.Within(saveWait, func() (any, error) { return nil, h.Folder.ForgetByHand() }) // A note that stays goes after the next start.
+// PublishedAfter implements link.Unpublished.
+func (h *incarnation) PublishedAfter(number uint64) {
+	for noted := h.byHand.Load(); noted > number; noted = h.byHand.Load() {
+		if h.byHand.CompareAndSwap(noted, number) {
+			_, _ = disk.Within(saveWait, func() (any, error) { return nil, h.Folder.NoteByHand(h.byHand.Load()) }) // A note that stays is lowered after the next start.
+		}
+	}
+}
+
+// forgetByHandAmongMost ends the note once most hosts run on this one's manifests. They are then the mesh, and a host that lags has nobody left to ask.
+func (h *incarnation) forgetByHandAmongMost(ctx context.Context, server *api.Server) {
+	if h.ByHand() != 0 && server.AwaitMost(ctx) == nil {
+		h.PublishedAfter(0)
 	}
 }
 

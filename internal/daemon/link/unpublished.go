@@ -13,10 +13,10 @@ var errOffered = errors.New("the neighbour lacked a manifest that was installed 
 
 // Unpublished knows which of a host's manifests the mesh may not have taken. It is safe for concurrent use.
 type Unpublished interface {
-	// ByHand returns the newest manifest that was installed by hand, or 0 once Published has been called.
+	// ByHand returns the newest manifest that was installed by hand, and that nobody is known to have checked, or 0.
 	ByHand() uint64
-	// Published is told that the mesh has that manifest.
-	Published()
+	// PublishedAfter is told that the mesh has taken those after a number.
+	PublishedAfter(number uint64)
 	// Check asks the mesh whether a neighbour's manifest would lose anything.
 	Check(ctx context.Context, file []byte) error
 }
@@ -35,10 +35,10 @@ func (l *Links) checkIfByHand(c *connection, number uint64, file []byte) error {
 	return l.Unpublished.Check(c.ctx, file)
 }
 
-// notePublished takes the word of a neighbour whose manifests agree with this host's.
+// notePublished takes the word of a neighbour whose manifests agree with this host's. It has none on those that it got by hand itself.
 func (l *Links) notePublished(c *connection) {
 	if c.peerByHand < c.byHand && c.peerHolds.Load() >= c.byHand {
-		l.Unpublished.Published()
+		l.Unpublished.PublishedAfter(c.peerByHand)
 	}
 }
 
