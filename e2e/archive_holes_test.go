@@ -463,3 +463,27 @@ func TestVoterThatMissedTheLastRoundOfARetiredAuthorityNamesNoOther(t *testing.T
 		return err == nil && result.GetSlot() == last.GetSlot()
 	})
 }
+
+func TestArchiveGoesOnPastARetiredAuthorityWhoseLastRoundNobodyCanName(t *testing.T) {
+	t.Parallel()
+	s := startFourVoters(t, 3*time.Second, func(b *manifest.Body) {
+		west := b.Authorities[0]
+		west.Name, west.Voters, west.Openers, west.Proposers = "west", west.Voters[3:], []manifest.HostID{3}, []manifest.AgentID{3}
+		b.Authorities = append(b.Authorities, west)
+	})
+	s.save("monday")
+	tooltest.Must(s.Agent("d").Decide(hosttest.Context(t), &client.Proposal{Authority: "west", Id: "tuesday", Options: []string{"shed", "hold"}}))
+	hosttest.Eventually(t, "the archive to begin", func() bool { return s.qmesh(t, "d", "archive", s.folder).Wait() == 0 })
+	for _, host := range theFourVoters {
+		s.Stop(host)
+	}
+	s.qmesh(t, "d", "manifest", "install", s.signNext(t, time.Now(), func(b *manifest.Body) {
+		b.Authorities[0].Retired = true
+		b.Drop(0, 1)
+	})).Want(0)
+	s.Start("d")
+	hosttest.Eventually(t, "a run to name main, and go on to its end", func() bool {
+		run := s.qmesh(t, "d", "archive", s.folder)
+		return run.Wait() == 1 && strings.Contains(run.Output(), "not all who may hold its last round") && strings.Contains(run.Output(), "proofs and twin alarms")
+	})
+}

@@ -82,8 +82,8 @@ or this run went past slots that may never be closed, 2 an error.`,
 
 func archiveRounds(ctx context.Context, out io.Writer, writer *archive.Writer, name string, from uint64) (complete bool, err error) {
 	progress, err := writer.Rounds(ctx, name, from)
-	if errors.Is(err, archive.ErrNoStart) {
-		fmt.Fprintf(out, "%s: %v\n", name, err)
+	if errors.Is(err, archive.ErrNoStart) || errors.Is(err, archive.ErrNoEnd) {
+		fmt.Fprintf(out, "%s: %s\n", name, printable(err.Error()))
 		return false, nil
 	}
 	if err != nil {

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -23,6 +24,9 @@ import (
 
 // fileBytes of evidence end a file, far below the most that verify reads.
 const fileBytes = 16 << 20
+
+// ErrNoEnd means that nobody can say yet where the archive of a retired authority should end.
+var ErrNoEnd = errors.New("nothing new was archived")
 
 // Writer adds to an archive. It never changes a file, and each appears whole and synced or not at all.
 type Writer struct {
@@ -167,9 +171,12 @@ func (w *Writer) lastSlot(ctx context.Context, authority string) (below uint64, 
 		return 0, err
 	}
 	last, err := w.host.Agent.GetResult(ctx, connect.NewRequest(&qmeshv1.GetResultRequest{Authority: authority}))
-	if err == nil {
+	switch refusal, _ := errors.AsType[*connect.Error](err); {
+	case err == nil:
 		below = last.Msg.GetSlot()
-	} else if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+	case connect.CodeOf(err) == connect.CodeAborted:
+		return 0, fmt.Errorf("%w: %s", ErrNoEnd, refusal.Message())
+	case connect.CodeOf(err) != connect.CodeFailedPrecondition:
 		return 0, err
 	}
 	pruned, err := w.host.archivedBelow(ctx, authority)
