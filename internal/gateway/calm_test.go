@@ -3,7 +3,10 @@ package gateway
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // proposerTables is of a gateway that has no output.
@@ -81,5 +84,26 @@ func TestEachQuestionThatRestoresIsProposedOnce(t *testing.T) {
 		b.automatic("second", "restore")
 		b.wantAsked(time.Minute, "")
 		b.want(0, "a=0 a=1 b=0 b=1 topic=60", unconfirmed)
+	})
+}
+
+// Each burst of orders comes at the very moment of a look that finds the last event over.
+func TestOrderThatComesDuringALookIsNotTakenForOver(t *testing.T) {
+	onBench(t, strings.Replace(proposerTables, "propose = { below = 49.5 }", `propose = { below = 49.5, clear_for = "50ms" }`, 1), func(b *bench) {
+		for range 100 {
+			time.Sleep(4 * lookEvery)
+			for range 20 {
+				o := b.outcome("breaker", "open", false)
+				b.g.enter([]*verify.Outcome{o})
+			}
+			synctest.Wait()
+			b.g.locked(func() {
+				for _, o := range b.g.ledger.Orders {
+					if o.Cleared && o.Opened.Equal(time.Now()) {
+						b.t.Fatalf("the event of slot %d is over as soon as it has begun", o.Slot)
+					}
+				}
+			})
+		}
 	})
 }

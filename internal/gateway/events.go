@@ -177,6 +177,7 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 	var put need
 	var newest *order
 	for field.Sleep(ctx, lookEvery) {
+		now := time.Now() // A pause in the midst of a look must not count as calm.
 		value, err := q.point.read()
 		holds := err == nil && q.propose.holds(value)
 		g.ledger.mu.Lock()
@@ -190,14 +191,14 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 			})
 		}
 		// A gap in the readings breaks the calm only if it is long enough to hide a need.
-		if holds || order != newest || time.Since(readAt) > max(q.propose.For.Or(defaultFor), 2*lookEvery) {
-			failsSince, newest = time.Now(), order
+		if holds || order != newest || now.Sub(readAt) > max(q.propose.For.Or(defaultFor), 2*lookEvery) {
+			failsSince, newest = now, order
 		}
 		if err == nil {
-			readAt = time.Now()
+			readAt = now
 		}
-		if err == nil && time.Since(failsSince) >= q.clearFor() {
-			g.endEvent(ctx, q)
+		if err == nil && now.Sub(failsSince) >= q.clearFor() {
+			g.endEvent(ctx, q, newest)
 		}
 		n := g.needOf(q)
 		if n.depth == 0 {
@@ -226,12 +227,12 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 	}
 }
 
-func (g *Gateway) endEvent(ctx context.Context, q *question) {
+// endEvent notes that the calm has lasted since an order. It says nothing of a newer one, which may have come during the look.
+func (g *Gateway) endEvent(ctx context.Context, q *question, last *order) {
 	g.ledger.mu.Lock()
-	newest := g.planOf(q.subject).newest
-	ends := newest != nil && newest.Question == q.name && !newest.Cleared
+	ends := last != nil && last == g.planOf(q.subject).newest && last.Question == q.name && !last.Cleared
 	if ends {
-		newest.Cleared = true
+		last.Cleared = true
 	}
 	g.ledger.mu.Unlock()
 	if ends {
