@@ -1,6 +1,12 @@
 package verify
 
-import "slices"
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+)
 
 // Proposer is an agent that may put motions to an authority.
 type Proposer struct {
@@ -9,10 +15,11 @@ type Proposer struct {
 	Votes bool
 }
 
-// Proposers returns the agents that an outcome's motion may have come from, by the newest manifest: the one that it names, or
-// else all of the authority's proposers on the host that opened it. So a host can speak for none but its own agents.
+// Proposers returns the agents that an outcome's motion may have come from: the one that it names, or else all of the
+// authority's proposers on the host that opened it. So a host can speak for none but its own agents.
+// It goes by the newest manifest, unless the outcome had expired by that one's date. Then it goes by the newest of that time.
 func (n *Network) Proposers(o *Outcome) (agents []Proposer) {
-	m := n.chain.Latest()
+	m := n.newestAt(o.Expires)
 	id, ok := m.AuthorityByName(o.Authority)
 	if !ok {
 		return nil
@@ -25,4 +32,20 @@ func (n *Network) Proposers(o *Outcome) (agents []Proposer) {
 		}
 	}
 	return agents
+}
+
+// newestAt returns the last manifest that had been issued by a time, or the first. If an old one cannot be read, it returns the newest.
+func (n *Network) newestAt(t time.Time) *manifest.Manifest {
+	latest := n.chain.Latest()
+	if !latest.Issued.After(t) {
+		return latest
+	}
+	issued := sort.Search(int(latest.Number), func(i int) bool {
+		m, err := n.chain.At(uint64(i) + 1)
+		return err == nil && m.Issued.After(t)
+	})
+	if m, err := n.chain.At(uint64(max(issued, 1))); err == nil {
+		return m
+	}
+	return latest
 }

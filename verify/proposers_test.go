@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -34,6 +35,25 @@ func TestMotionNamesItsAgentOnceNoEarlierVerifierIsLeft(t *testing.T) {
 		o.Opener, o.Proposer = "b", dispatcher.Name
 		if got := network.Proposers(o); len(got) > 0 {
 			t.Errorf("host b has passed for %v", got)
+		}
+	}
+}
+
+func TestOldMotionIsStillAnOperatorsAfterThatAgentIsRetired(t *testing.T) {
+	body := sim.Layout("a-b")
+	main, dispatcher := &body.Authorities[0], manifest.AgentID(len(body.Agents))
+	proposers := main.Proposers
+	main.Proposers, body.Agents = append(main.Proposers, dispatcher), append(body.Agents, manifest.Agent{Name: "dispatcher"})
+	mesh := sim.New(sim.Options{Body: body, Suite: keys.Standard})
+	draft := mesh.Chain.Latest().Next(mesh.Chain.Latest().Issued.Add(24*time.Hour), "")
+	draft.Authorities[0].Proposers, draft.Agents[dispatcher].Retired = proposers, true
+	draft.SetTerms(mesh.Chain.Latest())
+	draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+	network := tooltest.Must(verify.Open(mesh.Chain.Latest().NetworkID().String(), append(mesh.Chain.Files(), draft.Encode())...))
+	for expires, agents := range map[time.Time]int{draft.Issued.Add(-time.Second): 1, draft.Issued: 0, draft.Issued.Add(time.Hour): 0} {
+		o := &verify.Outcome{Authority: "main", Manifest: 1, Opener: "a", Proposer: "dispatcher", Opened: draft.Issued.Add(-time.Minute), Expires: expires}
+		if got := network.Proposers(o); len(got) != agents {
+			t.Errorf("one that expires %v after the retirement may be of %v", expires.Sub(draft.Issued), got)
 		}
 	}
 }

@@ -16,6 +16,7 @@ package actuator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"log/slog"
 	"sync"
@@ -79,6 +80,8 @@ type Config struct {
 	Seen func([]*verify.Outcome)
 	// Earlier, if set beside Seen, is given the orders from before the state file was made, newest first, as far as the host can show them.
 	Earlier func([]*verify.Outcome)
+	// LostSeen has Earlier given all orders again, for a program that has lost its own record of them.
+	LostSeen bool
 	// CaughtUp, if set, is called once: when the orders found at the start have been handed over, or after 2 s if the host is down.
 	CaughtUp func()
 	// Log defaults to slog.Default, and Now to time.Now.
@@ -189,6 +192,12 @@ func Open(config Config) (*Actuator, error) {
 	s, err := openState(config.State, config.Network, config.Authority)
 	if err != nil {
 		return nil, err
+	}
+	if config.LostSeen && !s.LacksEarlier {
+		s.LacksEarlier = true
+		if err := s.save(); err != nil {
+			return nil, errors.Join(fmt.Errorf("state file %s: %w", config.State, err), s.lock.Unlock())
+		}
 	}
 	a := &Actuator{
 		config: config, state: s, trusting: make(chan struct{}), loading: make(chan struct{}, 1), catchingUp: make(chan struct{}, 1),

@@ -422,6 +422,39 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				t.Error("it has not been given both orders")
 			}
 		},
+		"a new state file remembers that earlier slots were pruned": func(t *testing.T, s *ticking) {
+			time.Sleep(time.Hour)
+			config := s.config()
+			config.Now, config.Seen, config.Earlier, config.LostSeen = s.trueTime, func([]*verify.Outcome) {}, func([]*verify.Outcome) {}, true
+			s.listed = []*client.Result{h.older}
+			for _, c := range []struct{ pruned, lacks bool }{{false, false}, {true, true}, {false, true}} {
+				s.with(func() { s.pruned = c.pruned })
+				r := run(t, config)
+				if r.wantNone(time.Minute); !r.KnowsEarlier() || r.LacksPruned() != c.lacks {
+					t.Errorf("%+v: LacksPruned gives %v", c, r.LacksPruned())
+				}
+				r.stop()
+			}
+		},
+		"a program that has lost its record is given the earlier orders again": func(t *testing.T, s *ticking) {
+			r := s.start()
+			s.send(h.older)
+			r.finish(h.older)
+			r.stop()
+			time.Sleep(time.Hour)
+			s.listed = []*client.Result{h.older}
+			config, earlier := s.config(), make(chan int, 8)
+			config.Now, config.Seen, config.Earlier = s.trueTime, func([]*verify.Outcome) {}, func(orders []*verify.Outcome) { earlier <- len(orders) }
+			for _, config.LostSeen = range []bool{false, false, true} {
+				earlier = make(chan int, 8)
+				r = run(t, config)
+				r.wantNone(time.Minute)
+				r.stop()
+			}
+			if len(earlier) != 1 {
+				t.Error("it is not")
+			}
+		},
 		"a new state file does not wait for a slot that is stranded": func(t *testing.T, s *ticking) {
 			time.Sleep(time.Hour)
 			s.listed = []*client.Result{h.older, {Slot: h.newer.GetSlot(), State: client.CatchingUp, Stranded: true}}

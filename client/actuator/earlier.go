@@ -17,6 +17,13 @@ func (a *Actuator) KnowsEarlier() bool {
 	return !a.state.LacksEarlier || a.earlierRead
 }
 
+// LacksPruned reports whether Config.Earlier may have missed orders because their slots were pruned. It is final once KnowsEarlier is true.
+func (a *Actuator) LacksPruned() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.state.LacksPruned
+}
+
 // readEarlier reads the history that a new state file lacks. The file goes on lacking it until the backlog has begun, which takes a round.
 func (a *Actuator) readEarlier(ctx context.Context) {
 	for read := uint64(0); a.config.Earlier != nil && ctx.Err() == nil; pause(ctx, retryAfter, nil) {
@@ -49,7 +56,12 @@ func (a *Actuator) readBack(ctx context.Context, floor, below uint64) {
 		// The voters' word only shortens the reading. They give none while a handover waits.
 		if !told && time.Since(asked) > rereadAfter {
 			oldest, err := a.config.Host.OldestSlot(ctx, a.config.Authority)
-			floor, told, asked = max(floor, oldest), err == nil, time.Now()
+			if err == nil && oldest > floor {
+				err = a.passOver(ctx, floor)
+			}
+			if told, asked = err == nil, time.Now(); told {
+				floor = max(floor, oldest)
+			}
 		}
 		_, present := a.window()
 		if below = min(below, present); below <= floor { // The clock may have been put right.
@@ -67,6 +79,23 @@ func (a *Actuator) readBack(ctx context.Context, floor, below uint64) {
 		}
 		wait = longer
 	}
+}
+
+// passOver looks at the first of the slots that lie before the voters' history. They may be pruned, or have had no round.
+func (a *Actuator) passOver(ctx context.Context, first uint64) error {
+	results, err := a.config.Host.SlotsWithEvidence(ctx, a.config.Authority, first, 1)
+	for _, r := range results {
+		if r.GetState() == client.Archived || (r.GetState() == client.CatchingUp && !r.GetUnused()) {
+			a.notePruned()
+		}
+	}
+	return err
+}
+
+func (a *Actuator) notePruned() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.state.LacksPruned, a.unsaved = true, a.unsaved || !a.state.LacksPruned
 }
 
 // readOld passes over a slot that may never show more than it does now: one that is pruned, stranded or overdue, or whose term cannot be judged.
@@ -88,6 +117,8 @@ func (a *Actuator) readOld(ctx context.Context, from, below uint64) error {
 			if _, isOrder := a.subject(o); isOrder {
 				orders = append(orders, o)
 			}
+		case r.GetState() == client.Archived:
+			a.notePruned()
 		case r.GetState() == client.CatchingUp && !r.GetUnused() && !r.GetStranded():
 			return fmt.Errorf("the outcome of slot %d is not known", from+uint64(at))
 		}

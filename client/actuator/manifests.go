@@ -137,7 +137,7 @@ func (a *Actuator) Expires(o *verify.Outcome) time.Time {
 	return o.Expires
 }
 
-// Proposers returns the agents that an order's motion may have come from, by the newest manifest.
+// Proposers returns the agents that an order's motion may have come from, as verify.Network.Proposers does.
 func (a *Actuator) Proposers(o *verify.Outcome) []verify.Proposer {
 	if network := a.newest.Load(); network != nil {
 		return network.Proposers(o)

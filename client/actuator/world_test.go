@@ -83,9 +83,11 @@ type script struct {
 	manifests [][]byte
 	loads     int
 	listed    []*client.Result
-	listings  int
-	now       time.Time
-	logged    []byte
+	// pruned makes the slots before those read as archived.
+	pruned   bool
+	listings int
+	now      time.Time
+	logged   []byte
 }
 
 func newScript(t *testing.T, chain *manifest.Chain, now time.Time) *script {
@@ -190,7 +192,11 @@ func (s *script) SlotsWithEvidence(ctx context.Context, _ string, from uint64, l
 	s.with(func() {
 		s.listings++
 		for slot := from; slot < from+uint64(limit); slot++ {
-			results = append(results, cmp.Or(s.listedIn(slot), &client.Result{Slot: slot, State: client.Empty}))
+			other := &client.Result{Slot: slot, State: client.Empty}
+			if s.pruned && slot < s.listed[0].GetSlot() {
+				other.State = client.Archived
+			}
+			results = append(results, cmp.Or(s.listedIn(slot), other))
 		}
 	})
 	return results, nil

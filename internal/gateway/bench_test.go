@@ -102,6 +102,8 @@ type bench struct {
 	ownOff, hostOff atomic.Int64
 	// readsHistory is set while the orders from before the state folder are not known.
 	readsHistory atomic.Bool
+	// pruned is set if some of them never will be.
+	pruned atomic.Bool
 	// marks is the machine's memory: when each cell's was made, and its newest order.
 	marks sync.Map
 	// loweredCap is how long orders last by the newest manifest, unless it is 0.
@@ -136,6 +138,7 @@ func (b *bench) Proposers(o *verify.Outcome) []verify.Proposer {
 
 func (b *bench) Trouble() ([]*client.Result, error) { return b.unjudged, nil }
 func (b *bench) KnowsEarlier() bool                 { return !b.readsHistory.Load() }
+func (b *bench) LacksPruned() bool                  { return b.pruned.Load() }
 func (b *bench) HandoverWaits() time.Duration       { return 0 }
 func (b *bench) HostTime() time.Time                { return time.Now().Add(time.Duration(b.hostOff.Load())) }
 

@@ -75,6 +75,7 @@ type questionConfig struct {
 	ValidFor   field.Duration `toml:"valid_for"`
 	Propose    *proposeConfig `toml:"propose"`
 	LowerBound *bool          `toml:"lower_bound"`
+	Reserve    bool           `toml:"reserve"`
 	Restores   string         `toml:"restores"`
 	Write      []writeConfig  `toml:"write"`
 }

@@ -297,3 +297,65 @@ func TestProposalLowersNoAmountFromBeforeTheLedger(t *testing.T) {
 		b.want(5*second, "", heldBack)
 	})
 }
+
+func (b *bench) loseState() {
+	b.stop()
+	tooltest.Must(0, os.RemoveAll(b.g.mesh.State))
+	b.start()
+}
+
+func TestPulseWithNoConfirmIsNotRepeatedAfterALostFolder(t *testing.T) {
+	onBench(t, strings.Replace(breakerTables, `"a"`, `"trip"`, 1), func(b *bench) {
+		b.set("frequency", 49)
+		o := b.outcome("breaker", "open", false)
+		b.give(o)
+		b.want(5*second, "trip=1", missed)
+		b.loseState()
+		b.give(o)
+		b.want(5*second, "", heldBack)
+		b.automatic("breaker", "open")
+		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestCoilIsStillShedAfterALostFolder(t *testing.T) {
+	for _, answer := range []error{nil, field.ErrRefused} {
+		onBench(t, breakerTables, func(b *bench) {
+			b.with(func() { b.answer = answer })
+			o := b.outcome("breaker", "open", true)
+			b.give(o)
+			time.Sleep(5 * second)
+			b.stop()
+			b.with(func() { b.answer, b.commands, b.values["a"] = nil, nil, 0 })
+			b.loseState()
+			b.give(o)
+			b.want(5*second, "a=1", "")
+		})
+	}
+}
+
+func TestStandbyTakesNoEarlierShedForThatOfANewOrder(t *testing.T) {
+	for told, want := range map[bool]string{false: "a=1", true: ""} {
+		onBench(t, breakerTables, func(b *bench) {
+			b.order("breaker", "open")
+			b.want(time.Minute, "a=1", "")
+			b.with(func() { b.twin = true })
+			b.restart()
+			b.give(b.after("breaker", "open", true))
+			b.with(func() { b.told["a"] = told })
+			time.Sleep(5 * second)
+			b.with(func() { b.twin = false })
+			b.want(5*second, want, "")
+		})
+	}
+}
+
+func TestRegisterThatReadsBeyondEveryStepSwallowsNoProposal(t *testing.T) {
+	onBench(t, strings.Replace(shedTables, `"topic"`, `"register"`, 1), func(b *bench) {
+		b.set("register", 9999)
+		b.automatic("shed", "20")
+		b.want(5*second, "", heldBack)
+		b.set("register", 0)
+		b.want(5*second, "register=20", "")
+	})
+}

@@ -50,6 +50,16 @@ func (c *claim) exceededBy(value float64, written bool) bool {
 	})
 }
 
+// offScale reports whether a register that takes the amount itself reads beyond every step, as one does that has its own code for "no value".
+func (c *claim) offScale(value float64) bool {
+	row := c.row
+	if row.scale == 0 || !row.mayPulse {
+		return false
+	}
+	steps := slices.Sorted(maps.Values(row.values))
+	return value < row.shown(steps[0]) || value > row.shown(steps[len(steps)-1])
+}
+
 // hasStageAbove reports whether the output has a value that stands for more than a claim asks for.
 func (c *claim) hasStageAbove() bool {
 	return slices.ContainsFunc(c.row.question.writes, func(other *write) bool {

@@ -116,7 +116,7 @@ func (g *Gateway) needOf(q *question) need {
 	p := g.planOf(q.subject)
 	n, lasts := need{depth: 1 + q.depth(option), level: p.reach}, p.lasts(q, g.clock.Own())
 	switch {
-	case option == "", option == p.refused && !q.restoring():
+	case option == "", g.refusedInEvent(q, p.refused, option):
 	case lasts && q.depth(option) > q.depth(p.reach.Winner):
 		return n
 	case q.restoring():
@@ -142,6 +142,14 @@ func (g *Gateway) needOf(q *question) need {
 		}
 	}
 	return need{}
+}
+
+// refusedInEvent reports whether an option has been ordered in this event, though not for this gateway. Others need it again in the next.
+func (g *Gateway) refusedInEvent(q *question, refused *order, option string) bool {
+	if refused == nil || refused.Question != q.name || refused.Winner != option || refused.Cleared {
+		return false
+	}
+	return g.left(refused) > 0 || (q.watchedSince(refused) && g.clock.Own().Sub(refused.Opened) < q.propose.RepeatAfter.Or(defaultRepeatAfter))
 }
 
 // seenInEffect reports whether the gateway has outputs for an option, and they all read as it wants them. It needs the ledger's lock.
@@ -181,7 +189,7 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 		value, err := q.point.read()
 		holds := err == nil && q.propose.holds(value)
 		g.ledger.mu.Lock()
-		order := g.planOf(q.subject).newest
+		order := g.planOf(q.subject).last()
 		changed := g.noteWatch(q, holds)
 		g.ledger.mu.Unlock()
 		if changed && saving.TryLock() { // A slow disk holds no proposal up.
@@ -230,9 +238,11 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 // endEvent notes that the calm has lasted since an order. It says nothing of a newer one, which may have come during the look.
 func (g *Gateway) endEvent(ctx context.Context, q *question, last *order) {
 	g.ledger.mu.Lock()
-	ends := last != nil && last == g.planOf(q.subject).newest && last.Question == q.name && !last.Cleared
-	if ends {
-		last.Cleared = true
+	p, ends := g.planOf(q.subject), false
+	for _, o := range []*order{p.newest, p.refused} {
+		if o != nil && last == p.last() && o.Question == q.name && !o.Cleared {
+			o.Cleared, ends = true, true
+		}
 	}
 	g.ledger.mu.Unlock()
 	if ends {

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/url"
 	"os"
@@ -146,6 +147,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 	if err := os.MkdirAll(g.mesh.State, 0o700); err != nil {
 		return err
 	}
+	_, err := os.Stat(g.ledger.file.Path)
+	lost := errors.Is(err, fs.ErrNotExist)
 	var actuators []*actuator.Actuator
 	for i, authority := range g.authorities {
 		file := "orders.state"
@@ -155,7 +158,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		orders, err := actuator.Open(actuator.Config{
 			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
 			Subject: g.subject, Steps: g.steps, AtLeast: true,
-			Seen: g.record, Earlier: g.recordEarlier, Missed: func(actuator.Order) {}, CaughtUp: func() { g.unread.Add(-1) }, Log: g.log,
+			Seen: g.record, Earlier: g.recordEarlier, LostSeen: lost, Missed: func(actuator.Order) {}, CaughtUp: func() { g.unread.Add(-1) }, Log: g.log,
 		})
 		if err != nil {
 			return err

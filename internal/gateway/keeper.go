@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
@@ -45,6 +46,7 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 	o.abort = abort
 	if w == nil {
 		g.ledger.mu.Unlock()
+		g.lookForClosed(attempt, o)
 		return checkEvery
 	}
 	before := *w.progress
@@ -65,6 +67,9 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 	was, knew := before.Stage, *o.memory
 	if look {
 		w.learn(shows)
+	}
+	if o.memory.Holds && !knew.Holds {
+		g.markAs(keptMark, w)
 	}
 	write := g.judge(w, shows, look) && g.mayWrite(w)
 	if w.Stage == taken && was != taken {
@@ -123,13 +128,22 @@ func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 	settled := shows.Err == nil && !shows.Taken.Before(w.tried.Add(row.within))
 	current := shows.Err == nil && (w.Stage == taken || shows.Taken.After(w.tried) || time.Since(w.tried) >= row.within)
 	unread := looked && shows.Err != nil && !w.writeOnly
+	if w.Stage == due {
+		w.Echoes = (doubted || row.standby) && inForce && !w.refused && g.showsEarlier(w)
+	}
+	w.Echoes = w.Echoes && (!current || shows.Value == row.shown(w.Value))
+	// Such a reading says nothing of this order, for as long as no command has gone for it.
+	echo := w.Echoes && (w.Stage == due || w.Doubted)
+	odd := current && w.offScale(shows.Value)
 	switch {
 	case w.bar != "" && w.Stage == due && (!current || shows.Value != row.shown(w.Value)):
 		w.Stage, w.Trouble, w.Overruled = barred, w.bar, true
 	case current && w.opposed && w.Stage != taken && w.exceededBy(shows.Value, false):
 		w.Stage, w.Trouble = barred, byStranger
-	case current && w.raiseOnly && w.exceededBy(shows.Value, false),
-		current && shows.Value == row.shown(w.Value) && (w.Stage != due || w.refused || doubted || !inForce):
+	case odd && w.raiseOnly && w.Stage == due && w.exceededBy(shows.Value, false):
+		w.waits, w.Trouble = true, fmt.Sprintf("it reads %v, which is more than any order writes, and a proposal lowers nothing", shows.Value)
+	case current && w.raiseOnly && w.exceededBy(shows.Value, false) && !odd,
+		current && shows.Value == row.shown(w.Value) && !echo && (w.Stage != due || w.refused || doubted || !inForce):
 		w.Stage, w.Trouble = taken, ""
 	case w.Stage == taken && shows.Err == nil:
 		w.Trouble = fmt.Sprintf("it had taken, and now reads %v", shows.Value)
@@ -141,13 +155,37 @@ func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 		w.waits, w.Trouble = true, "it would lower what may have been written last, and nothing shows that to be gone"
 	case w.Stage == due && g.left(w.order) <= 0:
 		w.Trouble = cmp.Or(w.Trouble, "it expired before it could be written")
-	case w.Stage == due:
-		return inForce
+	case w.Stage == due: // A standby waits for the writer's word, if no reading would tell.
+		return inForce && (!echo || !row.standby)
 	case settled:
 		w.Trouble = fmt.Sprintf("it reads %v after the command", shows.Value)
 		return inForce && w.Spent < maxCommands && !w.mayHaveClosed(w.progress)
 	case unread && time.Since(w.tried) >= row.within:
 		w.Trouble = "it cannot be read back: " + shows.Err.Error()
+	}
+	return false
+}
+
+// showsEarlier reports whether an output that is read back itself would show an order's value because of an earlier order.
+// The breaker may have been switched since, and only a command would tell.
+func (g *Gateway) showsEarlier(w *wanted) bool {
+	row := w.row
+	if given := row.memory.Given; !row.mayPulse || given == nil || *given != w.Value {
+		return false
+	}
+	if g.openedBefore(w.order, row.heardUntil) || g.markedAs(answeredMark, row.output).Equal(w.Opened) {
+		return false
+	}
+	// After a shed that was never sent, a close has nothing to undo.
+	return !w.closes() || g.repeatsLast(w)
+}
+
+// repeatsLast reports whether the order before this one on its subject asked for the same.
+func (g *Gateway) repeatsLast(w *wanted) bool {
+	for _, o := range slices.Backward(g.ledger.Orders) {
+		if q := g.questions[o.Question]; q != nil && q.subject == w.row.subject && o.compare(w.orderRef) < 0 {
+			return o.Question == w.Question && o.Winner == w.Winner && !automatic(w.ID)
+		}
 	}
 	return false
 }
@@ -182,6 +220,9 @@ func (g *Gateway) goesInDoubt(w *wanted) bool {
 		return false
 	case direction != shedsLoad && w.Opened.Before(g.ledger.Whole):
 		return false
+	case w.Stage == due && g.pulsedBefore(w):
+		w.Final = true
+		return false
 	case w.row.pulses(w.Value), guessed:
 		w.fresh = w.fresh || (w.Stage == due && g.neverLeft(w))
 		return w.fresh
@@ -205,8 +246,12 @@ func (g *Gateway) lockedSince(w *wanted) bool {
 	return w.row.lockout.setSince(w.since) || w.row.lockout.setSince(time.Now().Add(w.Opened.Sub(g.clock.Latest())))
 }
 
-// unlocked reports whether the lockout lets the row be written. One that is set bars the order for good, so that clearing it moves nothing.
+// unlocked reports whether the lockout, and what is known of pruned orders, let the row be written. A lockout that is set bars the order for good, so that clearing it moves nothing.
 func (g *Gateway) unlocked(w *wanted) bool {
+	if g.mayUndoPruned(w) {
+		w.Stage, w.Trouble = barred, byUnknown
+		return false
+	}
 	lockout := w.row.lockout
 	if lockout == nil {
 		return true

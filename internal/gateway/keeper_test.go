@@ -128,9 +128,11 @@ func TestOrderFromBeforeTheStartIsReadFirstAndClosesNothing(t *testing.T) {
 		b.want(time.Minute, "", heldBack)
 		b.order("breaker", "close")
 		b.want(second, "a=0", "")
-		catchUp("close")
-		b.want(second, "", "")
+		catchUp("close") // The reading can be of the close before.
+		b.want(time.Minute, "", heldBack)
 		catchUp("open")
+		b.want(second, "a=1", "")
+		catchUp("open") // And this one of the shed before.
 		b.want(second, "a=1", "")
 	})
 }

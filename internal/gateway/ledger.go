@@ -95,6 +95,8 @@ type memory struct {
 	// Holds is set once it has been seen to keep a value. Until then, Pulses is set if it has taken a command and not kept it.
 	Holds  bool `json:"holds,omitempty"`
 	Pulses bool `json:"pulses,omitempty"`
+	// WasClosed is set once it has shown its breaker as restored. That is looked for only if earlier orders have been pruned.
+	WasClosed bool `json:"wasClosed,omitempty"`
 }
 
 // stage says how far an output has got with an order.
@@ -124,6 +126,8 @@ type progress struct {
 	Trouble string `json:"trouble,omitempty"`
 	// Doubted is set if it is barred because it may have been carried out already.
 	Doubted bool `json:"doubted,omitempty"`
+	// Echoes is set if the output would show the value because of an earlier order, and this one is in doubt.
+	Echoes bool `json:"echoes,omitempty"`
 	// Overruled is set if it is barred by the other orders.
 	Overruled bool `json:"overruled,omitempty"`
 	// Released is set once the output is no longer watched, and Aged if that is only because the order is old by the wall clock.

@@ -16,6 +16,37 @@ func (g *Gateway) mark(o *output, opened time.Time) {
 	}
 }
 
+// What the machine's memory holds of an output besides its commands: the newest order whose command was answered, and one whose value was seen to stay.
+const answeredMark, keptMark = " answered", " kept"
+
+func (g *Gateway) markAs(kind string, w *wanted) {
+	for _, cell := range w.row.AllCells() {
+		g.owners.machine.remember(g.markOf(cell)+kind, w.Opened)
+	}
+}
+
+// markedAs returns the date of the newest order with a kind of mark, which is not after the epoch if there is none.
+func (g *Gateway) markedAs(kind string, o *output) (date time.Time) {
+	for _, cell := range o.AllCells() {
+		if _, newest := g.owners.machine.recollect(g.markOf(cell) + kind); newest.After(date) {
+			date = newest
+		}
+	}
+	return date
+}
+
+// pulsedBefore reports whether a command that may be a pulse has been answered for an order, or for one that it repeats, whatever became of the ledger.
+func (g *Gateway) pulsedBefore(w *wanted) bool {
+	if !w.row.mayReset(w.Value) || g.markedAs(keptMark, w.row.output).After(time.Unix(0, 0)) {
+		return false
+	}
+	answered := g.markedAs(answeredMark, w.row.output)
+	return slices.ContainsFunc(g.planOf(w.row.subject).claims[w.row.output], func(c *claim) bool {
+		repeated := w.repeats(c) && !w.Opened.After(c.Expires) && !calmSince(w.ID, c.Opened)
+		return c.Opened.Equal(answered) && (c.order == w.order || repeated)
+	})
+}
+
 // leftByAnother reports whether there is word that another gateway may have sent a claim's command, which this one never began.
 func (g *Gateway) leftByAnother(c *claim) bool {
 	if p := c.Outputs[c.row.key()]; p != nil && p.Stage != due && !p.Doubted {

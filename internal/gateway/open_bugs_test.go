@@ -13,13 +13,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
-func TestPulseWithNoConfirmIsNotRepeatedAfterALostFolder(t *testing.T) {
+func TestPulseWithNoConfirmIsNotRepeatedAfterALostFolderAndABoot(t *testing.T) {
 	onBench(t, pulseTables, func(b *bench) {
 		o := b.outcome("shed", "30", true)
 		b.give(o)
 		time.Sleep(5 * second)
 		b.stop()
 		tooltest.Must(0, os.RemoveAll(b.g.mesh.State))
+		b.marks.Clear()
 		b.start()
 		b.give(o)
 		time.Sleep(5 * second)
@@ -33,6 +34,18 @@ func TestPulseWithNoConfirmIsNotRepeatedAfterALostFolder(t *testing.T) {
 
 func TestFirstPulseWithNoConfirmIsNotRepeatedAfterALostAnswer(t *testing.T) {
 	onBench(t, pulseTables, func(b *bench) { b.wantOnePulse(errSilent) })
+}
+
+func TestPulseThatOutlastsConfirmWithinIsSentOnceInAnEvent(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.set("frequency", 49)
+		b.automatic("breaker", "open")
+		time.Sleep(5 * second)
+		b.set("a", 0)
+		time.Sleep(5 * second)
+		b.automatic("breaker", "open")
+		b.wantCommands("a=1")
+	})
 }
 
 func TestShedThatNothingTellsFromACloseIsSentAfterABoot(t *testing.T) {

@@ -30,18 +30,17 @@ func (g *Gateway) proposerOf(o *verify.Outcome) string {
 type hold struct {
 	*order
 	claim *claim
-	// resets is set if it only takes back what a gateway's proposal had switched, as when a reserve feeder is opened after a sag.
-	resets bool
 }
 
 // yieldsTo reports whether an order is an operator's, or of the agent that has shed. A motion that names none may be of any on its host,
 // and an earlier release did not keep even the host.
 func (h hold) yieldsTo(o *order) bool {
 	if automatic(o.ID) {
-		return h.resets
+		return h.claim != nil && h.claim.row.question.reserve
 	}
+	moved := h.Proposer == o.Proposer && o.Proposer != "" && o.Proposer != unlisted
 	same := h.Opener+h.Proposer == "" || (h.Opener == o.Opener && (h.Proposer == o.Proposer || h.Proposer == "" || o.Proposer == ""))
-	return same || !o.Stranger
+	return same || moved || !o.Stranger
 }
 
 // touchedBy reports whether an order with these claims ends the shed, or may put its load back.
@@ -70,21 +69,39 @@ func onlyTakesBack(q *question, o *order, claims []*claim) bool {
 	return takesBack(q, o, claims) && !sheds
 }
 
-// barCloses holds back those parts of a shed that would close what it has no right to.
-func (p *plan) barCloses(o *order, claims []*claim) {
+// mayBeClosedBy reports whether a command that closes may put the shed's load back.
+func (h hold) mayBeClosedBy(c *claim) bool {
+	shed, q := h.claim.row, c.row.question
+	restoresIt := func(row *write) bool { return row.output == c.row.output && slices.Contains(row.undoes, shed.output) }
+	if c.row.sharesEquipment(shed) || slices.ContainsFunc(shed.question.restoredBy, func(r *question) bool { return slices.ContainsFunc(r.writes, restoresIt) }) {
+		return true
+	}
+	// No order both sheds a load and puts it back. Otherwise nothing tells a close coil from other equipment.
+	alike := func(other *claim, winner string) bool {
+		row := q.writeTo(other.row.output, winner)
+		return row != nil && row.values[winner] == other.value()
+	}
+	if q != shed.question || q.ordered || alike(c, h.Winner) || alike(h.claim, c.Winner) {
+		return false
+	}
+	_, maybe := h.claim.undoneBy(q, c.order, []*claim{c})
+	return maybe
+}
+
+// barCloses holds back each command of an order that may undo a shed which it has no right to, and reports whether there is one.
+func (p *plan) barCloses(o *order, claims []*claim) (barred bool) {
 	for _, c := range claims {
-		held := func(h hold) bool {
-			return !h.yieldsTo(o) && h.claim != nil && (c.row.sharesEquipment(h.claim.row) || slices.Contains(c.row.undoes, h.claim.row.output))
-		}
+		held := func(h hold) bool { return !h.yieldsTo(o) && h.claim != nil && h.mayBeClosedBy(c) }
 		if c.direction() == closesBreaker && slices.ContainsFunc(p.holds, held) {
-			c.bar = barFor(o)
+			c.bar, barred = barFor(o), true
 		}
 	}
+	return barred
 }
 
 func barFor(o *order) string {
 	if automatic(o.ID) {
-		return byOperator
+		return byOperator + ". If this is a reserve feeder, set reserve"
 	}
 	return byStranger
 }
@@ -92,7 +109,7 @@ func barFor(o *order) string {
 // setAside leaves all as it was, but for the alarm of each output that the order would have written.
 func (p *plan) setAside(o *order, claims []*claim) {
 	if automatic(o.ID) {
-		p.refused = o.Winner
+		p.refused = o
 	}
 	for _, c := range claims {
 		c.event, c.bar = o, barFor(o)
@@ -121,27 +138,18 @@ func (p *plan) restoresPart(c *claim) bool {
 	})
 }
 
-// noteHolds applies an order that was given by hand. before holds the claims that it found.
-func (p *plan) noteHolds(q *question, o *order, claims []*claim, before map[*output][]*claim) {
+// noteHolds applies an order that was given by hand.
+func (p *plan) noteHolds(q *question, o *order, claims []*claim) {
 	p.holds = slices.DeleteFunc(p.holds, func(h hold) bool {
 		left := q.restoring() && h.claim != nil && len(claims) > 0 && p.shed[h.claim.row.output].byHand
 		return h.yieldsTo(o) && h.touchedBy(q, o, claims) && !left
 	})
 	for _, c := range claims {
 		if c.direction() != closesBreaker {
-			p.holds = append(p.holds, hold{o, c, resets(c, before)})
+			p.holds = append(p.holds, hold{o, c})
 		}
 	}
 	if len(q.writes) == 0 && q.restorers > 0 && o.Winner != q.otherwise {
 		p.holds = append(p.holds, hold{order: o})
 	}
-}
-
-// resets reports whether a claim follows a gateway's proposal on its own question that closed the same equipment.
-func resets(c *claim, before map[*output][]*claim) bool {
-	return slices.ContainsFunc(c.row.question.writes, func(row *write) bool {
-		return row.sharesEquipment(c.row) && slices.ContainsFunc(before[row.output], func(old *claim) bool {
-			return automatic(old.ID) && old.Question == c.Question && old.bar == "" && old.direction() == closesBreaker
-		})
-	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // orderAs gives an order under an operator's kind of id. All the agents are on one host.
@@ -176,8 +177,14 @@ func TestRowThatClosesOtherEquipmentHoldsNoShedBack(t *testing.T) {
 	})
 }
 
+// closingTables has gateways propose to close, and reserveTables says that they do so for a reserve feeder.
+var (
+	closingTables = strings.Replace(breakerTables, "propose = { below = 49.5 }", "propose = { above = 49.9 }", 1)
+	reserveTables = closingTables + "reserve = true\n"
+)
+
 func TestGatewaysCloseAReserveFeederAgainThatAnOperatorHasOpened(t *testing.T) {
-	onBench(t, strings.Replace(breakerTables, "propose = { below = 49.5 }", "propose = { above = 49.9 }", 1), func(b *bench) {
+	onBench(t, reserveTables, func(b *bench) {
 		b.set("a", 1)
 		for range 2 {
 			b.automatic("breaker", "close")
@@ -185,6 +192,121 @@ func TestGatewaysCloseAReserveFeederAgainThatAnOperatorHasOpened(t *testing.T) {
 			b.orderAs("dispatcher", "breaker", "open")
 			b.want(time.Minute, "a=1", "")
 		}
+	})
+	// The opening is the first order that is known, is given twice, and goes to a coil that nothing links to the close coil.
+	apart := strings.NewReplacer(`"a", when = "open", value = 1`, `"trip", when = "open", value = 1, confirm = "none"`,
+		`"a", when = "close", value = 0`, `"shut", when = "close", value = 1, confirm = "none"`)
+	onBench(t, apart.Replace(reserveTables), func(b *bench) {
+		for range 2 {
+			b.orderAs("dispatcher", "breaker", "open")
+			b.want(second, "trip=1", unconfirmed)
+		}
+		b.give(b.after("breaker", "close", false))
+		b.want(second, "shut=1", unconfirmed)
+	})
+}
+
+func TestEarlierCloseByGatewaysFreesNoShedByHand(t *testing.T) {
+	for _, open := range []float64{0, 1} {
+		onBench(t, closingTables, func(b *bench) {
+			b.set("a", open)
+			b.automatic("breaker", "close")
+			b.want(second, "a=0", "")
+			b.orderAs("dispatcher", "breaker", "open")
+			b.want(time.Minute, "a=1", "")
+			b.automatic("breaker", "close")
+			b.want(second, "", heldBack)
+		})
+	}
+}
+
+func TestFirstStageThatOnlyClosesUndoesNoShedByHand(t *testing.T) {
+	const stages = `
+		[question.shed]
+		point = "frequency"
+		options = ["30", "60", "hold"]
+		vote = [{ below = 49.0, choose = "60" }, { below = 49.5, choose = "30" }]
+		otherwise = "hold"
+		propose = { below = 49.5 }
+		write = [{ device = "rtu", at = "diesel", when = "30", value = 1, closes = true },
+			{ device = "rtu", at = "diesel", when = "60", value = 1, closes = true }, { device = "rtu", at = "b", when = "60", value = 1 }]
+	`
+	amounts := strings.NewReplacer(`at = "a", at_least = 30, value = 1`, `at = "diesel", at_least = 30, value = 1, closes = true`, `, { device = "rtu", at = "topic" }`, "")
+	for _, tables := range []string{stages, amounts.Replace(shedTables)} {
+		onBench(t, tables, func(b *bench) {
+			b.orderAs("dispatcher", "shed", "60")
+			b.want(time.Minute, "b=1 diesel=1", "")
+			b.set("diesel", 0)
+			b.automatic("shed", "30")
+			b.want(second, "diesel=1", "")
+		})
+	}
+}
+
+// transferTables opens feeder "a" and closes another, whose coils are "trip" and "shut".
+const transferTables = `
+	[question.supply]
+	point = "frequency"
+	options = ["transfer", "trip", "hold"]
+	vote = [{ below = 49.5, choose = "transfer" }, { above = 50.5, choose = "trip" }]
+	otherwise = "hold"
+	propose = { below = 49.5 }
+	write = [{ device = "rtu", at = "trip", when = "trip", value = 1, confirm = "none" },
+		{ device = "rtu", at = "shut", when = "transfer", value = 1, confirm = "none", closes = true },
+		{ device = "rtu", at = "a", when = "transfer", value = 1, closes = false }]
+`
+
+func TestRowThatShedsFreesNoCloseOfItsOrder(t *testing.T) {
+	onBench(t, transferTables, func(b *bench) {
+		b.orderAs("dispatcher", "supply", "trip")
+		b.want(second, "trip=1", unconfirmed)
+		b.automatic("supply", "transfer")
+		b.want(second, "a=1", heldBack+" "+unconfirmed)
+	})
+}
+
+// Other gateways may shed on it.
+func TestOptionThatIsHeldBackHereIsProposedOnceInEachEvent(t *testing.T) {
+	onBench(t, strings.Replace(transferTables, `when = "transfer", value = 1, closes = false`, `when = "trip", value = 1`, 1), func(b *bench) {
+		b.orderAs("dispatcher", "supply", "trip")
+		for range 2 {
+			b.set("frequency", 49)
+			b.wantAsked(second, "supply")
+			b.automatic("supply", "transfer")
+			b.wantAsked(time.Minute, "")
+			b.set("frequency", 50)
+			b.wantAsked(time.Minute, "")
+		}
+	})
+}
+
+func TestAgentThatHasMovedRestoresItsOwnShed(t *testing.T) {
+	onBench(t, bothTables, func(b *bench) {
+		b.orderAs("gateway-1", "shed", "30")
+		b.want(second, "a=1", "")
+		o := b.after("restore", "restore", true)
+		o.Opener, o.Proposer = "s2", "gateway-1"
+		b.give(o)
+		b.want(second, "a=0 b=0", "")
+	})
+}
+
+func TestProposalRestoresOnlyWhatWasClosedSinceThePrunedRounds(t *testing.T) {
+	onBench(t, bothTables, func(b *bench) {
+		b.set("a", 1) // An operator has shed it, in a round that is gone.
+		b.pruned.Store(true)
+		time.Sleep(5 * second)
+		b.restart()
+		b.give(b.after("shed", "60", false))
+		b.want(second, "a=1 b=1", "")
+		b.automatic("restore", "restore")
+		b.want(time.Minute, "b=0", heldBack)
+		b.order("restore", "restore")
+		b.want(time.Minute, "a=0 b=0", "")
+		b.automatic("shed", "30")
+		b.want(second, "a=1", "")
+		b.automatic("restore", "restore")
+		b.want(second, "a=0", "")
 	})
 }
 
@@ -234,5 +356,20 @@ func TestCloseThatExpiresWhileItWaitsIsLoggedAsUnfinished(t *testing.T) {
 				t.Errorf("the log is:\n%s", b.log.String())
 			}
 		})
+	})
+}
+
+// Of the history, a new state takes only the orders by hand.
+func TestRestoreOfAShedThatANewStateLacksPages(t *testing.T) {
+	onBench(t, bothTables, func(b *bench) {
+		old := b.outcome("restore", "restore", true)
+		old.Opened, old.Expires = old.Opened.Add(-48*time.Hour), old.Expires.Add(-48*time.Hour)
+		b.set("a", 1)
+		b.g.recordEarlier([]*verify.Outcome{old})
+		b.want(5*second, "", "")
+		b.automatic("restore", "restore")
+		b.want(5*second, "", heldBack)
+		b.set("a", 0)
+		b.want(5*second, "", "")
 	})
 }

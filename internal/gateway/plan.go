@@ -15,6 +15,8 @@ const conflictShown = 30 * time.Second
 
 // plan is what a subject's orders ask for. It follows from the set of them, and not from when or in which order they came.
 type plan struct {
+	// whole is the time before which gateways' proposals may be missing.
+	whole time.Time
 	// newest is the last order, and standing the last that is not barred.
 	newest, standing *order
 	// An event is the orders that answered one spell of one condition. first began it, and level is the first that asked for the most.
@@ -25,8 +27,8 @@ type plan struct {
 	manual bool
 	// shed holds the outputs that have been ordered to shed, and not to be restored since.
 	shed map[*output]shedding
-	// refused is the option of a gateway's proposal that has been set aside since the last order, if any.
-	refused string
+	// refused is a gateway's proposal that has been set aside since the last order, if any.
+	refused *order
 	// guessed holds the outputs that have restored since the last shed by hand, and that the file links to no other.
 	guessed map[*output]bool
 	// restorable holds the questions that have not been put since a gateway's proposal shed, and since any order by hand.
@@ -80,7 +82,7 @@ func (g *Gateway) planOf(subject string) *plan {
 	if p != nil {
 		return p
 	}
-	p = &plan{shed: map[*output]shedding{}, guessed: map[*output]bool{}, claims: map[*output][]*claim{}, conflicts: map[*output]conflict{}}
+	p = &plan{whole: g.ledger.Whole, shed: map[*output]shedding{}, guessed: map[*output]bool{}, claims: map[*output][]*claim{}, conflicts: map[*output]conflict{}}
 	for _, o := range g.ledger.Orders {
 		if q := g.questions[o.Question]; q != nil && q.subject == subject && !o.Void {
 			p.take(q, o)
@@ -89,6 +91,9 @@ func (g *Gateway) planOf(subject string) *plan {
 	g.ledger.plans[subject] = p
 	return p
 }
+
+// last is the order from which a calm is counted.
+func (p *plan) last() *order { return cmp.Or(p.refused, p.newest) }
 
 // take applies the next order.
 func (p *plan) take(q *question, o *order) {
@@ -99,13 +104,14 @@ func (p *plan) take(q *question, o *order) {
 	p.manual = p.manual || o.Manual
 	claims, unasked := p.claimsOf(q, o), q.restoring() && automatic(o.ID)
 	opposed := !unasked && p.meetsHold(q, o, claims)
-	if opposed && onlyTakesBack(q, o, claims) {
+	undoes := !unasked && p.barCloses(o, claims)
+	// These take back more than their rows here, since an amount by hand is a total.
+	undoes = undoes || (opposed && (q.restoring() || o.Winner == q.otherwise || (q.ordered && !o.onlyAdds())))
+	if undoes && onlyTakesBack(q, o, claims) {
 		p.setAside(o, claims)
 		return
-	} else if opposed {
-		p.barCloses(o, claims)
 	}
-	p.refused = ""
+	p.refused = nil
 	// Whoever may not undo a shed may not reduce it either.
 	raises := opposed && q.ordered && p.standing.Question == q.name && q.stages(o.ID, p.standing.Winner, o.Winner)
 	again := unasked && p.standing != nil && p.standing.Question != q.subject
@@ -145,7 +151,7 @@ func (p *plan) take(q *question, o *order) {
 	}
 	if !automatic(o.ID) && !o.TakenBack {
 		p.manual = o.Manual || (!q.restoring() && o.Winner != q.otherwise)
-		p.noteHolds(q, o, claims, before)
+		p.noteHolds(q, o, claims)
 	}
 }
 
@@ -217,7 +223,7 @@ func (p *plan) mayRestore(c *claim) bool {
 	switch {
 	case byHand:
 		c.bar = byOperator
-	case p.standing == nil:
+	case p.standing == nil, open == 0 && !automatic(p.standing.ID) && p.standing.Opened.Before(p.whole):
 		c.bar = "no order to shed is known here, so only an operator restores"
 	case open > 0 && open < len(c.row.undoes) && c.row.guessed:
 		c.bar = "only some outputs were shed, and nothing says which of them this one restores. Give both rows one confirm point"

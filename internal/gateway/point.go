@@ -38,7 +38,7 @@ type point struct {
 	ignored error
 	// disputed is set if one whose date does not count has given another value since.
 	disputed bool
-	// nonZero is when it last had a valid reading other than 0.
+	// nonZero is when it may last have had a valid value other than 0, though the message did not count.
 	nonZero time.Time
 	// dated is the newest sample by its date. retained is the last that had the flag and no date, and the end of a run of so many.
 	dated, retained field.Sample
@@ -98,18 +98,28 @@ func (p *point) report(s field.Sample) {
 	default:
 		p.ignored = nil
 	}
+	if s.Err == nil && s.Value != 0 && p.valid(s.Value) {
+		p.noteSet(s)
+	}
 	// A message that may be the newest does not count, and neither does a reading that it contradicts.
 	differs := s.Err == nil && p.latest.Err == nil && s.Value != p.latest.Value
 	switch {
 	case p.ignored == nil:
 		p.latest, p.disputed = s, p.disputed && repeat
-		if s.Err == nil && s.Value != 0 && p.valid(s.Value) {
-			p.nonZero = s.Taken
-		}
 	case differs && s.Dated.IsZero():
 		p.latest = field.Sample{Err: p.ignored}
 	case differs:
 		p.disputed = true
+	}
+}
+
+// noteSet remembers a value other than 0. Unless a date that counts says otherwise, it may have stood until now.
+func (p *point) noteSet(s field.Sample) {
+	if p.ignored != nil || s.Dated.IsZero() {
+		s.Taken = time.Now()
+	}
+	if s.Taken.After(p.nonZero) {
+		p.nonZero = s.Taken
 	}
 }
 

@@ -99,3 +99,19 @@ func TestOnlyAFreshReadingCountsAndTheNewestByItsDate(t *testing.T) {
 		})
 	}
 }
+
+func TestLockoutThatOnlyAnUntrustedMessageHasSetIsRemembered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opened := time.Now()
+		time.Sleep(second)
+		now := time.Now()
+		for _, m := range []field.Sample{{Taken: now, Retained: true}, {Taken: now, Dated: now.Add(time.Hour)}, {Taken: now.Add(-time.Minute)}} {
+			p := &point{scale: 1, most: 1, maxAge: second}
+			m.Value = 1
+			p.report(m)
+			if p.report(field.Sample{Taken: now}); !p.setSince(opened) {
+				t.Errorf("it has forgotten %+v", m)
+			}
+		}
+	})
+}

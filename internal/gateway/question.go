@@ -22,7 +22,9 @@ type question struct {
 	ordered bool
 	// lowerBound is set if a tally that certifies only "at least so much" is an order for that much.
 	lowerBound bool
-	validFor   time.Duration
+	// reserve is set if an opening by hand is no shed, so that gateways' proposals may close again.
+	reserve  bool
+	validFor time.Duration
 	// point is nil if the gateway only obeys.
 	point *point
 	rows  []row
@@ -53,7 +55,7 @@ type row struct {
 }
 
 func (g *Gateway) addQuestion(name string, c questionConfig) (err error) {
-	q := &question{name: name, options: c.Options, ordered: c.Amounts != nil, validFor: c.ValidFor.Or(defaultValidFor), propose: c.Propose, subject: cmp.Or(c.Restores, name)}
+	q := &question{name: name, options: c.Options, ordered: c.Amounts != nil, validFor: c.ValidFor.Or(defaultValidFor), propose: c.Propose, reserve: c.Reserve, subject: cmp.Or(c.Restores, name)}
 	q.lowerBound = !q.restoring() && (len(c.Write) == 0 || slices.ContainsFunc(c.Write, func(w writeConfig) bool { return w.AtLeast != nil }))
 	if c.LowerBound != nil {
 		q.lowerBound = *c.LowerBound
@@ -61,6 +63,8 @@ func (g *Gateway) addQuestion(name string, c questionConfig) (err error) {
 	switch {
 	case c.LowerBound != nil && q.lowerBound && (!q.ordered || q.restoring()):
 		return errors.New("lower_bound: it is for amounts, and not for a question that restores")
+	case q.reserve && q.restoring():
+		return errors.New("reserve: it is not for a question that restores")
 	case q.validFor < time.Millisecond || q.validFor.Milliseconds() > math.MaxUint32:
 		return errors.New("valid_for: it must lie between 1ms and 1193h")
 	case c.Restores == name && name != "":

@@ -150,6 +150,10 @@ func (s *sending) note(ctx context.Context, err error) bool {
 	w, row := s.w, s.w.row
 	standby := errors.Is(err, errStandby)
 	untouched := !standby && (errors.Is(err, field.ErrNotSent) || errors.Is(err, field.ErrRefused))
+	answered := row.mayPulse && (err == nil || errors.Is(err, field.ErrOddAnswer))
+	if answered {
+		s.markAs(answeredMark, w)
+	}
 	s.ledger.mu.Lock()
 	defer s.ledger.mu.Unlock()
 	w.standby, w.waits = standby, errors.Is(err, errOvertaken) || errors.Is(err, errHistory) || errors.Is(err, errLocked)
@@ -158,7 +162,7 @@ func (s *sending) note(ctx context.Context, err error) bool {
 	case errors.Is(err, field.ErrFailed): // It may have closed, and failed because the breaker tripped at once.
 		w.Spent, w.Final = maxCommands, true
 	// With no answer, a pulse that was sent looks like a coil whose command was lost. A shed must not be lost.
-	case row.mayPulse && (err == nil || errors.Is(err, field.ErrOddAnswer)), row.mayReset(w.Value) && (s.closes || row.memory.Pulses):
+	case answered, row.mayReset(w.Value) && (s.closes || row.memory.Pulses):
 		w.Spent, w.Final = maxCommands, row.mayReset(w.Value)
 	default:
 		w.Spent++

@@ -12,7 +12,10 @@ State: partly fixed
 - **Commands of unknown direction.** One that only operators order, and whose row does not show what it does, was sent again after a snapshot, or else held back after every restart. Each command now leaves a mark in the machine's memory,
   which a snapshot does not take back. Such a command, and a known pulse, go after a start only if the mark shows that they never left: `TestCommandOfUnknownDirectionGoesOnlyIfItIsKnownNeverToHaveLeft`, `TestTripPulseThatWasOrderedDuringARestartIsSentOnce`.
   It costs a small file in `/dev/shm` for each output. After a boot nothing tells the two cases apart, so they are held back: `TestShedThatNothingTellsFromACloseIsSentAfterABoot` is expected to fail.
+- **A lost folder.** The machine's memory also notes each answered command, and whether its output has kept a value. So a first pulse is not repeated after a lost folder or a snapshot with no boot: `TestPulseWithNoConfirmIsNotRepeatedAfterALostFolder`.
+  It costs two more small files for each Modbus output with no `confirm`.
+- **Not taken.** To have `check` refuse a row with no `confirm`. That is the manual's own first example, so nearly every file of version 3 would stop working.
 - **Failed attempt.** Never to repeat a first command that may be a pulse. That lost the first shed of every plain coil whose command was lost, or [whose writer hung](NG6-standby-never-sends-a-first-shed.md), and was undone.
 - **What has no fix.** A Modbus pulse with no `confirm`, never yet seen to fall back, gives the same bytes as a plain coil that has not been written: no answer or no record, and a read of 0. The coil must be written, so a first pulse that sheds can
-  come again after a lost answer, a kill in mid-command, a snapshot or a lost folder. Only another pulse could tell them apart. `TestPulseWithNoConfirmIsNotRepeatedAfterALostFolder` and `TestFirstPulseWithNoConfirmIsNotRepeatedAfterALostAnswer` are expected to fail.
+  come again after a lost answer, a kill in mid-command, or a boot with an old or lost folder. Only another pulse could tell them apart. `TestPulseWithNoConfirmIsNotRepeatedAfterALostFolderAndABoot` and `TestFirstPulseWithNoConfirmIsNotRepeatedAfterALostAnswer` are expected to fail.
   Likewise a slow machine that hears no better clock sees just what it would if it had been down for a moment, and then a shed must go without waiting. It is marked, and a close is held back.

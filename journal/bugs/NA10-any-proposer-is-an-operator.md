@@ -12,3 +12,4 @@ State: partly fixed
 - **Failed attempt.** To go by the host alone, with no setting. The gateway's agent on the dispatcher's host still passed, and that second centre had no remedy.
 - **What is left.** Under a manifest of format 1, which a network's first is, motions name no agent, since verifiers of version 3 could not judge them. Every proposer on an operator's host then passes for it.
   `proposer-on-the-operators-host-passes-for-it.py` is expected to fail, and passes after a second manifest. A compromised host can always name any of its own agents.
+  No gateway can mend that: under format 1 the two agents' motions are the same bytes. To refuse both would stop the operator's own restore, in networks that version 3 made.

@@ -1,6 +1,6 @@
 # QB10: a gateway with a new state folder restored an operator's shed
 
-State: partly fixed
+State: fixed
 
 - **Found by** a model-run test of the gateway, on real hosts.
 - **How it showed.** The operator's order was older than the longest validity. After the next sag, the gateways' restore closed the breaker.
@@ -9,6 +9,8 @@ State: partly fixed
 - **Test.** `TestProposalRestoresNothingUntilTheOrdersFromBeforeTheStateAreKnown`, and "a new state file…" in `TestNoOldOrderPassesForANewOne`.
 - **Cost.** One reading of the history for each new folder. Sheds do not wait for it.
 - **Wrong guess.** That the voters always say where their history begins. While a handover waits they do not, and a new gateway held every restore back. It now reads from the first manifest's date then.
-- **What is left.** An operator's shed that has been pruned cannot be read. To bar restores wherever history is pruned would bar them for good on every gateway that is added to such a network.
+- **Pruned rounds.** An operator's shed there cannot be read. So a proposal then restores only a breaker that has since been read back as closed, or restored by hand: `TestProposalRestoresOnlyWhatWasClosedSinceThePrunedRounds`.
+  It costs one restore by hand for each row that cannot be read back, or that was shed before the gateway's first look.
+- **The same mistake elsewhere.** If `events.json` alone was removed, the history was not read again. Now it is: "a program that has lost its record…" in `TestNoOldOrderPassesForANewOne`.
 
 A review found that the reading waited for ever at a stranded slot, which it now passes over. It reads every slot that has not been pruned, and restores wait meanwhile. That time was not measured for a long history.

@@ -8,8 +8,10 @@ Found by a model-run test of the gateway's fixes.
 
 **Cause.** The fix of [NA10](NA10-any-proposer-is-an-operator.md) took any opening by hand for a shed.
 
-**Fix.** An order that takes back what a gateway's proposal on that question had closed holds no later proposal back.
+**Fix.** On a question with `reserve = true`, an opening by hand holds no proposal back.
 
 **Test.** `TestGatewaysCloseAReserveFeederAgainThatAnOperatorHasOpened`.
 
-**Cost.** An opening that follows no such proposal still holds them back, and pages, until an operator closes.
+**Cost.** A file of version 3 needs that key. Without it the close is held back, and pages.
+
+**Failed attempt.** To guess it from the order before the opening. That caused [RB1](RB1-gateways-undo-an-operators-open.md) and [RB3](RB3-reserve-is-barred-again.md).

@@ -8,6 +8,7 @@ Found by a model-run test of the gateway's fixes.
 
 **Cause.** Since QB10 a new state reads the earlier orders by hand. It cannot tell a new output from one whose state was lost while 60 stood.
 
-**Not tried.** A fix. An operator's order of 0 ends it.
+**Why it has no fix.** Both cases give the gateway the same orders, an empty folder and no reading. If 60 stands, 30 would put load back, which `TestProposalLowersNoAmountFromBeforeTheLedger` forbids.
+The order's age does not tell, since expiry undoes nothing. Nor does the machine's memory, since another machine may have written it. So it waits and pages. An operator's order of 0 ends that, and a `confirm` point avoids it.
 
 **Test.** `TestNewGatewaySendsItsFirstAmountThoughAnOperatorOnceOrderedMore`, an expected failure.

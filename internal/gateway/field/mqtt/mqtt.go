@@ -39,6 +39,7 @@ type broker struct {
 	id      string
 	aliases func() []string
 	inputs  map[string][]subscriber
+	vigil   vigil
 	live    atomic.Pointer[session]
 	// lost is why there is no session.
 	lost atomic.Pointer[error]
@@ -195,7 +196,11 @@ func (b *broker) receive(m paho.PublishReceived) (bool, error) {
 		return true, nil
 	}
 	for _, s := range b.inputs[m.Packet.Topic] {
-		s.report(parse(s.Address, m.Packet.Payload, m.Packet.Retain, time.Now()))
+		sample := parse(s.Address, m.Packet.Payload, m.Packet.Retain, time.Now())
+		if sample.Err == nil && sample.Dated.IsZero() {
+			sample.Taken = b.vigil.arrival(sample.Taken)
+		}
+		s.report(sample)
 	}
 	return true, nil
 }
@@ -232,6 +237,10 @@ func (b *broker) attend(ctx context.Context) error {
 		return fmt.Errorf("%w: %s", err, (&packets.Connack{ReasonCode: answer.ReasonCode}).Reason())
 	} else if err != nil {
 		return fmt.Errorf("it does not answer, and may lack MQTT 5 or want a certificate: %w", err)
+	}
+	if len(b.inputs) > 0 {
+		b.vigil.wake(time.Now()) // Nothing can have waited before the first subscription.
+		go func() { end(b.vigil.keep(life, func() error { return b.probe(life, s) })) }()
 	}
 	for topic := range b.inputs {
 		// A bridge sends an old value again as if it were new. Only the flag that it was published with shows this.

@@ -1,4 +1,4 @@
-# RB1: an order that came during a look at the calm was taken for over
+# RG1: an order that came during a look at the calm was taken for over
 
 State: fixed
 

@@ -1,0 +1,41 @@
+package mqtt
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/eclipse/paho.golang/paho"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+)
+
+func TestReadingThatWaitedThroughAPauseIsAsOldAsThePause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var got field.Sample
+		b := &broker{inputs: map[string][]subscriber{"meter": {{report: func(s field.Sample) { got = s }}}}}
+		wantAge := func(want time.Duration) {
+			t.Helper()
+			_, _ = b.receive(paho.PublishReceived{Packet: &paho.Publish{Topic: "meter", Payload: []byte("49")}})
+			if age := time.Since(got.Taken); got.Value != 49 || age != want {
+				t.Errorf("it reads %v, %v old, want %v", got.Value, age, want)
+			}
+		}
+		b.vigil.wake(time.Now())
+		time.Sleep(10 * time.Second) // The vigil stands still with the process.
+		wantAge(10 * time.Second)
+		ctx, cancel := context.WithCancel(t.Context())
+		answer, ended := make(chan error), make(chan error)
+		go func() { ended <- b.vigil.keep(ctx, func() error { return <-answer }) }()
+		time.Sleep(time.Second)
+		wantAge(11 * time.Second)
+		answer <- nil
+		time.Sleep(time.Minute)
+		wantAge(0)
+		cancel()
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# RG6: a trip pulse that outlasts `confirm_within` is sent again at each proposal
+
+State: open
+
+Found by reading, in a model-run test of the gateway.
+
+**How it showed.** In a test on a made-up clock, for a Modbus row with no `confirm`. The gateway also pages with `mismatched`.
+
+**Cause.** It is seen to keep its value, and then to lose it.
+
+**Why it has no fix.** A plain coil whose RTU reboots gives the same bytes, and must be shed again: `TestLostCoilRaisesAnAlarmAndIsWrittenAgainOnlyByANewOrder`. Only the file can tell them apart, by `confirm` or a longer `confirm_within`. A close is not repeated.
+
+**Test.** `TestPulseThatOutlastsConfirmWithinIsSentOnceInAnEvent`, an expected failure.

@@ -1,0 +1,15 @@
+# RG7: a gateway with a new state skipped the gateways' restore, with no alarm
+
+State: fixed
+
+Found by reading, in a model-run test of the gateway's fixes.
+
+**How it showed.** In a test on a made-up clock. Gateways had shed before the folder was made, and an operator had restored some time before that. The breaker stayed open.
+
+**Cause.** A new state takes only the orders by hand from the history, so that old restore passed for the last word.
+
+**Fix.** After an order by hand from before the folder, a restore with no known shed is held back. It pages unless the output shows it.
+
+**Test.** `TestRestoreOfAShedThatANewStateLacksPages`.
+
+**Cost.** One such page for an output that cannot be read.
