@@ -75,7 +75,7 @@ Another model that wrote none of the changes read these, the first reader's own 
 | Change | Verdict |
 | --- | --- |
 | `TestNothingIsWrittenUntilEveryAuthority…` became `TestNothingIsClosedUntilEveryAuthority…` | As strict. Both try only a close, with the same commands and times. The new one cuts the gateway off, where the old one set a counter |
-| `TestOrderFromBeforeTheStartIsReadFirstUnless…` became `…AndClosesNothing` | Stricter on a close, which must be held back ([KW2](bugs/KW2-snapshot-repeats.md)). **Looser** on an order whose output still shows the one before: it had to be written, and now must not be. We tried a shed. It is written while the gateway runs, but after downtime it counts as confirmed, with no command and no alarm |
+| `TestOrderFromBeforeTheStartIsReadFirstUnless…` became `…AndClosesNothing` | Stricter on a close, which must be held back ([KW2](bugs/KW2-snapshot-repeats.md)). For a while it was looser on an order whose output still shows the one before ([RB0](bugs/RB0-repeated-shed-is-not-sent.md)). It now wants such a shed written, and such a close to page |
 | `TestBusyHostsWriteNoMessage…` became `TestOnlyItsSendersHostWritesAMessage…` | **Looser,** as [KW5](bugs/KW5-unwritten-message-given-up.md) demands. The sender's host may write each message once. Both keep the old allowance of 500 kB besides |
 | `TestReceiptsWaitForTheDisk…` became `TestReceiptsWaitForBothDisks…` | As strict. Receipts and the receiver's case are unchanged. Delivery before the sender's sync was demanded, and is now forbidden |
 | The plant `TRUST_THE_INBOX_AFTER_A_MOVE` takes out two rules, since either alone keeps the promise | **A little looser,** since a larger bug is easier to catch. Two of the mailbox's tests fail without `dropLeftBehind` alone. None of its tests of moved agents fails without that call of `doubt` |

@@ -17,9 +17,19 @@ type Proposer struct {
 
 // Proposers returns the agents that an outcome's motion may have come from: the one that it names, or else all of the
 // authority's proposers on the host that opened it. So a host can speak for none but its own agents.
-// It goes by the newest manifest, unless the outcome had expired by that one's date. Then it goes by the newest of that time.
-func (n *Network) Proposers(o *Outcome) (agents []Proposer) {
-	m := n.newestAt(o.Expires)
+// It has those of the newest manifest, and of the one that was the newest at the round's opening, whose date the voters have signed.
+func (n *Network) Proposers(o *Outcome) []Proposer {
+	agents := proposersIn(n.chain.Latest(), o)
+	// A manifest's date is cut to the second.
+	for _, agent := range proposersIn(n.newestAt(o.Opened.Add(-time.Second)), o) {
+		if !slices.Contains(agents, agent) {
+			agents = append(agents, agent)
+		}
+	}
+	return agents
+}
+
+func proposersIn(m *manifest.Manifest, o *Outcome) (agents []Proposer) {
 	id, ok := m.AuthorityByName(o.Authority)
 	if !ok {
 		return nil

@@ -50,10 +50,10 @@ func TestOldMotionIsStillAnOperatorsAfterThatAgentIsRetired(t *testing.T) {
 	draft.SetTerms(mesh.Chain.Latest())
 	draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
 	network := tooltest.Must(verify.Open(mesh.Chain.Latest().NetworkID().String(), append(mesh.Chain.Files(), draft.Encode())...))
-	for expires, agents := range map[time.Time]int{draft.Issued.Add(-time.Second): 1, draft.Issued: 0, draft.Issued.Add(time.Hour): 0} {
-		o := &verify.Outcome{Authority: "main", Manifest: 1, Opener: "a", Proposer: "dispatcher", Opened: draft.Issued.Add(-time.Minute), Expires: expires}
+	for opened, agents := range map[time.Time]int{draft.Issued.Add(-time.Second): 1, draft.Issued: 1, draft.Issued.Add(time.Second): 0, draft.Issued.Add(time.Hour): 0} {
+		o := &verify.Outcome{Authority: "main", Manifest: 1, Opener: "a", Proposer: "dispatcher", Opened: opened, Expires: opened.Add(time.Minute)}
 		if got := network.Proposers(o); len(got) != agents {
-			t.Errorf("one that expires %v after the retirement may be of %v", expires.Sub(draft.Issued), got)
+			t.Errorf("one that is opened %v after the retirement may be of %v", opened.Sub(draft.Issued), got)
 		}
 	}
 }

@@ -11,6 +11,6 @@ State: fixed
 - **Wrong guess.** That the voters always say where their history begins. While a handover waits they do not, and a new gateway held every restore back. It now reads from the first manifest's date then.
 - **Pruned rounds.** An operator's shed there cannot be read. So a proposal then restores only a breaker that has since been read back as closed, or restored by hand: `TestProposalRestoresOnlyWhatWasClosedSinceThePrunedRounds`.
   It costs one restore by hand for each row that cannot be read back, or that was shed before the gateway's first look.
-- **The same mistake elsewhere.** If `events.json` alone was removed, the history was not read again. Now it is: "a program that has lost its record…" in `TestNoOldOrderPassesForANewOne`.
+- **The same mistake elsewhere.** If `events.json` alone was removed, only the last 64 orders were read again. Now all are: "a program that has lost its record…" in `TestNoOldOrderPassesForANewOne`.
 
 A review found that the reading waited for ever at a stranded slot, which it now passes over. It reads every slot that has not been pruned, and restores wait meanwhile. That time was not measured for a long history.

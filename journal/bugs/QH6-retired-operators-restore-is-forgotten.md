@@ -8,8 +8,10 @@ Found by a model-run test of the gateway's fixes.
 
 **Cause.** An old motion's agent was judged by the newest manifest.
 
-**Fix.** An order that had expired by the newest manifest's date is judged by the manifest of its own time. One that is in force still goes by the newest, so a stolen host cannot speak for an operator that it once had.
+**Fix.** It is also judged by the newest manifest that had been issued at its opening. The voters sign that date, so a stolen host cannot speak for an operator that it once had.
+
+**Failed attempt.** To go by the order's expiry. The first script retires the operator while its restore is still in force, and within the second to which a manifest's date is cut.
 
 **Test.** `TestOldMotionIsStillAnOperatorsAfterThatAgentIsRetired`.
 
-**Cost.** A few old manifests are rebuilt for each old order. A restore that was still in force at the date of the retirement is still forgotten, and so is one whose agent `mesh.operators` no longer names. Gateways' restores then page until an operator restores.
+**Cost.** A few old manifests are rebuilt for each old order. An operator's order that is in force at its retirement stays an operator's. A new state still forgets a restore from between the drafting and the publishing of the retirement, or whose agent `mesh.operators` no longer names. Gateways' restores then page until an operator restores.
