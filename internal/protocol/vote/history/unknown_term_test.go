@@ -156,3 +156,32 @@ func TestMistakenMoveThatIsUndoneByForceLeavesNothingUnknown(t *testing.T) {
 	w.wantWhole(slot, 0, 1, 2, 3)
 	w.want(round.Empty, unused, 1, 2)
 }
+
+// Host 3 has missed the move, and host 1 is restored from before it. Hosts 0 and 2 have signed the stop.
+func TestRestoredVoterAndOneThatMissedAMoveDoNotHideItsTerm(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(3))
+	w.save()
+	w.Run(5 * period)
+	backup := w.Hosts[1].Disk.Copy()
+	w.Hosts[3].Crash()
+	w.amend(moveTo(1, true))
+	slot := w.saveAt(4, "shed")
+	for _, host := range []int{0, 1, 2, 4, 5, 6, 7} {
+		w.Hosts[host].Crash()
+	}
+	w.restart(1, backup)
+	w.Hosts[3].Start()
+	w.installAt(8, func(b *manifest.Body) {
+		moveTo(2, true)(b)
+		b.Authorities[0].Voters, b.Authorities[0].ForcedFrom = []manifest.AgentID{1, 3, 8, 9}, w.slot()+2
+	})
+	w.Run(10 * period)
+	w.Hosts[0].Start()
+	w.Hosts[2].Start()
+	w.Run(time.Minute)
+	for _, h := range w.Hosts[4:8] {
+		h.Start()
+	}
+	w.wantWhole(slot, 8, 9)
+	w.wantSavedOnce(8, "shed", slot)
+}
