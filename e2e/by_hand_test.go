@@ -78,3 +78,39 @@ func TestManifestThatWasInstalledByHandSpreadsOnlyIfItLosesNothing(t *testing.T)
 		t.Errorf("a has taken manifest %d, which retires both archivers", held)
 	}
 }
+
+func TestNoRefusedManifestHoldsUpALaterRevocationOrOverride(t *testing.T) {
+	t.Parallel()
+	for name, overrule := range map[string]func(*manifest.Body){
+		"revocation": func(b *manifest.Body) {
+			b.Drop(5)
+			b.Hosts[5].Revoked = true
+		},
+		"override": func(b *manifest.Body) {
+			b.Authorities[0].ForcedFrom = b.Authorities[0].SlotAt(time.Now().Add(time.Hour))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			body := sim.Layout("a-b a-c a-d a-e a-f a-g")
+			east := body.Authorities[0]
+			east.Name, east.Voters = "east", east.Voters[6:]
+			body.Authorities[0].Voters = body.Authorities[0].Voters[:5]
+			body.Authorities = append(body.Authorities, east)
+			a := &archived{Mesh: hosttest.New(t, body)}
+			for _, host := range []string{"a", "c", "d", "e"} {
+				a.Start(host)
+			}
+			a.AwaitReady("a", "c", "d", "e")
+			refused := a.signNext(t, time.Now(), func(b *manifest.Body) {
+				b.Authorities[1].Voters = b.Authorities[0].Voters
+				b.Drop(6)
+			})
+			a.qmesh(t, "a", "manifest", "publish", refused).Want(2, "last copies")
+			a.qmesh(t, "b", "manifest", "install", refused).Want(0)
+			a.qmesh(t, "b", "manifest", "install", a.signNext(t, time.Now(), overrule)).Want(0)
+			a.Start("b")
+			hosttest.Eventually(t, "the mesh to take both", func() bool { return a.manifestOn("c") == 3 })
+		})
+	}
+}

@@ -8,7 +8,7 @@ Found by a model-run test of the operator's tools, on real hosts. One manifest r
 
 **Fix.** `deploy.yml` starts stopped hosts on the manifests that they hold, then publishes, and starts no new host with a manifest that a running one has refused. `draft` refuses to bring in a host while it retires every possible holder, which it can tell from the manifests alone.
 `manifest install` leaves the note `by-hand` in a host's folder, and the host says so in its greeting. A neighbour that lacks such a manifest runs the checks of `publish` before it takes it.
-What a neighbour has checked, or an operator has published, spreads unchecked as before, so the mesh does not split.
+What a neighbour has checked, or an operator has published, spreads unchecked as before, so the mesh does not split. [RC2](RC2-lagging-host-refuses-what-the-mesh-runs-on.md) and [RC7](RC7-old-voters-refuse-an-override.md) have the exceptions.
 
 **Tests.** `TestNoNewHostIsGivenAManifestThatRetiresTheLastHolders`, `TestManifestThatWasInstalledByHandSpreadsOnlyIfItLosesNothing`, and `.ci/check-fleet`.
 

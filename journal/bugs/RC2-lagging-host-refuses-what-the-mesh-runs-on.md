@@ -8,11 +8,11 @@ Found by a model-run test of the fix of [PB1](PB1-new-host-spreads-a-refused-man
 
 **Cause.** The others all kept their notes, since none had checked the manifest. So the restored host had to ask the mesh, and needed the manifest to get a link.
 
-**Fix.** A host drops its note once it has reached most of the hosts that the network has ever had, for as long as a report of a lost link takes to be repeated.
+**Fix.** A host that stays under the manifest, and is cut off from most hosts, has nobody to ask. It takes the manifest together with the note, so that its own neighbours ask.
+A host that has only just started waits, and one that the manifest retires always asks.
 
 **Test.** `TestHostThatMissedAManifestWhichAllOthersGotByHandCatchesUp`.
 
-**Cost.** A manifest that is installed by hand on most hosts now halts the holders that it retires, where they used to run on with no link. Their disks stay.
-A network that has retired half of its hosts keeps its notes, and a host that lags there needs `manifest install`.
+**Cost.** While no side of a split mesh has most hosts, a manifest that `publish` would refuse can spread among those that stay. The holders that it retires refuse it, and run on with no link.
 
-**Rejected.** A host that can ask nobody could take the manifest. But after a blackout every host is in that state for a moment.
+**Failed attempt.** At first a host dropped its note once it had reached most hosts for some time. That did nothing for old voters who come back to a smaller mesh, and was deleted.

@@ -44,8 +44,9 @@ func (s *Server) keepsHistory(ctx context.Context, chain *manifest.Chain, next *
 	return nil
 }
 
-// AwaitMost returns once this host is surely linked to most of the hosts that the network has ever had.
-func (s *Server) AwaitMost(ctx context.Context) error {
-	_, err := await(ctx, s, func(_ *node.Node, done func(struct{}, error)) { s.watch.AwaitMost(func() { done(struct{}{}, nil) }) })
-	return err
+// LeftBehind reports whether this host stays under the next manifest, and is cut off from most hosts under the present one.
+func (s *Server) LeftBehind(ctx context.Context, next *manifest.Manifest) (bool, error) {
+	return onLoop(ctx, s, func(n *node.Node) (bool, error) {
+		return next.Active(n.Env.Self) && s.watch.PastStartup() && !s.reachesMost(n, n.Env.Manifest()), nil
+	})
 }

@@ -81,7 +81,6 @@ func (h *incarnation) serveAll(ctx context.Context, noData bool, opened chan<- e
 		go server.WatchDisk(ctx, hostlog.In(h.Folder.Data()).Available)
 	}
 	var serving sync.WaitGroup
-	serving.Go(func() { h.forgetByHandAmongMost(ctx, server) })
 	serving.Go(func() { h.keepServing(ctx, server, agents, listener) })
 	serving.Go(func() { h.keepServing(ctx, server, port{"console", h.settings.Console, server.ServeConsole}, nil) })
 	serving.Wait()

@@ -21,6 +21,7 @@ type unpublished struct {
 	byHand   *atomic.Uint64
 	checker  atomic.Pointer[api.Server]
 	checking sync.Mutex
+	noting   sync.Mutex
 }
 
 func loadByHand(folder config.Folder) *atomic.Uint64 {
@@ -38,33 +39,34 @@ func (h *incarnation) ByHand() uint64 { return h.byHand.Load() }
 
 // PublishedAfter implements link.Unpublished.
 func (h *incarnation) PublishedAfter(number uint64) {
-	for noted := h.byHand.Load(); noted > number; noted = h.byHand.Load() {
-		if h.byHand.CompareAndSwap(noted, number) {
-			_, _ = disk.Within(saveWait, func() (any, error) { return nil, h.Folder.NoteByHand(h.byHand.Load()) }) // A note that stays is lowered after the next start.
-		}
-	}
+	_ = h.changeByHand(func(noted uint64) uint64 { return min(noted, number) }) // A note that stays is lowered after the next start.
 }
 
-// forgetByHandAmongMost ends the note once most hosts run on this one's manifests. They are then the mesh, and a host that lags has nobody left to ask.
-func (h *incarnation) forgetByHandAmongMost(ctx context.Context, server *api.Server) {
-	if h.ByHand() != 0 && server.AwaitMost(ctx) == nil {
-		h.PublishedAfter(0)
+func (h *incarnation) changeByHand(change func(uint64) uint64) error {
+	h.noting.Lock()
+	defer h.noting.Unlock()
+	number := change(h.byHand.Load())
+	if h.byHand.Swap(number) == number {
+		return nil
 	}
+	_, err := disk.Within(saveWait, func() (any, error) { return nil, h.Folder.NoteByHand(number) })
+	return err
 }
 
-// Check implements link.Unpublished. It asks the mesh about one manifest at a time.
-func (h *incarnation) Check(ctx context.Context, file []byte) error {
+// Check implements link.Unpublished. It asks the mesh about one manifest at a time. A host that
+// the mesh has left behind has nobody to ask, so it takes the manifest as if it had been installed here by hand.
+func (h *incarnation) Check(ctx context.Context, chain *manifest.Chain, next *manifest.Manifest) error {
 	server := h.checker.Load()
 	if server == nil || !h.checking.TryLock() {
 		return errCannotCheck
 	}
 	defer h.checking.Unlock()
-	chain := h.Chain()
-	longer, err := chain.Extend(file)
-	if errors.Is(err, manifest.ErrHeld) {
+	refusal := server.LosesNothing(ctx, chain, next)
+	if refusal == nil {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	return server.LosesNothing(ctx, chain, longer.Latest())
+	if behind, err := server.LeftBehind(ctx, next); err != nil || !behind {
+		return refusal
+	}
+	return h.changeByHand(func(noted uint64) uint64 { return max(noted, next.Number) })
 }

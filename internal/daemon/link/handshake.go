@@ -189,7 +189,7 @@ func (l *Links) catchUp(c *connection, timeout *time.Timer, claimed edition) err
 		switch {
 		case err != nil:
 		case k == kindManifest:
-			err = l.install(c, body)
+			err = l.installChecked(c, timeout, body, claimed.number)
 		case k == kindHolds:
 			err = cmp.Or(l.compareMessage(body), errNoManifests)
 		default:

@@ -78,14 +78,15 @@ func (l *Links) install(c *connection, file []byte) error {
 	if err == nil {
 		c.received = number
 		c.peerHolds.Store(max(c.peerHolds.Load(), number))
-		err = l.checkIfByHand(c, number, file)
-	}
-	if err == nil {
 		err = l.Manifests.Install(file)
 	}
 	if err != nil {
-		l.log.Warn("refused a manifest from a peer", "key", c.peerKey, "error", err)
-		return fmt.Errorf("the peer's manifest: %w", err)
+		return l.refuse(c, err)
 	}
 	return nil
+}
+
+func (l *Links) refuse(c *connection, why error) error {
+	l.log.Warn("refused a manifest from a peer", "key", c.peerKey, "error", why)
+	return fmt.Errorf("the peer's manifest: %w", why)
 }

@@ -3,7 +3,10 @@ package link
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
 // A stopped host cannot ask the mesh whether a manifest loses anything. So it says in its greeting which of
@@ -18,7 +21,7 @@ type Unpublished interface {
 	// PublishedAfter is told that the mesh has taken those after a number.
 	PublishedAfter(number uint64)
 	// Check asks the mesh whether a neighbour's manifest would lose anything.
-	Check(ctx context.Context, file []byte) error
+	Check(ctx context.Context, chain *manifest.Chain, next *manifest.Manifest) error
 }
 
 func (l *Links) byHand() uint64 {
@@ -28,11 +31,61 @@ func (l *Links) byHand() uint64 {
 	return l.Unpublished.ByHand()
 }
 
-func (l *Links) checkIfByHand(c *connection, number uint64, file []byte) error {
-	if number > c.peerByHand || l.Unpublished == nil {
-		return nil
+// installChecked installs a manifest from the greeting, after a check if it got to the peer by hand. No check holds up
+// a revocation or an override, so after a refusal it reads on to the peer's newest, and takes all up to such a one.
+func (l *Links) installChecked(c *connection, timeout *time.Timer, file []byte, newest uint64) error {
+	chain := l.Manifests.Chain()
+	if number, err := manifest.NumberOf(file); err != nil || number > c.peerByHand || l.Unpublished == nil {
+		return l.install(c, file)
 	}
-	return l.Unpublished.Check(c.ctx, file)
+	longer, err := chain.Extend(file)
+	if err != nil || overrules(chain.Latest(), longer.Latest()) {
+		return l.install(c, file)
+	}
+	files := [][]byte{file}
+	if refusal := l.Unpublished.Check(c.ctx, chain, longer.Latest()); refusal != nil {
+		later := readToOverruling(c, timeout, longer, newest)
+		if later == nil {
+			return l.refuse(c, refusal)
+		}
+		files = append(files, later...)
+	}
+	for _, file := range files {
+		if err := l.install(c, file); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readToOverruling returns the peer's manifests after a chain, up to the first that overrules, or nil.
+func readToOverruling(c *connection, timeout *time.Timer, chain *manifest.Chain, newest uint64) (files [][]byte) {
+	for chain.Latest().Number < newest {
+		timeout.Reset(manifestTimeout)
+		k, file, err := c.readMessage()
+		if err != nil || k != kindManifest {
+			return nil
+		}
+		longer, err := chain.Extend(file)
+		if err != nil {
+			return nil
+		}
+		if files = append(files, file); overrules(chain.Latest(), longer.Latest()) {
+			return files
+		}
+		chain = longer
+	}
+	return nil
+}
+
+// overrules reports whether a manifest revokes a host or forces a handover.
+func overrules(last, next *manifest.Manifest) bool {
+	for id, host := range last.Hosts {
+		if !host.Revoked && next.Hosts[id].Revoked {
+			return true
+		}
+	}
+	return slices.ContainsFunc(next.Authorities, func(a manifest.Authority) bool { return a.Term == next.Number && a.ForcedFrom != 0 })
 }
 
 // notePublished takes the word of a neighbour whose manifests agree with this host's. It has none on those that it got by hand itself.

@@ -93,7 +93,7 @@ func (w *Watch) takeHeartbeat(from core.HostID, r *wire.Reader) {
 // lost reports whether a link has been dead for long enough to tell others.
 func (w *Watch) lost(host core.HostID) bool {
 	n := w.neighbour(host)
-	return n.silent >= lostAfterSilence || (n.unconnected >= lostAfterUnconnected && (n.met || w.pastStartup()))
+	return n.silent >= lostAfterSilence || (n.unconnected >= lostAfterUnconnected && (n.met || w.PastStartup()))
 }
 
 // Hears reports whether a neighbour is connected, and has not fallen silent.

@@ -75,7 +75,7 @@ func (w *Watch) Refresh() {
 	}
 	w.reach.lossy = len(lost) > 0 && len(w.reach.outages) > 0
 	sameHosts := maps.EqualFunc(w.reach.outages, before.outages, func(_, _ Outage) bool { return true })
-	if w.pastStartup() && ((!sameHosts && (w.reach.lossy || before.lossy)) || (len(lost) > 0 && !slices.Equal(w.reach.links, before.links))) {
+	if w.PastStartup() && ((!sameHosts && (w.reach.lossy || before.lossy)) || (len(lost) > 0 && !slices.Equal(w.reach.links, before.links))) {
 		if w.env.Now() >= w.reach.explainsUntil {
 			w.reach.unsettledSince = w.env.Now()
 		}

@@ -117,7 +117,7 @@ func New(n *node.Node) *Watch {
 
 // Informed reports whether this host hears a neighbour, and has run for long enough to know what is wrong elsewhere.
 func (w *Watch) Informed() bool {
-	return w.pastStartup() && w.env.CatchUp.Complete() && !w.Isolated()
+	return w.PastStartup() && w.env.CatchUp.Complete() && !w.Isolated()
 }
 
 // Isolated reports whether this host hears no neighbour, although the network has other hosts.
@@ -131,8 +131,8 @@ func (w *Watch) Isolated() bool {
 	return false
 }
 
-// pastStartup is false while a neighbour that has not connected may simply be starting too.
-func (w *Watch) pastStartup() bool { return w.env.Now() >= max(startupGrace, w.reportGap()) }
+// PastStartup is false while a neighbour that has not connected may simply be starting too.
+func (w *Watch) PastStartup() bool { return w.env.Now() >= max(startupGrace, w.reportGap()) }
 
 // onVote withdraws a report of a silent agent at once, since whoever has just restarted it will look.
 func (w *Watch) onVote(voter round.Voter) {
