@@ -80,7 +80,27 @@ func (n *Network) Expires(o *Outcome) time.Time {
 func (n *Network) Votes(host, authority string) bool {
 	m := n.chain.Latest()
 	id, ok := m.AuthorityByName(authority)
-	return ok && slices.ContainsFunc(m.Authorities[id].Voters, func(voter manifest.AgentID) bool { return m.Hosts[m.Agents[voter].Host].Name == host })
+	return ok && votesIn(m, id, host)
+}
+
+// VotesThroughout is Votes, but while a handover waits the host must also be in each electorate that may still decide.
+func (n *Network) VotesThroughout(host, authority string) bool {
+	id, _ := n.chain.Latest().AuthorityByName(authority)
+	votes := n.Votes(host, authority)
+	if !votes || !n.Waiting(authority) {
+		return votes
+	}
+	return !slices.ContainsFunc(n.chain.Terms(id), func(term uint64) bool {
+		if term < n.Begun(authority) {
+			return false
+		}
+		m, err := n.chain.Term(id, term)
+		return err != nil || !votesIn(m, id, host)
+	})
+}
+
+func votesIn(m *manifest.Manifest, id manifest.AuthorityID, host string) bool {
+	return slices.ContainsFunc(m.Authorities[id].Voters, func(voter manifest.AgentID) bool { return m.Hosts[m.Agents[voter].Host].Name == host })
 }
 
 // ManifestHash returns the hash of one of the manifests, in hex. Two chains that agree in it agree in all before it.

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -17,50 +16,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
-
-// history is real evidence, oldest first. All of it is about feeder 7 but for elsewhere and last. The
-// last is sent to show that nothing came before it. renewed is of the term that the second manifest began.
-type history struct {
-	first, second                                        *manifest.Chain
-	fork                                                 *manifest.Chain
-	older, elsewhere, newer, brief, last, other, renewed *client.Result
-	now                                                  time.Time
-	operator                                             keys.Secret
-	// rounds holds every round from older to newer, also any that was undecided.
-	rounds []*client.Result
-}
-
-func makeHistory(t *testing.T) *history {
-	m := startMesh(t)
-	h := &history{first: m.Chain, operator: m.Operator}
-	h.older = decide(t, m, "main", "older", "feeder 7", time.Minute)
-	h.elsewhere = decide(t, m, "main", "elsewhere", "feeder 8", time.Minute)
-	h.newer = decide(t, m, "main", "newer", "feeder 7", time.Minute)
-	hosttest.Eventually(t, "the evidence of every round so far", func() bool {
-		h.rounds = tooltest.Must(m.Agent("a").SlotsWithEvidence(hosttest.Context(t), "main", h.older.GetSlot(), uint32(h.newer.GetSlot()-h.older.GetSlot())))
-		return !slices.ContainsFunc(h.rounds, func(r *client.Result) bool { return r.GetState() != client.Empty && len(r.GetEvidence()) == 0 })
-	})
-	h.brief = decide(t, m, "main", "brief", "feeder 7", time.Millisecond)
-	h.other = decide(t, m, "other", "other", "feeder 7", time.Minute)
-	h.last = decide(t, m, "main", "last", "feeder 9", 5*time.Minute)
-	h.second, h.fork = amend(m, "the true one", time.Now()), amend(m, "a fork", time.Now().Add(2*time.Second))
-	m.Stop("d")
-	tooltest.Must(0, m.Folder("d").SaveChain(h.second))
-	m.Start("d")
-	tries := 0
-	hosttest.Eventually(t, "a round of the new term", func() bool { // The old one still saves rounds while it hands over.
-		tries++
-		h.renewed = decide(t, m, "main", fmt.Sprint("renewed-", tries), "feeder 10", time.Minute)
-		return tooltest.Must(tally.DecodeRecord(h.renewed.GetEvidence())).Slot.Term == 2
-	})
-	h.now = h.renewed.GetMotion().GetOpened().AsTime().Add(3 * time.Second)
-	return h
-}
 
 // disguised is a result in which the host lies about all but the evidence.
 func disguised(evidence []byte) *client.Result {
@@ -69,7 +27,7 @@ func disguised(evidence []byte) *client.Result {
 
 func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 	t.Parallel()
-	h := makeHistory(t)
+	h := loadHistory(t)
 	for name, test := range map[string]func(*testing.T, *script){
 		"an order that expired unseen is reported, before the actuator says that it has caught up": func(t *testing.T, s *script) {
 			s.listed = []*client.Result{h.older, h.newer, h.brief}
@@ -176,27 +134,25 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 		},
 		"a slow clock hands over no order after its true expiry": func(t *testing.T, _ *script) {
 			for slow, inTime := range map[time.Duration]bool{20 * time.Second: true, 2 * time.Minute: false} {
-				synctest.Test(t, func(t *testing.T) {
-					s, began, missed := newScript(t, h.first, h.now), time.Now(), make(chan actuator.Order, 8)
-					s.listed = []*client.Result{h.older}
-					config := s.config()
-					config.Now = func() time.Time { return h.older.GetMotion().GetOpened().AsTime().Add(time.Since(began) - slow) }
-					config.Missed = func(o actuator.Order) { missed <- o }
-					r := run(t, config)
-					s.send(h.older)
-					time.Sleep(slow + 30*time.Second)
-					select {
-					case o := <-r.orders:
-						if !inTime || o.Expires.After(h.older.GetExpires().AsTime().Add(-slow)) {
-							t.Errorf("%v slow, it hands over an order that ends at %v", slow, o.Expires)
-						}
-					case o := <-missed:
-						if inTime || o.Expires.After(config.Now()) {
-							t.Errorf("%v slow, it reports an order that ends at %v as missed", slow, o.Expires)
-						}
+				s, began, missed := newScript(t, h.first, h.now), time.Now(), make(chan actuator.Order, 8)
+				s.listed = []*client.Result{h.older}
+				config := s.config()
+				config.Now = func() time.Time { return h.older.GetMotion().GetOpened().AsTime().Add(time.Since(began) - slow) }
+				config.Missed = func(o actuator.Order) { missed <- o }
+				r := run(t, config)
+				s.send(h.older)
+				time.Sleep(slow + 30*time.Second)
+				select {
+				case o := <-r.orders:
+					if !inTime || o.Expires.After(h.older.GetExpires().AsTime().Add(-slow)) {
+						t.Errorf("%v slow, it hands over an order that ends at %v", slow, o.Expires)
 					}
-					s.await("an error", func() bool { return bytes.Contains(s.logged, []byte("dated ahead")) })
-				})
+				case o := <-missed:
+					if inTime || o.Expires.After(config.Now()) {
+						t.Errorf("%v slow, it reports an order that ends at %v as missed", slow, o.Expires)
+					}
+				}
+				s.await("an error", func() bool { return bytes.Contains(s.logged, []byte("dated ahead")) })
 			}
 		},
 		"a crash in mid-action hands the order back, though the host no longer shows it": func(t *testing.T, s *script) {
@@ -208,16 +164,13 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 				t.Errorf("it came back as %+v", order.Outcome)
 			}
 		},
-		"an interrupted order is known to be superseded by one that came during the crash": func(t *testing.T, _ *script) {
-			synctest.Test(t, func(t *testing.T) {
-				s := newScript(t, h.first, h.now)
-				r := run(t, s.config())
-				s.send(h.older)
-				r.begin(h.older)
-				r.stop()
-				s.listed = []*client.Result{h.older, h.brief}
-				run(t, s.config()).finish(h.older, "interrupted", "superseded")
-			})
+		"an interrupted order is known to be superseded by one that came during the crash": func(t *testing.T, s *script) {
+			r := run(t, s.config())
+			s.send(h.older)
+			r.begin(h.older)
+			r.stop()
+			s.listed = []*client.Result{h.older, h.brief}
+			run(t, s.config()).finish(h.older, "interrupted", "superseded")
 		},
 		"an interrupted order that has expired is reported once, and not acted on": func(t *testing.T, s *script) {
 			r := run(t, s.config())
@@ -306,19 +259,17 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 				}
 			})
 		},
-		"an order that the host never reports is found by reading, which is rare": func(t *testing.T, _ *script) {
-			synctest.Test(t, func(t *testing.T) {
-				s := newScript(t, h.first, h.older.GetMotion().GetOpened().AsTime().Add(-time.Second))
-				r := run(t, s.config())
-				time.Sleep(20 * time.Second)
-				s.with(func() {
-					if s.listings > 4 {
-						t.Errorf("%d listings of an idle authority's 1,500 slots", s.listings)
-					}
-					s.now, s.listed = h.now, []*client.Result{h.older}
-				})
-				r.finish(h.older)
+		"an order that the host never reports is found by reading, which is rare": func(t *testing.T, s *script) {
+			s.now = h.older.GetMotion().GetOpened().AsTime().Add(-time.Second)
+			r := run(t, s.config())
+			time.Sleep(20 * time.Second)
+			s.with(func() {
+				if s.listings > 4 {
+					t.Errorf("%d listings of an idle authority's 1,500 slots", s.listings)
+				}
+				s.now, s.listed = h.now, []*client.Result{h.older}
 			})
+			r.finish(h.older)
 		},
 		"a first start says what is wrong with its settings": func(t *testing.T, s *script) {
 			for want, change := range map[string]func(*actuator.Config){
@@ -352,8 +303,7 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, newScript(t, h.first, h.now))
+			synctest.Test(t, func(t *testing.T) { test(t, newScript(t, h.first, h.now)) })
 		})
 	}
 }

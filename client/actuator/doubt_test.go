@@ -79,7 +79,7 @@ var errJammed = errors.New("the breaker is stuck")
 
 func TestNoOldOrderPassesForANewOne(t *testing.T) {
 	t.Parallel()
-	h := makeHistory(t)
+	h := loadHistory(t)
 	for name, test := range map[string]func(*testing.T, *ticking){
 		"only an order from before the start is in doubt": func(t *testing.T, s *ticking) {
 			r := s.start()
@@ -524,6 +524,24 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 			if len(r.lapsed) != 1 {
 				t.Errorf("%d reports", len(r.lapsed))
 			}
+		},
+		"a host that joins the electorate is asked for orders while the handover waits": func(t *testing.T, s *ticking) {
+			draft := h.first.Latest().Next(h.older.GetMotion().GetOpened().AsTime().Add(-time.Second), "e joins")
+			draft.Authorities[0].Voters = append(slices.Clone(draft.Authorities[0].Voters), 4)
+			draft.SetTerms(h.first.Latest())
+			draft.Sign(keys.Standard.NewSigner(h.operator.Signing))
+			s.host, s.manifests = "e", tooltest.Must(h.first.Extend(draft.Encode())).Files()
+			r := s.start()
+			s.until(h.newer)
+			time.Sleep(3 * time.Second)
+			asked := 0
+			s.with(func() { asked = s.listings })
+			r.wantNone(2 * time.Second)
+			s.with(func() {
+				if s.listings == asked {
+					t.Error("it waits for reports that will not come")
+				}
+			})
 		},
 		"a manifest is taken though no round follows": func(t *testing.T, s *ticking) {
 			r := s.start()

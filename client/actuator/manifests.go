@@ -56,11 +56,11 @@ func (a *Actuator) HostTime() time.Time {
 	return said[0].Add(time.Since(said[1]))
 }
 
-// hostReports is false for a host outside the electorate, which hears of the authority's rounds only if it asks.
+// hostReports is false for a host outside the electorate, or one that is still to join it, which hears of the authority's rounds only if it asks.
 func (a *Actuator) hostReports() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.network.Votes(a.hostName, a.config.Authority)
+	return a.network.VotesThroughout(a.hostName, a.config.Authority)
 }
 
 // loadManifests asks the host for its manifests and boundaries, unless that was done a moment ago. It returns why they were refused.

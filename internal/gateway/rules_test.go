@@ -4,6 +4,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -29,6 +30,10 @@ func wantVote(t *testing.T, g *Gateway, m *client.Motion, want string) {
 }
 
 func TestVoteFollowsAFreshReadingAndNothingElse(t *testing.T) {
+	synctest.Test(t, voteFollowsAFreshReading)
+}
+
+func voteFollowsAFreshReading(t *testing.T) {
 	g := example(t)
 	wantVote(t, g, shedMotion(g, "x"), "nothing has been read yet")
 	for _, c := range []struct {
