@@ -44,7 +44,7 @@ A model that wrote none of these changes read every hunk that takes a line out o
 | `TestOnlyOldProofsStopATally`, the lab's and the outside check's culprits | The grace of 5 s went |
 | The alerts' slow disk takes 700 ms, not 1,200 | It is the fault that makes a tally late, and a round now has three syncs. Every alert must still fire, and one more |
 | The plant `WAIT_FOR_STRANDED_SLOT` changes two places | Either rule alone now gets pruning past such a slot, so one alone is no such bug |
-| `.ci/check-actuator` plants the loss of the mark of doubt, and of all that is read from the past | Every order from before a start is marked, so the record of a begun one is no longer the only safeguard |
+| `.ci/check-actuator` plants the loss of the mark of doubt, and of all that is read from the past | Every order from before a start is marked, so the record of a begun one is no longer the only safeguard. The script also plants each rule singly, for the actuator's own tests |
 | A manifest's file is damaged before the start, not deleted after it | A running host no longer reads it. `TestARunningHostNeedsNoManifestFile…` deletes it |
 | A follower far behind may get `data_loss` | Only where no quorum can settle the slots, and then it must. It still gets each outcome once |
 | The console's tests ask for ten minutes of validity; `TestMetricsAndReadiness…` convicts a host before it looks for the alerts' metrics | `Decide` now refuses an expired tally, and one metric exists only for a culprit |

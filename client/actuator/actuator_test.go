@@ -112,6 +112,16 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 				t.Errorf("the order before it was %+v", last)
 			}
 		},
+		"a finished order is not reported as missed": func(t *testing.T, s *script) {
+			s.listed = []*client.Result{h.older}
+			config := s.config()
+			config.Missed = func(o actuator.Order) { t.Errorf("the finished order %s is reported", o.ID) }
+			r := run(t, config)
+			r.finish(h.older)
+			r.wantNone(time.Second)
+			r.stop()
+			run(t, config).wantNone(time.Minute)
+		},
 		"an order that an older copy of the state file lacks, or a lost one, comes with a mark": func(t *testing.T, s *script) {
 			r := run(t, s.config())
 			s.send(h.older)
