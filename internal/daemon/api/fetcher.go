@@ -40,6 +40,8 @@ type fetched struct {
 	outcomes         []round.Result
 	empty, unsettled history.Spans
 	retryAt          time.Duration
+	// doubted holds the slots that may have failed though they were called empty, as heard since the last read ended.
+	doubted history.Spans
 	// from is the next slot to read. busy lasts from when it is wanted to the end of the pause after its read.
 	from uint64
 	busy bool
@@ -49,7 +51,9 @@ type fetched struct {
 
 func (f *fetcher) of(id manifest.AuthorityID) *fetched {
 	if f.authorities[id] == nil {
-		f.authorities[id] = &fetched{}
+		a := &fetched{}
+		f.authorities[id] = a
+		f.node.Rounds.Log(id).Doubted.Watch(func(slots history.Span) { a.doubted = a.doubted.Overstated(slots) })
 	}
 	return f.authorities[id]
 }
@@ -152,13 +156,10 @@ func (f *fetcher) keep(id manifest.AuthorityID, results []round.Result) (over bo
 		a.retryAt = f.node.Env.Now() + askAgainAfter
 	}
 	a.empty, a.unsettled = a.empty.With(empty...), a.unsettled.With(unsettled...)
-	for _, late := range f.node.Rounds.Log(id).FailedLate() { // A round that nobody heard in time can still fail in an empty slot.
-		for slot := late.From; slot < late.Below; slot++ {
-			if one := (history.Span{From: slot, Below: slot + 1}); a.empty.Has(slot) {
-				a.empty, a.unsettled = a.empty.Minus(history.Spans{one}), a.unsettled.With(one)
-			}
-		}
+	if again := a.empty.Within(a.doubted); len(again) > 0 { // They are read again once the present has been.
+		a.empty, a.unsettled, a.retryAt = a.empty.Minus(a.doubted), a.unsettled.With(again...), 0
 	}
+	a.doubted = nil
 	a.empty, a.unsettled = a.empty[max(0, len(a.empty)-maxEmptyRuns):], a.unsettled[max(0, len(a.unsettled)-maxEmptyRuns):]
 	if len(a.outcomes)+len(outcomes) > 2*fetchSlots {
 		a.outcomes = nil

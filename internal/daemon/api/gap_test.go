@@ -211,3 +211,48 @@ func TestFollowerOnAHostThatIsNoVoterGetsAFailureInASlotThatReadEmpty(t *testing
 	r.want("e")
 	r.wantOutcomeOnce(unheard)
 }
+
+func TestFollowerOnAHostThatIsNoVoterGetsEachFailureOfABacklogInSlotsThatReadEmpty(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		r := newRoamer(t, nil)
+		r.want("e")
+		r.Partition(0)
+		var unheard []uint64
+		for i := range 30 {
+			unheard = append(unheard, r.open("a", fmt.Sprint(i), 0))
+		}
+		r.want("e")
+		r.Heal()
+		if away { // The voters restart before the follower's host asks them again.
+			r.Run(time.Minute)
+			for _, voter := range r.Hosts[:4] {
+				voter.Crash()
+				voter.Start()
+				r.Run(20 * time.Second)
+			}
+		}
+		r.want("e")
+		r.want("e")
+		if got := slices.Sorted(slices.Values(r.outcomes)); !slices.Equal(got, unheard) {
+			t.Errorf("away: %t; the follower has %d of %d failures", away, len(got), len(unheard))
+		}
+	}
+}
+
+func TestFailureInASlotThatReadEmptyReachesAFollowerBeforeItCanBePruned(t *testing.T) {
+	r := newRoamer(t, nil)
+	r.want("e")
+	r.Partition(0)
+	unheard := r.open("a", "unheard", 0)
+	r.want("e")
+	r.Heal()
+	for polls, since := 0, 0; polls < 60 && since < 7; polls++ {
+		if err := r.poll("e"); err != nil {
+			t.Fatal(err)
+		}
+		if r.Run(time.Second); r.Host("b").Node.Rounds.Log(0).Decided(unheard) {
+			since++
+		}
+	}
+	r.wantOutcomeOnce(unheard)
+}

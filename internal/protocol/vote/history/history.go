@@ -137,6 +137,9 @@ func (h *History) manifestChanged() {
 // Log is the history of one authority on this host.
 type Log struct {
 	*History
+	// Doubted fires, before a read ends, for slots that may have failed since they were called empty.
+	Doubted core.Event[Span]
+
 	id manifest.AuthorityID
 	// rounds is nil unless this host votes or opens for the authority.
 	rounds Rounds
@@ -158,9 +161,9 @@ type Log struct {
 	empty Spans
 	// heardAwaited holds when this host last asked the voters and heard that a slot was awaited.
 	heardAwaited map[uint64]time.Duration
-	// late holds the last few slots that have failed here after a pledge, and heardLate those that the voters have listed.
-	late      []uint64
-	heardLate Spans
+	// emptyAsOf is when the voters were last asked whether any of empty has failed since.
+	emptyAsOf time.Duration
+	late      lateRuns
 }
 
 // Log returns the history of an authority of the newest manifest.
@@ -169,6 +172,7 @@ func (h *History) Log(id manifest.AuthorityID) *Log {
 		l := &Log{History: h, id: id, heardAwaited: map[uint64]time.Duration{}}
 		l.loadMarks()
 		l.loadPledges()
+		l.loadLate()
 		l.loadCustody()
 		l.loadTracer()
 		l.packer.next, _ = l.state(rowPacked)

@@ -220,7 +220,7 @@ func (k *lookup) onReport(host core.HostID, r *wire.Reader) bool {
 		k.heard.Add(int(host))
 	}
 	k.reports[host], k.untried = report, append(k.untried, host)
-	k.hearOfOtherSlots(report)
+	k.hearAwaited(report)
 	if !k.forArchive && k.electorates[0].IncludesHonest(k.answered(k.electorates[0])) { // Liars alone must not set the pace.
 		survey, heard := k.survey, k.heard.Count()
 		k.env.After(hedgeAfter, func() {
@@ -475,7 +475,10 @@ func (k *lookup) finish() {
 	}
 	if !k.forArchive {
 		k.lookups--
-		k.empty = k.empty.With(empty.With().Minus(k.heardLate)...).newest()
+		k.empty = k.empty.With(empty...).newest()
+		if heard {
+			k.doubtEmpty()
+		}
 	}
 	k.done()
 }

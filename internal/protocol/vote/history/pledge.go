@@ -86,8 +86,8 @@ type Report struct {
 	Awaited []uint64
 	// Unstopped holds the slots of a term that has been replaced, and that the host has not left there. Those before a forced term count if it stopped for no term that was passed.
 	Unstopped wire.Bits
-	// Late holds some slots that have failed after the host pledged them.
-	Late []uint64
+	// late holds all slots that have failed after the host pledged them, and perhaps others.
+	late lateRuns
 	// Unused holds the slots that the host cannot pledge, though they have ended on its clock and it would know of a round there.
 	Unused wire.Bits
 }
@@ -118,7 +118,7 @@ func (r *Report) Put(w *wire.Writer) {
 	w.Bool(r.OtherTerm)
 	wire.PutList(w, r.Awaited, (*wire.Writer).Uint)
 	w.Bytes(r.Unstopped)
-	wire.PutList(w, r.Late, (*wire.Writer).Uint)
+	r.late.Put(w)
 	if r.Unused.Count() > 0 {
 		w.Bytes(r.Unused)
 	}
@@ -128,7 +128,7 @@ func readReport(r *wire.Reader) *Report {
 	report := &Report{
 		wire.ID[manifest.AuthorityID](r), r.Uint(), r.Bits(MaxSpan), r.Bits(MaxSpan), r.Uint(),
 		wire.List(r, MaxSpan, func(r *wire.Reader) termStart { return termStart{r.Uint(), r.Below(MaxSpan)} }),
-		r.Uint(), r.Bool(), wire.List(r, maxAwaited, (*wire.Reader).Uint), r.Bits(MaxSpan), wire.List(r, maxLate, (*wire.Reader).Uint), nil,
+		r.Uint(), r.Bool(), wire.List(r, maxAwaited, (*wire.Reader).Uint), r.Bits(MaxSpan), readLateRuns(r), nil,
 	}
 	if r.Left() > 0 {
 		report.Unused = r.Bits(MaxSpan)
@@ -218,7 +218,7 @@ func (l *Log) used(s survey) (offsets wire.Bits) {
 }
 
 func (l *Log) report(s survey) *Report {
-	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn(), Used: l.used(s), Unstopped: l.unstopped(s), Late: l.late}
+	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn(), Used: l.used(s), Unstopped: l.unstopped(s), late: l.reportLate()}
 	synced, doubtful := l.pledges.synced, l.doubtful()
 	archived, caughtUp := l.archived(), l.rounds != nil && !l.CatchingUp()
 	running := l.spec().SlotAt(l.env.Wall().Add(-l.deadline()))

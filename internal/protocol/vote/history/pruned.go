@@ -36,5 +36,8 @@ func (l *Log) Pruned(slot uint64) bool {
 // Minus returns the set less another.
 func (s Spans) Minus(other Spans) Spans { return s.minus(other) }
 
+// Within returns the part of the set that lies in another.
+func (s Spans) Within(other Spans) Spans { return s.within(other...) }
+
 // Skip returns the first number from n on that is not in the set.
 func (s Spans) Skip(n uint64) uint64 { return s.skip(n) }

@@ -43,6 +43,7 @@ const (
 	rowLocked    uint64 = 28
 	rowLost      uint64 = 29
 	rowNewIn     uint64 = 30 // A disk that is not intact yet was first used by this slot.
+	rowLate      uint64 = 40
 )
 
 // endOfTime is above every slot.

@@ -1,0 +1,113 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// A round that nobody heard in time can still fail in a slot that a quorum has called empty. Each report says where
+// that has happened, and how long ago. A reader then forgets what it has been told of those slots, and asks again.
+
+const (
+	// maxLate bounds the runs that a voter lists. The oldest are joined, so none is ever left out.
+	maxLate = 16
+	// lateSpread is how much later than the first voters the others may get a failure.
+	lateSpread = 10 * time.Second
+)
+
+// lateRun holds slots of which some have failed after a pledge. The last did so at a time in seconds: since the Unix epoch on disk, and before now in a report.
+type lateRun struct {
+	Span
+	seconds uint64
+}
+
+// lateRuns is in order of time.
+type lateRuns []lateRun
+
+func (runs lateRuns) Put(w *wire.Writer) {
+	wire.PutList(w, runs, func(w *wire.Writer, run lateRun) {
+		w.Uint(run.From)
+		w.Uint(run.Below - run.From)
+		w.Uint(run.seconds)
+	})
+}
+
+func readLateRuns(r *wire.Reader) lateRuns {
+	return wire.List(r, maxLate, func(r *wire.Reader) lateRun {
+		from := r.Uint()
+		return lateRun{Span{from, from + r.Uint()}, r.Uint()}
+	})
+}
+
+func (run lateRun) join(earlier lateRun) lateRun {
+	return lateRun{Span{min(run.From, earlier.From), max(run.Below, earlier.Below)}, run.seconds}
+}
+
+func (l *Log) loadLate() {
+	l.late, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowLate)), readLateRuns)
+}
+
+// noteLate remembers a failure in a slot that this host has pledged. A backlog of them makes one run.
+func (l *Log) noteLate(record *tally.Record) {
+	slot := record.Slot.Number
+	if record.Saved() || !l.pledges.pledged.Has(slot) {
+		return
+	}
+	run := lateRun{Span{slot, slot + 1}, uint64(l.env.Wall().Unix())}
+	if last := len(l.late) - 1; last >= 0 && l.late[last].From <= slot+MaxSpan && slot < l.late[last].Below+MaxSpan {
+		run, l.late = run.join(l.late[last]), l.late[:last]
+	}
+	if l.late = append(l.late, run); len(l.late) > maxLate {
+		l.late = slices.Replace(l.late, 0, 2, l.late[1].join(l.late[0]))
+	}
+	l.env.Disk.Put(stateTable, l.key(rowLate), tally.Encode(l.late))
+}
+
+func (l *Log) reportLate() (runs lateRuns) {
+	now := uint64(l.env.Wall().Unix())
+	for _, run := range l.late {
+		runs = append(runs, lateRun{run.Span, now - min(now, run.seconds)})
+	}
+	return runs
+}
+
+// within returns a span that holds each of a report's runs up to an age. It is empty if there is none.
+func (runs lateRuns) within(age time.Duration) Span {
+	all := lateRun{Span: Span{endOfTime, 0}}
+	for _, run := range runs {
+		if run.seconds <= uint64(age/time.Second) {
+			all = all.join(run)
+		}
+	}
+	return all.Span
+}
+
+// doubtEmpty forgets the empty slots that may have failed since the voters were last asked. Liars can neither widen nor narrow them.
+func (k *lookup) doubtEmpty() {
+	age := k.env.Now() - k.emptyAsOf + lateSpread
+	k.emptyAsOf = k.askedAt // It goes back if an older lookup ends later, since that one's answers have just been kept.
+	said := map[core.HostID]Span{}
+	for host, report := range k.reports {
+		said[host] = report.late.within(age)
+	}
+	for _, a := range k.electorates {
+		below := vouchedFor(a, func(host core.HostID) uint64 { return said[host].Below })
+		if below == 0 {
+			continue
+		}
+		from := endOfTime - vouchedFor(a, func(host core.HostID) uint64 {
+			if span, answered := said[host]; answered {
+				return endOfTime - span.From
+			}
+			return 0
+		})
+		if doubted := (Span{from, below}); from < below {
+			k.empty = k.empty.without(doubted)
+			k.Doubted.Fire(doubted)
+		}
+	}
+}
