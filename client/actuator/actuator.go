@@ -14,6 +14,7 @@
 package actuator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -251,7 +252,8 @@ func (a *Actuator) Run(ctx context.Context, act Action) error {
 		}
 		return ctx.Err()
 	})
-	return group.Wait()
+	err := group.Wait()
+	return cmp.Or(a.unbookAll(), err)
 }
 
 // pause returns after a time, or when it is woken or ctx ends.

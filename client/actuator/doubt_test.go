@@ -209,24 +209,26 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 		"an order that expires while its line is logged is not handed over": func(t *testing.T, s *ticking) {
 			config := s.config()
 			config.Now, config.Log = s.trueTime, slog.New(onBegun{config.Log.Handler(), func() { time.Sleep(briefStall) }})
+			config.Missed = func(o actuator.Order) { s.missed <- o }
 			r := run(t, config)
 			time.Sleep(h.older.GetMotion().GetExpires().AsTime().Sub(s.trueTime()) - briefStall/2)
 			s.send(h.older)
 			r.wantNone(time.Minute)
-			if len(r.lapsed) != 1 {
-				t.Errorf("%d reports", len(r.lapsed))
+			if len(s.missed) != 1 || len(r.lapsed) != 0 {
+				t.Errorf("%d are missed, and %d lapsed", len(s.missed), len(r.lapsed))
 			}
 		},
 		"nor is one whose date the clock passes meanwhile, as in a suspension": func(t *testing.T, s *ticking) {
 			config := s.config()
 			config.Now = func() time.Time { return s.trueTime().Add(time.Duration(s.ownOff.Load())) }
 			config.Log = slog.New(onBegun{config.Log.Handler(), func() { s.setClocks(time.Hour, time.Hour) }})
+			config.Missed = func(o actuator.Order) { s.missed <- o }
 			r := run(t, config)
 			s.until(h.older)
 			s.send(h.older)
 			r.wantNone(2 * time.Minute)
-			if len(r.lapsed) != 1 {
-				t.Errorf("%d reports", len(r.lapsed))
+			if len(s.missed) != 1 || len(r.lapsed) != 0 {
+				t.Errorf("%d are missed, and %d lapsed", len(s.missed), len(r.lapsed))
 			}
 		},
 		"a start is not caught up on while it holds an order": func(t *testing.T, s *ticking) {
@@ -494,6 +496,23 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				t.Errorf("the file holds %s", state)
 			}
 			r.finish(h.newer)
+		},
+		"a stop leaves the order in line as one that has not begun": func(t *testing.T, s *ticking) {
+			r := s.start()
+			s.until(h.newer)
+			s.send(h.older)
+			r.begin(h.older)
+			s.send(h.newer)
+			synctest.Wait()
+			s.readsStall = true
+			r.answer <- nil
+			synctest.Wait()
+			r.stop()
+			time.Sleep(10 * time.Second)
+			s.readsStall, s.stalls, s.latest = false, true, h.newer
+			if order := s.start().begin(h.newer); !order.Unsure {
+				t.Errorf("got %+v", order)
+			}
 		},
 		"a state file that has no backlog is read on from its last order": func(t *testing.T, s *ticking) {
 			r := s.start()

@@ -21,7 +21,7 @@ type waiting struct {
 	found, tried time.Time
 	// resumed is set if it was begun before this start, and has not been handed back yet.
 	resumed bool
-	// booked is set while it is recorded as begun, and has not been handed over.
+	// booked is set while it is recorded as begun, and has not been handed over. It is Run's own.
 	booked bool
 	// reported is set while it seems to have expired, and the program has been told.
 	reported bool
@@ -103,6 +103,7 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 	if inForce.Err() != nil || a.left(w) < 0 {
 		return ctx.Err()
 	}
+	w.booked = false
 	failure := act(inForce, order)
 	if failure != nil {
 		log.Warn("order failed, and will be tried again", "error", failure)
@@ -152,7 +153,8 @@ func (a *Actuator) record(change func() (save bool)) error {
 func (a *Actuator) begin(w *waiting, order Order) error {
 	return a.record(func() bool {
 		r := w.record
-		w.resumed, w.reported, w.held, w.booked, w.current.yes = false, false, false, false, time.Time{}
+		w.resumed, w.reported, w.held, w.current.yes = false, false, false, time.Time{}
+		w.booked = w.booked || r.Begun == nil
 		changed := r.Begun == nil || r.Superseded != order.Superseded || r.Lapsed
 		r.Begun, r.Superseded, r.Lapsed = w.Outcome, order.Superseded, false
 		return changed
@@ -174,9 +176,7 @@ func (a *Actuator) lapse(w *waiting, order Order) error {
 		return a.finish(w, false)
 	}
 	return a.record(func() bool {
-		if w.booked {
-			w.booked, w.record.Begun, w.record.Superseded, a.unsaved = false, nil, false, true
-		}
+		a.unbook(w)
 		if over {
 			a.unsaved = a.unsaved || !w.record.Over
 			w.record.Over = true
@@ -185,6 +185,23 @@ func (a *Actuator) lapse(w *waiting, order Order) error {
 			w.record.Lapsed = true
 		}
 		return !over && order.Interrupted
+	})
+}
+
+// unbook takes back the record that an order has begun, if the program never had it. It needs a.mu.
+func (a *Actuator) unbook(w *waiting) {
+	if w.booked {
+		w.booked, w.record.Begun, w.record.Superseded, a.unsaved = false, nil, false, true
+	}
+}
+
+// unbookAll ends a run. The next would take such an order for one that may be half done.
+func (a *Actuator) unbookAll() error {
+	return a.record(func() bool {
+		for _, w := range a.waiting {
+			a.unbook(w)
+		}
+		return a.unsaved
 	})
 }
 

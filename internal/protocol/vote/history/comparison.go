@@ -153,7 +153,7 @@ func (c *comparison) request(s *source, brief bool) {
 	}
 	span, began, ended := Span{min(c.bottom(), below-1), below}, c.env.Now(), false
 	send := func(blame, first bool) {
-		a := asking{to: s.host, wanted: func() bool { return !c.stopped && !ended }, blame: blame}
+		a := asking{to: s.host, wanted: func() bool { return !c.stopped && !ended }, blame: blame, bulk: true}
 		a.flood = !first && c.patient && s.failures < maxFloodedTries && c.exchange.floods.Take(c.env.Now(), floodGap, sampleSize)
 		c.copyPage(a, span, pageStyle{brief: brief || !first, seal: len(c.held) > 1}, func(p *page) {
 			if ended = p != nil || first; !ended {

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -67,5 +68,41 @@ func TestOverloadedVoterOfSeveralAuthoritiesCatchesUpInSeconds(t *testing.T) {
 	}
 	if took := w.Now() - began; took > 15*time.Second {
 		t.Errorf("it took %v", took)
+	}
+}
+
+// The host's arithmetic is slow, so the pages that its peers send would fill its worker for many seconds.
+func TestVoterThatCopiesItsHistoryLearnsNewTalliesAndAnswersReadsMeanwhile(t *testing.T) {
+	const voters, authorities = 16, 6
+	body := layout(voters, voters)
+	for len(body.Authorities) < authorities {
+		next := body.Authorities[0]
+		next.Name = fmt.Sprint("other", len(body.Authorities))
+		body.Authorities = append(body.Authorities, next)
+	}
+	w := newWorld(t, body)
+	oldest := w.save()
+	for n := range 40 {
+		w.nextSlot()
+		for id := range manifest.AuthorityID(authorities) {
+			if _, err := w.Hosts[0].Propose(id, question(fmt.Sprint(n))); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	w.Run(period)
+	h := w.Hosts[voters-1]
+	h.Crash()
+	h.Disk, h.WorkTime = sim.NewDisk(), 400*time.Millisecond
+	h.Start()
+	w.Run(2 * period)
+	began := w.Now()
+	if result := w.read(voters-1, oldest); result.State != history.Saved || w.Now()-began > period {
+		t.Errorf("after %v an old slot reads %v", w.Now()-began, result.State)
+	}
+	slot := w.save()
+	w.Run(period / 2)
+	if state := w.held(voters-1, slot).State; state != history.Saved || !w.catchingUp(voters-1) {
+		t.Errorf("at its deadline a new round is %v. The host is catching up: %t", state, w.catchingUp(voters-1))
 	}
 }

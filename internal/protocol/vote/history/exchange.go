@@ -224,6 +224,8 @@ type asking struct {
 	forReader bool
 	// flood sends the request by every way, past relays that drop all else.
 	flood bool
+	// bulk marks a page that is one of many, and that nobody waits for alone.
+	bulk bool
 	// done is given the answer's body once its marks have been taken, or nil if none came.
 	done func(*wire.Reader)
 }
@@ -302,4 +304,19 @@ func (h *History) check(verify func(*manifest.Chain) error, done func(error)) {
 	chain := h.env.Chain
 	var err error
 	h.env.Work(core.Background, func() { err = verify(chain) }, func() { done(err) })
+}
+
+// checkInTurn is check for bulk. Only one such job is with the worker at a time, so that new rounds and reads wait for no more than one.
+func (h *History) checkInTurn(verify func(*manifest.Chain) error, done func(error)) {
+	h.bulk = append(h.bulk, func() {
+		h.check(verify, func(err error) {
+			if h.bulk = slices.Delete(h.bulk, 0, 1); len(h.bulk) > 0 {
+				h.bulk[0]()
+			}
+			done(err)
+		})
+	})
+	if len(h.bulk) == 1 {
+		h.bulk[0]()
+	}
 }

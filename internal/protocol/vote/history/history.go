@@ -85,6 +85,8 @@ type History struct {
 	surveys, comparing, comparingToVote, comparingAtLeisure pace.Allowance
 	// copyAt is when this host may next check a page that no reader waits for.
 	copyAt time.Duration
+	// bulk begins the checks of such pages. The first is running.
+	bulk []func()
 	// awaited counts the authorities whose recent outcomes a starting host still waits for.
 	awaited int
 	met     func()

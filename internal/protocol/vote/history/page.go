@@ -166,12 +166,12 @@ func (l *Log) fetch(a asking, q pageRequest, done func(*page)) {
 			return
 		}
 		p.full = p.reached > q.From
-		l.judge.TakeBoundaries(l.id, a.to, p.boundaries, func() { l.takePage(a.to, p, finish) })
+		l.judge.TakeBoundaries(l.id, a.to, p.boundaries, func() { l.takePage(a, p, finish) })
 	}
 	l.ask(a)
 }
 
-func (l *Log) takePage(peer core.HostID, p *page, done func(*page)) {
+func (l *Log) takePage(a asking, p *page, done func(*page)) {
 	// A round that this host knows of already is not worth a check, least of all while a backlog is being closed.
 	p.open = slices.DeleteFunc(p.open, func(o *OpenRound) bool {
 		return l.Decided(o.Slot.Number) || (l.rounds != nil && !l.rounds.Wants(o) && !l.newLock(o))
@@ -180,7 +180,11 @@ func (l *Log) takePage(peer core.HostID, p *page, done func(*page)) {
 		done(p)
 		return
 	}
-	l.check(func(chain *manifest.Chain) error {
+	check := l.check
+	if a.bulk {
+		check = l.checkInTurn
+	}
+	check(func(chain *manifest.Chain) error {
 		verdicts := tally.VerifyRecords(chain, p.records)
 		for _, round := range p.open {
 			verdicts = append(verdicts, round.verify(chain))
@@ -199,7 +203,7 @@ func (l *Log) takePage(peer core.HostID, p *page, done func(*page)) {
 		})
 		if err != nil {
 			if !errors.Is(err, manifest.ErrCannotJudge) {
-				l.shun(peer)
+				l.shun(a.to)
 			}
 			done(nil)
 			return

@@ -119,7 +119,7 @@ func (l *Log) refillFrom(keeper core.HostID, r *Span, misses int) {
 		l.resumeRefill()
 	default:
 		blame := misses >= blameAfter || (misses > 0 && l.peer(keeper).answered)
-		l.copyPage(asking{to: keeper, blame: blame}, *r, pageStyle{}, func(p *page) {
+		l.copyPage(asking{to: keeper, blame: blame, bulk: true}, *r, pageStyle{}, func(p *page) {
 			if p == nil || p.unjudged {
 				l.env.After(backoff(misses), func() { l.refillFrom(keeper, r, misses+1) })
 				return
