@@ -7,7 +7,7 @@ State: fixed
 **Cause.** The actuator logged "order begun" after its last look at the order's end. It looked again only if a second had passed and the order was not superseded.
 That look also trusted a timer, which fires late after a stall and never notices a step of the clock. A stall before the timer was set made the order's context outlast the order.
 
-**Fix.** The actuator reads its clocks as the last thing before it calls the program. The context's end is reckoned from before the first reading. An order that ends meanwhile is reported as lapsed.
+**Fix.** The actuator reads its clocks as the last thing before it calls the program. The context's end is reckoned from before the first reading. An order that ends meanwhile goes to `Config.Missed`.
 
 **Tests.** Two cases of `TestNoOldOrderPassesForANewOne`: "an order that expires while its line is logged…" and "nor is one whose date the clock passes meanwhile…".
 

@@ -1,0 +1,23 @@
+# RA2: a follower on a host that is no voter missed failures in slots that had read empty
+
+State: partly fixed
+
+**Found by** a model-run test of the core. An opener was cut off for 30 rounds, and the voters failed them all when it came back. The follower got 16, and its host went on reading the rest as `empty`.
+A model-run check of clients' records had seen one such miss before (QJ1). Its record shows that the follower was told, by `data_loss`: its host had waited 10 s to look again, and the slot was pruned by then.
+
+**Cause.** A host remembers the slots that a quorum has called empty. Voters listed only their last 16 failures in such slots, and forgot them at a restart.
+
+**Fix.** A voter keeps all of them on disk, as up to 16 runs, each with the time of its last failure. Runs are joined and never dropped (`history/late.go`).
+A reader forgets what over a third of the voters list since it last asked, and reads those slots again at its next turn.
+
+**Tests.** `TestFollowerOnAHostThatIsNoVoterGetsEachFailureOfABacklogInSlotsThatReadEmpty`, `TestFailureInASlotThatReadEmptyReachesAFollowerBeforeItCanBePruned`.
+
+**Cost.** A report's list has a new form. For 10 s after such a failure, a host with a follower reads the empty slots of that run again each second.
+
+**Still open.** A cursor passes a slot that a quorum has called empty, once 32 later runs of outcomes have followed. If the opener comes back only then, the follower never gets that failure, on any host.
+`TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed` shows it. No tally can be missed so.
+
+| Option | Why not |
+| --- | --- |
+| Give a late failure though the cursor is past it | A cursor of bounded size cannot tell a slot that it passed from one that it was given, so a follower that changes hosts would get some twice |
+| Voters that have pledged a slot refuse to fail it | None knows whether a quorum has. A slot that half of them pledged would never be empty, and never fail |
