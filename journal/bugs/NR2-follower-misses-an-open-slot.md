@@ -12,14 +12,14 @@ In a pruned gap, only the next motion could say that there had been a round, and
 - An unexpired round that has no outcome now had none when the follower began. So whenever a host hears of one, the cursor takes its slot (`api/early.go`).
   Voters list those slots in each answer to a survey, and a host believes over a third of them (`history/awaited.go`).
 - Each mark lists the rounds below it that the next motion does not name (`history/unnamed.go`). A gap with such a round ends in `data_loss`.
-- A slot that a quorum has called empty can still fail, and a host that is no voter never looked again. Voters list their last 16 such slots too. The outside check showed that after the first three fixes.
+- A slot that a quorum has called empty can still fail, and a host that is no voter never looked again. Voters list such slots too: see [RA2](RA2-follower-misses-late-failures.md).
 
 **Tests.** `api/gap_test.go`.
 
 **Cost.** Cursors, marks and reports have a new list each, of up to about 320 bytes in a mark. Past 32 runs of unnamed rounds the oldest are joined, and a cursor that is older still can be told of a gap that held nothing.
 A liar that collects a mark can cause that too, as a lying opener always could.
 
-**Limits.** A follower that begins while its host hears no voter starts after the rounds that end meanwhile, and a host looks only at its newest 256 open slots. Rounds that earlier releases pruned are in no list.
+**Limits.** A host looks only at its newest 256 open slots. Rounds that earlier releases pruned are in no list.
 
 **Options that were dropped.** To report every pruned gap that no quorum had called empty would give errors to followers that missed nothing, whenever rounds are pruned soon.
 To keep unnamed rounds on the voters would lose them with the disks, and tell a host that is no voter nothing.

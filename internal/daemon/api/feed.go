@@ -25,6 +25,7 @@ const (
 type feed struct {
 	node      *node.Node
 	fetcher   fetcher
+	inquirer  inquirer
 	followers map[*follower]bool
 	follows   map[caller]int
 	// alarms holds one for each key and kind, in rising order of number.
@@ -102,6 +103,7 @@ func (f *feed) attach(who *follower) {
 	}
 	f.followers[who] = true
 	f.follows[who.who]++
+	f.inquire(who)
 	if who.interest.GetMotions() && who.who.role == agentRole {
 		for _, open := range f.node.Rounds.OpenMotions(who.who.agent) {
 			p := who.cursor.place(open.Motion.Slot.Authority)
@@ -282,6 +284,7 @@ func (f *feed) onResult(r round.Result) {
 		return sync.OnceValue(func() *qmeshv1.Result { return resultMessage(f.node, &r, evidence) })
 	}
 	bare, full := message(false), message(true)
+	f.noteBelated(&r)
 	for who := range f.followers {
 		p := who.cursor.place(r.Authority)
 		if p == nil || !who.interest.GetResults() || !who.owed(p, &r) {

@@ -256,3 +256,33 @@ func TestFailureInASlotThatReadEmptyReachesAFollowerBeforeItCanBePruned(t *testi
 	}
 	r.wantOutcomeOnce(unheard)
 }
+
+func TestNewFollowerGetsARoundThatWasOverdueThoughItEndsBeforeItsHostHearsOfIt(t *testing.T) {
+	for at, host := range map[manifest.HostID]string{1: "b", 4: "e"} {
+		for _, endsFirst := range []bool{false, true} {
+			r := newRoamer(t, nil)
+			r.Partition(0)
+			r.Partition(at)
+			open := r.open("a", "stuck", 15*time.Minute)
+			r.Run(20 * time.Second)
+			r.Host(host).Crash()
+			r.Host(host).Start()
+			if !endsFirst {
+				r.want(host)
+			}
+			r.Heal()
+			r.Partition(at)
+			r.Run(time.Minute)
+			if !r.Host("a").Node.Rounds.Log(0).Decided(open) {
+				t.Fatal("the round has not ended")
+			}
+			r.want(host)
+			r.Heal()
+			r.want(host)
+			r.want(host)
+			if got := slices.Equal(r.outcomes, []uint64{open}); got == endsFirst || len(r.outcomes) > 1 {
+				t.Errorf("it ended before the follower began: %t; on %s that has %v", endsFirst, host, r.outcomes)
+			}
+		}
+	}
+}

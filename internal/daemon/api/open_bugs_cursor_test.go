@@ -34,3 +34,20 @@ func TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
 		t.Error("bug: the follower never got the failure")
 	}
 }
+
+func TestNewFollowerGetsARoundThatWasOverdueThoughItsHostRestartsBeforeItHearsOfIt(t *testing.T) {
+	r := newRoamer(t, nil)
+	r.Partition(0)
+	r.Partition(4)
+	open := r.open("a", "stuck", 15*time.Minute)
+	r.Run(20 * time.Second)
+	r.want("e")
+	r.Heal()
+	r.Host("e").Crash()
+	r.Run(time.Minute)
+	r.Host("e").Start()
+	r.want("e")
+	if !slices.Contains(r.outcomes, open) {
+		t.Error("bug: the follower never got the outcome")
+	}
+}

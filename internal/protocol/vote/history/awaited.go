@@ -35,6 +35,40 @@ func (l *Log) Awaited(since time.Duration) []uint64 {
 	return slots
 }
 
+// awaitedUntil says when a round got its outcome on this host, or expired if that was sooner.
+type awaitedUntil struct {
+	slot  uint64
+	until time.Duration
+}
+
+// noteAwaited leaves out what a host copies as it catches up, since those rounds ended long before.
+func (l *Log) noteAwaited(r *Result) {
+	if now := l.env.Wall(); now.After(r.Deadline) && !l.owes() {
+		ended := awaitedUntil{r.Slot, l.env.Now() + min(0, r.Expires.Sub(now))}
+		l.wereAwaited = append(l.wereAwaited[max(0, len(l.wereAwaited)-4*maxAwaited+1):], ended)
+	}
+}
+
+func (l *Log) reportAwaited(s survey) []uint64 {
+	slots := l.ownAwaited()
+	for _, was := range l.wereAwaited {
+		if s.Since > 0 && l.env.Now()-was.until <= s.Since {
+			slots = append(slots, was.slot)
+		}
+	}
+	slots = slices.DeleteFunc(slots, func(slot uint64) bool { return slot >= s.From })
+	return slots[:min(len(slots), maxAwaited)]
+}
+
+// AskAwaited has Awaited cover the slots below a given one that the voters have awaited since a time, though they may have ended.
+// If it returns nil, it calls done once, later, with whether a quorum has answered.
+func (l *Log) AskAwaited(below uint64, since time.Duration, done func(heard bool)) error {
+	k := l.newLookup(below, 1)
+	k.unknown.Add(0)
+	k.askedAt, k.looksBack, k.enough = since, true, k.heardAnyQuorum
+	return k.run(func() { done(k.heardAnyQuorum()) })
+}
+
 // hearAwaited keeps the slots that a report calls awaited, where an honest voter must have said so too.
 func (k *lookup) hearAwaited(report *Report) {
 	for _, slot := range report.Awaited {

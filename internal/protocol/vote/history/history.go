@@ -163,6 +163,8 @@ type Log struct {
 	empty Spans
 	// heardAwaited holds when this host last asked the voters and heard that a slot was awaited.
 	heardAwaited map[uint64]time.Duration
+	// wereAwaited holds the last rounds that have ended here after their deadlines.
+	wereAwaited []awaitedUntil
 	// emptyAsOf is when the voters were last asked whether any of empty has failed since.
 	emptyAsOf time.Duration
 	late      lateRuns

@@ -84,6 +84,8 @@ type lookup struct {
 	began time.Time
 	// askedAt is no later than any of the reports.
 	askedAt time.Duration
+	// looksBack has the voters list all slots that they have awaited since then.
+	looksBack bool
 	// deadline is the longest that a round may take.
 	deadline time.Duration
 	survey   *canvass
@@ -195,8 +197,12 @@ func (k *lookup) addOlderTerm() bool {
 // ask begins a survey, which ends with the last unknown slot.
 func (k *lookup) ask(allUp bool) {
 	count := 1 + slices.Max(append(slices.Collect(k.unknown.All()), 0))
+	q := survey{Term: k.electorates[0].Slot.Term, From: k.from, Count: count, AllUp: allUp}
+	if k.looksBack {
+		q.Since = k.env.Now() - k.askedAt
+	}
 	k.survey.stop()
-	k.survey = &canvass{History: k.History, query: k.query(kindSurvey, survey{k.electorates[0].Slot.Term, k.from, count, allUp}), gap: readGap, onAnswer: k.onReport}
+	k.survey = &canvass{History: k.History, query: k.query(kindSurvey, q), gap: readGap, onAnswer: k.onReport}
 	k.allUp, k.heard = allUp, nil
 	for _, a := range k.electorates {
 		k.survey.add(a.HostIDs())

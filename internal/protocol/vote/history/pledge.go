@@ -59,6 +59,8 @@ type survey struct {
 	Count      int
 	// AllUp says that every voter has just answered the reader, and that none knew of a round in a slot that too few pledged.
 	AllUp bool
+	// Since asks for the slots that have been awaited at any time for so long, and not only now.
+	Since time.Duration
 }
 
 func (s survey) Put(w *wire.Writer) {
@@ -66,6 +68,9 @@ func (s survey) Put(w *wire.Writer) {
 	w.Uint(s.From)
 	w.Count(s.Count)
 	w.Bool(s.AllUp)
+	if s.Since >= time.Millisecond {
+		w.Uint(uint64(s.Since.Milliseconds()))
+	}
 }
 
 // Report answers a survey. Its sets hold offsets from From.
@@ -82,7 +87,7 @@ type Report struct {
 	Oldest uint64
 	// OtherTerm is set if the reader and the host know of different newest terms. Then the report shows only Used.
 	OtherTerm bool
-	// Awaited holds the slots before From whose rounds have no outcome on the host, and have not expired.
+	// Awaited holds the slots before From whose rounds have no outcome on the host, and have not expired. It reaches as far back as the survey asks.
 	Awaited []uint64
 	// Unstopped holds the slots of a term that has been replaced, and that the host has not left there. Those before a forced term count if it stopped for no term that was passed.
 	Unstopped wire.Bits
@@ -138,7 +143,10 @@ func readReport(r *wire.Reader) *Report {
 
 // onSurvey tells a reader which slots are in use, and pledges those of the others that have passed.
 func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
-	s := survey{r.Uint(), r.Uint(), r.Below(MaxSpan + 1), r.Bool()}
+	s := survey{r.Uint(), r.Uint(), r.Below(MaxSpan + 1), r.Bool(), 0}
+	if r.Left() > 0 {
+		s.Since = time.Duration(r.Uint()) * time.Millisecond
+	}
 	a, err := l.Newest()
 	if r.Finish() != nil || err != nil || s.From > endOfTime-MaxSpan {
 		return
@@ -234,7 +242,7 @@ func (l *Log) report(s survey) *Report {
 	if l.rounds == nil {
 		return report
 	}
-	report.Awaited = slices.DeleteFunc(l.ownAwaited(), func(slot uint64) bool { return slot >= s.From })
+	report.Awaited = l.reportAwaited(s)
 	for i, last := 0, uint64(0); i < s.Count && last != s.Term; i++ {
 		if term := l.judge.TermAt(l.id, s.From+uint64(i)); term != last {
 			report.terms, last = append(report.terms, termStart{term, i}), term

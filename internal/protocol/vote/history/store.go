@@ -171,7 +171,9 @@ func (l *Log) Keep(record *tally.Record, rival *tally.Motion) Result {
 	if record.Saved() {
 		l.leaveTrace(record.Slot.Number)
 	}
-	return l.outcomeResult(o)
+	result := l.outcomeResult(o)
+	l.noteAwaited(&result)
+	return result
 }
 
 // learn takes a verified record that came from a peer's history.

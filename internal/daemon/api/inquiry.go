@@ -1,0 +1,95 @@
+package api
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+// A new follower is owed the rounds that were overdue when it began. Its host may hear of one only after it has ended, and
+// an outcome does not say when that was. So the host asks the voters, once for each follower that may lack one.
+
+// maxRemembered bounds each list of the inquirer.
+const maxRemembered = 256
+
+// inquirer has one question under way at a time. It belongs to the loop.
+type inquirer struct {
+	busy     bool
+	answered []beginning
+	belated  []belated
+}
+
+// beginning is when a follower began with an authority, in milliseconds since this host started.
+type beginning struct {
+	authority manifest.AuthorityID
+	at        int64
+}
+
+// belated is an outcome that came to this host long after its round. until is when it did, or when it expired if that was sooner.
+type belated struct {
+	authority manifest.AuthorityID
+	slot      uint64
+	until     time.Duration
+}
+
+func remember[T any](list []T, item T) []T {
+	return append(list[max(0, len(list)-maxRemembered+1):], item)
+}
+
+func (f *feed) noteBelated(r *round.Result) {
+	env := f.node.Env
+	until := env.Now() + min(0, r.Expires.Sub(env.Wall()))
+	if r.Record != nil && until > 0 && f.holds(r.Authority) && r.Slot < f.oldestRunning(r.Authority, 0) {
+		f.inquirer.belated = remember(f.inquirer.belated, belated{r.Authority, r.Slot, until})
+		f.inquireForAll()
+	}
+}
+
+// mayLack reports whether a place may be owed an earlier outcome that it does not await.
+func (f *feed) mayLack(p *place) bool {
+	if p.use != followed || p.begun == 0 || slices.Contains(f.inquirer.answered, beginning{p.authority, p.begun.Milliseconds()}) {
+		return false
+	}
+	return !f.holds(p.authority) || slices.ContainsFunc(f.inquirer.belated, func(b belated) bool {
+		_, awaited := p.findEarly(b.slot)
+		return b.authority == p.authority && b.slot < p.first && b.until >= p.begun && !awaited
+	})
+}
+
+func (f *feed) inquireForAll() {
+	for who := range f.followers {
+		f.inquire(who)
+	}
+}
+
+func (f *feed) inquire(who *follower) {
+	q := &f.inquirer
+	if q.busy || !who.interest.GetResults() {
+		return
+	}
+	at := slices.IndexFunc(who.cursor.places, func(p place) bool { return f.mayLack(&p) })
+	if at < 0 {
+		return
+	}
+	p := who.cursor.places[at]
+	q.busy = true
+	done := func(heard bool) {
+		if heard {
+			q.answered = remember(q.answered, beginning{p.authority, p.begun.Milliseconds()})
+		}
+		for other := range f.followers {
+			if theirs := other.cursor.place(p.authority); theirs != nil && theirs.use == followed && f.awaitOverdue(theirs) {
+				f.drop(other, errResume)
+			}
+		}
+		f.node.Env.After(fetchPause, func() {
+			q.busy = false
+			f.inquireForAll()
+		})
+	}
+	if f.node.Rounds.Log(p.authority).AskAwaited(p.first, p.begun, done) != nil {
+		f.node.Env.After(0, func() { done(false) })
+	}
+}
