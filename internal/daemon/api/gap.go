@@ -57,8 +57,9 @@ func (f *feed) passPruned(p *place) (missed history.Spans) {
 	for _, slot := range used {
 		if lost(slot) {
 			// A slot that the marks have left open may still get its outcome.
-			pruned := log.ArchivedIn(history.Span{From: max(p.gapStart(p.find(slot)), log.LastDecided(slot)+1), Below: slot + 1})
-			p.pass(pruned)
+			held := log.LastDecided(slot)
+			pruned := log.ArchivedIn(history.Span{From: max(p.gapStart(p.find(slot)), held+1), Below: slot + 1})
+			p.pass(pruned, held)
 			missed = missed.With(pruned...)
 		}
 	}
@@ -110,10 +111,10 @@ func (f *feed) barren(id manifest.AuthorityID) barren {
 	}
 }
 
-// pass records slots of one gap as done, though nothing was delivered.
-func (p *place) pass(slots history.Spans) {
+// pass records slots of one gap as done, though nothing was delivered. If the round before them is still owed, the next host may know of it only from here.
+func (p *place) pass(slots history.Spans, before uint64) {
 	for _, s := range slots {
-		p.add(span{start: s.From, end: s.Below})
+		p.add(span{s.From, s.Below, before})
 	}
 }
 

@@ -286,3 +286,25 @@ func TestNewFollowerGetsARoundThatWasOverdueThoughItEndsBeforeItsHostHearsOfIt(t
 		}
 	}
 }
+
+// Host d was down for the later rounds, and still holds the earlier ones, which the others have pruned too.
+func TestCursorPastAGapStillAwaitsTheRoundsThatItsHostHeld(t *testing.T) {
+	r := newRoamer(t, nil)
+	r.want("d")
+	owed := []uint64{r.save(0, "first"), r.save(0, "second")}
+	r.Host("d").Crash()
+	owed = append(owed, r.save(0, "third"), r.save(0, "fourth"))
+	r.prune(owed[3]+1, "a", "b", "c")
+	r.Host("d").Start()
+	r.Run(10 * time.Second)
+	err := r.poll("d")
+	if connect.CodeOf(err) != connect.CodeDataLoss || !r.Host("d").Node.Rounds.Log(0).Decided(owed[1]) {
+		t.Fatalf("d says %v, or has pruned", err)
+	}
+	r.interest.Cursor = cursorPast(err)
+	r.save(0, "later")
+	named := r.pollPastGaps("b")
+	if !named.Has(owed[0]) || !named.Has(owed[1]) {
+		t.Errorf("slots %v neither came nor are among %v", owed[:2], named)
+	}
+}

@@ -151,7 +151,7 @@ func (f *feed) present(id manifest.AuthorityID) place {
 	}
 	p := placeAt(id, start)
 	p.earliest, p.begun = min(start, max(log.LastDecided(start)+1, log.ArchivedBelow())), max(f.node.Env.Now(), time.Millisecond)
-	p.pass(log.ArchivedIn(history.Span{From: start, Below: log.ArchivedBelow()}))
+	p.pass(log.ArchivedIn(history.Span{From: start, Below: log.ArchivedBelow()}), 0)
 	f.awaitOverdue(&p)
 	f.replay(&p, func(r *round.Result) bool {
 		f.take(&p, r, false)

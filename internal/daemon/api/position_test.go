@@ -33,7 +33,10 @@ type roamer struct {
 }
 
 func newRoamer(t *testing.T, change func(*manifest.Authority)) *roamer {
-	body := sim.Layout("a-b a-c a-d b-c b-d c-d e-a e-b")
+	return newRoamerIn(t, sim.Layout("a-b a-c a-d b-c b-d c-d e-a e-b"), change)
+}
+
+func newRoamerIn(t *testing.T, body manifest.Body, change func(*manifest.Authority)) *roamer {
 	body.Issued, body.Authorities[0].Voters = sim.Epoch, body.Authorities[0].Voters[:4]
 	if change != nil {
 		change(&body.Authorities[0])

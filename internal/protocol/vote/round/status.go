@@ -1,6 +1,8 @@
 package round
 
 import (
+	"slices"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -62,6 +64,16 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 
 // Serves reports whether this host takes part in an authority's rounds.
 func (s *Service) Serves(id manifest.AuthorityID) bool { return s.authorities[id] != nil }
+
+// WaitsToJoin reports whether a handover waits, and this host has no part in the term that goes on meanwhile.
+func (s *Service) WaitsToJoin(id manifest.AuthorityID) bool {
+	t := s.termsOf(id)
+	if !t.uncertified() {
+		return false
+	}
+	m, err := s.env.Chain.At(t.inForce())
+	return err != nil || (!m.VotesIn(s.env.Self, id) && !slices.Contains(m.Authorities[id].Openers, s.env.Self))
+}
 
 // LeftOutBy reports whether an opener keeps leaving this host's ballot out of tallies that it could have changed.
 func (s *Service) LeftOutBy(id manifest.AuthorityID, opener core.HostID) bool {
