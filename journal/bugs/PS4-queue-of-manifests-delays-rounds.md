@@ -10,10 +10,12 @@ Found by the simulator, in 5 of about 47,000 schedules, and then by a model-run 
 
 **Fix.** A voter that had the ids a few slots ago is ready. It still votes only with all of them. On real hosts 16 terms now cost 9 s, against 8 s with no restart.
 
-**Test.** `TestLongQueueOfTermsIsPassedInAFewSlots`.
+A voter that is asked whether it could stop, while it still copies the ids, answers once it has them. It used to say nothing, and the next attempt came 4 s later: 4 of 60,000 schedules missed a round for that.
+
+**Tests.** `TestLongQueueOfTermsIsPassedInAFewSlots`, `TestHandoverGoesOnAsSoonAsANewDiskHasTheIDs`.
 
 **Cost.** The last term's first round may wait for the ids of a few slots.
 
 **Wrong guess.** That the voters of the terms in between waited for ids which they did not need. Excusing them changed nothing, and was undone.
 
-**What is left.** An attempt that comes too soon after a restart is repeated only after 4 s. In one schedule two of four voters had lost their disks and a third was cut off, and that handover had not ended when the run did.
+**What is left.** In 2 of those schedules two voters were still copying the ids 6 s after the last fault, and the handover waited for them.

@@ -185,3 +185,26 @@ func TestRestoredVoterAndOneThatMissedAMoveDoNotHideItsTerm(t *testing.T) {
 	w.wantWhole(slot, 8, 9)
 	w.wantSavedOnce(8, "shed", slot)
 }
+
+// The quorum needs host 2, which is asked whether it could stop while it still copies the ids.
+func TestHandoverGoesOnAsSoonAsANewDiskHasTheIDs(t *testing.T) {
+	for muted := period / 4; muted < 3*period; muted += period / 4 {
+		w := newWorld(t, layout(4, 4))
+		w.save()
+		w.Run(5 * period)
+		w.Hosts[3].Crash()
+		unmute := w.muteHistory(2)
+		w.restart(2, sim.NewDisk())
+		log := w.Hosts[2].Node.Rounds.Log(0)
+		if !w.RunUntil(time.Minute, w.Hosts[2].Node.Env.CatchUp.Complete) || log.LacksFewIDs() {
+			t.Fatal("it has not started, or has the ids already")
+		}
+		w.install(func(b *manifest.Body) { b.Authorities[0].WinPermille++ })
+		w.Run(muted)
+		unmute()
+		w.RunUntil(time.Minute, log.LacksFewIDs)
+		if !w.RunUntil(period/8, func() bool { return len(w.Hosts[0].Node.Rounds.Boundaries()) > 0 }) {
+			t.Errorf("after %v, the handover waits for another attempt", muted)
+		}
+	}
+}

@@ -188,8 +188,11 @@ func (a *authority) mayStop(old seat) bool {
 // knowsUnused reports whether this host has made up for a lost disk, and has found no lock or outcome of the term from a slot on.
 // Clocks that were ahead leave such slots, and a stop before one would undo its tally.
 func (a *authority) knowsUnused(from tally.Slot) bool {
+	if !a.history.LacksFewIDs() {
+		return false
+	}
 	last, locked := a.history.Record(a.history.LastDecided(endOfTime)), a.promises.locked
-	return a.history.LacksFewIDs() && (locked.Term != from.Term || locked.Number < from.Number) &&
+	return (locked.Term != from.Term || locked.Number < from.Number) &&
 		(last == nil || last.Slot.Number < from.Number || last.Slot.Term != from.Term)
 }
 
@@ -211,8 +214,18 @@ func (a *authority) onProbe(req request, c *Call) {
 	case !ok:
 	case c.Kind == CallMayStart, c.Kind == CallMayVote && !a.mayHaveStopped(c.Slot.Term):
 		a.offerToStart(req, own)
-	case c.Kind == CallMayStop && a.mayStop(own):
-		a.replyOnceSynced(req, own, own.ReadyDigest(a.env.Chain, a.terms.next(c.Slot.Term)))
+	case c.Kind == CallMayStop:
+		a.offerToStop(req, own)
+	}
+}
+
+// offerToStop keeps the question while this host copies the recent ids, since the driver's next attempt is seconds away.
+func (a *authority) offerToStop(req request, own seat) {
+	switch {
+	case a.mayStop(own):
+		a.replyOnceSynced(req, own, own.ReadyDigest(a.env.Chain, a.terms.next(own.Slot.Term)))
+	case !a.history.LacksFewIDs() && a.isNear(own.Agreement):
+		a.env.After(pace(own.Agreement)/32, func() { a.offerToStop(req, own) })
 	}
 }
 
