@@ -139,7 +139,6 @@ func runAgain(t *testing.T, release string) {
 type upgraded struct {
 	*release
 	t      *testing.T
-	ctx    context.Context
 	mesh   *hosttest.Mesh
 	agents map[string]*client.Agent
 }
@@ -147,7 +146,7 @@ type upgraded struct {
 // upgrade starts the hosts with their clocks at a time after they were stopped, so that the test is the same on any date.
 func upgrade(t *testing.T, name string, pause time.Duration) *upgraded {
 	r := unpackRelease(t, name)
-	u := &upgraded{r, t, hosttest.Context(t), hosttest.Open(t, r.dir, "a"), map[string]*client.Agent{}}
+	u := &upgraded{r, t, hosttest.Open(t, r.dir, "a"), map[string]*client.Agent{}}
 	shift := time.Until(r.Stopped.Add(pause))
 	u.mesh.Wall = func() time.Time { return time.Now().Add(shift) }
 	for _, name := range honestReleasedHosts {
@@ -171,13 +170,14 @@ func (u *upgraded) qmesh(host string, args ...string) *harness.Process {
 // wantEverywhere waits until each host says more of each round than that it does not know yet, and checks that.
 func (u *upgraded) wantEverywhere(right func(releasedRound, *client.Result) bool, rounds ...releasedRound) {
 	var readers sync.WaitGroup
+	ctx := hosttest.Context(u.t)
 	for host, agent := range u.agents {
 		for _, round := range rounds {
 			readers.Go(func() {
-				result, err := agent.Result(u.ctx, round.Authority, round.Slot)
+				result, err := agent.Result(ctx, round.Authority, round.Slot)
 				for err == nil && (result.GetState() == client.Overdue || result.GetState() == client.CatchingUp) {
 					time.Sleep(200 * time.Millisecond)
-					result, err = agent.Result(u.ctx, round.Authority, round.Slot)
+					result, err = agent.Result(ctx, round.Authority, round.Slot)
 				}
 				if err != nil || !right(round, result) {
 					u.t.Errorf("host %s says that %q is %v (%s); error: %v", host, round.ID, result.GetState(), result.GetReason(), err)
@@ -212,11 +212,14 @@ func (u *upgraded) wantGenuine(export string, texts ...string) {
 func (u *upgraded) wantRoundsInTheNewTerm() {
 	latest := u.mesh.Chain.Latest()
 	for _, authority := range latest.Authorities {
+		ctx := hosttest.Context(u.t)
 		// A round may still be saved by the old term while it hands over.
 		for try := 0; ; try++ {
-			result, err := u.agents["a"].Decide(u.ctx, &client.Proposal{Authority: authority.Name, Id: fmt.Sprint("upgraded-", try), Options: []string{"shed", "hold"}, ValidForMs: 60_000})
+			result, err := u.agents["a"].Decide(ctx, &client.Proposal{Authority: authority.Name, Id: fmt.Sprint("upgraded-", try), Options: []string{"shed", "hold"}, ValidForMs: 60_000})
 			if err != nil {
-				u.t.Fatalf("%s saves no round in term %d: %v", authority.Name, authority.Term, err)
+				rounds := u.qmesh("a", "rounds", authority.Name)
+				rounds.Wait()
+				u.t.Fatalf("%s saves no round in term %d: %v\n%s", authority.Name, authority.Term, err, rounds.Output())
 			}
 			if result.GetWinner() == "shed" && tally.ReadRecord(wire.NewReader(result.GetEvidence())).Slot.Term == authority.Term {
 				break
@@ -248,7 +251,7 @@ func (u *upgraded) wantMessagesOnce(unexpired bool) {
 	defer mail.Close()
 	var got []string
 	for !slices.Contains(got, "new") {
-		messages, err := mail.Receive(u.ctx)
+		messages, err := mail.Receive(hosttest.Context(u.t))
 		if err != nil {
 			u.t.Fatalf("after %q: %v", got, err)
 		}
@@ -294,7 +297,7 @@ func TestClientsOfTheThirdReleaseGoOnWhereTheyWere(t *testing.T) {
 	orders, err := actuator.Open(actuator.Config{Host: u.agents["f"], Network: u.Network, Authority: "side", State: filepath.Join(u.dir, "actuator.state")})
 	must(t, err)
 	var acted, commanded atomic.Bool
-	ctx, stop := context.WithCancel(u.ctx)
+	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer func() {
 		stop()
@@ -323,7 +326,7 @@ func TestClientsOfTheThirdReleaseGoOnWhereTheyWere(t *testing.T) {
 	try := 0
 	hosttest.Eventually(t, "both to obey a new order", func() bool {
 		try++
-		_, _ = u.agents["a"].Decide(u.ctx, &client.Proposal{ // One that fails is followed by another.
+		_, _ = u.agents["a"].Decide(hosttest.Context(t), &client.Proposal{ // One that fails is followed by another.
 			Authority: "side", Id: fmt.Sprint("upgraded-", try), Body: []byte("feeder 7"), Options: []string{"shed", "hold"}, ValidForMs: 30_000,
 		})
 		return acted.Load() && commanded.Load()

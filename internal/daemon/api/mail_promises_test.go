@@ -106,12 +106,12 @@ func TestRestoredMessageDoesNotFollowALaterOneBetweenAgentsOfOneHost(t *testing.
 func TestReceiverGetsAGapForWhatExpiredWhileItsHostWasDown(t *testing.T) {
 	mesh, a, b := startMailPair(t)
 	mesh.AwaitReady("a", "b")
-	a("Send", batchForB(1, 1, "open", "8s"))
+	a("Send", batchForB(1, 1, "open", hosttest.Deadline.String()))
 	awaitReceipt(t, a, 1, "ACKNOWLEDGED")
 	mesh.Stop("b")
 	mesh.Stop("a")
 	mesh.Wipe("a")
-	time.Sleep(8 * time.Second)
+	time.Sleep(hosttest.Deadline)
 	mesh.Start("b")
 	b("Confirm", `{}`) // The gap must outlive a second restart too.
 	mesh.Stop("b")
