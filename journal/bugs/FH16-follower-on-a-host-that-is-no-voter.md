@@ -11,4 +11,4 @@ Keeping them on disk was rejected: such a host is shown no archive, so its disk 
 
 **Test.** `TestCursorGetsEachOutcomeOnceOnAHostThatIsNoVoter`.
 
-**Cost.** While somebody follows there, the host asks the authority's voters once a second, and has one such read under way at a time. Overdue notices do not reach these followers.
+**Cost.** While somebody follows there, the host asks the authority's voters once a second, and has one such read under way at a time, but for [those of running rounds](RA5-follower-on-a-joining-host.md). Overdue notices do not reach these followers.

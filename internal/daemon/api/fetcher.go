@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -18,12 +19,14 @@ const (
 	fetchPause, retiredPause = time.Second, time.Minute
 	// askAgainAfter is how long slots that a read left unsettled are passed over.
 	askAgainAfter = 10 * time.Second
+	// maxGlances bounds the reads of running rounds that are under way. An authority gets them until glanceFor after a read has reached its present.
+	maxGlances, glanceFor = 8, time.Minute
 	// farBehind is how many slots it is worth asking where the history begins for.
 	farBehind = 8 * fetchSlots
 )
 
 // fetcher reads outcomes through the mesh, for those who follow an authority whose rounds do not come to this host.
-// It has one read under way at a time, however many they are. It belongs to the loop.
+// It has one read under way at a time, however many they are, and glances at the running rounds while that is held up. It belongs to the loop.
 type fetcher struct {
 	node *node.Node
 	// found is given each outcome that is read, and idle is called when a read may be wanted again.
@@ -32,6 +35,7 @@ type fetcher struct {
 
 	authorities map[manifest.AuthorityID]*fetched
 	queue       []manifest.AuthorityID
+	glances     int
 }
 
 // fetched is what has been read of one authority.
@@ -45,6 +49,10 @@ type fetched struct {
 	// from is the next slot to read. busy lasts from when it is wanted to the end of the pause after its read.
 	from uint64
 	busy bool
+	// glance is set while its read waits or runs, and glanceUntil is when its followers can no longer be taken to be near the present.
+	glance      core.Timer
+	glanceUntil time.Duration
+	glancing    bool
 	// oldest is a slot before which there is nothing to read, or 0 if the voters have not said.
 	oldest uint64
 }
@@ -106,8 +114,28 @@ func (f *fetcher) want(p *place) {
 		a.from, _ = p.delivered(a.unsettled.Skip(f.skipEmpty(id, a.from)))
 	}
 	a.busy, f.queue = true, append(f.queue, id)
+	a.glance = f.node.Env.After(fetchPause/2, func() { f.glanceAt(id) })
 	if len(f.queue) == 1 {
 		f.read()
+	}
+}
+
+// glanceAt reads the slots whose rounds may be running. A read of older ones can wait for a dead voter until those have expired.
+func (f *fetcher) glanceAt(id manifest.AuthorityID) {
+	env, a := f.node.Env, f.of(id)
+	a.glance = env.After(fetchPause, func() { f.glanceAt(id) })
+	if a.glancing || f.glances >= maxGlances || env.Now() >= a.glanceUntil {
+		return
+	}
+	spec := &env.Manifest().Authorities[id]
+	end := spec.SlotAt(env.Wall()) + 1
+	count := min(fetchSlots, end-spec.SlotAt(env.Wall().Add(-spec.Deadline)))
+	err := f.node.Rounds.Slots(id, end-count, int(count), func(results []round.Result) {
+		a.glancing, f.glances = false, f.glances-1
+		f.keepOutcomes(id, results)
+	})
+	if err == nil {
+		a.glancing, f.glances = true, f.glances+1
 	}
 }
 
@@ -137,13 +165,11 @@ func (f *fetcher) read() {
 // keep notes what a read has found, and reports whether all its slots are over.
 func (f *fetcher) keep(id manifest.AuthorityID, results []round.Result) (over bool) {
 	a := f.of(id)
-	var outcomes []round.Result
 	var empty, unsettled history.Spans
 	over = true
 	for _, r := range results {
 		switch slot := (history.Span{From: r.Slot, Below: r.Slot + 1}); {
 		case r.Record != nil:
-			outcomes = append(outcomes, r)
 		case r.State == round.InProgress:
 			over = false
 		case r.State == history.Empty:
@@ -161,6 +187,13 @@ func (f *fetcher) keep(id manifest.AuthorityID, results []round.Result) (over bo
 	}
 	a.doubted = nil
 	a.empty, a.unsettled = a.empty[max(0, len(a.empty)-maxEmptyRuns):], a.unsettled[max(0, len(a.unsettled)-maxEmptyRuns):]
+	f.keepOutcomes(id, results)
+	return over
+}
+
+func (f *fetcher) keepOutcomes(id manifest.AuthorityID, results []round.Result) {
+	a := f.of(id)
+	outcomes := slices.DeleteFunc(slices.Clone(results), func(r round.Result) bool { return r.Record == nil })
 	if len(a.outcomes)+len(outcomes) > 2*fetchSlots {
 		a.outcomes = nil
 	}
@@ -170,15 +203,15 @@ func (f *fetcher) keep(id manifest.AuthorityID, results []round.Result) (over bo
 	for _, r := range outcomes {
 		f.found(r)
 	}
-	return over
 }
 
 // finish ends the read at the head of the queue, and begins the next.
 func (f *fetcher) finish(upToDate bool) {
 	id, pause := f.queue[0], time.Duration(0)
 	a := f.of(id)
+	a.glance.Stop()
 	if upToDate {
-		pause = fetchPause
+		pause, a.glanceUntil = fetchPause, f.node.Env.Now()+glanceFor
 		if f.node.Env.Manifest().Authorities[id].Retired && f.node.Env.Wall().Sub(f.node.Env.Manifest().Issued) > retiredPause {
 			pause = retiredPause
 		}

@@ -20,21 +20,38 @@ func TestFollowerGetsEachTallyOfAWaitingHandoverWhileItIsInForce(t *testing.T) {
 		}
 		r.amend(func(b *manifest.Body) { b.Authorities[0].Voters = voters })
 		r.want("e")
-		for i := range 12 {
-			slot := r.open("a", fmt.Sprint(i), 0)
-			for range 15 + 7*(i%3) {
-				if err := r.poll("e"); err != nil {
-					t.Fatal(err)
-				}
-				r.Run(time.Second / 5)
-				if result, _ := r.Host("a").Node.Rounds.Log(0).Held(slot); !slices.Contains(r.outcomes, slot) && sim.Epoch.Add(r.Now()).After(result.Deadline) {
-					t.Errorf("with %d voters, round %d has not come by its deadline", len(voters), i)
-					break
-				}
-			}
-		}
+		r.wantEachInForce("e")
 		if !r.Host("a").Node.Rounds.HandoverWaits(0) {
 			t.Fatal("no handover waits")
+		}
+	}
+}
+
+// With d dead and c restarted, no quorum can call the slots before that empty, and each read of them waits for d.
+func TestSlotsThatCannotBeSettledHoldUpNoNewOutcome(t *testing.T) {
+	r := newRoamer(t, nil)
+	r.want("e")
+	r.Host("d").Crash()
+	r.Host("c").Crash()
+	r.Run(5 * time.Second)
+	r.Host("c").Start()
+	r.want("e")
+	r.wantEachInForce("e")
+}
+
+func (r *roamer) wantEachInForce(host string) {
+	r.t.Helper()
+	for i := range 12 {
+		slot := r.open("a", fmt.Sprint(i), 0)
+		result, _ := r.Host("a").Node.Rounds.Log(0).Held(slot)
+		for range 21 + 7*(i%3) {
+			if err := r.poll(host); err != nil {
+				r.t.Fatal(err)
+			}
+			if r.Run(time.Second / 5); !slices.Contains(r.outcomes, slot) && sim.Epoch.Add(r.Now()).After(result.Expires) {
+				r.t.Errorf("round %d has expired, and has not come", i)
+				break
+			}
 		}
 	}
 }
