@@ -119,8 +119,8 @@ func TestNetworksOfEarlierReleasesLoseNothingAndVoteAgain(t *testing.T) { eachRe
 
 func runAgain(t *testing.T, release string) {
 	for name, pause := range map[string]time.Duration{"at once": 3 * time.Second, "after its messages have expired": 400 * 24 * time.Hour} {
+		// One at a time: the releases' rounds have a deadline of 1 s, which many more hosts on two cores would miss.
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			u := upgrade(t, release, pause)
 			u.wantHistory()
 			u.wantEverywhere(releasedRound.keepsItsVerdict, u.Locked)

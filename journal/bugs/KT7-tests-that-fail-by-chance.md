@@ -15,3 +15,27 @@ That is a new draw and no cure: the cause is [KL1](KL1-slow-steps.md), where thr
 
 Two more failed once each in a full CI run. `name_servers_die` started a host again while the last process was still closing its store, and now waits for it.
 The console's test wanted a relay to be `ok` on a machine that stalled, where `suspect` is true too. It now wants `ok` of the host itself, and either of the relay.
+
+## A refused run, and a search
+
+Single tests were run some 2,800 times on busy cores, with their processes stopped for 2 to 8 s, throttled, or on a disk that hung. A part of them ran under the race detector.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone` | Under the race detector a round took over 6 s, so its tally had expired, and the test did not put the motion again. The minute in the log was the test's own wait for that row | Its tallies last 10 minutes, and only the authority whose round must fail has a short deadline |
+| `TestPersonAtAShellVotesExportsAndVerifies` | The product: [KT9](KT9-start-makes-a-suspect.md). The test is unchanged | |
+| `name_servers_die` | The link could come up by h2's dial before h1 had its first answer | Only h1 can dial |
+| `TestProposalThatTimedOutAtAPausedHostNeverOpens` | A tally of its set-up had expired | `hosttest.Win` puts such a motion again, for all tests that need a winner |
+| `TestArchiveTakesAnOutcomeThatComesAfterItsSlotWasArchived` | It took a failed try's row for the tally's | It waits for the tally's |
+| `TestArchiversKeepWhatTheVotersPruneByThemselves` | `decisions` said truly that no quorum had answered yet | It asks again |
+| `TestDecideGoesOnWhenItsHostRestartsWhileTheProposalWaits` | Seen once, and not traced: one listing just after the restart had no saved slot. The round can end before the restart, and the host may then not know its outcome yet | It waits until the host gives an outcome for that slot, which must be the tally |
+| `TestDecodedCallsThatWaitCountAgainstTheirAgent` | It could hold up the loop before the API had started | It makes a call first |
+| `TestProposalGivenUpWhileItWaitsNeverOpens` | The host stalled through the slot | If nothing opened in it, it takes another |
+| `TestReceiverGetsAGapForWhatExpiredWhileItsHostWasDown` | A message of 8 s expired while the disk hung | It lasts 20 s |
+| `TestNetworksOfEarlierReleasesLoseNothingAndVoteAgain` | All its steps shared one minute, and 36 hosts ran at once with deadlines of 1 s | Each step has a minute, and 18 hosts run at once |
+| The tests of `lab/machines` | Requests timed out after 2 s | They have a minute |
+
+The waits of `.ci/check-field` now count a clock that stops when the machine does.
+
+**What is left.** The earlier releases' deadline of 1 s is in their stored manifests. With ten busy loops on each core, and a disk that hung, those hosts saved no round.
+Tests that count an archive's rows, or give a Modbus device 500 ms, can still fail if a stall of seconds falls within a round or a request.
