@@ -26,13 +26,14 @@ func (m *Mailbox) Confirm(cursor []Position) (err error) {
 		if !s.listed {
 			m.listUnlessOver(s, position.Sequence)
 		}
-		m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)), position.Life)
+		forgotten := m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)), position.Life)
 		if position.Life > s.passed {
 			s.pass(position.Life)
 			m.saveIn(s)
-			if s.lane.held.runs > 0 && !slices.Contains(outrun, s.lane) {
-				outrun = append(outrun, s.lane)
-			}
+			forgotten = true
+		}
+		if forgotten && s.lane.held.runs > 0 && !slices.Contains(outrun, s.lane) {
+			outrun = append(outrun, s.lane)
 		}
 		if !s.listed {
 			m.dropFromCursor(s)
@@ -67,10 +68,18 @@ func (m *Mailbox) adopt(key Stream) *inStream {
 	return s
 }
 
+// confirmKnown takes how far the sender's host has heard that a stream is consumed.
+func (m *Mailbox) confirmKnown(s *inStream, known Mark) {
+	if m.confirm(s, known, 0) {
+		m.dropOvertaken(s.lane)
+	}
+}
+
 // confirm takes the life of the last message as its agent had it, or 0. A held run of another life may be a copy that was sent again.
-func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) {
+// It reports whether the agent has passed a later life in a run that this incarnation never gave it. What waits ahead of that run may be too late.
+func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) (forgotten bool) {
 	if to.Sequence <= s.consumed.Sequence {
-		return
+		return false
 	}
 	// gaps are those that this host knows of, and fresh the messages in whose place no other life of it can have given one.
 	var gaps, fresh []mark.Range
@@ -98,6 +107,7 @@ func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) {
 			// A gap has no life, and the agent that got it has had nothing of this run's.
 			last, missed := to.Stretch(r.first)
 			if r.handed || life == 0 && (!missed || last < through) || life == r.life {
+				forgotten = forgotten || r.life > s.passed && !r.handed && !r.handedBefore
 				s.pass(r.life)
 			}
 			m.noteConfirmed(r, int(through-r.first+1))
@@ -121,6 +131,7 @@ func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) {
 	if s.former != nil && s.finished() {
 		s.former.tellFormer(s, s.consumed)
 	}
+	return forgotten
 }
 
 // reconcile returns the gaps that the host or the agent knows of, beyond those of before. The agent's

@@ -28,7 +28,7 @@ func (m *Mailbox) askAgain(lane *inLane) {
 // takeWord takes the answer to ask. A host that has nothing unfinished may have restarted, and be about to get the
 // missing messages from its agent again. If they do not come within resendGrace, they become a gap.
 func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished bool) {
-	m.confirm(s, known, 0)
+	m.confirmKnown(s, known)
 	s.asking = false
 	for _, r := range s.runs {
 		switch {

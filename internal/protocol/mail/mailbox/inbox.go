@@ -123,7 +123,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	}
 	s.settled = max(s.settled, h.settled)
 	s.vouch(p, r.last())
-	m.confirm(s, h.known, 0)
+	m.confirmKnown(s, h.known)
 	lane, now, present := s.lane, m.env.Now(), m.lifeOf(s.From, p.life())
 	s.keepUntil = max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
 	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now

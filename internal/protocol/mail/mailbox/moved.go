@@ -74,7 +74,7 @@ func (m *Mailbox) takeLeft(p *peer, h *runHeader, r *inRun) bool {
 	}
 	s.former, s.keepUntil = p, max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
 	s.vouch(p, r.last())
-	m.confirm(s, h.known, 0)
+	m.confirmKnown(s, h.known)
 	if r.last() <= s.have {
 		p.tellFormer(s, s.consumed)
 		return true

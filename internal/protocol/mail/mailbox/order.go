@@ -90,7 +90,7 @@ func (s *inStream) pass(life uint64) {
 	}
 }
 
-// dropOvertaken lets go the runs that an agent's cursor shows to be too late. A copy on the disk may be stale,
+// dropOvertaken lets go the runs that a confirm shows to be too late. A copy on the disk may be stale,
 // and its sender may have taken the messages anew since, so that one is asked for again.
 func (m *Mailbox) dropOvertaken(lane *inLane) {
 	for _, s := range lane.streams {

@@ -379,3 +379,71 @@ func TestCopyOfAMissedMessageOvertakesNothing(t *testing.T) {
 	k.pollFor(mesh, 5*time.Second)
 	k.want(t, "first", "gap", "open")
 }
+
+// The receiver's host has forgotten that "close" was consumed, and takes "open" from a backup. Then a copy of "close" joins the queue.
+func TestRestoredMessageFollowsNoLaterOneThoughACopyOfThatWaitsBehindIt(t *testing.T) {
+	for _, witness := range []string{"a cursor", "a cursor with no lives", "the sender's host", "the sender's host, before a restart"} {
+		t.Run(witness, func(t *testing.T) {
+			mesh := newCrowd()
+			a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+			k.host.Crash()
+			mustPost(t, a, toHere(1), 1, "open")
+			mesh.Run(time.Second)
+			withOpen := a.Disk.Copy()
+			restart(a, sim.NewDisk())
+			mustPost(t, a, toHere(2), 1, "close")
+			mesh.Run(time.Second)
+			withClose := a.Disk.Copy()
+			k.host.Start()
+			k.pollFor(mesh, 5*time.Second)
+			latest := a.Disk.Copy()
+
+			restart(k.host, sim.NewDisk())
+			for _, disk := range []*sim.Disk{withOpen, withClose} {
+				restart(a, disk)
+				mesh.Run(3 * time.Second)
+			}
+			if witness == "a cursor with no lives" {
+				k.cursor[0].Life = 0
+			} else if witness != "a cursor" {
+				restart(a, latest)
+				restart(k.host, nil)
+				mesh.Run(5 * time.Second)
+			}
+			if witness == "the sender's host, before a restart" {
+				restart(k.host, nil)
+			}
+			k.pollFor(mesh, 20*time.Second)
+			k.want(t, "close?", "gap")
+		})
+	}
+}
+
+// An agent may confirm one session ahead of another. Its host gave it both in order, so neither was overtaken.
+func TestConfirmingALaterLifeFirstMakesNoGap(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		mesh := newCrowd()
+		a, c := mesh.Host("a"), mesh.Host("c")
+		mustPost(t, a, toHere(1), 1, "open")
+		mesh.Run(time.Second)
+		restart(a, nil)
+		mustPost(t, a, toHere(2), 1, "close")
+		mesh.Run(3 * time.Second)
+		k := &keeper{host: c}
+		c.Do(func(n *node.Node) {
+			port := n.Mailbox.Attach(here, func(mailbox.Update) bool { return true }, func(error) {})
+			port.Receive()
+			port.Tell()
+			k.cursor = slices.DeleteFunc(port.Cursor(), func(at mailbox.Position) bool { return at.Session == 1 })
+			port.Close()
+			_ = n.Mailbox.Confirm(k.cursor)
+			n.Mailbox.Sync(func(error) {})
+		})
+		mesh.Run(3 * time.Second)
+		if restarted {
+			restart(c, nil)
+		}
+		k.pollFor(mesh, 5*time.Second)
+		k.want(t, "open?")
+	}
+}
