@@ -12,6 +12,9 @@ The receiver gets a gap, and the sender `undeliverable`. No order is broken.
 **Why the receiver's host cannot deliver it.** A true backup, from before the first message, sends the same packets but for the value of that life. Only wall clocks could tell the two apart, and they have been wrong.
 Delivering the backup's would be "open" after "close".
 
-**Not built.** Having receivers tell a sender its highest life. A stolen one could then raise it to the limit, and end the order for all others. Neighbours could keep it, as they keep the incarnation's number, with the same risk.
+**Not built.** Having receivers tell a sender its highest life. A stolen one could then raise it to the limit, and end the order for all others.
+Neighbours could keep it under the host's own signature. That would help only a host that hears them between the loss of its disk and its next message, and fast clocks could then raise a life beyond the reach of a new disk.
+
+[RM1](RM1-copy-hides-a-later-life.md) ended the same gap where the sender's host does not restart. [RM2](RM2-raised-life-in-a-backup.md) has the wrong order that the same cause gave.
 
 **Test.** `TestLifeThatFastNeighboursRaisedMakesNoGapAfterALostDisk` is an expected failure. It passes with the clocks left right.

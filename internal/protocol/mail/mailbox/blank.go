@@ -73,7 +73,7 @@ func (m *Mailbox) limitWait(lane *inLane) {
 }
 
 // takeAgain takes the part of a run that the stream has had before. It reports false if there is no room.
-func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun, present bool) bool {
+func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun) bool {
 	at, _ := slices.BinarySearchFunc(s.runs, again.first, compareLast)
 	for ; at < len(s.runs) && s.runs[at].first <= again.last(); at++ {
 		r := s.runs[at]
@@ -83,6 +83,9 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun, present bool)
 				if again.blank == 0 { // Its sender's host knows better than any wall clock. For a row that it has lost, it knows only a bound.
 					r.date, r.restored = nil, false
 				}
+			}
+			if again.life > max(r.life, r.heard) {
+				r.leap = again.leap
 			}
 			r.heard = max(r.heard, again.life, 1)
 			continue
@@ -96,7 +99,7 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun, present bool)
 		}
 		part := *again
 		part.cut(r.first, r.last())
-		alive := part.blank == 0 && (present || !s.overtakenAtAgent(part.life))
+		alive := part.blank == 0 && (part.present || !s.overtakenAtAgent(part.life, part.leap))
 		if alive && !s.hasRoom(from, part.size) {
 			return false
 		}

@@ -214,3 +214,128 @@ func TestDisputedClockAtTheReceiversRebootEndsNoMessageThatItsSenderHolds(t *tes
 		r.want(t, "gap", "lasts?")
 	}
 }
+
+// The backup is from a start at which the host took its own clock for slow. No other disk knows of the life that it gave itself.
+func TestBackupFromAStartAmongFastClocksOvertakesNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		greets, restarts, arrives, forgets bool
+		want                               []string
+	}{
+		"plain":                           {want: []string{"close", "gap"}},
+		"it restarts before the backup":   {restarts: true, want: []string{"close", "gap"}},
+		"the receiver has seen that life": {greets: true, restarts: true, want: []string{"hello", "close", "gap"}},
+		"only the cursor knows of close":  {forgets: true, want: []string{"close", "gap"}},
+		"the backup is the receiver's":    {arrives: true, want: []string{"close", "gap"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh, a, k := startAmongFastClocks()
+			if c.greets {
+				mustPost(t, a, toHere(3), 1, "hello")
+				k.pollFor(mesh, 2*time.Second)
+			}
+			if !c.arrives {
+				mesh.Partition(a.ID)
+			}
+			if c.restarts {
+				mustPost(t, a, mailbox.Stream{To: 1, Session: 1}, 1, "so that the life is written")
+				mesh.Run(time.Second)
+				restart(a, nil)
+			}
+			mustPost(t, a, toHere(1), 1, "open")
+			mesh.Run(3 * time.Second)
+			restored := a
+			if c.arrives {
+				restored = k.host
+			}
+			backup := restored.Disk.Copy()
+			restart(a, sim.NewDisk())
+			if c.arrives {
+				restart(k.host, sim.NewDisk())
+			}
+			mesh.Heal()
+			mesh.Run(5 * time.Second)
+			mustPost(t, a, toHere(2), 1, "close")
+			k.pollFor(mesh, 3*time.Second)
+			if c.forgets {
+				restart(k.host, sim.NewDisk())
+			}
+			restart(restored, backup)
+			mesh.Run(5 * time.Second)
+			if c.forgets {
+				restart(k.host, nil)
+			}
+			k.pollFor(mesh, 20*time.Second)
+			k.want(t, c.want...)
+		})
+	}
+}
+
+// startAmongFastClocks restarts a while its neighbours are an hour ahead, and then puts them right.
+func startAmongFastClocks() (mesh *sim.Mesh, a *sim.Host, k *keeper) {
+	mesh, a, c := newWatchedRing()
+	b := mesh.Host("b")
+	b.ClockError, c.ClockError = time.Hour, time.Hour
+	restart(a, nil)
+	mesh.Run(5 * time.Second)
+	b.ClockError, c.ClockError = 0, 0
+	mesh.Run(5 * time.Second)
+	return mesh, a, &keeper{host: c}
+}
+
+// Each start raises the life, or goes on from one that was raised.
+func TestRaisedLivesOfOneDiskMakeNoGap(t *testing.T) {
+	for _, own := range []time.Duration{0, -10 * time.Second, to1970} {
+		mesh, a, k := startAmongFastClocks()
+		if own != 0 {
+			mesh, a, k.host = newWatchedRing()
+			mesh.Run(time.Minute)
+		}
+		var want []string
+		for n := range uint64(4) {
+			mustPost(t, a, toHere(2*n+1), 1, "at once")
+			k.pollFor(mesh, 2*time.Second)
+			mesh.Partition(a.ID)
+			mustPost(t, a, toHere(2*n+2), 1, "queued")
+			mesh.Run(time.Second)
+			a.ClockError = own
+			restart(a, nil)
+			mesh.Heal()
+			k.pollFor(mesh, 10*time.Second)
+			want = append(want, "at once", "queued?")
+		}
+		k.want(t, want...)
+	}
+}
+
+// A machine with no clock battery has no time of its own to set against its neighbours'.
+func TestHostThatAlwaysStartsIn1970MakesNoGapAfterALostDisk(t *testing.T) {
+	mesh, a, c := newWatchedRing()
+	k := &keeper{host: c}
+	a.ClockError = to1970
+	restart(a, nil)
+	mesh.Run(5 * time.Second)
+	mustPost(t, a, toHere(1), 1, "first")
+	k.pollFor(mesh, 2*time.Second)
+	restart(a, sim.NewDisk())
+	mesh.Run(5 * time.Second)
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(2), 1, "second")
+	mesh.Run(time.Second)
+	restart(a, nil)
+	mesh.Heal()
+	k.pollFor(mesh, 15*time.Second)
+	k.want(t, "first", "second?")
+}
+
+// The cursor has a life that fast clocks raised, and neither host remembers it.
+func TestCursorOvertakesNothingThatARunningHostHasJustSent(t *testing.T) {
+	mesh, a, k := startAmongFastClocks()
+	mustPost(t, a, toHere(1), 1, "first")
+	k.pollFor(mesh, 2*time.Second)
+	restart(a, sim.NewDisk())
+	restart(k.host, sim.NewDisk())
+	mustPost(t, a, toHere(2), 1, "second")
+	mesh.Run(3 * time.Second)
+	k.pollFor(mesh, 5*time.Second)
+	k.want(t, "first", "second")
+}

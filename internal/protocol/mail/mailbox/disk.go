@@ -20,7 +20,7 @@ const (
 	tableInRuns     core.Table = "mail-in"
 	tableInStreams  core.Table = "mail-had"
 	tableStarts     core.Table = "mail-starts"
-	// tableLife has one row: the host's age, and the number and the life of its incarnation.
+	// tableLife has one row: the host's age, and the number, the life and the leap of its incarnation.
 	tableLife core.Table = "mail-life"
 )
 
@@ -45,6 +45,7 @@ func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 			w.Uint(r.place)
 			m.putStart(&w, &r.run)
 			w.Uint(r.since)
+			r.leap.put(&w)
 			disk.Put(tableInRuns, runKey(r.id), w)
 		}
 		m.saveIn(r.stream)
@@ -79,6 +80,7 @@ func (m *Mailbox) writeLife() {
 	putMillis(&w, m.age(m.env.Now()))
 	w.Uint(m.env.Incarnation.Number)
 	w.Uint(m.life)
+	m.leap.put(&w)
 	m.env.Disk.Put(tableLife, lifeKey, w)
 }
 
@@ -88,6 +90,7 @@ func (m *Mailbox) restoreLife() (replaced uint64) {
 	m.ageAtStart = readMillis(r)
 	number, life := r.Uint(), r.Uint()
 	m.life = max(m.env.Incarnation.Number, min(life, incarnationMask)+1)
+	m.leap = readLeap(r).above(m.env.Incarnation.Number)
 	if number == m.env.Replaces && number > 0 {
 		return life
 	}
@@ -105,6 +108,7 @@ func streamKey(s Stream) []byte {
 func (m *Mailbox) writeOutRun(r *outRun) {
 	w := m.encodeRun(r.stream.Stream, &r.run, keys.Public{})
 	m.putStart(&w, &r.run)
+	r.leap.put(&w)
 	m.env.Disk.Put(tableOutRuns, runKey(r.id), w)
 }
 
@@ -211,7 +215,8 @@ func (m *Mailbox) inherit(life uint64) {
 				if r.life != m.lifeOf(lane.From, life) {
 					continue
 				}
-				if r.life = m.lifeOf(lane.From, m.life); r.stored {
+				m.stamp(&r.run, lane.From)
+				if r.stored {
 					m.noteStart()
 					m.writeOutRun(r)
 					m.writeLife()
@@ -332,6 +337,7 @@ func (m *Mailbox) readStored(key, r *wire.Reader) (stream Stream, stored run, se
 func (m *Mailbox) restoreOutRun(key, r *wire.Reader, replaced uint64) bool {
 	stream, stored, _, ok := m.readStored(key, r)
 	m.readStart(r, &stored)
+	stored.leap = readLeap(r)
 	if !ok || r.Finish() != nil {
 		return false
 	}
@@ -363,6 +369,7 @@ func (m *Mailbox) restoreInRun(key, r *wire.Reader) bool {
 	if r.Left() > 0 {
 		since = r.Uint()
 	}
+	stored.leap = readLeap(r)
 	if !ok || r.Finish() != nil {
 		return false
 	}

@@ -102,6 +102,8 @@ type inRun struct {
 	owner *account
 	// heard is the latest life in which its sender's host has said that it took it, or 0 if only the disk says.
 	heard uint64
+	// present says that it came, since this start, from the incarnation that took it. All that its agent had before this start is older.
+	present bool
 	// since is that of its lane when it came.
 	since uint64
 	sent  sentFor
@@ -127,14 +129,15 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	lane, now, present := s.lane, m.env.Now(), m.lifeOf(s.From, p.life())
 	s.keepUntil = max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
 	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now
-	r.life = min(r.life, present)
+	r.life, r.present = min(r.life, present), h.present
 	if h.present {
+		r.leap = r.leap.above(lane.newest)
 		r.life = lane.raise(present)
 	}
 	if r.blank == 0 {
 		m.judgeArrival(r, now)
 	}
-	if r.first <= s.have && !m.takeAgain(p, s, r, h.present) {
+	if r.first <= s.have && !m.takeAgain(p, s, r) {
 		return false
 	}
 	if r.last() <= s.have {
@@ -145,7 +148,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	}
 	r.trim(s.have)
 	switch {
-	case r.isGap() || !h.present && s.overtaken(r.life) || r.missing && lane.missing >= maxMissing:
+	case r.isGap() || !h.present && s.overtaken(r.life, r.leap) || r.missing && lane.missing >= maxMissing:
 		r.makeBlank()
 		r.size, r.missing, r.sent = 0, false, sentFor{}
 		r.deadline = now // The next search for expired runs joins it to its neighbours.

@@ -49,6 +49,8 @@ type Mailbox struct {
 	// life is that of the runs which this incarnation takes, without an era. lifeIsSure says that no clock raises it any more.
 	life       uint64
 	lifeIsSure bool
+	// leap is the last by which that life was raised, on this disk.
+	leap leap
 	// eras remembers those of senders under the present manifest.
 	eras map[AgentID]uint64
 	// formers does the same for the hosts that they have left.

@@ -70,7 +70,7 @@ func (m *Mailbox) takeLeft(p *peer, h *runHeader, r *inRun) bool {
 			return true
 		}
 		r.life = min(r.life, m.movedIn(s.From)-1)
-		r.missing = r.blank == 0 && r.deadline > now && !s.overtaken(r.life)
+		r.missing = r.blank == 0 && r.deadline > now && !s.overtaken(r.life, r.leap)
 	}
 	s.former, s.keepUntil = p, max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
 	s.vouch(p, r.last())

@@ -75,3 +75,23 @@ func TestLifeThatFastNeighboursRaisedMakesNoGapAfterALostDisk(t *testing.T) {
 	mesh.Run(15 * time.Second)
 	r.want(t, "first", "second?")
 }
+
+// Both copies of the disk count on from the raised life, and reach the same one.
+func TestTwoRestoresOfARaisedLifeKeepOrder(t *testing.T) {
+	mesh, a, k := startAmongFastClocks()
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 2*time.Second)
+	first := a.Disk.Copy()
+	mesh.Partition(a.ID)
+	restart(a, nil)
+	mustPost(t, a, toHere(2), 1, "open")
+	mesh.Run(time.Second)
+	second := a.Disk.Copy()
+	restart(a, first)
+	mesh.Heal()
+	mustPost(t, a, toHere(3), 1, "close")
+	k.pollFor(mesh, 5*time.Second)
+	restart(a, second)
+	k.pollFor(mesh, 10*time.Second)
+	k.want(t, "hello", "close", "gap")
+}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
 // A life says when a sender's host took a run. Its high bits are the era: the manifests before the one that gave the
@@ -16,7 +18,46 @@ import (
 const (
 	eraShift        = 44
 	incarnationMask = 1<<eraShift - 1
+	// restartsAhead is how many further lives a lost disk may have had, each one above the last, of which no run has come.
+	restartsAhead = 64
 )
+
+// A leap is the lives that a host passed over when it believed other clocks against its own. If those were fast, it starts its
+// next disk among them, since only this one knows of the leap. So a life within a run's leap may be later than the run's.
+type leap struct{ from, to uint64 }
+
+func (l leap) holds(life uint64) bool { return l.from < life && life < l.to }
+
+// above leaves out the lives up to one that is known to be no later.
+func (l leap) above(life uint64) leap {
+	if life >= l.to {
+		return leap{}
+	}
+	return leap{max(l.from, life), l.to}
+}
+
+func (l leap) put(w *wire.Writer) {
+	if l != (leap{}) {
+		w.Uint(l.from)
+		w.Uint(l.to)
+	}
+}
+
+// readLeap reads the end of a row or a record.
+func readLeap(r *wire.Reader) leap {
+	if r.Left() == 0 {
+		return leap{}
+	}
+	return leap{r.Uint(), r.Uint()}
+}
+
+// stamp gives a run of an agent's the life of this incarnation.
+func (m *Mailbox) stamp(r *run, agent AgentID) {
+	r.life, r.leap = m.lifeOf(agent, m.life), leap{}
+	if m.leap != (leap{}) {
+		r.leap = leap{m.lifeOf(agent, m.leap.from), m.lifeOf(agent, m.leap.to)}
+	}
+}
 
 // lifeOf returns the life of an incarnation of an agent's present host.
 func (m *Mailbox) lifeOf(agent AgentID, incarnation uint64) uint64 {
@@ -53,7 +94,10 @@ func (m *Mailbox) raiseLife() {
 	m.lifeIsSure = now.Own >= issued && m.env.ClockIsBacked()
 	if began := uint64(max(shown-m.env.Now().Milliseconds(), 0)); began > m.life+uint64(time.Second.Milliseconds()) {
 		was := m.life
-		m.life = began
+		m.life, m.leap = began, leap{}
+		if now.Own >= issued { // Otherwise its own clock is wrong for sure.
+			m.leap = leap{was, began}
+		}
 		m.inherit(was)
 	}
 }
@@ -62,19 +106,26 @@ func (m *Mailbox) raiseLife() {
 // their host has lost count, and nobody has told it.
 func (l *inLane) raise(present uint64) uint64 {
 	if present < l.newest && present != l.raised {
-		l.raised, l.newest = present, max(l.newest, l.newest+1)
+		l.raised, l.newest = present, max(l.newest, l.newest+restartsAhead)
 	}
 	return max(present, l.newest)
 }
 
 // overtaken reports whether a run of an earlier life comes too late. Within a session the numbers keep the order.
-func (s *inStream) overtaken(life uint64) bool {
-	return life < s.lane.newest && slices.ContainsFunc(s.lane.streams, func(o *inStream) bool { return o != s && o.newest > life })
+func (s *inStream) overtaken(life uint64, over leap) bool {
+	return s.behind(life, over, s.lane.newest, func(o *inStream) uint64 { return o.newest })
 }
 
 // overtakenAtAgent is overtaken for a run that has a place in the queue, and so is ahead of all that are unconfirmed.
-func (s *inStream) overtakenAtAgent(life uint64) bool {
-	return life < s.lane.passed && slices.ContainsFunc(s.lane.streams, func(o *inStream) bool { return o != s && o.passed > life })
+func (s *inStream) overtakenAtAgent(life uint64, over leap) bool {
+	return s.behind(life, over, s.lane.passed, func(o *inStream) uint64 { return o.passed })
+}
+
+// behind reports whether another stream has reached a life that is later, or may be. None has reached one above highest.
+func (s *inStream) behind(life uint64, over leap, highest uint64, reached func(*inStream) uint64) bool {
+	return (life < highest || over != leap{}) && slices.ContainsFunc(s.lane.streams, func(o *inStream) bool {
+		return o != s && (reached(o) > life || over.holds(reached(o)))
+	})
 }
 
 func (s *inStream) noteLife(life uint64) {
@@ -95,7 +146,7 @@ func (s *inStream) pass(life uint64) {
 func (m *Mailbox) dropOvertaken(lane *inLane) {
 	for _, s := range lane.streams {
 		for _, r := range s.runs {
-			if r.blank > 0 || r.handed || !s.overtakenAtAgent(max(r.life, r.heard)) {
+			if r.blank > 0 || r.handed || r.present || !s.overtakenAtAgent(max(r.life, r.heard), r.leap) {
 				continue
 			}
 			if r.heard == 0 {

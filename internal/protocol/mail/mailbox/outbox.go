@@ -126,9 +126,10 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	}
 	r := &outRun{run: run{
 		first: b.First, payloads: b.Payloads, size: len(b.Payloads.data) + runOverhead,
-		takenAt: now, deadline: now + b.Expiry, life: m.lifeOf(b.From, m.life), prompt: b.Prompt, lone: lane.sender.idle(now),
+		takenAt: now, deadline: now + b.Expiry, prompt: b.Prompt, lone: lane.sender.idle(now),
 		mayRepeat: again,
 	}}
+	m.stamp(&r.run, b.From)
 	if s != nil && b.NoLateRepeats {
 		m.redateByAgent(s, r)
 	}

@@ -85,6 +85,7 @@ type run struct {
 	takenAt, deadline time.Duration
 	// life is that in which the sender's host took it.
 	life uint64
+	leap leap
 	// size is what the run counts for. It stays the same while the run is confirmed bit by bit,
 	// because the memory does.
 	size         int
@@ -242,6 +243,7 @@ func putRun(w *wire.Writer, h runHeader, r *run) {
 		if r.blank > 0 {
 			w.Uint(r.last())
 		}
+		r.leap.put(w)
 	})
 }
 
@@ -263,6 +265,7 @@ func readRun(r *wire.Reader) (runHeader, run) {
 	if flags&flagBlank != 0 {
 		messages.blank = max(readSequence(r)+1, messages.first) - messages.first
 	}
+	messages.leap = readLeap(r)
 	if (messages.blank > 0) == (messages.payloads.count > 0) {
 		r.Fail("a run has either messages or a gap")
 	}
