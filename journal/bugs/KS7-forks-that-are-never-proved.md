@@ -8,8 +8,13 @@ State: partly fixed
 | --- | --- | --- |
 | if its two neighbours were apart for 2 minutes | Each dropped the other's half of the proof by age | Fixed. While a partner is out of reach, a neighbour keeps 65,536 more blocks, about 2 MiB, and shows it all ends of runs |
 | after over 8 restarts in 2 minutes, with a dropper on each path that is tried | The list of ends is bounded | Open. Refusing a new incarnation until there is room was rejected: one dead partner would then shut out an honest host that restarts |
-| if a neighbour restarted before it had compared | Its window is in memory | Open, and not tried. The window would have to be written for every frame |
+| if a neighbour restarted before it had compared | Its window is in memory | Partly fixed. While a partner is silent, a neighbour writes its heads to disk, and shows them after its next start. A fork still escapes if the restart comes within a few seconds of the silence, or if both restart. Closing that would take a sync for every frame |
 
 A twin that lives about a second can still go without an alarm. Its frames then look like those that are in flight at an honest restart, which must raise none.
 
-**Test.** `TestForkIsProvedAfterItsNeighboursHaveBeenApartForMinutes`.
+A rotated host that votes twice under its old key, while a handover waits, loses that key's vote, and every host pages (`TestRotatedHostThatCheatsUnderItsOldKeyLosesItsVoteInTheWait`).
+An early vote under that key is no proof: its start was announced under the new one, and a thief of the old could have signed the vote.
+
+**Tests.** `TestForkIsProvedAfterItsNeighboursHaveBeenApartForMinutes` and `TestForkIsProvedThoughTheNeighbourThatSawItRestarts`. `TestForkIsProvedThoughTheNeighbourThatSawItRestartsAtOnce` is an expected failure.
+
+**Cost.** While a host two hops away is silent, one small write and a sync each 1 to 4 s for each neighbour between them. There is no new kind of proof.

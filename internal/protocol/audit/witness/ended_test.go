@@ -270,3 +270,58 @@ func TestForkIsProvedAfterItsNeighboursHaveBeenApartForMinutes(t *testing.T) {
 		t.Error("the fork stayed hidden")
 	}
 }
+
+func TestForkIsProvedThoughTheNeighbourThatSawItRestarts(t *testing.T) {
+	for restarts := 1; restarts <= 3; restarts++ {
+		restartAfterAFork(t, 5*time.Second, restarts)
+	}
+}
+
+// restartAfterAFork has b see a fork while it cannot reach a, and restart before it can.
+func restartAfterAFork(t *testing.T, lasts time.Duration, restarts int) {
+	t.Helper()
+	w := newWorld(t, sim.Layout("f-a f-b a-x x-b"), 1)
+	f, b := w.Host("f"), w.Host("b")
+	w.attack(f.ID, "refuse-audit", 1)
+	w.dropsFrom(f, b)
+	w.dropsFrom(f, w.Host("a"))
+	w.chatter(20*time.Millisecond, f.ID)
+	w.Run(3 * time.Second)
+	w.Partition(w.Host("x").ID)
+	rejoin := fork(f, b)
+	w.Run(lasts)
+	b.Crash()
+	rejoin()
+	b.Start()
+	for range restarts - 1 {
+		w.Run(5 * time.Second)
+		b.Crash()
+		b.Start()
+	}
+	w.Heal()
+	if !w.RunUntil(2*time.Minute, w.proved(f.ID)) {
+		t.Error("the fork stayed hidden")
+	}
+}
+
+func TestHeadsAreStoredOnlyWhileAPartnerIsSilent(t *testing.T) {
+	w := newWorld(t, sim.Layout("f-a f-b a-x x-b"), 1)
+	f, b := w.Host("f"), w.Host("b")
+	stored := func() bool {
+		key, _ := b.Disk.Last("unshown", []byte{1})
+		return key != nil
+	}
+	w.chatter(20*time.Millisecond, f.ID)
+	if w.RunUntil(time.Minute, stored) {
+		t.Fatal("a host whose partners answer has written heads")
+	}
+	w.Host("a").Crash()
+	if !w.RunUntil(10*time.Second, stored) {
+		t.Fatal("it has written none for a partner that is down")
+	}
+	w.Host("a").Start()
+	w.Run(5 * time.Minute)
+	if stored() {
+		t.Error("they outlast the partner's return")
+	}
+}

@@ -42,6 +42,8 @@ type neighbour struct {
 	// last is the header of its latest frame, and has height 0 before the first.
 	last block.Header
 	ends []end
+	// stored is the last of the heads on the disk, and has height 0 if there are none.
+	stored block.Header
 	// active says that frames which no audit caused have come since the last
 	// visit. The present run of frames with traffic began at runBegan, and its last came at runLast.
 	active            bool
@@ -80,6 +82,9 @@ func (w *Witness) accepted(frame *relay.Accepted) {
 	}
 	before := n.last
 	n.last = frame.Header
+	if before.Height == 0 {
+		w.recallUnshown(n)
+	}
 	if before.Height == 0 || before.Incarnation != frame.Header.Incarnation {
 		n.checked = span.first()
 	} else if !frame.First && len(frame.Skipped) > 0 {
@@ -180,6 +185,7 @@ func (w *Witness) visit(n *neighbour) {
 		return
 	}
 	w.report(n.ownFork(), n.host)
+	w.storeUnshown(n)
 	if moved {
 		w.spotCheck(n, elapsed)
 	}
