@@ -78,7 +78,7 @@ Another model that wrote none of the changes read these, the first reader's own 
 | `TestOrderFromBeforeTheStartIsReadFirstUnless…` became `…AndClosesNothing` | Stricter on a close, which must be held back ([KW2](bugs/KW2-snapshot-repeats.md)). For a while it was looser on an order whose output still shows the one before ([RB0](bugs/RB0-repeated-shed-is-not-sent.md)). It now wants such a shed written, and such a close to page |
 | `TestBusyHostsWriteNoMessage…` became `TestOnlyItsSendersHostWritesAMessage…` | **Looser,** as [KW5](bugs/KW5-unwritten-message-given-up.md) demands. The sender's host may write each message once. Both keep the old allowance of 500 kB besides |
 | `TestReceiptsWaitForTheDisk…` became `TestReceiptsWaitForBothDisks…` | As strict. Receipts and the receiver's case are unchanged. Delivery before the sender's sync was demanded, and is now forbidden |
-| The plant `TRUST_THE_INBOX_AFTER_A_MOVE` takes out two rules, since either alone keeps the promise | **A little looser,** since a larger bug is easier to catch. Two of the mailbox's tests fail without `dropLeftBehind` alone. None of its tests of moved agents fails without that call of `doubt` |
+| The plant `TRUST_THE_INBOX_AFTER_A_MOVE` takes out `dropLeftBehind`, and no longer `doubt` | One rule, as before. The simulator has a new step that shows it. `TestGapThatAReceiverConfirmedElsewhere…` fails without that call of `doubt` |
 | a7930d55: the runner of open bugs matches whole lines, not their first 240 characters | Right. `never` sees more. So does `shows`, but a test must still fail, and print the same symptom |
 | 1215f999: the gaps of followers, `overdue-ends`, the lab's excuse for a standby, `never`, `limit_s`, and the tests that came back | Each is stricter. `overdue-ends` still does without a voter that was only paused or had a wrong clock, though the manual says "restarted" |
 | `TestVotersStoreStopsGrowing` sets the memory of ids to 43,200 slots | The same limits, and a day at its speed. But the code now keeps ids for a day at any period, and this test does not show the larger store of a period under 2 s |

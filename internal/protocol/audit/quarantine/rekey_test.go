@@ -82,6 +82,7 @@ func TestProofAgainstAReplacedKeyAlarmsEveryHostAndSparesTheNewKey(t *testing.T)
 func TestRotatedCulpritAlarmsEveryHostUntilItIsReadmitted(t *testing.T) {
 	mesh := start(square)
 	a, b, c, x, y := mesh.Host("a"), mesh.Host("b"), mesh.Host("c"), mesh.Host("x"), mesh.Host("y")
+	guilty := x.Signer.Public()
 	accuse(a, x)
 	mesh.Run(time.Second)
 	c.Crash() // It is handed the manifests while it is stopped.
@@ -100,6 +101,9 @@ func TestRotatedCulpritAlarmsEveryHostUntilItIsReadmitted(t *testing.T) {
 	for _, h := range []*sim.Host{a, b, c, y} {
 		if k, number := h.Node.Quarantine, h.Node.Env.Manifest().Number; number != 3 || k.Quarantined(x.ID) || !k.RekeyedUnawares(x.ID) {
 			t.Errorf("%s has manifest %d, shuts the new key out: %v, and is alarmed: %v", h.Name, number, k.Quarantined(x.ID), k.RekeyedUnawares(x.ID))
+		}
+		if _, _, convicted := h.Node.Quarantine.Convicted(guilty); !convicted {
+			t.Errorf("the rotation has cleared the guilty key on %s", h.Name)
 		}
 	}
 	mesh.Rekey(x, a, true)

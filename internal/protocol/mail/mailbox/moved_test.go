@@ -289,3 +289,19 @@ func TestMessageThatASenderLeftBehindIsAGapThoughItComesBack(t *testing.T) {
 	mesh.Run(20 * time.Second)
 	r.want(t, "gap", "last")
 }
+
+// A gap bears no mark of a repeat, so the host waits for the word of the sender's.
+func TestGapThatAReceiverConfirmedElsewhereDoesNotComeAgainOnItsReturn(t *testing.T) {
+	mesh := newCrowd()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	postBrief(t, a, toHere(1), 1, "expires")
+	mesh.Run(4 * time.Second)
+	move(t, mesh, here, b)
+	elsewhere := read(mesh, b, here)
+	mesh.Run(5 * time.Second)
+	elsewhere.want(t, "gap")
+	amend(t, mesh, func(draft *manifest.Draft) { draft.Agents[here].Host = c.ID })
+	back := read(mesh, c, here)
+	mesh.Run(15 * time.Second)
+	back.want(t)
+}

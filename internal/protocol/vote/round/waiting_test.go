@@ -226,6 +226,37 @@ func TestNoTallyOfAWaitCountsARevokedHost(t *testing.T) {
 	}
 }
 
+// A thief of the old key could have signed the same, so the new key stays free.
+func TestRotatedHostThatCheatsUnderItsOldKeyLosesItsVoteInTheWait(t *testing.T) {
+	w := growing(t, sim.Cheap, nothingElse)
+	w.rekey(1, true, 3)
+	w.Run(5 * period)
+	culprit, r := w.Hosts[3], w.rogue()
+	m := r.motion("open")
+	cast := r.ballots(m, 3)[0]
+	old := culprit.Node.Env.Author()
+	old.Signer, old.Manifest = culprit.OldSigners[0], r.Manifest
+	other := r.NewBallot(old.Signer, 3, m, []int{no})
+	other.Sign(old.Sign)
+	w.Hosts[1].Do(func(n *node.Node) { n.Env.Presence.Compare(&cast.Statement, &other.Statement) })
+	w.Run(2 * period)
+	for _, host := range []int{0, 1, 2, 7} {
+		if k := w.Hosts[host].Node.Quarantine; k.Quarantined(3) || !k.RekeyedUnawares(3) {
+			t.Errorf("host %d shuts the new key out: %v, and is alarmed: %v", host, k.Quarantined(3), k.RekeyedUnawares(3))
+		}
+	}
+	if saved := w.want(round.Saved, w.propose(0), period, 0, 1, 2); saved.Count.Members.Has(3) {
+		t.Error("an honest opener counts the guilty key")
+	}
+
+	r = w.rogue()
+	m = r.motion("close")
+	counted := r.tally(m, r.ballots(m, 1, 2, 3))
+	if endorsed := r.endorsements(counted, 1, 2); len(endorsed) > 0 {
+		t.Errorf("%d voters endorse a tally that counts the guilty key", len(endorsed))
+	}
+}
+
 func TestVoterThatWasDownWhenTheManifestCameVotesWhileTheHandoverWaits(t *testing.T) {
 	w := twoElectorates(t)
 	w.Partition(5, 6, 7)

@@ -72,7 +72,7 @@ func (w *world) playRemovals() {
 	w.tell("removals begin, with a clock of their own")
 	r.Run(time.Second)
 	steps := []func(){r.write, r.write, r.writeMixed, r.writeInManySessions, r.crashOrStart, r.crashOrStart,
-		func() { r.move(writer) }, func() { r.move(reader) }, r.readElsewhere,
+		func() { r.move(writer) }, func() { r.move(reader) }, r.readElsewhere, r.readALaterOneElsewhere,
 		func() { r.away = !r.away }, func() { r.stalled = !r.stalled }}
 	for range 14 {
 		pick(r.Rand, steps...)()
@@ -101,6 +101,26 @@ func (r *removals) readElsewhere() {
 	r.attach()
 	r.Run(time.Second)
 	r.moveTo(reader, home)
+}
+
+// readALaterOneElsewhere is readElsewhere with the writer's host down, and the writer going on at another.
+func (r *removals) readALaterOneElsewhere() {
+	home, former := r.hostOf(reader).ID, r.hostOf(writer)
+	r.detach()
+	r.send(longExpiry)
+	r.Run(time.Second)
+	r.w.tell("%v: host %d crashes", r.Now(), former.ID)
+	former.Crash()
+	r.move(writer)
+	r.move(reader)
+	r.attach()
+	r.send(longExpiry)
+	r.Run(5 * time.Second)
+	r.moveTo(reader, home)
+	r.attach()
+	r.Run(5 * time.Second)
+	r.w.tell("%v: host %d starts", r.Now(), former.ID)
+	former.Start()
 }
 
 // move takes an agent to its first host in half of the cases.
