@@ -8,13 +8,13 @@ State: partly fixed
 
 **Fix.**
 - If only the process has restarted, the kernel's time since boot decides, and no wall clock has a say.
-- After a reboot, clocks that differ by under a minute count by the one that leaves less.
+- After a reboot, clocks that differ by under a minute count by the one that leaves less. The host's own, as it read at the start, is one of them: in seed 2000036027 of ed966628 all stepped back before it heard a neighbour.
 - If most clocks then show a time before the message was stored, they cannot be right, and the host goes by its own.
 - A Go sender's repeat replaces the date, as its host's does at the receiver.
 - If a receiver's host and its only neighbour disagree, a message that one of them calls alive is no gap. It is asked for again, and its sender's host decides.
 - A deadline is final once a neighbour has borne out the clock.
 
-**Tests.** `TestNoWallClockHasASayWhenOnlyTheProcessRestarts`, `TestDisputedClockAtTheReceiversRebootEndsNoMessageThatItsSenderHolds`, `TestNeighboursThatShowATimeBeforeARebootHaveNoSay` and `TestNeighboursThatAreALittleBehindAtARestartPutOffNoExpiry`.
+**Tests.** `TestNoWallClockHasASayWhenOnlyTheProcessRestarts`, `TestDisputedClockAtTheReceiversRebootEndsNoMessageThatItsSenderHolds`, `TestNeighboursThatShowATimeBeforeARebootHaveNoSay`, `TestClocksThatStepBackJustAfterARebootReviveNoMessage` and `TestNeighboursThatAreALittleBehindAtARestartPutOffNoExpiry`.
 
 **Cost.** A row for each start, which [FM17](FM17-clock-steps-and-expiry.md) shares. After a reboot, one clock that is under a minute ahead can end a message that much early, and its sender is told. A disputed message travels twice, and its gap waits for its sender's host.
 

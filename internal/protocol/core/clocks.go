@@ -8,8 +8,8 @@ import (
 // sameClock is how far two wall clocks may differ, a reading's time on its way included, and count as one.
 const sameClock = time.Second
 
-// plainlyWrong is how far a clock must be from the others before they may put off what it calls due.
-const plainlyWrong = time.Minute
+// PlainlyWrong is how far a clock must be from the others before they may put off what it calls due.
+const PlainlyWrong = time.Minute
 
 // clockReading is a neighbour's wall clock at some time on Loop.Now's, so that no jump of this host's own changes it.
 type clockReading struct {
@@ -92,7 +92,7 @@ func (e *Env) Until(d Date) time.Duration {
 	if now.Heard {
 		moved = max(now.Near-d.Near, now.Far-d.Far)
 	}
-	if moved < 0 && -moved < plainlyWrong.Milliseconds() {
+	if moved < 0 && -moved < PlainlyWrong.Milliseconds() {
 		moved = 0
 	}
 	return max(time.UnixMilli(d.Own-moved).Sub(time.UnixMilli(now.Own)), 0)

@@ -339,3 +339,26 @@ func TestCursorOvertakesNothingThatARunningHostHasJustSent(t *testing.T) {
 	k.pollFor(mesh, 5*time.Second)
 	k.want(t, "first", "second")
 }
+
+// The host's clock was right when it started, and it heard no neighbour before all of them stepped back.
+func TestClocksThatStepBackJustAfterARebootReviveNoMessage(t *testing.T) {
+	mesh, a, c := newWatchedRing()
+	if err := post(a, toHere(1), 1, "open", 10*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	mustPost(t, a, toHere(1), 2, "close")
+	mesh.Run(3 * time.Second)
+	c.Crash()
+	restart(a, sim.NewDisk())
+	mesh.Run(9 * time.Second)
+	mesh.Partition(c.ID)
+	c.Start()
+	mesh.Run(time.Second / 2)
+	for _, h := range mesh.Hosts {
+		h.ClockError = -6 * time.Second
+	}
+	mesh.Heal()
+	r := read(mesh, c, here)
+	mesh.Run(5 * time.Second)
+	r.want(t, "gap", "close?")
+}

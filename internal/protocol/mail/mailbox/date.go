@@ -93,6 +93,7 @@ func (m *Mailbox) readStart(r *wire.Reader, stored *run) {
 
 func (m *Mailbox) restoreStarts() {
 	m.started, m.starts = start{id: m.env.Incarnation.Nonce | 1, boot: m.env.Boot}, map[uint64]start{}
+	m.wallAtStart = m.env.Wall().Add(-m.env.Now())
 	m.scan(tableStarts, func(key, r *wire.Reader) bool {
 		s := start{id: key.Fixed64(), date: core.Date{Own: r.Int()}}
 		readClocks(r, &s.date)
@@ -161,6 +162,10 @@ func (m *Mailbox) redate(r *run, now time.Duration) {
 	left := m.env.Until(r.date.Date)
 	if now+left > r.date.limit+clockEvery { // Most clocks show a time before the run was written, so they say nothing of how long ago that was.
 		left = max(time.UnixMilli(r.date.Own).Sub(m.env.Wall()), 0)
+	}
+	// Its own clock, as it read at the start, is one more. Among those that are close, the one that leaves less counts.
+	if first := time.UnixMilli(r.date.Own).Sub(m.wallAtStart.Add(now)); first > left-core.PlainlyWrong {
+		left = min(left, max(first, 0))
 	}
 	r.deadline = now + min(r.deadline-now, left)
 	if m.env.ClockIsBacked() && !m.env.Wall().Before(m.env.Manifest().Issued) {

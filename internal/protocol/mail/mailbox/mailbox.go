@@ -43,6 +43,8 @@ type Mailbox struct {
 	started     start
 	startStored bool
 	clockLookAt time.Duration
+	// wallAtStart is when Loop.Now read 0, by the wall clock before any step.
+	wallAtStart time.Time
 	// starts has the earlier ones while the disk is read, and startsInUse those that its runs name.
 	starts      map[uint64]start
 	startsInUse []uint64
