@@ -281,6 +281,15 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 			})
 			r.finish(h.older)
 		},
+		"an order from the host's absence is found as soon as the host is back": func(t *testing.T, s *script) {
+			s.now = h.older.GetMotion().GetOpened().AsTime().Add(-time.Second)
+			r := run(t, s.config())
+			r.wantNone(2 * time.Second)
+			s.with(func() { s.now, s.listed = h.now, []*client.Result{h.older} })
+			s.send(nil)
+			r.patience = 2 * time.Second
+			r.finish(h.older)
+		},
 		"a first start says what is wrong with its settings": func(t *testing.T, s *script) {
 			for want, change := range map[string]func(*actuator.Config){
 				"not the trusted":          func(c *actuator.Config) { c.Network = strings.Repeat("ab", 32) },
@@ -320,38 +329,33 @@ func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
 
 func TestAmountIsAnOrderOnlyWithTheProgramsOwnSteps(t *testing.T) {
 	t.Parallel()
-	m, own := startMesh(t), []string{"10", "20"}
-	amount := func(steps []string) (result *client.Result) {
-		for try := 0; result.GetWinner() == ""; try++ {
-			result = tooltest.Must(m.Agent("a").Decide(hosttest.Context(t), &client.Proposal{
-				Authority: "main", Id: fmt.Sprint(steps, try), Body: []byte("feeder 7"), Options: steps, Ordered: true, ValidForMs: 60_000,
-			}))
-		}
-		return result
-	}
-	known, other, last := amount(own), amount([]string{"90", "100"}), decide(t, m, "main", "last", "feeder 9", time.Minute)
-	for _, steps := range []func([]byte) []string{nil, func([]byte) []string { return own }} {
-		s := newScript(t, m.Chain, last.GetMotion().GetOpened().AsTime())
-		config := s.config()
-		config.Steps = steps
-		r := run(t, config)
-		s.send(other, known, last)
-		if steps != nil {
-			r.finish(known)
-		}
-		r.finish(last)
-		s.await("a warning", func() bool { return bytes.Contains(s.logged, []byte("an amount is no order")) })
+	h := loadHistory(t)
+	for _, steps := range []func([]byte) []string{nil, func([]byte) []string { return ownSteps }} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScript(t, h.first, h.last.GetMotion().GetOpened().AsTime())
+			config := s.config()
+			config.Steps = steps
+			r := run(t, config)
+			s.send(h.foreignAmount, h.amount, h.last)
+			if steps != nil {
+				r.finish(h.amount)
+			}
+			r.finish(h.last)
+			s.await("a warning", func() bool { return bytes.Contains(s.logged, []byte("an amount is no order")) })
+		})
 	}
 }
 
 func TestNoOrderIsMissedWhenTheHostComesBackWithAnyDisk(t *testing.T) {
 	t.Parallel()
-	m := startMesh(t)
+	m := startMesh(t, hosttest.Deadline)
 	start := func(agent string) *running {
-		return run(t, actuator.Config{
+		r := run(t, actuator.Config{
 			Host: m.Agent(agent), Network: m.Chain.Latest().NetworkID().String(), Authority: "main",
 			State: filepath.Join(t.TempDir(), "orders"), Log: slog.New(slog.DiscardHandler),
 		})
+		r.patience = 2 * hosttest.WaitLimit
+		return r
 	}
 	restore := m.Backup("d")
 	before := decide(t, m, "main", "before", "before", 5*time.Minute)

@@ -32,12 +32,16 @@ type history struct {
 	older, elsewhere, newer, brief, last, other, renewed *client.Result
 	now                                                  time.Time
 	operator                                             keys.Secret
+	// amount has ownSteps, and foreignAmount others.
+	amount, foreignAmount *client.Result
 	// rounds holds every round from older to newer, also any that was undecided.
 	rounds []*client.Result
 }
 
+var ownSteps = []string{"10", "20"}
+
 func makeHistory(t *testing.T) *history {
-	m := startMesh(t)
+	m := startMesh(t, 2*time.Second)
 	h := &history{first: m.Chain, operator: m.Operator}
 	h.older = decide(t, m, "main", "older", "feeder 7", time.Minute)
 	h.elsewhere = decide(t, m, "main", "elsewhere", "feeder 8", time.Minute)
@@ -48,6 +52,10 @@ func makeHistory(t *testing.T) *history {
 	})
 	h.brief = decide(t, m, "main", "brief", "feeder 7", time.Millisecond)
 	h.other = decide(t, m, "other", "other", "feeder 7", time.Minute)
+	amount := func(steps []string) *client.Result {
+		return hosttest.Win(t, m.Agent("a"), &client.Proposal{Authority: "main", Id: fmt.Sprint(steps), Body: []byte("feeder 7"), Options: steps, Ordered: true, ValidForMs: 60_000})
+	}
+	h.amount, h.foreignAmount = amount(ownSteps), amount([]string{"90", "100"})
 	h.last = decide(t, m, "main", "last", "feeder 9", 5*time.Minute)
 	h.second, h.fork = amend(m, "the true one", time.Now()), amend(m, "a fork", time.Now().Add(2*time.Second))
 	m.Stop("d")
@@ -76,7 +84,7 @@ func (h *history) chains() []**manifest.Chain {
 }
 
 func (h *history) results() []**client.Result {
-	return []**client.Result{&h.older, &h.elsewhere, &h.newer, &h.brief, &h.last, &h.other, &h.renewed}
+	return []**client.Result{&h.older, &h.elsewhere, &h.newer, &h.brief, &h.last, &h.other, &h.renewed, &h.amount, &h.foreignAmount}
 }
 
 func (h *history) save() {

@@ -25,10 +25,10 @@ import (
 )
 
 // startMesh starts four voting hosts and e, which does not vote. They have the authorities "main" and "other".
-func startMesh(t *testing.T) *hosttest.Mesh {
+func startMesh(t *testing.T, deadline time.Duration) *hosttest.Mesh {
 	body := sim.Layout("a-b b-c c-d d-a a-c d-e")
 	main := &body.Authorities[0]
-	main.Voters, main.Period, main.Deadline = main.Voters[:4], 200*time.Millisecond, 2*time.Second
+	main.Voters, main.Period, main.Deadline = main.Voters[:4], 200*time.Millisecond, deadline
 	main.MaxValidity = 5 * time.Minute
 	other := *main
 	other.Name = "other"
@@ -136,7 +136,9 @@ func (s *script) Follow(ctx context.Context, _ *client.Interest) iter.Seq2[*clie
 		for events := new(client.Events); yield(events, nil); {
 			select {
 			case r := <-s.stream:
-				events = &client.Events{Results: []*client.Result{r}}
+				if events = new(client.Events); r != nil {
+					events.Results = []*client.Result{r}
+				}
 			case <-ctx.Done():
 				return
 			}
@@ -202,7 +204,7 @@ func (s *script) SlotsWithEvidence(ctx context.Context, _ string, from uint64, l
 	return results, nil
 }
 
-// send streams results. Each has been judged before the next is taken.
+// send streams results. Each has been judged before the next is taken. For nil it is the empty batch of a host that is back.
 func (s *script) send(results ...*client.Result) {
 	for _, r := range results {
 		s.stream <- r
@@ -227,10 +229,12 @@ type running struct {
 	started func() (earliest, latest time.Time)
 	// stop ends it without a word to its state file, as a crash would.
 	stop func()
+	// patience is how long an order may take to come.
+	patience time.Duration
 }
 
 func run(t *testing.T, config actuator.Config) *running {
-	r := &running{t: t, orders: make(chan actuator.Order), lapsed: make(chan actuator.Order, 8), answer: make(chan error)}
+	r := &running{t: t, patience: hosttest.WaitLimit / 3, orders: make(chan actuator.Order), lapsed: make(chan actuator.Order, 8), answer: make(chan error)}
 	before := time.Now()
 	config.Lapsed = func(order actuator.Order) { r.lapsed <- order }
 	a := tooltest.Must(actuator.Open(config))
@@ -277,7 +281,7 @@ func (r *running) begin(want *client.Result, marks ...string) actuator.Order {
 			r.t.Fatalf("got order %s, superseded %v, interrupted %v; want %s %v", order.ID, order.Superseded, order.Interrupted, want.GetMotion().GetId(), marks)
 		}
 		return order
-	case <-time.After(hosttest.WaitLimit / 3):
+	case <-time.After(r.patience):
 		r.t.Fatalf("order %s was missed", want.GetMotion().GetId())
 		return actuator.Order{}
 	}
