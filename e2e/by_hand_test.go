@@ -79,38 +79,60 @@ func TestManifestThatWasInstalledByHandSpreadsOnlyIfItLosesNothing(t *testing.T)
 	}
 }
 
-func TestNoRefusedManifestHoldsUpALaterRevocationOrOverride(t *testing.T) {
+// startWithALoneHolder starts hosts a, c, d and e. Only g, which is down, has voted for east. b has by hand a manifest that retires g, and that publish refuses.
+func startWithALoneHolder(t *testing.T, links string, change func(*manifest.Body)) *archived {
+	body := sim.Layout("a-b " + links)
+	east := body.Authorities[0]
+	east.Name, east.Voters = "east", east.Voters[6:7]
+	body.Authorities[0].Voters = body.Authorities[0].Voters[:5]
+	body.Authorities = append(body.Authorities, east)
+	a := &archived{Mesh: hosttest.New(t, body)}
+	for _, host := range []string{"a", "c", "d", "e"} {
+		a.Start(host)
+	}
+	a.AwaitReady("a", "c", "d", "e")
+	refused := a.signNext(t, time.Now(), func(b *manifest.Body) {
+		b.Authorities[1].Voters = b.Authorities[0].Voters
+		b.Drop(6)
+		change(b)
+	})
+	a.qmesh(t, "a", "manifest", "publish", refused).Want(2, "last copies")
+	a.qmesh(t, "b", "manifest", "install", refused).Want(0)
+	return a
+}
+
+const star = "a-c a-d a-e a-f a-g"
+
+func TestNoRefusedManifestHoldsUpALaterOverride(t *testing.T) {
 	t.Parallel()
-	for name, overrule := range map[string]func(*manifest.Body){
-		"revocation": func(b *manifest.Body) {
-			b.Drop(5)
-			b.Hosts[5].Revoked = true
-		},
-		"override": func(b *manifest.Body) {
-			b.Authorities[0].ForcedFrom = b.Authorities[0].SlotAt(time.Now().Add(time.Hour))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			body := sim.Layout("a-b a-c a-d a-e a-f a-g")
-			east := body.Authorities[0]
-			east.Name, east.Voters = "east", east.Voters[6:]
-			body.Authorities[0].Voters = body.Authorities[0].Voters[:5]
-			body.Authorities = append(body.Authorities, east)
-			a := &archived{Mesh: hosttest.New(t, body)}
-			for _, host := range []string{"a", "c", "d", "e"} {
-				a.Start(host)
-			}
-			a.AwaitReady("a", "c", "d", "e")
-			refused := a.signNext(t, time.Now(), func(b *manifest.Body) {
-				b.Authorities[1].Voters = b.Authorities[0].Voters
-				b.Drop(6)
-			})
-			a.qmesh(t, "a", "manifest", "publish", refused).Want(2, "last copies")
-			a.qmesh(t, "b", "manifest", "install", refused).Want(0)
-			a.qmesh(t, "b", "manifest", "install", a.signNext(t, time.Now(), overrule)).Want(0)
-			a.Start("b")
-			hosttest.Eventually(t, "the mesh to take both", func() bool { return a.manifestOn("c") == 3 })
-		})
+	a := startWithALoneHolder(t, star, func(*manifest.Body) {})
+	a.qmesh(t, "b", "manifest", "install", a.signNext(t, time.Now(), func(b *manifest.Body) {
+		b.Authorities[0].ForcedFrom = b.Authorities[0].SlotAt(time.Now().Add(time.Hour))
+	})).Want(0)
+	a.Start("b")
+	hosttest.Eventually(t, "the mesh to take both", func() bool { return a.manifestOn("c") == 3 })
+}
+
+func TestRevocationCarriesNoRefusedRetirement(t *testing.T) {
+	t.Parallel()
+	a := startWithALoneHolder(t, star, func(b *manifest.Body) {
+		b.Drop(5)
+		b.Hosts[5].Revoked = true
+	})
+	a.Start("b")
+	time.Sleep(10 * time.Second) // A check ends in 6 s.
+	if held := a.manifestOn("a"); held != 1 {
+		t.Errorf("a has taken manifest %d", held)
+	}
+}
+
+// The four that run are not most of the nine. Each must get the note with the manifest, or the last would give it to the holder unchecked.
+func TestHostThatIsLeftBehindPassesNoManifestOnWithoutItsNote(t *testing.T) {
+	t.Parallel()
+	a := startWithALoneHolder(t, star+" b-h b-i", func(*manifest.Body) {})
+	a.Start("b")
+	hosttest.Eventually(t, "c to take the manifest", func() bool { return a.manifestOn("c") == 2 })
+	if noted := a.Folder("c").ByHand(); noted != 2 {
+		t.Errorf("c notes %d", noted)
 	}
 }

@@ -23,6 +23,9 @@ func (l *Links) offer(c *connection) {
 		c.enqueue(kindHolds, edition{held, hash}.encode())
 		c.offered = held
 	}
+	if l.greetsAgain(c) {
+		return
+	}
 	for ; c.offered < l.env.Manifest().Number; c.offered++ {
 		if l.lastChangeFrom != c.offered {
 			change, err := l.env.Chain.Change(c.offered + 1)

@@ -32,19 +32,19 @@ func (l *Links) byHand() uint64 {
 }
 
 // installChecked installs a manifest from the greeting, after a check if it got to the peer by hand. No check holds up
-// a revocation or an override, so after a refusal it reads on to the peer's newest, and takes all up to such a one.
+// an override, so after a refusal it reads on to the peer's newest, and takes all up to such a one.
 func (l *Links) installChecked(c *connection, timeout *time.Timer, file []byte, newest uint64) error {
 	chain := l.Manifests.Chain()
 	if number, err := manifest.NumberOf(file); err != nil || number > c.peerByHand || l.Unpublished == nil {
 		return l.install(c, file)
 	}
 	longer, err := chain.Extend(file)
-	if err != nil || overrules(chain.Latest(), longer.Latest()) {
+	if err != nil || forces(longer.Latest()) {
 		return l.install(c, file)
 	}
 	files := [][]byte{file}
 	if refusal := l.Unpublished.Check(c.ctx, chain, longer.Latest()); refusal != nil {
-		later := readToOverruling(c, timeout, longer, newest)
+		later := readToOverride(c, timeout, longer, newest)
 		if later == nil {
 			return l.refuse(c, refusal)
 		}
@@ -58,8 +58,8 @@ func (l *Links) installChecked(c *connection, timeout *time.Timer, file []byte, 
 	return nil
 }
 
-// readToOverruling returns the peer's manifests after a chain, up to the first that overrules, or nil.
-func readToOverruling(c *connection, timeout *time.Timer, chain *manifest.Chain, newest uint64) (files [][]byte) {
+// readToOverride returns the peer's manifests after a chain, up to the first that forces a handover, or nil.
+func readToOverride(c *connection, timeout *time.Timer, chain *manifest.Chain, newest uint64) (files [][]byte) {
 	for chain.Latest().Number < newest {
 		timeout.Reset(manifestTimeout)
 		k, file, err := c.readMessage()
@@ -70,7 +70,7 @@ func readToOverruling(c *connection, timeout *time.Timer, chain *manifest.Chain,
 		if err != nil {
 			return nil
 		}
-		if files = append(files, file); overrules(chain.Latest(), longer.Latest()) {
+		if files = append(files, file); forces(longer.Latest()) {
 			return files
 		}
 		chain = longer
@@ -78,14 +78,18 @@ func readToOverruling(c *connection, timeout *time.Timer, chain *manifest.Chain,
 	return nil
 }
 
-// overrules reports whether a manifest revokes a host or forces a handover.
-func overrules(last, next *manifest.Manifest) bool {
-	for id, host := range last.Hosts {
-		if !host.Revoked && next.Hosts[id].Revoked {
-			return true
-		}
+// forces reports whether a manifest forces a handover. Its new voters begin whatever the old ones do, so those must not vote on.
+func forces(m *manifest.Manifest) bool {
+	return slices.ContainsFunc(m.Authorities, func(a manifest.Authority) bool { return a.Term == m.Number && a.ForcedFrom != 0 })
+}
+
+// greetsAgain ends a link over which a manifest would go that is noted here, since only a greeting carries the note.
+func (l *Links) greetsAgain(c *connection) bool {
+	if c.offered >= min(l.byHand(), l.env.Manifest().Number) {
+		return false
 	}
-	return slices.ContainsFunc(next.Authorities, func(a manifest.Authority) bool { return a.Term == next.Number && a.ForcedFrom != 0 })
+	c.close()
+	return true
 }
 
 // notePublished takes the word of a neighbour whose manifests agree with this host's. It has none on those that it got by hand itself.
