@@ -46,8 +46,8 @@ func (s survey) authority(id manifest.AuthorityID, rounds int) *qmeshv1.Authorit
 	}
 	v.addOpeners(e)
 	v.addLedger(e, rounds)
-	own, followed := n.Rounds.StatusOf(id)
-	v.Followed = followed
+	own, _ := n.Rounds.StatusOf(id)
+	v.Followed = v.ledger.Followed()
 	v.addOwnPart(own)
 	v.addVoters(e)
 	v.judgeMargin(own)
@@ -201,6 +201,8 @@ func (v authorityView) judgeMargin(own round.Status) {
 	last, used := v.ledger.Last()
 	v.SpareUnknown = !v.watch.Informed()
 	switch {
+	case v.GetSpare() < 0 && last.State == round.Saved && last.Opened.After(v.node.Env.Manifest().Issued) && v.node.Rounds.HandoverWaits(v.id):
+		v.concern("too few of its %d voting hosts are left for a quorum, so the old electorate votes on", v.GetHosts())
 	case v.GetSpare() < 0:
 		v.stop("too few of its %d voting hosts are left for a quorum", v.GetHosts())
 	case v.GetSpare() == 0:

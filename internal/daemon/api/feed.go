@@ -190,7 +190,7 @@ func (f *feed) takeMotion(p *place, slot uint64) bool {
 // holds reports whether all of an authority's outcomes come to this host unasked.
 func (f *feed) holds(id manifest.AuthorityID) bool {
 	m, self := f.node.Env.Manifest(), f.node.Env.Self
-	return f.node.Rounds.Serves(id) && !f.node.Rounds.WaitsToJoin(id) && (m.Authorities[id].Retired || m.VotesIn(self, id) || slices.Contains(m.Authorities[id].Openers, self))
+	return f.node.Rounds.Follows(id) && (m.Authorities[id].Retired || m.VotesIn(self, id) || slices.Contains(m.Authorities[id].Openers, self))
 }
 
 func (f *feed) fetchFor(p *place) {

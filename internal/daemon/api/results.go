@@ -73,7 +73,7 @@ func readRound[T any](ctx context.Context, s *Server, authority string, slot uin
 				}
 				done(none, refuse(connect.CodeAborted, "%q is retired, and not all who may hold its last round have answered: bring up its last voters and openers and the archivers, or revoke those that are lost", authority))
 			})
-		case used && !n.Rounds.Serves(id):
+		case used && !n.Rounds.Follows(id):
 			read(last.Slot)
 		default:
 			read(0)
@@ -97,7 +97,7 @@ func heldResult(n *node.Node, r *qmeshv1.GetResultRequest) *qmeshv1.Result {
 		if result, _ := n.Rounds.Log(id).Held(r.GetSlot()); result.Record != nil {
 			return readMessage(n, &result, true)
 		}
-	} else if latest := n.Rounds.Latest(id, 1); len(latest) > 0 && n.Rounds.Serves(id) && !n.Rounds.Log(id).EndsElsewhere() {
+	} else if latest := n.Rounds.Latest(id, 1); len(latest) > 0 && n.Rounds.Follows(id) && !n.Rounds.Log(id).EndsElsewhere() {
 		return readMessage(n, &latest[0], true)
 	}
 	return nil

@@ -80,7 +80,7 @@ func (w *Watch) Ledger(id manifest.AuthorityID) *Ledger {
 func (l *Ledger) spec() *manifest.Authority { return &l.w.env.Manifest().Authorities[l.id] }
 
 // Followed reports whether this host takes part in the authority's rounds.
-func (l *Ledger) Followed() bool { return l.w.node.Rounds.Serves(l.id) }
+func (l *Ledger) Followed() bool { return l.w.node.Rounds.Follows(l.id) }
 
 func markOf(r *round.Result) Mark {
 	mark := Mark{Slot: r.Slot, State: r.State, Late: r.Late, Opener: r.Motion.Opener(), Opened: r.Motion.Opened, id: r.Motion.ID}

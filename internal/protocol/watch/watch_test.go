@@ -500,3 +500,21 @@ func TestAHostThatStaysDownOrFlapsExcusesNoRelayForEver(t *testing.T) {
 		t.Error("a host that has flapped for five minutes still hides suspects, or explains no loss")
 	}
 }
+
+func TestFormerVoterGoesOnSeeingTheRoundsOfAnAuthorityThatHasMoved(t *testing.T) {
+	body := sim.Layout(ring(6, 2))
+	main := &body.Authorities[0]
+	main.Voters, main.Openers, main.Proposers = main.Voters[:4], []manifest.HostID{0}, nil
+	w := newWorld(t, body)
+	w.rounds(2)
+	draft := w.Chain.Latest().Next(sim.Epoch.Add(w.Now()), "")
+	draft.Authorities[0].Voters = []manifest.AgentID{0, 1, 4, 5}
+	draft.SetTerms(w.Chain.Latest())
+	draft.Sign(sim.Cheap.NewSigner(w.Operator.Signing))
+	w.Hosts[0].Install(tooltest.Must(w.Chain.Extend(draft.Encode())))
+	w.Run(5 * period)
+	newest := w.rounds(3)
+	if last, _ := w.watches[2].Ledger(0).Last(); last.Slot != newest.Slot.Number || last.State != round.Saved {
+		t.Errorf("its last round is %+v, and not that of slot %d", last, newest.Slot.Number)
+	}
+}

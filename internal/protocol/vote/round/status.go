@@ -48,7 +48,7 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 		Term: agreement.Slot.Term, HandingOver: agreement.Slot.Term != a.spec().Term,
 		CatchingUp: a.history.LacksRounds(), LeftOut: a.leftOut(),
 	}
-	if last := s.Latest(a.id, 1); len(last) > 0 {
+	if last := s.Latest(a.id, 1); len(last) > 0 && s.Follows(id) {
 		status.Last = &last[0]
 	}
 	if last := status.Last; status.HandingOver {
@@ -65,14 +65,16 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 // Serves reports whether this host takes part in an authority's rounds.
 func (s *Service) Serves(id manifest.AuthorityID) bool { return s.authorities[id] != nil }
 
-// WaitsToJoin reports whether a handover waits, and this host has no part in the term that goes on meanwhile.
-func (s *Service) WaitsToJoin(id manifest.AuthorityID) bool {
-	t := s.termsOf(id)
-	if !t.uncertified() {
-		return false
+// Follows is Serves, unless no round comes to this host unasked: it has left the term in force, or waits to join a later one.
+func (s *Service) Follows(id manifest.AuthorityID) bool {
+	m, err := s.env.Manifest(), error(nil)
+	if !s.Serves(id) || m.Authorities[id].Retired {
+		return s.Serves(id)
 	}
-	m, err := s.env.Chain.At(t.inForce())
-	return err != nil || (!m.VotesIn(s.env.Self, id) && !slices.Contains(m.Authorities[id].Openers, s.env.Self))
+	if term := s.termsOf(id).inForce(); term != m.Authorities[id].Term {
+		m, err = s.env.Chain.At(term)
+	}
+	return err == nil && (m.VotesIn(s.env.Self, id) || slices.Contains(m.Authorities[id].Openers, s.env.Self))
 }
 
 // LeftOutBy reports whether an opener keeps leaving this host's ballot out of tallies that it could have changed.
