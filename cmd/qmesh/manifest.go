@@ -96,11 +96,7 @@ func printManifest(out io.Writer, d *manifest.Draft, facts []string) error {
 
 // printReview prints what a draft would do, with the risks first.
 func printReview(out io.Writer, chain *manifest.Chain, draft *manifest.Draft, all bool) error {
-	var last *manifest.Manifest
-	if chain != nil {
-		last = chain.Latest()
-	}
-	return printManifest(out, draft, review.Lines(last, &draft.Body, all))
+	return printManifest(out, draft, review.Lines(chain, &draft.Body, all))
 }
 
 // remarker returns the function by which a command says what it has passed over.

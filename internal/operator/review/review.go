@@ -16,12 +16,13 @@ const (
 	factsShown = 25
 )
 
-// Lines returns the review of a draft, given the manifest before it, which is nil for the first. With all, it lists every fact that changes.
-func Lines(last *manifest.Manifest, draft *manifest.Body, all bool) []string {
-	c := comparison{was: &manifest.Body{}, now: draft}
+// Lines returns the review of a draft, given the manifests before it, which are nil for the first. With all, it lists every fact that changes.
+func Lines(chain *manifest.Chain, draft *manifest.Body, all bool) []string {
+	c := comparison{chain: chain, was: &manifest.Body{}, now: draft}
 	facts := draft.Facts()
-	if last != nil {
-		c.was, facts = &last.Body, manifest.Changes(&last.Body, draft)
+	if chain != nil {
+		c.was = &chain.Latest().Body
+		facts = manifest.Changes(c.was, draft)
 	}
 	lines := section("CHECK THESE FIRST", "No change of a risky kind.", c.risks())
 	if totals := c.totals(); len(totals) > 0 || len(facts) == 0 {
@@ -44,7 +45,10 @@ func section(title, ifEmpty string, items []string) []string {
 	return lines
 }
 
-type comparison struct{ was, now *manifest.Body }
+type comparison struct {
+	chain    *manifest.Chain
+	was, now *manifest.Body
+}
 
 // findings gathers examples under headings, so that a thousand of one kind take one line.
 type findings struct {

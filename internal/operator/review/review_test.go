@@ -10,18 +10,19 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func first(t *testing.T, links string) *manifest.Manifest {
+func first(t *testing.T, links string) (*manifest.Chain, *manifest.Manifest) {
 	network, err := setup.Build(keys.Standard, keys.Seed{1}, sim.Layout(links))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return network.Chain.Latest()
+	return network.Chain, network.Chain.Latest()
 }
 
 func TestTheRiskOfAChangeComesBeforeTheRest(t *testing.T) {
-	last := first(t, "a-b b-c c-d d-a d-e e-f f-g a-h h-b")
+	chain, last := first(t, "a-b b-c c-d d-a d-e e-f f-g a-h h-b")
 	for want, change := range map[string]func(*manifest.Draft){
 		`HOSTS STRANDED, with no path to the rest of the mesh: "f", "g"`: func(d *manifest.Draft) { d.Drop(4) },
 		`none of their hosts reaches a quorum: "main"`:                   func(d *manifest.Draft) { d.Drop(3) },
@@ -43,7 +44,7 @@ func TestTheRiskOfAChangeComesBeforeTheRest(t *testing.T) {
 		draft.Settings = last.Settings
 		change(draft)
 		draft.SetTerms(last)
-		text := strings.Join(Lines(last, &draft.Body, false), "\n")
+		text := strings.Join(Lines(chain, &draft.Body, false), "\n")
 		if risks, _, _ := strings.Cut(text, "\n\n"); !strings.Contains(risks, want) {
 			t.Errorf("want %s, got%s", want, text)
 		}
@@ -55,40 +56,70 @@ func TestAChangeToEveryHostFitsAPage(t *testing.T) {
 	for host := range 200 {
 		links = append(links, fmt.Sprintf("h%d-h%d", host, (host+1)%200))
 	}
-	last := first(t, strings.Join(links, " "))
+	chain, last := first(t, strings.Join(links, " "))
 	draft := last.Next(time.Now(), "")
 	for id := range draft.Hosts {
 		draft.Hosts[id].Key[0]++
 	}
-	for _, lines := range [][]string{Lines(nil, &last.Body, false), Lines(last, &draft.Body, false)} {
+	for _, lines := range [][]string{Lines(nil, &last.Body, false), Lines(chain, &draft.Body, false)} {
 		if text := strings.Join(lines, "\n"); len(text) > 2000 || !strings.Contains(text, "(200)") {
 			t.Error(text)
 		}
 	}
-	if all := Lines(last, &draft.Body, true); len(all) < 400 {
+	if all := Lines(chain, &draft.Body, true); len(all) < 400 {
 		t.Errorf("all facts take %d lines", len(all))
 	}
 }
 
 func TestAChangeOfArchiversIsListed(t *testing.T) {
-	last := first(t, "a-b b-c c-d d-a")
+	chain, last := first(t, "a-b b-c c-d d-a")
 	last.Archivers = []manifest.HostID{0, 1}
 	draft := last.Next(time.Now(), "")
 	draft.Archivers = []manifest.HostID{1, 2}
-	text := strings.Join(Lines(last, &draft.Body, false), "\n")
+	text := strings.Join(Lines(chain, &draft.Body, false), "\n")
 	if !strings.Contains(text, `archivers added: "c"`) || !strings.Contains(text, `refilling: "a"`) {
 		t.Errorf("got%s", text)
 	}
 }
 
 func TestOnlyADraftThatChangesNothingIsSaidTo(t *testing.T) {
-	last := first(t, "a-b b-c c-d d-a")
+	chain, last := first(t, "a-b b-c c-d d-a")
 	draft := last.Next(time.Now(), "")
 	draft.Settings = last.Settings
 	for _, changed := range []bool{false, true} {
-		if text := strings.Join(Lines(last, &draft.Body, false), "\n"); strings.Contains(text, "Nothing changes") == changed {
+		if text := strings.Join(Lines(chain, &draft.Body, false), "\n"); strings.Contains(text, "Nothing changes") == changed {
 			t.Errorf("got%s", text)
 		}
 		draft.Hosts[0].Address = "elsewhere:7400"
+	}
+}
+
+func TestAuthorityThatComesBackWithoutItsLastQuorumIsNamed(t *testing.T) {
+	for _, rotated := range []bool{false, true} {
+		network := tooltest.Must(setup.Build(keys.Standard, keys.Seed{1}, sim.Layout("a-b b-c c-d d-a")))
+		chain, main := network.Chain, network.Chain.Latest().Authorities[0]
+		draft := func(change func(*manifest.Draft)) *manifest.Draft {
+			d := chain.Latest().Next(time.Now(), "")
+			change(d)
+			d.SetTerms(chain.Latest())
+			d.Sign(keys.Standard.NewSigner(network.Operator.Signing))
+			return d
+		}
+		retire := func(d *manifest.Draft) { d.Authorities[0].Retired = true }
+		rekey := func(d *manifest.Draft) {
+			for host := range 2 {
+				d.Hosts[host].Key = keys.Standard.NewSigner(keys.Seed{9, byte(host)}).Public()
+			}
+			if rotated {
+				d.SetRotations(chain.Latest())
+			}
+		}
+		for _, change := range []func(*manifest.Draft){retire, rekey} {
+			chain = tooltest.Must(chain.Extend(draft(change).Encode()))
+		}
+		text := strings.Join(Lines(chain, &draft(func(d *manifest.Draft) { d.Authorities[0] = main }).Body, false), "\n")
+		if strings.Contains(text, `or force the handover: "main"`) == rotated {
+			t.Errorf("with rotated keys: %v, got%s", rotated, text)
+		}
 	}
 }

@@ -50,7 +50,7 @@ func (c comparison) outages() []string {
 		known := id < len(c.was.Authorities) && !c.was.Authorities[id].Retired
 		f.note(!a.Retired && after.Down[id], "AUTHORITIES THAT CANNOT DECIDE, since none of their hosts reaches a quorum", "%q", a.Name)
 		f.note(a.Retired && known, "AUTHORITIES RETIRED", "%q", a.Name)
-		f.note(!a.Retired && known && c.cannotHandOver(manifest.AuthorityID(id), after.Stranded),
+		f.note(!a.Retired && id < len(c.was.Authorities) && c.cannotHandOver(manifest.AuthorityID(id), after.Stranded),
 			"AUTHORITIES THAT WILL STOP, since no quorum of the old electorate is left to hand over; replace fewer hosts at a time, or force the handover", "%q", a.Name)
 		if points := after.SinglePoints[id]; !a.Retired && len(points) > 0 && (!known || len(before.SinglePoints[id]) == 0) {
 			f.note(true, "authorities that the loss of one host would stop", "%q (%q)", a.Name, c.now.Hosts[points[0]].Name)
@@ -59,22 +59,28 @@ func (c comparison) outages() []string {
 	return f.lines()
 }
 
-// cannotHandOver reports whether an authority begins a term, and the draft takes away a quorum that could end the last.
+// cannotHandOver reports whether an authority begins a term, and no quorum is left that could end the last, which may have been retired since.
 // A rotated host keeps its old key for that. A rebuilt one does not.
 func (c comparison) cannotHandOver(id manifest.AuthorityID, stranded []int) bool {
 	if a := c.now.Authorities[id]; a.Term != c.now.Number || a.ForcedFrom != 0 {
 		return false
 	}
+	last, err := c.chain.At(slices.Max(append(c.chain.Terms(id), 0)))
+	if err != nil { // It has never voted.
+		return false
+	}
 	var held []int
-	members := c.was.AgentsByHost(id)
+	members := last.AgentsByHost(id)
 	for at, agents := range members {
-		host := manifest.HostID(at)
-		rebuilt := c.now.Hosts[at].Key != c.was.Hosts[at].Key && c.now.RotatedSince(host) == 0
+		host, key := manifest.HostID(at), last.Hosts[at].Key
+		since := c.now.RotatedSince(host)
+		rotatedFrom, _, _ := c.chain.KeyAt(max(since, last.Number), host)
+		rebuilt := c.now.Hosts[at].Key != key && (since == 0 || rotatedFrom != key)
 		if c.now.Active(host) && !rebuilt && !slices.Contains(stranded, at) {
 			held = append(held, agents)
 		}
 	}
-	return manifest.Spare(held, len(members), len(c.was.Authorities[id].Voters)) < 0
+	return manifest.Spare(held, len(members), len(last.Authorities[id].Voters)) < 0
 }
 
 func (c comparison) hostRisks() []string {
