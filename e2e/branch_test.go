@@ -1,14 +1,19 @@
 package e2e
 
 import (
+	"errors"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // fork publishes a change, and returns the file of another manifest with the same number.
@@ -60,4 +65,41 @@ func TestVotersKeepTheirTalliesWhenTheyLeaveABranchThatAddedAnAgent(t *testing.T
 		result, err := s.Agent("a").Result(hosttest.Context(t), "main", saved.GetSlot())
 		return err == nil && result.GetState() == client.Saved
 	})
+}
+
+func TestVotersKeepTheirTalliesWhenTheyLeaveABranchThatChangedARule(t *testing.T) {
+	t.Parallel()
+	s := startFourVoters(t, 3*time.Second)
+	before := s.save("monday")
+	kept := s.fork(func(b *manifest.Body) { b.Authorities[0].WinPermille = 600 })
+	s.saveInTerm("a", 2)
+	s.upTo("monday")
+	early := s.copyFolder(t)
+	s.saveOn("a", "tuesday")
+	s.upTo("tuesday")
+	s.saveOn("a", "wednesday") // Its sync puts the record before it on disk.
+	s.upTo("wednesday")
+
+	s.Stop("a")
+	s.qmesh(t, "a", "manifest", "install", "--leave-branch", kept).Want(2, "keep that branch if you can")
+	s.qmesh(t, "a", "manifest", "install", "--leave-branch", kept, "--archive", early).Want(2, "lacks slot")
+	own := s.Folder("a").ManifestFile(2)
+	left := tooltest.Must(os.ReadFile(own))
+	must(t, os.WriteFile(own, tooltest.Must(os.ReadFile(kept)), 0o600))
+	if err := host.Run(hosttest.Context(t), s.Options("a")); !errors.Is(err, config.ErrUnarchivedBranch) {
+		t.Errorf("a host whose manifest was swapped by hand ends with %v", err)
+	}
+	must(t, os.WriteFile(own, left, 0o600))
+	s.Start("a")
+
+	s.leaveBranch(kept, "--archive", s.folder)
+	hosttest.Eventually(t, "the tally to be read", func() bool {
+		result, err := s.Agent("b").Result(hosttest.Context(t), "main", before.GetSlot())
+		return err == nil && result.GetState() == client.Saved
+	})
+	hosttest.KeepVoting(t, s.Agent("a"), s.Agent("b"), s.Agent("c"), s.Agent("d"))
+	s.saveInTerm("a", 1)
+	if again := s.saveOn("a", "monday"); again.GetSlot() != before.GetSlot() {
+		t.Errorf("the id is saved in slots %d and %d", before.GetSlot(), again.GetSlot())
+	}
 }

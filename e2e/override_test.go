@@ -37,9 +37,7 @@ func startOverridden(t *testing.T, afterAnother bool) *fourVoters {
 	if afterAnother {
 		s.saveOn("b", "sunday")
 		s.amend(t, func(b *manifest.Body) { giveTo(b, 0) })
-		hosttest.Eventually(t, "a round of the next term", func() bool {
-			return tooltest.Must(tally.DecodeEvidence(s.saveOn("a", time.Now().Format("150405.000")).GetEvidence())).Record.Slot.Term == 2
-		})
+		s.saveInTerm("a", 2)
 	}
 	s.Stop("b")
 	s.Stop("c")
@@ -65,6 +63,12 @@ func (s *fourVoters) saveOn(host, id string) (result *client.Result) {
 		return result.GetState() == client.Saved
 	})
 	return result
+}
+
+func (s *fourVoters) saveInTerm(host string, term uint64) {
+	hosttest.Eventually(s.t, "a round of the term", func() bool {
+		return tooltest.Must(tally.DecodeEvidence(s.saveOn(host, time.Now().Format("150405.000")).GetEvidence())).Record.Slot.Term == term
+	})
 }
 
 func TestNoListIsCalledWholeWithoutTheRoundsOfOverriddenVoters(t *testing.T) {

@@ -9,8 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
 	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
@@ -27,6 +29,7 @@ func newManifestInstallCommand() *cobra.Command {
 	var consent leavingConsent
 	command.Flags().BoolVar(&consent.dropMessages, "drop-messages", false, "with --leave-branch, let the host drop its messages if the left branch had other agents or keys")
 	command.Flags().StringArrayVar(&consent.trustAgain, "trust-again", nil, "with --leave-branch, a host, agent or operator that the left branch shut out by mistake")
+	command.Flags().StringVar(&consent.archive, "archive", "", "with --leave-branch, the `folder` of an archive with the tallies that the left branch's own terms have saved")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		held, err := chainIfAny(*folder)
 		if err != nil {
@@ -92,6 +95,7 @@ func adoptAll(held *manifest.Chain, paths []string, mayLeave bool) (chain, commo
 type leavingConsent struct {
 	trustAgain   []string
 	dropMessages bool
+	archive      string
 }
 
 func leaveBranch(command *cobra.Command, folder config.Folder, fork enrol.Fork, consent leavingConsent) error {
@@ -109,9 +113,6 @@ func leaveBranch(command *cobra.Command, folder config.Folder, fork enrol.Fork, 
 		if err := fork.CheckDuties(); err != nil {
 			return err
 		}
-		if !fork.Kept.KeepsTermsOf(fork.Left) {
-			return fmt.Errorf("%s: %w", folder.Data(), config.ErrDataOfOtherBranch)
-		}
 		if !fork.Kept.KeepsNamesOf(fork.Left) && !consent.dropMessages {
 			return errors.New("this host's messages were stored under agents or keys that the kept branch lacks: let its agents read and finish them, " +
 				"and then add --drop-messages. Its tallies stay")
@@ -120,11 +121,31 @@ func leaveBranch(command *cobra.Command, folder config.Folder, fork enrol.Fork, 
 	if err := store.CheckIdle(folder.Data()); err != nil {
 		return fmt.Errorf("a host must be stopped to leave its branch: %w", err)
 	}
-	aside, err := folder.LeaveBranch(fork.Left, fork.Common.Number)
+	if len(data) == 0 || fork.Kept.KeepsTermsOf(fork.Left) {
+		consent.archive = ""
+	} else if err := checkArchived(folder, fork, consent.archive); err != nil {
+		return fmt.Errorf("%s: %w", folder.Data(), err)
+	}
+	aside, err := folder.LeaveBranch(fork.Left, fork.Common.Number, consent.archive)
 	if err == nil {
 		_, err = fmt.Fprintf(command.OutOrStdout(), "the other branch, from manifest %d on, is now in %s\n", fork.Common.Number+1, aside)
 	}
 	return err
+}
+
+// checkArchived refuses to leave a branch until an archive holds each tally that the host would then delete.
+func checkArchived(folder config.Folder, fork enrol.Fork, dir string) error {
+	tallies, err := host.TalliesOfBranch(folder, fork.Left, fork.Common)
+	if err != nil || len(tallies) == 0 {
+		return err
+	}
+	if dir == "" {
+		return config.ErrUnarchivedBranch
+	}
+	if err := archive.CheckHolds(dir, fork.Left, tallies); err != nil {
+		return errors.Join(config.ErrUnarchivedBranch, err)
+	}
+	return nil
 }
 
 // checkLater refuses to fill a gap in a folder with other manifests than those that the files behind the gap follow.

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
@@ -188,22 +189,29 @@ func TestNoBranchIsLeftThatAloneHasProvedACheat(t *testing.T) {
 	}
 }
 
-func TestDataOfATermOnAnotherBranchIsNeverRead(t *testing.T) {
+func TestTallyOfATermOnAnotherBranchIsNeitherReadNorDeleted(t *testing.T) {
 	mesh := hosttest.New(t, sim.Layout("a-b"))
 	left := signedAfter(t, mesh, "left", func(d *manifest.Draft) { d.Authorities[0].WinPermille = 600 })
 	right, folder := signedAfter(t, mesh, "right", noChange), mesh.Folder("a")
-	tooltest.Must(0, manifestCommand(folder, "install", left...))
-	mesh.Start("a")
+	for _, name := range []string{"a", "b"} {
+		tooltest.Must(0, manifestCommand(mesh.Folder(name), "install", left...))
+		mesh.Start(name)
+	}
+	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"))
+	hosttest.Eventually(t, "a tally of the left term", func() bool {
+		result, _ := mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "one", Options: []string{"shed", "hold"}})
+		return result.GetState() == client.Saved
+	})
 	synced := make(chan error, 1)
 	mesh.Do("a", func(n *node.Node) { n.Env.Disk.Sync(func(err error) { synced <- err }) })
 	tooltest.Must(0, <-synced)
 	mesh.Stop("a")
-	wantFailure(t, manifestCommand(folder, "install", right[0], "--leave-branch"), "move it away")
+	wantFailure(t, manifestCommand(folder, "install", right[0], "--leave-branch"), "keep that branch")
 
 	tooltest.Must(0, os.Rename(folder.Data(), folder.Path("old")))
-	tooltest.Must(0, manifestCommand(folder, "install", right[0], "--leave-branch"))
+	tooltest.Must(0, manifestCommand(folder, "install", right[0], "--leave-branch", "--archive", t.TempDir()))
 	tooltest.Must(0, os.Rename(folder.Path("old"), folder.Data()))
-	wantFailure(t, host.Run(hosttest.Context(t), mesh.Options("a")), "move it away")
+	wantFailure(t, host.Run(hosttest.Context(t), mesh.Options("a")), "keep that branch")
 }
 
 func TestOfficeWithALostManifestBeginsNoBranch(t *testing.T) {

@@ -8,10 +8,16 @@ Found by a model-run test of the operator's tools, on real hosts.
 
 **Cause.** The whole store was refused for a difference that changed only the meaning of messages.
 
-**Fix.** A host keeps its rounds unless the left branch has begun a term. It drops only its messages, and the command wants `--drop-messages` for that. It also refuses on a running host, and to bring back an agent that only the left branch had retired.
+**Fix.** A host keeps its rounds. It drops its messages, and the command wants `--drop-messages` for that. It also refuses on a running host, and to bring back an agent that only the left branch had retired.
+If the left branch has changed a term, the host deletes only what rests on that term: its rounds, certificates and marks, and the stop in its favour. For that it keeps each term's certificate of boundaries.
+It remembers the ids and what was pruned. It deletes no tally until the command has found it in a verified archive.
 
-**Test.** `TestVotersKeepTheirTalliesWhenTheyLeaveABranchThatAddedAnAgent` and `TestNoBranchIsLeftThatAloneHasRetiredAnAgent`.
+**Test.** `history/branch_test.go`, `TestVotersKeepTheirTalliesWhenTheyLeaveABranchThatChangedARule`, `TestTallyOfATermOnAnotherBranchIsNeitherReadNorDeleted`,
+`TestVotersKeepTheirTalliesWhenTheyLeaveABranchThatAddedAnAgent` and `TestNoBranchIsLeftThatAloneHasRetiredAnAgent`.
 
-**Cost.** One more option.
+**Cost.** Two more options, and one stored certificate for each term. Voters that leave a term which had begun must all be up before they vote again.
 
-**What is left.** If both branches have changed an electorate or a rule, the left one's hosts must still give up `data/`. Rounds that only they held are then only in the archive, which the steps make first. To keep the rows from before the fork was not tried.
+**What is left.** A tally that the left branch's own term saved is only in its archive, and its slot reads `empty` on the kept branch. No host there can call it saved: the kept manifests name no such electorate,
+and if both branches have voted, the slot may have a tally on each. To call it stranded was considered and not built, since the old voters need not know which slots those are. `TestSlotThatALeftTermSavedDoesNotReadEmpty` is the expected failure.
+
+A voter that never held its term's own certificate must still give up `data/`. Without one, the voters would begin that term again at a later slot, and void its tallies.

@@ -13,8 +13,30 @@ import (
 )
 
 // ErrDataOfOtherBranch marks a host's data that cannot follow it to another branch of the manifests.
-var ErrDataOfOtherBranch = errors.New("it was written under manifests of another branch, which has begun a term: " +
-	"move it away, and the host will fill a new one from its peers on the kept branch. Rounds that none of those holds are then only in an archive, so archive first")
+var ErrDataOfOtherBranch = errors.New("it was written under manifests of another branch, which has begun a term: keep that branch if you can. " +
+	"Otherwise archive, and move it away. The host then fills a new one from its peers on the kept branch, and rounds that none of those holds are only in the archive")
+
+// ErrUnarchivedBranch marks a host's data that would lose tallies on another branch of the manifests.
+var ErrUnarchivedBranch = errors.New("it holds tallies that a term of the left branch has saved, which no other branch can verify: keep that branch if you can. " +
+	"Otherwise run `qmesh archive` on it, and give that folder to `qmesh manifest install --leave-branch --archive`")
+
+// leftFolder returns where the manifests after a number go when their branch is left.
+func (f Folder) leftFolder(left *manifest.Chain, common uint64) (string, error) {
+	first, err := left.HashAt(common + 1)
+	return f.Path(fmt.Sprintf("manifests-left-%.16s", first)), err
+}
+
+// archivedNote, in that folder, says that an archive holds the tallies which the host must delete.
+const archivedNote = "archived"
+
+// LeftArchived reports whether a branch was left with that note.
+func (f Folder) LeftArchived(left *manifest.Chain, common uint64) bool {
+	aside, err := f.leftFolder(left, common)
+	if err == nil {
+		_, err = os.Stat(filepath.Join(aside, archivedNote))
+	}
+	return err == nil
+}
 
 // ManifestsAfter returns the files of the manifests that come after a number, in order, whether or not they follow each other.
 func (f Folder) ManifestsAfter(number uint64) ([]string, error) {
@@ -28,16 +50,19 @@ func (f Folder) ManifestsAfter(number uint64) ([]string, error) {
 }
 
 // LeaveBranch moves the manifests after a number, which belong to one branch, into a folder beside the others, and returns that.
-// It begins with the newest, so it can be cut short and run again.
-func (f Folder) LeaveBranch(left *manifest.Chain, common uint64) (aside string, err error) {
-	first, err := left.HashAt(common + 1)
-	if err != nil {
+// It begins with the newest, so it can be cut short and run again. archive is the folder that holds the tallies of that branch's terms, or "".
+func (f Folder) LeaveBranch(left *manifest.Chain, common uint64, archive string) (aside string, err error) {
+	if aside, err = f.leftFolder(left, common); err != nil {
 		return "", err
 	}
 	paths, err := f.ManifestsAfter(common)
-	aside = f.Path(fmt.Sprintf("manifests-left-%.16s", first))
 	if err := errors.Join(err, os.MkdirAll(aside, 0o750)); err != nil {
 		return "", err
+	}
+	if archive != "" {
+		if err := disk.Replace(filepath.Join(aside, archivedNote), []byte(archive+"\n"), 0o644); err != nil {
+			return "", err
+		}
 	}
 	for _, path := range slices.Backward(paths) {
 		if err := os.Rename(path, filepath.Join(aside, filepath.Base(path))); err != nil {

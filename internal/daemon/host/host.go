@@ -87,9 +87,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	keeper := store.NewKeeper(store.Options{
-		Dir: options.Folder.Data(), FS: options.FS, ReserveBytes: settings.ReserveMiB << 20, Secret: mailbox.PayloadTables, Log: options.Log,
-	})
+	keeper := store.NewKeeper(storeOptions(options.Folder, options.FS, settings, options.Log))
 	defer keeper.Close()
 	byHand := loadByHand(options.Folder)
 	for last := (legacy{newestManifest: newest, proofs: options.copiedProofs()}); ; {
@@ -143,6 +141,10 @@ type incarnation struct {
 	// listensAt is the manifest's address that the host's port is open for, and moving the next try at another.
 	listensAt string
 	moving    core.Timer
+}
+
+func storeOptions(folder config.Folder, fs disk.FS, settings config.Config, log *slog.Logger) store.Options {
+	return store.Options{Dir: folder.Data(), FS: fs, ReserveBytes: settings.ReserveMiB << 20, Secret: mailbox.PayloadTables, Log: log}
 }
 
 // abandoning is the loop for the store. A core whose read has failed must not go on as if the row were absent.

@@ -112,6 +112,16 @@ func Open(loop Loop, options Options) (*Store, error) {
 	return s, err
 }
 
+// Read shows visit the store of a host that is stopped. What it writes is not kept.
+func Read(options Options, visit func(core.Disk) error) error {
+	s, err := load(options)
+	if err != nil {
+		return err
+	}
+	err = visit(s)
+	return errors.Join(err, s.unread, s.files.close())
+}
+
 func newStore(options Options) *Store {
 	return &Store{log: options.Log, jobs: make(chan func(), 2), closed: make(chan struct{}), recent: newRows(), damage: &damage{log: options.Log}}
 }

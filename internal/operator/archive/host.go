@@ -39,22 +39,28 @@ func (h Host) openFolder(ctx context.Context, dir string) (*manifest.Chain, *fol
 	if err != nil {
 		return nil, nil, err
 	}
+	f, err := openFolderOf(dir, chain, exported.Msg.GetManifests())
+	return chain, f, err
+}
+
+// openFolderOf opens an archive of a chain's network and branch. files are the chain's.
+func openFolderOf(dir string, chain *manifest.Chain, files [][]byte) (*folder, error) {
 	f, err := openFolder(dir, func(manifests [][]byte) (*verify.Network, error) {
 		if err := sameBranch(chain, manifests); err != nil {
 			return nil, err
 		}
 		network, err := verify.Open(chain.Latest().NetworkID().String(), manifests...)
 		if errors.Is(err, verify.ErrCannotJudge) { // An excerpt leaves out a large first manifest of format version 1.
-			if trusting, err := verify.OpenTrusting(exported.Msg.GetManifests(), manifests); err == nil {
+			if trusting, err := verify.OpenTrusting(files, manifests); err == nil {
 				return trusting, nil
 			}
 		}
 		return network, err
 	})
 	if err != nil {
-		return nil, nil, fmt.Errorf("the folder is damaged, or is not this network's archive: %w", err)
+		return nil, fmt.Errorf("the folder is damaged, or is not this network's archive: %w", err)
 	}
-	return chain, f, nil
+	return f, nil
 }
 
 // sameBranch refuses a file's manifests if the host has another under one of their numbers. No judge could take both branches' files.

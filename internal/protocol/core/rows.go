@@ -53,3 +53,18 @@ func (e *Env) GetNumber(table Table, key []byte) (uint64, bool) {
 func (e *Env) PutNumber(table Table, key []byte, number uint64) {
 	e.Disk.Put(table, key, binary.AppendUvarint(nil, number))
 }
+
+// DeleteRows deletes those of an authority's rows that pass a test. A key that is no number counts as 0.
+func (e *Env) DeleteRows(table Table, id manifest.AuthorityID, test func(number uint64, value []byte) bool) {
+	var keys [][]byte
+	prefix := RowPrefix(id)
+	e.Disk.Scan(table, prefix, func(key, value []byte) bool {
+		if number, _ := numberOf(id, key); bytes.HasPrefix(key, prefix) && test(number, value) {
+			keys = append(keys, key)
+		}
+		return bytes.HasPrefix(key, prefix)
+	})
+	for _, key := range keys {
+		e.Disk.Delete(table, key)
+	}
+}

@@ -5,6 +5,8 @@ package history_test
 import (
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 // The earlier release moved the authority and left its history behind.
@@ -80,5 +82,17 @@ func TestRestoredOnlyVoterSavesNoIDThatOnlyItsSilentStandbyHasHeardOf(t *testing
 	w.Run(time.Minute)
 	if opened, err := w.try(0, question("motion 2")); err == nil && opened.Motion.Slot.Number != slot {
 		t.Error("bug: it opens the id again")
+	}
+}
+
+func TestSlotThatALeftTermSavedDoesNotReadEmpty(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	common := w.Hosts[0].Chain
+	w.amend(winning(600))
+	slot := w.save()
+	w.leave(common, winning(700))
+	w.Run(time.Minute)
+	if w.read(1, slot).State == history.Empty {
+		t.Error("bug: it reads empty")
 	}
 }

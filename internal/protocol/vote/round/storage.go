@@ -17,6 +17,7 @@ const (
 	// endorsedTable gives, by motion id, the open slot in which this host has endorsed a tally. Without it, pendingTable shows which it may have.
 	endorsedTable core.Table = "endorsed-ids"
 	// boundaryTable holds each authority's newest certificate of where its terms begin. Peers are asked for a lost one.
+	// It has the earlier ones too, by term, for a host that leaves its branch.
 	boundaryTable core.Table = "boundaries"
 	// handoverTable holds the handovers with which the first release began terms, until those have a certificate.
 	handoverTable core.Table = "handovers"

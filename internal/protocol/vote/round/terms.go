@@ -201,6 +201,9 @@ func (t *terms) keep(b *tally.Boundaries, handovers ...*tally.Handover) {
 	before := t.starts.Last()
 	certified := t.supersedes(b, t.certified)
 	if certified {
+		if t.certified != nil {
+			t.env.Disk.Put(boundaryTable, core.RowKey(t.id, t.certified.Last().Term), tally.Encode(t.certified))
+		}
 		t.certified = b
 		t.env.Disk.Put(boundaryTable, core.RowKey(t.id, 0), tally.Encode(b))
 		maps.DeleteFunc(t.inherited, func(term uint64, _ *tally.Handover) bool { return term <= b.Last().Term })
