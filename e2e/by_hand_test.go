@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -20,13 +21,36 @@ func (a *archived) decideAndPrune(t *testing.T) {
 
 func (a *archived) installByHand(t *testing.T, host string, change func(*manifest.Body)) {
 	a.Stop(host)
-	a.qmesh(t, host, "manifest", "install", a.signNext(t, time.Now(), change)).Want(0)
+	a.installUnseen(t, host, a.signNext(t, time.Now(), change))
 	a.Start(host)
+}
+
+// installUnseen keeps the command from seeing what the host knows, so that only the neighbours can refuse.
+func (a *archived) installUnseen(t *testing.T, host, file string) {
+	folder := a.Folder(host)
+	must(t, os.Rename(folder.Data(), folder.Path("aside")))
+	a.qmesh(t, host, "manifest", "install", file).Want(0)
+	must(t, os.Rename(folder.Path("aside"), folder.Data()))
 }
 
 func (a *archived) manifestOn(host string) (number uint64) {
 	a.Do(host, func(n *node.Node) { number = n.Env.Manifest().Number })
 	return number
+}
+
+func TestManifestThatRetiresAllArchiversIsNotInstalledOnAStoppedHostThatHasPruned(t *testing.T) {
+	t.Parallel()
+	a := startArchived(t)
+	a.decideAndPrune(t)
+	a.decide(t, "east", "second") // Its sync puts the mark on disk.
+	a.Stop("a")
+	before := a.Chain
+	a.qmesh(t, "a", "manifest", "install", a.signNext(t, time.Now(), func(b *manifest.Body) { b.Drop(4, 5) })).Want(2, "retires all the archivers")
+	a.Chain = before
+	a.qmesh(t, "a", "manifest", "install", a.signNext(t, time.Now(), func(b *manifest.Body) {
+		b.Drop(4, 5)
+		b.Hosts[4].Revoked, b.Hosts[5].Revoked = true, true
+	})).Want(0)
 }
 
 func TestHarmlessManifestByHandSpreadsNoRefusedOneBeforeIt(t *testing.T) {
@@ -36,8 +60,8 @@ func TestHarmlessManifestByHandSpreadsNoRefusedOneBeforeIt(t *testing.T) {
 	a.Stop("b")
 	a.Stop("c")
 	refused := a.signNext(t, time.Now(), func(b *manifest.Body) { b.Drop(4, 5) })
-	a.qmesh(t, "b", "manifest", "install", refused).Want(0)
-	a.qmesh(t, "c", "manifest", "install", refused).Want(0)
+	a.installUnseen(t, "b", refused)
+	a.installUnseen(t, "c", refused)
 	a.qmesh(t, "c", "manifest", "install", a.signNext(t, time.Now(), func(b *manifest.Body) { b.Authorities[2].Deadline += time.Second })).Want(0)
 	a.Start("b")
 	a.Start("c")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -45,7 +46,7 @@ func newManifestInstallCommand() *cobra.Command {
 		if common != held {
 			err = leaveBranch(command, *folder, enrol.Fork{Common: common.Latest(), Left: held, Kept: chain}, consent)
 		} else {
-			err = checkLater(*folder, held, chain)
+			err = cmp.Or(checkLater(*folder, held, chain), checkArchivers(*folder, held, chain))
 		}
 		if err == nil && chain != held {
 			err = folder.NoteByHand(chain.Latest().Number)
@@ -144,6 +145,21 @@ func checkArchived(folder config.Folder, fork enrol.Fork, dir string) error {
 	}
 	if err := archive.CheckHolds(dir, fork.Left, tallies); err != nil {
 		return errors.Join(config.ErrUnarchivedBranch, err)
+	}
+	return nil
+}
+
+// checkArchivers makes the one check of publish that needs no mesh, for each manifest that a host's folder gains.
+func checkArchivers(folder config.Folder, held, chain *manifest.Chain) error {
+	for number := numberOf(held); held != nil && number < chain.Latest().Number; number++ {
+		last, err := chain.At(number)
+		next, errNext := chain.At(number + 1)
+		if err := cmp.Or(err, errNext); err != nil {
+			return err
+		}
+		if err := host.CheckArchivers(folder, last, next); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -16,5 +16,6 @@ What a neighbour has checked, or an operator has published, spreads unchecked as
 
 **Failed attempt.** At first one running host that took the manifest was enough, and stopped hosts got it by `manifest install`. A host that was cut off took it, and `--limit` left out all that could refuse (PE2).
 
-**What is left.** An operator can stop every host and install the manifest on each. Nobody is then left to ask, and the manifests alone do not show whether the heirs have copied.
-Refusing every such manifest would forbid the replacing of one machine by another. The retired hosts keep their disks, and can be readmitted. `TestManifestThatRetiresTheLastHoldersIsNotInstalledOnEveryStoppedHost` is the expected failure.
+**What is left.** An operator can stop every host and install the manifests on each, and then nobody is left to ask. `manifest install` refuses the one case that a stopped host can be sure of: all archivers go at once, and its store shows pruning
+(`TestManifestThatRetiresAllArchiversIsNotInstalledOnAStoppedHostThatHasPruned`). If heirs were named first, its disk is the same whether they have copied while it was down or have never run.
+To refuse then too would stop the manual's way of starting a host that lags. The retired hosts keep their disks, and can be readmitted. `TestManifestThatRetiresTheLastHoldersIsNotInstalledOnEveryStoppedHost` is the expected failure.

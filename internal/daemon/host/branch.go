@@ -4,11 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
@@ -60,27 +57,4 @@ func (h *incarnation) followBranch(kept core.Disk) error {
 func partingOf(kept core.Disk, left *manifest.Chain, common *manifest.Manifest, log *slog.Logger) (*round.Parting, error) {
 	self, _ := ownerOf(kept, left)
 	return round.NewParting(kept, self, left, common, log)
-}
-
-// TalliesOfBranch returns the slots, by authority, of the tallies that a stopped host would delete if it left its manifests after a common one.
-func TalliesOfBranch(folder config.Folder, left *manifest.Chain, common *manifest.Manifest) (map[string][]uint64, error) {
-	tallies, log := map[string][]uint64{}, slog.New(slog.DiscardHandler)
-	settings, err := folder.Config()
-	if err != nil {
-		return nil, err
-	}
-	err = store.Read(storeOptions(folder, disk.OS{}, settings, log), func(kept core.Disk) error {
-		parting, err := partingOf(kept, left, common, log)
-		if err != nil {
-			return errors.Join(config.ErrDataOfOtherBranch, err)
-		}
-		for id, history := range parting.Histories {
-			if len(history.Saved) > 0 {
-				tallies[left.Latest().Authorities[id].Name] = history.Saved
-			}
-		}
-		return nil
-	})
-	made, _ := filepath.Glob(filepath.Join(folder.Data(), "*")) // Opening a store mends it. The pattern is sound.
-	return tallies, errors.Join(err, folder.GiveToOwner(made...))
 }

@@ -138,6 +138,27 @@ func TestAHostThatCannotWriteUsesItsNextKeyAndRenamesTheFilesLater(t *testing.T)
 	})
 }
 
+func TestManifestThatMetAFailingDiskGetsItsFileLater(t *testing.T) {
+	t.Parallel()
+	m := hosttest.New(t, sim.Layout("a-b"))
+	amend(t, m, func(*manifest.Draft) {})
+	files, options := &unwritable{}, m.Options("b")
+	files.set.Store(true)
+	options.FS = files
+	m.Start("a")
+	run(t, options)
+	awaitLink(t, m, "a", 1)
+	saved := func() bool {
+		_, err := os.Stat(m.Folder("b").ManifestFile(2))
+		return err == nil
+	}
+	if saved() {
+		t.Fatal("the disk has been written")
+	}
+	files.set.Store(false)
+	hosttest.Eventually(t, "the manifest's file", saved)
+}
+
 func TestAnEventEndsAtAReadThatFails(t *testing.T) {
 	t.Parallel()
 	m := hosttest.New(t, sim.Layout("a-b"))

@@ -35,6 +35,8 @@ type manifests struct {
 	// toSave waits for saving, which a disk that hangs may keep for long.
 	toSave atomic.Pointer[manifest.Chain]
 	saving sync.Mutex
+	// unsaved is set while that fails. saving guards it.
+	unsaved bool
 	// damage is why the incarnation must end, once a file has failed it.
 	damage atomic.Pointer[error]
 }
@@ -64,15 +66,28 @@ func (h *incarnation) Install(file []byte) error {
 func (h *incarnation) save(chain *manifest.Chain) {
 	h.toSave.Store(chain)
 	_, _ = disk.Within(saveWait, func() (any, error) { // It reports for itself, however late.
-		h.saving.Lock()
-		defer h.saving.Unlock()
-		if chain := h.toSave.Swap(nil); chain != nil {
-			if err := h.FS.Commit(func() error { return h.Folder.SaveChain(chain) }); err != nil {
-				h.Log.Error("cannot save a manifest's file; the next start tries again", "error", err)
-			}
-		}
+		h.saveWaiting()
 		return nil, nil
 	})
+}
+
+// saveWaiting tries again and again, for as long as the incarnation lasts.
+func (h *incarnation) saveWaiting() {
+	h.saving.Lock()
+	defer h.saving.Unlock()
+	chain := h.toSave.Swap(nil)
+	if chain == nil {
+		return
+	}
+	err := h.FS.Commit(func() error { return h.Folder.SaveChain(chain) })
+	if err != nil {
+		if !h.unsaved {
+			h.Log.Error("cannot save a manifest's file; trying again", "error", err)
+		}
+		h.toSave.CompareAndSwap(nil, chain)
+		h.loop.Post(func() { h.loop.After(reopenEvery, func() { go h.saveWaiting() }) })
+	}
+	h.unsaved = err != nil
 }
 
 // restoreManifests gives the store and the folder each the newest manifests, which only the other has.

@@ -62,6 +62,13 @@ func Risks(chain *manifest.Chain, next *manifest.Manifest) (risks []Risk, err er
 	return risks, nil
 }
 
+// PrunedOn reports whether a stopped host's disk shows that some of an authority's rounds have been pruned.
+func PrunedOn(disk core.Disk, id manifest.AuthorityID) bool {
+	l := &Log{History: &History{env: &core.Env{Disk: disk}}, id: id}
+	l.loadMarks()
+	return max(l.marks.deletable, l.marks.dropped) > 0
+}
+
 // holdings is a host's word on how much of an authority's history it holds.
 type holdings struct {
 	standing

@@ -336,7 +336,9 @@ func (l *Log) keepMark(mark *Mark) {
 	if missed := l.forgetArchived(); missed != 0 {
 		l.copyIDs(missed)
 	}
-	if l.successor(mark.Slot.Term) != 0 && below > max(reached, l.beforeSuccessor(mark.rank())) { // No earlier copying has reached so far.
+	// A mark lies just after a round. A host that lacks that one was cut off, and can no longer copy what it has missed.
+	cutOff := below > reached && l.debt.comparison == nil && l.rounds != nil && !l.Decided(below-1)
+	if cutOff || (l.successor(mark.Slot.Term) != 0 && below > max(reached, l.beforeSuccessor(mark.rank()))) { // No earlier copying has reached so far.
 		l.copyIDs(reached)
 	}
 	if mark.Stage == Synced {

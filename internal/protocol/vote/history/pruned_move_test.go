@@ -92,3 +92,20 @@ func TestPrunedTallyIsReadFromAFormerArchiverUntilTheNewOnesHaveIt(t *testing.T)
 	w.amend(func(b *manifest.Body) { b.Archivers = []manifest.HostID{6, 7} })
 	w.want(history.Saved, slot)
 }
+
+func TestVoterThatWasCutOffThroughARoundAndItsPruningLearnsItsID(t *testing.T) {
+	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.KeepFor = time.Minute }}).start(withArchivers())
+	w.save()
+	w.Run(5 * period)
+	w.Partition(3)
+	slot := w.save()
+	w.Run(5 * time.Minute)
+	w.wantHolders(slot, 4, 5)
+	w.Heal()
+	w.Run(time.Minute)
+	w.save()
+	w.Run(5 * time.Minute)
+	if first, known := w.Hosts[3].Node.Rounds.Log(0).RoundOf("motion 2"); !known || first.Slot != slot {
+		t.Error("host 3 does not know the id")
+	}
+}

@@ -1,0 +1,71 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+)
+
+// What the operator's commands ask of a stopped host's store.
+
+var silent = slog.New(slog.DiscardHandler)
+
+// readStore does nothing in a folder without data, such as an office's.
+func readStore(folder config.Folder, visit func(core.Disk) error) error {
+	files := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(folder.Data(), "store.*")) // The pattern is sound.
+		return paths
+	}
+	if len(files()) == 0 {
+		return nil
+	}
+	settings, err := folder.Config()
+	if err != nil {
+		return err
+	}
+	err = store.Read(storeOptions(folder, disk.OS{}, settings, silent), visit)
+	return errors.Join(err, folder.GiveToOwner(files()...)) // Opening a store makes the files that it lacks.
+}
+
+// TalliesOfBranch returns the slots, by authority, of the tallies that a host would delete if it left its manifests after a common one.
+func TalliesOfBranch(folder config.Folder, left *manifest.Chain, common *manifest.Manifest) (map[string][]uint64, error) {
+	tallies := map[string][]uint64{}
+	return tallies, readStore(folder, func(kept core.Disk) error {
+		parting, err := partingOf(kept, left, common, silent)
+		if err != nil {
+			return errors.Join(config.ErrDataOfOtherBranch, err)
+		}
+		for id, h := range parting.Histories {
+			if len(h.Saved) > 0 {
+				tallies[left.Latest().Authorities[id].Name] = h.Saved
+			}
+		}
+		return nil
+	})
+}
+
+// CheckArchivers refuses a manifest that retires all archivers at once, if the host knows of pruned rounds. A running mesh never takes such a one,
+// so this holds up no host that only lags.
+func CheckArchivers(folder config.Folder, last, next *manifest.Manifest) error {
+	if len(last.Archivers) == 0 || slices.ContainsFunc(last.Archivers, func(host core.HostID) bool { return next.Active(host) || next.Hosts[host].Revoked }) {
+		return nil
+	}
+	return readStore(folder, func(kept core.Disk) error {
+		for id, a := range last.Authorities {
+			if kept.Get(manifestTable, manifestKey(next.Number)) == nil && history.PrunedOn(kept, manifest.AuthorityID(id)) {
+				return fmt.Errorf("manifest %d retires all the archivers, which hold the last copies of the pruned rounds of %q: name new ones first, "+
+					"or draft it with --revoke if they are stolen or lost. If the mesh has it already, start this host, and it gets it from its neighbours", next.Number, a.Name)
+			}
+		}
+		return nil
+	})
+}
