@@ -147,7 +147,7 @@ func TestManifestThatMetAFailingDiskGetsItsFileLater(t *testing.T) {
 	options.FS = files
 	m.Start("a")
 	run(t, options)
-	awaitLink(t, m, "a", 1)
+	awaitLink(t, m, "b", 0)
 	saved := func() bool {
 		_, err := os.Stat(m.Folder("b").ManifestFile(2))
 		return err == nil
