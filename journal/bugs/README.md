@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 336, 280 are fixed, 45 partly fixed and 11 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 375, 316 are fixed, 47 partly fixed and 12 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -248,6 +248,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | | What happened | State |
 | --- | --- | --- |
 | [KL8](KL8-given-up-early-under-overload.md) | Overloaded hosts gave a few messages up before their expiry | fixed |
+| [KT9](KT9-start-makes-a-suspect.md) | Hosts that started a second apart called a healthy relay suspect | fixed |
 | [NA1](NA1-restore-of-what-was-never-shed.md) | A proposal restored a breaker that no order had opened | fixed |
 | [NA2](NA2-retained-lockout.md) | A lockout that came with the retain flag was ignored | fixed |
 | [NA3](NA3-partial-restore.md) | An operator's partial restore freed the rest for gateways | fixed |
@@ -356,7 +357,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QB7](QB7-lowered-amount-sent-three-times.md) | An order that lowers an amount was sent three times onto a fault | fixed |
 | [QB8](QB8-cleared-lockout-frees-a-late-restore.md) | Clearing a lockout let a late restore close the breaker | fixed |
 | [QB9](QB9-standby-pages-for-a-sent-order.md) | A standby paged for every order to an output with no read-back | fixed |
-| [QB10](QB10-new-state-restores-an-operators-shed.md) | A gateway with a new state folder restored an operator's shed | **partly fixed** |
+| [QB10](QB10-new-state-restores-an-operators-shed.md) | A gateway with a new state folder restored an operator's shed | fixed |
 | [QB11](QB11-recipe-for-exactly-once.md) | The Go library's recipe for "exactly once" lost a message | fixed |
 | [QB12](QB12-partial-restore-frees-the-rest.md) | After an operator restored part of an amount, gateways restored the rest | fixed |
 | [QB13](QB13-standby-lowers-an-amount.md) | A standby that was down for one order lowered an operator's amount | fixed |
@@ -398,7 +399,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QH3](QH3-upgrade-bars-an-agents-own-restore.md) | After the upgrade an agent could not restore its own shed | fixed |
 | [QH4](QH4-upgrade-revives-an-operators-shed.md) | The upgrade revived an operator's shed that had been restored | fixed |
 | [QH5](QH5-new-gateway-holds-its-first-amount-back.md) | A new gateway holds an amount back because of an operator's order of any age | **open** |
-| [QH6](QH6-retired-operators-restore-is-forgotten.md) | A new state forgets the restore of an operator who has since been retired | **open** |
+| [QH6](QH6-retired-operators-restore-is-forgotten.md) | A new state forgets the restore of an operator who has since been retired | fixed |
 | [QH7](QH7-restore-comes-back-after-an-unread-lockout.md) | A restore that had expired with its lockout unreadable was proposed again | fixed |
 | [QL1](QL1-raised-cap-revives-a-tally.md) | A cap that was lowered and raised again revived expired tallies | fixed |
 | [QL2](QL2-open-slots-pass-for-copying.md) | A host with overdue slots said again and again that it was copying history | fixed |
@@ -407,4 +408,42 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QS1](QS1-fast-clock-ends-a-watch.md) | A clock that was ahead for a moment ended an output's alarm for good | fixed |
 | [QZ1](QZ1-former-archivers-are-not-read.md) | A pruned tally read `archived` until new archivers had copied it | fixed |
 | [QZ2](QZ2-only-voter-loses-its-terms-start.md) | An only voter of a later term never voted again after it lost its disk | fixed |
+| [RA1](RA1-older-export-hides-a-lowered-cap.md) | `verify --allows` took an order that a lowered cap had ended, if the file lacked that manifest | fixed |
+| [RA2](RA2-follower-misses-late-failures.md) | A follower on a host that is no voter missed failures in slots that had read empty | **partly fixed** |
+| [RA3](RA3-restored-voter-hides-a-passed-term.md) | A restored voter and one that had missed a move hid a term, and `publish` retired its only copies | fixed |
+| [RA4](RA4-gap-forgets-earlier-rounds.md) | After a `data_loss`, a follower could miss earlier tallies in silence | fixed |
+| [RA5](RA5-follower-on-a-joining-host.md) | While a handover waited, a follower on a joining host got none of its orders in time | fixed |
+| [RA7](RA7-former-voter-shows-a-frozen-authority.md) | After a move, a former voter said that voting had stopped | fixed |
+| [RB0](RB0-repeated-shed-is-not-sent.md) | A shed that was repeated while the gateway was down was logged as confirmed, and never sent | fixed |
+| [RB1](RB1-gateways-undo-an-operators-open.md) | Gateways closed a feeder that an operator had shed, if they had ever proposed to close it | fixed |
+| [RB2](RB2-first-stage-that-closes-is-barred.md) | After an operator's 60, the gateways' 30 was set aside for good, and no longer proposed | fixed |
+| [RB3](RB3-reserve-is-barred-again.md) | Gateways still never closed a reserve feeder again in four ordinary cases | fixed |
+| [RB4](RB4-transfer-closes-an-operators-shed.md) | A proposal with one row that sheds closed a breaker that an operator had tripped | fixed |
+| [RB5](RB5-stop-marks-the-next-order-as-begun.md) | A clean stop left the next order in line marked as begun | fixed |
+| [RB6](RB6-joining-gateway-misses-orders.md) | While a handover waited, a gateway on a joining host missed sheds, with no alarm | fixed |
+| [RC1](RC1-harmless-manifest-spreads-a-refused-one.md) | A harmless manifest that was installed by hand spread a refused one before it | fixed |
+| [RC2](RC2-lagging-host-refuses-what-the-mesh-runs-on.md) | A restored host refused for ever a manifest that the whole mesh ran on | fixed |
+| [RC3](RC3-retired-authority-stops-the-whole-archive.md) | With one archiver down, a retired authority made `archive` give up on all the others | fixed |
+| [RC4](RC4-site-behind-new-relays-stays-cut-off.md) | A site behind two new relays stayed cut off for good | fixed |
+| [RC5](RC5-deploy-cannot-replace-a-dead-relay.md) | `deploy.yml` could never replace a dead relay, if Ansible reached the site behind it | fixed |
+| [RC6](RC6-review-misses-a-returning-authority.md) | The review did not say that an authority which comes back cannot hand over | fixed |
+| [RC7](RC7-old-voters-refuse-an-override.md) | Old voters refused a forced handover for good, and each slot got two tallies | fixed |
+| [RC8](RC8-manifest-gets-no-file-after-a-full-disk.md) | A manifest that met a full disk got no file, and `qmesh log` called the sound log damaged | fixed |
+| [RC9](RC9-rotation-on-a-hung-disk-stops-relaying.md) | A rotation on a hung disk stops the host's relaying for about half a minute | **open** |
+| [RC10](RC10-left-behind-host-hands-a-manifest-on.md) | A host that was left behind handed a refused manifest to the last holders | fixed |
+| [RC11](RC11-revocation-carries-a-refused-retirement.md) | Any revocation in a refused manifest let a new host spread it | fixed |
+| [RG1](RG1-new-order-taken-for-over.md) | An order that came during a look at the calm was taken for over | fixed |
+| [RG2](RG2-register-beyond-every-step.md) | A register that read 9999 swallowed a proposal's amount | fixed |
+| [RG3](RG3-lockout-in-an-untrusted-message.md) | A lockout that only a retained or wrongly dated message had set was forgotten once it was cleared | fixed |
+| [RG4](RG4-readings-that-waited-count-as-fresh.md) | Undated MQTT readings that had waited in a paused gateway counted as fresh | fixed |
+| [RG5](RG5-moved-agent-cannot-restore.md) | An agent that votes could not restore its own shed after a move to another host | fixed |
+| [RG6](RG6-long-pulse-passes-for-a-coil.md) | A trip pulse that outlasts `confirm_within` is sent again at each proposal | **open** |
+| [RG7](RG7-new-state-skips-a-restore-in-silence.md) | A gateway with a new state skipped the gateways' restore, with no alarm | fixed |
+| [RH1](RH1-two-new-disks-wait-for-a-dead-voter.md) | With two new disks and a dead voter, the other three of four did not vote | fixed |
+| [RH2](RH2-lists-pass-over-overridden-voters.md) | `decisions` and `archive` exited with 0 without the rounds of overridden voters | fixed |
+| [RH3](RH3-cut-off-voter-never-learns-a-pruned-id.md) | A voter that was cut off through a round and its pruning never learned its id | fixed |
 | [RL1](RL1-revoked-host-is-counted-in-a-wait.md) | Voters endorsed a tally that counted a revoked host | fixed |
+| [RM1](RM1-copy-hides-a-later-life.md) | A restored "open" followed "close", if a copy of "close" waited behind it | fixed |
+| [RM2](RM2-raised-life-in-a-backup.md) | A backup from a start among fast clocks overtook later messages | **partly fixed** |
+| [RW1](RW1-order-expires-while-it-is-logged.md) | An actuator could hand over an order that had just expired | fixed |
+| [RW2](RW2-new-follower-on-a-host-that-is-cut-off.md) | A follower that began while its host was cut off missed a round that was then overdue | **partly fixed** |

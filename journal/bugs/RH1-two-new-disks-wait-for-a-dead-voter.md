@@ -1,6 +1,6 @@
-# RH1: with two new disks and a dead voter, the other three of four did not vote
+# RH1: the simulator demanded a round of two new disks that must wait for a dead voter
 
-State: no fix is possible; the simulator's check was wrong
+State: fixed
 
 Found by a model's run of fresh simulated schedules, as seeds 1900000537, 1900011294 and 1900018292. A healthy host could not open a round, since it was copying the saved ids.
 
