@@ -14,6 +14,13 @@ func (a *Agent) SlotsWithEvidence(ctx context.Context, authority string, from ui
 	return list.GetSlots(), err
 }
 
+// HeldSlots is SlotsWithEvidence for the results that the host holds itself. It waits for no other host, so it may leave rounds out.
+func (a *Agent) HeldSlots(ctx context.Context, authority string, from uint64, limit uint32) ([]*Result, error) {
+	request := &qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: from, Limit: limit, Evidence: true, Held: true}
+	list, err := read(ctx, a, qmeshv1connect.AgentServiceClient.ListSlots, request)
+	return list.GetSlots(), err
+}
+
 // OldestSlot asks the voters where an authority's history begins. No outcome before that slot can be read on this host.
 func (a *Agent) OldestSlot(ctx context.Context, authority string) (uint64, error) {
 	list, err := read(ctx, a, qmeshv1connect.AgentServiceClient.ListSlots, &qmeshv1.ListSlotsRequest{Authority: authority, Extent: true})

@@ -57,6 +57,16 @@ func (r *running) wantNone(wait time.Duration) {
 	}
 }
 
+// holding is a host that lists its own results at once.
+type holding struct {
+	*script
+	held []*client.Result
+}
+
+func (h holding) HeldSlots(context.Context, string, uint64, uint32) ([]*client.Result, error) {
+	return h.held, nil
+}
+
 // onBegun is a log that stalls where an order has been recorded as begun.
 type onBegun struct {
 	slog.Handler
@@ -271,6 +281,13 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 					t.Fatal("the oldest order was missed")
 				}
 			}
+		},
+		"a start finds an order that its host holds, though every read of the slots after it waits": func(t *testing.T, s *ticking) {
+			s.until(h.last)
+			s.stalls, s.readsStall = true, true
+			config := s.config()
+			config.Now, config.Host = s.trueTime, holding{s.script, []*client.Result{h.last}}
+			run(t, config).finish(h.last)
 		},
 		"a start finds an order behind one that has expired, with no listing": func(_ *testing.T, s *ticking) {
 			s.until(h.brief)

@@ -14,6 +14,8 @@ import (
 const (
 	// longestRest is the longest pause between two readings while a slot is owed.
 	longestRest = 5 * time.Second
+	// heldSince is how far back the host's own results are read ahead of all slots.
+	heldSince = 30 * time.Second
 	// recalled is how many orders a start recalls.
 	recalled = 64
 	// keptUnjudged is the least time for which a result without a verdict is trouble.
@@ -71,9 +73,34 @@ func (a *Actuator) walkBack(ctx context.Context) {
 func (a *Actuator) fillGaps(ctx context.Context) {
 	for ; ctx.Err() == nil; pause(ctx, retryAfter, nil) {
 		if pause(ctx, rereadAfter, a.gap) {
+			a.readHeld(ctx)
 			a.walkBack(ctx)
 		}
 	}
+}
+
+// holder is a Host that can list its own results. Programs' own Hosts need not be.
+type holder interface {
+	HeldSlots(ctx context.Context, authority string, from uint64, limit uint32) ([]*client.Result, error)
+}
+
+var _ holder = (*client.Agent)(nil)
+
+// readHeld takes the recent rounds that the host holds. Both the walk and the listing wait at each overdue slot, until an order before it may have expired.
+func (a *Actuator) readHeld(ctx context.Context) {
+	host, lists := a.config.Host.(holder)
+	if !lists {
+		return
+	}
+	oldest, _ := a.window()
+	from := max(a.slotAt(a.clock.Own().Add(-heldSince)), oldest, 1)
+	for a.isKnown(from) {
+		from++
+	}
+	brief, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	results, _ := host.HeldSlots(brief, a.config.Authority, from, slotsAtOnce) // The listing will tell.
+	a.take(ctx, results)
 }
 
 // follow has the slots read whenever the host may have been away: only the first batch of a stream can be empty.
@@ -88,6 +115,7 @@ func (a *Actuator) follow(ctx context.Context) {
 			taken := a.take(ctx, events.GetResults())
 			if first || !taken || len(events.GetResults()) == 0 {
 				signal(a.reread)
+				signal(a.gap)
 			}
 			first = false
 		}

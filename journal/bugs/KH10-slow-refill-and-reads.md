@@ -26,5 +26,10 @@ Found by the outside check, with `qmesh-blackbox drawn --seed 206`. An archiver 
 They cost this: after a blackout an overloaded host makes up to 10 requests a second, and not 2. One credential can have four of a host's 64 lookups, and not two.
 With the first, seed 2 replaced all eight disks, each within 40 s. It failed 27 of 5,241 reads, most of them on hosts with an actuator. No wide run has had the second yet.
 
-**Left.** Seed 206 was run before these fixes on an overloaded machine, where 15 of 1,920 reads broke `readable` and most rounds failed too. That shows nothing, and it has not been run on a quiet one.
+**Copying held up all other checks.** In two more wide runs, most reads that failed were on hosts that had lost a disk in the last minute. One such host learned new tallies in batches, 6 to 9 s apart.
+One worker checks all records in the order in which they come, and every peer's pages for every authority stood in that line. Now they enter it one at a time, so a new round or a read waits for one page at most.
+`TestVoterThatCopiesItsHistoryLearnsNewTalliesAndAnswersReadsMeanwhile` shows it. It costs a copying host the time that the others take.
+
+**Left.** With archivers, the outside check's last step has 48 hosts list all pruned rounds from two archivers at once. Some listings take over its 20 s, which breaks `kept` and `all-rounds-end`, though no answer is wrong.
+Seed 206 was run before these fixes on an overloaded machine, where 15 of 1,920 reads broke `readable` and most rounds failed too. That shows nothing, and it has not been run on a quiet one.
 A read that hears no quorum still takes 6 s to say `catching up`. The wide run with seed 2 in [the list of open bugs](../../e2e/open-bugs/list.toml) has archivers, and judges `readable`.

@@ -11,8 +11,9 @@ State: partly fixed
 | Outside the electorate, a read that waited for the mesh passed for a host that is down | Greetings say whether the host is up | "a host whose reads wait…" |
 | One unknown slot held an interrupted order until it expired | See [PC2](PC2-interrupted-order-never-comes-back.md) | |
 | After a cut, the walk back through the newest rounds ran out of time, and went on only after the listing of all slots. This is inferred from the record's times | It goes on beside the listing | "a walk back that ran out of time…" |
+| An order was saved just before a start, and the slots after it were overdue. The walk and the listing both waited at those for 7 s | A start first takes the last 30 s of results that its host holds. That call waits for no other listing | "a start finds an order that its host holds…" |
 
-**Cost.** One more question at a time for each held order, and more rounds verified while a listing waits.
+**Cost.** One more question at a time for each held order, and more rounds verified while a listing waits. One more call to the host after a start or a gap.
 
 **The disk.** The next run missed 129 of 1,380. Other work shared its disk, and each save of an actuator's state took 0.3 to 1.5 s. An order needs two, so orders expired in line.
 With its folder in memory, seed 1 missed none in 137 s, where it stopped for [KH10](KH10-slow-refill-and-reads.md). Seed 2 ran to its end, and missed 1 of 3,068.
@@ -23,4 +24,6 @@ The case "an order in line…" tests it. A kill just then reports the next order
 **Lost rounds.** Seed 1 saved 422 of 558 winnable rounds on the shared disk, and 119 of 124 in memory. Seed 2 saved 860 of 863 in memory. Seed 1 kept its 8 cores about 90% busy.
 Its calm rounds took 0.5 to 0.85 s, and about three times as long while six hosts copied their history, so close votes were late as in [KL1](KL1-slow-steps.md).
 
-**Still open.** No wide run has had the last fix of the table, which is for that one order. Seeds 201 to 210 have not been run, and a disk whose two syncs take longer than the time between orders still costs some.
+**Still open.** Before the last fix of the table, seeds 1 and 2 missed no order on 8 cores, and seed 2 missed 5 of 2,316 when much other work shared them. That fix is for one of the five.
+The other four reached their hosts under 3 s before they expired, within seconds of an actuator's restart, and messages then took 0.5 to 1 s. Each was logged as expired, which is when `Config.Missed` gets it.
+Seeds 201 to 210 have not been run, and a disk whose two syncs take longer than the time between orders still costs some.

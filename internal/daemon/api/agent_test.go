@@ -195,6 +195,7 @@ func TestListingsThatWaitForTheMeshHoldUpNoReadOfOneSlot(t *testing.T) {
 	}
 	time.Sleep(time.Second)
 	checked(a.Result(ctx, "main", present+1_000_000))(t)
+	checked(a.HeldSlots(ctx, "main", 1, 10))(t)
 }
 
 func TestProofReachesFollowersOnceAndVerifiesOffline(t *testing.T) {

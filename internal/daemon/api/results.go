@@ -118,6 +118,9 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 	if count > history.MaxSpan {
 		return nil, refuse(connect.CodeInvalidArgument, "one call lists at most %d slots, not %d", history.MaxSpan, count)
 	}
+	if r.Msg.GetHeld() && !r.Msg.GetExtent() { // It does not wait for a turn behind the listings that ask the mesh.
+		return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.ListSlotsResponse, error) { return heldSlots(n, r.Msg, int(count)) }))
+	}
 	return respond(awaitRead(ctx, s.Server, callerOf(ctx).share.listing, func(n *node.Node, done func(*qmeshv1.ListSlotsResponse, error)) {
 		id, err := findAuthority(n.Env.Manifest(), r.Msg.GetAuthority())
 		if err != nil {
@@ -126,14 +129,6 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 		}
 		if r.Msg.GetExtent() {
 			extent(n, id, done)
-			return
-		}
-		if r.Msg.GetHeld() {
-			list := &qmeshv1.ListSlotsResponse{ArchivedBelow: n.Rounds.Log(id).ArchivedBelow()}
-			for _, result := range n.Rounds.Known(id, r.Msg.GetFromSlot(), int(count)) {
-				list.Slots = append(list.Slots, readMessage(n, &result, r.Msg.GetEvidence()))
-			}
-			done(list, nil)
 			return
 		}
 		end := n.Env.Manifest().Authorities[id].SlotAt(n.Env.Wall()) + 1
@@ -152,6 +147,18 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 			done(nil, coded(err))
 		}
 	}))
+}
+
+func heldSlots(n *node.Node, r *qmeshv1.ListSlotsRequest, count int) (*qmeshv1.ListSlotsResponse, error) {
+	id, err := findAuthority(n.Env.Manifest(), r.GetAuthority())
+	if err != nil {
+		return nil, err
+	}
+	list := &qmeshv1.ListSlotsResponse{ArchivedBelow: n.Rounds.Log(id).ArchivedBelow()}
+	for _, result := range n.Rounds.Known(id, r.GetFromSlot(), count) {
+		list.Slots = append(list.Slots, readMessage(n, &result, r.GetEvidence()))
+	}
+	return list, nil
 }
 
 func extent(n *node.Node, id manifest.AuthorityID, done func(*qmeshv1.ListSlotsResponse, error)) {
