@@ -120,7 +120,7 @@ func startWithALoneHolder(t *testing.T, links string, change func(*manifest.Body
 		b.Drop(6)
 		change(b)
 	})
-	a.qmesh(t, "a", "manifest", "publish", refused).Want(2, "last copies")
+	a.qmesh(t, "a", "manifest", "publish", refused).Want(2, "last copies", "draft that change alone")
 	a.qmesh(t, "b", "manifest", "install", refused).Want(0)
 	return a
 }

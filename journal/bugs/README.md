@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 375, 316 are fixed, 47 partly fixed and 12 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 376, 317 are fixed, 47 partly fixed and 12 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -447,3 +447,4 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [RM2](RM2-raised-life-in-a-backup.md) | A backup from a start among fast clocks overtook later messages | **partly fixed** |
 | [RW1](RW1-order-expires-while-it-is-logged.md) | An actuator could hand over an order that had just expired | fixed |
 | [RW2](RW2-new-follower-on-a-host-that-is-cut-off.md) | A follower that began while its host was cut off missed a round that was then overdue | **partly fixed** |
+| [SA1](SA1-refused-manifest-holds-up-a-revocation.md) | A manifest that `publish` refused held up a later revocation, and nothing named the way out | fixed |

@@ -24,7 +24,7 @@ func (s adminService) InstallManifest(
 	longer, err := chain.Extend(r.Msg.GetFile())
 	if err == nil {
 		if err := s.LosesNothing(ctx, chain, longer.Latest()); err != nil {
-			return nil, err
+			return nil, adviseWithdrawal(err)
 		}
 		stays, err = onLoop(ctx, s.Server, func(n *node.Node) (bool, error) {
 			return longer.Latest().Trusts(n.Env.Self, n.Env.Signer.Public()), cmp.Or(freesCulprit(n, longer.Latest()), overridesTally(n, longer.Latest()))

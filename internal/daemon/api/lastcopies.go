@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	"connectrpc.com/connect"
 
@@ -49,4 +50,13 @@ func (s *Server) LeftBehind(ctx context.Context, next *manifest.Manifest) (bool,
 	return onLoop(ctx, s, func(n *node.Node) (bool, error) {
 		return next.Active(n.Env.Self) && s.watch.PastStartup() && !s.reachesMost(n, n.Env.Manifest()), nil
 	})
+}
+
+// adviseWithdrawal adds the way past a refused manifest, since none can be published before it.
+func adviseWithdrawal(err error) error {
+	refusal, ok := errors.AsType[*connect.Error](err)
+	if !ok || refusal.Code() != connect.CodeFailedPrecondition {
+		return err
+	}
+	return refuse(refusal.Code(), "%s. If another change cannot wait, such as a revocation, delete this manifest and any later ones, also in office/manifests, and draft that change alone", refusal.Message())
 }
