@@ -1,15 +1,19 @@
 package e2e
 
 import (
+	"cmp"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -92,6 +96,15 @@ func TestNoListIsCalledWholeWithoutTheRoundsOfOverriddenVoters(t *testing.T) {
 				archived := s.qmesh(t, "b", "archive", s.folder).Wait()
 				listed := s.offline(t, "decisions", "--archive", s.folder)
 				return lists(listed.Wait(), listed.Output()) && archived == 0
+			})
+			s.qmesh(t, "b", "manifest", "publish", s.signNext(t, time.Now(), func(b *manifest.Body) {
+				b.Hosts[0] = setup.Enrol("a", "127.0.0.1:1", keys.Standard.NewSigner(keys.NewSecret().Signing), 1)
+				b.Links = append(b.Links, manifest.Link{A: 0, B: 1})
+				slices.SortFunc(b.Links, func(x, y manifest.Link) int { return cmp.Compare(x.A, y.A) })
+			})).Want(0)
+			hosttest.Eventually(t, "the list once the lost voter has been rebuilt", func() bool {
+				listed := s.qmesh(t, "b", "decisions")
+				return lists(listed.Wait(), listed.Output())
 			})
 		})
 	}

@@ -39,6 +39,11 @@ func (c *Chain) RotatedIn(host HostID, key keys.Public) uint64 {
 	return 0
 }
 
+// Continues reports whether the machine that had a key is still in the mesh: under that key, or under one that it has rotated to.
+func (c *Chain) Continues(host HostID, key keys.Public) bool {
+	return c.latest.Active(host) && (key == c.latest.Hosts[host].Key || c.RotatedIn(host, key) != 0)
+}
+
 // RotatesOut reports whether the body keeps a host in the mesh under another key than the one that
 // an earlier manifest gave it, with no readmission since. That would free a host whose key is convicted.
 func (b *Body) RotatesOut(earlier *Manifest, host HostID, key keys.Public) bool {

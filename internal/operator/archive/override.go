@@ -16,7 +16,7 @@ import (
 type override struct {
 	// from is the operator's slot, and start the one at which the term began, or endOfTime if the host knows of none.
 	term, from, start uint64
-	// orphaned is set if a quorum of a term that it ended has left the mesh.
+	// orphaned is set if a quorum of a term that it ended has left the mesh, or been rebuilt.
 	orphaned bool
 }
 
@@ -36,7 +36,7 @@ func (h Host) overrides(ctx context.Context, chain *manifest.Chain, authority st
 		}
 		var gone wire.Bits
 		for at, member := range a.Members {
-			if !chain.Latest().Active(member.Host) {
+			if !chain.Continues(member.Host, a.Manifest.Hosts[member.Host].Key) {
 				gone.Add(at)
 			}
 		}

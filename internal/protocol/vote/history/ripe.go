@@ -86,10 +86,8 @@ func (l *Log) Stranded(slot uint64) bool {
 // depleted reports whether some of an electorate's voters have been revoked, quarantined or readmitted, and the rest are
 // no quorum besides each of themselves, as one that has restarted needs. A voter that has rotated its key keeps the old one.
 func (h *History) depleted(a tally.Agreement) bool {
-	m := h.env.Manifest()
 	left := membersWhere(a, func(host core.HostID) bool {
-		key := a.Manifest.Hosts[host].Key
-		return h.inMesh(host) && (key == m.Hosts[host].Key || h.env.Chain.RotatedIn(host, key) != 0)
+		return h.inMesh(host) && h.env.Chain.Continues(host, a.Manifest.Hosts[host].Key)
 	})
 	if left.Count() == len(a.Members) {
 		return false
