@@ -98,6 +98,8 @@ type bench struct {
 	unseen   []*verify.Outcome
 	cutOff   bool
 	unjudged []*client.Result
+	// unknownAt, if set, is the time of a round whose outcome cannot be read.
+	unknownAt time.Time
 	// ownOff and hostOff are the errors of the gateway's clock and its host's.
 	ownOff, hostOff atomic.Int64
 	// readsHistory is set while the orders from before the state folder are not known.
@@ -110,10 +112,10 @@ type bench struct {
 	loweredCap atomic.Int64
 }
 
-func (b *bench) Current(ctx context.Context, _ time.Time) error {
+func (b *bench) Current(ctx context.Context, since time.Time) error {
 	var unseen []*verify.Outcome
 	for cutOff := true; ; {
-		b.with(func() { cutOff, unseen = b.cutOff, b.unseen })
+		b.with(func() { cutOff, unseen = b.cutOff || (!b.unknownAt.IsZero() && since.Before(b.unknownAt)), b.unseen })
 		if !cutOff {
 			b.g.enter(unseen)
 			return nil

@@ -359,3 +359,50 @@ func TestRegisterThatReadsBeyondEveryStepSwallowsNoProposal(t *testing.T) {
 		b.want(5*second, "register=20", "")
 	})
 }
+
+func TestRepeatThatIsNotSentPages(t *testing.T) {
+	whileDown := func(b *bench, winner string, down time.Duration) {
+		b.stop()
+		o := b.after("breaker", winner, true)
+		time.Sleep(down)
+		b.start()
+		b.give(o)
+	}
+	onBench(t, breakerTables, func(b *bench) {
+		b.order("breaker", "open")
+		b.want(time.Minute, "a=1", "")
+		whileDown(b, "open", 2*validFor)
+		b.want(5*second, "", missed)
+	})
+	onBench(t, breakerTables, func(b *bench) {
+		b.order("breaker", "open")
+		b.want(time.Minute, "a=1", "")
+		b.with(func() { b.answer = field.ErrNotSent })
+		b.order("breaker", "open")
+		b.want(2*validFor, "", missed)
+	})
+	two := strings.NewReplacer(`"close", "hold"]`, `"close", "trip", "hold"]`, "write = [", `write = [{ device = "rtu", at = "b", when = "trip", value = 1 }, `)
+	onBench(t, two.Replace(breakerTables), func(b *bench) {
+		b.order("breaker", "close")
+		b.want(second, "a=0", "")
+		b.order("breaker", "trip")
+		b.want(time.Minute, "b=1", "")
+		whileDown(b, "close", second)
+		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestRepeatedShedIsSentThoughTheFolderIsLost(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.order("breaker", "open")
+		b.want(time.Minute, "a=1", "")
+		b.stop()
+		o := b.after("breaker", "open", true)
+		for _, commands := range []string{"a=1", ""} {
+			time.Sleep(second)
+			b.loseState()
+			b.give(o)
+			b.want(5*second, commands, "")
+		}
+	})
+}

@@ -129,7 +129,8 @@ func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 	current := shows.Err == nil && (w.Stage == taken || shows.Taken.After(w.tried) || time.Since(w.tried) >= row.within)
 	unread := looked && shows.Err != nil && !w.writeOnly
 	if w.Stage == due {
-		w.Echoes = (doubted || row.standby) && inForce && !w.refused && g.showsEarlier(w)
+		unsent := (inForce && (doubted || row.standby)) || (g.left(w.order) <= 0 && !w.overtaken && !w.closes())
+		w.Echoes = unsent && !w.refused && g.showsEarlier(w)
 	}
 	w.Echoes = w.Echoes && (!current || shows.Value == row.shown(w.Value))
 	// Such a reading says nothing of this order, for as long as no command has gone for it.
@@ -170,21 +171,30 @@ func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 // The breaker may have been switched since, and only a command would tell.
 func (g *Gateway) showsEarlier(w *wanted) bool {
 	row := w.row
-	if given := row.memory.Given; !row.mayPulse || given == nil || *given != w.Value {
+	given := row.memory.Given
+	if !row.mayPulse || (given != nil && *given != w.Value) {
 		return false
 	}
-	if g.openedBefore(w.order, row.heardUntil) || g.markedAs(answeredMark, row.output).Equal(w.Opened) {
+	answered := g.markedAs(answeredMark, row.output)
+	if g.openedBefore(w.order, row.heardUntil) || answered.Equal(w.Opened) {
+		return false
+	}
+	// With a new state, only the machine's memory tells of the earlier command.
+	if given == nil && (automatic(w.ID) || row.scale != 0 || !answered.After(time.Unix(0, 0)) ||
+		!g.markedAs(answeredWith(w.Value), row.output).Equal(answered) || !g.neverLeft(w)) {
 		return false
 	}
 	// After a shed that was never sent, a close has nothing to undo.
 	return !w.closes() || g.repeatsLast(w)
 }
 
-// repeatsLast reports whether the order before this one on its subject asked for the same.
+// repeatsLast reports whether an order by hand asks of its output what the last order for it did.
 func (g *Gateway) repeatsLast(w *wanted) bool {
 	for _, o := range slices.Backward(g.ledger.Orders) {
-		if q := g.questions[o.Question]; q != nil && q.subject == w.row.subject && o.compare(w.orderRef) < 0 {
-			return o.Question == w.Question && o.Winner == w.Winner && !automatic(w.ID)
+		if q := g.questions[o.Question]; q != nil && o.compare(w.orderRef) < 0 {
+			if row := q.writeTo(w.row.output, o.Winner); row != nil {
+				return row.values[o.Winner] == w.Value && !automatic(w.ID)
+			}
 		}
 	}
 	return false

@@ -95,7 +95,7 @@ type memory struct {
 	// Holds is set once it has been seen to keep a value. Until then, Pulses is set if it has taken a command and not kept it.
 	Holds  bool `json:"holds,omitempty"`
 	Pulses bool `json:"pulses,omitempty"`
-	// WasClosed is set once it has shown its breaker as restored. That is looked for only if earlier orders have been pruned.
+	// WasClosed is set once it has shown its breaker as closed. That is looked for only if earlier orders have been pruned.
 	WasClosed bool `json:"wasClosed,omitempty"`
 }
 

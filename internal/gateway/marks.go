@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,9 @@ func (g *Gateway) mark(o *output, opened time.Time) {
 
 // What the machine's memory holds of an output besides its commands: the newest order whose command was answered, and one whose value was seen to stay.
 const answeredMark, keptMark = " answered", " kept"
+
+// answeredWith is the kind of mark for the answered commands of one value. An amount has none, since it has many values.
+func answeredWith(value float64) string { return fmt.Sprint(answeredMark, " ", value) }
 
 func (g *Gateway) markAs(kind string, w *wanted) {
 	for _, cell := range w.row.AllCells() {

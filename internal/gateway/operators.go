@@ -49,7 +49,8 @@ func (h hold) touchedBy(q *question, o *order, claims []*claim) bool {
 		return takesBack(q, o, claims)
 	}
 	undone, maybe := h.claim.undoneBy(q, o, claims)
-	return undone || (maybe && takesBack(q, o, claims))
+	closed := slices.ContainsFunc(claims, func(c *claim) bool { return c.direction() == closesBreaker && h.mayBeClosedBy(c) })
+	return undone || (maybe && takesBack(q, o, claims)) || (closed && !q.restoring())
 }
 
 func takesBack(q *question, o *order, claims []*claim) bool {
@@ -84,8 +85,47 @@ func (h hold) mayBeClosedBy(c *claim) bool {
 	if q != shed.question || q.ordered || alike(c, h.Winner) || alike(h.claim, c.Winner) {
 		return false
 	}
-	_, maybe := h.claim.undoneBy(q, c.order, []*claim{c})
-	return maybe
+	return !h.claim.isClosedElsewhere(c)
+}
+
+// isClosedElsewhere reports whether the file shows what puts a shed's load back, and that another command has no part in it.
+func (c *claim) isClosedElsewhere(other *claim) bool {
+	shed := c.row
+	for _, q := range append([]*question{shed.question}, shed.question.restoredBy...) {
+		for _, row := range q.writes {
+			for option, value := range row.values {
+				if option == q.otherwise || !row.sharesEquipment(shed) {
+					continue
+				}
+				// A 0 to the shed's own output may only release a trip coil, as it does beside a close coil, or if the output is a pulse.
+				releases := row.confirm == noReadBack || (q == other.row.question && option == other.Winner)
+				if row.output == shed.output && value != c.value() && !releases {
+					return true
+				}
+				if row.output != shed.output && row.shown(value) != shed.shown(c.value()) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// mayUndoAShed reports whether an operator's order could bar a command that closes, were it given.
+func (c *claim) mayUndoAShed() bool {
+	q := c.row.question
+	if q.restoring() {
+		return true
+	}
+	return !q.reserve && c.direction() == closesBreaker && slices.ContainsFunc(q.writes, func(row *write) bool {
+		for option := range row.values {
+			shed := &claim{order: &order{orderRef: orderRef{Question: q.name, Winner: option}}, row: row}
+			if option != c.Winner && shed.direction() != closesBreaker && (hold{shed.order, shed}).mayBeClosedBy(c) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // barCloses holds back each command of an order that may undo a shed which it has no right to, and reports whether there is one.

@@ -373,3 +373,80 @@ func TestRestoreOfAShedThatANewStateLacksPages(t *testing.T) {
 		b.want(5*second, "", "")
 	})
 }
+
+func TestOnlyItsOwnCloseCoilShowsThatAnotherIsForOtherEquipment(t *testing.T) {
+	const tables = `
+		[question.shed]
+		point = "frequency"
+		options = ["close", "trip", "disconnect", "reconnect", "hold"]
+		vote = [{ below = 49.5, choose = "trip" }, { above = 49.9, choose = "close" }]
+		otherwise = "hold"
+		propose = { above = 49.9 }
+		write = [{ device = "rtu", at = "trip", when = "trip", value = 1, confirm = "none" }, { device = "rtu", at = "shut", when = "close", value = 1, confirm = "none" }
+	`
+	row := func(when, value string) string {
+		return `, { device = "rtu", at = "trip", when = "` + when + `", value = ` + value + `, confirm = "none" }]`
+	}
+	restorer := "]\n" + `[question.restore]
+		restores = "shed"
+		options = ["restore", "hold"]
+		otherwise = "hold"`
+	for _, more := range []string{row("disconnect", "1"), row("hold", "0"), row("close", "0"), restorer} {
+		onBench(t, strings.TrimSpace(tables)+more, func(b *bench) {
+			closes := func(order func(), want int) {
+				order()
+				time.Sleep(time.Minute)
+				b.with(func() {
+					if got := strings.Join(b.commands, " "); strings.Count(got, "shut") != want {
+						b.t.Errorf("with %s the commands are %s", more, got)
+					}
+				})
+			}
+			b.orderAs("dispatcher", "shed", "trip")
+			closes(func() { b.give(b.after("shed", "close", false)) }, 0)
+			closes(func() { b.orderAs("dispatcher", "shed", "close") }, 1)
+			b.set("frequency", 49.7) // The event ends.
+			time.Sleep(time.Minute)
+			closes(func() { b.automatic("shed", "close") }, 2)
+		})
+	}
+	own := strings.NewReplacer(`"trip", value = 1, confirm = "none"`, `"trip", value = 1, confirm = "position"`, `at = "shut"`, `at = "b"`).Replace(tables)
+	onBench(t, strings.TrimSpace(own)+`, { device = "rtu", at = "shut", when = "reconnect", value = 1, confirm = "position", confirm_value = 0 }]`, func(b *bench) {
+		b.orderAs("dispatcher", "shed", "trip")
+		b.want(second, "trip=1", "")
+		b.automatic("shed", "close")
+		b.want(second, "b=1", unconfirmed)
+	})
+}
+
+func TestNoCloseButAnOperatorsUndoesAShedThatMayBePruned(t *testing.T) {
+	for _, c := range []struct {
+		tables string
+		close  func(*bench)
+	}{
+		{closingTables, func(b *bench) { b.automatic("breaker", "close") }},
+		{strings.Replace(restoreTables, `, { device = "rtu", at = "topic" }`, "", 1), func(b *bench) { b.orderAs("gateway-1", "restore", "restore") }},
+	} {
+		for was, want := range map[float64][2]string{0: {"a=0", ""}, 1: {"", heldBack}} {
+			onBench(t, c.tables, func(b *bench) {
+				b.set("a", was)
+				b.pruned.Store(true)
+				time.Sleep(5 * second)
+				b.set("a", 1)
+				c.close(b)
+				b.want(5*second, want[0], want[1])
+			})
+		}
+	}
+}
+
+func TestProposedCloseNeedsAllOrdersSinceAnOperatorsLast(t *testing.T) {
+	onBench(t, closingTables, func(b *bench) {
+		b.orderAs("dispatcher", "breaker", "close")
+		b.want(time.Hour, "a=0", "")
+		b.set("a", 1)
+		b.with(func() { b.unknownAt = time.Now().Add(-time.Minute) })
+		b.automatic("breaker", "close")
+		b.want(5*second, "", heldBack)
+	})
+}

@@ -1,8 +1,8 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 )
 
@@ -11,28 +11,32 @@ const byUnknown = "an operator may have shed in rounds that were pruned before t
 // lacksPruned reports whether orders from before the state folder may be missing for good.
 func (g *Gateway) lacksPruned() bool { return slices.ContainsFunc(g.sources, source.LacksPruned) }
 
-// mayUndoPruned reports whether a gateway's proposal would restore a breaker that has not been known to be closed since those orders. It needs the ledger's lock.
+// mayUndoPruned reports whether an order that is no operator's would close a breaker that has not been known to be closed since those orders. It needs the ledger's lock.
 func (g *Gateway) mayUndoPruned(w *wanted) bool {
-	if !w.row.question.restoring() || !automatic(w.ID) || w.row.memory.WasClosed || !g.lacksPruned() {
+	if (!automatic(w.ID) && !w.Stranger) || w.row.memory.WasClosed || !g.lacksPruned() || !w.mayUndoAShed() {
 		return false
 	}
 	return !slices.ContainsFunc(g.ledger.Orders, func(o *order) bool {
 		q := g.questions[o.Question]
-		return q != nil && q.restoring() && !automatic(o.ID) && q.writeTo(w.row.output, o.Winner) != nil
+		if q == nil || automatic(o.ID) || o.Stranger {
+			return false
+		}
+		row := q.writeTo(w.row.output, o.Winner)
+		return row != nil && (&claim{order: o, row: row}).direction() == closesBreaker
 	})
 }
 
-// lookForClosed reads an output back until it has once shown its breaker as restored. It is for the output's writer.
+// lookForClosed reads an output back until it has once shown its breaker as closed. It is for the output's writer.
 func (g *Gateway) lookForClosed(ctx context.Context, o *output) {
 	if o.memory.WasClosed || !g.lacksPruned() {
 		return
 	}
 	for _, q := range g.questions {
 		for _, row := range q.writes {
-			if row.output != o || !q.restoring() || row.guessed || row.readBack == nil {
+			if row.output != o || row.guessed || row.readBack == nil || len(row.readings(true)) == 0 {
 				continue
 			}
-			if shows := row.readBack(ctx); shows.Err == nil && row.showsRestored(shows.Value) {
+			if shows := row.readBack(ctx); shows.Err == nil && row.showsClosed(shows.Value) {
 				g.locked(func() { o.memory.WasClosed = true })
 				g.complain(ctx, "the state of the outputs cannot be recorded", g.ledger.save())
 				return
@@ -41,12 +45,21 @@ func (g *Gateway) lookForClosed(ctx context.Context, o *output) {
 	}
 }
 
-// showsRestored reports whether a reading is one that a restoring row gives, and no shed of the same equipment.
-func (row *write) showsRestored(value float64) bool {
-	gives := func(r *write) bool {
-		return r.readBack != nil && slices.ContainsFunc(slices.Collect(maps.Keys(r.values)), func(option string) bool {
-			return option != r.question.otherwise && r.shown(r.values[option]) == value
-		})
+// readings returns what a row reads back after those of its commands that close, or after the others.
+func (row *write) readings(closing bool) (values []float64) {
+	for option, value := range row.values {
+		c := &claim{order: &order{orderRef: orderRef{Winner: option}}, row: row}
+		if row.readBack != nil && option != row.question.otherwise && (c.direction() == closesBreaker) == closing {
+			values = append(values, row.shown(value))
+		}
 	}
-	return gives(row) && !slices.ContainsFunc(row.question.restored.writes, func(shed *write) bool { return shed.sharesEquipment(row) && gives(shed) })
+	return values
+}
+
+// showsClosed reports whether a reading is one that a row gives when it closes, and no shed of the same equipment.
+func (row *write) showsClosed(value float64) bool {
+	sheds := cmp.Or(row.question.restored, row.question).writes
+	linked := slices.DeleteFunc(slices.Clone(sheds), func(shed *write) bool { return !shed.sharesEquipment(row) || len(shed.readings(false)) == 0 })
+	return len(linked) > 0 && slices.Contains(row.readings(true), value) &&
+		!slices.ContainsFunc(linked, func(shed *write) bool { return slices.Contains(shed.readings(false), value) })
 }

@@ -154,6 +154,9 @@ func (s *sending) note(ctx context.Context, err error) bool {
 	if answered {
 		s.markAs(answeredMark, w)
 	}
+	if answered && row.scale == 0 {
+		s.markAs(answeredWith(w.Value), w)
+	}
 	s.ledger.mu.Lock()
 	defer s.ledger.mu.Unlock()
 	w.standby, w.waits = standby, errors.Is(err, errOvertaken) || errors.Is(err, errHistory) || errors.Is(err, errLocked)
