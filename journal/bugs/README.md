@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 376, 317 are fixed, 47 partly fixed and 12 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 381, 321 are fixed, 47 partly fixed and 13 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -432,6 +432,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [RC9](RC9-rotation-on-a-hung-disk-stops-relaying.md) | A rotation on a hung disk stops the host's relaying for about half a minute | **open** |
 | [RC10](RC10-left-behind-host-hands-a-manifest-on.md) | A host that was left behind handed a refused manifest to the last holders | fixed |
 | [RC11](RC11-revocation-carries-a-refused-retirement.md) | Any revocation in a refused manifest let a new host spread it | fixed |
+| [RC12](RC12-readmitted-voters-hide-lost-rounds.md) | Once lost voters were readmitted, `decisions` exited with 0 without their rounds again | fixed |
 | [RG1](RG1-new-order-taken-for-over.md) | An order that came during a look at the calm was taken for over | fixed |
 | [RG2](RG2-register-beyond-every-step.md) | A register that read 9999 swallowed a proposal's amount | fixed |
 | [RG3](RG3-lockout-in-an-untrusted-message.md) | A lockout that only a retained or wrongly dated message had set was forgotten once it was cleared | fixed |
@@ -448,3 +449,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [RW1](RW1-order-expires-while-it-is-logged.md) | An actuator could hand over an order that had just expired | fixed |
 | [RW2](RW2-new-follower-on-a-host-that-is-cut-off.md) | A follower that began while its host was cut off missed a round that was then overdue | **partly fixed** |
 | [SA1](SA1-refused-manifest-holds-up-a-revocation.md) | A manifest that `publish` refused held up a later revocation, and nothing named the way out | fixed |
+| [SA2](SA2-host-with-a-manifest-by-hand-is-stranded.md) | A host that got a manifest by hand stays unlinked, if the check needs that very host | **open** |
+| [SB1](SB1-second-row-frees-a-close.md) | Gateways closed an operator's shed by its close coil, if the trip coil had a second row | fixed |
+| [SB2](SB2-repeat-is-confirmed-unsent.md) | A repeated order was still confirmed with no command, in three more cases | fixed |
+| [SB3](SB3-pruned-shed-is-closed.md) | An operator's shed in a pruned round was still closed in three ways | fixed |

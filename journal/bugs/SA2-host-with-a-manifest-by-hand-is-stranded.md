@@ -1,0 +1,18 @@
+# SA2: a host that got a manifest by hand stays unlinked, if the check needs that very host
+
+State: open
+
+Found by a model-run test of the fixes to manifests, on real hosts. The fix of [PB1](PB1-new-host-spreads-a-refused-manifest.md) caused it: in version 3 the host linked at once, and the message was lost.
+
+**How it shows.** A voter is down, and another host holds a message for its agent. A manifest that retires that other host is installed on the voter by hand. Its neighbours refuse it until the message is delivered, and that needs the voter's link.
+It casts no vote until the message expires. If it is an archiver whose word the check needs, the wait has no end. Nothing is lost, and the logs say why.
+
+**Way out.** Publish another manifest under that number, and have the host leave its branch.
+
+| Option | Why not |
+| --- | --- |
+| Link it while its neighbours refuse | Frames rest on a manifest, and a link between two would let honest bytes convict: [FQ1](FQ1-two-manifests-with-one-number.md) |
+| Have it run on the manifest before, until the mesh has taken the new one | Its key and links may be only in the new one, and a host that missed an override would vote on. Not tried |
+| Undo the check | Its neighbours would then lose the message, or the last copies of tallies, which is worse |
+
+**Test.** `receiver-by-hand-is-stranded.py`, which is expected to fail.
