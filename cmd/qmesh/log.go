@@ -39,6 +39,7 @@ Exit status: 0 the log is sound, 1 it is damaged or shows an offence, 2 it could
 		if err != nil {
 			return err
 		}
+		view.left = folder.LeftBranches()
 		report, err := view.replay(chain, host, func(from block.LogPosition) (block.Page, error) {
 			if err := command.Context().Err(); err != nil {
 				return block.Page{}, err
@@ -58,6 +59,8 @@ type logView struct {
 	out     *output
 	last    int
 	packets bool
+	// left has the branches that the host has left, where those are known.
+	left []*manifest.Chain
 }
 
 func logViewFlags(command *cobra.Command) *logView {
@@ -71,7 +74,7 @@ func (v *logView) replay(chain *manifest.Chain, host core.HostID, read func(bloc
 	if v.last < 0 || v.last > maxLast {
 		return nil, fmt.Errorf("--last must be from 0 to %d", maxLast)
 	}
-	replay := hostlog.Replay{Chain: chain, Host: host, Keep: v.last}
+	replay := hostlog.Replay{Chain: chain, Left: v.left, Host: host, Keep: v.last}
 	if err := replay.Run(read); err != nil {
 		return nil, err
 	}

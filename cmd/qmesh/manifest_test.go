@@ -86,6 +86,33 @@ func TestHostLeavesABranchWithItsData(t *testing.T) {
 	})
 }
 
+func TestLogOfALeftBranchIsNoDamage(t *testing.T) {
+	mesh := hosttest.New(t, sim.Layout("a-b"))
+	left, right := signedAfter(t, mesh, "left", noChange, noChange), signedAfter(t, mesh, "right", noChange)
+	for _, name := range []string{"a", "b"} {
+		tooltest.Must(0, manifestCommand(mesh.Folder(name), "install", left...))
+		mesh.Start(name)
+	}
+	mesh.AwaitReady("a")
+	mesh.Stop("a")
+	folder := mesh.Folder("a")
+	tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
+	checkLog := func() error {
+		command := newLogCommand()
+		command.SetOut(io.Discard)
+		command.SetErr(io.Discard)
+		command.SetArgs([]string{"--dir", string(folder)})
+		return command.Execute()
+	}
+	if err := checkLog(); err != nil {
+		t.Errorf("with the left manifests: %v", err)
+	}
+	tooltest.Must(0, os.RemoveAll(tooltest.Must(filepath.Glob(folder.Path("manifests-left-*")))[0]))
+	if checkLog() == nil {
+		t.Error("blocks that no manifest at hand bears out pass for sound")
+	}
+}
+
 func TestNoBranchIsLeftThatAloneHasShutOutAKey(t *testing.T) {
 	revoke := func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true }
 	for _, meant := range []bool{true, false} {

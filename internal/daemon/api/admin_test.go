@@ -66,13 +66,26 @@ func TestHostIsNotRetiredWithAMessageThatOnlyItKnowsOf(t *testing.T) {
 
 func TestHostThatIsCutOffRetiresNoSilentHost(t *testing.T) {
 	t.Parallel()
+	publishWhileCutOff(t, func(draft *manifest.Draft) {
+		draft.Agents[0].Retired = true
+		draft.Drop(0)
+	})
+}
+
+func TestHostThatIsCutOffMovesNoAgentFromASilentHost(t *testing.T) {
+	t.Parallel()
+	publishWhileCutOff(t, func(draft *manifest.Draft) { draft.Agents[0].Host = 1 })
+}
+
+// publishWhileCutOff has d refuse a change to a, which stays down, until it reaches the others.
+func publishWhileCutOff(t *testing.T, change func(*manifest.Draft)) {
+	t.Helper()
 	body := sim.Layout("a-b b-c c-d")
 	body.Authorities = nil
 	mesh := hosttest.New(t, body)
 	mesh.Start("d")
 	draft := mesh.Chain.Latest().Next(time.Now(), "")
-	draft.Agents[0].Retired = true
-	draft.Drop(0)
+	change(draft)
 	draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
 	conn, _ := mesh.Dial("d")
 	admin := client.Service(conn, mesh.Secrets[3].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
@@ -87,5 +100,5 @@ func TestHostThatIsCutOffRetiresNoSilentHost(t *testing.T) {
 	}
 	mesh.Start("c")
 	mesh.Start("b")
-	hosttest.Eventually(t, "the host to be retired", func() bool { publish(); return err == nil })
+	hosttest.Eventually(t, "the manifest to be taken", func() bool { publish(); return err == nil })
 }

@@ -48,7 +48,7 @@ func (s *Server) keepsHistory(ctx context.Context, chain *manifest.Chain, next *
 // LeftBehind reports whether this host stays under the next manifest, and is cut off from most hosts under the present one.
 func (s *Server) LeftBehind(ctx context.Context, next *manifest.Manifest) (bool, error) {
 	return onLoop(ctx, s, func(n *node.Node) (bool, error) {
-		return next.Active(n.Env.Self) && s.watch.PastStartup() && !s.reachesMost(n, n.Env.Manifest()), nil
+		return next.Active(n.Env.Self) && s.watch.PastStartup() && !s.reachesMost(n, n.Env.Manifest().Active), nil
 	})
 }
 

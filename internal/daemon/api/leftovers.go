@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -24,6 +25,10 @@ func (s *Server) keepsMessages(ctx context.Context, next *manifest.Manifest) err
 // judgeLeftovers takes a silent host for lost, unless this one may be the one that is cut off.
 func (s *Server) judgeLeftovers(n *node.Node, next *manifest.Manifest, found []mailbox.Leftovers) error {
 	const otherwise = "; if it is stolen or lost, draft it with --revoke"
+	// Agents are moved off dead hosts, however many those are. So for a move, the silent ones count for neither side.
+	others := func(host core.HostID) bool {
+		return next.Active(host) && !slices.ContainsFunc(found, func(held mailbox.Leftovers) bool { return held.Host == host && held.Silent })
+	}
 	for _, held := range found {
 		host, retired := next.Hosts[held.Host].Name, !next.Active(held.Host)
 		var names []string
@@ -31,7 +36,10 @@ func (s *Server) judgeLeftovers(n *node.Node, next *manifest.Manifest, found []m
 			names = append(names, agentName(next, agent))
 		}
 		switch {
-		case held.Silent && (!retired || s.reachesMost(n, next)):
+		case held.Silent && (retired && s.reachesMost(n, next.Active) || !retired && s.reachesMost(n, others)):
+		case held.Silent && !retired:
+			return refuse(connect.CodeFailedPrecondition, "the manifest moves agents from %s, and this host reaches neither that nor most of the others: "+
+				"publish at a host that does, or start them"+otherwise, host)
 		case held.Silent:
 			return refuse(connect.CodeFailedPrecondition, "the manifest retires %s, and this host reaches neither that nor most of those that stay: "+
 				"publish at a host that does, or start them"+otherwise, host)
@@ -48,12 +56,12 @@ func (s *Server) judgeLeftovers(n *node.Node, next *manifest.Manifest, found []m
 	return nil
 }
 
-func (s *Server) reachesMost(n *node.Node, next *manifest.Manifest) bool {
+func (s *Server) reachesMost(n *node.Node, among func(core.HostID) bool) bool {
 	s.watch.Refresh()
 	lead := 0
 	for i := range n.Env.Manifest().Hosts {
 		switch host := core.HostID(i); {
-		case !n.Env.Manifest().Active(host) || !next.Active(host):
+		case !n.Env.Manifest().Active(host) || !among(host):
 		case s.watch.Reach(host) == watch.Reached:
 			lead++
 		default:

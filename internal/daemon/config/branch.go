@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
@@ -20,10 +22,43 @@ var ErrDataOfOtherBranch = errors.New("it was written under manifests of another
 var ErrUnarchivedBranch = errors.New("it holds tallies that a term of the left branch has saved, which no other branch can verify: keep that branch if you can. " +
 	"Otherwise run `qmesh archive` on it, and give that folder to `qmesh manifest install --leave-branch --archive`")
 
+const leftPrefix = "manifests-left-"
+
 // leftFolder returns where the manifests after a number go when their branch is left.
 func (f Folder) leftFolder(left *manifest.Chain, common uint64) (string, error) {
 	first, err := left.HashAt(common + 1)
-	return f.Path(fmt.Sprintf("manifests-left-%.16s", first)), err
+	return f.Path(fmt.Sprintf("%s%.16s", leftPrefix, first)), err
+}
+
+// LeftBranches returns the chains that the host has left, as far as their manifests can still be read.
+func (f Folder) LeftBranches() (left []*manifest.Chain) {
+	entries, _ := os.ReadDir(string(f)) // Those that it returns with an error are as good.
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), leftPrefix) {
+			continue
+		}
+		aside, newest := ShelfIn(f.Path(entry.Name())), uint64(0)
+		files, _ := os.ReadDir(f.Path(entry.Name()))
+		for _, file := range files {
+			var number uint64
+			if _, err := fmt.Sscanf(file.Name(), "%d", &number); err == nil {
+				newest = max(newest, number)
+			}
+		}
+		shelf := manifest.Shelf(func(number uint64) ([]byte, error) {
+			if file, err := aside(number); err == nil {
+				return file, nil
+			}
+			return f.Shelf()(number)
+		})
+		if newest == 0 {
+			continue
+		}
+		if chain, err := shelf.Open(keys.Standard, newest); err == nil {
+			left = append(left, chain)
+		}
+	}
+	return left
 }
 
 // archivedNote, in that folder, says that an archive holds the tallies which the host must delete.

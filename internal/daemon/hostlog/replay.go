@@ -3,6 +3,7 @@ package hostlog
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,7 +46,9 @@ type Block struct {
 type Replay struct {
 	Report
 	Chain *manifest.Chain
-	Host  core.HostID
+	// Left has the branches of the manifests that the host has left. A block that is sound under one of them is no damage.
+	Left []*manifest.Chain
+	Host core.HostID
 	// Keep is how many blocks to leave in Latest.
 	Keep int
 
@@ -112,10 +115,19 @@ func (p *Replay) check(at time.Time, data []byte) {
 	p.waiting = append(p.waiting, e)
 	p.checks.Go(func() {
 		e.Record, e.err = block.DecodeRecord(data)
-		if e.err == nil {
-			e.offence, e.err = e.Replay(p.Chain)
+		if e.err != nil {
+			return
+		}
+		e.offence, e.err = e.Replay(p.Chain)
+		if e.err != nil && slices.ContainsFunc(p.Left, e.soundUnder) {
+			e.err = nil
 		}
 	})
+}
+
+func (e *entry) soundUnder(chain *manifest.Chain) bool {
+	offence, err := e.Replay(chain)
+	return offence == nil && err == nil
 }
 
 // awaitChecks waits for the checks, and takes their verdicts in the order of the log.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -94,4 +96,19 @@ func TestTwoRestoresOfARaisedLifeKeepOrder(t *testing.T) {
 	restart(a, second)
 	k.pollFor(mesh, 10*time.Second)
 	k.want(t, "hello", "close", "gap")
+}
+
+// Version 3's library joins all but 8 gaps.
+func TestGapsThatAnAgentJoinsDoubtNothingAfterARestartEither(t *testing.T) {
+	mesh := newCrowd()
+	want, c := alternate(t, mesh, 20), mesh.Host("c")
+	restart(c, nil)
+	port := holdUnconfirmed(mesh, c)
+	mesh.Run(5 * time.Second)
+	given := port.Cursor()[0]
+	given.Mark = given.Keep(8)
+	c.Do(func(n *node.Node) { _ = n.Mailbox.Confirm([]mailbox.Position{given}) })
+	if got := consumedOf(mesh); len(got) != len(want) {
+		t.Errorf("%d of %d confirmed messages are called consumed", len(got), len(want))
+	}
 }
