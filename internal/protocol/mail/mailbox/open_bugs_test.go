@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -111,4 +112,43 @@ func TestGapsThatAnAgentJoinsDoubtNothingAfterARestartEither(t *testing.T) {
 	if got := consumedOf(mesh); len(got) != len(want) {
 		t.Errorf("%d of %d confirmed messages are called consumed", len(got), len(want))
 	}
+}
+
+// Only the answers are slow, so the receiver's host knows the sender's clock to within 2.2 s.
+func TestNoGapComesEarlyThoughAnswersAreSlow(t *testing.T) {
+	mesh := newCrowd()
+	b, c := mesh.Host("b"), mesh.Host("c")
+	env := b.Node.Env
+	for port, receive := range env.Ports {
+		if receive != nil {
+			env.Ports[port] = func(p core.Packet) { env.After(2200*time.Millisecond, func() { receive(p) }) }
+		}
+	}
+	restart(c, nil)
+	mesh.Run(6 * time.Second)
+	var deadlines []time.Duration
+	c.Do(func(n *node.Node) {
+		var port *mailbox.Port
+		port = n.Mailbox.Attach(here, func(u mailbox.Update) bool {
+			for _, d := range u.Deliveries {
+				for _, deadline := range deadlines[d.First-1:][:d.Gap] {
+					if early := deadline - mesh.Now(); early > time.Second {
+						t.Errorf("a gap came %v before the expiry", early)
+					}
+				}
+			}
+			n.Env.After(0, func() { _ = n.Mailbox.Confirm(port.Cursor()) })
+			return true
+		}, func(error) {})
+		port.Receive()
+	})
+	for n := range uint64(60) {
+		expiry := []time.Duration{2, 4, 30, 3, 1}[n%5] * time.Second
+		deadlines = append(deadlines, mesh.Now()+expiry)
+		if err := post(b, fromThere(1), n+1, "open", expiry); err != nil {
+			t.Fatal(err)
+		}
+		mesh.Run(300 * time.Millisecond)
+	}
+	mesh.Run(8 * time.Second)
 }
