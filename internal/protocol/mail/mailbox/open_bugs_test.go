@@ -143,7 +143,7 @@ func TestNoGapComesEarlyThoughAnswersAreSlow(t *testing.T) {
 		port.Receive()
 	})
 	for n := range uint64(60) {
-		expiry := []time.Duration{2, 4, 30, 3, 1}[n%5] * time.Second
+		expiry := time.Duration([]int{2, 4, 30, 3, 1}[n%5]) * time.Second
 		deadlines = append(deadlines, mesh.Now()+expiry)
 		if err := post(b, fromThere(1), n+1, "open", expiry); err != nil {
 			t.Fatal(err)
