@@ -122,31 +122,33 @@ func leaveBranch(command *cobra.Command, folder config.Folder, fork enrol.Fork, 
 	if err := store.CheckIdle(folder.Data()); err != nil {
 		return fmt.Errorf("a host must be stopped to leave its branch: %w", err)
 	}
-	if len(data) == 0 || fork.Kept.KeepsTermsOf(fork.Left) {
-		consent.archive = ""
-	} else if err := checkArchived(folder, fork, consent.archive); err != nil {
-		return fmt.Errorf("%s: %w", folder.Data(), err)
+	var archived config.ArchivedIDs
+	if len(data) > 0 && !fork.Kept.KeepsTermsOf(fork.Left) {
+		if archived, err = archivedIDs(folder, fork, consent.archive); err != nil {
+			return fmt.Errorf("%s: %w", folder.Data(), err)
+		}
 	}
-	aside, err := folder.LeaveBranch(fork.Left, fork.Common.Number, consent.archive)
+	aside, err := folder.LeaveBranch(fork.Left, fork.Common.Number, archived)
 	if err == nil {
 		_, err = fmt.Fprintf(command.OutOrStdout(), "the other branch, from manifest %d on, is now in %s\n", fork.Common.Number+1, aside)
 	}
 	return err
 }
 
-// checkArchived refuses to leave a branch until an archive holds each tally that the host would then delete.
-func checkArchived(folder config.Folder, fork enrol.Fork, dir string) error {
-	tallies, err := host.TalliesOfBranch(folder, fork.Left, fork.Common)
-	if err != nil || len(tallies) == 0 {
-		return err
+// archivedIDs returns what an archive shows of the left branch's terms. It fails unless that holds each tally which the host would delete.
+func archivedIDs(folder config.Folder, fork enrol.Fork, dir string) (config.ArchivedIDs, error) {
+	tallies, needed, err := host.TalliesOfBranch(folder, fork.Left, fork.Common)
+	if err == nil && dir == "" && needed {
+		err = config.ErrUnarchivedBranch
 	}
-	if dir == "" {
-		return config.ErrUnarchivedBranch
+	if err != nil || dir == "" {
+		return nil, err
 	}
-	if err := archive.CheckHolds(dir, fork.Left, tallies); err != nil {
-		return errors.Join(config.ErrUnarchivedBranch, err)
+	ids, err := archive.BranchIDs(dir, fork.Left, fork.Common.Number, tallies)
+	if err != nil {
+		return nil, errors.Join(config.ErrUnarchivedBranch, err)
 	}
-	return nil
+	return ids, nil
 }
 
 // checkArchivers makes the one check of publish that needs no mesh, for each manifest that a host's folder gains.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,9 +19,9 @@ import (
 var ErrDataOfOtherBranch = errors.New("it was written under manifests of another branch, which has begun a term: keep that branch if you can. " +
 	"Otherwise archive, and move it away. The host then fills a new one from its peers on the kept branch, and rounds that none of those holds are only in the archive")
 
-// ErrUnarchivedBranch marks a host's data that would lose tallies on another branch of the manifests.
-var ErrUnarchivedBranch = errors.New("it holds tallies that a term of the left branch has saved, which no other branch can verify: keep that branch if you can. " +
-	"Otherwise run `qmesh archive` on it, and give that folder to `qmesh manifest install --leave-branch --archive`")
+// ErrUnarchivedBranch marks a host's data that would lose tallies, or miss their ids, on another branch of the manifests.
+var ErrUnarchivedBranch = errors.New("a term of the left branch has begun, and no other branch can verify what it has saved: keep that branch if you can. " +
+	"Otherwise run `qmesh archive` on it, and give that folder to `qmesh manifest install --leave-branch --archive` on each of its hosts")
 
 const leftPrefix = "manifests-left-"
 
@@ -61,16 +62,22 @@ func (f Folder) LeftBranches() (left []*manifest.Chain) {
 	return left
 }
 
-// archivedNote, in that folder, says that an archive holds the tallies which the host must delete.
-const archivedNote = "archived"
+// ArchivedIDs holds, by authority and slot, the ids of the tallies that an archive has of a left branch's terms. It is nil if none was shown.
+type ArchivedIDs = map[manifest.AuthorityID]map[uint64]string
 
-// LeftArchived reports whether a branch was left with that note.
-func (f Folder) LeftArchived(left *manifest.Chain, common uint64) bool {
+// archivedNote holds them, in that folder.
+const archivedNote = "archived.json"
+
+// LeftArchived returns those with which a branch was left.
+func (f Folder) LeftArchived(left *manifest.Chain, common uint64) (ids ArchivedIDs) {
 	aside, err := f.leftFolder(left, common)
-	if err == nil {
-		_, err = os.Stat(filepath.Join(aside, archivedNote))
+	if err != nil {
+		return nil
 	}
-	return err == nil
+	if note, err := os.ReadFile(filepath.Join(aside, archivedNote)); err != nil || json.Unmarshal(note, &ids) != nil {
+		return nil
+	}
+	return ids
 }
 
 // ManifestsAfter returns the files of the manifests that come after a number, in order, whether or not they follow each other.
@@ -85,8 +92,8 @@ func (f Folder) ManifestsAfter(number uint64) ([]string, error) {
 }
 
 // LeaveBranch moves the manifests after a number, which belong to one branch, into a folder beside the others, and returns that.
-// It begins with the newest, so it can be cut short and run again. archive is the folder that holds the tallies of that branch's terms, or "".
-func (f Folder) LeaveBranch(left *manifest.Chain, common uint64, archive string) (aside string, err error) {
+// It begins with the newest, so it can be cut short and run again.
+func (f Folder) LeaveBranch(left *manifest.Chain, common uint64, archived ArchivedIDs) (aside string, err error) {
 	if aside, err = f.leftFolder(left, common); err != nil {
 		return "", err
 	}
@@ -94,8 +101,9 @@ func (f Folder) LeaveBranch(left *manifest.Chain, common uint64, archive string)
 	if err := errors.Join(err, os.MkdirAll(aside, 0o750)); err != nil {
 		return "", err
 	}
-	if archive != "" {
-		if err := disk.Replace(filepath.Join(aside, archivedNote), []byte(archive+"\n"), 0o644); err != nil {
+	if archived != nil {
+		note, _ := json.Marshal(archived) // Maps of strings always have a form.
+		if err := disk.Replace(filepath.Join(aside, archivedNote), note, 0o644); err != nil {
 			return "", err
 		}
 	}

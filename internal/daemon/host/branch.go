@@ -41,10 +41,11 @@ func (h *incarnation) followBranch(kept core.Disk) error {
 	if err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrHalted, h.Folder.Data(), errors.Join(config.ErrDataOfOtherBranch, err))
 	}
-	if parting.HoldsTallies() && !h.Folder.LeftArchived(left, parted-1) {
+	archived := h.Folder.LeftArchived(left, parted-1)
+	if parting.NeedsArchive() && archived == nil {
 		return fmt.Errorf("%w: %s: %w", ErrHalted, h.Folder.Data(), config.ErrUnarchivedBranch)
 	}
-	parting.Leave()
+	parting.Leave(archived)
 	if !chain.KeepsNamesOf(left) {
 		mailbox.Erase(kept)
 	}

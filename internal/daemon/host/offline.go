@@ -37,20 +37,21 @@ func readStore(folder config.Folder, visit func(core.Disk) error) error {
 }
 
 // TalliesOfBranch returns the slots, by authority, of the tallies that a host would delete if it left its manifests after a common one.
-func TalliesOfBranch(folder config.Folder, left *manifest.Chain, common *manifest.Manifest) (map[string][]uint64, error) {
-	tallies := map[string][]uint64{}
-	return tallies, readStore(folder, func(kept core.Disk) error {
+// It may need an archive though it holds none.
+func TalliesOfBranch(folder config.Folder, left *manifest.Chain, common *manifest.Manifest) (tallies map[manifest.AuthorityID][]uint64, needsArchive bool, err error) {
+	tallies = map[manifest.AuthorityID][]uint64{}
+	err = readStore(folder, func(kept core.Disk) error {
 		parting, err := partingOf(kept, left, common, silent)
 		if err != nil {
 			return errors.Join(config.ErrDataOfOtherBranch, err)
 		}
 		for id, h := range parting.Histories {
-			if len(h.Saved) > 0 {
-				tallies[left.Latest().Authorities[id].Name] = h.Saved
-			}
+			tallies[id] = h.Saved
 		}
+		needsArchive = parting.NeedsArchive()
 		return nil
 	})
+	return tallies, needsArchive, err
 }
 
 // CheckArchivers refuses a manifest that retires all archivers at once, if the host knows of pruned rounds. A running mesh never takes such a one,

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"maps"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -15,7 +17,7 @@ type Parting struct {
 	common uint64
 	// void adds the failures to Saved, and ids holds the tallies' motion ids.
 	void []uint64
-	ids  []string
+	ids  map[uint64]string
 }
 
 // RestsOn reports whether a round needs a manifest after a given one to be judged.
@@ -25,12 +27,12 @@ func RestsOn(v *tally.Value, common uint64) bool {
 
 // NewParting looks at the outcomes from a slot on, and changes nothing. env needs only its disk, its log and the chain that is left.
 func NewParting(env *core.Env, id manifest.AuthorityID, common, from uint64) *Parting {
-	p := &Parting{log: &Log{History: &History{env: env}, id: id}, common: common}
+	p := &Parting{log: &Log{History: &History{env: env}, id: id}, common: common, ids: map[uint64]string{}}
 	for slots := p.log.decided(Span{from, endOfTime}, batch); len(slots) > 0; slots = p.log.decided(Span{slots[len(slots)-1] + 1, endOfTime}, batch) {
 		for _, slot := range slots {
 			if record := p.log.Record(slot); record != nil && RestsOn(&record.Value, common) {
 				if p.void = append(p.void, slot); record.Saved() {
-					p.Saved, p.ids = append(p.Saved, slot), append(p.ids, record.Motion.ID)
+					p.Saved, p.ids[slot] = append(p.Saved, slot), record.Motion.ID
 				}
 			}
 		}
@@ -38,11 +40,14 @@ func NewParting(env *core.Env, id manifest.AuthorityID, common, from uint64) *Pa
 	return p
 }
 
-// Leave deletes the outcomes that rest on those terms, and remembers their ids. The host compares all else with its peers again.
-func (p *Parting) Leave() {
+// Leave deletes the outcomes that rest on those terms. It remembers their ids, and by slot those that an archive has shown.
+// The host compares all else with its peers again.
+func (p *Parting) Leave(archived map[uint64]string) {
 	l := p.log
-	for i, slot := range p.Saved {
-		l.env.Disk.Put(prunedIDTable, l.key(slot), []byte(p.ids[i]))
+	maps.Copy(p.ids, archived)
+	for slot, id := range p.ids {
+		l.env.Disk.Put(prunedIDTable, l.key(slot), []byte(id))
+		l.env.PutNumber(idTable, l.idKey(id), slot)
 	}
 	l.remove(p.void)
 	p.leaveMarks()

@@ -16,6 +16,11 @@ import (
 
 // leave takes every host back to a chain, gives it another next manifest, and returns the tallies that host 0 has deleted.
 func (w *world) leave(common *manifest.Chain, change func(*manifest.Body)) (deleted []uint64) {
+	return w.leaveWith(nil, common, change)
+}
+
+// leaveWith also shows each host the ids of an archive.
+func (w *world) leaveWith(archived map[uint64]string, common *manifest.Chain, change func(*manifest.Body)) (deleted []uint64) {
 	draft := common.Latest().Next(sim.Epoch.Add(w.Now()), "kept")
 	change(&draft.Body)
 	draft.SetTerms(common.Latest())
@@ -26,7 +31,7 @@ func (w *world) leave(common *manifest.Chain, change func(*manifest.Body)) (dele
 		h.Crash()
 		if h.Chain.Latest().Number > common.Latest().Number {
 			parting := tooltest.Must(round.NewParting(offline{disk}, h.ID, h.Chain, common.Latest(), slog.Default()))
-			parting.Leave()
+			parting.Leave(map[manifest.AuthorityID]map[uint64]string{0: archived})
 			deleted = parting.Histories[0].Saved
 		}
 		h.Disk, h.Chain = disk, kept
@@ -165,4 +170,20 @@ func TestWhatHostsDidForALeftTermCountsForNoneWithItsNumber(t *testing.T) {
 	unmute()
 	w.Run(time.Minute)
 	w.saveAt(4, "next")
+}
+
+func TestVotersThatHandedOverToALeftTermNeedItsArchiveAndSaveNoneOfItsIDs(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	common := w.Hosts[0].Chain
+	w.amend(moveTo(1, true))
+	slot := w.saveAt(4, "shed")
+	for _, h := range w.Hosts[:4] {
+		if !tooltest.Must(round.NewParting(offline{h.Disk}, h.ID, h.Chain, common.Latest(), slog.Default())).NeedsArchive() {
+			t.Errorf("host %d would leave without the archive", h.ID)
+		}
+		h.Disk.Delete("outcomes", rowKey(slot))
+	}
+	w.leaveWith(map[uint64]string{slot: "shed"}, common, func(*manifest.Body) {})
+	w.wantSavedOnce(0, "shed", slot)
+	w.save()
 }

@@ -74,21 +74,39 @@ func (p *Parting) earlierCertificate(id manifest.AuthorityID, begun []tally.Boun
 	return nil, nil
 }
 
-// HoldsTallies reports whether leaving would delete any.
-func (p *Parting) HoldsTallies() bool {
-	for _, h := range p.Histories {
-		if len(h.Saved) > 0 {
+// NeedsArchive reports whether leaving would delete tallies, or this host has handed over to other voters, whose ids it cannot know.
+func (p *Parting) NeedsArchive() bool {
+	for id, h := range p.Histories {
+		if len(h.Saved) > 0 || p.handedOver(id) {
 			return true
 		}
 	}
 	return false
 }
 
+// handedOver reports whether this host votes in the last term before the fork and not in all later ones, and those may have begun.
+func (p *Parting) handedOver(id manifest.AuthorityID) bool {
+	env := p.s.env
+	votes := func(term uint64) bool {
+		a, err := tally.Of(env.Chain, tally.Slot{Authority: id, Term: term})
+		return err == nil && a.Manifest.VotesIn(env.Self, id)
+	}
+	terms := env.Chain.Terms(id)
+	at := slices.IndexFunc(terms, func(term uint64) bool { return term > p.common.Number })
+	if at < 1 || !votes(terms[at-1]) || !slices.ContainsFunc(terms[at:], func(term uint64) bool { return !votes(term) }) {
+		return false
+	}
+	_, stopped := env.GetNumber(stopTable, core.RowKey(id, terms[at-1]))
+	_, begun := p.certified[id]
+	return stopped || begun
+}
+
 // Leave deletes all that rests on those terms, since the kept branch may give their numbers to others. Earlier terms keep their outcomes and promises.
-func (p *Parting) Leave() {
+// archived holds the ids that those terms have saved, by slot.
+func (p *Parting) Leave(archived map[manifest.AuthorityID]map[uint64]string) {
 	for id, h := range p.Histories {
 		if p.leaveTerms(id); int(id) < len(p.common.Authorities) {
-			h.Leave()
+			h.Leave(archived[id])
 		} else {
 			h.Erase()
 		}
