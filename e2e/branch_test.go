@@ -82,7 +82,7 @@ func TestVotersKeepTheirTalliesWhenTheyLeaveABranchThatChangedARule(t *testing.T
 
 	s.Stop("a")
 	s.qmesh(t, "a", "manifest", "install", "--leave-branch", kept).Want(2, "keep that branch if you can")
-	s.qmesh(t, "a", "manifest", "install", "--leave-branch", kept, "--archive", early).Want(2, "lacks slot")
+	s.qmesh(t, "a", "manifest", "install", "--leave-branch", kept, "--archive", early).Want(2, "lacks slot", "--from")
 	own := s.Folder("a").ManifestFile(2)
 	left := tooltest.Must(os.ReadFile(own))
 	must(t, os.WriteFile(own, tooltest.Must(os.ReadFile(kept)), 0o600))

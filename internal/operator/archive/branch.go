@@ -31,7 +31,7 @@ func BranchIDs(dir string, chain *manifest.Chain, common uint64, wanted map[mani
 		}
 		for _, slot := range wanted[id] {
 			if _, held := all[id][slot]; !held {
-				return nil, fmt.Errorf("%s lacks slot %d of %q", dir, slot, a.Name)
+				return nil, fmt.Errorf("%s lacks slot %d of %q: if `qmesh archive` stops short of it, add --authority %[3]q --from %[2]d", dir, slot, a.Name)
 			}
 		}
 	}

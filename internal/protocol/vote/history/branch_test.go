@@ -187,3 +187,18 @@ func TestVotersThatHandedOverToALeftTermNeedItsArchiveAndSaveNoneOfItsIDs(t *tes
 	w.wantSavedOnce(0, "shed", slot)
 	w.save()
 }
+
+func TestIDOfALeftTermHidesNoneThatTheKeptBranchSavedInItsSlot(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	slot := w.save()
+	w.Run(time.Minute)
+	disk := w.Hosts[1].Disk.Copy()
+	disk.Put("pruned-ids", rowKey(slot), []byte("left"))
+	disk.Delete("motion-ids", append(make([]byte, 4), "motion 1"...))
+	disk.Delete("round-marks", rowKey(17))
+	w.restart(1, disk)
+	w.Run(5 * period)
+	if _, known := w.Hosts[1].Node.Rounds.Log(0).RoundOf("motion 1"); !known {
+		t.Error("the index that was built anew lacks the id")
+	}
+}

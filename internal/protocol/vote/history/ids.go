@@ -106,9 +106,12 @@ func (l *Log) indexOld() {
 		pruned, id, _ := l.env.LastRow(prunedIDTable, l.id, below)
 		if below = max(pruned, l.LastDecided(below)); below < l.rememberedFrom() {
 			below = 0
-		} else if below == pruned && len(id) > 0 {
+			break
+		}
+		if below == pruned && len(id) > 0 {
 			l.env.PutNumber(idTable, l.idKey(string(id)), pruned)
-		} else if record := l.Record(below); record != nil && record.Saved() {
+		}
+		if record := l.Record(below); record != nil && record.Saved() { // The id above may be a left branch's.
 			l.Index(record.Motion)
 		}
 	}
