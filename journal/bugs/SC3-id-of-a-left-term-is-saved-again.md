@@ -14,3 +14,4 @@ Found by a model-run test of the fix of [QC7](QC7-left-branch-forgets-tallies.md
 
 **What is left.** Hosts that never left, and new disks, do not get those ids. Hosts copy ids without records only below a mark, on the word of over a third of a term, and the kept branch has neither.
 It belongs to what is left of QC7: the kept branch holds no trace of those tallies.
+`TestIDThatALeftTermSavedOutlastsTheDisksThatLeft` is the expected failure.

@@ -198,7 +198,9 @@ func TestIDOfALeftTermHidesNoneThatTheKeptBranchSavedInItsSlot(t *testing.T) {
 	disk.Delete("round-marks", rowKey(17))
 	w.restart(1, disk)
 	w.Run(5 * period)
-	if _, known := w.Hosts[1].Node.Rounds.Log(0).RoundOf("motion 1"); !known {
-		t.Error("the index that was built anew lacks the id")
+	for _, id := range []string{"motion 1", "left"} {
+		if _, known := w.Hosts[1].Node.Rounds.Log(0).RoundOf(id); !known {
+			t.Errorf("the index that was built anew lacks %q", id)
+		}
 	}
 }

@@ -51,8 +51,8 @@ func (l *Log) RoundOf(id string) (Result, bool) {
 	if !indexed {
 		return Result{}, false
 	}
-	if result, held := l.Held(slot); held {
-		return result, result.State != Failed && result.Motion.ID == id
+	if result, held := l.Held(slot); held && result.Motion != nil && result.Motion.ID == id {
+		return result, result.State != Failed
 	}
 	return l.archivedResult(slot), string(l.env.Disk.Get(prunedIDTable, l.key(slot))) == id
 }

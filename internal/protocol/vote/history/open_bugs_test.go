@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // The earlier release moved the authority and left its history behind.
@@ -94,5 +95,20 @@ func TestSlotThatALeftTermSavedDoesNotReadEmpty(t *testing.T) {
 	w.Run(time.Minute)
 	if w.read(1, slot).State == history.Empty {
 		t.Error("bug: it reads empty")
+	}
+}
+
+func TestIDThatALeftTermSavedOutlastsTheDisksThatLeft(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	common := w.Hosts[0].Chain
+	w.amend(winning(600))
+	w.save()
+	w.leave(common, winning(700))
+	for host := range w.Hosts {
+		w.replaceDisk(host, sim.NewDisk())
+	}
+	opened, err := w.try(0, question("motion 1"))
+	if w.Run(period); err == nil && w.saved[opened.Motion.Slot.Number] {
+		t.Error("bug: the id is saved again")
 	}
 }
