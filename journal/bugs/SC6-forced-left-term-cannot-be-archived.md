@@ -6,8 +6,8 @@ Found by a model-run test of the fix of [QC7](QC7-left-branch-forgets-tallies.md
 
 **Cause.** `archive` rightly stops at the old term's last slots, whose quorum is on the other branch. Neither the refusal of `--leave-branch` nor the manual said how to get past them.
 
-**Fix.** Both now name `--from`. Such a side can have saved an id in a slot where the kept one has a tally, so a host remembers both ids there. Hosts that never left still lack the left one, as in [SC3](SC3-id-of-a-left-term-is-saved-again.md).
+**Fix.** Both now name `--from`.
 
-**Tests.** `TestVotersKeepTheirTalliesWhenTheyLeaveABranchThatChangedARule`, `TestIDOfALeftTermHidesNoneThatTheKeptBranchSavedInItsSlot`.
+**Test.** `TestVotersKeepTheirTalliesWhenTheyLeaveABranchThatChangedARule`.
 
 **Cost.** None.
