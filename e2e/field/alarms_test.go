@@ -169,7 +169,7 @@ func TestGatewaySwitchesThoughItsLogIsNotReadOrItsReaderHasGone(t *testing.T) {
 func TestBrokerThatHasStalledIsSentNoCommandToDeliverLate(t *testing.T) {
 	t.Parallel()
 	need(t, "mosquitto_pub")
-	g := newAlone(t)
+	g := newAloneWith(t, "--deadline=3s") // The broker stalls until the order has expired, which should be brief.
 	b := startBroker(t, g.mesh.IP, "")
 	device, other := &subscriber{address: b.address, topic: "breaker"}, &subscriber{address: b.address, topic: "other"}
 	for _, s := range []*subscriber{device, other} {
@@ -182,7 +182,7 @@ func TestBrokerThatHasStalledIsSentNoCommandToDeliverLate(t *testing.T) {
 	g.Await("order is unconfirmed")
 
 	b.Pause()
-	expires := g.order("shed", 3*time.Second).GetExpires().AsTime()
+	expires := g.order("shed", time.Second/2).GetExpires().AsTime()
 	time.Sleep(time.Until(expires))
 	b.Signal(syscall.SIGCONT)
 	ip, port, _ := net.SplitHostPort(b.address)

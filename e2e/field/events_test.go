@@ -13,7 +13,7 @@ import (
 func TestOneEventMovesEachBreakerOnce(t *testing.T) {
 	t.Parallel()
 	hosts := []string{"a", "b", "c", "d"}
-	mesh := harness.New(t, "a-b b-c c-d d-a a-c", "--period", "500ms")
+	mesh := harness.New(t, "a-b b-c c-d d-a a-c", "--period", "500ms", "--deadline", "3s")
 	mesh.Start(hosts...)
 	var stations []*station
 	var gateways []*victim
@@ -59,7 +59,7 @@ func TestOneEventMovesEachBreakerOnce(t *testing.T) {
 
 	set(49_000, stations...)
 	want(1)
-	time.Sleep(5 * time.Second)
+	time.Sleep(8 * time.Second) // The order has then expired.
 	for _, g := range gateways {
 		g.toggle(t)
 		g.toggle(t)

@@ -33,6 +33,7 @@ Single tests were run some 2,800 times on busy cores, with their processes stopp
 | `TestProposalGivenUpWhileItWaitsNeverOpens` | The host stalled through the slot | If nothing opened in it, it takes another |
 | `TestReceiverGetsAGapForWhatExpiredWhileItsHostWasDown` | A message of 8 s expired while the disk hung | It lasts 20 s |
 | `TestNetworksOfEarlierReleasesLoseNothingAndVoteAgain` | All its steps shared one minute, and 36 hosts ran at once with deadlines of 1 s | Each step has a minute, and 18 hosts run at once |
+| Five tests of `e2e/field` | On two cores that other programs had taken, no round met a deadline of 500 ms | Their deadline is 20 s, or 3 s in the two tests that need an order to end soon |
 | The tests of `lab/machines` | Requests timed out after 2 s | They have a minute |
 
 The waits of `.ci/check-field` now count a clock that stops when the machine does.
