@@ -45,11 +45,15 @@ func (h *incarnation) PublishedAfter(number uint64) {
 func (h *incarnation) changeByHand(change func(uint64) uint64) error {
 	h.noting.Lock()
 	defer h.noting.Unlock()
-	number := change(h.byHand.Load())
-	if h.byHand.Swap(number) == number {
+	noted := h.byHand.Load()
+	number := change(noted)
+	if number == noted {
 		return nil
 	}
 	_, err := disk.Within(saveWait, func() (any, error) { return nil, h.Folder.NoteByHand(number) })
+	if err == nil || number < noted { // A note is raised only once it would outlast a restart.
+		h.byHand.Store(number)
+	}
 	return err
 }
 
