@@ -7,7 +7,7 @@ Found by a model-run test of the fixes to manifests, on real hosts. The fix of [
 **How it shows.** A voter is down, and another host holds a message for its agent. A manifest that retires that other host is installed on the voter by hand. Its neighbours refuse it until the message is delivered, and that needs the voter's link.
 It casts no vote until the message expires. If it is an archiver whose word the check needs, the wait has no end. Nothing is lost, and the logs say why.
 
-**Way out.** Publish another manifest under that number, and have the host leave its branch.
+**Way out.** Publish another manifest under that number, and have the host leave its branch, with `--trust-again` for what the first retired. That brought the voter back on real hosts.
 
 | Option | Why not |
 | --- | --- |
