@@ -76,8 +76,9 @@ func Win(t testing.TB, proposer *client.Agent, motion *client.Proposal) *client.
 	motion = proto.CloneOf(motion)
 	for try := 0; ; try++ {
 		motion.Id = fmt.Sprint(id, try)
+		earliestEnd := time.Now().Add(time.Duration(motion.GetValidForMs()) * time.Millisecond)
 		result, err := proposer.Decide(ctx, motion)
-		if err != nil && !errors.Is(err, client.ErrNotInForce) {
+		if expired := errors.Is(err, client.ErrNotInForce) && time.Now().After(earliestEnd); err != nil && !expired {
 			t.Fatalf("no try of %q was won: %v", id, err)
 		}
 		if err == nil && result.GetWinner() != "" {
