@@ -106,6 +106,35 @@ That second reader also read every later hunk that takes a line out of a test, a
 | `TestOutsiderNamesTheLastRound…` stops a host before it is revoked | A race in its set-up. The same assertions |
 | Helpers took new arguments, the gateway's bench has a source for each authority, and `.ci/check-fleet` and the inventory's test got cases | No assertion or limit changed |
 
+### Since 0abecf44
+
+A model that wrote none of these changes read every hunk that takes a line out of a test, a checker or a CI script. No scenario or model changed, and no seed was dropped.
+One test's name is gone, `TestDataOfATermOnAnotherBranchIsNeverRead`. Three expected failures now pass under their old names or with their old steps, and narrower ones took their places (KW2, KS7, QC7).
+
+| Looser | What is lost | What is still held |
+| --- | --- | --- |
+| `hosttest.Win` put a motion again after any tally that was not in force | Also one with ten minutes to run, where the loops that it replaced failed | Strict again: it does so only if the validity can have run out |
+| `orders-true` gave its condition on the time of the call to `orders-in-time` ([RW1](bugs/RW1-order-expires-while-it-is-logged.md)) | That check is timed, and so not in `never`. A delay between the log and the call no longer fails CI's wide runs. No program can prevent one in a stall | The condition is unchanged, and is reported. `orders-true` newly judges the end of the order's context. Two tests on a fake clock hold the last look |
+| `signed` and `only-proved` wait up to a minute at the end | The 5 s for an export. While an alarm is owed, all followers and receivers listen that much longer | Neither is timed. A failed export is still an error, each quarantine still needs its proof, and `manifest-spread` finds a short chain |
+| The simulator brings absent voters back ([RH1](bugs/RH1-two-new-disks-wait-for-a-dead-voter.md)) | In such a run nothing shows progress while they are away, not even of messages or of other authorities | It needs a quorum of absent voters and lost disks, by the simulator's own books, and a host that names the absent. Every demand follows |
+| `TestNoOrderIsMissedWhenTheHostComesBackWithAnyDisk` waits 2 minutes for an order, not 20 s, and its rounds have 20 s, not 2 | The reading every 30 s can now pass it, so no real host shows that the order comes at once | No order may be missed. A case on a fake clock wants it within 2 s of a scripted host's return |
+| `TestDataOfATermOnAnotherBranchIsNeverRead` became `TestTallyOfATermOnAnotherBranchIsNeitherReadNorDeleted` | The refusal of a store that has no tally of the left term, which was QC7 | Both refusals, for a store that has one |
+| `within` in `.ci/check-field` counts ticks | About 2% on a quiet machine, and any time for which the machine stalls | The same numbers, and 600 s of real time for each case |
+| Tests of real hosts have deadlines of 20 s, longer validities, or a minute for each wait. Three try again after a late round, a slot that was slept through, or a quorum that has not answered yet | That those rounds are quick. The upgrade's two pauses also no longer run at once | None of them judges a deadline, and their assertions stand. The simulator and the timed checks hold the speed |
+
+| As strict, or stricter | Why it stands |
+| --- | --- |
+| The actuator's scripted tests use recorded rounds and a fake clock | The same assertions, and more cases. The test of the host's disks still takes fresh evidence from real hosts |
+| `.ci/check-actuator` | Its old plants stand, and it has four more |
+| `TRUST_THE_INBOX_AFTER_A_MOVE` takes out one rule, not two | A smaller fault must be found. Its new step changes what each seed draws in the removals. Three other plants follow renamed code |
+| `.ci/run` ends four untimed steps before the timed ones begin | Every step still runs, with its own limits. The load of those four was no part of any test |
+| `never` also names `orders-once` and `true-verdict` | Stricter |
+| Two tests install a manifest by hand with `data/` moved aside | `install` now refuses it, and the neighbours' refusal is what they judge |
+| `TestOrderFromBeforeTheStartIsReadFirstAndClosesNothing` | The repeated close is still not written, and must now be reported. A repeated shed must be written |
+| `upTo` in the archive's tests | Stricter: a failed try's row no longer counts |
+
+The new last step of `.ci/check-fleet` runs `deploy.yml` again if it fails. One failure is the stated cost of [RC5](bugs/RC5-deploy-cannot-replace-a-dead-relay.md), but the step does not check which host failed, or why.
+
 ## From db54d11 to f74d572
 
 Every hunk that takes a line out of a test, a checker, the intruder, a model or a CI script was read. No scenario lost a goal or changed its seed.
