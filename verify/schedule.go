@@ -46,6 +46,9 @@ func (s Schedule) Deadline() time.Duration { return s.authority.Deadline }
 // First returns the slot in which the authority's first manifest was dated.
 func (s Schedule) First() uint64 { return s.authority.SlotAt(s.began) }
 
+// Start returns when a slot begins.
+func (s Schedule) Start(slot uint64) time.Time { return s.authority.SlotStart(slot) }
+
 // InForce returns the oldest slot whose tally may still be in force at a time under the manifest's cap, and the slot of that time.
 func (s Schedule) InForce(now time.Time) (oldest, present uint64) {
 	return s.authority.SlotAt(now.Add(-s.life)), s.authority.SlotAt(now)

@@ -104,6 +104,11 @@ func (a *Actuator) readBatch(ctx context.Context, since uint64, first bool) (don
 		return false, err
 	}
 	judged := a.take(ctx, results)
+	for _, r := range results {
+		if r.GetState() == client.Archived && r.GetSlot() < below {
+			a.notePruned(r.GetSlot() + 1)
+		}
+	}
 	for _, r := range slices.Backward(results) {
 		known := (r.GetState() == client.Saved && judged) || r.GetUnused() || (holdsNoTally(r) && r.GetState() != client.Archived)
 		if r.GetSlot() != below-1 || !known {

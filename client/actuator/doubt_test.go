@@ -449,10 +449,26 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 			for _, c := range []struct{ pruned, lacks bool }{{false, false}, {true, true}, {false, true}} {
 				s.with(func() { s.pruned = c.pruned })
 				r := run(t, config)
-				if r.wantNone(time.Minute); !r.KnowsEarlier() || r.LacksPruned() != c.lacks {
-					t.Errorf("%+v: LacksPruned gives %v", c, r.LacksPruned())
+				if r.wantNone(time.Minute); !r.KnowsEarlier() || r.PrunedBefore().IsZero() == c.lacks {
+					t.Errorf("%+v: PrunedBefore gives %v", c, r.PrunedBefore())
 				}
 				r.stop()
+			}
+		},
+		"an absence whose slots are pruned is remembered": func(t *testing.T, s *ticking) {
+			config := s.config()
+			config.Now, config.Seen = s.trueTime, func([]*verify.Outcome) {}
+			r := run(t, config)
+			time.Sleep(time.Second)
+			s.send(h.older)
+			r.finish(h.older)
+			r.stop()
+			time.Sleep(time.Hour)
+			s.listed = []*client.Result{{Slot: h.newer.GetSlot(), State: client.Archived}}
+			r = run(t, config)
+			r.wantNone(time.Minute)
+			if opened := h.newer.GetMotion().GetOpened().AsTime(); !r.PrunedBefore().After(opened) || r.PrunedBefore().After(opened.Add(time.Second)) {
+				t.Errorf("PrunedBefore gives %v", r.PrunedBefore())
 			}
 		},
 		"a program that has lost its record is given the earlier orders again": func(t *testing.T, s *ticking) {

@@ -17,11 +17,11 @@ func (a *Actuator) KnowsEarlier() bool {
 	return !a.state.LacksEarlier || a.earlierRead
 }
 
-// LacksPruned reports whether Config.Earlier may have missed orders because their slots were pruned. It is final once KnowsEarlier is true.
-func (a *Actuator) LacksPruned() bool {
+// PrunedBefore returns the time before which Config.Earlier or Config.Seen may have missed orders because their slots were pruned, or the zero time.
+func (a *Actuator) PrunedBefore() time.Time {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.state.LacksPruned
+	return a.state.PrunedBefore
 }
 
 // readEarlier reads the history that a new state file lacks. The file goes on lacking it until the backlog has begun, which takes a round.
@@ -57,7 +57,7 @@ func (a *Actuator) readBack(ctx context.Context, floor, below uint64) {
 		if !told && time.Since(asked) > rereadAfter {
 			oldest, err := a.config.Host.OldestSlot(ctx, a.config.Authority)
 			if err == nil && oldest > floor {
-				err = a.passOver(ctx, floor)
+				err = a.passOver(ctx, floor, oldest)
 			}
 			if told, asked = err == nil, time.Now(); told {
 				floor = max(floor, oldest)
@@ -82,20 +82,24 @@ func (a *Actuator) readBack(ctx context.Context, floor, below uint64) {
 }
 
 // passOver looks at the first of the slots that lie before the voters' history. They may be pruned, or have had no round.
-func (a *Actuator) passOver(ctx context.Context, first uint64) error {
+func (a *Actuator) passOver(ctx context.Context, first, below uint64) error {
 	results, err := a.config.Host.SlotsWithEvidence(ctx, a.config.Authority, first, 1)
 	for _, r := range results {
 		if r.GetState() == client.Archived || (r.GetState() == client.CatchingUp && !r.GetUnused()) {
-			a.notePruned()
+			a.notePruned(below)
 		}
 	}
 	return err
 }
 
-func (a *Actuator) notePruned() {
+// notePruned goes no further than the present, which the voters' word on an empty history can exceed.
+func (a *Actuator) notePruned(below uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.state.LacksPruned, a.unsaved = true, a.unsaved || !a.state.LacksPruned
+	_, present := a.schedule.InForce(a.clock.Own())
+	if end := a.schedule.Start(min(below, present)); end.After(a.state.PrunedBefore) {
+		a.state.PrunedBefore, a.unsaved = end, true
+	}
 }
 
 // readOld passes over a slot that may never show more than it does now: one that is pruned, stranded or overdue, or whose term cannot be judged.
@@ -118,7 +122,7 @@ func (a *Actuator) readOld(ctx context.Context, from, below uint64) error {
 				orders = append(orders, o)
 			}
 		case r.GetState() == client.Archived:
-			a.notePruned()
+			a.notePruned(r.GetSlot() + 1)
 		case r.GetState() == client.CatchingUp && !r.GetUnused() && !r.GetStranded():
 			return fmt.Errorf("the outcome of slot %d is not known", from+uint64(at))
 		}

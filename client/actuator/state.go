@@ -49,8 +49,8 @@ type state struct {
 	Backlog backlog `json:"backlog,omitzero"`
 	// LacksEarlier is set from when the file is made until Config.Earlier has had the orders from before.
 	LacksEarlier bool `json:"lacksEarlier,omitempty"`
-	// LacksPruned is set if some of those may have been pruned by then.
-	LacksPruned bool `json:"lacksPruned,omitempty"`
+	// PrunedBefore is the end of the last slot that may have been pruned unread.
+	PrunedBefore time.Time `json:"prunedBefore,omitzero"`
 	// Orders is sorted by slot.
 	Orders []*record `json:"orders"`
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -104,8 +105,8 @@ type bench struct {
 	ownOff, hostOff atomic.Int64
 	// readsHistory is set while the orders from before the state folder are not known.
 	readsHistory atomic.Bool
-	// pruned is set if some of them never will be.
-	pruned atomic.Bool
+	// pruned, if set, is the time before which orders were pruned unread.
+	pruned atomic.Pointer[time.Time]
 	// marks is the machine's memory: when each cell's was made, and its newest order.
 	marks sync.Map
 	// loweredCap is how long orders last by the newest manifest, unless it is 0.
@@ -133,6 +134,8 @@ func (b *bench) Expires(o *verify.Outcome) time.Time {
 	return o.Expires
 }
 
+func (b *bench) PrunedBefore() time.Time { return *cmp.Or(b.pruned.Load(), new(time.Time)) }
+
 // Proposers has every agent vote whose name begins with "gateway".
 func (b *bench) Proposers(o *verify.Outcome) []verify.Proposer {
 	return []verify.Proposer{{Name: o.Proposer, Votes: strings.HasPrefix(o.Proposer, "gateway")}}
@@ -140,7 +143,6 @@ func (b *bench) Proposers(o *verify.Outcome) []verify.Proposer {
 
 func (b *bench) Trouble() ([]*client.Result, error) { return b.unjudged, nil }
 func (b *bench) KnowsEarlier() bool                 { return !b.readsHistory.Load() }
-func (b *bench) LacksPruned() bool                  { return b.pruned.Load() }
 func (b *bench) HandoverWaits() time.Duration       { return 0 }
 func (b *bench) HostTime() time.Time                { return time.Now().Add(time.Duration(b.hostOff.Load())) }
 

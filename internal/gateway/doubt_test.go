@@ -406,3 +406,36 @@ func TestRepeatedShedIsSentThoughTheFolderIsLost(t *testing.T) {
 		}
 	})
 }
+
+func TestStandbySendsAShedWithNoReadBackThatItsWriterNeverSent(t *testing.T) {
+	for told, want := range map[bool]string{false: "trip=1", true: ""} {
+		onBench(t, strings.Replace(breakerTables, `"a", when = "open", value = 1`, `"trip", when = "open", value = 1, confirm = "none"`, 1), func(b *bench) {
+			b.with(func() { b.twin = true })
+			b.restart()
+			b.give(b.after("breaker", "open", true))
+			b.with(func() { b.told["trip"] = told })
+			time.Sleep(second)
+			b.with(func() { b.twin = false })
+			b.want(10*second, want, map[bool]string{false: unconfirmed, true: missed}[told])
+		})
+	}
+}
+
+func TestGatewayThatWasDownThroughTheCalmWritesACoilThatStillHoldsTheLastShed(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.set("frequency", 49)
+		first := b.outcome("breaker", "open", false)
+		b.give(first)
+		b.want(5*second, "a=1", "")
+		b.stop()
+		time.Sleep(time.Minute)
+		next := b.outcome("breaker", "open", false)
+		next.ID = afterCalm(next.ID, first.Opened)
+		time.Sleep(second)
+		b.start()
+		b.give(next)
+		b.want(5*second, "a=1", "")
+		b.automatic("breaker", "open")
+		b.want(5*second, "", "")
+	})
+}

@@ -51,6 +51,7 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 	}
 	before := *w.progress
 	g.takeAsSent(w)
+	g.takeAsUnsent(w)
 	// A new order is written at once, without a read, unless that could lower what is in effect.
 	mayLower := w.raiseOnly && (w.row.scale != 0 || w.hasStageAbove())
 	look := w.row.readBack != nil && (w.Stage != due || w.refused || w.waits || g.doubted(w) || mayLower || !g.maySend(w))
@@ -89,6 +90,9 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 	}
 	if changed {
 		g.complain(ctx, "the state of the outputs cannot be recorded", g.ledger.save())
+	}
+	if pause == checkEvery {
+		g.lookForClosed(attempt, o)
 	}
 	return pause
 }

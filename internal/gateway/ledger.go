@@ -95,8 +95,8 @@ type memory struct {
 	// Holds is set once it has been seen to keep a value. Until then, Pulses is set if it has taken a command and not kept it.
 	Holds  bool `json:"holds,omitempty"`
 	Pulses bool `json:"pulses,omitempty"`
-	// WasClosed is set once it has shown its breaker as closed. That is looked for only if earlier orders have been pruned.
-	WasClosed bool `json:"wasClosed,omitempty"`
+	// WasClosed is a time at which it showed its breaker as closed. That is looked for only after orders that were pruned unread.
+	WasClosed time.Time `json:"closedAt,omitzero"`
 }
 
 // stage says how far an output has got with an order.

@@ -82,7 +82,8 @@ func (h hold) mayBeClosedBy(c *claim) bool {
 		row := q.writeTo(other.row.output, winner)
 		return row != nil && row.values[winner] == other.value()
 	}
-	if q != shed.question || q.ordered || alike(c, h.Winner) || alike(h.claim, c.Winner) {
+	stage := q.ordered && q.purpose(c.Winner) == q.purpose(h.Winner)
+	if q != shed.question || stage || alike(c, h.Winner) || alike(h.claim, c.Winner) {
 		return false
 	}
 	return !h.claim.isClosedElsewhere(c)

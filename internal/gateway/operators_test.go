@@ -294,7 +294,7 @@ func TestAgentThatHasMovedRestoresItsOwnShed(t *testing.T) {
 func TestProposalRestoresOnlyWhatWasClosedSinceThePrunedRounds(t *testing.T) {
 	onBench(t, bothTables, func(b *bench) {
 		b.set("a", 1) // An operator has shed it, in a round that is gone.
-		b.pruned.Store(true)
+		b.pruned.Store(new(time.Now()))
 		time.Sleep(5 * second)
 		b.restart()
 		b.give(b.after("shed", "60", false))
@@ -430,7 +430,7 @@ func TestNoCloseButAnOperatorsUndoesAShedThatMayBePruned(t *testing.T) {
 		for was, want := range map[float64][2]string{0: {"a=0", ""}, 1: {"", heldBack}} {
 			onBench(t, c.tables, func(b *bench) {
 				b.set("a", was)
-				b.pruned.Store(true)
+				b.pruned.Store(new(time.Now()))
 				time.Sleep(5 * second)
 				b.set("a", 1)
 				c.close(b)
@@ -448,5 +448,44 @@ func TestProposedCloseNeedsAllOrdersSinceAnOperatorsLast(t *testing.T) {
 		b.with(func() { b.unknownAt = time.Now().Add(-time.Minute) })
 		b.automatic("breaker", "close")
 		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestProposalRestoresNoShedOfAnAbsenceThatIsPruned(t *testing.T) {
+	onBench(t, bothTables, func(b *bench) {
+		b.pruned.Store(new(time.Now()))
+		b.order("restore", "restore")
+		b.want(time.Minute, "a=0 b=0", "")
+		b.stop()
+		b.set("a", 1) // Its standby carries an operator's shed out.
+		time.Sleep(2 * watchFor)
+		b.pruned.Store(new(time.Now().Add(-time.Minute)))
+		b.start()
+		time.Sleep(5 * second)
+		b.automatic("shed", "60")
+		b.want(second, "a=1 b=1", "")
+		b.automatic("restore", "restore")
+		b.want(5*second, "b=0", heldBack)
+	})
+}
+
+func TestAmountOnTheOtherSideClosesNoShedByHand(t *testing.T) {
+	const tables = `
+		[question.balance]
+		point = "frequency"
+		amounts = [-30, 30, 30]
+		otherwise = 0
+		vote = [{ below = 49.5, choose = 30 }, { above = 50.5, choose = -30 }]
+		propose = { above = 50.5 }
+		write = [{ device = "rtu", at = "trip", at_least = 30, value = 1, confirm = "none" },
+			{ device = "rtu", at = "shut", when = -30, value = 1, closes = true, confirm = "none" }]
+	`
+	onBench(t, tables, func(b *bench) {
+		b.orderAs("dispatcher", "balance", "30")
+		b.want(second, "trip=1", unconfirmed)
+		o := b.after("balance", "-30", false)
+		o.Agents, o.Votes = 4, []int{4, 0, 0}
+		b.give(o)
+		b.want(second, "", heldBack+" "+unconfirmed)
 	})
 }

@@ -24,7 +24,7 @@ type source interface {
 	Expires(*verify.Outcome) time.Time
 	Proposers(*verify.Outcome) []verify.Proposer
 	KnowsEarlier() bool
-	LacksPruned() bool
+	PrunedBefore() time.Time
 	HostTime() time.Time
 	HandoverWaits() time.Duration
 }

@@ -4,21 +4,30 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 )
 
-const byUnknown = "an operator may have shed in rounds that were pruned before the state folder was made, so only an operator restores this once"
+const byUnknown = "an operator may have shed in rounds that were pruned before this gateway could read them, so only an operator restores this once"
 
-// lacksPruned reports whether orders from before the state folder may be missing for good.
-func (g *Gateway) lacksPruned() bool { return slices.ContainsFunc(g.sources, source.LacksPruned) }
+// prunedBefore returns the time before which orders may be missing for good, or the zero time.
+func (g *Gateway) prunedBefore() (latest time.Time) {
+	for _, s := range g.sources {
+		if before := s.PrunedBefore(); before.After(latest) {
+			latest = before
+		}
+	}
+	return latest
+}
 
 // mayUndoPruned reports whether an order that is no operator's would close a breaker that has not been known to be closed since those orders. It needs the ledger's lock.
 func (g *Gateway) mayUndoPruned(w *wanted) bool {
-	if (!automatic(w.ID) && !w.Stranger) || w.row.memory.WasClosed || !g.lacksPruned() || !w.mayUndoAShed() {
+	pruned := g.prunedBefore()
+	if (!automatic(w.ID) && !w.Stranger) || !pruned.After(w.row.memory.WasClosed) || !w.mayUndoAShed() {
 		return false
 	}
 	return !slices.ContainsFunc(g.ledger.Orders, func(o *order) bool {
 		q := g.questions[o.Question]
-		if q == nil || automatic(o.ID) || o.Stranger {
+		if q == nil || automatic(o.ID) || o.Stranger || o.Opened.Before(pruned) {
 			return false
 		}
 		row := q.writeTo(w.row.output, o.Winner)
@@ -26,9 +35,9 @@ func (g *Gateway) mayUndoPruned(w *wanted) bool {
 	})
 }
 
-// lookForClosed reads an output back until it has once shown its breaker as closed. It is for the output's writer.
+// lookForClosed reads an output back until it has shown its breaker as closed since those orders. It is for the output's writer.
 func (g *Gateway) lookForClosed(ctx context.Context, o *output) {
-	if o.memory.WasClosed || !g.lacksPruned() {
+	if !g.prunedBefore().After(o.memory.WasClosed) {
 		return
 	}
 	for _, q := range g.questions {
@@ -37,7 +46,7 @@ func (g *Gateway) lookForClosed(ctx context.Context, o *output) {
 				continue
 			}
 			if shows := row.readBack(ctx); shows.Err == nil && row.showsClosed(shows.Value) {
-				g.locked(func() { o.memory.WasClosed = true })
+				g.locked(func() { o.memory.WasClosed = g.clock.Own() })
 				g.complain(ctx, "the state of the outputs cannot be recorded", g.ledger.save())
 				return
 			}

@@ -66,3 +66,11 @@ func (g *Gateway) takeAsSent(w *wanted) {
 		w.Stage, w.Spent, w.Final, w.standby, row.memory.Given = sent, maxCommands, true, true, &w.Value
 	}
 }
+
+// takeAsUnsent gives a shed with no read-back its turn, if it was left to a writer that has ended without sending it. It needs the ledger's lock.
+func (g *Gateway) takeAsUnsent(w *wanted) {
+	blind := w.row.readBack == nil || w.writeOnly
+	if blind && w.standby && !w.row.standby && w.Stage == sent && !w.Final && !w.closes() && g.maySend(w) && g.neverLeft(w) {
+		w.Stage, w.standby = due, false
+	}
+}

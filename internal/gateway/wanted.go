@@ -140,7 +140,7 @@ func (c *claim) progressAfter(claims []*claim) *progress {
 			return &same
 		case c.mayHaveClosed(p) && (inForce || !calmSince(c.ID, earlier.Opened)):
 			return &same
-		case calmSince(c.ID, earlier.Opened) && (blind || row.mayReset(p.Value) || c.mayHaveClosed(p)): // It is a new event, which this gateway's meter has not shown.
+		case calmSince(c.ID, earlier.Opened) && (blind || row.mayPulse || c.mayHaveClosed(p)): // It is a new event, which this gateway's meter has not shown.
 		case (blind || row.mayReset(p.Value)) && !inForce && !row.question.watchedSince(earlier.order): // It may be a new event, and no read would show that.
 		case p.Doubted && (row.pulses(p.Value) || (p.Final && row.mayReset(p.Value))):
 			return &same
