@@ -134,7 +134,7 @@ func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 	unread := looked && shows.Err != nil && !w.writeOnly
 	if w.Stage == due {
 		unsent := (inForce && (doubted || row.standby)) || (g.left(w.order) <= 0 && !w.overtaken && !w.closes())
-		w.Echoes = unsent && !w.refused && g.showsEarlier(w)
+		w.Echoes = unsent && w.bar == "" && !w.refused && g.showsEarlier(w)
 	}
 	w.Echoes = w.Echoes && (!current || shows.Value == row.shown(w.Value))
 	// Such a reading says nothing of this order, for as long as no command has gone for it.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -487,5 +488,23 @@ func TestAmountOnTheOtherSideClosesNoShedByHand(t *testing.T) {
 		o.Agents, o.Votes = 4, []int{4, 0, 0}
 		b.give(o)
 		b.want(second, "", heldBack+" "+unconfirmed)
+	})
+}
+
+func TestRepeatFromBeforeTheStartPassesNoBar(t *testing.T) {
+	onBench(t, shedTables, func(b *bench) {
+		b.orderAs("dispatcher", "shed", "60")
+		b.want(time.Minute, "a=1 b=1 topic=60", unconfirmed)
+		w := &wanted{progress: &progress{Value: 1, Stage: due}}
+		b.restart()
+		time.Sleep(time.Millisecond)
+		b.g.locked(func() {
+			c := *b.g.outputs[0].wanted.claim
+			c.order = &order{orderRef: orderRef{Winner: "60", Opened: time.Now().Add(-second), Expires: time.Now().Add(validFor)}, end: time.Now().Add(validFor)}
+			c.bar, w.claim = byStranger, &c
+			if b.g.judge(w, field.Sample{Value: 1, Taken: time.Now()}, true) {
+				b.t.Error("a barred order is to be written")
+			}
+		})
 	})
 }
