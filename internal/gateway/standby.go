@@ -70,7 +70,9 @@ func (g *Gateway) takeAsSent(w *wanted) {
 // takeAsUnsent gives a shed with no read-back its turn, if it was left to a writer that has ended without sending it. It needs the ledger's lock.
 func (g *Gateway) takeAsUnsent(w *wanted) {
 	blind := w.row.readBack == nil || w.writeOnly
-	if blind && w.standby && !w.row.standby && w.Stage == sent && !w.Final && !w.closes() && g.maySend(w) && g.neverLeft(w) {
+	// Another gateway may still hold it under another address, so it gets one turn for each takeover.
+	tookOver := !w.row.standby && !w.row.leftAt.IsZero() && !w.tried.After(w.row.leftAt)
+	if blind && w.standby && tookOver && w.Stage == sent && !w.Final && !w.closes() && g.maySend(w) && g.neverLeft(w) {
 		w.Stage, w.standby = due, false
 	}
 }
