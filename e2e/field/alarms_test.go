@@ -89,8 +89,13 @@ func TestMQTTCommandExpiresWithItsOrderAndOneThatIsDeniedIsReported(t *testing.T
 	device := &subscriber{address: b.address, topic: "open/queued"}
 	brief, leave := context.WithCancel(t.Context())
 	device.attend(brief, leave)
-	queued := g.order("queued", 5*time.Second)
-	g.Await("order is unconfirmed")
+	var queued *client.Result
+	hosttest.Eventually(t, "a command in the broker's queue", func() bool { // On a slow machine so brief an order may come too late.
+		if queued == nil || strings.Contains(g.Output(), fmt.Sprintf(`"order expired unfinished" authority=main slot=%d `, queued.GetSlot())) {
+			queued = g.order("queued", 5*time.Second)
+		}
+		return strings.Contains(g.Output(), "order is unconfirmed")
+	})
 
 	g.order("denied", time.Minute)
 	g.Await("The PUBLISH is not authorized")
