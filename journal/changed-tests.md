@@ -121,6 +121,7 @@ One test's name is gone, `TestDataOfATermOnAnotherBranchIsNeverRead`. Three expe
 | `TestDataOfATermOnAnotherBranchIsNeverRead` became `TestTallyOfATermOnAnotherBranchIsNeitherReadNorDeleted` | The refusal of a store that has no tally of the left term, which was QC7 | Both refusals, for a store that has one |
 | `within` in `.ci/check-field` counts ticks | About 2% on a quiet machine, and any time for which the machine stalls | The same numbers, and 600 s of real time for each case |
 | Tests of real hosts have deadlines of 20 s, longer validities, or a minute for each wait. Three try again after a late round, a slot that was slept through, or a quorum that has not answered yet | That those rounds are quick. The upgrade's two pauses also no longer run at once | None of them judges a deadline, and their assertions stand. The simulator and the timed checks hold the speed |
+| The field tests' rounds have 3 or 20 s, not 500 ms, and the broker's test orders again if an order expired unsent | A gateway that drops only its first order passes that test | Each still waits out the expiry, and judges what comes after it. The stalled broker's order lasts 3.5 s, as before |
 
 | As strict, or stricter | Why it stands |
 | --- | --- |
