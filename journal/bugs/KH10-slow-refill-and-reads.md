@@ -29,6 +29,8 @@ With the first, seed 2 replaced all eight disks, each within 40 s. It failed 27 
 **Copying held up all other checks.** In two more wide runs, most reads that failed were on hosts that had lost a disk in the last minute. One such host learned new tallies in batches, 6 to 9 s apart.
 One worker checks all records in the order in which they come, and every peer's pages for every authority stood in that line. Now they enter it one at a time, so a new round or a read waits for one page at most.
 `TestVoterThatCopiesItsHistoryLearnsNewTalliesAndAnswersReadsMeanwhile` shows it. It costs a copying host the time that the others take.
+In one run of seed 1 each, on a busy machine, 6 of 6,983 reads failed before and none of 8,449 after. Tallies that reached a voter late fell from 74 to 5, but winnable rounds that were lost or late rose from 40 of 670 to 130 of 704.
+Other changes lie between those runs too, so neither figure is proof.
 
 **Left.** With archivers, the outside check's last step has 48 hosts list all pruned rounds from two archivers at once. Some listings take over its 20 s, which breaks `kept` and `all-rounds-end`, though no answer is wrong.
 Seed 206 was run before these fixes on an overloaded machine, where 15 of 1,920 reads broke `readable` and most rounds failed too. That shows nothing, and it has not been run on a quiet one.

@@ -26,4 +26,6 @@ Its calm rounds took 0.5 to 0.85 s, and about three times as long while six host
 
 **Still open.** Before the last fix of the table, seeds 1 and 2 missed no order on 8 cores, and seed 2 missed 5 of 2,316 when much other work shared them. That fix is for one of the five.
 The other four reached their hosts under 3 s before they expired, within seconds of an actuator's restart, and messages then took 0.5 to 1 s. Each was logged as expired, which is when `Config.Missed` gets it.
+With that fix, seed 1 missed 3 of 2,705. Two reached their hosts within half a second of a restart of the actuator, and under 2 s before they expired.
+The third is not explained. Its host had lost its disk 23 s before, and reported the order 2 s before it expired. The actuator logged nothing for 10 s, while another on that host went on, and reported the order as expired after its next start.
 Seeds 201 to 210 have not been run, and a disk whose two syncs take longer than the time between orders still costs some.
