@@ -138,7 +138,7 @@ func (a *Actuator) awaitSurvey(ctx context.Context, from uint64) (*survey, error
 	case <-ctx.Done():
 		return nil, a.noWord()
 	}
-	if s.err == nil && s.unknown >= from {
+	if s.err == nil && s.unknown >= max(from, 1) {
 		return nil, fmt.Errorf("the outcome of slot %d of %q is not known", s.unknown, a.config.Authority)
 	}
 	return s, s.err

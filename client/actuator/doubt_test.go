@@ -471,6 +471,11 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				t.Errorf("PrunedBefore gives %v", r.PrunedBefore())
 			}
 		},
+		"all orders can be known since before the first slot": func(t *testing.T, s *ticking) {
+			if err := s.start().Current(t.Context(), time.Unix(0, 0)); err != nil {
+				t.Error(err)
+			}
+		},
 		"a program that has lost its record is given the earlier orders again": func(t *testing.T, s *ticking) {
 			r := s.start()
 			s.send(h.older)

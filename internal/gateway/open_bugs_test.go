@@ -103,3 +103,14 @@ func TestNewGatewaySendsItsFirstAmountThoughAnOperatorOnceOrderedMore(t *testing
 		})
 	})
 }
+
+func TestOperatorsCloseOfATieEndsNoShedOfAFeeder(t *testing.T) {
+	rows := `write = [{ device = "rtu", at = "trip", when = "open", value = 1, confirm = "none" },
+		{ device = "rtu", at = "shut", when = "close", value = 1, confirm = "none" }, { device = "rtu", at = "b", when = "close-tie", value = 1 }] #`
+	onBench(t, strings.NewReplacer(`"close", "hold"]`, `"close", "close-tie", "hold"]`, "write =", rows).Replace(closingTables), func(b *bench) {
+		b.orderAs("dispatcher", "breaker", "open")
+		b.orderAs("dispatcher", "breaker", "close-tie")
+		b.give(b.after("breaker", "close", false))
+		b.wantCommands("trip=1 b=1")
+	})
+}

@@ -50,7 +50,20 @@ func (h hold) touchedBy(q *question, o *order, claims []*claim) bool {
 	}
 	undone, maybe := h.claim.undoneBy(q, o, claims)
 	closed := slices.ContainsFunc(claims, func(c *claim) bool { return c.direction() == closesBreaker && h.mayBeClosedBy(c) })
-	return undone || (maybe && takesBack(q, o, claims)) || (closed && !q.restoring())
+	return undone || (maybe && takesBack(q, o, claims)) || (closed && !q.restoring() && !h.leavesACloseOut(q, o))
+}
+
+// leavesACloseOut reports whether another option has a command that may close the shed, to an output that an order leaves alone.
+func (h hold) leavesACloseOut(q *question, o *order) bool {
+	return slices.ContainsFunc(q.writes, func(row *write) bool {
+		for option := range row.values {
+			c := &claim{order: &order{orderRef: orderRef{Question: q.name, Winner: option}}, row: row}
+			if row.output != h.claim.row.output && q.writeTo(row.output, o.Winner) == nil && row.stated(option) == closesBreaker && h.mayBeClosedBy(c) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 func takesBack(q *question, o *order, claims []*claim) bool {

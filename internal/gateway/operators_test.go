@@ -441,12 +441,22 @@ func TestNoCloseButAnOperatorsUndoesAShedThatMayBePruned(t *testing.T) {
 	}
 }
 
-func TestProposedCloseNeedsAllOrdersSinceAnOperatorsLast(t *testing.T) {
+func TestProposedCloseWaitsForNoRoundBeforeItsOwn(t *testing.T) {
 	onBench(t, closingTables, func(b *bench) {
-		b.orderAs("dispatcher", "breaker", "close")
-		b.want(time.Hour, "a=0", "")
 		b.set("a", 1)
 		b.with(func() { b.unknownAt = time.Now().Add(-time.Minute) })
+		b.automatic("breaker", "close")
+		b.want(5*second, "a=0", "")
+	})
+}
+
+func TestOperatorsCloseOfATieEndsNoShedOfAFeederWhoseCloseReleasesItsTripCoil(t *testing.T) {
+	rows := `write = [{ device = "rtu", at = "trip", when = "open", value = 1, confirm = "none" }, { device = "rtu", at = "trip", when = "close", value = 0, confirm = "none" },
+		{ device = "rtu", at = "shut", when = "close", value = 1, confirm = "none" }, { device = "rtu", at = "b", when = "close-tie", value = 1 }] #`
+	onBench(t, strings.NewReplacer(`"close", "hold"]`, `"close", "close-tie", "hold"]`, "write =", rows).Replace(closingTables), func(b *bench) {
+		b.orderAs("dispatcher", "breaker", "open")
+		b.orderAs("dispatcher", "breaker", "close-tie")
+		b.want(time.Minute, "b=1 trip=1", unconfirmed)
 		b.automatic("breaker", "close")
 		b.want(5*second, "", heldBack)
 	})

@@ -17,8 +17,6 @@ const conflictShown = 30 * time.Second
 type plan struct {
 	// whole is the time before which gateways' proposals may be missing.
 	whole time.Time
-	// operated is when an operator's last order was opened.
-	operated time.Time
 	// newest is the last order, and standing the last that is not barred.
 	newest, standing *order
 	// An event is the orders that answered one spell of one condition. first began it, and level is the first that asked for the most.
@@ -84,7 +82,7 @@ func (g *Gateway) planOf(subject string) *plan {
 	if p != nil {
 		return p
 	}
-	p = &plan{whole: g.ledger.Whole, operated: time.Unix(0, 0), shed: map[*output]shedding{}, guessed: map[*output]bool{}, claims: map[*output][]*claim{}, conflicts: map[*output]conflict{}}
+	p = &plan{whole: g.ledger.Whole, shed: map[*output]shedding{}, guessed: map[*output]bool{}, claims: map[*output][]*claim{}, conflicts: map[*output]conflict{}}
 	for _, o := range g.ledger.Orders {
 		if q := g.questions[o.Question]; q != nil && q.subject == subject && !o.Void {
 			p.take(q, o)
@@ -151,9 +149,6 @@ func (p *plan) take(q *question, o *order) {
 	if !barred {
 		p.standing = o
 	}
-	if !automatic(o.ID) && !o.Stranger {
-		p.operated = o.Opened
-	}
 	if !automatic(o.ID) && !o.TakenBack {
 		p.manual = o.Manual || (!q.restoring() && o.Winner != q.otherwise)
 		p.noteHolds(q, o, claims)
@@ -208,9 +203,6 @@ func (p *plan) claimsOf(q *question, o *order) (claims []*claim) {
 			continue
 		}
 		c := &claim{order: o, row: row, news: o.Opened}
-		if !q.restoring() && automatic(o.ID) && c.mayUndoAShed() { // An operator may have shed while the gateway was away.
-			c.news = p.operated
-		}
 		if !q.restoring() || !automatic(o.ID) || p.mayRestore(c) {
 			claims = append(claims, c)
 		}
