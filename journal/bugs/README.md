@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 385, 323 are fixed, 47 partly fixed and 15 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 391, 327 are fixed, 49 partly fixed and 15 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -453,7 +453,13 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [SB1](SB1-second-row-frees-a-close.md) | Gateways closed an operator's shed by its close coil, if the trip coil had a second row | fixed |
 | [SB2](SB2-repeat-is-confirmed-unsent.md) | A repeated order was still confirmed with no command, in three more cases | fixed |
 | [SB3](SB3-pruned-shed-is-closed.md) | An operator's shed in a pruned round was still closed in three ways | fixed |
+| [SB4](SB4-standby-drops-a-hung-writers-shed.md) | A standby never sent a shed with no read-back that its hung writer had not sent | fixed |
+| [SB5](SB5-next-sags-shed-is-confirmed-unsent.md) | A gateway that was down between two sags confirmed the second shed, and never sent it | fixed |
+| [SB6](SB6-amount-closes-an-operators-shed.md) | On a question of amounts, a proposal closed an operator's shed by its close coil | fixed |
 | [SC1](SC1-cut-off-host-moves-a-receiver.md) | A host that was cut off moved a receiver, and an acknowledged message vanished | fixed |
 | [SC2](SC2-log-of-a-left-branch.md) | After `--leave-branch`, `qmesh log` called a sound log damaged | fixed |
+| [SC3](SC3-id-of-a-left-term-is-saved-again.md) | An id that a left branch's term had saved was saved again | **partly fixed** |
 | [SC4](SC4-old-library-joins-gaps.md) | Messages that version 3's library confirms after a restart of its host end `undeliverable` | **open** |
 | [SC5](SC5-gap-before-the-expiry.md) | Where answers take over 2 s, a gap comes up to 1.4 s before its message's expiry | **open** |
+| [SC6](SC6-forced-left-term-cannot-be-archived.md) | A side that had forced a handover on its own branch could not leave it by the manual | fixed |
+| [SC7](SC7-left-id-is-forgotten-in-a-shared-slot.md) | A host that had left a branch forgot an id, if the kept branch had used the same slot | **partly fixed** |
