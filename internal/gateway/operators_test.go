@@ -441,6 +441,28 @@ func TestNoCloseButAnOperatorsUndoesAShedThatMayBePruned(t *testing.T) {
 	}
 }
 
+func TestReserveThatHasReadAsRestoredSinceThePrunedRoundsIsRestored(t *testing.T) {
+	for was, want := range map[float64][2]string{0: {"a=0", ""}, 1: {"", heldBack}} {
+		onBench(t, `
+			[question.shed]
+			point = "frequency"
+			options = ["close", "hold"]
+			vote = [{ below = 49.5, choose = "close" }]
+			otherwise = "hold"
+			propose = { below = 49.5 }
+			write = [{ device = "rtu", at = "a", when = "close", value = 1 }]
+		`+strings.TrimPrefix(restoreTables, shedTables), func(b *bench) {
+			b.set("a", was)
+			b.pruned.Store(new(time.Now()))
+			time.Sleep(5 * second)
+			b.give(b.after("shed", "close", false))
+			b.want(second, "a=1", "")
+			b.automatic("restore", "restore")
+			b.want(5*second, want[0], want[1])
+		})
+	}
+}
+
 func TestProposedCloseWaitsForNoRoundBeforeItsOwn(t *testing.T) {
 	onBench(t, closingTables, func(b *bench) {
 		b.set("a", 1)

@@ -66,9 +66,18 @@ func (row *write) readings(closing bool) (values []float64) {
 }
 
 // showsClosed reports whether a reading is one that a row gives when it closes, and no shed of the same equipment.
+// For a row that restores, all that it takes back counts as a shed, such as the closing of a reserve feeder.
 func (row *write) showsClosed(value float64) bool {
-	sheds := cmp.Or(row.question.restored, row.question).writes
-	linked := slices.DeleteFunc(slices.Clone(sheds), func(shed *write) bool { return !shed.sharesEquipment(row) || len(shed.readings(false)) == 0 })
-	return len(linked) > 0 && slices.Contains(row.readings(true), value) &&
-		!slices.ContainsFunc(linked, func(shed *write) bool { return slices.Contains(shed.readings(false), value) })
+	own := row.readings(true)
+	var sheds []float64
+	for _, shed := range cmp.Or(row.question.restored, row.question).writes {
+		if !shed.sharesEquipment(row) {
+			continue
+		}
+		sheds = append(sheds, shed.readings(false)...)
+		if row.question.restoring() {
+			sheds = append(sheds, slices.DeleteFunc(shed.readings(true), func(shown float64) bool { return slices.Contains(own, shown) })...)
+		}
+	}
+	return len(sheds) > 0 && slices.Contains(own, value) && !slices.Contains(sheds, value)
 }
