@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 391, 327 are fixed, 49 partly fixed and 15 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 395, 330 are fixed, 50 partly fixed and 15 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -463,3 +463,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [SC5](SC5-gap-before-the-expiry.md) | Where answers take over 2 s, a gap comes up to 1.4 s before its message's expiry | **open** |
 | [SC6](SC6-forced-left-term-cannot-be-archived.md) | A side that had forced a handover on its own branch could not leave it by the manual | fixed |
 | [SC7](SC7-left-id-is-forgotten-in-a-shared-slot.md) | A host that had left a branch forgot an id, if the kept branch had used the same slot | **partly fixed** |
+| [SD1](SD1-proposed-close-is-never-sent.md) | No close that gateways proposed was sent until an operator had ordered on its question | fixed |
+| [SD2](SD2-upgrade-after-pruning-bars-closes.md) | After the upgrade of a network that had pruned, gateways' closes were held back for good | fixed |
+| [SD3](SD3-another-close-frees-a-shed.md) | An operator's close of a tie breaker let gateways close a feeder that the operator had tripped | **partly fixed** |
+| [SD4](SD4-reserve-is-not-restored-after-pruning.md) | With a new state after pruning, a reserve feeder was never restored | fixed |
