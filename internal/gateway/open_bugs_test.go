@@ -114,3 +114,32 @@ func TestOperatorsCloseOfATieEndsNoShedOfAFeeder(t *testing.T) {
 		b.wantCommands("trip=1 b=1")
 	})
 }
+
+// Only the close coil has the breaker's position as its confirm point, and that reads as closed.
+func TestBreakerThatHasReadAsClosedSinceThePrunedRoundsIsRestoredByItsCloseCoil(t *testing.T) {
+	tables := strings.NewReplacer(
+		`{ device = "rtu", at = "a", at_least = 30, value = 1 }, { device = "rtu", at = "b", at_least = 60, value = 1 }, { device = "rtu", at = "topic" }`,
+		`{ device = "rtu", at = "trip", at_least = 30, value = 1, confirm = "none" }`,
+		`at = "a", when = "restore", value = 0`, `at = "shut", when = "restore", value = 1, confirm = "position", confirm_value = 0`,
+	).Replace(restoreTables)
+	for _, pruned := range []bool{false, true} {
+		onBench(t, tables, func(b *bench) {
+			if pruned {
+				b.pruned.Store(new(time.Now()))
+			}
+			time.Sleep(5 * second)
+			b.give(b.after("shed", "30", false))
+			time.Sleep(5 * second)
+			b.automatic("restore", "restore")
+			time.Sleep(5 * second)
+			b.with(func() {
+				switch closed := slices.Contains(b.commands, "shut=1"); {
+				case !closed && pruned:
+					t.Errorf("bug: the commands are %q", b.commands)
+				case !closed:
+					t.Errorf("with nothing pruned, the commands are %q", b.commands)
+				}
+			})
+		})
+	}
+}

@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 395, 330 are fixed, 50 partly fixed and 15 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 396, 330 are fixed, 50 partly fixed and 16 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -467,3 +467,4 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [SD2](SD2-upgrade-after-pruning-bars-closes.md) | After the upgrade of a network that had pruned, gateways' closes were held back for good | fixed |
 | [SD3](SD3-another-close-frees-a-shed.md) | An operator's close of a tie breaker let gateways close a feeder that the operator had tripped | **partly fixed** |
 | [SD4](SD4-reserve-is-not-restored-after-pruning.md) | With a new state after pruning, a reserve feeder was never restored | fixed |
+| [SD5](SD5-upgrade-after-pruning-bars-restores.md) | After the upgrade of a network that has pruned, gateways' restores are held back in some layouts | **open** |
