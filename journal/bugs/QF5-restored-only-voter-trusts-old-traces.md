@@ -1,13 +1,21 @@
-# QF5: a restored only voter trusts neighbours with old traces, and saves an id again
+# QF5: a restored only voter trusted neighbours with old traces, and saved an id again
 
-State: open
+State: partly fixed
 
 Found by a model-run test of the fix of [QA2](QA2-restored-only-voter-saves-an-id-again.md), on real hosts. Version 3 has it too.
 The voter saves a tally while over half of its neighbours are down. It is then restored from a backup while the others and its standby are silent.
 
-**Cause.** The neighbours that answer have a trace that its old disk holds.
+**Cause.** It went by over half of its neighbours. Those that answer have a trace that its old disk holds.
 
-**Why it has no fix.** The voter sees exactly what it sees after a plain restart with its standby down. To tell them apart it must either stop voting whenever over half of its
-neighbours are down, or wait for every helper after each restart. Both stop an authority whose whole electorate is up, for an ordinary fault.
+**Fix.** While a helper is silent, it waits for every neighbour that is no helper. The tally left through one of them, which has its trace.
 
-**Test.** `TestRestoredOnlyVoterSavesNoIDThatOnlyItsSilentStandbyHasHeardOf`, an expected failure.
+**Test.** `TestRestoredOnlyVoterWaitsForTheNeighbourThatWasUpWhenItLastSaved`. Its first form cut the standby's power one slot after the tally, before the standby had synced it.
+No disk then held the tally, and its slot stayed `overdue`, as in [KW9](KW9-only-voter-fails-a-saved-slot.md).
+
+**Cost.** After a restart it does not vote while a helper and any other neighbour are both out of reach. `status` names them.
+
+**What is left.** The only neighbours that were up when it saved are helpers, and those are silent at the restore.
+`TestRestoredOnlyVoterSavesNoIDThatOnlyItsSilentStandbyHasHeardOf` is the expected failure.
+
+**Failed attempt.** Waiting for all neighbours, helpers too, made that test pass. But the voter sees exactly what it sees after a plain restart with its standby down, so that restart waited too.
+`TestRestoredOnlyVoterWaitsForItsStandby` and `TestOnlyVoterBeginsWithoutItsHelperButWaitsForItWithASecondDisk` failed: one dead standby stopped an authority whose whole electorate was up. No rule keeps both promises there.

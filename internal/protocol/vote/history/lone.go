@@ -195,8 +195,14 @@ func (l *Log) mayBeRestored() bool {
 	if l.debt.comparison == nil || l.startedIn() < l.debt.start {
 		return false
 	}
-	if !slices.ContainsFunc(l.loneHelpers(), func(host core.HostID) bool { return !l.tracer.helped.Has(int(host)) }) {
+	helpers := l.loneHelpers()
+	if !slices.ContainsFunc(helpers, func(host core.HostID) bool { return !l.tracer.helped.Has(int(host)) }) {
 		return false
+	}
+	// A tally can have reached a helper through any one neighbour. Helpers are left out, or each restart would wait for them.
+	mayHaveRelayed := func(host core.HostID) bool { return !slices.Contains(helpers, host) }
+	if l.tracer.found && slices.ContainsFunc(l.unheard(l.tracedOn()), mayHaveRelayed) {
+		return true
 	}
 	return !l.heardMost(l.tracedOn()) || len(l.tracer.lost.within(Span{l.rememberedFrom(), endOfTime})) > 0
 }

@@ -179,6 +179,40 @@ func TestRestoredOnlyVoterWaitsForItsStandby(t *testing.T) {
 	w.wantSavedOnce(0, "motion 2", slot)
 }
 
+func TestRestoredOnlyVoterWaitsForTheNeighbourThatWasUpWhenItLastSaved(t *testing.T) {
+	for name, back := range map[string]int{"the standby": 1, "the neighbour": 2} {
+		t.Run(name+" comes back first", func(t *testing.T) {
+			body := layout(6, 1)
+			body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{0, 1}, nil
+			w := newWorld(t, body)
+			w.save()
+			w.Run(time.Minute)
+			backup := w.Hosts[0].Disk.Copy()
+			w.Partition(3, 4, 5)
+			slot := w.save()
+			w.Run(time.Minute)
+			for host := range 3 {
+				w.Hosts[host].Crash()
+			}
+			w.Heal()
+			w.restart(0, backup)
+			w.Run(time.Minute)
+			if copying := w.Hosts[0].Node.Rounds.Copying(); len(copying) != 1 || copying[0].Votes || !slices.Equal(copying[0].Silent, []core.HostID{1, 2}) {
+				t.Errorf("it says %+v", copying)
+			}
+			for _, host := range []int{back, 3 - back} {
+				if opened, err := w.try(0, question("motion 2")); err == nil && opened.Motion.Slot.Number != slot {
+					t.Fatal("it opens a saved id again")
+				}
+				w.Hosts[host].Start()
+				w.Run(time.Minute)
+			}
+			w.wantWhole(slot, 0)
+			w.wantSavedOnce(0, "motion 2", slot)
+		})
+	}
+}
+
 func TestOnlyVoterWithANewDiskTakesPrunedIDsFromItsStandby(t *testing.T) {
 	w := withStandby(t)
 	slot := w.save()
