@@ -104,42 +104,14 @@ func TestNewGatewaySendsItsFirstAmountThoughAnOperatorOnceOrderedMore(t *testing
 	})
 }
 
-func TestOperatorsCloseOfATieEndsNoShedOfAFeeder(t *testing.T) {
-	rows := `write = [{ device = "rtu", at = "trip", when = "open", value = 1, confirm = "none" },
-		{ device = "rtu", at = "shut", when = "close", value = 1, confirm = "none" }, { device = "rtu", at = "b", when = "close-tie", value = 1 }] #`
-	onBench(t, strings.NewReplacer(`"close", "hold"]`, `"close", "close-tie", "hold"]`, "write =", rows).Replace(closingTables), func(b *bench) {
-		b.orderAs("dispatcher", "breaker", "open")
-		b.orderAs("dispatcher", "breaker", "close-tie")
-		b.give(b.after("breaker", "close", false))
-		b.wantCommands("trip=1 b=1")
+// A gateway of version 3 ran until the upgrade, and so has seen that no operator shed in the rounds that are now pruned.
+func TestUpgradeAfterPruningHoldsBackNoRestoreThatCannotBeReadBack(t *testing.T) {
+	onBench(t, apartTables(`confirm = "none"`), func(b *bench) {
+		b.pruned.Store(new(time.Now()))
+		time.Sleep(5 * second)
+		b.give(b.after("shed", "30", false))
+		time.Sleep(5 * second)
+		b.automatic("restore", "restore")
+		b.wantCommands("trip=1 shut=1")
 	})
-}
-
-// Only the close coil has the breaker's position as its confirm point, and that reads as closed.
-func TestBreakerThatHasReadAsClosedSinceThePrunedRoundsIsRestoredByItsCloseCoil(t *testing.T) {
-	tables := strings.NewReplacer(
-		`{ device = "rtu", at = "a", at_least = 30, value = 1 }, { device = "rtu", at = "b", at_least = 60, value = 1 }, { device = "rtu", at = "topic" }`,
-		`{ device = "rtu", at = "trip", at_least = 30, value = 1, confirm = "none" }`,
-		`at = "a", when = "restore", value = 0`, `at = "shut", when = "restore", value = 1, confirm = "position", confirm_value = 0`,
-	).Replace(restoreTables)
-	for _, pruned := range []bool{false, true} {
-		onBench(t, tables, func(b *bench) {
-			if pruned {
-				b.pruned.Store(new(time.Now()))
-			}
-			time.Sleep(5 * second)
-			b.give(b.after("shed", "30", false))
-			time.Sleep(5 * second)
-			b.automatic("restore", "restore")
-			time.Sleep(5 * second)
-			b.with(func() {
-				switch closed := slices.Contains(b.commands, "shut=1"); {
-				case !closed && pruned:
-					t.Errorf("bug: the commands are %q", b.commands)
-				case !closed:
-					t.Errorf("with nothing pruned, the commands are %q", b.commands)
-				}
-			})
-		})
-	}
 }

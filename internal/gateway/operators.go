@@ -30,6 +30,8 @@ func (g *Gateway) proposerOf(o *verify.Outcome) string {
 type hold struct {
 	*order
 	claim *claim
+	// closed has the closes that were ordered with that right since, while nothing shows which of them is for its breaker.
+	closed []*claim
 }
 
 // yieldsTo reports whether an order is an operator's, or of the agent that has shed. A motion that names none may be of any on its host,
@@ -50,20 +52,47 @@ func (h hold) touchedBy(q *question, o *order, claims []*claim) bool {
 	}
 	undone, maybe := h.claim.undoneBy(q, o, claims)
 	closed := slices.ContainsFunc(claims, func(c *claim) bool { return c.direction() == closesBreaker && h.mayBeClosedBy(c) })
-	return undone || (maybe && takesBack(q, o, claims)) || (closed && !q.restoring() && !h.leavesACloseOut(q, o))
+	return undone || (maybe && takesBack(q, o, claims)) || (closed && !q.restoring())
 }
 
-// leavesACloseOut reports whether another option has a command that may close the shed, to an output that an order leaves alone.
-func (h hold) leavesACloseOut(q *question, o *order) bool {
-	return slices.ContainsFunc(q.writes, func(row *write) bool {
-		for option := range row.values {
-			c := &claim{order: &order{orderRef: orderRef{Question: q.name, Winner: option}}, row: row}
-			if row.output != h.claim.row.output && q.writeTo(row.output, o.Winner) == nil && row.stated(option) == closesBreaker && h.mayBeClosedBy(c) {
-				return true
+// bars reports whether a command that closes may put the shed's load back, and has not been ordered with that right since.
+func (h hold) bars(c *claim) bool {
+	return h.claim != nil && h.mayBeClosedBy(c) && !h.frees(c)
+}
+
+func (h hold) frees(c *claim) bool {
+	return slices.ContainsFunc(h.closed, func(its *claim) bool {
+		return its.row.output == c.row.output && (its.value() == c.value() || c.row.scale != 0)
+	})
+}
+
+// outlasts reports whether an order that touches the shed may have closed another breaker, while a close that is yet to be ordered is for this one.
+func (h hold) outlasts(q *question, o *order, claims []*claim) bool {
+	if h.claim == nil || len(claims) == 0 || (!q.restoring() && (q.ordered || o.Winner == q.otherwise)) {
+		return false
+	}
+	shed := h.claim.row
+	// An output that cannot be read may take commands for several breakers, or a 0 may only release its trip coil.
+	if slices.ContainsFunc(claims, func(c *claim) bool {
+		return c.row.sharesEquipment(shed) && (c.row.readBack != nil || q.restoring() || c.direction() != closesBreaker)
+	}) {
+		return false
+	}
+	for _, its := range append([]*question{shed.question}, shed.question.restoredBy...) {
+		for _, row := range its.writes {
+			for option := range row.values {
+				if c := row.claimFor(option); option != its.otherwise && c.direction() == closesBreaker && h.bars(c) {
+					return true
+				}
 			}
 		}
-		return false
-	})
+	}
+	return false
+}
+
+// claimFor returns what an order by hand for an option would ask of the row.
+func (row *write) claimFor(option string) *claim {
+	return &claim{order: &order{orderRef: orderRef{Question: row.question.name, Winner: option}}, row: row}
 }
 
 func takesBack(q *question, o *order, claims []*claim) bool {
@@ -73,7 +102,8 @@ func takesBack(q *question, o *order, claims []*claim) bool {
 // meetsHold reports whether an order bears on a shed that it has no right to undo.
 func (p *plan) meetsHold(q *question, o *order, claims []*claim) bool {
 	return slices.ContainsFunc(p.holds, func(h hold) bool {
-		return !h.yieldsTo(o) && (h.touchedBy(q, o, claims) || (q.restoring() && len(claims) == 0))
+		freed := len(claims) > 0 && !slices.ContainsFunc(claims, func(c *claim) bool { return !h.frees(c) })
+		return !h.yieldsTo(o) && !freed && (h.touchedBy(q, o, claims) || (q.restoring() && len(claims) == 0))
 	})
 }
 
@@ -133,8 +163,8 @@ func (c *claim) mayUndoAShed() bool {
 	}
 	return !q.reserve && c.direction() == closesBreaker && slices.ContainsFunc(q.writes, func(row *write) bool {
 		for option := range row.values {
-			shed := &claim{order: &order{orderRef: orderRef{Question: q.name, Winner: option}}, row: row}
-			if option != c.Winner && shed.direction() != closesBreaker && (hold{shed.order, shed}).mayBeClosedBy(c) {
+			shed := row.claimFor(option)
+			if option != c.Winner && shed.direction() != closesBreaker && (hold{order: shed.order, claim: shed}).mayBeClosedBy(c) {
 				return true
 			}
 		}
@@ -145,7 +175,7 @@ func (c *claim) mayUndoAShed() bool {
 // barCloses holds back each command of an order that may undo a shed which it has no right to, and reports whether there is one.
 func (p *plan) barCloses(o *order, claims []*claim) (barred bool) {
 	for _, c := range claims {
-		held := func(h hold) bool { return !h.yieldsTo(o) && h.claim != nil && h.mayBeClosedBy(c) }
+		held := func(h hold) bool { return !h.yieldsTo(o) && h.bars(c) }
 		if c.direction() == closesBreaker && slices.ContainsFunc(p.holds, held) {
 			c.bar, barred = barFor(o), true
 		}
@@ -194,13 +224,27 @@ func (p *plan) restoresPart(c *claim) bool {
 
 // noteHolds applies an order that was given by hand.
 func (p *plan) noteHolds(q *question, o *order, claims []*claim) {
-	p.holds = slices.DeleteFunc(p.holds, func(h hold) bool {
+	var stand []hold
+	for _, h := range p.holds {
 		left := q.restoring() && h.claim != nil && len(claims) > 0 && p.shed[h.claim.row.output].byHand
-		return h.yieldsTo(o) && h.touchedBy(q, o, claims) && !left
-	})
+		if !h.yieldsTo(o) || !h.touchedBy(q, o, claims) {
+			stand = append(stand, h)
+			continue
+		}
+		for _, c := range claims {
+			partial := left && !c.row.guessed
+			if c.direction() == closesBreaker && c.bar == "" && !partial && !h.frees(c) {
+				h.closed = append(h.closed, c)
+			}
+		}
+		if left || h.outlasts(q, o, claims) {
+			stand = append(stand, h)
+		}
+	}
+	p.holds = stand
 	for _, c := range claims {
 		if c.direction() != closesBreaker {
-			p.holds = append(p.holds, hold{o, c})
+			p.holds = append(p.holds, hold{order: o, claim: c})
 		}
 	}
 	if len(q.writes) == 0 && q.restorers > 0 && o.Winner != q.otherwise {

@@ -158,6 +158,9 @@ func (g *Gateway) prune() {
 		}
 		for _, h := range p.holds {
 			needed[h.order] = true
+			for _, c := range h.closed {
+				needed[c.order] = true
+			}
 		}
 	}
 	for _, o := range g.outputs {

@@ -221,7 +221,7 @@ func (p *plan) mayRestore(c *claim) bool {
 	}
 	q, earlier := c.row.question, p.claims[c.row.output]
 	switch {
-	case byHand:
+	case byHand, slices.ContainsFunc(p.holds, func(h hold) bool { return len(h.closed) > 0 && h.bars(c) }):
 		c.bar = byOperator
 	case p.standing == nil, open == 0 && !automatic(p.standing.ID) && p.standing.Opened.Before(p.whole):
 		c.bar = "no order to shed is known here, so only an operator restores"

@@ -42,7 +42,7 @@ func (g *Gateway) lookForClosed(ctx context.Context, o *output) {
 	}
 	for _, q := range g.questions {
 		for _, row := range q.writes {
-			if row.output != o || row.guessed || row.readBack == nil || len(row.readings(true)) == 0 {
+			if row.output != o || row.readBack == nil || len(row.readings(true)) == 0 {
 				continue
 			}
 			if shows := row.readBack(ctx); shows.Err == nil && row.showsClosed(shows.Value) {
@@ -57,8 +57,7 @@ func (g *Gateway) lookForClosed(ctx context.Context, o *output) {
 // readings returns what a row reads back after those of its commands that close, or after the others.
 func (row *write) readings(closing bool) (values []float64) {
 	for option, value := range row.values {
-		c := &claim{order: &order{orderRef: orderRef{Winner: option}}, row: row}
-		if row.readBack != nil && option != row.question.otherwise && (c.direction() == closesBreaker) == closing {
+		if row.readBack != nil && option != row.question.otherwise && (row.claimFor(option).direction() == closesBreaker) == closing {
 			values = append(values, row.shown(value))
 		}
 	}
@@ -67,6 +66,7 @@ func (row *write) readings(closing bool) (values []float64) {
 
 // showsClosed reports whether a reading is one that a row gives when it closes, and no shed of the same equipment.
 // For a row that restores, all that it takes back counts as a shed, such as the closing of a reserve feeder.
+// A close coil that is read back itself says nothing of its breaker, unless a shed changes it too.
 func (row *write) showsClosed(value float64) bool {
 	own := row.readings(true)
 	var sheds []float64
@@ -79,5 +79,5 @@ func (row *write) showsClosed(value float64) bool {
 			sheds = append(sheds, slices.DeleteFunc(shed.readings(true), func(shown float64) bool { return slices.Contains(own, shown) })...)
 		}
 	}
-	return len(sheds) > 0 && slices.Contains(own, value) && !slices.Contains(sheds, value)
+	return (len(sheds) > 0 || !row.mayPulse) && slices.Contains(own, value) && !slices.Contains(sheds, value)
 }
