@@ -80,6 +80,7 @@ type Config struct {
 	// and again after each start. After a long absence it gets those of that time too. It is for a program that works out from all of them what is wanted. It must be safe for concurrent use.
 	Seen func([]*verify.Outcome)
 	// Earlier, if set beside Seen, is given the orders from before the state file was made, newest first, as far as the host can show them.
+	// It also gets those of an absence that lie behind a slot whose outcome stays unknown.
 	Earlier func([]*verify.Outcome)
 	// LostSeen has Earlier given all orders again, for a program that has lost its own record of them.
 	LostSeen bool
@@ -130,6 +131,8 @@ type Actuator struct {
 	loaded  time.Time
 	// catchingUp lets one goroutine at a time read the backlog.
 	catchingUp chan struct{}
+	// readingPast does so for ReadPast. stuck says that the reading of the backlog has stopped at a slot.
+	readingPast, stuck chan struct{}
 	// newest is network, for those who do not hold mu.
 	newest atomic.Pointer[verify.Network]
 	// gaveUp is when a wait for newer orders last ran out. It is Run's own.
@@ -143,7 +146,9 @@ type Actuator struct {
 	unsaved bool
 	// earlierRead is set once Config.Earlier has had what was there at the start.
 	earlierRead bool
-	network     *verify.Network
+	// behind is the slot before which Config.Earlier has had what is left of the backlog.
+	behind  uint64
+	network *verify.Network
 	// schedule is of network, and refusal is why the host's manifests were last refused.
 	schedule verify.Schedule
 	refusal  error
@@ -204,7 +209,7 @@ func Open(config Config) (*Actuator, error) {
 		config: config, state: s, trusting: make(chan struct{}), loading: make(chan struct{}, 1), catchingUp: make(chan struct{}, 1),
 		found: make(chan struct{}, 1), reread: make(chan struct{}, 1), gap: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
 		waiting: map[uint64]*waiting{}, settled: map[uint64]time.Time{}, known: map[uint64]uint64{}, unjudged: map[uint64]unjudged{},
-		unused: map[uint64]time.Time{},
+		unused: map[uint64]time.Time{}, readingPast: make(chan struct{}, 1), stuck: make(chan struct{}, 1),
 	}
 	a.clock = force.NewClock(config.Now, a.HostTime)
 	if config.Seen != nil {

@@ -51,9 +51,10 @@ func (a *Actuator) noteBacklog() {
 	b := &a.state.Backlog
 	if b.Next > latest {
 		a.state.rewindBacklog(a.clock.Own())
+		a.behind = 0
 	}
 	if b.Below > max(present, b.From) { // The clock was ahead, or is now behind.
-		b.Next, b.Below = max(oldest, b.From), max(oldest, b.From)
+		b.Next, b.Below, a.behind = max(oldest, b.From), max(oldest, b.From), 0
 	}
 	if b.Next != 0 && b.Next < oldest {
 		if b.From == b.Below {
@@ -69,7 +70,9 @@ func (a *Actuator) noteBacklog() {
 
 func (a *Actuator) keepBacklog(ctx context.Context) {
 	for ; a.config.Seen != nil && ctx.Err() == nil; pause(ctx, rereadAfter, nil) {
-		_ = a.readBacklog(ctx, 0) // Current says so, to a caller that it matters to.
+		if a.readBacklog(ctx, 0) != nil { // Current says why, to a caller that it matters to.
+			signal(a.stuck)
+		}
 	}
 }
 

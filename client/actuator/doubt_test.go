@@ -401,6 +401,52 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				}
 			}
 		},
+		"the past is not read while a slot of an absence may show more, and is in spite of one that is overdue": func(t *testing.T, s *ticking) {
+			for _, away := range []time.Duration{2 * time.Minute, time.Hour} {
+				config, seen := s.config(), new(atomic.Bool)
+				note := func(orders []*verify.Outcome) {
+					if slices.ContainsFunc(orders, func(o *verify.Outcome) bool { return o.Slot == h.newer.GetSlot() }) {
+						seen.Store(true)
+					}
+				}
+				began := time.Now()
+				config.Now = func() time.Time { return h.older.GetMotion().GetOpened().AsTime().Add(time.Since(began)) }
+				config.Seen, config.Earlier, config.State = note, note, config.State+away.String()
+				s.hostClock, s.listed = config.Now, []*client.Result{h.older}
+				r := run(t, config)
+				r.finish(h.older)
+				time.Sleep(time.Second)
+				r.stop()
+				time.Sleep(away)
+				s.listed = []*client.Result{h.older, {Slot: h.newer.GetSlot(), State: client.CatchingUp}, {Slot: h.newer.GetSlot() + 100, State: client.Overdue}}
+				r = run(t, config)
+				for _, known := range []bool{false, true} {
+					time.Sleep(time.Minute)
+					if err := r.ReadPast(t.Context(), time.Time{}, config.Now()); (err == nil) != known || seen.Load() != known {
+						t.Errorf("away for %v, the slot is known: %v, the order is seen: %v, and the answer is %v", away, known, seen.Load(), err)
+					}
+					s.with(func() { s.listed[1] = h.newer })
+				}
+				r.stop()
+			}
+		},
+		"an absence that is pruned keeps nobody waiting for the past": func(t *testing.T, s *ticking) {
+			config := s.config()
+			config.Now, config.Seen, config.Earlier = s.trueTime, func([]*verify.Outcome) {}, func([]*verify.Outcome) {}
+			s.listed = []*client.Result{h.older}
+			s.until(h.older)
+			r := run(t, config)
+			r.finish(h.older)
+			time.Sleep(5 * time.Second)
+			r.stop()
+			time.Sleep(time.Hour)
+			s.listed, s.pruned = []*client.Result{{Slot: h.newer.GetSlot() + 100, State: client.Empty}}, true
+			r = run(t, config)
+			time.Sleep(time.Second)
+			if err := r.ReadPast(t.Context(), time.Time{}, s.trueTime()); err != nil || r.PrunedBefore().IsZero() {
+				t.Errorf("the answer is %v, and PrunedBefore gives %v", err, r.PrunedBefore())
+			}
+		},
 		"slots that were read while all clocks were ahead are read again": func(t *testing.T, s *ticking) {
 			config, seen := s.config(), new(atomic.Bool)
 			config.Now = func() time.Time { return s.trueTime().Add(time.Duration(s.ownOff.Load())) }

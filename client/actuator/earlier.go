@@ -57,7 +57,7 @@ func (a *Actuator) readBack(ctx context.Context, floor, below uint64) {
 		if !told && time.Since(asked) > rereadAfter {
 			oldest, err := a.config.Host.OldestSlot(ctx, a.config.Authority)
 			if err == nil && oldest > floor {
-				err = a.passOver(ctx, floor, oldest)
+				err = a.passOver(ctx, floor, min(oldest, below))
 			}
 			if told, asked = err == nil, time.Now(); told {
 				floor = max(floor, oldest)
@@ -75,7 +75,7 @@ func (a *Actuator) readBack(ctx context.Context, floor, below uint64) {
 		}
 		longer := min(2*wait+retryAfter, longestRest)
 		if longer == longestRest && wait < longer {
-			a.complain(ctx, "the orders from before the state file cannot be read yet", err)
+			a.complain(ctx, "the orders from before this start cannot be read yet", err)
 		}
 		wait = longer
 	}
@@ -123,7 +123,7 @@ func (a *Actuator) readOld(ctx context.Context, from, below uint64) error {
 			}
 		case r.GetState() == client.Archived:
 			a.notePruned(r.GetSlot() + 1)
-		case r.GetState() == client.CatchingUp && !r.GetUnused() && !r.GetStranded():
+		case mayShowMore(r):
 			return fmt.Errorf("the outcome of slot %d is not known", from+uint64(at))
 		}
 	}

@@ -105,6 +105,9 @@ type bench struct {
 	ownOff, hostOff atomic.Int64
 	// readsHistory is set while the orders from before the state folder are not known.
 	readsHistory atomic.Bool
+	// past holds the orders of an absence. They cannot be had while readsPast is set.
+	past      []*verify.Outcome
+	readsPast atomic.Bool
 	// pruned, if set, is the time before which orders were pruned unread.
 	pruned atomic.Pointer[time.Time]
 	// marks is the machine's memory: when each cell's was made, and its newest order.
@@ -125,6 +128,18 @@ func (b *bench) Current(ctx context.Context, since time.Time) error {
 			return ctx.Err()
 		}
 	}
+}
+
+func (b *bench) ReadPast(_ context.Context, since, _ time.Time) error {
+	var past []*verify.Outcome
+	b.with(func() {
+		past = slices.DeleteFunc(slices.Clone(b.past), func(o *verify.Outcome) bool { return o.Opened.Before(since) })
+	})
+	if len(past) > 0 && b.readsPast.Load() {
+		return errSilent
+	}
+	b.g.enter(past)
+	return nil
 }
 
 func (b *bench) Expires(o *verify.Outcome) time.Time {

@@ -1,8 +1,8 @@
 package gateway
 
 import (
+	"context"
 	"slices"
-	"time"
 )
 
 // noteEncores gives each restore that stands the gateway's proposal which asks for it again. That has no claim of its own.
@@ -43,14 +43,19 @@ func (g *Gateway) waitedInVain(c *claim) bool {
 	return p.Stage == due && p.waits && !p.blind && !p.Released && g.left(c.order) <= 0 && !g.lockedSince(w) && !g.doubted(w)
 }
 
-// encoreFor returns a restore that should be proposed again, and the time from which all orders must be known for that to be of use.
-func (g *Gateway) encoreFor(q *question) (missed *order, news time.Time) {
+// encoreFor returns a restore that should be proposed again, or nil.
+func (g *Gateway) encoreFor(q *question) *wanted {
 	for _, row := range q.writes {
 		if w := row.wanted; w != nil && w.row == row && g.waitedInVain(w.claim) {
 			if _, err := row.lockout.readUndisputed(); err == nil {
-				return w.order, w.news
+				return w
 			}
 		}
 	}
-	return nil, time.Time{}
+	return nil
+}
+
+// hasNewsFor reports whether all the orders are known that a restore has waited for.
+func (g *Gateway) hasNewsFor(ctx context.Context, w *wanted) bool {
+	return g.knowsEarlier() && g.askForNewer(ctx, w.news, defaultRetry) == nil && g.askForEarlier(ctx, w, defaultRetry) == nil
 }

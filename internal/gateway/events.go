@@ -104,8 +104,8 @@ type need struct {
 	// depth is how much its reading asks for, counted from 1. level is the order that falls short of that, or has not taken.
 	depth int
 	level *order
-	// news, if set, is the time from which all orders must be known before it is of use to ask.
-	news time.Time
+	// waited, if set, is a restore that was held back. It is of no use to ask until its news has come.
+	waited *wanted
 }
 
 // needOf says whether the condition asks for more than is in effect.
@@ -124,7 +124,8 @@ func (g *Gateway) needOf(q *question) need {
 		if p.elsewhere || slices.Contains(p.restorable, q) {
 			return n
 		}
-		if n.level, n.news = g.encoreFor(q); n.level != nil {
+		if n.waited = g.encoreFor(q); n.waited != nil {
+			n.level = n.waited.order
 			return n
 		}
 	case !lasts, g.left(p.newest) <= 0 && !q.watchedSince(p.newest) && !q.seenInEffect(option): // It may have missed the calm between two events.
@@ -225,7 +226,7 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 			stop = cancel
 			asking.Go(func() {
 				for field.Sleep(needed, time.Until(notBefore)) {
-					if n.news.IsZero() || (g.knowsEarlier() && g.askForNewer(needed, n.news, defaultRetry) == nil) {
+					if n.waited == nil || g.hasNewsFor(needed, n.waited) {
 						g.complain(needed, "the proposal has no tally", ask(needed, q))
 					}
 					notBefore = time.Now().Add(q.propose.Retry.Or(defaultRetry))

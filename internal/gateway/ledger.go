@@ -142,6 +142,8 @@ type progress struct {
 	waits bool
 	// blind is set once it has waited for a lockout that could not be read, and may have been set meanwhile.
 	blind bool
+	// pastRead is set once the orders before it are known.
+	pastRead bool
 	// fresh is set if no earlier process has sent a command for it.
 	fresh bool
 	// standby is set if its last command was left to another gateway.

@@ -18,6 +18,8 @@ func (g *Gateway) fromOperator(o *verify.Outcome) bool {
 	})
 }
 
+func (r orderRef) fromNoOperator() bool { return automatic(r.ID) || r.Stranger }
+
 // proposerOf takes all names that the manifest does not have on a motion's host for one, so that a lying host cannot fill the ledger with them.
 func (g *Gateway) proposerOf(o *verify.Outcome) string {
 	if o.Proposer != "" && len(g.sourceOf(o.Authority).Proposers(o)) == 0 {

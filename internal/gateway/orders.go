@@ -20,6 +20,7 @@ const keptOrders = 16
 // source is one authority's actuator.
 type source interface {
 	Current(ctx context.Context, since time.Time) error
+	ReadPast(ctx context.Context, since, before time.Time) error
 	Trouble() (unjudged []*client.Result, refusal error)
 	Expires(*verify.Outcome) time.Time
 	Proposers(*verify.Outcome) []verify.Proposer
@@ -184,11 +185,30 @@ func (g *Gateway) prune() {
 
 // askForNewer returns nil once all orders that any authority has saved since a time are in the ledger.
 func (g *Gateway) askForNewer(ctx context.Context, since time.Time, limit time.Duration) error {
+	return g.askAll(ctx, limit, func(brief context.Context, s source) error { return s.Current(brief, since) })
+}
+
+// askForEarlier returns nil once the ledger has the orders that the gateway has missed, if an operator's shed among them would bar a close.
+func (g *Gateway) askForEarlier(ctx context.Context, w *wanted, limit time.Duration) error {
+	var since time.Time
+	var needed bool
+	g.locked(func() {
+		since, needed = g.closedByOperator(w.claim), !w.pastRead && w.fromNoOperator() && (w.mayUndoAShed() || w.lowers())
+	})
+	if !needed {
+		return nil
+	}
+	err := g.askAll(ctx, limit, func(brief context.Context, s source) error { return s.ReadPast(brief, since, w.Opened) })
+	g.locked(func() { w.pastRead = err == nil })
+	return err
+}
+
+func (g *Gateway) askAll(ctx context.Context, limit time.Duration, ask func(context.Context, source) error) error {
 	brief, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	var all errgroup.Group
 	for _, s := range g.sources {
-		all.Go(func() error { return s.Current(brief, since) })
+		all.Go(func() error { return ask(brief, s) })
 	}
 	return all.Wait()
 }

@@ -22,17 +22,19 @@ func (g *Gateway) prunedBefore() (latest time.Time) {
 // mayUndoPruned reports whether an order that is no operator's would close a breaker that has not been known to be closed since those orders. It needs the ledger's lock.
 func (g *Gateway) mayUndoPruned(w *wanted) bool {
 	pruned := g.prunedBefore()
-	if (!automatic(w.ID) && !w.Stranger) || !pruned.After(w.row.memory.WasClosed) || !w.mayUndoAShed() {
-		return false
-	}
-	return !slices.ContainsFunc(g.ledger.Orders, func(o *order) bool {
-		q := g.questions[o.Question]
-		if q == nil || automatic(o.ID) || o.Stranger || o.Opened.Before(pruned) {
-			return false
+	return w.fromNoOperator() && pruned.After(w.row.memory.WasClosed) && w.mayUndoAShed() && g.closedByOperator(w.claim).Before(pruned)
+}
+
+// closedByOperator returns when an operator last ordered a command that closes to a claim's output, or the zero time. It needs the ledger's lock.
+func (g *Gateway) closedByOperator(c *claim) time.Time {
+	for _, o := range slices.Backward(g.ledger.Orders) {
+		if q := g.questions[o.Question]; q != nil && !o.fromNoOperator() && !o.Void {
+			if row := q.writeTo(c.row.output, o.Winner); row != nil && (&claim{order: o, row: row}).direction() == closesBreaker {
+				return o.Opened
+			}
 		}
-		row := q.writeTo(w.row.output, o.Winner)
-		return row != nil && (&claim{order: o, row: row}).direction() == closesBreaker
-	})
+	}
+	return time.Time{}
 }
 
 // lookForClosed reads an output back until it has shown its breaker as closed since those orders. It is for the output's writer.

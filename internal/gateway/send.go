@@ -22,7 +22,7 @@ const (
 
 var (
 	errOvertaken  = errors.New("a newer order may have been saved")
-	errHistory    = errors.New("an operator may have shed before the state folder was made, and those rounds are still being read")
+	errHistory    = errors.New("an operator may have shed in rounds that this gateway has missed, and they are still being read")
 	errUnrecorded = errors.New("the command is not on record yet")
 	errLocked     = errors.New("it may be locked out")
 )
@@ -111,13 +111,19 @@ func (s *sending) ask(ctx context.Context, wait time.Duration) error {
 			})
 		}).Stop()
 	}
-	if s.closes && (automatic(s.w.ID) || s.w.Stranger) && !s.knowsEarlier() {
+	if s.closes && s.w.fromNoOperator() && !s.knowsEarlier() {
 		return field.NotSent(errHistory)
 	}
 	err := s.askForNewer(ctx, s.w.news, wait)
 	s.asked = time.Now()
-	if err != nil && s.closes {
+	if !s.closes {
+		return field.NotSent(ctx.Err())
+	}
+	if err != nil {
 		return field.NotSent(fmt.Errorf("%w: %w", errOvertaken, err))
+	}
+	if err := s.askForEarlier(ctx, s.w, wait); err != nil {
+		return field.NotSent(fmt.Errorf("%w: %w", errHistory, err))
 	}
 	return field.NotSent(ctx.Err())
 }

@@ -131,7 +131,7 @@ func (c *claim) progressAfter(claims []*claim) *progress {
 			continue
 		}
 		same := *p
-		same.Released, same.lapsed = false, false
+		same.Released, same.lapsed, same.pastRead = false, false, false
 		blind := row.readBack == nil || p.writeOnly
 		inForce := !c.Opened.After(earlier.Expires)
 		switch {
