@@ -1,8 +1,13 @@
 package gateway
 
 import (
+	"os"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // missOrder has an order by hand saved while the gateway is down. After its start it is slow to read that round.
@@ -80,5 +85,37 @@ func TestUnreadRoundsHoldBackNoCloseThatAShedInThemWouldNotBar(t *testing.T) {
 		b.give(b.after("breaker", "open", false))
 		b.orderAs("gateway-1", "breaker", "close")
 		b.want(second, "a=0 a=1", "")
+	})
+}
+
+// Under a cap on validity of minutes, both orders lie before the slots that a start reads.
+func TestNewStateRaisesNoAlarmForAnOrderThatAProposalHasUndone(t *testing.T) {
+	onBench(t, breakerTables, func(b *bench) {
+		b.stop()
+		closed := b.outcome("breaker", "close", true)
+		time.Sleep(10 * time.Minute)
+		shed := b.outcome("breaker", "open", false)
+		b.set("a", 1)
+		time.Sleep(10 * time.Minute)
+		tooltest.Must(0, os.Remove(b.g.ledger.file.Path))
+		b.start()
+		b.g.recordEarlier([]*verify.Outcome{closed, shed})
+		b.want(5*second, "", "")
+	})
+}
+
+func TestProposalLowersNoAmountThatHasStoodForADayWhenTheStateIsLost(t *testing.T) {
+	onBench(t, strings.Replace(shedTables, `{ device = "rtu", at = "a", at_least = 30, value = 1 }, { device = "rtu", at = "b", at_least = 60, value = 1 }, `, "", 1), func(b *bench) {
+		old := b.outcome("shed", "60", true)
+		b.give(old)
+		b.want(second, "topic=60", unconfirmed)
+		b.stop()
+		time.Sleep(24 * time.Hour)
+		tooltest.Must(0, os.Remove(b.g.ledger.file.Path))
+		b.marks.Clear()
+		b.start()
+		b.g.recordEarlier([]*verify.Outcome{old})
+		b.automatic("shed", "30")
+		b.want(5*second, "", heldBack)
 	})
 }

@@ -94,8 +94,9 @@ func (g *Gateway) record(outcomes []*verify.Outcome) {
 }
 
 // recordEarlier is given the orders from before the state folder. One that was given by hand may still bar a restore.
+// A proposal matters only while the order that it has undone would raise an alarm.
 func (g *Gateway) recordEarlier(outcomes []*verify.Outcome) {
-	g.record(slices.DeleteFunc(outcomes, func(o *verify.Outcome) bool { return automatic(o.ID) }))
+	g.record(slices.DeleteFunc(outcomes, func(o *verify.Outcome) bool { return automatic(o.ID) && g.clock.Own().Sub(o.Opened) > 2*watchFor }))
 }
 
 // knowsEarlier reports whether all of those are in the ledger.

@@ -1,6 +1,6 @@
 # FG18: a clock that was set back, dead or slow revived an order
 
-State: fixed
+State: partly fixed
 
 - **Found by** a model-run test with wrong clocks.
 - **How it showed.** A breaker was closed 12 s after its order's expiry, and after another authority's newer open.
@@ -9,3 +9,7 @@ State: fixed
 - **Test.** `TestClockThatIsSetBackRevivesNoOrder`, `TestSlowClockObeysNoOrderThatOneDatedAheadHasOvertaken`, `TestOrderFromClocksThatRanAheadOutranksNoTrueOne`, `TestNoOldOrderPassesForANewOne`.
 - **Cost.** While a host's clock is ahead by more than an order's validity, its gateway pages and does not obey.
 - **Tried and dropped.** Fixing the elapsed end by this machine's clock alone: a jump ahead at the first sight then ended the order for good.
+- **What is left.** The program was down while the order expired, its clock and its host's are both slow, and the host hears no neighbour with a better one. The order then comes as if it were in force.
+  `TestOrderThatExpiredWhileAllClocksStoodStillIsNotHandedOver` is expected to fail.
+- **Why that has no fix.** Elapsed time is not counted while a machine is off. An hour's outage with clocks that stood still gives the same files, clocks and answers as a quick reboot with true clocks,
+  after which an order in force must be carried out. To wait for a neighbour's clock would lose the sheds of a host that is cut off, and would not help where the neighbours are as slow.

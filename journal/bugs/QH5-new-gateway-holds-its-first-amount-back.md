@@ -11,4 +11,7 @@ Found by a model-run test of the gateway's fixes.
 **Why it has no fix.** Both cases give the gateway the same orders, an empty folder and no reading. If 60 stands, 30 would put load back, which `TestProposalLowersNoAmountFromBeforeTheLedger` forbids.
 The order's age does not tell, since expiry undoes nothing. Nor does the machine's memory, since another machine may have written it. So it waits and pages. An operator's order of 0 ends that, and a `confirm` point avoids it.
 
+**Failed attempts.** To pass over every order from before the state: that test then failed. To pass over only those that expired over an hour ago: all tests of that time passed, but 30 would replace a 60 that still stands.
+`TestProposalLowersNoAmountThatHasStoodForADayWhenTheStateIsLost` now shows that.
+
 **Test.** `TestNewGatewaySendsItsFirstAmountThoughAnOperatorOnceOrderedMore`, an expected failure.

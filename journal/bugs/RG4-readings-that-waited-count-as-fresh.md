@@ -10,6 +10,6 @@ Found by reading, in a model-run test of the gateway.
 
 **Fix.** After a pause of over 1 s, messages are dated at its start until the broker has answered a request, which it does behind them.
 
-**Test.** `TestReadingThatWaitedThroughAPauseIsAsOldAsThePause`.
+**Test.** `TestReadingThatWaitedThroughAPauseIsAsOldAsThePause`, and `TestVigilBeginsBeforeTheFirstSubscription`.
 
 **Cost.** After a long pause, an undated point is unusable until the first message that comes 0.2 s later. A broker or a link that stalls can still deliver an old value as new. Only `time_key` shows that.

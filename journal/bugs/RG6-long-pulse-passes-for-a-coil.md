@@ -9,5 +9,8 @@ Found by reading, in a model-run test of the gateway.
 **Cause.** It is seen to keep its value, and then to lose it.
 
 **Why it has no fix.** A plain coil whose RTU reboots gives the same bytes, and must be shed again: `TestLostCoilRaisesAnAlarmAndIsWrittenAgainOnlyByANewOrder`. Only the file can tell them apart, by `confirm` or a longer `confirm_within`. A close is not repeated.
+Nor does the time tell, since a pulse may have any length and an RTU may reboot at any moment.
+
+**Failed attempt.** To count each answered command to such a row as a pulse for the rest of its event, even if the coil was seen to keep it. The pulse then went once, and the rebooted RTU was never shed again, which loses a shed.
 
 **Test.** `TestPulseThatOutlastsConfirmWithinIsSentOnceInAnEvent`, an expected failure.

@@ -16,4 +16,13 @@ Found by a model-run test of the gateway's fixes, on real hosts.
 
 **Failed attempt.** To have a proposed close wait for all orders since an operator's last. That caused [SD1](SD1-proposed-close-is-never-sent.md) and [SD2](SD2-upgrade-after-pruning-bars-closes.md), and was undone.
 
-**By reading, not tried.** A restore waits only for the rounds since the gateways' own shed, and a proposed close for those since its own. An operator's shed from earlier in the absence could be missed while that is still being read, or lies behind a slot that stays overdue.
+**Rounds that were still unread.** A restore waited only for the rounds since the gateways' own shed, and a proposed close for those since its own. An operator's shed from earlier in an absence was missed
+while that was being read, and for good behind a slot that stays overdue. On four real hosts, with the listing of those slots held up by a proxy, the breaker got its close.
+
+Now a close that such a shed would bar first calls the actuator's `ReadPast`, for all slots since an operator last closed that output. Unlike the failed attempt, it waits only for slots that may still show more,
+and reads on behind one that is overdue, stranded or pruned. In the same run the breaker now gets no close, and gets one if the absence holds no shed.
+
+Its tests are those of `absence_test.go`, and "the past is not read…" in `TestNoOldOrderPassesForANewOne`.
+
+It costs one more listing before such a close, and after a long absence or an upgrade the time to read those rounds. The close is `held_back` meanwhile. Operators' closes, sheds and reserve feeders do not wait.
+An overdue slot from before the close is passed over, since no host that answers holds a tally of it.

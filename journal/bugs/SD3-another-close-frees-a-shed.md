@@ -1,6 +1,6 @@
 # SD3: an operator's close of a tie breaker let gateways close a feeder that the operator had tripped
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of the gateway's fixes, on real hosts.
 
@@ -8,10 +8,15 @@ Found by a model-run test of the gateway's fixes, on real hosts.
 
 **Cause.** An order that only may close a shed ends its hold.
 
-**Fix.** Where the feeder's close also releases its trip coil, the hold ends only if the order leaves no other close coil out. That case had come with the fix of [SB1](SB1-second-row-frees-a-close.md).
+**Fix.** Where the file does not show which close is for the breaker, an operator's close frees only the commands that it has ordered. The shed stands against every other that may close it,
+until an operator has ordered that one too, or a close whose read-back the shed shares.
 
-**Test.** `TestOperatorsCloseOfATieEndsNoShedOfAFeederWhoseCloseReleasesItsTripCoil`.
+**The same mistake elsewhere.** An operator's restore of a tie, by a row that the file links to no shed, let gateways restore the feeder after the next sag. The same rule covers it.
 
-**Cost.** None.
+**Test.** `TestOperatorsCloseOfATieEndsNoShedOfAFeeder`, `TestOperatorsRestoreOfATieEndsNoShedOfAFeeder`, `TestOperatorsCloseFreesItsOwnCoilUntilTheNextShedByHand`, and
+`TestOperatorsCloseOfATieEndsNoShedOfAFeederWhoseCloseReleasesItsTripCoil`. On four real hosts the feeder got a close before the fix, and none after it.
 
-**What is left.** The plain case, for which no fix was tried. A `confirm` point that the two coils share avoids it. `TestOperatorsCloseOfATieEndsNoShedOfAFeeder` is expected to fail.
+**Cost.** Nothing tells the tie's coil from the feeder's. So after an operator has tripped and closed the feeder, gateways' close of the tie is held back, and pages, until an operator has closed the tie once.
+A `confirm` point that the feeder's two coils share avoids that.
+
+**A first fix** covered only a feeder whose close also releases its trip coil.

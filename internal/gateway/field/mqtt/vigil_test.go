@@ -2,13 +2,17 @@ package mqtt
 
 import (
 	"context"
+	"net"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestReadingThatWaitedThroughAPauseIsAsOldAsThePause(t *testing.T) {
@@ -38,4 +42,25 @@ func TestReadingThatWaitedThroughAPauseIsAsOldAsThePause(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestVigilBeginsBeforeTheFirstSubscription(t *testing.T) {
+	listener := tooltest.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = listener.Close() }()
+	b := &broker{access: access{address: listener.Addr().String(), timeout: time.Minute}, inputs: map[string][]subscriber{"meter": nil}}
+	ctx, cancel := context.WithCancel(t.Context())
+	var attending sync.WaitGroup
+	defer attending.Wait()
+	defer cancel()
+	attending.Go(func() { _ = b.attend(ctx) })
+	conn := tooltest.Must(listener.Accept())
+	defer func() { _ = conn.Close() }()
+	tooltest.Must(packets.ReadPacket(conn))
+	tooltest.Must((&packets.Connack{Properties: &packets.Properties{}}).WriteTo(conn))
+	for subscribed := false; !subscribed; {
+		subscribed = tooltest.Must(packets.ReadPacket(conn)).Type == packets.SUBSCRIBE
+	}
+	if b.vigil.awake.Load() == nil {
+		t.Fatal("it has subscribed with no vigil")
+	}
 }
