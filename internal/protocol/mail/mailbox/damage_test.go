@@ -1,9 +1,15 @@
 package mailbox_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 func TestDamagedRowOfTheInboxLosesNothingAndKeepsTheOrder(t *testing.T) {
@@ -32,5 +38,111 @@ func TestDamagedRowOfTheInboxLosesNothingAndKeepsTheOrder(t *testing.T) {
 				t.Errorf("with row %d damaged and the sender away for %v, the agent got %s", damaged, away, got)
 			}
 		}
+	}
+}
+
+// loseRow restarts a host without one row of a table, and reports that as the store does.
+func loseRow(h *sim.Host, table core.Table, row int) {
+	var rows [][]byte
+	h.Disk.Scan(table, nil, func(key, _ []byte) bool {
+		rows = append(rows, key)
+		return true
+	})
+	h.Disk.Delete(table, rows[row])
+	build := h.Build
+	h.Build = func(env *core.Env) *node.Node {
+		n := build(env)
+		env.Started.Watch(func() { env.RowsLost.Fire(table) })
+		return n
+	}
+	restart(h, h.Disk.Copy())
+	h.Build = build
+}
+
+func TestRowThatTheStoreDropsFromTheInboxLosesNothingAndKeepsTheOrder(t *testing.T) {
+	for lost := range 10 {
+		mesh := newCrowd()
+		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+		for i, text := range strings.Fields("m1 m2 m3 m4 m5") {
+			if i == 3 {
+				restart(a, nil)
+			}
+			mustPost(t, a, toHere(uint64(1+i%2)), uint64(1+i/2), text)
+			mesh.Run(2 * time.Second)
+		}
+		mesh.Partition(a.ID)
+		loseRow(k.host, "mail-in", lost%5)
+		if lost >= 5 {
+			k.pollFor(mesh, 5*time.Second)
+			restart(k.host, nil)
+		}
+		mesh.Heal()
+		k.pollFor(mesh, 20*time.Second)
+		k.want(t, "m1?", "m2?", "m3?", "m4?", "m5?")
+	}
+}
+
+func TestWhatADamagedInboxLetsGoIsAGapIfItsSenderHasLostIt(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "open")
+	mustPost(t, a, toHere(1), 2, "close")
+	mesh.Run(2 * time.Second)
+	restart(a, sim.NewDisk())
+	loseRow(k.host, "mail-in", 0)
+	k.pollFor(mesh, 20*time.Second)
+	k.want(t, "gap")
+}
+
+// statesOf returns how the first messages of a stream stand, as the answer to a batch gives it.
+func statesOf(mesh *sim.Mesh, h *sim.Host, stream mailbox.Stream, count uint64) (states []mailbox.State) {
+	h.Do(func(n *node.Node) {
+		n.Mailbox.BatchReceipts(stream, 1, count, func(receipts []mailbox.Receipt, _ error) {
+			for _, r := range receipts {
+				states = append(states, slices.Repeat([]mailbox.State{r.State}, int(r.Last-r.First+1))...)
+			}
+		})
+	})
+	mesh.Run(time.Second)
+	return states
+}
+
+func TestRepeatOfAMessageWhoseRowIsLostGetsATrueReceipt(t *testing.T) {
+	for lost := range 6 {
+		mesh := newCrowd()
+		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+		send := func() []mailbox.State {
+			for i, text := range strings.Fields("m1 m2 m3") {
+				mustPost(t, a, toHere(1), uint64(1+i), text)
+			}
+			mesh.Run(2 * time.Second)
+			return statesOf(mesh, a, toHere(1), 3)
+		}
+		send()
+		loseRow(a, "mail-out", lost%3)
+		if lost >= 3 {
+			k.pollFor(mesh, 5*time.Second)
+		}
+		if got := send(); slices.Contains(got, mailbox.Undeliverable) {
+			t.Errorf("case %d: the repeat was answered with %v", lost, got)
+		}
+		k.pollFor(mesh, 5*time.Second)
+		k.want(t, "m1", "m2", "m3")
+		if got := statesOf(mesh, a, toHere(1), 3); !slices.Equal(got, slices.Repeat([]mailbox.State{mailbox.Consumed}, 3)) || a.Node.Mailbox.Usage().Outbox != 0 {
+			t.Errorf("case %d: they end %v, and the host holds %v", lost, got, a.Node.Mailbox.Usage())
+		}
+	}
+}
+
+func TestMessageWithinOneHostIsNeverAcknowledged(t *testing.T) {
+	mesh := newCrowd()
+	c, stream := mesh.Host("c"), mailbox.Stream{From: 2, To: here, Session: 1}
+	mustPost(t, c, stream, 1, "open")
+	mesh.Run(3 * time.Second)
+	waiting := statesOf(mesh, c, stream, 1)
+	read(mesh, c, here)
+	mesh.Run(time.Second)
+	if got := append(waiting, statesOf(mesh, c, stream, 1)...); !slices.Equal(got, []mailbox.State{mailbox.Queued, mailbox.Consumed}) {
+		t.Errorf("its states were %v", got)
 	}
 }

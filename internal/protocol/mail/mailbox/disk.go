@@ -170,6 +170,7 @@ func (m *Mailbox) encodeIn(s *inStream) []byte {
 // Rows of format version 1 end before the fields that were added since.
 func (m *Mailbox) restore() {
 	m.countAgents()
+	m.starting = true
 	m.graceEnds = m.env.Now() + startGrace
 	replaced := m.restoreLife()
 	m.restoreStarts()
@@ -204,6 +205,7 @@ func (m *Mailbox) restore() {
 		m.dropLeftBehind(lane)
 	}
 	m.doubtRestored()
+	m.tellDropped()
 }
 
 // inherit gives the present life to the runs of one that it replaces. That one may have been lower

@@ -39,6 +39,7 @@ func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished bool) {
 			m.shorten(r, m.env.Now()+resendGrace)
 		}
 	}
+	m.awaitDropped(s, known, unfinished)
 	if s.unsure {
 		s.unsure = false
 		s.lane.unsure--

@@ -73,6 +73,9 @@ type inStream struct {
 	consumed   Mark
 	handed     Mark // to the present reader, with only the gaps beyond consumed
 	handedLife uint64
+	dropped    dropped
+	// movedOn is how far the receiver has confirmed it at another host, by that host's word.
+	movedOn uint64
 	// told is how far this channel has carried the mark, and settled how far the sender's host is done with it.
 	told, settled uint64
 	// former is a host that the sender has left, and that waits to hear that its gaps have come.

@@ -37,6 +37,8 @@ type Mailbox struct {
 	agents int
 	// ageAtStart is how long the host had run on this disk before this start, and graceEnds is startGrace after that.
 	ageAtStart, graceEnds time.Duration
+	// starting holds for the batch of events in which the disk is read.
+	starting bool
 	// undated says that runs were read from the disk, and the time is not yet known.
 	undated bool
 	// started is this start, as the disk has it if startStored. The wall clocks are next looked at at clockLookAt.
@@ -69,8 +71,8 @@ type Mailbox struct {
 	duePorts []*Port
 
 	// wanted asks for work on the next tick, and due for work after this batch of events.
-	wanted, due           bool
-	alarm, rested, expiry *core.Alarm
+	wanted, due                   bool
+	alarm, rested, expiry, retell *core.Alarm
 }
 
 // New returns the host's mailbox, which reads its disk when the host has started.
@@ -88,7 +90,9 @@ func New(env *core.Env) *Mailbox {
 	m.followTick()
 	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return newPeer(m, c) })
 	m.expiry = core.NewAlarm(env, m.expire)
+	m.retell = core.NewAlarm(env, m.tellDropped)
 	env.Started.Watch(m.restore)
+	env.RowsLost.Watch(m.rowsLost)
 	env.ManifestChanged.Watch(m.followManifest)
 	env.StandingChanged.Watch(func() { m.withdraw(m.in.list) })
 	env.CatchUp.Done.Watch(m.offerRestored)

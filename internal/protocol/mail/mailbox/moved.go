@@ -35,7 +35,11 @@ func (m *Mailbox) formerHosts(agent AgentID) []core.HostID {
 
 // wasLeft is maySend for a host that the sender has left.
 func (p *peer) wasLeft(agents pair) bool {
-	return p.m.local(agents.To) && slices.Contains(p.m.formerHosts(agents.From), p.channel.Host)
+	return p.m.local(agents.To) && p.wasHostOf(agents.From)
+}
+
+func (p *peer) wasHostOf(agent AgentID) bool {
+	return slices.Contains(p.m.formerHosts(agent), p.channel.Host)
 }
 
 // movedIn returns the lowest life of a sender on its present host.
@@ -48,9 +52,12 @@ func (m *Mailbox) leftBehind(r *outRun) bool {
 	return !r.stream.lane.left && !r.eraless && r.life < m.movedIn(r.stream.From)
 }
 
-// admitLeft leaves most of a pair's sessions to the host that its sender is on.
+// roomForFormer leaves most of a pair's sessions to the host that its sender is on.
+func (m *Mailbox) roomForFormer(lane *inLane) bool { return lane.listed < m.Limits.listRoom(lane)/2 }
+
+// admitLeft is admit for a former host.
 func (m *Mailbox) admitLeft(from *peer, key Stream, last uint64) *inStream {
-	if lane := m.inLane(key.pair()); m.in.streams[key] == nil && lane.listed >= m.Limits.listRoom(lane)/2 {
+	if lane := m.inLane(key.pair()); m.in.streams[key] == nil && !m.roomForFormer(lane) {
 		m.sweepIn()
 		return nil
 	}
@@ -169,6 +176,7 @@ func (m *Mailbox) followMoves() {
 			m.dropLeftBehind(lane)
 		}
 	}
+	m.tellDropped()
 }
 
 // dropLeftBehind is for a receiver that has moved. Later messages may go to it elsewhere, and only their sender's host

@@ -133,6 +133,9 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	if s != nil && b.NoLateRepeats {
 		m.redateByAgent(s, r)
 	}
+	if s != nil {
+		m.awaitUnknown(s, r.first, r.last())
+	}
 	if r.last() <= accepted {
 		return b.Stream, b.First, nil
 	}
@@ -326,16 +329,20 @@ func (l *outLane) rewind() {
 	l.peer.abandon(l)
 	l.unsent = nil
 	for _, s := range l.streams {
-		l.unsent = append(l.unsent, s.unheld(s.keepUntil-retention(s.brief)-l.peer.m.ageAtStart)...)
+		l.unsent = append(l.unsent, s.unheld(s.latestDeadline(l.peer.m))...)
 	}
 	slices.SortStableFunc(l.unsent, func(a, b *outRun) int { return cmp.Compare(a.id, b.id) })
 	l.askTurn()
 }
 
+func (s *outStream) latestDeadline(m *Mailbox) time.Duration {
+	return s.keepUntil - retention(s.brief) - m.ageAtStart
+}
+
 // unheld returns the runs that the receiver's host is not known to hold, and the gaps that its agent has not confirmed, in order.
 // None of the stream's messages has a deadline after latest.
 func (s *outStream) unheld(latest time.Duration) (runs []*outRun) {
-	known := slices.Clone(s.runs)
+	known := slices.DeleteFunc(slices.Clone(s.runs), func(r *outRun) bool { return r.blank > 0 })
 	for _, o := range s.outcomes {
 		if o.last > s.consumed.Sequence {
 			known = append(known, &outRun{run: run{id: o.id, first: o.first, blank: o.last - o.first + 1}, stream: s})
@@ -367,7 +374,7 @@ func (s *outStream) unheld(latest time.Duration) (runs []*outRun) {
 // applyStatus takes what the receiver's host says of a stream.
 func (m *Mailbox) applyStatus(s *outStream, synced uint64, consumed Mark) {
 	s.held = max(s.held, synced)
-	if synced > s.acknowledged {
+	if synced > s.acknowledged && !m.local(s.To) { // Within one host both copies are on one disk.
 		s.acknowledged = synced
 		s.tell()
 	}

@@ -288,6 +288,15 @@ func (p *peer) Record(record []byte) error {
 		}
 	case kindLeftovers:
 		p.receiveLeftovers(r)
+	case kindDropped:
+		if stream, above, last := readStream(r), readSequence(r), readSequence(r); r.Finish() == nil {
+			p.takeDropped(stream, above, last)
+		}
+	case kindMovedOn:
+		stream, last := readStream(r), readSequence(r)
+		if s := p.m.in.streams[stream]; r.Finish() == nil && s != nil && p.m.peerOf(s.To) == p {
+			s.movedOn = last
+		}
 	default:
 		r.Fail("unknown kind %d", kind)
 	}

@@ -43,6 +43,10 @@ const (
 	kindInquiry
 	// The answer: the receivers that have yet to confirm something.
 	kindLeftovers
+	// From a host that the receiver has left: the messages that it had, and the receiver had yet to confirm.
+	kindDropped
+	// The answer, once it has confirmed them or their gap.
+	kindMovedOn
 )
 
 // The flags of a run's record.

@@ -50,6 +50,7 @@ func (m *Mailbox) later(at time.Duration) { m.alarm.By(at + tickWait) }
 
 // work saves, answers senders' hosts and tells agents. Each step asks again for what it leaves.
 func (m *Mailbox) work() {
+	m.starting = false
 	if !m.due {
 		return
 	}

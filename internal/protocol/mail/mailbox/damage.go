@@ -1,0 +1,67 @@
+package mailbox
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// The store drops a row that it cannot read, and names only its table. What is left then has holes that no old disk has.
+
+// rowsLost acts on what a start has found. Later on, memory has all that the rows held.
+func (m *Mailbox) rowsLost(table core.Table) {
+	if !m.starting || table != tableInRuns && table != tableInStreams {
+		return
+	}
+	for _, lane := range m.in.list {
+		if m.peerOf(lane.From) != nil { // Otherwise nothing more can come, in any order.
+			m.startOver(lane)
+		}
+	}
+	m.save(-1, nil) // The next start sees no sign of the damage.
+}
+
+// startOver empties a lane, for its sender's host to refill in order. Any of its runs may have stood behind one that is lost.
+func (m *Mailbox) startOver(lane *inLane) {
+	for _, s := range lane.streams {
+		if s.finished() {
+			continue
+		}
+		for _, r := range s.runs {
+			r.setMissing(false)
+			m.releaseIn(r)
+		}
+		s.runs, s.dropped, s.have, s.newest = nil, dropped{last: s.have}, s.consumed.Sequence, s.passed
+		m.saveIn(s)
+	}
+	lane.newest = lane.passed
+}
+
+// awaitUnknown is for a repeat of messages that the outbox has counted, and has neither a run nor an outcome for. The receiver's
+// host may have a good copy, so they stay unfinished, as runs with no payloads, until its mark covers them or they have expired.
+func (m *Mailbox) awaitUnknown(s *outStream, first, last uint64) {
+	if last = min(last, s.accepted); first > last || s.knows(first, last) {
+		return
+	}
+	next, latest := uint64(1), s.latestDeadline(m)
+	for _, known := range append(s.describe(1, s.accepted), Receipt{First: s.accepted + 1}) {
+		if next < known.First && next <= last && first < known.First {
+			r := &outRun{run: run{first: next, blank: known.First - next, size: runOverhead, deadline: latest}, stream: s, synced: true}
+			at, _ := slices.BinarySearchFunc(s.runs, next, compareLast)
+			s.runs = slices.Insert(s.runs, at, r)
+			s.lane.charged.addRuns(r.size)
+		}
+		next = known.Last + 1
+	}
+	m.expiry.By(latest)
+	m.finishConsumed(s)
+}
+
+// knows reports whether each of some messages has a run or an outcome.
+func (s *outStream) knows(first, last uint64) bool {
+	known := uint64(0)
+	for _, r := range s.describe(first, last) {
+		known += r.Last - r.First + 1
+	}
+	return known > last-first
+}

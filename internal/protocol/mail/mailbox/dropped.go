@@ -1,0 +1,82 @@
+package mailbox
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// An inbox drops acknowledged messages when it is damaged, and when their receiver moves. Their sender's host sends them again,
+// unless it has lost them. So the receiver's present host keeps count of them, and makes a gap of those that nobody has.
+
+// dropped is the messages of a stream, above one number and up to another, that an inbox has had and let go.
+type dropped struct {
+	above, last uint64
+	// hearsay says that only a host which the receiver has left tells of them.
+	hearsay bool
+	// gapAt is when they become a gap, if their sender's host still has nothing, or 0.
+	gapAt time.Duration
+}
+
+// awaitDropped takes the word of the sender's host. Its agent gets resendGrace to send them again.
+func (m *Mailbox) awaitDropped(s *inStream, known Mark, unfinished bool) {
+	d, p, now := &s.dropped, m.peerOf(s.From), m.env.Now()
+	switch {
+	case d.last <= s.have || p == nil:
+	case d.hearsay && (unfinished || known.Sequence > 0): // A former host has no say in a session that the sender's host knows.
+		*d = dropped{}
+	case unfinished:
+		s.asking, d.gapAt = true, 0
+	case d.gapAt == 0:
+		d.gapAt = now + resendGrace
+		m.env.After(resendGrace, func() { s.ask(m.peerOf(s.From)) })
+	case d.hearsay && !s.listed && !m.roomForFormer(s.lane):
+	case now >= d.gapAt:
+		m.confirmKnown(s, Mark{}.Miss(d.above))
+		s.keepUntil = max(s.keepUntil, m.age(now)+RepeatWithin)
+		m.appendRun(p, &inRun{run: run{first: s.have + 1, blank: d.last - s.have, takenAt: now, deadline: now}, stream: s, owner: &p.held})
+	}
+}
+
+// tellDropped tells the new hosts of receivers that have left what those had yet to confirm, again and again until they have.
+// It stops when others may have forgotten a stream, since they would take even its consumed messages for lost.
+func (m *Mailbox) tellDropped() {
+	now := m.env.Now()
+	idle := map[*peer]bool{}
+	for _, lane := range m.in.list {
+		for _, s := range lane.streams {
+			if s.finished() || s.have <= s.movedOn || s.keepUntil <= m.age(now) || m.local(s.To) {
+				continue
+			}
+			p := m.peerOf(s.To)
+			if p == nil {
+				continue
+			}
+			m.retell.By(now + resendGrace)
+			if idle[p] = idle[p] || len(p.early) == 0; idle[p] { // Or they would pile up for a host that is down.
+				p.say(kindDropped, s.Stream, func(w *wire.Writer) {
+					w.Uint(s.consumed.Sequence)
+					w.Uint(s.have)
+				})
+			}
+		}
+	}
+}
+
+// takeDropped takes that word. One that comes before the manifest, or finds no room, comes again.
+func (p *peer) takeDropped(key Stream, above, last uint64) {
+	m := p.m
+	if above >= last || !m.local(key.To) || !p.wasHostOf(key.To) || m.peerOf(key.From) == nil {
+		return
+	}
+	switch s := m.admitLeft(p, key, last); {
+	case s == nil:
+	case s.consumed.Sequence >= last:
+		p.say(kindMovedOn, key, func(w *wire.Writer) { w.Uint(last) })
+	case s.have < last:
+		if s.dropped.last <= s.have {
+			s.dropped = dropped{above: above, last: last, hearsay: true}
+		}
+		s.ask(m.peerOf(key.From))
+	}
+}
