@@ -10,15 +10,53 @@ import (
 
 // rowsLost acts on what a start has found. Later on, memory has all that the rows held.
 func (m *Mailbox) rowsLost(table core.Table) {
-	if !m.starting || table != tableInRuns && table != tableInStreams {
+	switch {
+	case !m.starting:
+	case table == tableOutRuns:
+		for _, lane := range m.out.list {
+			m.awaitRepeats(lane)
+		}
+	case table == tableInRuns || table == tableInStreams:
+		for _, lane := range m.in.list {
+			if m.peerOf(lane.From) != nil { // Otherwise nothing more can come, in any order.
+				m.startOver(lane)
+			}
+		}
+		m.save(-1, nil) // The next start sees no sign of the damage.
+	}
+}
+
+// awaitRepeats takes back the count of a lane's lost messages, as on an old disk, so that their agent can send them again.
+// It may do so for resendGrace, and before anything new. Where a run is left, they could come out of order, and stay gaps.
+func (m *Mailbox) awaitRepeats(lane *outLane) {
+	if lane.held.runs > 0 || lane.left {
 		return
 	}
-	for _, lane := range m.in.list {
-		if m.peerOf(lane.From) != nil { // Otherwise nothing more can come, in any order.
-			m.startOver(lane)
+	for _, s := range lane.streams {
+		known := s.consumed.Sequence
+		if n := len(s.outcomes); n > 0 {
+			known = max(known, s.outcomes[n-1].last)
+		}
+		if known < s.accepted && s.latestDeadline(m) > m.env.Now() {
+			s.counted, s.accepted, lane.awaitsRepeats = s.accepted, known, true
 		}
 	}
-	m.save(-1, nil) // The next start sees no sign of the damage.
+	if lane.awaitsRepeats {
+		lane.rewind()
+		m.env.After(resendGrace, lane.endRepeats)
+	}
+}
+
+// endRepeats makes gaps of the lost messages that have not come again.
+func (l *outLane) endRepeats() {
+	if !l.awaitsRepeats {
+		return
+	}
+	l.awaitsRepeats = false
+	for _, s := range l.streams {
+		s.accepted = max(s.accepted, s.counted)
+	}
+	l.rewind()
 }
 
 // startOver empties a lane, for its sender's host to refill in order. Any of its runs may have stood behind one that is lost.

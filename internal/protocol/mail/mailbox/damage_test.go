@@ -146,3 +146,30 @@ func TestMessageWithinOneHostIsNeverAcknowledged(t *testing.T) {
 		t.Errorf("its states were %v", got)
 	}
 }
+
+func TestQueuedMessageWhoseRowIsLostComesIfItIsSentAgainAndIsOtherwiseAGap(t *testing.T) {
+	for name, each := range map[string]struct {
+		next func(*sim.Host)
+		want []string
+	}{
+		"it is sent again":  {func(a *sim.Host) { mustPost(t, a, toHere(1), 1, "open") }, []string{"open"}},
+		"nothing follows":   {func(*sim.Host) {}, []string{"gap"}},
+		"the host restarts": {func(a *sim.Host) { restart(a, nil) }, []string{"gap"}},
+		"the next follows":  {func(a *sim.Host) { mustPost(t, a, toHere(1), 2, "close") }, []string{"gap", "close"}},
+		"a session follows": {func(a *sim.Host) { mustPost(t, a, toHere(2), 1, "close") }, []string{"gap", "close"}},
+	} {
+		mesh := newCrowd()
+		a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
+		mesh.Partition(a.ID)
+		mustPost(t, a, toHere(1), 1, "open")
+		mesh.Run(time.Second)
+		loseRow(a, "mail-out", 0)
+		mesh.Heal()
+		mesh.Run(5 * time.Second)
+		each.next(a)
+		mesh.Run(10 * time.Second)
+		if !slices.Equal(r.story, each.want) {
+			t.Errorf("%s: the agent got %q", name, r.story)
+		}
+	}
+}

@@ -126,7 +126,7 @@ func (m *Mailbox) encodeRun(s Stream, r *run, key keys.Public) wire.Writer {
 
 func (s *outStream) encode() []byte {
 	w := make(wire.Writer, 0, 48)
-	w.Uint(s.accepted)
+	w.Uint(max(s.accepted, s.counted))
 	w.Uint(s.acknowledged)
 	putMark(&w, s.consumed)
 	wire.PutList(&w, s.outcomes, func(w *wire.Writer, o outcome) {

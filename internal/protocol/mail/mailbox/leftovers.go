@@ -198,6 +198,7 @@ func (l *outLane) stateUpTo(id uint64) (unconfirmed, arrived bool) {
 	if l.peer == nil {
 		return false, false
 	}
+	l.endRepeats()
 	l.peer.collect(l.peer.m.env.Now())
 	// The receiver's host acknowledges only payloads. For the rest, the channel's word must do.
 	carried := len(l.unsent) == 0 && l.rest == nil && l.credit.flying == 0 && !l.paused

@@ -152,3 +152,27 @@ func TestNoGapComesEarlyThoughAnswersAreSlow(t *testing.T) {
 	}
 	mesh.Run(8 * time.Second)
 }
+
+func TestLostRowAheadOfASoundOneComesIfItIsSentAgain(t *testing.T) {
+	mesh := newCrowd()
+	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(1), 1, "open")
+	mustPost(t, a, toHere(1), 2, "close")
+	mesh.Run(time.Second)
+	loseRow(a, "mail-out", 0)
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Heal()
+	mesh.Run(15 * time.Second)
+	r.want(t, "open", "close?")
+}
+
+func TestGapThatAMovedReceiverLeftBehindComesAheadOfLaterMessages(t *testing.T) {
+	mesh, a, _, c := moveToAHostThatIsDown(t)
+	restart(a, sim.NewDisk())
+	c.Start()
+	r := read(mesh, c, there)
+	mustPost(t, a, mailbox.Stream{To: there, Session: 2}, 1, "close")
+	mesh.Run(time.Minute)
+	r.want(t, "gap", "close")
+}

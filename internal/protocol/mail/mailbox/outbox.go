@@ -60,6 +60,8 @@ type outLane struct {
 	queued, inLine bool // in peer.turns and peer.line
 	// left says that the sender is no longer on this host, and farewell that the receiver's waits to hear that it has had all.
 	left, farewell bool
+	// awaitsRepeats says that its streams have lost their last runs, which their agent may still send again.
+	awaitsRepeats bool
 }
 
 type outStream struct {
@@ -68,6 +70,8 @@ type outStream struct {
 	port *Port // hears the receipts
 	// accepted is the highest number taken.
 	accepted uint64
+	// counted is what that was before damage took it back, or 0.
+	counted uint64
 	// givenUp is the highest that was refused for good, and that later batches need not skip.
 	givenUp  uint64
 	runs     []*outRun // the unfinished, in order
@@ -121,6 +125,9 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 		m.number(lane, &b)
 	}
 	s, accepted := m.out.streams[b.Stream], uint64(0)
+	if s == nil || b.First > max(s.counted, s.accepted) {
+		lane.endRepeats()
+	}
 	if s != nil {
 		accepted = s.accepted
 	}
