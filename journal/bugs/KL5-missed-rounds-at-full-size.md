@@ -4,7 +4,10 @@ State: open
 
 Found by runs of the lab on 40 machines, in which 1 to 70 of about 600 owed rounds were missed, most when a busy junction's machine was slow: see [performance](../../docs/performance.md#under-attack).
 
-No fix was aimed at it. Those of [KL1](KL1-slow-steps.md) and [KL7](KL7-plan-accepts-too-little.md) have not been run at that size.
+No fix was aimed at it, and none is shown to be impossible. The runs point to a lack of CPU, and do not prove that it is the only cause.
+`thirty-central` missed 70 rounds when one machine lost 42% of its cores' time to others, and 7 when none lost over 10%. `half-droppers` missed 3 at 30%, and none at 16% on another seed. Every round that was saved had the right tally.
+
+A fix cannot be tested without a run of that size. The fixes of [KL1](KL1-slow-steps.md) and [KL7](KL7-plan-accepts-too-little.md) have not been run at that size.
 
 Its expected failure is that real run, which needs 320 cores, so CI leaves it out. We found no simulated one that CI can afford. Each of these was stopped unfinished, and had no messages:
 

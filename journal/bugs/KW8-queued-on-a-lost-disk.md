@@ -13,6 +13,8 @@ So after a crash such a message was never `queued` or seen, and is a new one.
 Only a second copy tells them apart, and the receipt for that is `acknowledged`. Withholding `queued` until then would refuse messages for a host that is down, which is promised to work.
 For the same reason nothing keeps the place of such a message, if its agent sends later ones before it repeats it.
 
+`TestQueuedMessageThatGoesWithItsDiskLeavesAGap` is the expected failure. `TestMessageThatItsHostNeverWroteIsNotGivenUpEarly` shows the part that is fixed.
+
 Neighbours could keep a note of what a linked host has queued, and hand it back after the loss. That was not built. The agent may send those numbers again until they expire, so the gap could still come only after later messages.
 
 The manual now says that `queued` rests on one disk. The library and `qmesh send` keep a message until its final receipt, and send it again before anything new.

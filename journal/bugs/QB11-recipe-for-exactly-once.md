@@ -1,6 +1,6 @@
 # QB11: the Go library's recipe for "exactly once" lost a message
 
-State: fixed
+State: partly fixed
 
 **Found by** a model-run test of the client library, on real processes. f74d572 has it too.
 
@@ -13,5 +13,10 @@ State: fixed
 **Test.** `TestReceiverThatStoresItsCursorBeforeItConfirmsLosesAndRepeatsNothing`. The first script passes once its program follows the new recipe.
 
 **Cost.** None, but a program that follows the old recipe must be changed by two lines to be safe.
+
+**What is left.** A program that follows the old recipe still loses the message. `TestReceiverThatConfirmsBeforeItStoresItsCursorLosesNothing` is an expected failure.
+
+**Why no fix is possible.** Take a program that stores the effect, confirms and dies, and one that confirms and dies before it stores. Neither has stored a cursor, and the host gets the same calls from both, before and after.
+The first is promised that a confirmed message never comes again, and the second needs it to.
 
 **Not built.** Holding confirms back until the next `Receive`, which would mend such a program unchanged. At its first confirm it looks like one that never asks for a cursor, and whose sender is waiting for `consumed`.

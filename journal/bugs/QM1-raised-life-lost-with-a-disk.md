@@ -12,6 +12,9 @@ The receiver gets a gap, and the sender `undeliverable`. No order is broken.
 **Why the receiver's host cannot deliver it.** A true backup, from before the first message, sends the same packets but for the value of that life. Only wall clocks could tell the two apart, and they have been wrong.
 Delivering the backup's would be "open" after "close".
 
+**Tried.** Raising no life while the host's own clock is plausible. The gap goes, but one slow clock then lets a backup's "open" follow "close": see `TestPlausibleSlowClockOnANewDiskLetsNoBackupOvertake`.
+A wrong order is worse than a gap of which both ends are told, so it was not kept.
+
 **Not built.** Having receivers tell a sender its highest life. A stolen one could then raise it to the limit, and end the order for all others.
 Neighbours could keep it under the host's own signature. That would help only a host that hears them between the loss of its disk and its next message, and fast clocks could then raise a life beyond the reach of a new disk.
 

@@ -19,6 +19,11 @@ A receiver that lifts a running host above a life that it has seen now lifts it 
 It can also break after a second raise by fast clocks, or if a receiver that has lifted a message moves away and back. `TestTwoRestoresOfARaisedLifeKeepOrder` is an expected failure.
 With such starts added as a step to `TestNoOrderOfDisksBreaksTheOrderOfMessages`, 5 of 1,600 schedules broke order, each after several restores.
 
-**Not built.** Raising no life while the host's own clock is plausible: one slow clock would then break the order, where now it takes a majority of fast ones.
-Having the incarnation's number take up the life, so that peers remember it: they never hear of a start that is cut off, and those are the ones that leave messages queued.
+**Tried.** Raising no life while the host's own clock is plausible. The expected failures of this bug and of QM1 then pass.
+But one clock that is 30 s slow on a new disk lets "open" follow "close" after a single restore, where now it takes a majority of fast ones and two. `TestPlausibleSlowClockOnANewDiskLetsNoBackupOvertake` shows that.
+
+We also had each start add a sixteenth of the time since the last, so that copies of a disk reach different lives, and the true time still catches up. The expected failure then passes.
+But the life soon passes the 64 by which a receiver lifts a later disk, and a single restore breaks the order in `TestBackupFromAStartAmongFastClocksOvertakesNothing`. Neither was kept.
+
+**Not built.** Having the incarnation's number take up the life, so that peers remember it: they never hear of a start that is cut off, and those are the ones that leave messages queued.
 Letting a raised life run on with the clock: it would stay ahead for good, and each later loss of a disk would make gaps.

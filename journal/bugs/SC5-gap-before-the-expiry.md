@@ -10,6 +10,14 @@ Found by a model-run test of messages, on real hosts. Version 3 is early by up t
 A later message waits behind it for half of the time that it has left, and then the first becomes a gap (`limitWait`).
 
 **Why it stays.** The same packets arrive at the same times if the delay is on the other leg, and delivering is then late. So the message is lost either way, and only the time of its gap is in question.
-Putting that off until the expiry is certain holds back later messages that are alive, until some of them expire too. We did not try it.
+A gap must come ahead of later messages. So if one of those must be handed over more than 1 s before the first may expire, either the gap is early or that one is lost too.
+
+**Tried.** Two rules, each on the test's messages, and on 60 that have 2.1 and 2.7 s to live in turn. Neither was kept: the first loses messages to put off a gap, and the second cures nothing.
+
+| Rule | The test's: early gaps, delivered | The others: early gaps, delivered |
+| --- | --- | --- |
+| As it is | 4, 23 | 9, 3 |
+| No gap until 0.9 s before the latest that the expiry can be | 0, 23 | 0, **0** |
+| A later message waits until it has 0.3 s left | 3, 23 | 9, 3 |
 
 **Test.** `TestNoGapComesEarlyThoughAnswersAreSlow` is an expected failure.

@@ -362,3 +362,25 @@ func TestClocksThatStepBackJustAfterARebootReviveNoMessage(t *testing.T) {
 	mesh.Run(5 * time.Second)
 	r.want(t, "gap", "close?")
 }
+
+// The clock is slow, but shows a time after the manifest's date, so only the neighbours' can give it away.
+func TestPlausibleSlowClockOnANewDiskLetsNoBackupOvertake(t *testing.T) {
+	mesh, a, c := newWatchedRing()
+	k := &keeper{host: c}
+	mesh.Run(time.Minute)
+	mesh.Partition(a.ID)
+	restart(a, nil)
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(time.Second)
+	backup := a.Disk.Copy()
+	a.ClockError = -30 * time.Second
+	restart(a, sim.NewDisk())
+	mesh.Heal()
+	mesh.Run(5 * time.Second)
+	mustPost(t, a, toHere(2), 1, "close")
+	k.pollFor(mesh, 5*time.Second)
+	a.ClockError = 0
+	restart(a, backup)
+	k.pollFor(mesh, 10*time.Second)
+	k.want(t, "close", "gap")
+}

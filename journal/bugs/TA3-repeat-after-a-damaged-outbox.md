@@ -1,0 +1,20 @@
+# TA3: after damage to the outbox, a message that was sent again was called `undeliverable` at once
+
+State: partly fixed
+
+**Found by** a model-run test of messages, on real processes.
+
+**How it showed.** The sender's host lost `store.keys`, and its agent sent two messages again. Both were called `undeliverable`, with an hour to live. One was delivered afterwards, and the other became a gap.
+
+**Cause.** The stream's row still counted the messages, so their repeat was passed over. A number with neither a run nor an outcome was called `undeliverable`.
+
+**Fix.** A repeat of such numbers leaves them unfinished until the receiver's mark covers them, or they have expired.
+If a pair has no run left, the host also takes its count back for 10 s, so that the agent can send them again. Anything new ends that, and their gap goes first. On real processes both messages now come.
+
+**Tests.** `TestRepeatOfAMessageWhoseRowIsLostGetsATrueReceipt` and `TestQueuedMessageWhoseRowIsLostComesIfItIsSentAgainAndIsOtherwiseAGap`.
+
+**Cost.** The gap for a lost row comes up to 10 s later.
+
+**What is left.** A lost message that was only `queued` becomes a gap though it is sent again, if its pair has a sound run left or the repeat is over 10 s late. Both ends are told.
+Its place among the pair's runs went with its row, so it could otherwise come behind a later one. Putting it back where its session's numbers show the place was not tried.
+`TestLostRowAheadOfASoundOneComesIfItIsSentAgain` is an expected failure.

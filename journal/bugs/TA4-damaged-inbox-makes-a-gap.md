@@ -1,0 +1,17 @@
+# TA4: one wrong bit at the receiver made a gap of a message that its sender still held
+
+State: fixed
+
+**Found by** a model-run test of messages, on real processes.
+
+**How it showed.** Three messages waited, and one bit of `store.keys` was changed. The receiver got the first, a gap and the third.
+
+**Cause.** The inbox went back to before a damaged row only if it was shown that row. The store drops such a row first, and names only its table. The hole then counted as a gap.
+
+**Fix.** When a start finds rows of the inbox lost, the inbox lets all waiting messages go, and their senders' hosts send them again in order (`mailbox/damage.go`).
+What such a host has lost too becomes a gap. On real processes all three now come.
+
+**Tests.** `TestRowThatTheStoreDropsFromTheInboxLosesNothingAndKeepsTheOrder` and `TestWhatADamagedInboxLetsGoIsAGapIfItsSenderHasLostIt`.
+
+**Cost.** The damage counts as the loss of the whole inbox. Its sound messages wait for their senders' hosts, and become gaps if those have lost their disks as well.
+The count for those gaps is in memory, so a further restart before they come leaves none.
