@@ -142,7 +142,7 @@ func TestMessageWithinOneHostIsNeverAcknowledged(t *testing.T) {
 	waiting := statesOf(mesh, c, stream, 1)
 	read(mesh, c, here)
 	mesh.Run(time.Second)
-	if got := append(waiting, statesOf(mesh, c, stream, 1)...); !slices.Equal(got, []mailbox.State{mailbox.Queued, mailbox.Consumed}) {
+	if got := slices.Concat(waiting, statesOf(mesh, c, stream, 1)); !slices.Equal(got, []mailbox.State{mailbox.Queued, mailbox.Consumed}) {
 		t.Errorf("its states were %v", got)
 	}
 }
