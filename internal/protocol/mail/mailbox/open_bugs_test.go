@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -175,4 +176,15 @@ func TestGapThatAMovedReceiverLeftBehindComesAheadOfLaterMessages(t *testing.T) 
 	mustPost(t, a, mailbox.Stream{To: there, Session: 2}, 1, "close")
 	mesh.Run(time.Minute)
 	r.want(t, "gap", "close")
+}
+
+func TestAcknowledgedMessageOfAHostThatIsOnlyRetiredComes(t *testing.T) {
+	mesh := newCrowd()
+	a := mesh.Host("a")
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(2 * time.Second)
+	amend(t, mesh, func(draft *manifest.Draft) { draft.Drop(a.ID) })
+	r := read(mesh, mesh.Host("c"), here)
+	mesh.Run(5 * time.Second)
+	r.want(t, "open")
 }
