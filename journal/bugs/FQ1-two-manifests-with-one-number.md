@@ -26,5 +26,5 @@ State: fixed
 **Cost.** The mesh stays split until the operator acts. Verifiers and actuators of earlier releases cannot judge a network once it has a manifest of format 2.
 Two branches that an earlier release has signed, both in format 1, are kept apart only by the links.
 
-**Tests.** `TestNeighboursOnTwoBranchesStayApartAndBothSayWhy`, `TestAHostNamesItsManifestToAPeerThatHasThatNumberAlready`, `TestWhatAnHonestHostSignsOnOneBranchConvictsItOnNoOther`, `TestHostLeavesABranchWithItsData` and `TestDataOfATermOnAnotherBranchIsNeverRead`.
+**Tests.** `TestNeighboursOnTwoBranchesStayApartAndBothSayWhy`, `TestAHostNamesItsManifestToAPeerThatHasThatNumberAlready`, `TestWhatAnHonestHostSignsOnOneBranchConvictsItOnNoOther`, `TestHostLeavesABranchWithItsData` and `TestTallyOfATermOnAnotherBranchIsNeitherReadNorDeleted`.
 The simulator draws forks, and `.ci/check-planted` has it find this bug, and those of [KS1](KS1-thief-of-a-retired-key.md) and [FQ4](FQ4-slow-office-clock.md).

@@ -53,7 +53,7 @@ Three more runs, at 50856c55 with disks on the shared drive, saved 51, 77 and 87
 **On an idle machine,** held to 8 cores and in turn with f74d572, 2e5bea3 kept every promise of `small-stall` three times running, and saved 143, 143 and 144 of 160. f74d572 saved 50, 34 and 144. The failures above were on a machine that other work shared.
 
 **Tests.** `TestMeshWithLittleTimeToSpareComesBackAfterAStall` (51% without the fix), those of `gather/overload_test.go`, and `TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver`.
-They succeed the tests of overloaded callers and closers that went at 59c7d5e (KT6). `TestNoTimeoutOrFloodDependsOnLoad` held the rule that caused the fault. It now allows the overload's delay, and the same floods.
+They succeed the tests of overloaded callers and closers that went at 59c7d5e (KT6). `TestOverloadPutsOffAFloodByNoMoreThanItself` replaces a test of the rule that caused the fault. It allows the overload's delay, and the same floods.
 
 **Cost.** An attack on the tree costs an overloaded opener up to 0.5 s more. A round after one that had no quorum pays one timeout again.
 On overloaded hosts a dead closer costs up to 3 s more, a dropped record 1 s, and a way round relays that drop messages 2 s.

@@ -8,3 +8,5 @@ Found by a model's reading of the journal against CI. Seven seeds of the simulat
 The seven seeds are now in `onceFailed`. They pass, which proves nothing, since any change draws them anew: KW5, KW6, KH1 and KH7 have tests of their own.
 
 **A choice.** A test gets three tries. With one, a script whose set-up met a slow machine failed CI: that happened once in the first 11 that were tried.
+
+**Cost.** One more step in CI, which has the machine to itself. The product is unchanged.

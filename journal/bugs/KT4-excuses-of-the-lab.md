@@ -13,3 +13,5 @@ Found by a model's reading of `lab/check` against the brief.
 | On over five machines, two tallies with equal counts can go unseen | Stays, since no second machine was at hand to try a change. Every run on one machine keeps and compares all tallies |
 
 The stricter rules found nothing in 44 drawn scenarios, which were chosen for having both an offence and a fault.
+
+**Cost.** None to the product. Only the lab's checks changed.

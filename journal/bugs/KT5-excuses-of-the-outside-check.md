@@ -14,4 +14,6 @@ Found by a model's reading of `blackbox/judge` against the brief. Each change ha
 | `overdue-ends` wants one voter more than a quorum | Only for a voter that has restarted since the slot began. That is [KH4](KH4-open-slot-stops-pruning.md), which has expected failures of its own |
 | A follower in a wide run went on after any gap | Only after one that pruning explains. This is the agents' rule, and has no doctored record |
 
+**Tests.** `TestEachCheckFailsOnADoctoredRecord` and `TestEachWideCheckFailsOnADoctoredRecord` have those records. `TestOnlyAGapThatPruningExplainsIsExcused` holds the last row.
+
 **Cost.** None.

@@ -12,4 +12,5 @@ Found by a model-run test of the fix of [SC3](SC3-id-of-a-left-term-is-saved-aga
 
 **Cost.** None.
 
-**What is left.** A slot has room for one id without a record. If the kept branch's round there is pruned within the day, its id takes that place. This was only read, and belongs to what is left of SC3.
+**What is left.** A slot has room for one id without a record. If the kept branch's round there is pruned within the day, its id takes that place. The left term's id can then be saved again, though no disk was lost, which [SC3](SC3-id-of-a-left-term-is-saved-again.md) needs.
+`TestIDOfALeftTermOutlastsThePruningOfTheKeptRoundInItsSlot` is the expected failure. Room for several ids in a slot would change a stored table, and was not tried.
