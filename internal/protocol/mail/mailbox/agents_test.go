@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The mesh of newCrowd has two more agents than hosts: here on host c, and there on b.
@@ -232,6 +233,7 @@ func TestHostCannotSendAsAnotherHostsAgent(t *testing.T) {
 
 // Such a script promises nothing, so each of its sessions is remembered for a day.
 func TestScriptThatBeginsASessionEveryTenSecondsIsNeverRefused(t *testing.T) {
+	tooltest.Heavy(t)
 	mesh := sim.New(sim.Options{Body: sim.Layout("a-b")})
 	mesh.Run(time.Second)
 	a, b := mesh.Host("a"), mesh.Host("b")

@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The relay b keeps one of the sender's packets for ten minutes, and drops the others. The message has 2 s to live.
@@ -115,6 +116,7 @@ func TestClockThatStoodStillWhileTheSenderWasDownRevivesNothing(t *testing.T) {
 
 // One clock is wrong, before or after an outage of ten minutes. "brief" has 20 s to live, and "lasting" outlives the outage.
 func TestOneWrongClockNeitherRevivesNorEndsAWaitingMessage(t *testing.T) {
+	tooltest.Heavy(t)
 	const off = time.Hour
 	for _, edges := range []string{"a-b b-c a-d d-c b-d", "a-b b-c c-d d-b"} {
 		for _, restarts := range []string{"a", "c"} {

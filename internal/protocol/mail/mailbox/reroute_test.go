@@ -211,6 +211,7 @@ func TestFlowsGetRoundAPartitionWhileMostSearchInVain(t *testing.T) {
 
 // Every relay stretches its waits at once, which must not look like lost paths.
 func TestFlowsKeepMovingWhenTheWholeMeshIsOverloaded(t *testing.T) {
+	tooltest.Heavy(t)
 	c := newCrossing(t, "grid118.csv", 100, 1)
 	for _, h := range c.Hosts {
 		h.Overload = pace.MaxOverload
@@ -222,6 +223,7 @@ func TestFlowsKeepMovingWhenTheWholeMeshIsOverloaded(t *testing.T) {
 
 // Whichever end notices first shows the other a second path, before that has timed the dead one out.
 func TestFlowsInBothDirectionsLeaveAPathThatDiesInSilence(t *testing.T) {
+	tooltest.Heavy(t)
 	const expiry = 6 * time.Second
 	for seed := range uint64(40) {
 		w, random := newWorld(t, "a-b b-c c-d d-e e-z a-p p-q q-r r-s s-t t-u u-z", seed), rand.New(rand.NewPCG(seed, 0))

@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var tiny = mailbox.Limits{BoxBytes: 64 << 10, Kept: 2}
@@ -114,6 +115,7 @@ func (p *plainPair) arrived(id int) {
 
 // One host, by the seed, loses its disk and gets old ones. The other is only restarted.
 func TestPlainCallsLoseAndRepeatNothingWhenTablesOverflow(t *testing.T) {
+	tooltest.Heavy(t)
 	refusals := 0
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

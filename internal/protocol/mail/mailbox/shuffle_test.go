@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // shuffle is one pair of agents, whose hosts go back and forth between all the disks that they have had.
@@ -120,6 +121,7 @@ func (s *shuffle) listen() {
 }
 
 func TestNoOrderOfDisksBreaksTheOrderOfMessages(t *testing.T) {
+	tooltest.Heavy(t)
 	for seed := range 4 * uint64(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

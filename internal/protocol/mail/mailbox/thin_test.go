@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The first answer takes many timeouts, and each copy that is sent meanwhile waits in the same queue.
@@ -29,6 +30,7 @@ func TestThinLinkCarriesAMessageInLittleMoreThanItsOwnTime(t *testing.T) {
 
 // Each flow's share of the short way is too small, and the long one takes over a window at a time.
 func TestNoSegmentGoesTwiceIntoOneQueue(t *testing.T) {
+	tooltest.Heavy(t)
 	for seed := range uint64(8) {
 		w, carried := newWorld(t, "a-x b-x c-x e-x x-y y-d x-p p-q q-r r-d", seed), 0
 		for _, link := range w.Chain.Latest().Links {

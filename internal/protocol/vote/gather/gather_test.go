@@ -195,6 +195,7 @@ func busiestRelay(t *testing.T, quarantined ...core.HostID) (before, during, aft
 }
 
 func TestRepliesSpreadOverRelaysBeforeAndAfterQuarantines(t *testing.T) {
+	tooltest.Heavy(t)
 	before, during, after, shortest, _ := busiestRelay(t,
 		38, 60, 63, 75, 81, 97, 194, 197, 260, 296, 297, 356, 358, 384, 392, 478, 524, 545, 591, 598, 617, 621, 627, 630, 706, 763, 764, 767, 779, 785)
 	if 2*max(during, after) > 3*before || 4*after > 3*shortest {
@@ -204,6 +205,7 @@ func TestRepliesSpreadOverRelaysBeforeAndAfterQuarantines(t *testing.T) {
 
 // These thirty make one relay the only way for so many replies that no routes could save a quarter of the peak.
 func TestBalanceComesNearWhatANarrowCutAllows(t *testing.T) {
+	tooltest.Heavy(t)
 	before, during, after, _, forced := busiestRelay(t,
 		22, 118, 123, 133, 174, 208, 219, 223, 231, 240, 249, 250, 260, 324, 398,
 		413, 458, 467, 470, 476, 498, 503, 511, 533, 536, 543, 608, 714, 739, 791)

@@ -109,6 +109,7 @@ func TestSlowThinkersMakeNoSuspects(t *testing.T) {
 }
 
 func TestOverloadedOpenersMissNoWinnableRound(t *testing.T) {
+	tooltest.Heavy(t)
 	for _, attack := range attacks {
 		t.Run(attack.name, func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestNewTermOfALargeElectorateComparesAtLeisureWhileItVotes(t *testing.T) {
@@ -73,6 +74,7 @@ func TestOverloadedVoterOfSeveralAuthoritiesCatchesUpInSeconds(t *testing.T) {
 
 // The host's arithmetic is slow, so the pages that its peers send would fill its worker for many seconds.
 func TestVoterThatCopiesItsHistoryLearnsNewTalliesAndAnswersReadsMeanwhile(t *testing.T) {
+	tooltest.Heavy(t)
 	const voters, authorities = 16, 6
 	body := layout(voters, voters)
 	for len(body.Authorities) < authorities {

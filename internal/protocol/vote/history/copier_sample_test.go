@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Four of sixteen voters share a machine at the far end of a chain, and lose their disks together.
 func TestVotersThatLostTheirDisksTogetherCatchUpFromTheOthers(t *testing.T) {
+	tooltest.Heavy(t)
 	cutOff := func(w *world) {
 		w.Partition(12, 13, 14, 15)
 		w.Run(15 * time.Second)

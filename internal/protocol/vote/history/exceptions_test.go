@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // leaveOpen returns a slot that only host 3, which is dead, could help to close: host 2 restarts in its round.
@@ -63,6 +64,7 @@ func TestHostThatAsksAgainForAnOpenSlotDoesNotSayThatItIsCopying(t *testing.T) {
 }
 
 func TestArchiversGoPastAnOpenSlotAndFetchItsOutcomeLater(t *testing.T) {
+	tooltest.Heavy(t)
 	w := newWorld(t, withArchivers())
 	w.save()
 	open := w.leaveOpen()
@@ -94,6 +96,7 @@ func TestNewDiskLearnsOfAnOpenSlotBelowTheMark(t *testing.T) {
 
 // Host 2 alone learns that its round was saved, and is lost with host 3. Hosts 0 and 1 hold the lock, and are no quorum.
 func TestPruningKeepsTheLockOfATallyThatOnlyRevokedHostsLearned(t *testing.T) {
+	tooltest.Heavy(t)
 	for name, archivers := range map[string][]manifest.HostID{"by the operator": nil, "by archivers": {6, 7}} {
 		t.Run(name, func(t *testing.T) {
 			body := layout(8, 4)

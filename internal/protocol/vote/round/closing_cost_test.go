@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // watchReports collects the reports that voters send from now on.
@@ -72,6 +73,7 @@ func starOf(hosts int) sim.Options {
 
 // The opener alone has the record, and a third of the voters are dead. So no closer gets a quorum, and each needs the opener's answer.
 func TestSlotClosesThoughOnlyOneVoterOfABareQuorumHasTheRecord(t *testing.T) {
+	tooltest.Heavy(t)
 	const hosts, opener = 103, 50
 	for seed := range uint64(5) {
 		options := starOf(hosts)

@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // proposeIn has a host wait for a slot with a question of its own, as the API's queue does.
@@ -56,6 +57,7 @@ func wantSavedAsItHeals(t *testing.T, side []core.HostID, slots int, before time
 }
 
 func TestSlotThatBeginsAsAPartitionHealsIsSaved(t *testing.T) {
+	tooltest.Heavy(t)
 	for _, side := range [][]core.HostID{{1}, {1, 4}, {1, 4, 5}, {0}, {0, 4}} {
 		for slots := 1; slots <= 3; slots++ {
 			if len(side) == 3 && slots == 1 {

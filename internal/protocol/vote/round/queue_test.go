@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // queued has hosts 0 to 3 vote in the first term. A term for the given voters waits, and then one for the third voters. Hosts 8 and 9 are down.
@@ -103,6 +104,7 @@ func TestTallyOfAnAuthorityThatCameBackVerifiesAfterItsKeysAreRotated(t *testing
 
 // Each of the terms has other voters beside hosts 4 and 5, which are down. The others restart, and so will vote in none but the last.
 func TestLongQueueOfTermsIsPassedInAFewSlots(t *testing.T) {
+	tooltest.Heavy(t)
 	body := sim.Layout(complete(9))
 	a := &body.Authorities[0]
 	a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{0}, nil

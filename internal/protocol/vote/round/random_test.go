@@ -17,6 +17,7 @@ var accidents = flag.Int("accidents", tooltest.Sweep(8, 40), "how many random sc
 
 // Safety is checked throughout by the world. Once the accidents stop, every round that anyone heard of must close.
 func TestEveryRoundGetsOneOutcomeThroughRandomAccidents(t *testing.T) {
+	tooltest.Heavy(t)
 	for seed := range uint64(*accidents) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -73,6 +74,7 @@ func TestRotatedKeyIsDeletedOnlyAfterItsTermHasEnded(t *testing.T) {
 }
 
 func TestVoterThatLeavesKeepsItsRotatedKeyWhileTheHandoverWaits(t *testing.T) {
+	tooltest.Heavy(t)
 	w := twoElectorates(t)
 	for _, host := range w.Hosts[4:] {
 		host.Crash()
@@ -150,6 +152,7 @@ func TestRecoveryStillWaitsForAVoterThatHasOnlyRotated(t *testing.T) {
 }
 
 func TestFalseHandoversHoldUpNoTerm(t *testing.T) {
+	tooltest.Heavy(t)
 	body := sim.Layout(complete(8))
 	body.Authorities[0].Voters = body.Authorities[0].Voters[:7]
 	sums := 0

@@ -91,6 +91,7 @@ func TestEveryKindComesUpAndEveryDrawingIsBearable(t *testing.T) {
 }
 
 func TestSeedFixesAFullDrawing(t *testing.T) {
+	tooltest.Heavy(t)
 	t.Parallel()
 	first, p := drawn(t, 1, "full")
 	wantBearable(t, p)

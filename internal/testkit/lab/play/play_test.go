@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func playText(t *testing.T, text string) *check.Result {
@@ -75,6 +76,7 @@ func TestMessagesOutliveTheirHostsAndExpireOnlyWithoutOne(t *testing.T) {
 
 // The hosts have about a sixth of their time to spare, and save every round before the stall.
 func TestMeshWithLittleTimeToSpareComesBackAfterAStall(t *testing.T) {
+	tooltest.Heavy(t)
 	s, err := scenario.Parse("../../../../scenarios/played.toml", []byte(`
 warmup = "6s"
 duration = "40s"

@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/run"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // hardware is the speed of the junctions and of the other hosts, in reference cores, and the links' bits a second.
@@ -107,6 +108,7 @@ voting.hosts_per_authority = 30
 `
 
 func TestTheLeastHardwareThatThePlanAcceptsKeepsItsRoundsUnderAttack(t *testing.T) {
+	tooltest.Heavy(t)
 	for name, text := range map[string]string{
 		"many authorities": `voting.authorities = 6`,
 		"close votes on slow disks": `voting.authorities = 4
@@ -165,6 +167,7 @@ func (c jobCounter) Work(urgency core.Urgency, compute, done func()) {
 }
 
 func TestThePlanAsksForNoMoreThanTwiceWhatEachKindOfHostUsesInFloods(t *testing.T) {
+	tooltest.Heavy(t)
 	s := newSized(t, attacked+`voting.authorities = 6`)
 	s.Events[0].Count, s.Events[0].At = 3, 0
 	s.Events[0].Share, s.Events[2].Share = 0.5, 0.5 // Dropping half costs the hosts more than dropping all.
@@ -231,6 +234,7 @@ func TestThePlanRefusesDelaysDisksAndCoresThatAreTooSlowOnlyTogether(t *testing.
 }
 
 func TestHostsAreOverloadedOnlyIfTheirWorkMakesThemLate(t *testing.T) {
+	tooltest.Heavy(t)
 	for speed, want := range map[float64]bool{1: false, 0.01: true} {
 		p := newSized(t, attacked+`voting.authorities = 2`).prepare(hardware{speed, speed, 1e8})
 		finish(t, p)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim/schedule"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // onceFailed holds every seed that is known to have broken a promise. Add to it, and take nothing away.
@@ -34,6 +35,7 @@ var onceFailed = []uint64{
 }
 
 func TestSchedulesThatOnceFailedKeepEveryPromise(t *testing.T) {
+	tooltest.Heavy(t)
 	for _, seed := range onceFailed {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

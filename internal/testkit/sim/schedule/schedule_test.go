@@ -36,6 +36,7 @@ func TestNoScheduleBreaksAPromise(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	tooltest.Heavy(t)
 	for n := range tooltest.Sweep(10, 40) {
 		seed := uint64(1001 + n)
 		first, again := schedule.Run(seed, schedule.Options{}), schedule.Run(seed, schedule.Options{})
