@@ -14,6 +14,7 @@ import (
 )
 
 func TestNewTermOfALargeElectorateComparesAtLeisureWhileItVotes(t *testing.T) {
+	tooltest.Heavy(t)
 	const voters, watched = 36, 4 * time.Second
 	w := newWorld(t, layout(voters, voters))
 	slot := w.save()

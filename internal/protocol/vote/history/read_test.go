@@ -188,6 +188,7 @@ func TestRoutineCheckRefillsWhatTheDiskHasLost(t *testing.T) {
 }
 
 func TestNewDiskVotesOnAThirdsWordAndIsWholeOnAQuorums(t *testing.T) {
+	tooltest.Heavy(t)
 	w := newWorld(t, layout(30, 30))
 	w.save()
 	var answering core.HostID
@@ -266,6 +267,7 @@ func TestOverdueSlotThatTheOthersHavePledgedIsDropped(t *testing.T) {
 }
 
 func TestReadsOfALargeElectorateKeepToAFixedRate(t *testing.T) {
+	tooltest.Heavy(t)
 	w := newWorld(t, layout(41, 40))
 	w.Run(5 * period)
 	requests, reads := 0, 0

@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // No host is faulty. A manifest moves the archivers' role from hosts 4 and 5 to hosts 6 and 7.
@@ -31,6 +32,7 @@ func TestMovingTheArchiversLosesNoTally(t *testing.T) {
 }
 
 func TestFormerArchiverKeepsAllUntilTwoPresentOnesHoldIt(t *testing.T) {
+	tooltest.Heavy(t)
 	body := layout(8, 4)
 	body.Archivers = []manifest.HostID{4, 5}
 	w := newWorld(t, body)
@@ -272,6 +274,7 @@ func (w *world) strand() (slot uint64) {
 }
 
 func TestSlotThatCannotCloseHoldsUpNoPruning(t *testing.T) {
+	tooltest.Heavy(t)
 	t.Run("by archivers", func(t *testing.T) {
 		body := layout(9, 7)
 		body.Archivers = []manifest.HostID{7, 8}

@@ -8,10 +8,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Nine hosts vote at once: 5 yes, 3 no, 1 abstains. The tenth has two agents, could decide, and is faulty: it answers only just before each deadline.
 func TestOneVoterThatAnswersLateCostsAnOverloadedOpenerNoRound(t *testing.T) {
+	tooltest.Heavy(t)
 	for _, overload := range []time.Duration{0, 200 * time.Millisecond, 400 * time.Millisecond} {
 		body := sim.Layout(complete(10))
 		body.Agents = append(body.Agents, manifest.Agent{Name: "second", Host: 9})

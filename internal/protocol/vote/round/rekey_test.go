@@ -179,6 +179,7 @@ func TestFalseHandoversHoldUpNoTerm(t *testing.T) {
 }
 
 func TestOustedOpenerFailsFewEmptySlots(t *testing.T) {
+	tooltest.Heavy(t)
 	w, grow := pilot(t)
 	w.rekey(4, true, 0)
 	w.publish(4, grow)

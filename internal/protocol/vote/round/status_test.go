@@ -6,9 +6,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestRoundsOpenedUnderAClockThatWasAheadAreNotReportedAsWaiting(t *testing.T) {
+	tooltest.Heavy(t)
 	const ahead = 10 * time.Minute
 	for _, rounds := range []int{3, 150} {
 		w := newWorld(t, 4)

@@ -82,6 +82,7 @@ func sendStep(n *node.Node, number uint64, kind round.CallKind, q tally.Question
 }
 
 func TestHonestHostGetsASlotWithinTwoTurnsWhateverARogueDoes(t *testing.T) {
+	tooltest.Heavy(t)
 	mine := func(slot uint64) tally.Question { return question(fmt.Sprint("mine ", slot)) }
 	claimAll := func(w *world) { w.eachSlot(-period*3/4, func(n *node.Node, slot uint64) { claimTo(n, slot) }) }
 	steps := func(kind round.CallKind) func(*world) {
