@@ -34,10 +34,12 @@ func (p *plan) lasts(q *question, at time.Time) bool {
 	return !p.newest.Cleared && at.Sub(p.level.Opened) < q.propose.RepeatAfter.Or(defaultRepeatAfter)
 }
 
-// watchedSince reports whether this process has seen that the condition has not ended since it learned of an order.
+// watchedSince reports whether this process has seen that the condition has not ended since an order was opened.
 // One that was down, paused or without a reading may have missed the calm between two events. It needs the ledger's lock.
-func (q *question) watchedSince(o *order) bool {
-	return q.propose == nil || (q.unbroken.Sub(o.watchedFrom) < q.clearFor() && !q.mayHaveCleared())
+func (q *question) watchedSince(o *order) bool { return q.unbrokenSince(o.watchedFrom) }
+
+func (q *question) unbrokenSince(moment time.Time) bool {
+	return q.propose == nil || (q.unbroken.Sub(moment) < q.clearFor() && !q.mayHaveCleared())
 }
 
 func (q *question) mayHaveCleared() bool {

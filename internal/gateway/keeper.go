@@ -132,13 +132,16 @@ func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 	settled := shows.Err == nil && !shows.Taken.Before(w.tried.Add(row.within))
 	current := shows.Err == nil && (w.Stage == taken || shows.Taken.After(w.tried) || time.Since(w.tried) >= row.within)
 	unread := looked && shows.Err != nil && !w.writeOnly
-	if w.Stage == due {
-		unsent := (inForce && (doubted || row.standby)) || (g.left(w.order) <= 0 && !w.overtaken && !w.closes())
-		w.Echoes = unsent && w.bar == "" && !w.refused && g.showsEarlier(w)
+	switch w.Stage {
+	case due:
+		w.Echoes = (inForce || w.refused || !w.closes()) && w.bar == "" && g.showsEarlier(w)
+	case sent:
+		w.Echoes = w.Echoes && w.Accepted == 0 && g.showsEarlier(w)
+	case taken, barred:
 	}
 	w.Echoes = w.Echoes && (!current || shows.Value == row.shown(w.Value))
-	// Such a reading says nothing of this order, for as long as no command has gone for it.
-	echo := w.Echoes && (w.Stage == due || w.Doubted)
+	// Such a reading says nothing of this order, for as long as no command for it has been answered.
+	echo := w.Echoes && w.Stage != taken
 	odd := current && w.offScale(shows.Value)
 	switch {
 	case w.bar != "" && w.Stage == due && (!current || shows.Value != row.shown(w.Value)):
@@ -162,6 +165,9 @@ func (g *Gateway) judge(w *wanted, shows field.Sample, looked bool) (write bool)
 		w.Trouble = cmp.Or(w.Trouble, "it expired before it could be written")
 	case w.Stage == due: // A standby waits for the writer's word, if no reading would tell.
 		return inForce && (!echo || !row.standby)
+	case settled && echo:
+		w.Trouble = "its command was not answered, and the output had that value before"
+		return inForce && w.Spent < maxCommands && !w.closes()
 	case settled:
 		w.Trouble = fmt.Sprintf("it reads %v after the command", shows.Value)
 		return inForce && w.Spent < maxCommands && !w.mayHaveClosed(w.progress)
@@ -192,12 +198,12 @@ func (g *Gateway) showsEarlier(w *wanted) bool {
 	return !w.closes() || g.repeatsLast(w)
 }
 
-// repeatsLast reports whether an order by hand asks of its output what the last order for it did.
+// repeatsLast reports whether an order by hand, or a restore by a close coil of its own, asks of its output what the last order for it did.
 func (g *Gateway) repeatsLast(w *wanted) bool {
 	for _, o := range slices.Backward(g.ledger.Orders) {
 		if q := g.questions[o.Question]; q != nil && o.compare(w.orderRef) < 0 {
 			if row := q.writeTo(w.row.output, o.Winner); row != nil {
-				return row.values[o.Winner] == w.Value && !automatic(w.ID)
+				return row.values[o.Winner] == w.Value && (!automatic(w.ID) || w.row.guessed)
 			}
 		}
 	}

@@ -81,7 +81,7 @@ type order struct {
 
 	// seen is when this process learned of it, and end when its time runs out, by the monotonic clock.
 	seen, end time.Time
-	// watchedFrom is when this process took up the watch of its event, or zero if that may have ended before.
+	// watchedFrom is when its event was last known to go on, before this process watched it. It is zero if that is long ago.
 	watchedFrom time.Time
 	// savedOver is set once Over has been written.
 	savedOver bool
@@ -126,7 +126,7 @@ type progress struct {
 	Trouble string `json:"trouble,omitempty"`
 	// Doubted is set if it is barred because it may have been carried out already.
 	Doubted bool `json:"doubted,omitempty"`
-	// Echoes is set if the output would show the value because of an earlier order, and this one is in doubt.
+	// Echoes is set if the output would show the value because of an earlier order, and no command for this one has been answered.
 	Echoes bool `json:"echoes,omitempty"`
 	// Overruled is set if it is barred by the other orders.
 	Overruled bool `json:"overruled,omitempty"`
@@ -148,6 +148,8 @@ type progress struct {
 	fresh bool
 	// standby is set if its last command was left to another gateway.
 	standby bool
+	// leftClosing is set if that one would have put load back, which the output's memory no longer shows.
+	leftClosing bool
 }
 
 func (l *ledger) load(now time.Time) error {

@@ -46,7 +46,7 @@ func (g *Gateway) pulsedBefore(w *wanted) bool {
 	}
 	answered := g.markedAs(answeredMark, w.row.output)
 	return slices.ContainsFunc(g.planOf(w.row.subject).claims[w.row.output], func(c *claim) bool {
-		repeated := w.repeats(c) && !w.Opened.After(c.Expires) && !calmSince(w.ID, c.Opened)
+		repeated := w.repeats(c) && !w.Opened.After(c.Expires) && !w.calmSince(c)
 		return c.Opened.Equal(answered) && (c.order == w.order || repeated)
 	})
 }

@@ -119,7 +119,7 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 				clear(l.plans)
 			}
 			if o.Term = ref.Term; isNew {
-				o.seen, o.watchedFrom, o.end = time.Now(), time.Now(), g.clock.End(o.Opened, o.Expires)
+				o.seen, o.watchedFrom, o.end = time.Now(), time.Now().Add(min(0, o.Opened.Sub(g.clock.Own()))), g.clock.End(o.Opened, o.Expires)
 				entered = append(entered, o)
 			}
 		}

@@ -23,6 +23,8 @@ type plan struct {
 	first, level *order
 	// reach is level, unless an order for less came after that had expired. An event may have ended unseen between the two.
 	reach *order
+	// calm is the latest that calmIn gives for any order so far.
+	calm int64
 	// manual is set from an operator's order to shed until an operator takes any of it back, across events.
 	manual bool
 	// shed holds the outputs that have been ordered to shed, and not to be restored since.
@@ -64,6 +66,8 @@ type claim struct {
 	bar string
 	// news is the time from which an order that is not known could overrule it.
 	news time.Time
+	// calm is the plan's, as it was when the order came.
+	calm int64
 	// encores are the later proposals of the same restore.
 	encores []*claim
 }
@@ -97,7 +101,7 @@ func (p *plan) last() *order { return cmp.Or(p.refused, p.newest) }
 
 // take applies the next order.
 func (p *plan) take(q *question, o *order) {
-	if o.Bound && !q.lowerBound {
+	if p.calm = max(p.calm, calmIn(o.orderRef)); o.Bound && !q.lowerBound {
 		p.elsewhere = p.elsewhere || (automatic(o.ID) && !p.manual)
 		return
 	}
@@ -202,7 +206,7 @@ func (p *plan) claimsOf(q *question, o *order) (claims []*claim) {
 		if _, writes := row.values[o.Winner]; !writes {
 			continue
 		}
-		c := &claim{order: o, row: row, news: o.Opened}
+		c := &claim{order: o, row: row, news: o.Opened, calm: p.calm}
 		if !q.restoring() || !automatic(o.ID) || p.mayRestore(c) {
 			claims = append(claims, c)
 		}

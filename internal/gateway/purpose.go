@@ -34,16 +34,22 @@ func afterCalm(id string, opened time.Time) string {
 	return id[:at] + calmMark + strconv.FormatInt(opened.UnixMilli(), 36) + id[at:]
 }
 
-// calmSince reports whether the proposer of a motion had seen an event end since an order was opened.
-func calmSince(id string, opened time.Time) bool {
-	at := strings.LastIndex(id, calmMark)
-	if at < 0 || !automatic(id) {
-		return false
+// calmIn returns the date, in Unix milliseconds, of the last order whose event the proposer of a motion had seen end, or 0.
+func calmIn(o orderRef) int64 {
+	at := strings.LastIndex(o.ID, calmMark)
+	if at < 0 || !automatic(o.ID) {
+		return 0
 	}
-	date, _, _ := strings.Cut(id[at+len(calmMark):], "/")
+	date, _, _ := strings.Cut(o.ID[at+len(calmMark):], "/")
 	ended, err := strconv.ParseInt(date, 36, 64)
-	return err == nil && opened.UnixMilli() <= ended
+	if err != nil {
+		return 0
+	}
+	return min(ended, o.Opened.UnixMilli()-1)
 }
+
+// calmSince reports whether a proposer had seen an event end between an earlier claim and this one.
+func (c *claim) calmSince(earlier *claim) bool { return earlier.Opened.UnixMilli() <= c.calm }
 
 // purpose is one character: an option's number, or whether an amount is above or below the one that asks for nothing.
 func (q *question) purpose(option string) string {

@@ -165,6 +165,7 @@ func (s *sending) note(ctx context.Context, err error) bool {
 	}
 	s.ledger.mu.Lock()
 	defer s.ledger.mu.Unlock()
+	w.Echoes, w.leftClosing = w.Echoes && !answered, w.leftClosing || (standby && s.closes)
 	w.standby, w.waits = standby, errors.Is(err, errOvertaken) || errors.Is(err, errHistory) || errors.Is(err, errLocked)
 	switch {
 	case untouched, standby, errors.Is(err, field.ErrFailed) && !s.closes:

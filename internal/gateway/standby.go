@@ -27,7 +27,7 @@ func (g *Gateway) standBy(o *output) {
 	if !g.writerTells(o) {
 		o.mute = muteAfter
 	}
-	o.standby, o.heardUntil = true, time.Now()
+	o.standby, o.heardUntil, o.lastMark = true, time.Now(), g.markedAs("", o)
 }
 
 // tellStandbys comes just before a command, since no read may show them that it has gone.
@@ -42,19 +42,27 @@ func (g *Gateway) takeOver(o *output) {
 	if !o.standby {
 		return
 	}
-	heard, tells := o.deaf || o.mute >= muteAfter, g.writerTells(o)
+	untold, tells := o.deaf || o.mute >= muteAfter, g.writerTells(o)
 	if o.mute++; tells {
 		o.mute = 0
 	}
 	err := g.becomeWriter(o.AllCells())
+	heard := untold
 	for _, cell := range o.AllCells() {
 		heard = g.owners.machine.heard(cell) || heard
+	}
+	ahead := tally.ClockAllowance // The order may be dated by a clock that is ahead.
+	if heard && !untold {
+		// A new mark shows that the writer shares the machine's memory, and which order it has sent.
+		if date := g.markedAs("", o); date.After(o.lastMark) && date.After(time.Unix(0, 0)) {
+			ahead, o.lastMark = min(ahead, max(0, date.Sub(g.clock.Latest()))+justNow/2), date
+		}
 	}
 	g.ledger.mu.Lock()
 	defer g.ledger.mu.Unlock()
 	o.standby, o.leftAt = errors.Is(err, errStandby), time.Now()
-	if heard {
-		o.heardUntil = time.Now().Add(tally.ClockAllowance) // The order may be dated by a clock that is ahead.
+	if until := time.Now().Add(ahead); heard && until.After(o.heardUntil) {
+		o.heardUntil = until
 	}
 }
 
@@ -72,7 +80,7 @@ func (g *Gateway) takeAsUnsent(w *wanted) {
 	blind := w.row.readBack == nil || w.writeOnly
 	// Another gateway may still hold it under another address, so it gets one turn for each takeover.
 	tookOver := !w.row.standby && !w.row.leftAt.IsZero() && !w.tried.After(w.row.leftAt)
-	if blind && w.standby && tookOver && w.Stage == sent && !w.Final && !w.closes() && g.maySend(w) && g.neverLeft(w) {
+	if blind && w.standby && tookOver && w.Stage == sent && !w.Final && !w.closes() && !w.leftClosing && g.maySend(w) && g.neverLeft(w) {
 		w.Stage, w.standby = due, false
 	}
 }

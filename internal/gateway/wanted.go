@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -138,10 +139,10 @@ func (c *claim) progressAfter(claims []*claim) *progress {
 		case !c.repeats(earlier):
 		case row.question.restoring(), p.Doubted && c.direction() == closesBreaker:
 			return &same
-		case c.mayHaveClosed(p) && (inForce || !calmSince(c.ID, earlier.Opened)):
+		case c.mayHaveClosed(p) && (inForce || !c.calmSince(earlier)):
 			return &same
-		case calmSince(c.ID, earlier.Opened) && (blind || row.mayPulse || c.mayHaveClosed(p)): // It is a new event, which this gateway's meter has not shown.
-		case (blind || row.mayReset(p.Value)) && !inForce && !row.question.watchedSince(earlier.order): // It may be a new event, and no read would show that.
+		case c.calmSince(earlier) && (blind || row.mayPulse || c.mayHaveClosed(p)): // It is a new event, which this gateway's meter has not shown.
+		case (blind || row.mayReset(p.Value)) && !inForce && !row.question.unbrokenSince(cmp.Or(earlier.seen, earlier.watchedFrom)): // It may be a new event, and no read would show that.
 		case p.Doubted && (row.pulses(p.Value) || (p.Final && row.mayReset(p.Value))):
 			return &same
 		case p.Stage == barred:
