@@ -85,7 +85,7 @@ Another model that wrote none of the changes read these, the first reader's own 
 | The plant `JOIN_GAPS_THAT_ARE_UNHEARD` follows its line, and the reserve's set-up waits for a full disk | The same bug and symptom, and the same assertions |
 | `mayHavePruned` excused a gap, and had no test | `TestOnlyAGapThatPruningExplainsIsExcused` fails if any of its conditions goes. The excuse does not look at the gap's slots: `followed-once` and `cursor-roams` judge which may be missed |
 
-**Still loose.** A gap that pruning cannot explain breaks `recovers`, which `never` does not name. Nor does it name `kept`, `followed-once`, `cursor-roams`, `archive-whole` or `archived-is-true`.
+**Still loose.** A gap that pruning cannot explain breaks `recovers`, which `never` does not name. Nor does it name `kept`, `followed-once`, `cursor-roams` or `archive-whole`.
 So in a wide run those count as the expected failure ([KT1](bugs/KT1-wide-runs-out-of-ci.md)).
 
 ### Since a7930d55
@@ -96,7 +96,7 @@ That second reader also read every later hunk that takes a line out of a test, a
 | --- | --- |
 | `TestNoNameLetsACloseInDoubtPass` had a boot in place of a plain restart | **Strict again.** The old form still passes for three of its five pairs of names, and is back for them. With the other two the close goes after a plain restart, since it has never left. All five now also get a snapshot with no boot, which the old form stood for |
 | `TestNoBranchIsLeftThatAloneHasProvedACheat` got a rotation before the revocation | **Strict again.** It has both cases |
-| `TestOrderStaysInForceWhenAQueuedTermBegins…` keeps two voters in its last electorate, where it kept none | **Looser,** as [KW11](bugs/KW11-forged-round-in-a-wait.md) demands. The old form fails with "cannot judge". So that case of [PA2](bugs/PA2-order-loses-force-in-a-queue.md) is given up, and has no expected failure |
+| `TestOrderStaysInForceWhenAQueuedTermBegins…` keeps two voters in its last electorate, where it kept none | **Looser,** as [KW11](bugs/KW11-forged-round-in-a-wait.md) demands. The old form fails with "cannot judge". So that case of [PA2](bugs/PA2-order-loses-force-in-a-queue.md) is given up. `TestOrderStaysInForceThoughTheLastQueuedTermKeepsNoVoter` is its expected failure |
 | The expected failures of KW11 and KW6 show narrower cases | Their old cases are ordinary tests, and ask for more: `TestFormerQuorumMakesNoOrder…` and `TestNeighboursThatShowATimeBeforeARebootHaveNoSay` |
 | NA10's script has the proposer on the operator's own host | That is what is left of the bug. Another host's proposer has ordinary tests, but no script on real hosts |
 | `TestVerySlowGreetingEndsNoBatchEarly` runs on real hosts, and is no expected failure | The old one was wrong: it asked `date` for what another test forbids. The new one holds the greeting for longer than the expiry, and wants the message. It would miss a life that is only shortened |
@@ -129,12 +129,13 @@ One test's name is gone, `TestDataOfATermOnAnotherBranchIsNeverRead`. Three expe
 | `.ci/check-actuator` | Its old plants stand, and it has four more |
 | `TRUST_THE_INBOX_AFTER_A_MOVE` takes out one rule, not two | A smaller fault must be found. Its new step changes what each seed draws in the removals. Three other plants follow renamed code |
 | `.ci/run` ends four untimed steps before the timed ones begin | Every step still runs, with its own limits. The load of those four was no part of any test |
-| `never` also names `orders-once` and `true-verdict` | Stricter |
+| `never` also names `orders-once` and `true-verdict`, and since that reading `archived-is-true` | Stricter |
 | Two tests install a manifest by hand with `data/` moved aside | `install` now refuses it, and the neighbours' refusal is what they judge |
 | `TestOrderFromBeforeTheStartIsReadFirstAndClosesNothing` | The repeated close is still not written, and must now be reported. A repeated shed must be written |
 | `upTo` in the archive's tests | Stricter: a failed try's row no longer counts |
 
-The new last step of `.ci/check-fleet` runs `deploy.yml` again if it fails. One failure is the stated cost of [RC5](bugs/RC5-deploy-cannot-replace-a-dead-relay.md), but the step does not check which host failed, or why.
+The last step of `.ci/check-fleet` may run `deploy.yml` a second time, which is the stated cost of [RC5](bugs/RC5-deploy-cannot-replace-a-dead-relay.md). It does so only if the host behind the dead relay
+alone has failed, by refusing to retire that relay while it is cut off. At first it took any failure.
 
 ## From db54d11 to f74d572
 
