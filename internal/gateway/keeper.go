@@ -186,7 +186,7 @@ func (g *Gateway) showsEarlier(w *wanted) bool {
 		return false
 	}
 	answered := g.markedAs(answeredMark, row.output)
-	if g.openedBefore(w.order, row.heardUntil) || answered.Equal(w.Opened) {
+	if g.writerMayHaveSent(w.claim) || answered.Equal(w.Opened) {
 		return false
 	}
 	// With a new state, only the machine's memory tells of the earlier command.

@@ -57,12 +57,12 @@ func (g *Gateway) leftByAnother(c *claim) bool {
 		return false
 	}
 	_, newest := g.owners.machine.recollect(g.markOf(c.row.key()))
-	return g.openedBefore(c.order, c.row.heardUntil) || (newest.Equal(c.Opened) && c.Opened.Before(g.clock.Began()))
+	return g.writerMayHaveSent(c) || (newest.Equal(c.Opened) && c.Opened.Before(g.clock.Began()))
 }
 
 // neverLeft reports whether the machine's memory shows that none of its gateways has sent a command for an order, whatever became of their disks.
 func (g *Gateway) neverLeft(w *wanted) bool {
-	return !g.openedBefore(w.order, w.row.heardUntil) && !slices.ContainsFunc(w.row.AllCells(), func(cell string) bool {
+	return !g.writerMayHaveSent(w.claim) && !slices.ContainsFunc(w.row.AllCells(), func(cell string) bool {
 		reach, newest := g.owners.machine.recollect(g.markOf(cell))
 		return reach == 0 || !w.Opened.After(newest) || g.openedBefore(w.order, time.Now().Add(-reach))
 	})

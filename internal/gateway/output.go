@@ -39,8 +39,8 @@ type output struct {
 	leftAt  time.Time
 	// heardUntil is the moment up to which that one may have sent a pulse for an order. It is zero if there has been none.
 	heardUntil time.Time
-	// lastMark is the date of the newest order that the machine's memory has shown it to have sent.
-	lastMark time.Time
+	// toldOf is the date of the newest order that the machine's memory shows it to have sent, and firstMark what that showed when this one stood by.
+	toldOf, firstMark time.Time
 	// deaf is set if it cannot be told of that one's commands, and mute counts the looks since that one last said that it tells.
 	deaf bool
 	mute int

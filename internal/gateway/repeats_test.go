@@ -120,6 +120,7 @@ func TestStandbySendsAShedThatCameSoonAfterItsWritersLastCommand(t *testing.T) {
 			b.give(closed)
 			writerSends(closed)
 			time.Sleep(second)
+			writerSends(closed)
 			shed := b.after("breaker", "open", true)
 			if b.give(shed); sent {
 				writerSends(shed)

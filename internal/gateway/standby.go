@@ -27,7 +27,7 @@ func (g *Gateway) standBy(o *output) {
 	if !g.writerTells(o) {
 		o.mute = muteAfter
 	}
-	o.standby, o.heardUntil, o.lastMark = true, time.Now(), g.markedAs("", o)
+	o.standby, o.heardUntil, o.firstMark = true, time.Now(), g.markedAs("", o)
 }
 
 // tellStandbys comes just before a command, since no read may show them that it has gone.
@@ -51,26 +51,31 @@ func (g *Gateway) takeOver(o *output) {
 	for _, cell := range o.AllCells() {
 		heard = g.owners.machine.heard(cell) || heard
 	}
-	ahead := tally.ClockAllowance // The order may be dated by a clock that is ahead.
+	var marked time.Time
 	if heard && !untold {
-		// A new mark shows that the writer shares the machine's memory, and which order it has sent.
-		if date := g.markedAs("", o); date.After(o.lastMark) && date.After(time.Unix(0, 0)) {
-			ahead, o.lastMark = min(ahead, max(0, date.Sub(g.clock.Latest()))+justNow/2), date
-		}
+		marked = g.markedAs("", o)
 	}
 	g.ledger.mu.Lock()
 	defer g.ledger.mu.Unlock()
 	o.standby, o.leftAt = errors.Is(err, errStandby), time.Now()
-	if until := time.Now().Add(ahead); heard && until.After(o.heardUntil) {
-		o.heardUntil = until
+	// A mark since it stood by shows that the writer shares the machine's memory, and which order it has sent.
+	if marked.After(o.firstMark) && marked.After(time.Unix(0, 0)) {
+		o.toldOf = marked
+	} else if heard {
+		o.heardUntil = time.Now().Add(tally.ClockAllowance) // The order may be dated by a clock that is ahead.
 	}
+}
+
+// writerMayHaveSent reports whether the gateway that it has stood by for may have sent an output a command for an order. It needs the ledger's lock.
+func (g *Gateway) writerMayHaveSent(c *claim) bool {
+	return g.openedBefore(c.order, c.row.heardUntil) || !c.Opened.After(c.row.toldOf)
 }
 
 // takeAsSent counts a pulse that another gateway may have sent for an order as this one's own. It needs the ledger's lock.
 func (g *Gateway) takeAsSent(w *wanted) {
 	row := w.row
 	unseen := row.mayReset(w.Value) || (row.readBack == nil && row.fixed(w.Value))
-	if unseen && (w.Stage == due || w.Stage == sent) && w.bar == "" && g.doubted(w) && g.openedBefore(w.order, row.heardUntil) {
+	if unseen && (w.Stage == due || w.Stage == sent) && w.bar == "" && g.doubted(w) && g.writerMayHaveSent(w.claim) {
 		w.Stage, w.Spent, w.Final, w.standby, row.memory.Given = sent, maxCommands, true, true, &w.Value
 	}
 }
