@@ -12,9 +12,11 @@ import (
 func (m *Mailbox) rowsLost(table core.Table) {
 	switch {
 	case !m.starting:
-	case table == tableOutRuns:
+	case table == tableOutRuns || table == tableOutStreams:
 		for _, lane := range m.out.list {
+			m.assumeLongLives(lane)
 			m.awaitRepeats(lane)
+			m.awaitHoles(lane)
 		}
 	case table == tableInRuns || table == tableInStreams:
 		for _, lane := range m.in.list {
@@ -24,6 +26,17 @@ func (m *Mailbox) rowsLost(table core.Table) {
 		}
 		m.save(-1, nil) // The next start sees no sign of the damage.
 	}
+}
+
+// assumeLongLives is for streams that have lost their bound on deadlines. The runs that are left say nothing of those that are not.
+func (m *Mailbox) assumeLongLives(lane *outLane) {
+	for _, s := range lane.streams {
+		if s.rowless {
+			s.brief, s.keepUntil = false, m.age(m.env.Now()+MaxExpiry)+RepeatWithin
+			m.saveOut(s)
+		}
+	}
+	lane.rewind()
 }
 
 // awaitRepeats takes back the count of a lane's lost messages, as on an old disk, so that their agent can send them again.
@@ -43,12 +56,12 @@ func (m *Mailbox) awaitRepeats(lane *outLane) {
 	}
 	if lane.awaitsRepeats {
 		lane.rewind()
-		m.env.After(resendGrace, lane.endRepeats)
+		m.env.After(resendGrace, func() { m.endRepeats(lane) })
 	}
 }
 
 // endRepeats makes gaps of the lost messages that have not come again.
-func (l *outLane) endRepeats() {
+func (m *Mailbox) endRepeats(l *outLane) {
 	if !l.awaitsRepeats {
 		return
 	}
@@ -56,7 +69,15 @@ func (l *outLane) endRepeats() {
 	for _, s := range l.streams {
 		s.accepted = max(s.accepted, s.counted)
 	}
+	m.awaitHoles(l)
 	l.rewind()
+}
+
+// awaitHoles does not wait for a repeat. By then the mark may have joined the gaps on both sides of a consumed message.
+func (m *Mailbox) awaitHoles(lane *outLane) {
+	for _, s := range lane.streams {
+		m.awaitUnknown(s, s.consumed.Sequence+1, s.accepted)
+	}
 }
 
 // startOver empties a lane, for its sender's host to refill in order. Any of its runs may have stood behind one that is lost.
@@ -75,7 +96,7 @@ func (m *Mailbox) startOver(lane *inLane) {
 	lane.newest = lane.passed
 }
 
-// awaitUnknown is for a repeat of messages that the outbox has counted, and has neither a run nor an outcome for. The receiver's
+// awaitUnknown is for messages that the outbox has counted, and has neither a run nor an outcome for. The receiver's
 // host may have a good copy, so they stay unfinished, as runs with no payloads, until its mark covers them or they have expired.
 func (m *Mailbox) awaitUnknown(s *outStream, first, last uint64) {
 	if last = min(last, s.accepted); first > last || s.knows(first, last) {

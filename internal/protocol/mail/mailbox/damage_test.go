@@ -41,14 +41,18 @@ func TestDamagedRowOfTheInboxLosesNothingAndKeepsTheOrder(t *testing.T) {
 	}
 }
 
-// loseRow restarts a host without one row of a table, and reports that as the store does.
-func loseRow(h *sim.Host, table core.Table, row int) {
+func deleteRow(h *sim.Host, table core.Table, row int) {
 	var rows [][]byte
 	h.Disk.Scan(table, nil, func(key, _ []byte) bool {
 		rows = append(rows, key)
 		return true
 	})
 	h.Disk.Delete(table, rows[row])
+}
+
+// loseRow restarts a host without one row of a table, and reports that as the store does.
+func loseRow(h *sim.Host, table core.Table, row int) {
+	deleteRow(h, table, row)
 	build := h.Build
 	h.Build = func(env *core.Env) *node.Node {
 		n := build(env)
@@ -171,5 +175,35 @@ func TestQueuedMessageWhoseRowIsLostComesIfItIsSentAgainAndIsOtherwiseAGap(t *te
 		if !slices.Equal(r.story, each.want) {
 			t.Errorf("%s: the agent got %q", name, r.story)
 		}
+	}
+}
+
+// The agent asks only after the host has heard of more gaps than its mark keeps apart.
+func TestLateRepeatOfALostRowBetweenManyGapsGetsATrueReceipt(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	want := alternate(t, mesh, 20)
+	loseRow(a, "mail-out", 1)
+	k.pollFor(mesh, 15*time.Second)
+	mustPost(t, a, toHere(1), want[1], "again")
+	if got := consumedOf(mesh); !slices.Equal(got, want) {
+		t.Errorf("these are called consumed: %v", got)
+	}
+}
+
+// The run that is left is short-lived, and says nothing of how long the lost one had.
+func TestLostRowsOfARunAndItsStreamEndNoMessageEarly(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(2 * time.Second)
+	postBrief(t, a, toHere(1), 2, "expires")
+	mesh.Run(500 * time.Millisecond)
+	deleteRow(a, "mail-out", 0)
+	loseRow(a, "mail-sent", 0)
+	mesh.Run(5 * time.Second)
+	k.pollFor(mesh, 2*time.Second)
+	if got := statesOf(mesh, a, toHere(1), 1); !slices.Equal(got, []mailbox.State{mailbox.Consumed}) {
+		t.Errorf("the agent got %q, and the first message ends %v", k.story, got)
 	}
 }

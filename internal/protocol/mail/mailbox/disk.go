@@ -343,7 +343,9 @@ func (m *Mailbox) restoreOutRun(key, r *wire.Reader, replaced uint64) bool {
 	if !ok || r.Finish() != nil {
 		return false
 	}
+	rowless := m.out.streams[stream] == nil
 	s := m.outStream(stream)
+	s.rowless = s.rowless || rowless
 	for _, o := range s.outcomes { // The start of the run may be finished.
 		if o.first <= stored.first && stored.last() <= o.last {
 			return false

@@ -185,6 +185,7 @@ func (m *Mailbox) leftovers(upTo uint64, leaving wire.Bits) (all []leftover) {
 	}
 	if leaving.Has(int(m.env.Self)) {
 		for _, lane := range m.out.list {
+			m.endRepeats(lane)
 			if unconfirmed, arrived := lane.stateUpTo(upTo); unconfirmed {
 				note(lane.To, arrived)
 			}
@@ -198,7 +199,6 @@ func (l *outLane) stateUpTo(id uint64) (unconfirmed, arrived bool) {
 	if l.peer == nil {
 		return false, false
 	}
-	l.endRepeats()
 	l.peer.collect(l.peer.m.env.Now())
 	// The receiver's host acknowledges only payloads. For the rest, the channel's word must do.
 	carried := len(l.unsent) == 0 && l.rest == nil && l.credit.flying == 0 && !l.paused

@@ -88,6 +88,8 @@ type outStream struct {
 	oldest uint64
 	// brief says that every batch has had NoLateRepeats.
 	brief bool
+	// rowless says that this start found runs of it, and no row of its own.
+	rowless bool
 
 	unsaved, untold bool
 }
@@ -126,7 +128,7 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	}
 	s, accepted := m.out.streams[b.Stream], uint64(0)
 	if s == nil || b.First > max(s.counted, s.accepted) {
-		lane.endRepeats()
+		m.endRepeats(lane)
 	}
 	if s != nil {
 		accepted = s.accepted
