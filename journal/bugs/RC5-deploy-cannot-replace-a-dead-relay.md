@@ -8,6 +8,6 @@ Found by a model-run test of the operator's tools, on real hosts. The fix of [PB
 
 **Fix.** They get those that over half of the running hosts have taken. Their neighbours still check a manifest that they lack.
 
-**Test.** The last step of `.ci/check-fleet`.
+**Test.** The step of `.ci/check-fleet` with the dead relay.
 
 **Cost.** The first run still fails for the host that refused, though that host then gets the manifest from the new relay.

@@ -19,11 +19,12 @@
         directory_mode: "0755"
       loop: "{{ qmesh_signed }}"
       changed_when: false
+    # What it holds under a number may be of another branch.
     - name: Find a forced handover, or its own revocation
       ansible.builtin.shell:
         cmd: |
           for file in {{ qmesh_dir | quote }}/incoming/*.manifest; do
-            if [ -n "$last" ] && [ ! -e {{ qmesh_dir | quote }}/manifests/"${file##*/}" ]; then
+            if [ -n "$last" ] && ! cmp -s "$file" {{ qmesh_dir | quote }}/manifests/"${file##*/}"; then
               {{ qmesh_run | map('quote') | join(' ') }} manifest diff "$last" "$file"
             fi
             last=$file
