@@ -294,3 +294,26 @@ func TestArchiveGoesPastASlotThatCannotClose(t *testing.T) {
 		return pruned
 	})
 }
+
+func TestArchiveGetsTheRoundsFromBeforeItsFirstFile(t *testing.T) {
+	t.Parallel()
+	body := sim.Layout("a-b")
+	body.Authorities[0].Period, body.Authorities[0].Deadline = 100*time.Millisecond, 5*time.Second
+	a := &archived{Mesh: hosttest.Start(t, body), folder: filepath.Join(t.TempDir(), "archive")}
+	a.AwaitReady("a", "b")
+	hosttest.KeepVoting(t, a.Agent("a"), a.Agent("b"))
+	a.decide(t, "main", "first")
+	a.decide(t, "main", "second")
+	holds := func(rounds string, flags ...string) func() bool {
+		return func() bool {
+			a.qmesh(t, "a", append([]string{"archive", a.folder}, flags...)...).Wait()
+			run := a.offline(t, "verify", a.folder)
+			run.Wait()
+			return strings.Contains(run.Output(), rounds)
+		}
+	}
+	hosttest.Eventually(t, "an archive that begins late", holds(": 1 saved", "--authority", "main", "--from", fmt.Sprint(a.results[1].GetSlot())))
+	hosttest.Eventually(t, "it to get the first round", holds(": 2 saved"))
+	a.offline(t, "verify", a.folder).Want(0)
+	a.offline(t, "decisions", "--archive", a.folder).Want(0, "first", "second")
+}

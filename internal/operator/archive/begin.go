@@ -17,8 +17,8 @@ import (
 var ErrNoStart = errors.New("nothing was archived")
 
 // begin returns where a new archive of an authority begins: at skipTo, or else with the oldest round that the mesh holds.
-// No later run goes back, so it does not guess. It notes in the index if there were rounds before.
-func (w *Writer) begin(ctx context.Context, authority string, skipTo uint64) (from uint64, err error) {
+// It does not guess. It notes in the index if there were rounds before, in place of what that says of the slots below a given one.
+func (w *Writer) begin(ctx context.Context, authority string, skipTo, below uint64) (from uint64, err error) {
 	held, err := w.host.firstHeld(ctx, authority, 1)
 	if err != nil {
 		return 0, err
@@ -37,8 +37,8 @@ func (w *Writer) begin(ctx context.Context, authority string, skipTo uint64) (fr
 	if err != nil {
 		return 0, err
 	}
-	missing := &qmeshv1.SlotRange{Authority: authority, BelowSlot: min(missingBelow, from)}
-	w.index.Missing = archiveindex.Without(w.index.Missing, &qmeshv1.SlotRange{Authority: authority, BelowSlot: endOfTime})
+	missing := &qmeshv1.SlotRange{Authority: authority, BelowSlot: min(missingBelow, from, below)}
+	w.index.Missing = archiveindex.Without(w.index.Missing, &qmeshv1.SlotRange{Authority: authority, BelowSlot: below})
 	if missing.BelowSlot > 0 {
 		w.index.Missing = append(w.index.Missing, missing)
 	}
@@ -51,6 +51,59 @@ func (w *Writer) begin(ctx context.Context, authority string, skipTo uint64) (fr
 		w.index.Missing = append(w.index.Missing, oneSlot(authority, from)) // recheck fetches it.
 	}
 	return later, err
+}
+
+// reachBack archives the rounds that the mesh has got back since the archive began, from before its first file.
+func (w *Writer) reachBack(ctx context.Context, p *Progress, authority string, skipTo uint64) error {
+	first := uint64(endOfTime)
+	for _, r := range archiveindex.Of(slices.Concat(w.index.GetRounds(), w.index.GetStranded()), authority) {
+		first = min(first, r.GetFromSlot())
+	}
+	if skipTo >= first {
+		return nil
+	}
+	if found, err := w.meshHoldsBelow(ctx, authority, first); !found || err != nil {
+		return err
+	}
+	from, err := w.begin(ctx, authority, 0, first)
+	if errors.Is(err, ErrNoStart) {
+		p.Lacks = append(p.Lacks, fmt.Sprintf("the mesh holds rounds from before slot %d, where the archive begins, and this host cannot find the oldest: run this again, or on an archiver", first))
+		return nil
+	}
+	if err != nil || from >= first {
+		return err
+	}
+	// As stranded slots they are tried by this run and each later one, and are a gap until then.
+	w.index.Stranded = append(w.index.Stranded, &qmeshv1.SlotRange{Authority: authority, FromSlot: from, BelowSlot: first})
+	return w.saveIndex(ctx)
+}
+
+// meshHoldsBelow reports whether there is an outcome below a slot: this host's oldest, the voters' oldest, or the last that the index calls missing.
+func (w *Writer) meshHoldsBelow(ctx context.Context, authority string, below uint64) (bool, error) {
+	_, misdatedBelow := founded(w.chain, authority)
+	held, err := w.host.firstHeld(ctx, authority, max(1, misdatedBelow))
+	if err != nil || held != nil && held.GetSlot() < below {
+		return err == nil, err
+	}
+	extent, err := w.host.extent(ctx, authority)
+	if err != nil && connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		return false, err
+	}
+	slots := []uint64{extent.GetOldestSlot()}
+	for _, r := range archiveindex.Of(w.index.GetMissing(), authority) {
+		if r.GetFromSlot() == 0 {
+			slots = append(slots, r.GetBelowSlot()-1)
+		}
+	}
+	for _, slot := range slots {
+		if slot < max(1, misdatedBelow) || slot >= below {
+			continue
+		}
+		if result, err := w.host.result(ctx, authority, slot); err != nil || len(result.GetEvidence()) > 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // oldest returns the oldest slot that the mesh holds, and the slot below which it has lost rounds to pruning. held is the host's own oldest, or nil.

@@ -105,9 +105,12 @@ func (w *Writer) Rounds(ctx context.Context, authority string, skipTo uint64) (p
 	}
 	p.From = max(w.end(authority), skipTo)
 	if w.end(authority) == 0 {
-		if p.From, err = w.begin(ctx, authority, skipTo); err != nil {
-			return p, err
-		}
+		p.From, err = w.begin(ctx, authority, skipTo, endOfTime)
+	} else {
+		err = w.reachBack(ctx, &p, authority, skipTo)
+	}
+	if err != nil {
+		return p, err
 	}
 	recheckFrom := cmp.Or(skipTo, p.From)
 	if files := w.series[prefix(authority)].rounds; len(files) > 0 {
