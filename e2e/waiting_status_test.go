@@ -28,4 +28,29 @@ func TestStatusCallsNoAuthorityStoppedThatVotesOnWhileItsHandoverWaits(t *testin
 		status := a.qmesh(t, "a", "status")
 		return status.Wait() == 1 && strings.Contains(status.Output(), "too few of its 5") && !strings.Contains(status.Output(), "VOTING HAS STOPPED")
 	})
+	a.Stop("c")
+	hosttest.Eventually(t, "a stop once the old voters are no quorum", func() bool {
+		status := a.qmesh(t, "a", "status")
+		return status.Wait() == 1 && strings.Contains(status.Output(), "VOTING HAS STOPPED")
+	})
+}
+
+func TestStatusCallsAnAuthorityStoppedWhoseOldVotersCannotHandOver(t *testing.T) {
+	t.Parallel()
+	body := sim.Layout("a-b b-c c-a a-d a-e")
+	all := body.Authorities[0].Voters
+	body.Authorities[0].Voters, body.Authorities[0].Period = all[:3], 100*time.Millisecond
+	a := &archived{Mesh: hosttest.Start(t, body)}
+	a.AwaitReady("a", "b", "c", "d", "e")
+	a.Stop("c")
+	a.publish(t, time.Now(), func(b *manifest.Body) {
+		b.Drop(2)
+		b.Hosts[2].Revoked, b.Authorities[0].Voters = true, []manifest.AgentID{0, 1, 3}
+	})
+	for host, want := range map[string]string{"a": "VOTING HAS STOPPED", "d": "VOTING HAS STOPPED", "e": "unless they have handed over"} {
+		hosttest.Eventually(t, host+" to miss the old voters", func() bool {
+			status := a.qmesh(t, host, "status")
+			return status.Wait() == 1 && strings.Contains(status.Output(), "too few of its 3 old") && strings.Contains(status.Output(), want)
+		})
+	}
 }

@@ -46,11 +46,11 @@ func (s survey) authority(id manifest.AuthorityID, rounds int) *qmeshv1.Authorit
 	}
 	v.addOpeners(e)
 	v.addLedger(e, rounds)
-	own, _ := n.Rounds.StatusOf(id)
+	own, takesPart := n.Rounds.StatusOf(id)
 	v.Followed = v.ledger.Followed()
 	v.addOwnPart(own)
 	v.addVoters(e)
-	v.judgeMargin(own)
+	v.judgeMargin(own, takesPart)
 	return v.AuthorityView
 }
 
@@ -197,11 +197,21 @@ func (v authorityView) addVoters(e *manifest.Electorate) {
 }
 
 // judgeMargin withdraws a spare that the rounds do not bear out. A failure that has been certified shows a quorum.
-func (v authorityView) judgeMargin(own round.Status) {
+func (v authorityView) judgeMargin(own round.Status, takesPart bool) {
 	last, used := v.ledger.Last()
 	v.SpareUnknown = !v.watch.Informed()
+	old := v.node.Rounds.OldVoters(v.id)
+	oldLost := old != nil && old.Spare(func(at int) bool {
+		return v.running(old.Members[at].Host) && !v.watch.Report(old.Members[at].Host).Faults.StopVoting()
+	}) < 0
 	switch {
-	case v.GetSpare() < 0 && last.State == round.Saved && last.Opened.After(v.node.Env.Manifest().Issued) && v.node.Rounds.HandoverWaits(v.id):
+	case oldLost && takesPart:
+		v.Spare = min(v.GetSpare(), -1)
+		v.stop("too few of its %d old voting hosts are left for a quorum, and they have not handed over", len(old.Members))
+	case oldLost && v.GetSpare() >= 0: // This host hears of a handover only once it has asked.
+		v.Spare, v.SpareUnknown = 0, true
+		v.concern("too few of its %d old voting hosts are left for a quorum, so voting has stopped unless they have handed over: ask again, or at a voting host", len(old.Members))
+	case !oldLost && v.GetSpare() < 0 && last.State == round.Saved && last.Opened.After(v.node.Env.Manifest().Issued) && v.node.Rounds.HandoverWaits(v.id):
 		v.concern("too few of its %d voting hosts are left for a quorum, so the old electorate votes on", v.GetHosts())
 	case v.GetSpare() < 0:
 		v.stop("too few of its %d voting hosts are left for a quorum", v.GetHosts())

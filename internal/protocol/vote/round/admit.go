@@ -96,6 +96,22 @@ func (s *Service) HandoverWaits(id manifest.AuthorityID) bool {
 	return t.uncertified()
 }
 
+// OldVoters returns the electorate whose quorum a waiting handover needs, as far as this host knows, or nil. A forced one needs none.
+func (s *Service) OldVoters(id manifest.AuthorityID) *manifest.Electorate {
+	if !s.HandoverWaits(id) {
+		return nil
+	}
+	t := s.termsOf(id)
+	term := max(t.first(), t.certified.Last().Term)
+	for later := t.next(term); later != 0; later = t.next(later) {
+		if m, err := s.env.Chain.Term(id, later); err != nil || m.Authorities[id].ForcedFrom != 0 {
+			return nil
+		}
+	}
+	outgoing, _ := tally.Of(s.env.Chain, tally.Slot{Authority: id, Term: term}) // One that cannot be read shows nothing.
+	return outgoing.Electorate
+}
+
 // askFromOutside is askForTerms for a host that takes no part in the authority's rounds, and so asks only when it is asked.
 func (t *terms) askFromOutside() {
 	if t.authorities[t.id] != nil || !t.uncertified() || t.env.Now() < t.mayAskAt {
