@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
@@ -62,6 +63,24 @@ func TestHostIsNotRetiredWithAMessageThatOnlyItKnowsOf(t *testing.T) {
 	}
 	mesh.Start("c")
 	hosttest.Eventually(t, "the host is retired", func() bool { return connect.CodeOf(publish()) != connect.CodeFailedPrecondition })
+}
+
+func TestHostGetsNoNewMachineWithAMessageThatOnlyItKnowsOf(t *testing.T) {
+	t.Parallel()
+	mesh := hosttest.Start(t, sim.Layout("a-b b-c a-c"))
+	mesh.AwaitReady("a", "b", "c")
+	mesh.Stop("c")
+	wantInAnswer(t, mailCaller(t, mesh, "a")("Send", `{"to": "c", "payloads": ["b3Blbg=="], "expiry": "3600s"}`), "QUEUED")
+	draft := mesh.Chain.Latest().Next(time.Now(), "")
+	draft.Hosts[0] = setup.Enrol("a", draft.Hosts[0].Address, keys.Standard.NewSigner(keys.NewSecret().Signing), len(draft.Hosts[0].Seats))
+	draft.SetTerms(mesh.Chain.Latest())
+	draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+	conn, _ := mesh.Dial("a")
+	admin := client.Service(conn, mesh.Secrets[0].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
+	_, err := admin.InstallManifest(hosttest.Context(t), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: draft.Encode()}))
+	if connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), "holds messages for c") {
+		t.Errorf("while the receiver's host is down: %v", err)
+	}
 }
 
 func TestHostThatIsCutOffRetiresNoSilentHost(t *testing.T) {

@@ -96,13 +96,19 @@ func (p *peer) livedAt(id uint64) bool {
 	return false
 }
 
-// Leftovers asks the hosts that the next manifest retires, or takes an agent from. It calls done once, later, with those that have not cleared it.
-// A host that is revoked or quarantined is not asked.
-func (m *Mailbox) Leftovers(next *manifest.Manifest, done func([]Leftovers)) {
+// staysUnder reports whether a host's machine stays in the mesh. One that is readmitted with another key may be a new one, with an empty disk.
+func staysUnder(next, now *manifest.Manifest, host core.HostID) bool {
+	key := now.Hosts[host].Key
+	return next.Trusts(host, key) || next.RotatesOut(now, host, key)
+}
+
+// Leftovers asks the hosts that the next manifest retires, readmits, or takes an agent from. It calls done once, later, with those that have not cleared it.
+// A host that is revoked or quarantined is not asked, nor are those that count as lost.
+func (m *Mailbox) Leftovers(next *manifest.Manifest, done func([]Leftovers), lost ...core.HostID) {
 	var leaving wire.Bits
 	now := m.env.Manifest()
 	for i := range now.Hosts {
-		if host := core.HostID(i); now.Active(host) && !next.Active(host) {
+		if host := core.HostID(i); now.Active(host) && !staysUnder(next, now, host) {
 			leaving.Add(i)
 		}
 	}
@@ -114,7 +120,7 @@ func (m *Mailbox) Leftovers(next *manifest.Manifest, done func([]Leftovers)) {
 	}
 	var open []*inquiry
 	for i := range asked.All() {
-		if host := core.HostID(i); !next.Hosts[host].Revoked && !m.env.Standing.Quarantined(host) {
+		if host := core.HostID(i); !next.Hosts[host].Revoked && !m.env.Standing.Quarantined(host) && !slices.Contains(lost, host) {
 			q := &inquiry{id: m.env.Rand.Uint64(), next: next, found: Leftovers{Host: host, Silent: true}}
 			open, m.inquiries[q.id] = append(open, q), q
 		}
@@ -125,6 +131,7 @@ func (m *Mailbox) Leftovers(next *manifest.Manifest, done func([]Leftovers)) {
 		over := m.env.Now() >= ends
 		var found []Leftovers
 		open = slices.DeleteFunc(open, func(q *inquiry) bool {
+			q.cleared = q.cleared || m.env.Manifest().Number >= next.Number // A neighbour has brought it meanwhile.
 			if !q.cleared && !over {
 				p, _ := m.channels.To(q.found.Host).(*peer)
 				p.say(kindInquiry, Stream{Session: q.id}, func(w *wire.Writer) {
@@ -230,7 +237,7 @@ func (p *peer) receiveLeftovers(r *wire.Reader) {
 		if !placed || int(l.to) >= len(q.next.Agents) {
 			continue
 		}
-		if a := &q.next.Agents[l.to]; !a.Retired && q.next.Active(a.Host) && (!l.arrived || a.Host != was) {
+		if a := &q.next.Agents[l.to]; !a.Retired && q.next.Active(a.Host) && (!l.arrived || a.Host != was || !staysUnder(q.next, p.m.env.Manifest(), was)) {
 			q.found.Receivers = append(q.found.Receivers, l.to)
 		}
 	}
