@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -23,11 +22,11 @@ func (s adminService) InstallManifest(
 	chain := s.loop.Chain()
 	longer, err := chain.Extend(r.Msg.GetFile())
 	if err == nil {
-		if err := s.LosesNothing(ctx, chain, longer.Latest()); err != nil {
+		if err := s.CheckManifest(ctx, chain, longer.Latest()); err != nil {
 			return nil, adviseWithdrawal(err)
 		}
 		stays, err = onLoop(ctx, s.Server, func(n *node.Node) (bool, error) {
-			return longer.Latest().Trusts(n.Env.Self, n.Env.Signer.Public()), cmp.Or(freesCulprit(n, longer.Latest()), overridesTally(n, longer.Latest()))
+			return longer.Latest().Trusts(n.Env.Self, n.Env.Signer.Public()), overridesTally(n, longer.Latest())
 		})
 		if err != nil {
 			return nil, err
@@ -58,6 +57,7 @@ func freesCulprit(n *node.Node, m *manifest.Manifest) error {
 }
 
 // overridesTally refuses a manifest that forces a handover at or before a tally which this host holds. The old quorum was alive after the draft.
+// Only publish refuses so. Once any host has the manifest its new voters may begin, and the old ones must stop.
 func overridesTally(n *node.Node, m *manifest.Manifest) error {
 	for id := range n.Env.Manifest().Authorities {
 		a := &m.Authorities[id]

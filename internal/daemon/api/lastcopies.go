@@ -11,8 +11,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
-// LosesNothing refuses a chain's next manifest if saved tallies or queued messages would leave the mesh with it.
-func (s *Server) LosesNothing(ctx context.Context, chain *manifest.Chain, next *manifest.Manifest) error {
+// CheckManifest refuses a chain's next manifest if it would free a culprit, or if saved tallies or queued messages would leave the mesh with it.
+func (s *Server) CheckManifest(ctx context.Context, chain *manifest.Chain, next *manifest.Manifest) error {
+	if _, err := onLoop(ctx, s, func(n *node.Node) (struct{}, error) { return struct{}{}, freesCulprit(n, next) }); err != nil {
+		return err
+	}
 	if err := s.keepsHistory(ctx, chain, next); err != nil {
 		return err
 	}

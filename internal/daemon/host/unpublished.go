@@ -65,7 +65,7 @@ func (h *incarnation) Check(ctx context.Context, chain *manifest.Chain, next *ma
 		return errCannotCheck
 	}
 	defer h.checking.Unlock()
-	refusal := server.LosesNothing(ctx, chain, next)
+	refusal := server.CheckManifest(ctx, chain, next)
 	if refusal == nil {
 		return nil
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // CheckRotations refuses a later manifest that would end a quarantine without a readmission. Hosts do not
-// make this check on one that a neighbour brings, since those that refused it would be cut off from the rest.
+// make this check on one that is already spreading, since those that refused it would be cut off from the rest.
 func CheckRotations(chain *manifest.Chain, later *manifest.Body, guilty []blame.Finding) (err error) {
 	for _, finding := range guilty {
 		if later.Reinstates(chain.Latest(), finding.Host, finding.Key) {

@@ -1,0 +1,17 @@
+# TO1: a rotation that one host had got by hand freed a proved cheat
+
+State: partly fixed
+
+Found by a model's reading of the check of manifests, and shown on hosts in one process. A host that was down when the cheat was proved got its rotation by `manifest install`. Its neighbours held the proof, and took the manifest.
+
+**Cause.** A neighbour ran only those checks of `publish` that ask whether anything is lost.
+
+**Fix.** One function, `CheckManifest`, serves both, and it looks at the host's proofs first.
+
+**Test.** `TestRotationThatWasInstalledByHandFreesNoCulprit`.
+
+**Cost.** The host that holds such a manifest stays unlinked, as with any that is refused.
+
+**What is left.** The rotation still spreads from a neighbour that lacks the proof, or together with a forced handover. `QmeshCulpritUnsettled` then pages, as in [KS2](KS2-rotated-cheat-votes.md).
+
+**Wrong guess.** `publish` also refuses an override that would undo a tally, and a neighbour does not. That must stay: the new voters may have begun, and old ones that refused would give each slot two tallies ([RC7](RC7-old-voters-refuse-an-override.md)).
