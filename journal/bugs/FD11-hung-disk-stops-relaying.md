@@ -1,6 +1,6 @@
 # FD11: with a hung disk, a read or a start stopped relaying
 
-State: fixed
+State: partly fixed
 
 Found by a model-run test of the store, on real hosts. One read of old history dropped all links. A host that started on such a disk never linked.
 
@@ -12,5 +12,6 @@ The host's log, manifests, keys and sockets have limits too, as has closing. A l
 **Tests.** `TestAReadThatFailsOrHangsRestartsTheHostAndSetsNothingAside`, `TestAHostOnAHungDiskStartsWithoutItsStoreAndGetsItLater`.
 
 **Left.** A disk that hangs in the moment between a checkpoint's reading and bbolt's writing can still hold the process until systemd's watchdog ends it.
+bbolt reads through its map, so a fix needs another writer or pages that are locked in memory. Neither was tried. No test shows it, since the tests' failing disk cannot stall a page fault.
 
 **Cost.** Each read of the file passes to another goroutine. That was not measured by itself.

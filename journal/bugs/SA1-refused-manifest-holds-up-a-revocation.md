@@ -1,13 +1,16 @@
 # SA1: a manifest that `publish` refused held up a later revocation, and nothing named the way out
 
-State: fixed
+State: partly fixed
 
 Found by a model-run test of the fixes to manifests, on real hosts. The check of [FH1](FH1-moved-authority-leaves-its-history.md) caused it: version 3 published both, and lost the tallies.
 
 **Cause.** Manifests go in order. The manual said that a revocation is never refused, and the refusal said only to wait.
 
-**Fix.** No rule can take the second manifest without the first, whose retirements lose tallies. But no host has the first, so it can be withdrawn. The refusal and the manual now say to do that, and to draft the revocation alone.
+**What is mended.** Only the advice. No rule can take the second manifest without the first, whose retirements lose tallies. But no host has the first, so it can be withdrawn. The refusal and the manual now say to do that, and to draft the revocation alone.
 
 **Test.** `startWithALoneHolder` in `e2e/by_hand_test.go` wants that advice. The first script shuts the host out once it follows it, and still fails as it was written.
+
+**What is left.** The revocation as it was signed cannot be published, and the stolen host stays until it has been signed again. That would take a revocation that stands outside the chain of manifests, which was not built.
+`TestRevocationIsPublishedAfterAManifestThatWasRefused` is the expected failure.
 
 **Cost.** The operator signs the revocation a second time.

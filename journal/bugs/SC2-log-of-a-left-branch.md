@@ -1,6 +1,6 @@
 # SC2: after `--leave-branch`, `qmesh log` called a sound log damaged
 
-State: fixed
+State: partly fixed
 
 Found by a model-run test of the operator's tools, on real hosts. Version 3 cannot leave a branch.
 
@@ -10,4 +10,7 @@ Found by a model-run test of the operator's tools, on real hosts. Version 3 cann
 
 **Test.** `TestLogOfALeftBranchIsNoDamage`.
 
-**Cost.** None. `qmesh audit` runs at another host, which lacks those manifests. It still calls such blocks damaged, which is no offence, and the manual says so.
+**What is left.** `qmesh audit` runs at another host, which may lack those manifests. It still calls such blocks damaged, which is no offence. The audited host would have to send them with its log, which was not tried.
+`TestAuditCallsNoBlockOfALeftBranchDamaged` is the expected failure.
+
+**Cost.** None.

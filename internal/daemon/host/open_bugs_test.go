@@ -3,12 +3,16 @@
 package host_test
 
 import (
+	"context"
+	"errors"
+	"os"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -19,6 +23,21 @@ import (
 func TestQuarantineOutlastsALostDiskWithNoNeighbourToBringTheProof(t *testing.T) {
 	if !remembersCulprit(t, true) {
 		t.Error("bug: the culprit is free")
+	}
+}
+
+func TestHostWithNoStoreAndAKeyNewerThanItsManifestsAsksItsNeighbours(t *testing.T) {
+	m := hosttest.New(t, sim.Layout("a-b"))
+	next := keys.NewSecret()
+	must(t, os.WriteFile(m.Folder("b").KeyFile(), next.Encode(), 0o600))
+	amend(t, m, func(d *manifest.Draft) {
+		d.Hosts[1] = setup.Enrol("b", d.Hosts[1].Address, keys.Standard.NewSigner(next.Signing), len(d.Hosts[1].Seats))
+	})
+	m.Start("a")
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if err := host.Run(ctx, m.Options("b")); errors.Is(err, host.ErrHalted) {
+		t.Errorf("bug: it halts: %v", err)
 	}
 }
 

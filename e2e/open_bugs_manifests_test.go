@@ -1,0 +1,46 @@
+//go:build open_bugs
+
+package e2e
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func TestRevocationIsPublishedAfterAManifestThatWasRefused(t *testing.T) {
+	a := startWithALoneHolder(t, star, func(*manifest.Body) {})
+	revocation := a.signNext(t, time.Now(), func(b *manifest.Body) {
+		b.Drop(5)
+		b.Hosts[5].Revoked = true
+	})
+	if a.qmesh(t, "a", "manifest", "publish", revocation).Wait() != 0 {
+		t.Error("bug: the stolen host stays in the mesh")
+	}
+}
+
+func TestAuditCallsNoBlockOfALeftBranchDamaged(t *testing.T) {
+	a := &archived{Mesh: hosttest.New(t, sim.Layout("a-b"))}
+	common := a.Chain
+	left := a.signNext(t, time.Now(), func(b *manifest.Body) { b.Note = "left" })
+	a.Chain = common
+	kept := a.signNext(t, time.Now(), func(b *manifest.Body) { b.Note = "kept" })
+	for _, install := range [][]string{{"manifest", "install", left}, {"manifest", "install", kept, "--leave-branch"}} {
+		for _, host := range []string{"a", "b"} {
+			a.qmesh(t, host, install...).Want(0)
+			a.Start(host)
+		}
+		a.AwaitReady("a", "b")
+		if install[2] == left {
+			a.Stop("a")
+			a.Stop("b")
+		}
+	}
+	if audit := a.qmesh(t, "b", "audit", "a"); audit.Wait() == 1 && strings.Contains(audit.Output(), "Damaged") {
+		t.Error("bug: a sound log is called damaged")
+	}
+}
