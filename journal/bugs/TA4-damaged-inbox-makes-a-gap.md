@@ -8,10 +8,10 @@ State: fixed
 
 **Cause.** The inbox went back to before a damaged row only if it was shown that row. The store drops such a row first, and names only its table. The hole then counted as a gap.
 
-**Fix.** When a start finds rows of the inbox lost, the inbox lets all waiting messages go, and their senders' hosts send them again in order (`mailbox/damage.go`).
+**Fix.** When a start finds rows of the inbox lost, the inbox lets go the waiting messages of each pair whose order is in doubt, and their senders' hosts send them again in order (`mailbox/damage.go`).
 What such a host has lost too becomes a gap. On real processes all three now come.
 
 **Tests.** `TestRowThatTheStoreDropsFromTheInboxLosesNothingAndKeepsTheOrder` and `TestWhatADamagedInboxLetsGoIsAGapIfItsSenderHasLostIt`.
 
-**Cost.** The damage counts as the loss of the whole inbox. Its sound messages wait for their senders' hosts, and become gaps if those have lost their disks as well.
-The count for those gaps is in memory, so a further restart before they come leaves none.
+**Cost.** A pair is in doubt if it has several sessions, or a hole in its only one. Its sound messages wait for their sender's host, and become gaps if that has lost its disk as well.
+The first form of this fix caused [TA10](TA10-dropped-messages-forgotten.md).

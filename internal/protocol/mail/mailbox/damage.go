@@ -20,7 +20,8 @@ func (m *Mailbox) rowsLost(table core.Table) {
 		}
 	case table == tableInRuns || table == tableInStreams:
 		for _, lane := range m.in.list {
-			if m.peerOf(lane.From) != nil { // Otherwise nothing more can come, in any order.
+			// If its sender has left the mesh, nothing more can come, in any order.
+			if m.peerOf(lane.From) != nil && (table == tableInStreams || !lane.unbroken()) {
 				m.startOver(lane)
 			}
 		}
@@ -80,6 +81,21 @@ func (m *Mailbox) awaitHoles(lane *outLane) {
 	}
 }
 
+// unbroken reports whether a lane has one stream, with no hole. Only its last runs can then be lost, and those come again in order.
+func (l *inLane) unbroken() bool {
+	if len(l.streams) != 1 {
+		return false
+	}
+	next := l.streams[0].consumed.Sequence + 1
+	for _, r := range l.streams[0].runs {
+		if r.first > next {
+			return false
+		}
+		next = r.last() + 1
+	}
+	return true
+}
+
 // startOver empties a lane, for its sender's host to refill in order. Any of its runs may have stood behind one that is lost.
 func (m *Mailbox) startOver(lane *inLane) {
 	for _, s := range lane.streams {
@@ -90,7 +106,7 @@ func (m *Mailbox) startOver(lane *inLane) {
 			r.setMissing(false)
 			m.releaseIn(r)
 		}
-		s.runs, s.dropped, s.have, s.newest = nil, dropped{last: s.have}, s.consumed.Sequence, s.passed
+		s.runs, s.dropped, s.have, s.newest = nil, dropped{last: max(s.have, s.dropped.last)}, s.consumed.Sequence, s.passed
 		m.saveIn(s)
 	}
 	lane.newest = lane.passed

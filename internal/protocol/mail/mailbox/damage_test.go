@@ -207,3 +207,26 @@ func TestLostRowsOfARunAndItsStreamEndNoMessageEarly(t *testing.T) {
 		t.Errorf("the agent got %q, and the first message ends %v", k.story, got)
 	}
 }
+
+func TestDamageToAnotherPairsRowLosesNoMessageSilently(t *testing.T) {
+	for sessions, want := range [][]string{1: {"open?"}, 2: {"gap", "gap"}} {
+		if sessions == 0 {
+			continue
+		}
+		mesh := newCrowd()
+		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+		mustPost(t, mesh.Host("b"), mailbox.Stream{From: there, To: 2, Session: 1}, 1, "hello")
+		mesh.Run(time.Second)
+		for session := range uint64(sessions) {
+			mustPost(t, a, toHere(session+1), 1, "open")
+		}
+		mesh.Run(2 * time.Second)
+		a.Crash()
+		loseRow(k.host, "mail-in", 0)
+		mesh.Run(time.Second)
+		restart(k.host, k.host.Disk.Copy())
+		restart(a, sim.NewDisk())
+		k.pollFor(mesh, 20*time.Second)
+		k.want(t, want...)
+	}
+}

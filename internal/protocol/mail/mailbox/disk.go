@@ -153,7 +153,11 @@ func (m *Mailbox) encodeIn(s *inStream) []byte {
 	putMillis(&w, s.keepUntil)
 	w.Bool(s.listed)
 	w.Uint(s.passed)
-	for _, r := range s.runs {
+	entries := s.runs
+	if s.owesDropped() {
+		entries = append(slices.Clip(entries), &inRun{run: run{first: s.have + 1, blank: s.dropped.last - s.have}, place: placeOfDropped, placed: true})
+	}
+	for _, r := range entries {
 		if r.placed && !r.stored {
 			w.Uint(r.place)
 			w.Uint(r.first)
@@ -290,7 +294,12 @@ func (m *Mailbox) restoreInStream(key, r *wire.Reader) bool {
 	if key.Finish() != nil || r.Finish() != nil {
 		return false
 	}
-	m.restoreStream(stream, consumed, keepUntil, listed, passed).runs = blanks
+	s := m.restoreStream(stream, consumed, keepUntil, listed, passed)
+	if n := len(blanks) - 1; n >= 0 && blanks[n].place == placeOfDropped {
+		s.dropped.last, blanks = blanks[n].last(), blanks[:n]
+		s.ask(m.peerOf(s.From))
+	}
+	s.runs = blanks
 	return true
 }
 

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"math"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -17,6 +18,12 @@ type dropped struct {
 	// gapAt is when they become a gap, if their sender's host still has nothing, or 0.
 	gapAt time.Duration
 }
+
+// placeOfDropped marks the entry of a stream's row that counts them.
+const placeOfDropped = math.MaxUint64
+
+// owesDropped reports whether this host itself has dropped messages that have neither come again nor become a gap.
+func (s *inStream) owesDropped() bool { return s.dropped.last > s.have && !s.dropped.hearsay }
 
 // awaitDropped takes the word of the sender's host. Its agent gets resendGrace to send them again.
 func (m *Mailbox) awaitDropped(s *inStream, known Mark, unfinished bool) {

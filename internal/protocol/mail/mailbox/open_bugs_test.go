@@ -188,3 +188,35 @@ func TestAcknowledgedMessageOfAHostThatIsOnlyRetiredComes(t *testing.T) {
 	mesh.Run(5 * time.Second)
 	r.want(t, "open")
 }
+
+func TestMovedReceiverGetsAGapThoughItsSenderIsBackOnABackup(t *testing.T) {
+	mesh := newCrowd()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	read(mesh, b, there)
+	mustPost(t, a, toThere, 1, "first")
+	mesh.Run(2 * time.Second)
+	backup := a.Disk.Copy()
+	restart(b, nil)
+	mustPost(t, a, toThere, 2, "open")
+	mesh.Run(5 * time.Second)
+	c.Crash()
+	move(t, mesh, there, c)
+	restart(a, backup)
+	c.Start()
+	r := read(mesh, c, there)
+	mesh.Run(time.Minute)
+	r.want(t, "gap")
+}
+
+func TestSecondRestartAfterALostRowKeepsItsReceiptTrue(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	want := alternate(t, mesh, 20)
+	loseRow(a, "mail-out", 1)
+	restart(a, a.Disk.Copy())
+	k.pollFor(mesh, 15*time.Second)
+	mustPost(t, a, toHere(1), want[1], "again")
+	if got := consumedOf(mesh); len(got) != len(want) {
+		t.Errorf("these are called consumed: %v", got)
+	}
+}

@@ -143,7 +143,7 @@ func (m *Mailbox) sweepIn() {
 			excess = len(lane.streams)
 		}
 		lane.streams = slices.DeleteFunc(lane.streams, func(s *inStream) bool {
-			if excess <= 0 || !s.finished() || s.keepUntil > m.age(now) || s == lane.passedIn {
+			if excess <= 0 || !s.finished() || s.keepUntil > m.age(now) || s == lane.passedIn || s.owesDropped() {
 				return false
 			}
 			excess--

@@ -1,0 +1,15 @@
+# TA11: after damage to the outbox, confirmed messages between many gaps ended `undeliverable`
+
+State: partly fixed
+
+**Found by** a model-run test of the fix of [TA3](TA3-repeat-after-a-damaged-outbox.md), on real processes.
+
+**How it showed.** Twelve messages waited between twelve that expired. The sender's host lost `store.keys`, and the receiver confirmed all twelve. When they were sent again, four ended `undeliverable`.
+
+**Cause.** The receiver's mark came while those numbers had no runs, so the outbox joined the gaps around them.
+
+**Fix.** Such numbers are held unfinished from the start that finds the damage, and each gets its outcome as the mark comes.
+
+**Test.** `TestLateRepeatOfALostRowBetweenManyGapsGetsATrueReceipt`.
+
+**What is left.** Only memory knows of them, so a further restart before the mark comes brings the bug back. Keeping that on the disk was not tried. `TestSecondRestartAfterALostRowKeepsItsReceiptTrue` is an expected failure.
