@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"cmp"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -108,4 +110,44 @@ func TestNoListIsCalledWholeWithoutTheRoundsOfOverriddenVoters(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPruneWaitsForOverriddenVotersAndGoesOnWithOtherAuthorities(t *testing.T) {
+	t.Parallel()
+	body := sim.Layout("a-b b-c c-a")
+	body.Issued = time.Now().Add(-time.Second).Truncate(time.Second)
+	main := &body.Authorities[0]
+	main.Period, main.Deadline = 100*time.Millisecond, 3*time.Second
+	main.Voters, main.Proposers, main.Openers = []manifest.AgentID{1, 2}, []manifest.AgentID{1}, []manifest.HostID{1}
+	other := *main
+	other.Name = "other"
+	main.Voters, main.Proposers, main.Openers = []manifest.AgentID{0}, []manifest.AgentID{0}, []manifest.HostID{0}
+	body.Authorities = append(body.Authorities, other)
+	s := &fourVoters{archived: archived{Mesh: hosttest.New(t, body), folder: filepath.Join(t.TempDir(), "archive")}, t: t}
+	s.Start("b")
+	s.Start("c")
+	s.AwaitReady("b", "c")
+	hosttest.KeepVoting(t, s.Agent("b"), s.Agent("c"))
+	s.qmesh(t, "b", "manifest", "publish", s.signNext(t, time.Now(), func(b *manifest.Body) {
+		main := &b.Authorities[0]
+		main.Voters, main.Proposers, main.Openers = other.Voters, other.Proposers, other.Openers
+		main.ForcedFrom = main.SlotAt(time.Now()) + 1
+	})).Want(0)
+	from := fmt.Sprint(s.saveOn("b", "tuesday").GetSlot())
+	hosttest.Win(t, s.Agent("b"), &client.Proposal{Authority: "other", Id: "tuesday", Options: []string{"shed", "hold"}, ValidForMs: 1})
+	holds := func(id manifest.AuthorityID) (rounds int) {
+		s.Do("b", func(n *node.Node) { rounds = len(n.Rounds.Known(id, 0, 100)) })
+		return rounds
+	}
+	hosttest.Eventually(t, "one authority to be refused, and the other pruned", func() bool {
+		s.qmesh(t, "b", "archive", s.folder, "--authority", "main", "--from", from).Wait()
+		s.qmesh(t, "b", "archive", s.folder, "--authority", "other").Wait()
+		s.qmesh(t, "c", "prune", s.folder, "--keep", "0s").Wait()
+		run := s.qmesh(t, "b", "prune", s.folder, "--keep", "0s")
+		status := run.Wait()
+		if holds(0) == 0 {
+			t.Fatal("it has pruned past the slots of a voter that it has never heard")
+		}
+		return status == 2 && strings.Contains(run.Output(), `still copying the history of "main"`) && holds(1) == 0
+	})
 }

@@ -37,6 +37,9 @@ func (s *Server) keepsHistory(ctx context.Context, chain *manifest.Chain, next *
 		case err != nil:
 			return err
 		case outlives:
+		case risk.Handover:
+			return refuse(connect.CodeFailedPrecondition, "the manifest retires hosts without which the voters that %q had under manifest %d cannot hand over, "+
+				"and no host has said that they have: keep them until `qmesh status` shows no handover waiting. If they are lost, draft it with --force-handover", name, risk.Term)
 		case risk.Term == 0:
 			return refuse(connect.CodeFailedPrecondition, "the manifest retires hosts that may hold the last copies of the pruned rounds of %q: "+
 				"keep them until an archiver that stays is up and no longer refilling"+otherwise, name)

@@ -55,6 +55,9 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.PruneResponse, error)) {
 		response := &qmeshv1.PruneResponse{UnarchivedSlot: unarchived, ShownBelow: n.Rounds.Show(id, below)}
 		switch {
+		case response.ShownBelow < below && n.Rounds.Log(id).NeverCompared():
+			done(nil, refuse(connect.CodeFailedPrecondition, "this host is still copying the history of %q, so it cannot tell whether the archive holds all of it: "+
+				"`qmesh status` names the hosts that it waits for. Bring those back or revoke them, and archive again", r.Msg.GetAuthority()))
 		case response.ShownBelow < below:
 			done(nil, refuse(connect.CodeFailedPrecondition, "this host's clock has jumped, or it was down, and it cannot tell yet that all slots up to %d have passed", below-1))
 		case r.Msg.GetMore():

@@ -57,7 +57,8 @@ func TalliesOfBranch(folder config.Folder, left *manifest.Chain, common *manifes
 // CheckArchivers refuses a manifest that retires all archivers at once, if the host knows of pruned rounds. A running mesh never takes such a one,
 // so this holds up no host that only lags.
 func CheckArchivers(folder config.Folder, last, next *manifest.Manifest) error {
-	if len(last.Archivers) == 0 || slices.ContainsFunc(last.Archivers, func(host core.HostID) bool { return next.Active(host) || next.Hosts[host].Revoked }) {
+	if !slices.ContainsFunc(last.Archivers, func(host core.HostID) bool { return !next.Active(host) }) ||
+		slices.ContainsFunc(last.Archivers, func(host core.HostID) bool { return next.Keeps(last, host) || next.Hosts[host].Revoked }) {
 		return nil
 	}
 	return readStore(folder, func(kept core.Disk) error {

@@ -51,6 +51,12 @@ func (b *Body) RotatesOut(earlier *Manifest, host HostID, key keys.Public) bool 
 	return b.Active(host) && earlier.Hosts[host].Key == key && b.Hosts[host].Key != key && since != 0 && since <= earlier.Number
 }
 
+// Keeps reports whether a host's machine under an earlier manifest stays in the mesh. One that is readmitted with another key may be a new one, with an empty disk.
+func (b *Body) Keeps(earlier *Manifest, host HostID) bool {
+	key := earlier.Hosts[host].Key
+	return b.Active(host) && (b.Hosts[host].Key == key || b.RotatesOut(earlier, host, key))
+}
+
 // Reinstates reports whether the body readmits a rotated host under the key that an earlier manifest gave it. That would not free it from a proof against that key.
 func (b *Body) Reinstates(earlier *Manifest, host HostID, key keys.Public) bool {
 	return b.Active(host) && earlier.Hosts[host].Key == key && b.Hosts[host].Key == key && earlier.RotatedSince(host) != 0 && b.RotatedSince(host) == 0

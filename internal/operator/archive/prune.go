@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -24,26 +25,31 @@ type Pruned struct {
 
 // Prune shows a host the archived outcomes of rounds that are older than keep, from files that verify. The host
 // itself keeps any that is in force, or is not that old by elapsed time. It returns what it did for each authority.
+// One that the host refuses holds up no other.
 func Prune(ctx context.Context, host Host, dir string, keep time.Duration) (map[string]Pruned, error) {
 	chain, f, err := host.openFolder(ctx, dir)
 	if err != nil {
 		return nil, err
 	}
 	totals, lost, unknown := map[string]Pruned{}, f.lost(), maps.Clone(f.series)
+	var refusal error
 	for _, a := range chain.Latest().Authorities {
 		p, total := pruner{f, host, a.Name, keep}, Pruned{Lost: archiveindex.Of(lost, a.Name)}
 		if delete(unknown, prefix(a.Name)); len(f.series[prefix(a.Name)].rounds)+len(total.Lost) == 0 {
 			continue
 		}
-		if total.PruneResponse, err = p.prune(ctx, total.Lost); err != nil {
+		if total.PruneResponse, err = p.prune(ctx, total.Lost); connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			refusal = cmp.Or(refusal, err)
+			continue
+		} else if err != nil {
 			return totals, err
 		}
 		totals[a.Name] = total
 	}
 	if len(unknown) > 0 {
-		err = fmt.Errorf("the files %s* are of no authority in this host's manifest", slices.Min(slices.Collect(maps.Keys(unknown))))
+		return totals, fmt.Errorf("the files %s* are of no authority in this host's manifest", slices.Min(slices.Collect(maps.Keys(unknown))))
 	}
-	return totals, err
+	return totals, refusal
 }
 
 // pruner shows a host one authority's files.

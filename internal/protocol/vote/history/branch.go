@@ -63,9 +63,11 @@ func (p *Parting) Leave(archived map[uint64]string) {
 func (p *Parting) leaveMarks() {
 	p.log.loadMarks()
 	m := &p.log.marks
+	reach := p.marksReach()
+	m.shown = min(m.shown, reach)
 	for _, mark := range []*rank{&m.taken, &m.hearsay} {
 		if mark.term > p.common {
-			m.dropped, *mark = max(m.dropped, mark.below), rank{}
+			m.dropped, *mark = max(m.dropped, min(mark.below, reach)), rank{}
 		}
 	}
 	for stage, mark := range m.best {
@@ -75,6 +77,24 @@ func (p *Parting) leaveMarks() {
 	}
 	m.deletable = min(m.deletable, m.taken.below)
 	p.log.storeMarks()
+}
+
+// marksReach returns how far those marks hold for the kept branch. Beside a forced term the old one may have gone on,
+// and only its own hosts have seen what it saved until then.
+func (p *Parting) marksReach() uint64 {
+	tookPart := false
+	for _, term := range p.log.terms() {
+		switch a, err := p.log.term(term); {
+		case err != nil:
+		case term <= p.common:
+			tookPart = tookPart || p.log.takesPart(a)
+		case a.ForcedFrom != 0 && tookPart:
+			return a.ForcedFrom
+		case a.ForcedFrom != 0:
+			return 0
+		}
+	}
+	return endOfTime
 }
 
 // Erase deletes all of an authority that only the left branch has founded. The kept one may give its identifier to another.

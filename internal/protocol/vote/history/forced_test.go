@@ -59,3 +59,63 @@ func TestSlotFromBeforeATermWhoseHostsAreGoneReadsEmpty(t *testing.T) {
 	w.amend(func(b *manifest.Body) { b.Drop(4, 5, 6, 7) })
 	w.want(history.Empty, slot+2, 1)
 }
+
+// overrideFirstSite moves the authority to the second site by force, and waits until that votes.
+func (w *world) overrideFirstSite(change func(*manifest.Body)) {
+	w.installAt(4, func(b *manifest.Body) {
+		moveTo(1, true)(b)
+		b.Authorities[0].ForcedFrom = w.slot() + 2
+		change(b)
+	})
+	w.Run(10 * period)
+}
+
+func TestForcedVotersPruneNothingUntilTheOldOnesAreBackOrRevoked(t *testing.T) {
+	for _, back := range []bool{true, false} {
+		w := newWorld(t, firstSiteAlone(2))
+		old := w.save()
+		w.Run(5 * period)
+		for _, h := range w.Hosts[:4] {
+			h.Crash()
+		}
+		w.overrideFirstSite(func(*manifest.Body) {})
+		next := w.saveAt(4, "next")
+		w.Run(time.Minute)
+		w.prune(next+1, 4, 5, 6, 7)
+		if got := w.read(4, old); got.State == history.Archived {
+			t.Fatal("a tally that none of them has seen is called archived")
+		}
+		if back {
+			for _, h := range w.Hosts[:4] {
+				h.Start()
+			}
+			w.wantWhole(old, 4, 5, 6, 7)
+		} else {
+			w.installAt(4, func(b *manifest.Body) { b.Drop(0, 1, 2, 3) })
+			w.Run(time.Minute)
+		}
+		if w.prune(next+1, 4, 5, 6, 7); w.held(4, next).Record != nil {
+			t.Errorf("old voters back: %v. The new ones still cannot prune", back)
+		}
+	}
+}
+
+func TestMarkOfALeftForcedTermHidesNoTallyOfTheKeptBranch(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	kept, common := w.save(), w.Hosts[0].Chain
+	w.Run(5 * period)
+	for _, h := range w.Hosts[:4] {
+		h.Crash()
+	}
+	w.overrideFirstSite(func(b *manifest.Body) { b.Drop(0, 1, 2, 3) })
+	left := w.saveAt(4, "left")
+	w.Run(time.Minute)
+	if w.prune(left+1, 4, 5, 6, 7) == 0 {
+		t.Fatal("nothing is pruned")
+	}
+	for _, h := range w.Hosts[:4] {
+		h.Start()
+	}
+	w.leave(common, moveTo(1, true))
+	w.wantWhole(kept, 4, 5, 6, 7)
+}

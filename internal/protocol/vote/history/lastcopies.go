@@ -9,16 +9,18 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// Risk is some history of which a manifest may retire every holder.
+// Risk is some history of which a manifest may retire every holder, or a handover whose voters it may retire.
 type Risk struct {
 	Authority manifest.AuthorityID
 	// Term is the one that held it, or 0 for the rounds that have been pruned.
 	Term uint64
+	// Handover is set if that term would be left with no quorum, which it needs until it has handed over.
+	Handover bool
 	// keepers holds the present and former archivers that are retired, if Term is 0.
 	keepers []core.HostID
 }
 
-// Risks returns what the next manifest puts at risk by the hosts that it retires. A revocation or an override is the operator's
+// Risks returns what the next manifest puts at risk by the hosts that it retires. A revocation, a readmission or an override is the operator's
 // word that they must go all the same. It may read every manifest, so it is not for the loop.
 func Risks(chain *manifest.Chain, next *manifest.Manifest) (risks []Risk, err error) {
 	now := chain.Latest()
@@ -43,23 +45,36 @@ func Risks(chain *manifest.Chain, next *manifest.Manifest) (risks []Risk, err er
 	for at := 0; anyRetired && at < len(now.Authorities); at++ {
 		id := manifest.AuthorityID(at)
 		if len(keepers) > 0 {
-			risks = append(risks, Risk{id, 0, keepers})
+			risks = append(risks, Risk{Authority: id, keepers: keepers})
 		}
 		if spec := &next.Authorities[id]; spec.Term == next.Number && spec.ForcedFrom != 0 {
 			continue
 		}
-		for _, term := range chain.Terms(id) {
+		awaited := !next.Authorities[id].Retired
+		for _, term := range slices.Backward(chain.Terms(id)) {
 			a, err := tally.Of(chain, tally.Slot{Authority: id, Term: term})
 			if err != nil {
 				return nil, err
 			}
-			gone := membersWhere(a, func(host core.HostID) bool { return !next.Active(host) })
-			if a.IsQuorum(gone) && slices.ContainsFunc(a.HostIDs(), retired) {
-				risks = append(risks, Risk{id, term, nil})
+			if staying := stayers(chain, a, next); slices.ContainsFunc(a.HostIDs(), retired) {
+				if a.IsQuorum(without(a, staying)) {
+					risks = append(risks, Risk{Authority: id, Term: term})
+				}
+				if awaited && term != now.Authorities[id].Term && a.IsQuorum(stayers(chain, a, now)) && !a.IsQuorum(staying) {
+					risks = append(risks, Risk{Authority: id, Term: term, Handover: true})
+				}
 			}
+			awaited = awaited && a.ForcedFrom == 0
 		}
 	}
 	return risks, nil
+}
+
+// stayers returns the members of a term whose machines of that time are still in the mesh under the next manifest.
+func stayers(chain *manifest.Chain, a tally.Agreement, next *manifest.Manifest) wire.Bits {
+	return membersWhere(a, func(host core.HostID) bool {
+		return chain.Continues(host, a.Manifest.Hosts[host].Key) && next.Keeps(chain.Latest(), host)
+	})
 }
 
 // PrunedOn reports whether a stopped host's disk shows that some of an authority's rounds have been pruned.
@@ -121,11 +136,16 @@ func (h *History) Outlives(risk Risk, next *manifest.Manifest, done func(bool)) 
 	held, _ := l.term(risk.Term)
 	for _, a := range []tally.Agreement{newest, held} {
 		if a.Electorate != nil {
-			c.add(slices.DeleteFunc(a.HostIDs(), func(host core.HostID) bool { return !h.inMesh(host) }))
+			c.add(h.hostsLeft(a))
 		}
 	}
 	c.add(slices.Concat(h.env.Manifest().Archivers, risk.keepers))
 	h.env.After(lookupWait, func() { finish(false) })
+}
+
+// hostsLeft returns the voters and openers of a term that are in the mesh.
+func (h *History) hostsLeft(a tally.Agreement) []core.HostID {
+	return slices.DeleteFunc(slices.Concat(a.HostIDs(), a.Openers), func(host core.HostID) bool { return !h.inMesh(host) })
 }
 
 func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.HostID]holdings) bool {
@@ -133,32 +153,42 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 	if err != nil {
 		return false
 	}
+	stays := func(host core.HostID) bool { return next.Keeps(l.env.Manifest(), host) }
 	archived := uint64(0)
 	for _, archiver := range l.env.Manifest().Archivers {
-		if next.Active(archiver) {
+		if stays(archiver) {
 			archived = max(archived, answers[archiver].archived)
 		}
 	}
 	term := risk.Term
 	if term == 0 { // The marks came with the answers.
-		return archived >= max(l.archivedBelow(), 1) || l.votersHoldAll(newest, answers) || l.keepersAddNothing(risk.keepers, next, answers)
-	}
-	heirs := membersWhere(newest, func(host core.HostID) bool {
-		return next.Active(host) && answers[host].intactIn != 0 && answers[host].wholeIn > term
-	})
-	if newest.IncludesHonest(heirs) {
-		return true
+		return archived >= max(l.archivedBelow(), 1) || l.votersHoldAll(newest, answers) || l.keepersAddNothing(risk.keepers, stays, answers)
 	}
 	a, err := l.term(term)
 	if err != nil {
 		return false
 	}
-	end, ended := l.judge.End(l.id, term)
-	if knowers := membersWhere(a, func(host core.HostID) bool { return answers[host].intactIn >= term }); a.IsQuorum(knowers) {
-		used := uint64(0)
-		for member := range knowers.All() {
-			used = max(used, answers[a.Members[member].Host].lastUsed)
+	if risk.Handover {
+		knowsLater := func(host core.HostID) bool { return answers[host].intactIn > term }
+		return l.judge.TermAt(l.id, endOfTime) > term || a.IncludesHonest(membersWhere(a, knowsLater)) || newest.IncludesHonest(membersWhere(newest, knowsLater))
+	}
+	wholeIn := func(host core.HostID, term uint64) bool {
+		return stays(host) && answers[host].intactIn != 0 && answers[host].wholeIn >= term
+	}
+	if newest.IncludesHonest(membersWhere(newest, func(host core.HostID) bool { return wholeIn(host, term+1) })) {
+		return true
+	}
+	staying := stayers(l.env.Chain, a, next)
+	for at, member := range a.Members {
+		if wholeIn(member.Host, term) { // A new machine counts once it has copied.
+			staying.Add(at)
 		}
+	}
+	if !a.IsQuorum(without(a, staying)) {
+		return true
+	}
+	end, ended := l.judge.End(l.id, term)
+	if used, known := l.lastUsedBy(a, answers); known {
 		if used == 0 {
 			return true
 		}
@@ -167,6 +197,16 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 		}
 	}
 	return ended && end <= max(archived, l.archivedBelow())
+}
+
+// lastUsedBy returns the newest slot with a round that a term's hosts can hold, once a quorum that has lost nothing has said so, or all that are left.
+func (l *Log) lastUsedBy(a tally.Agreement, answers map[core.HostID]holdings) (used uint64, known bool) {
+	all := true
+	for _, host := range l.hostsLeft(a) {
+		said, answered := answers[host]
+		used, all = max(used, said.lastUsed), all && answered
+	}
+	return used, all || a.IsQuorum(membersWhere(a, func(host core.HostID) bool { return answers[host].intactIn >= a.Slot.Term }))
 }
 
 // votersHoldAll reports whether nothing has been pruned, and the newest voters have the earlier terms' rounds.
@@ -178,10 +218,10 @@ func (l *Log) votersHoldAll(newest tally.Agreement, answers map[core.HostID]hold
 
 // keepersAddNothing reports whether each of some keepers holds nothing, or nothing that an archiver which stays has not copied.
 // Once the voters are gone the keepers alone hold all that was saved, pruned or not, so silence means that one may.
-func (l *Log) keepersAddNothing(keepers []core.HostID, next *manifest.Manifest, answers map[core.HostID]holdings) bool {
+func (l *Log) keepersAddNothing(keepers []core.HostID, stays func(core.HostID) bool, answers map[core.HostID]holdings) bool {
 	copied := uint64(0)
 	for _, archiver := range l.env.Manifest().Archivers {
-		if said := answers[archiver]; next.Active(archiver) && said.refilled {
+		if said := answers[archiver]; stays(archiver) && said.refilled {
 			copied = max(copied, said.lastUsed)
 		}
 	}

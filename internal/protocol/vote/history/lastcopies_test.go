@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
@@ -14,12 +16,26 @@ import (
 // mayRetire reports whether a host would publish a manifest that drops some others.
 func (w *world) mayRetire(at int, revoked bool, hosts ...manifest.HostID) bool {
 	w.t.Helper()
+	return w.mayPublish(at, func(b *manifest.Body) {
+		b.Drop(hosts...)
+		for _, host := range hosts {
+			b.Hosts[host].Revoked = revoked
+		}
+	})
+}
+
+// readmit gives hosts the keys of new machines.
+func readmit(b *manifest.Body, hosts ...manifest.HostID) {
+	for _, host := range hosts {
+		b.Hosts[host] = setup.Enrol(b.Hosts[host].Name, "sim:0", sim.Cheap.NewSigner(keys.Seed{100, byte(host)}), len(b.Hosts[host].Seats))
+	}
+}
+
+func (w *world) mayPublish(at int, change func(*manifest.Body)) bool {
+	w.t.Helper()
 	chain := w.Hosts[at].Chain
 	draft := chain.Latest().Next(sim.Epoch.Add(w.Now()+w.Hosts[at].ClockError), "")
-	draft.Drop(hosts...)
-	for _, host := range hosts {
-		draft.Hosts[host].Revoked = revoked
-	}
+	change(&draft.Body)
 	draft.SetTerms(chain.Latest())
 	draft.Sign(sim.Cheap.NewSigner(w.Operator.Signing))
 	longer, err := chain.Extend(draft.Encode())
@@ -118,5 +134,95 @@ func TestFormerArchiversAreRetiredOnlyOnceANewOneHasCopiedFromThem(t *testing.T)
 	w.Run(3 * time.Minute)
 	if w.held(6, slot).Record == nil || !w.mayRetire(6, false, 4, 5) {
 		t.Error("they may not go after the new ones have copied")
+	}
+}
+
+func TestMachinesThatAreReadmittedDoNotPassForHolders(t *testing.T) {
+	retireAuthority := func(b *manifest.Body) { b.Authorities[0].Retired = true }
+	t.Run("voters, in the same manifest", func(t *testing.T) {
+		w := newWorld(t, layout(5, 4))
+		w.save()
+		w.amend(retireAuthority)
+		if w.mayPublish(4, func(b *manifest.Body) { readmit(b, 0, 1); b.Drop(2, 3) }) {
+			t.Error("the last two holders may go")
+		}
+		if !w.mayPublish(4, func(b *manifest.Body) { readmit(b, 0); b.Drop(3) }) || !w.mayPublish(4, func(b *manifest.Body) { readmit(b, 0, 1, 2) }) {
+			t.Error("one may not go while two stay, or a readmission alone is refused")
+		}
+	})
+	t.Run("voters, in an earlier manifest", func(t *testing.T) {
+		w := newWorld(t, layout(5, 4))
+		slot := w.save()
+		w.amend(retireAuthority)
+		unmute := w.muteHistory(2, 3)
+		for _, h := range w.Hosts[:2] {
+			w.Rekey(h, w.Hosts[4], true)
+			h.Start()
+		}
+		w.Run(time.Minute)
+		if w.mayRetire(4, false, 2, 3) {
+			t.Error("the last two holders may go before the new machines have copied")
+		}
+		unmute()
+		if w.wantWhole(slot, 0, 1); !w.mayRetire(4, false, 2, 3) {
+			t.Error("they may not go afterwards")
+		}
+	})
+	t.Run("archivers", func(t *testing.T) {
+		w := newWorld(t, withArchivers())
+		w.save()
+		w.age()
+		if w.mayPublish(0, func(b *manifest.Body) { readmit(b, 4); b.Drop(5) }) {
+			t.Error("one archiver may go while the other gets a new machine")
+		}
+	})
+}
+
+func TestRetiredAuthoritysHostsGoOneByOneOnceTheArchiversHoldItsTallies(t *testing.T) {
+	w := newWorld(t, withArchivers())
+	w.save()
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Retired = true })
+	w.Run(3 * time.Minute)
+	for host := range manifest.HostID(4) {
+		if !w.mayRetire(4, false, host) {
+			t.Fatalf("host %d may not go", host)
+		}
+		w.installAt(4, func(b *manifest.Body) { b.Drop(host) })
+		w.Run(period)
+	}
+}
+
+func TestLastTwoHostsOfARetiredAuthorityStayWhileNoArchiverHasItsTally(t *testing.T) {
+	w := newWorld(t, withArchivers())
+	w.Hosts[4].Crash()
+	w.Hosts[5].Crash()
+	w.save()
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Retired = true; b.Drop(2, 3) })
+	if w.mayRetire(0, false, 0, 1) {
+		t.Error("they may go")
+	}
+}
+
+func TestHostsThatAHandoverStillNeedsAreNotRetired(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(3))
+	w.save()
+	w.Hosts[4].Crash()
+	w.Hosts[5].Crash()
+	w.amend(func(b *manifest.Body) {
+		b.Authorities[0].Voters, b.Authorities[0].Openers = []manifest.AgentID{2, 3, 4, 5}, []manifest.HostID{2}
+	})
+	for _, at := range []int{2, 8} {
+		if w.mayRetire(at, false, 0, 1) {
+			t.Errorf("host %d lets half of the voters go before they have handed over", at)
+		}
+	}
+	force := func(b *manifest.Body) { b.Drop(0, 1); b.Authorities[0].ForcedFrom = w.slot() + 2 }
+	if !w.mayRetire(8, false, 0) || !w.mayRetire(8, true, 0, 1) || !w.mayPublish(8, force) {
+		t.Error("one may not go, or two may not be revoked or overridden")
+	}
+	w.Hosts[4].Start()
+	w.Hosts[5].Start()
+	if w.Run(time.Minute); !w.mayRetire(8, false, 0, 1) || !w.mayRetire(2, false, 0, 1) {
+		t.Error("they may not go after the handover")
 	}
 }

@@ -52,9 +52,10 @@ func (h *History) Unshown(id manifest.AuthorityID, limit int) []Result {
 
 // Show notes that the operator's archive holds all that this host does of the slots below the given one, and returns
 // how far it has now been shown. It does not reach to a slot that may not have passed yet, and says nothing of those that are open here.
+// A host that may lack rounds is shown no more than the marks say, since the archive may lack them too.
 func (h *History) Show(id manifest.AuthorityID, below uint64) uint64 {
 	l := h.Log(id)
-	if below > l.marks.shown && (below <= l.floor() || l.spec().SlotStart(below-1).Before(l.passedUntil())) {
+	if below > l.marks.shown && (below <= l.floor() || (l.spec().SlotStart(below-1).Before(l.passedUntil()) && !l.NeverCompared())) {
 		l.marks.shown = below
 		l.storeMarks()
 	}
