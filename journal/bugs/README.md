@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 396, 330 are fixed, 50 partly fixed and 16 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 420, 340 are fixed, 63 partly fixed and 17 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -70,7 +70,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [FG15](FG15-actuator-panics.md) | The actuator panicked if its host answered late at a start | fixed |
 | [FG16](FG16-wrong-pages.md) | A failed order did not page, and a good restore did | fixed |
 | [FG17](FG17-control-character-in-id.md) | A carriage return in an id kept its order from MQTT devices | fixed |
-| [FG18](FG18-slow-clock-revives.md) | A clock that was set back, dead or slow revived an order | fixed |
+| [FG18](FG18-slow-clock-revives.md) | A clock that was set back, dead or slow revived an order | **partly fixed** |
 | [FG19](FG19-fast-clock-drops.md) | A clock that was ahead for a moment dropped an order, or held back all new ones | fixed |
 | [FG20](FG20-refused-manifests-raise-no-alarm.md) | One wrong bit in an old manifest stopped all orders, with no alarm | fixed |
 | [FG21](FG21-year-one-date.md) | A reading dated 0001-01-01 counted as fresh | fixed |
@@ -135,7 +135,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [FD8](FD8-rotation-on-a-bad-disk.md) | A rotation ended a host whose disk was read-only or full | fixed |
 | [FD9](FD9-bad-manifest-file-cuts-links.md) | A bad manifest file cut the host off, or kept a neighbour out | fixed |
 | [FD10](FD10-deletions-spend-the-reserve.md) | Ordinary deletions spent the reserve that pruning needs | fixed |
-| [FD11](FD11-hung-disk-stops-relaying.md) | With a hung disk, a read or a start stopped relaying | fixed |
+| [FD11](FD11-hung-disk-stops-relaying.md) | With a hung disk, a read or a start stopped relaying | **partly fixed** |
 | [FD12](FD12-second-address.md) | A host that got a second address did not listen there | fixed |
 | [FD13](FD13-damage-notice-never-clears.md) | The notice of a damaged row never cleared | fixed |
 
@@ -175,7 +175,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [KW6](KW6-clocks-at-a-restart.md) | Wrong clocks at a restart made a message late, or ended it early | **partly fixed** |
 | [KW7](KW7-restart-undoes-confirms.md) | A restart of the receiver's host made consumed messages `undeliverable` | fixed |
 | [KW8](KW8-queued-on-a-lost-disk.md) | A message that was only `queued` is lost with its disk, with no gap | **partly fixed** |
-| [KW9](KW9-only-voter-fails-a-saved-slot.md) | An only voter that was restored from a backup failed a slot that it had saved | fixed |
+| [KW9](KW9-only-voter-fails-a-saved-slot.md) | An only voter that was restored from a backup failed a slot that it had saved | **partly fixed** |
 | [KW10](KW10-stop-before-a-far-tally.md) | A voter that had lost its disk signed a stop before a slot that it had endorsed | **partly fixed** |
 | [KW11](KW11-forged-round-in-a-wait.md) | A host that could not know that a handover had ended called a forged round saved | **partly fixed** |
 | [KW12](KW12-recovery-without-a-dead-voter.md) | Recovery did without a replaced voter, and failed a saved slot | **partly fixed** |
@@ -289,7 +289,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NO4](NO4-archive-during-a-draft-cannot-be-judged.md) | One `archive` run while a draft waited made the whole archive "cannot judge" | fixed |
 | [NO5](NO5-archive-in-another-networks-folder.md) | `archive` went on in another network's folder | fixed |
 | [NO6](NO6-draft-passes-a-lost-manifest.md) | With a file lost from the office, `draft` began a second branch and undid a revocation | fixed |
-| [NO7](NO7-restored-folder-with-newest-key.md) | A host restored from before its rotation halted as if revoked | fixed |
+| [NO7](NO7-restored-folder-with-newest-key.md) | A host restored from before its rotation halted as if revoked | **partly fixed** |
 | [NO8](NO8-lone-difference-calls-true-files-forged.md) | `verify` called true files forged when the trusted manifest was a lone difference | fixed |
 | [NO9](NO9-inventory-misread.md) | `draft` took three inventories with another meaning, and said nothing | fixed |
 | [NR1](NR1-message-lost-with-a-retired-host.md) | A queued message is lost with no gap when its sender moves and its host is retired | fixed |
@@ -358,7 +358,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QB8](QB8-cleared-lockout-frees-a-late-restore.md) | Clearing a lockout let a late restore close the breaker | fixed |
 | [QB9](QB9-standby-pages-for-a-sent-order.md) | A standby paged for every order to an output with no read-back | fixed |
 | [QB10](QB10-new-state-restores-an-operators-shed.md) | A gateway with a new state folder restored an operator's shed | fixed |
-| [QB11](QB11-recipe-for-exactly-once.md) | The Go library's recipe for "exactly once" lost a message | fixed |
+| [QB11](QB11-recipe-for-exactly-once.md) | The Go library's recipe for "exactly once" lost a message | **partly fixed** |
 | [QB12](QB12-partial-restore-frees-the-rest.md) | After an operator restored part of an amount, gateways restored the rest | fixed |
 | [QB13](QB13-standby-lowers-an-amount.md) | A standby that was down for one order lowered an operator's amount | fixed |
 | [QB14](QB14-example-authority-denies-an-order.md) | The example authority failed on an order that was obeyed | fixed |
@@ -384,7 +384,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QF1](QF1-restored-only-voter-hands-over-again.md) | A restored only voter handed over to itself again, and saved an id twice | fixed |
 | [QF2](QF2-forced-voters-restart-and-never-vote.md) | The voters of a forced term never voted if they restarted before they had the ids | fixed |
 | [QF4](QF4-undone-move-stops-the-archive.md) | After a move was undone and its hosts retired, `archive` stopped for good | fixed |
-| [QF5](QF5-restored-only-voter-trusts-old-traces.md) | A restored only voter trusts neighbours with old traces, and saves an id again | **open** |
+| [QF5](QF5-restored-only-voter-trusts-old-traces.md) | A restored only voter trusted neighbours with old traces, and saved an id again | **partly fixed** |
 | [QG1](QG1-rotation-passes-for-a-revocation.md) | Leaving a branch trusted a revoked host again, if the kept one had rotated its key | fixed |
 | [QG2](QG2-agent-added-on-both-branches.md) | A queued message vanished if both branches had added its sender, on different hosts | fixed |
 | [QG3](QG3-lagging-voter-ends-an-archive-early.md) | `archive` on a voter that had been down ended a retired authority early | fixed |
@@ -448,7 +448,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [RM2](RM2-raised-life-in-a-backup.md) | A backup from a start among fast clocks overtook later messages | **partly fixed** |
 | [RW1](RW1-order-expires-while-it-is-logged.md) | An actuator could hand over an order that had just expired | fixed |
 | [RW2](RW2-new-follower-on-a-host-that-is-cut-off.md) | A follower that began while its host was cut off missed a round that was then overdue | **partly fixed** |
-| [SA1](SA1-refused-manifest-holds-up-a-revocation.md) | A manifest that `publish` refused held up a later revocation, and nothing named the way out | fixed |
+| [SA1](SA1-refused-manifest-holds-up-a-revocation.md) | A manifest that `publish` refused held up a later revocation, and nothing named the way out | **partly fixed** |
 | [SA2](SA2-host-with-a-manifest-by-hand-is-stranded.md) | A host that got a manifest by hand stays unlinked, if the check needs that very host | **open** |
 | [SB1](SB1-second-row-frees-a-close.md) | Gateways closed an operator's shed by its close coil, if the trip coil had a second row | fixed |
 | [SB2](SB2-repeat-is-confirmed-unsent.md) | A repeated order was still confirmed with no command, in three more cases | fixed |
@@ -457,7 +457,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [SB5](SB5-next-sags-shed-is-confirmed-unsent.md) | A gateway that was down between two sags confirmed the second shed, and never sent it | fixed |
 | [SB6](SB6-amount-closes-an-operators-shed.md) | On a question of amounts, a proposal closed an operator's shed by its close coil | fixed |
 | [SC1](SC1-cut-off-host-moves-a-receiver.md) | A host that was cut off moved a receiver, and an acknowledged message vanished | fixed |
-| [SC2](SC2-log-of-a-left-branch.md) | After `--leave-branch`, `qmesh log` called a sound log damaged | fixed |
+| [SC2](SC2-log-of-a-left-branch.md) | After `--leave-branch`, `qmesh log` called a sound log damaged | **partly fixed** |
 | [SC3](SC3-id-of-a-left-term-is-saved-again.md) | An id that a left branch's term had saved was saved again | **partly fixed** |
 | [SC4](SC4-old-library-joins-gaps.md) | Messages that version 3's library confirms after a restart of its host end `undeliverable` | **open** |
 | [SC5](SC5-gap-before-the-expiry.md) | Where answers take over 2 s, a gap comes up to 1.4 s before its message's expiry | **open** |
@@ -465,6 +465,30 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [SC7](SC7-left-id-is-forgotten-in-a-shared-slot.md) | A host that had left a branch forgot an id, if the kept branch had used the same slot | **partly fixed** |
 | [SD1](SD1-proposed-close-is-never-sent.md) | No close that gateways proposed was sent until an operator had ordered on its question | fixed |
 | [SD2](SD2-upgrade-after-pruning-bars-closes.md) | After the upgrade of a network that had pruned, gateways' closes were held back for good | fixed |
-| [SD3](SD3-another-close-frees-a-shed.md) | An operator's close of a tie breaker let gateways close a feeder that the operator had tripped | **partly fixed** |
+| [SD3](SD3-another-close-frees-a-shed.md) | An operator's close of a tie breaker let gateways close a feeder that the operator had tripped | fixed |
 | [SD4](SD4-reserve-is-not-restored-after-pruning.md) | With a new state after pruning, a reserve feeder was never restored | fixed |
-| [SD5](SD5-upgrade-after-pruning-bars-restores.md) | After the upgrade of a network that has pruned, gateways' restores are held back in some layouts | **open** |
+| [SD5](SD5-upgrade-after-pruning-bars-restores.md) | After the upgrade of a network that has pruned, gateways' restores are held back in some layouts | **partly fixed** |
+| [TA1](TA1-acknowledged-within-one-host.md) | An `acknowledged` message between two agents of one host was lost with one disk | fixed |
+| [TA2](TA2-receiver-moves-and-a-disk-is-lost.md) | After its receiver had moved, one lost disk took an `acknowledged` message with no gap | **partly fixed** |
+| [TA3](TA3-repeat-after-a-damaged-outbox.md) | After damage to the outbox, a message that was sent again was called `undeliverable` at once | **partly fixed** |
+| [TA4](TA4-damaged-inbox-makes-a-gap.md) | One wrong bit at the receiver made a gap of a message that its sender still held | fixed |
+| [TA5](TA5-damaged-inbox-breaks-the-order.md) | One wrong bit at the receiver delivered "open" after "close" | fixed |
+| [TA6](TA6-third-host-cannot-be-retired.md) | `publish` refused for good to retire a retired authority's third host | fixed |
+| [TA7](TA7-retirement-stops-a-waiting-handover.md) | Retiring old voters while their handover waited stopped the authority for good | fixed |
+| [TA8](TA8-retired-host-leaves-gaps.md) | Retiring a sender's host makes gaps of its acknowledged messages | **open** |
+| [TA9](TA9-receiver-moves-and-a-backup-is-restored.md) | After its receiver has moved, a restore at the sender takes an `acknowledged` message with no gap | **open** |
+| [TA10](TA10-dropped-messages-forgotten.md) | A damaged inbox dropped sound messages, and a restart forgot their gap | fixed |
+| [TA11](TA11-joined-mark-after-damage.md) | After damage to the outbox, confirmed messages between many gaps ended `undeliverable` | **partly fixed** |
+| [TB1](TB1-repeat-is-confirmed-after-a-fault.md) | A repeated shed that was refused, lost or overtaken was confirmed, with no command and no alarm | fixed |
+| [TB2](TB2-old-shed-stands-for-a-new-sag.md) | A proposer that learned of an expired shed at its start proposed nothing in the next sag | fixed |
+| [TB3](TB3-deeper-sag-hides-the-calm.md) | A shed was confirmed and never sent if the second sag had two orders | fixed |
+| [TB4](TB4-standby-lowers-an-amount.md) | A standby sent an old order that lowers an amount, as if it were a shed | fixed |
+| [TC1](TC1-dead-old-electorate-votes-on.md) | While a handover waited, `status` passed over the loss of the old voters | fixed |
+| [TC3](TC3-readmitted-hosts-pass-for-holders.md) | `publish` retired the last holders of saved tallies, taking a new machine for the old one | fixed |
+| [TC4](TC4-prune-after-an-override.md) | `prune` after a forced handover called tallies archived that no archive had | fixed |
+| [TC5](TC5-archive-never-gets-its-first-rounds.md) | An archive never got the rounds from before its first file | fixed |
+| [TC6](TC6-readmitted-host-loses-its-messages.md) | A running host that got a new machine lost its queued messages, with no gap | **partly fixed** |
+| [TG1](TG1-new-state-pages-for-an-undone-order.md) | A gateway with a new state paged for an operator's close that a later shed had undone | fixed |
+| [TM1](TM1-simulated-crash-takes-back-old-writes.md) | A simulated crash takes back writes that are minutes old, and a consumed message gets a gap | **open** |
+| [TO1](TO1-rotation-by-hand-frees-a-culprit.md) | A rotation that one host had got by hand freed a proved cheat | **partly fixed** |
+| [TO2](TO2-deploy-starts-a-stolen-host-of-another-branch.md) | `deploy.yml` started a revoked host that held another manifest of that number | fixed |
