@@ -8,13 +8,20 @@ import (
 )
 
 func TestHostsOfTwoReleasesRefuseEachOtherAndSayWhy(t *testing.T) {
+	for _, earlier := range []string{"qmesh/3", "qmesh/4"} {
+		t.Run(earlier, func(t *testing.T) { wantRefusal(t, earlier) })
+	}
+}
+
+func wantRefusal(t *testing.T, earlier string) {
+	t.Helper()
 	m := newMesh(t, "a-b")
 	a := m.start(t, 0, m.Secrets[0].Signing, m.Chain)
 	old, err := newTLSConfig(m.Secrets[1].Signing)
 	if err != nil {
 		t.Fatal(err)
 	}
-	old.NextProtos = []string{"qmesh/3"}
+	old.NextProtos = []string{earlier}
 	go func() {
 		for {
 			raw, err := m.listeners[1].Accept()
@@ -25,7 +32,7 @@ func TestHostsOfTwoReleasesRefuseEachOtherAndSayWhy(t *testing.T) {
 			_ = raw.Close()
 		}
 	}()
-	if _, err := a.links.dial(t.Context(), &attempt{peer: 1, address: m.listeners[1].Addr().String()}); !errors.Is(err, errOtherProtocol) || !strings.Contains(err.Error(), "qmesh/3") {
+	if _, err := a.links.dial(t.Context(), &attempt{peer: 1, address: m.listeners[1].Addr().String()}); !errors.Is(err, errOtherProtocol) || !strings.Contains(err.Error(), earlier) {
 		t.Errorf("dialling the older host gave %v", err)
 	}
 	if _, err := tls.Dial("tcp", m.listeners[0].Addr().String(), old); err == nil || !strings.Contains(err.Error(), "no application protocol") {
