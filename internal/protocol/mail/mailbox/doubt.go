@@ -27,7 +27,7 @@ func (m *Mailbox) askAgain(lane *inLane) {
 
 // takeWord takes the answer to ask. A host that has nothing unfinished may have restarted, and be about to get the
 // missing messages from its agent again. If they do not come within resendGrace, they become a gap.
-func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished bool) {
+func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished, closed bool) {
 	m.confirmKnown(s, known)
 	s.asking = false
 	for _, r := range s.runs {
@@ -39,7 +39,7 @@ func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished bool) {
 			m.shorten(r, m.env.Now()+resendGrace)
 		}
 	}
-	m.awaitDropped(s, known, unfinished)
+	m.awaitDropped(s, known, unfinished, closed)
 	if s.unsure {
 		s.unsure = false
 		s.lane.unsure--

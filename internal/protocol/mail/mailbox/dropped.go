@@ -26,11 +26,11 @@ const placeOfDropped = math.MaxUint64
 func (s *inStream) owesDropped() bool { return s.dropped.last > s.have && !s.dropped.hearsay }
 
 // awaitDropped takes the word of the sender's host. Its agent gets resendGrace to send them again.
-func (m *Mailbox) awaitDropped(s *inStream, known Mark, unfinished bool) {
+func (m *Mailbox) awaitDropped(s *inStream, known Mark, unfinished, closed bool) {
 	d, p, now := &s.dropped, m.peerOf(s.From), m.env.Now()
 	switch {
 	case d.last <= s.have || p == nil:
-	case d.hearsay && (unfinished || known.Sequence > 0): // A former host has no say in a session that the sender's host knows.
+	case d.hearsay && !closed && (unfinished || known.Sequence > 0): // A former host has no say in a session that may be in use.
 		*d = dropped{}
 	case unfinished:
 		s.asking, d.gapAt = true, 0

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -59,4 +60,78 @@ func TestMessageThatAMovedReceiverLeftBehindComesOrIsAGap(t *testing.T) {
 			}
 		})
 	}
+}
+
+// postUnnumbered has the host choose the session.
+func postUnnumbered(t *testing.T, host *sim.Host, text string) {
+	t.Helper()
+	mustPost(t, host, mailbox.Stream{To: there}, 0, text)
+}
+
+func TestMovedReceiverGetsAGapForASessionlessMessageThatARestoreTook(t *testing.T) {
+	for name, each := range map[string]struct {
+		restoreFirst, current bool
+		want                  string
+	}{
+		"restored after the move":  {want: "gap"},
+		"restored before the move": {restoreFirst: true, want: "gap"},
+		"only restarted":           {current: true, want: "open?"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh := newCrowd()
+			a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+			read(mesh, b, there)
+			postUnnumbered(t, a, "first")
+			mesh.Run(2 * time.Second)
+			backup := a.Disk.Copy()
+			restart(b, nil)
+			postUnnumbered(t, a, "open")
+			mesh.Run(5 * time.Second)
+			if each.current {
+				backup = a.Disk.Copy()
+			}
+			if each.restoreFirst {
+				restart(a, backup)
+				mesh.Run(5 * time.Second)
+			}
+			c.Crash()
+			move(t, mesh, there, c)
+			if !each.restoreFirst {
+				restart(a, backup)
+			}
+			c.Start()
+			r := read(mesh, c, there)
+			mesh.Run(40 * time.Second)
+			postUnnumbered(t, a, "close")
+			mesh.Run(5 * time.Second)
+			r.want(t, each.want, "close")
+		})
+	}
+}
+
+func TestFormerHostEndsNoSessionThatMayBeInUse(t *testing.T) {
+	mesh := newCrowd()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	move(t, mesh, there, c)
+	r := read(mesh, c, there)
+	mustPost(t, a, toThere, 1, "one")
+	mesh.Run(2 * time.Second)
+	restart(a, nil)
+	postUnnumbered(t, a, "two")
+	mesh.Run(2 * time.Second)
+	var inUse []mailbox.Position
+	c.Do(func(n *node.Node) { inUse = n.Mailbox.Attach(there, nil, nil).Cursor() })
+	if len(inUse) != 2 {
+		t.Fatalf("the cursor is %v", inUse)
+	}
+	for range 4 {
+		for _, position := range inUse {
+			b.Do(func(n *node.Node) { n.Mailbox.ClaimDropped(position.Stream, 1) })
+		}
+		mesh.Run(10 * time.Second)
+	}
+	mustPost(t, a, toThere, 2, "three")
+	postUnnumbered(t, a, "four")
+	mesh.Run(2 * time.Second)
+	r.want(t, "one", "two", "three", "four")
 }

@@ -174,6 +174,17 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	return b.Stream, b.First, nil
 }
 
+// A session that a host draws has a mark above its random bits, by which later incarnations know it.
+const (
+	drawnMark = 0xd7a3
+	drawnBits = 48
+)
+
+// closed reports whether a stream gets no new messages: this host numbered it, and has gone on to another session.
+func (s *outStream) closed() bool {
+	return s.Session>>drawnBits == drawnMark && s.Session != s.lane.session
+}
+
 // number gives a batch without a session the next numbers of the lane's own.
 func (m *Mailbox) number(lane *outLane, b *Batch) {
 	b.Session, b.First, b.Skip = lane.session, 1, 0
@@ -181,7 +192,7 @@ func (m *Mailbox) number(lane *outLane, b *Batch) {
 		b.First += s.accepted
 		return
 	}
-	lane.session = m.env.Rand.Uint64() | 1
+	lane.session = drawnMark<<drawnBits | m.env.Rand.Uint64()>>(64-drawnBits)
 	b.Session = lane.session
 }
 

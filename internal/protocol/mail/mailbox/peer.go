@@ -244,9 +244,9 @@ func (p *peer) Record(record []byte) error {
 			p.receiveStatus(stream, synced, consumed, flags)
 		}
 	case kindWord:
-		stream, known, unfinished := readStream(r), readMark(r), r.Bool()
+		stream, known, unfinished, closed := readStream(r), readMark(r), r.Bool(), r.Bool()
 		if s := p.m.in.streams[stream]; r.Finish() == nil && s != nil && s.asking && p.maySend(stream.pair()) {
-			p.m.takeWord(s, known, unfinished)
+			p.m.takeWord(s, known, unfinished, closed)
 		}
 	case kindQuery:
 		if stream := readStream(r); r.Finish() == nil && p.maySend(stream.pair()) {
@@ -323,6 +323,7 @@ func (p *peer) receiveStatus(stream Stream, synced uint64, consumed Mark, flags 
 		p.say(kindWord, stream, func(w *wire.Writer) {
 			putMark(w, known)
 			w.Bool(unfinished)
+			w.Bool(s != nil && s.closed())
 		})
 	}
 }

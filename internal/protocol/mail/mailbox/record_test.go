@@ -41,5 +41,13 @@ func (m *Mailbox) Garble(to AgentID, data []byte) {
 	p.channel.Wake()
 }
 
+// ClaimDropped tells the receiver's host that this one has had every message of a stream above some number.
+func (m *Mailbox) ClaimDropped(s Stream, above uint64) {
+	m.peerOf(s.To).say(kindDropped, s, func(w *wire.Writer) {
+		w.Uint(above)
+		w.Uint(MaxSequence)
+	})
+}
+
 // StartGrace is how long a starting host waits at most for the word of a sender's host.
 const StartGrace = startGrace
