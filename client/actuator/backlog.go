@@ -18,6 +18,38 @@ type backlog struct {
 	// The unread slots lie from From to before Below.
 	From  uint64 `json:"from,omitempty"`
 	Below uint64 `json:"below,omitempty"`
+	// Read holds the stretches of that range which were read before a later absence, in rising order. Pruning them hides nothing.
+	Read []stretch `json:"read,omitempty"`
+}
+
+// maxRead bounds backlog.Read. A stretch that it drops is read again.
+const maxRead = 64
+
+type stretch struct {
+	From  uint64 `json:"from"`
+	Below uint64 `json:"below"`
+}
+
+// extend puts the slots from Next up to a given one in the range.
+func (b *backlog) extend(below uint64) {
+	if b.From == b.Below {
+		b.From, b.Read = b.Next, nil
+	} else if b.Below < b.Next {
+		b.Read = slices.DeleteFunc(slices.Clone(b.Read), func(s stretch) bool { return s.From >= b.Below })
+		b.Read = append(b.Read[max(0, len(b.Read)-maxRead+1):], stretch{b.Below, b.Next})
+	}
+	b.Next, b.Below = below, below
+}
+
+// lastUnread returns the newest unbroken stretch of unread slots before a given one. It is empty if there is none.
+func (b *backlog) lastUnread(below uint64) stretch {
+	for _, read := range slices.Backward(b.Read) {
+		if read.Below < below {
+			return stretch{read.Below, below}
+		}
+		below = min(below, read.From)
+	}
+	return stretch{min(b.From, below), below}
 }
 
 // beginBacklog gives a file of an earlier release its backlog: all since its last order may be unread.
@@ -54,13 +86,10 @@ func (a *Actuator) noteBacklog() {
 		a.behind = 0
 	}
 	if b.Below > max(present, b.From) { // The clock was ahead, or is now behind.
-		b.Next, b.Below, a.behind = max(oldest, b.From), max(oldest, b.From), 0
+		b.Next, b.Below, b.Read, a.behind = max(oldest, b.From), max(oldest, b.From), nil, 0
 	}
 	if b.Next != 0 && b.Next < oldest {
-		if b.From == b.Below {
-			b.From = b.Next
-		}
-		b.Next, b.Below = oldest, oldest
+		b.extend(oldest)
 	}
 	for b.Next != 0 && b.Next < present && a.knows(b.Next) {
 		b.Next++
@@ -96,8 +125,10 @@ func (a *Actuator) readBatch(ctx context.Context, since uint64, first bool) (don
 		a.noteBacklog()
 	}
 	a.mu.Lock()
-	below, floor := a.state.Backlog.Below, max(a.state.Backlog.From, since)
+	unread := a.state.Backlog.lastUnread(a.state.Backlog.Below)
+	a.state.Backlog.Below = unread.Below
 	a.mu.Unlock()
+	below, floor := unread.Below, max(unread.From, since)
 	if below <= floor {
 		return true, nil
 	}

@@ -517,6 +517,43 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				t.Errorf("PrunedBefore gives %v", r.PrunedBefore())
 			}
 		},
+		"slots that were read between two absences are not taken for unread once they are pruned": func(t *testing.T, s *ticking) {
+			config := s.config()
+			config.Now, config.Seen, config.Earlier = s.trueTime, func([]*verify.Outcome) {}, func([]*verify.Outcome) {}
+			s.listed = []*client.Result{h.older}
+			s.until(h.older)
+			r := run(t, config)
+			r.finish(h.older)
+			time.Sleep(5 * time.Second)
+			var first time.Time
+			for _, listed := range [][]*client.Result{
+				{{Slot: h.older.GetSlot() + 100, State: client.Empty}},
+				{{Slot: h.older.GetSlot() + 500, State: client.Empty}},
+				{{Slot: h.older.GetSlot() + 700, State: client.Empty}, {Slot: h.older.GetSlot() + 45_000, State: client.Overdue}},
+			} {
+				r.stop()
+				time.Sleep(time.Hour)
+				s.listed, s.pruned = listed, true
+				r = run(t, config)
+				time.Sleep(time.Minute)
+				if first.IsZero() {
+					first = r.PrunedBefore()
+				}
+				if err := r.ReadPast(t.Context(), time.Time{}, s.trueTime()); err != nil || first.IsZero() || !r.PrunedBefore().Equal(first) {
+					t.Errorf("the answer is %v, and PrunedBefore has gone from %v to %v", err, first, r.PrunedBefore())
+				}
+				if r.Current(t.Context(), h.older.GetMotion().GetOpened().AsTime()) == nil {
+					t.Error("the pruned slots of the first absence pass for known")
+				}
+			}
+			r.stop()
+			time.Sleep(time.Hour)
+			s.listed = []*client.Result{{Slot: h.older.GetSlot() + 63_000, State: client.Empty}}
+			r = run(t, config)
+			if time.Sleep(time.Minute); r.PrunedBefore().Sub(first) < 3*time.Hour {
+				t.Errorf("slots of the last absence are pruned, and PrunedBefore gives %v", r.PrunedBefore())
+			}
+		},
 		"all orders can be known since before the first slot": func(t *testing.T, s *ticking) {
 			if err := s.start().Current(t.Context(), time.Unix(0, 0)); err != nil {
 				t.Error(err)

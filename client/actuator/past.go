@@ -93,14 +93,14 @@ func (a *Actuator) readBehind(ctx context.Context) {
 		}
 		floor := a.firstUnread()
 		a.mu.Lock()
-		floor, below := max(floor, a.state.Backlog.From), a.state.Backlog.Below
+		b := a.state.Backlog
 		a.mu.Unlock()
-		if floor < below {
-			a.readBack(ctx, floor, below)
+		for unread := b.lastUnread(b.Below); max(floor, unread.From) < unread.Below; unread = b.lastUnread(unread.From) {
+			a.readBack(ctx, max(floor, unread.From), unread.Below)
 		}
 		if ctx.Err() == nil {
 			a.mu.Lock()
-			a.behind = max(a.behind, below)
+			a.behind = max(a.behind, b.Below)
 			a.mu.Unlock()
 		}
 	}
