@@ -8,11 +8,13 @@ State: partly fixed
 
 **Fix.** Voters remember when their last 256 late rounds ended. A survey can ask which were awaited at some time since a follower began (`api/inquiry.go`).
 A host that is no voter asks once for each new follower. A voter asks only if it learns of an earlier outcome that the follower does not await.
+Until a quorum has answered, the cursor also holds the date of its beginning. Another host, or the same after a restart, asks from that date, once a neighbour agrees with its clock.
 
-**Test.** `TestNewFollowerGetsARoundThatWasOverdueThoughItEndsBeforeItsHostHearsOfIt`. It also shows that a round which had ended before the follower began does not come.
+**Wrong guess.** A date was first left out, since a slow clock would give a follower old orders as new. But that clock also chooses the cursor's first slot, so the date makes nothing worse.
 
-**Cost.** At most one more survey a second on each host.
+**Tests.** `TestNewFollowerGetsARoundThatWasOverdueThoughItEndsBeforeItsHostHearsOfIt`, and those in `api/inquiry_test.go`. They also show that a round which had ended before the follower began does not come.
 
-**Still open.** Only the incarnation under which a follower began knows when that was, and voters keep the ends in memory. So the round is still missed if the agent changes hosts, or the host or most voters restart, before the host has asked.
-`TestNewFollowerGetsARoundThatWasOverdueThoughItsHostRestartsBeforeItHearsOfIt` shows it.
-A wall-clock time in the cursor would cover a restart, but a host that is cut off may have a wrong clock, and a slow one would give the follower old orders as new.
+**Cost.** At most one more survey a second on each host. Cursors have a third version, 6 bytes longer for each authority while they hold a date. The earlier ones still open, and hold none.
+
+**Still open.** Voters keep the ends in memory. So the round is still missed if most of them restart after it has ended, and before any host has asked.
+`TestNewFollowerGetsARoundThatWasOverdueThoughTheVotersRestartBeforeItsHostHearsOfIt` shows it.

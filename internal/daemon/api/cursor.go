@@ -10,8 +10,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
-// cursorVersion 1 holds only the places' slots, and the count of alarms.
-const cursorVersion = 2
+// cursorVersion 1 holds only the places' slots, and the count of alarms. Version 2 lacks the date of each place's beginning.
+const cursorVersion = 3
 
 // cursor is all that is known of a follower. It names slots, and nothing on this host's disk, so
 // it means the same after a restart or a lost disk.
@@ -57,6 +57,7 @@ func putPlace(w *wire.Writer, p place) {
 	}
 	w.Uint(p.earliest)
 	w.Int(p.begun.Milliseconds())
+	w.Int(p.dated)
 	last := uint64(0)
 	wire.PutList(w, p.shown, func(w *wire.Writer, slot uint64) {
 		w.Uint(slot - last)
@@ -93,7 +94,7 @@ func parseCursor(text string) (c cursor, err error) {
 
 func readFeedCursor(r *wire.Reader) cursor {
 	version := r.Byte()
-	if version != 1 && version != cursorVersion {
+	if version < 1 || version > cursorVersion {
 		r.Fail("unknown version %d", version)
 	}
 	c := cursor{incarnation: r.Uint(), alarms: r.Uint()}
@@ -124,6 +125,9 @@ func readPlace(r *wire.Reader, version byte) place {
 	p.earliest = p.first
 	if version > 1 {
 		p.earliest, p.begun = r.Uint(), time.Duration(r.Int())*time.Millisecond
+		if version > 2 {
+			p.dated = r.Int()
+		}
 		last := uint64(0)
 		p.shown = wire.List(r, maxSpans, func(r *wire.Reader) uint64 {
 			last += r.Uint()

@@ -120,6 +120,18 @@ func TestCursorOfAnEarlierReleaseKeepsItsPlace(t *testing.T) {
 	}
 }
 
+func TestCursorWithoutADateKeepsItsPlace(t *testing.T) {
+	c, err := parseCursor("AgUAAAAAAAEAAAED6AfoBwAA6AeQTgABCgACAgEAAgEA")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for slot, fresh := range map[uint64]bool{990: true, 999: false, 1000: true, 1002: false, 1003: true, 1005: false, 1006: true} {
+		if c.place(3).takeOutcome(slot, 0, noRounds) != fresh {
+			t.Errorf("slot %d is new: %v", slot, !fresh)
+		}
+	}
+}
+
 func FuzzCursor(f *testing.F) {
 	p := placeAt(1, 7)
 	p.takeOutcome(9, 0, noRounds)

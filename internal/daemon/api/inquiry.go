@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,14 +18,35 @@ const maxRemembered = 256
 // inquirer has one question under way at a time. It belongs to the loop.
 type inquirer struct {
 	busy     bool
-	answered []beginning
+	answered []answer
 	belated  []belated
 }
 
-// beginning is when a follower began with an authority, in milliseconds since this host started.
+// beginning is when a follower began with an authority, as its place says.
 type beginning struct {
-	authority manifest.AuthorityID
-	at        int64
+	authority    manifest.AuthorityID
+	begun, dated int64
+}
+
+func (p *place) beginning() beginning {
+	if p.begun != 0 {
+		return beginning{authority: p.authority, begun: p.begun.Milliseconds()}
+	}
+	return beginning{authority: p.authority, dated: p.dated}
+}
+
+// answer says that a quorum has listed the rounds that it has awaited since a time of this incarnation. That is negative if it was before the start.
+type answer struct {
+	beginning
+	since time.Duration
+}
+
+func (q *inquirer) answerFor(p *place) *answer {
+	at := slices.IndexFunc(q.answered, func(a answer) bool { return a.beginning == p.beginning() })
+	if at < 0 {
+		return nil
+	}
+	return &q.answered[at]
 }
 
 // belated is an outcome that came to this host long after its round. until is when it did, or when it expired if that was sooner.
@@ -49,8 +71,11 @@ func (f *feed) noteBelated(r *round.Result) {
 
 // mayLack reports whether a place may be owed an earlier outcome that it does not await.
 func (f *feed) mayLack(p *place) bool {
-	if p.use != followed || p.begun == 0 || slices.Contains(f.inquirer.answered, beginning{p.authority, p.begun.Milliseconds()}) {
+	if p.use != followed || f.inquirer.answerFor(p) != nil {
 		return false
+	}
+	if p.begun == 0 { // Nothing says what an earlier host had heard.
+		return p.dated != 0
 	}
 	return !f.holds(p.authority) || slices.ContainsFunc(f.inquirer.belated, func(b belated) bool {
 		_, awaited := p.findEarly(b.slot)
@@ -73,23 +98,26 @@ func (f *feed) inquire(who *follower) {
 	if at < 0 {
 		return
 	}
-	p := who.cursor.places[at]
+	p, env := who.cursor.places[at], f.node.Env
+	since := cmp.Or(p.begun, env.Now()-max(env.Wall().Sub(time.UnixMilli(p.dated)), 0))
 	q.busy = true
 	done := func(heard bool) {
 		if heard {
-			q.answered = remember(q.answered, beginning{p.authority, p.begun.Milliseconds()})
+			q.answered = remember(q.answered, answer{p.beginning(), since})
 		}
 		for other := range f.followers {
 			if theirs := other.cursor.place(p.authority); theirs != nil && theirs.use == followed && f.awaitOverdue(theirs) {
 				f.drop(other, errResume)
 			}
 		}
-		f.node.Env.After(fetchPause, func() {
+		env.After(fetchPause, func() {
 			q.busy = false
 			f.inquireForAll()
 		})
 	}
-	if f.node.Rounds.Log(p.authority).AskAwaited(p.first, p.begun, done) != nil {
-		f.node.Env.After(0, func() { done(false) })
+	// A date says how long ago that was only by a clock that is right.
+	doubted := p.begun == 0 && !env.ClockIsBacked() && len(env.Manifest().Neighbours(env.Self)) > 0
+	if doubted || f.node.Rounds.Log(p.authority).AskAwaited(p.first, since, done) != nil {
+		env.After(0, func() { done(false) })
 	}
 }

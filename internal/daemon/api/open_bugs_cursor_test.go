@@ -35,7 +35,7 @@ func TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
 	}
 }
 
-func TestNewFollowerGetsARoundThatWasOverdueThoughItsHostRestartsBeforeItHearsOfIt(t *testing.T) {
+func TestNewFollowerGetsARoundThatWasOverdueThoughTheVotersRestartBeforeItsHostHearsOfIt(t *testing.T) {
 	r := newRoamer(t, nil)
 	r.Partition(0)
 	r.Partition(4)
@@ -43,9 +43,14 @@ func TestNewFollowerGetsARoundThatWasOverdueThoughItsHostRestartsBeforeItHearsOf
 	r.Run(20 * time.Second)
 	r.want("e")
 	r.Heal()
-	r.Host("e").Crash()
+	r.Partition(4)
 	r.Run(time.Minute)
-	r.Host("e").Start()
+	for _, voter := range r.Hosts[:4] {
+		voter.Crash()
+		voter.Start()
+		r.Run(20 * time.Second)
+	}
+	r.Heal()
 	r.want("e")
 	if !slices.Contains(r.outcomes, open) {
 		t.Error("bug: the follower never got the outcome")

@@ -30,6 +30,8 @@ type place struct {
 	// when the cursor's incarnation had run for begun, which is 0 if it began under another.
 	earliest uint64
 	begun    time.Duration
+	// dated is when it began in Unix milliseconds, for all other incarnations, or 0 once the voters have said what was overdue then.
+	dated int64
 
 	// The rest is not stored. heldBack is set once there was no room for an outcome.
 	heldBack bool

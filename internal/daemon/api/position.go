@@ -151,6 +151,7 @@ func (f *feed) present(id manifest.AuthorityID) place {
 	}
 	p := placeAt(id, start)
 	p.earliest, p.begun = min(start, max(log.LastDecided(start)+1, log.ArchivedBelow())), max(f.node.Env.Now(), time.Millisecond)
+	p.dated = f.node.Env.Wall().UnixMilli()
 	p.pass(log.ArchivedIn(history.Span{From: start, Below: log.ArchivedBelow()}), 0)
 	f.awaitOverdue(&p)
 	f.replay(&p, func(r *round.Result) bool {
@@ -163,7 +164,10 @@ func (f *feed) present(id manifest.AuthorityID) place {
 // awaitOverdue makes a follower owed the unexpired rounds that have no outcome, and so had none when it began. It reports whether any is news.
 // A host may hear of such a round long after the follower's beginning.
 func (f *feed) awaitOverdue(p *place) (news bool) {
-	since := cmp.Or(p.begun, f.node.Env.Now()-askAgainAfter) // Only the incarnation under which it began knows when that was.
+	since := cmp.Or(p.begun, f.node.Env.Now()-askAgainAfter)
+	if asked := f.inquirer.answerFor(p); asked != nil {
+		since, p.dated = min(since, asked.since), 0
+	}
 	for _, slot := range f.node.Rounds.Log(p.authority).Awaited(since) {
 		news = p.await(slot) || news
 	}
@@ -184,6 +188,9 @@ func (f *feed) rewind(p *place) {
 	}
 	a := &m.Authorities[p.authority]
 	if p.begun != 0 {
+		if dated := now.Add(p.begun - f.node.Env.Now()); time.UnixMilli(p.dated).Sub(dated) > time.Second {
+			p.dated = dated.UnixMilli()
+		}
 		p.beginBy(max(p.earliest, f.oldestRunning(p.authority, f.node.Env.Now()-p.begun)))
 	} else if p.first > a.SlotAt(now) {
 		p.beginBy(p.earliest)

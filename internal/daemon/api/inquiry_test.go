@@ -1,0 +1,60 @@
+package api
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestNewFollowerGetsARoundThatWasOverdueThoughItsHostRestartsBeforeItHearsOfIt(t *testing.T) {
+	r := newRoamer(t, nil)
+	r.Partition(0)
+	r.Partition(4)
+	open := r.open("a", "stuck", 15*time.Minute)
+	r.Run(20 * time.Second)
+	r.want("e")
+	r.Heal()
+	r.Host("e").Crash()
+	r.Run(time.Minute)
+	r.Host("e").Start()
+	r.want("e")
+	if !slices.Contains(r.outcomes, open) {
+		t.Error("the follower never got the outcome")
+	}
+}
+
+func TestNewFollowerThatChangesHostsGetsARoundOnlyIfThatWasOverdueWhenItBegan(t *testing.T) {
+	for _, c := range []struct {
+		next      string
+		at        int
+		ahead     time.Duration
+		endsFirst bool
+	}{{"b", 1, 0, false}, {"b", 1, 0, true}, {"e", 4, -time.Hour, false}, {"e", 4, 5 * time.Minute, true}} {
+		r := newRoamer(t, nil)
+		r.Partition(0)
+		r.Partition(4)
+		open := r.open("a", "stuck", 15*time.Minute)
+		r.Run(20 * time.Second)
+		if !c.endsFirst {
+			r.want("e")
+		}
+		r.Heal()
+		r.Partition(4)
+		r.Run(time.Minute)
+		r.want("e")
+		r.Host("e").Crash()
+		r.Hosts[c.at].ClockError = c.ahead
+		r.Heal()
+		r.Host("e").Start()
+		r.want(c.next)
+		r.Hosts[c.at].ClockError = 0
+		r.want(c.next)
+		r.want("c")
+		if got := slices.Equal(r.outcomes, []uint64{open}); got == c.endsFirst || len(r.outcomes) > 1 {
+			t.Errorf("%+v: the follower has %v", c, r.outcomes)
+		}
+		if kept, _ := parseCursor(r.interest.GetCursor()); kept.places[0].dated != 0 {
+			t.Errorf("%+v: each further host would ask again", c)
+		}
+	}
+}
