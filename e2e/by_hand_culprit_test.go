@@ -43,7 +43,7 @@ func TestRotationThatWasInstalledByHandFreesNoCulprit(t *testing.T) {
 	running.Go(func() { _ = host.Run(ctx, options) })
 	a.Start("b")
 	a.Start("c")
-	a.AwaitReady("a", "b", "c")
+	a.AwaitCaughtUp("a", "b", "c")
 	a.Convict("d", "a")
 	hosttest.Eventually(t, "the proof", func() bool {
 		hosts := a.qmesh(t, "a", "hosts", "d")

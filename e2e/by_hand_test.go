@@ -114,7 +114,7 @@ func startWithALoneHolder(t *testing.T, links string, change func(*manifest.Body
 	for _, host := range []string{"a", "c", "d", "e"} {
 		a.Start(host)
 	}
-	a.AwaitReady("a", "c", "d", "e")
+	a.AwaitCaughtUp("a", "c", "d", "e")
 	refused := a.signNext(t, time.Now(), func(b *manifest.Body) {
 		b.Authorities[1].Voters = b.Authorities[0].Voters
 		b.Drop(6)

@@ -222,6 +222,31 @@ func TestMetricsAndReadinessFollowTheHost(t *testing.T) {
 	await("/metrics", 200, "qmesh_ready 0")
 }
 
+func TestHostWithANewDiskIsNotReadyUntilItHasTheSavedIDs(t *testing.T) {
+	t.Parallel()
+	mesh := hosttest.New(t, squareBody())
+	readyz := func() (int, string) {
+		status, page := hosttest.HTTP(mesh.Socket("a"), http.MethodGet, "/readyz", mesh.Secrets[0].OperatorCredential(), "")
+		return status, string(page)
+	}
+	mesh.Start("a")
+	mesh.Start("b")
+	hosttest.Eventually(t, "host a to say what it lacks", func() bool {
+		status, page := readyz()
+		if status == http.StatusOK {
+			t.Fatal("it says that it is able to vote, and has heard one of the three other voters")
+		}
+		return strings.Contains(page, "copying the ids of the rounds that were saved in main")
+	})
+	mesh.Start("c")
+	hosttest.Eventually(t, "host a to be ready", func() bool {
+		status, _ := readyz()
+		return status == http.StatusOK
+	})
+	mesh.Stop("c")
+	checked(mesh.Agent("a").Propose(hosttest.Context(t), proposal("first")))(t)
+}
+
 func TestHostThatSaysItIsReadyAfterARestartCanVote(t *testing.T) {
 	t.Parallel()
 	body := squareBody()

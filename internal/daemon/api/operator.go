@@ -45,6 +45,9 @@ func (s *Server) readiness(n *node.Node) *qmeshv1.ReadyResponse {
 	if len(reasons) == 0 && n.Rounds.SitsOut() {
 		reasons = append(reasons, "it has just started, and waits for a slot that no earlier start can have voted in")
 	}
+	if names := n.Rounds.AwaitsIDs(); len(reasons) == 0 && len(names) > 0 {
+		reasons = append(reasons, "it is copying the ids of the rounds that were saved in "+strings.Join(names, ", "))
+	}
 	if neighbours := n.Env.Manifest().Neighbours(n.Env.Self); len(neighbours) > 0 && s.watch.Isolated() {
 		reasons = append(reasons, "no neighbour is connected")
 	} else if s.watch.Isolated() {

@@ -122,12 +122,23 @@ func (m *Mesh) Do(name string, f func(*node.Node)) {
 // AwaitReady waits until each host has caught up, and may vote.
 func (m *Mesh) AwaitReady(names ...string) {
 	m.t.Helper()
+	m.await(names, "be ready", func(n *node.Node) bool { return caughtUp(n) && len(n.Rounds.AwaitsIDs()) == 0 })
+}
+
+// AwaitCaughtUp is AwaitReady for a network whose quorum has never run, so that its hosts cannot get the saved ids.
+func (m *Mesh) AwaitCaughtUp(names ...string) {
+	m.t.Helper()
+	m.await(names, "catch up", caughtUp)
+}
+
+func caughtUp(n *node.Node) bool { return n.Env.CatchUp.Complete() && !n.Rounds.SitsOut() }
+
+func (m *Mesh) await(names []string, what string, test func(*node.Node) bool) {
+	m.t.Helper()
 	for _, name := range names {
-		Eventually(m.t, "host "+name+" to be ready", func() (ready bool) {
-			m.Do(name, func(n *node.Node) {
-				ready = n.Env.CatchUp.Complete() && !n.Rounds.SitsOut()
-			})
-			return ready
+		Eventually(m.t, "host "+name+" to "+what, func() (done bool) {
+			m.Do(name, func(n *node.Node) { done = test(n) })
+			return done
 		})
 	}
 }
