@@ -1,13 +1,22 @@
-# TM1: a simulated crash takes back writes that are minutes old, and a consumed message gets a gap
+# TM1: a crash took back writes that were minutes old, and a consumed message got a gap
 
-State: open
+State: partly fixed
 
 **Found by** the simulator, in seed 2200076252 of 76b96604.
 
-**How it shows.** Four brief messages are consumed, and everyone forgets their sessions. The receiver's host crashes 131 s after the confirms, finds the messages on its disk, and gives a gap for each.
+**How it showed.** Four brief messages were consumed, and everyone forgot their sessions. The receiver's host crashed 131 s after the confirms, found the messages on its disk, and gave a gap for each.
 
-**Cause.** The fault is the simulated disk's. It keeps a write open to a crash until somebody syncs, and here it took back the confirms. `core.Disk` promises that such writes reach the disk within seconds, and the real store syncs them after 2 s.
+**Cause.** The host told its agent to forget a session by its age alone, and took it for granted that the confirm was on its disk by then.
 
-**Not built.** A second such timer in the mailbox, which would do nothing on a real host. The simulated disk is unchanged too, so it still reports such schedules.
+**A wrong guess.** At first this was put down to the simulated disk, which keeps a write open to a crash until somebody syncs. A sound real disk has it after 2 s.
+But one that is full or failing does not, and a host goes on delivering then. So the simulated disk is unchanged.
 
-**Test.** `qmesh-lab simulate --from 2200076252 --count 1` is an expected failure.
+**Fix.** The inbox syncs before it drops a session from a cursor, and keeps the session while that fails.
+
+**Tests.** `TestCursorKeepsASessionUntilItsHostHasTheConfirmOnDisk`, and the seed. It was not shown on real processes.
+
+**Cost.** A sync for each sweep that forgets something, about one a second at most. While its disk fails, a host forgets no session, so a full table refuses new ones for that long.
+
+**What is left.** The same at the sender's host. Its disk takes no writes for over a minute past the expiry, the receiver forgets the session, and the sender's host crashes. It then announces gaps for messages that were consumed.
+That takes a pair with over 256 sessions. `TestSenderWhoseDiskFailedForMinutesMakesNoGapOfAConsumedMessage` is the expected failure.
+No fix was built. The receiver's host would have to keep each session until the sender's says that it has synced, and so for good if that host is dead. A backup of the same age gives the same gaps even then.

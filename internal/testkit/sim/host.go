@@ -65,9 +65,9 @@ type life struct {
 }
 
 // Start begins a new incarnation, unless one is running.
-func (h *Host) Start() { h.start(nil, 0) }
+func (h *Host) Start() { h.start(nil, 0, nil) }
 
-func (h *Host) start(lastStart []byte, replaces uint64) {
+func (h *Host) start(lastStart []byte, replaces uint64, proofs [][]byte) {
 	if h.life != nil {
 		return
 	}
@@ -83,6 +83,9 @@ func (h *Host) start(lastStart []byte, replaces uint64) {
 	l.env.OldKeysDone.Watch(func() { h.OldSigners = nil })
 	h.life, h.Halted = l, nil
 	h.Node = h.Build(l.env)
+	if len(proofs) > 0 {
+		h.Node.Quarantine.Recall(proofs)
+	}
 	l.run(l.env.Started.Fire)
 	l.dialAll()
 }
@@ -232,8 +235,12 @@ func (l *life) Sync(done func(error)) {
 func (l *life) Restart(reason string) {
 	l.env.Log.Info("restarting", "reason", reason)
 	l.After(0, func() {
+		var proofs [][]byte // A real host's process hands these on, whether or not they were synced.
+		if n := l.host.Node; n != nil && n.Quarantine != nil {
+			proofs = n.Quarantine.Encoded()
+		}
 		l.host.Crash()
-		l.host.mesh.After(0, func() { l.host.start(l.env.LastStart, l.env.Incarnation.Number) })
+		l.host.mesh.After(0, func() { l.host.start(l.env.LastStart, l.env.Incarnation.Number, proofs) })
 	})
 }
 

@@ -16,6 +16,8 @@ type inbox struct {
 	list    []*inLane
 	held    account
 	sweepAt time.Duration
+	// syncing says that a sweep waits for the disk.
+	syncing bool
 	// blocking lists the peers that wait for room.
 	blocking []*peer
 }
@@ -74,6 +76,8 @@ type inStream struct {
 	handed     Mark // to the present reader, with only the gaps beyond consumed
 	handedLife uint64
 	dropped    dropped
+	// lasting is how far a sweep has made sure that the disk has it as consumed.
+	lasting uint64
 	// movedOn is how far the receiver has confirmed it at another host, by that host's word.
 	movedOn uint64
 	// told is how far this channel has carried the mark, and settled how far the sender's host is done with it.

@@ -220,3 +220,7 @@ func TestSecondRestartAfterALostRowKeepsItsReceiptTrue(t *testing.T) {
 		t.Errorf("these are called consumed: %v", got)
 	}
 }
+
+func TestSenderWhoseDiskFailedForMinutesMakesNoGapOfAConsumedMessage(t *testing.T) {
+	confirmOverAFailingDisk(t, "a")
+}

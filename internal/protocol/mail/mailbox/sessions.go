@@ -137,6 +137,7 @@ func (m *Mailbox) sweepIn() {
 		return
 	}
 	m.in.sweepAt = now + sweepEvery
+	var unsynced []*inStream
 	for _, lane := range m.in.list {
 		excess := m.Limits.spare(len(lane.streams), m.in.held)
 		if m.Limits.crowded(lane) {
@@ -147,6 +148,10 @@ func (m *Mailbox) sweepIn() {
 				return false
 			}
 			excess--
+			if s.listed && s.lasting < s.consumed.Sequence {
+				unsynced = append(unsynced, s)
+				return false
+			}
 			if s.listed { // The host remembers it a little longer, since the agent may present it once more.
 				s.setListed(false)
 				s.keepUntil = m.age(now) + markMargin
@@ -160,6 +165,30 @@ func (m *Mailbox) sweepIn() {
 			return true
 		})
 	}
+	m.sweepOnceSynced(unsynced)
+}
+
+// sweepOnceSynced is for streams whose confirms may not be on the disk. If their agent forgot them, a crash would make gaps of consumed messages.
+func (m *Mailbox) sweepOnceSynced(streams []*inStream) {
+	if len(streams) == 0 || m.in.syncing {
+		return
+	}
+	confirmed := make([]uint64, len(streams))
+	for i, s := range streams {
+		confirmed[i] = s.consumed.Sequence
+	}
+	m.in.syncing = true
+	m.Sync(func(err error) {
+		if m.in.syncing = false; err != nil {
+			return
+		}
+		for i, s := range streams {
+			s.lasting = confirmed[i]
+		}
+		m.in.sweepAt = 0
+		m.sweepIn()
+		m.soon() // A pair may be waiting for the room.
+	})
 }
 
 // finished reports whether the agent has confirmed every message and gap that this host knows of.
