@@ -202,7 +202,8 @@ func (v authorityView) judgeMargin(own round.Status, takesPart bool) {
 	v.SpareUnknown = !v.watch.Informed()
 	old := v.node.Rounds.OldVoters(v.id)
 	oldLost := old != nil && old.Spare(func(at int) bool {
-		return v.running(old.Members[at].Host) && !v.watch.Report(old.Members[at].Host).Faults.StopVoting()
+		host := old.Members[at].Host // A new machine under its name has no key of that term.
+		return v.node.Env.Chain.Continues(host, old.Manifest.Hosts[host].Key) && v.running(host) && !v.watch.Report(host).Faults.StopVoting()
 	}) < 0
 	switch {
 	case oldLost && takesPart:

@@ -96,20 +96,30 @@ func (s *Service) HandoverWaits(id manifest.AuthorityID) bool {
 	return t.uncertified()
 }
 
-// OldVoters returns the electorate whose quorum a waiting handover needs, as far as this host knows, or nil. A forced one needs none.
-func (s *Service) OldVoters(id manifest.AuthorityID) *manifest.Electorate {
-	if !s.HandoverWaits(id) {
-		return nil
-	}
+// OldVoters returns the electorate whose quorum a waiting handover needs, as far as this host knows, or nil. A forced one needs none once it is due.
+func (s *Service) OldVoters(id manifest.AuthorityID) *tally.Agreement {
 	t := s.termsOf(id)
 	term := max(t.first(), t.certified.Last().Term)
+	if !s.HandoverWaits(id) { // A forced start is certified long before it is due.
+		term = t.inForce()
+	}
+	if t.next(term) == 0 {
+		return nil
+	}
 	for later := t.next(term); later != 0; later = t.next(later) {
-		if m, err := s.env.Chain.Term(id, later); err != nil || m.Authorities[id].ForcedFrom != 0 {
+		m, err := s.env.Chain.Term(id, later)
+		if err != nil {
+			return nil
+		}
+		if a := &m.Authorities[id]; a.ForcedFrom != 0 && a.ForcedFrom <= a.SlotAt(s.env.Wall()) {
 			return nil
 		}
 	}
-	outgoing, _ := tally.Of(s.env.Chain, tally.Slot{Authority: id, Term: term}) // One that cannot be read shows nothing.
-	return outgoing.Electorate
+	outgoing, err := tally.Of(s.env.Chain, tally.Slot{Authority: id, Term: term})
+	if err != nil { // One that cannot be read shows nothing.
+		return nil
+	}
+	return &outgoing
 }
 
 // askFromOutside is askForTerms for a host that takes no part in the authority's rounds, and so asks only when it is asked.
