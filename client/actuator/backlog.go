@@ -92,8 +92,9 @@ func (a *Actuator) noteBacklog() {
 		b.extend(oldest)
 	}
 	for b.Next != 0 && b.Next < present && a.knows(b.Next) {
+		_, round := a.known[b.Next] // Pruning ends at a round, and the next start must know that this was read.
 		b.Next++
-		a.unsaved = a.unsaved || b.Next%slotsAtOnce == 0
+		a.unsaved = a.unsaved || round || b.Next%slotsAtOnce == 0
 	}
 }
 

@@ -3,6 +3,7 @@ package actuator_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"slices"
@@ -552,6 +553,29 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 			r = run(t, config)
 			if time.Sleep(time.Minute); r.PrunedBefore().Sub(first) < 3*time.Hour {
 				t.Errorf("slots of the last absence are pruned, and PrunedBefore gives %v", r.PrunedBefore())
+			}
+		},
+		"pruned slots that could still hold an order in force are remembered, unless they were read": func(t *testing.T, s *ticking) {
+			for _, read := range []bool{false, true} {
+				config, began := s.config(), time.Now()
+				config.Now = func() time.Time { return h.older.GetMotion().GetOpened().AsTime().Add(time.Since(began)) }
+				config.Seen, config.Earlier, config.State = func([]*verify.Outcome) {}, func([]*verify.Outcome) {}, fmt.Sprint(config.State, read)
+				s.hostClock, s.listed = config.Now, []*client.Result{h.older}
+				r := run(t, config)
+				r.finish(h.older)
+				if read {
+					s.with(func() { s.listed = []*client.Result{h.older, h.newer} })
+					time.Sleep(70 * time.Second)
+				}
+				time.Sleep(time.Second)
+				r.stop()
+				time.Sleep(30 * time.Second)
+				s.listed = []*client.Result{{Slot: h.older.GetSlot(), State: client.Archived}, {Slot: h.newer.GetSlot(), State: client.Archived}}
+				r = run(t, config)
+				if err := r.ReadPast(t.Context(), time.Time{}, config.Now()); err != nil || r.PrunedBefore().IsZero() != read {
+					t.Errorf("they were read: %v, the answer is %v, and PrunedBefore gives %v", read, err, r.PrunedBefore())
+				}
+				r.stop()
 			}
 		},
 		"all orders can be known since before the first slot": func(t *testing.T, s *ticking) {

@@ -208,7 +208,7 @@ func (a *Actuator) read(ctx context.Context, owed uint64) bool {
 			case r.GetState() == client.Saved:
 				check, expired = append(append(check, expired...), r), nil
 			case holdsNoTally(r):
-				a.settle(r.GetSlot(), time.Time{})
+				a.settleWithout(r)
 			default:
 				a.noteUnused(r)
 			}
@@ -249,6 +249,17 @@ func (a *Actuator) awaitsBefore(slot uint64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return slices.ContainsFunc(slices.Collect(maps.Keys(a.waiting)), func(other uint64) bool { return other < slot })
+}
+
+// settleWithout settles a slot that will never show a tally. If it was pruned before this state had read it, it may have held an order whose effect stands.
+func (a *Actuator) settleWithout(r *client.Result) {
+	a.mu.Lock()
+	unread := a.config.Seen != nil && r.GetSlot() >= a.state.Backlog.Next && !a.knows(r.GetSlot())
+	a.mu.Unlock()
+	if unread && r.GetState() == client.Archived {
+		a.notePruned(r.GetSlot() + 1)
+	}
+	a.settle(r.GetSlot(), time.Time{})
 }
 
 func (a *Actuator) settle(slot uint64, from time.Time) {

@@ -53,7 +53,7 @@ func (g *Gateway) alarmOf(w *wanted) alarm {
 		a.kind = mismatched
 	case w.Stage == taken, w.Stage == barred:
 	// A writer that has told its standby of a command pages if that fails.
-	case (row.readBack == nil || w.writeOnly) && (w.Accepted > 0 || (row.standby && w.standby && g.writerMayHaveSent(w.claim))):
+	case (row.readBack == nil || w.writeOnly) && (w.Accepted > 0 || (row.standby && w.standby && (w.Final || g.writerMayHaveSent(w.claim)))):
 		a.kind, a.why = unconfirmed, "it has no read-back"
 	case w.Trouble != "" || time.Since(w.since) > row.within+tryEvery:
 		a.kind, a.why = missed, cmp.Or(w.Trouble, "nothing shows that the command has arrived")

@@ -186,7 +186,8 @@ func (g *Gateway) showsEarlier(w *wanted) bool {
 		return false
 	}
 	answered := g.markedAs(answeredMark, row.output)
-	if g.writerMayHaveSent(w.claim) || answered.Equal(w.Opened) {
+	// A writer that shares the machine's memory marks a command before it leaves, and again once it is answered.
+	if g.openedBefore(w.order, row.heardUntil) || w.Opened.Before(row.toldOf) || g.wasAnswered(w.claim) {
 		return false
 	}
 	// With a new state, only the machine's memory tells of the earlier command.
@@ -198,12 +199,13 @@ func (g *Gateway) showsEarlier(w *wanted) bool {
 	return !w.closes() || g.repeatsLast(w)
 }
 
-// repeatsLast reports whether an order by hand, or a restore by a close coil of its own, asks of its output what the last order for it did.
+// repeatsLast reports whether an order asks of its output what the last order for it did.
+// That leaves out a proposal to restore by the output that sheds, which then has nothing to undo.
 func (g *Gateway) repeatsLast(w *wanted) bool {
 	for _, o := range slices.Backward(g.ledger.Orders) {
 		if q := g.questions[o.Question]; q != nil && o.compare(w.orderRef) < 0 {
 			if row := q.writeTo(w.row.output, o.Winner); row != nil {
-				return row.values[o.Winner] == w.Value && (!automatic(w.ID) || w.row.guessed)
+				return row.values[o.Winner] == w.Value && (!automatic(w.ID) || w.row.guessed || !w.row.question.restoring())
 			}
 		}
 	}

@@ -148,8 +148,6 @@ type progress struct {
 	fresh bool
 	// standby is set if its last command was left to another gateway.
 	standby bool
-	// leftClosing is set if that one would have put load back, which the output's memory no longer shows.
-	leftClosing bool
 }
 
 func (l *ledger) load(now time.Time) error {

@@ -44,10 +44,19 @@ func (g *Gateway) pulsedBefore(w *wanted) bool {
 	if !w.row.mayReset(w.Value) || g.markedAs(keptMark, w.row.output).After(time.Unix(0, 0)) {
 		return false
 	}
-	answered := g.markedAs(answeredMark, w.row.output)
-	return slices.ContainsFunc(g.planOf(w.row.subject).claims[w.row.output], func(c *claim) bool {
-		repeated := w.repeats(c) && !w.Opened.After(c.Expires) && !w.calmSince(c)
-		return c.Opened.Equal(answered) && (c.order == w.order || repeated)
+	return g.wasAnswered(w.claim)
+}
+
+// wasAnswered reports whether the machine's memory shows an answer to a claim's command. It needs the ledger's lock.
+func (g *Gateway) wasAnswered(c *claim) bool {
+	answered := g.markedAs(answeredMark, c.row.output)
+	return g.holdsForRepeated(c, func(c *claim) bool { return c.Opened.Equal(answered) })
+}
+
+// holdsForRepeated reports whether a test holds for a claim, or for another whose command serves for both. It needs the ledger's lock.
+func (g *Gateway) holdsForRepeated(c *claim, test func(*claim) bool) bool {
+	return test(c) || slices.ContainsFunc(g.planOf(c.row.subject).claims[c.row.output], func(other *claim) bool {
+		return c.repeats(other) && !c.Opened.After(other.Expires) && !c.calmSince(other) && test(other)
 	})
 }
 

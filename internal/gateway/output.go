@@ -41,6 +41,9 @@ type output struct {
 	heardUntil time.Time
 	// toldOf is the date of the newest order that the machine's memory shows it to have sent, and firstMark what that showed when this one stood by.
 	toldOf, firstMark time.Time
+	// leftToWriter holds the commands with no read-back of which there is no word from that one, oldest first. standing is the value from before them.
+	leftToWriter []*claim
+	standing     *float64
 	// deaf is set if it cannot be told of that one's commands, and mute counts the looks since that one last said that it tells.
 	deaf bool
 	mute int

@@ -165,7 +165,7 @@ func (s *sending) note(ctx context.Context, err error) bool {
 	}
 	s.ledger.mu.Lock()
 	defer s.ledger.mu.Unlock()
-	w.Echoes, w.leftClosing = w.Echoes && !answered, w.leftClosing || (standby && s.closes)
+	w.Echoes = w.Echoes && !answered
 	w.standby, w.waits = standby, errors.Is(err, errOvertaken) || errors.Is(err, errHistory) || errors.Is(err, errLocked)
 	switch {
 	case untouched, standby, errors.Is(err, field.ErrFailed) && !s.closes:
@@ -179,7 +179,8 @@ func (s *sending) note(ctx context.Context, err error) bool {
 	}
 	switch {
 	case !untouched: // A standby goes on as if it had sent the writer's command, whether or not it can reach the device.
-		w.Stage, row.memory.Given, w.tried, w.refused = sent, &w.Value, time.Now(), false
+		w.Stage, w.tried, w.refused = sent, time.Now(), false
+		s.noteGiven(w, s.given)
 	case w.Stage == barred:
 		row.memory.Given = s.given
 	default:

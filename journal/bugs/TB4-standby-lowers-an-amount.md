@@ -8,7 +8,7 @@ Found by a model-run test of the gateway, on real hosts.
 
 **Cause.** A standby takes each command as sent. Its last value was then 30 already, so the order seemed to lower nothing.
 
-**Fix.** It remembers that the command which it left to the writer would have put load back. That is not sent after the takeover, and is `missed`.
+**Fix.** It compares the order with the last value that the writer has sent: see [UB4](UB4-standby-lowers-the-second-time.md). One that lowers is not sent after the takeover, and is `missed`.
 
 **Test.** `TestStandbyLowersNoAmountThatItsWriterLeftUnsent`.
 
