@@ -22,4 +22,6 @@ And a stream that had lost its own row took its bound on deadlines from the runs
 Its place among the pair's runs went with its row, so it could otherwise come behind a later one. Putting it back where its session's numbers show the place was not tried.
 `TestLostRowAheadOfASoundOneComesIfItIsSentAgain` is an expected failure. The outside check reports such gaps, about 110 in 3,500 messages, when it damages a disk every second or two.
 
+The same holds if a later message of its session has expired, since the count goes back only to the last final receipt (reported as UA5). `TestLostRowAheadOfAnExpiredOneComesIfItIsSentAgain` is an expected failure.
+
 That a number is unfinished is known only in memory. After a further restart, a confirmed message between over 8 gaps can still end `undeliverable`, with "may have arrived".

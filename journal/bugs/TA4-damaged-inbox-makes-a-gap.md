@@ -13,5 +13,5 @@ What such a host has lost too becomes a gap. On real processes all three now com
 
 **Tests.** `TestRowThatTheStoreDropsFromTheInboxLosesNothingAndKeepsTheOrder` and `TestWhatADamagedInboxLetsGoIsAGapIfItsSenderHasLostIt`.
 
-**Cost.** A pair is in doubt if it has several sessions, or a hole in its only one. Its sound messages wait for their sender's host, and become gaps if that has lost its disk as well.
-The first form of this fix caused [TA10](TA10-dropped-messages-forgotten.md).
+**Cost.** A pair is in doubt if it has lost a row itself, unless that was at the end of its only session. Its sound messages wait for their sender's host, and become gaps if that has lost its disk as well.
+The first form of this fix caused [TA10](TA10-dropped-messages-forgotten.md), and the second [UA1](UA1-dropped-messages-leave-no-gap.md) and [UA2](UA2-damage-to-another-pair.md).

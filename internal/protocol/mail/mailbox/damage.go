@@ -21,10 +21,13 @@ func (m *Mailbox) rowsLost(table core.Table) {
 	case table == tableInRuns || table == tableInStreams:
 		for _, lane := range m.in.list {
 			// If its sender has left the mesh, nothing more can come, in any order.
-			if m.peerOf(lane.From) != nil && (table == tableInStreams || !lane.unbroken()) {
+			if m.peerOf(lane.From) != nil && (table == tableInStreams || !lane.inOrder()) {
 				m.startOver(lane)
 			}
+			m.oweLostRows(lane)
 		}
+		m.withdraw(m.in.list)
+		m.tellDropped()
 		m.save(-1, nil) // The next start sees no sign of the damage.
 	}
 }
@@ -67,7 +70,22 @@ func (m *Mailbox) endRepeats(l *outLane) {
 		return
 	}
 	l.awaitsRepeats = false
-	for _, s := range l.streams {
+	m.countAgain(l, l.streams)
+}
+
+// endOlderRepeats does so for the sessions that began to wait before one that is being sent again. Their gaps must go first.
+func (m *Mailbox) endOlderRepeats(s *outStream) {
+	if !s.lane.awaitsRepeats {
+		return
+	}
+	older := slices.DeleteFunc(slices.Clone(s.lane.streams), func(o *outStream) bool { return o.counted <= o.accepted || o.oldest >= s.oldest })
+	if len(older) > 0 {
+		m.countAgain(s.lane, older)
+	}
+}
+
+func (m *Mailbox) countAgain(l *outLane, streams []*outStream) {
+	for _, s := range streams {
 		s.accepted = max(s.accepted, s.counted)
 	}
 	m.awaitHoles(l)
@@ -81,13 +99,30 @@ func (m *Mailbox) awaitHoles(lane *outLane) {
 	}
 }
 
-// unbroken reports whether a lane has one stream, with no hole. Only its last runs can then be lost, and those come again in order.
-func (l *inLane) unbroken() bool {
-	if len(l.streams) != 1 {
-		return false
+// inOrder reports whether no run of a lane can have stood behind one that is lost. That holds if it has lost none,
+// or only the last of its only stream, which come again in order.
+func (l *inLane) inOrder() bool {
+	return !slices.ContainsFunc(l.streams, func(s *inStream) bool { return !s.unbroken() || len(l.streams) > 1 && !s.endsWhole() })
+}
+
+// endsWhole reports whether a stream still has its last row. Older formats did not say which that is.
+func (s *inStream) endsWhole() bool { return s.lastRow <= s.have && s.lastRow >= s.lastStored() }
+
+// oweLostRows counts the rows that are gone from the ends of a lane's streams as dropped.
+func (m *Mailbox) oweLostRows(lane *inLane) {
+	for _, s := range lane.streams {
+		if s.lastRow > max(s.have, s.dropped.last) {
+			s.dropped = dropped{last: s.lastRow}
+			s.ask(m.peerOf(s.From))
+			m.saveIn(s)
+		}
 	}
-	next := l.streams[0].consumed.Sequence + 1
-	for _, r := range l.streams[0].runs {
+}
+
+// unbroken reports whether a stream has no hole.
+func (s *inStream) unbroken() bool {
+	next := s.consumed.Sequence + 1
+	for _, r := range s.runs {
 		if r.first > next {
 			return false
 		}

@@ -1,11 +1,14 @@
 package mailbox_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -159,7 +162,7 @@ func TestQueuedMessageWhoseRowIsLostComesIfItIsSentAgainAndIsOtherwiseAGap(t *te
 		"it is sent again":  {func(a *sim.Host) { mustPost(t, a, toHere(1), 1, "open") }, []string{"open"}},
 		"nothing follows":   {func(*sim.Host) {}, []string{"gap"}},
 		"the host restarts": {func(a *sim.Host) { restart(a, nil) }, []string{"gap"}},
-		"the next follows":  {func(a *sim.Host) { mustPost(t, a, toHere(1), 2, "close") }, []string{"gap", "close"}},
+		"the next follows":  {func(a *sim.Host) { postSkipping(t, a, toHere(1), "close") }, []string{"gap", "close"}},
 		"a session follows": {func(a *sim.Host) { mustPost(t, a, toHere(2), 1, "close") }, []string{"gap", "close"}},
 	} {
 		mesh := newCrowd()
@@ -209,24 +212,166 @@ func TestLostRowsOfARunAndItsStreamEndNoMessageEarly(t *testing.T) {
 }
 
 func TestDamageToAnotherPairsRowLosesNoMessageSilently(t *testing.T) {
-	for sessions, want := range [][]string{1: {"open?"}, 2: {"gap", "gap"}} {
-		if sessions == 0 {
-			continue
-		}
+	for _, each := range []struct {
+		sessions uint64
+		row      int
+		want     []string
+	}{{1, 0, []string{"open?"}}, {2, 0, []string{"open?", "open?"}}, {2, 1, []string{"gap", "gap"}}} { // Row 1 is the pair's own.
 		mesh := newCrowd()
 		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
 		mustPost(t, mesh.Host("b"), mailbox.Stream{From: there, To: 2, Session: 1}, 1, "hello")
 		mesh.Run(time.Second)
-		for session := range uint64(sessions) {
+		for session := range each.sessions {
 			mustPost(t, a, toHere(session+1), 1, "open")
 		}
 		mesh.Run(2 * time.Second)
 		a.Crash()
-		loseRow(k.host, "mail-in", 0)
+		loseRow(k.host, "mail-in", each.row)
 		mesh.Run(time.Second)
 		restart(k.host, k.host.Disk.Copy())
 		restart(a, sim.NewDisk())
 		k.pollFor(mesh, 20*time.Second)
-		k.want(t, want...)
+		k.want(t, each.want...)
+	}
+}
+
+func TestNumberWithNoPayloadIsNeitherQueuedNorAcknowledged(t *testing.T) {
+	first, err := mailbox.Pack([][]byte{[]byte("open")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, damaged := range []bool{false, true} {
+		mesh := newCrowd()
+		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+		mesh.Partition(a.ID)
+		if damaged {
+			mustPost(t, a, toHere(1), 1, "open")
+		}
+		postSkipping(t, a, toHere(1), "close")
+		mesh.Run(time.Second)
+		if damaged {
+			loseRow(a, "mail-out", 0)
+		}
+		mesh.Heal()
+		mesh.Run(15 * time.Second)
+		var told []mailbox.Receipt
+		a.Do(func(n *node.Node) {
+			n.Mailbox.Attach(0, func(u mailbox.Update) bool {
+				told = append(told, u.Receipts...)
+				return true
+			}, func(error) {}).Send(mailbox.Batch{Stream: toHere(1), First: 1, Payloads: first, Expiry: long})
+			n.Mailbox.Receipts(toHere(1), func(receipts []mailbox.Receipt, _ error) { told = append(told, receipts...) })
+		})
+		if got := statesOf(mesh, a, toHere(1), 2); !slices.Equal(got, []mailbox.State{mailbox.Acknowledged}) ||
+			slices.ContainsFunc(told, func(r mailbox.Receipt) bool { return r.First == 1 }) {
+			t.Errorf("damaged %t: the sender was told %v and %v", damaged, got, told)
+		}
+		k.pollFor(mesh, 5*time.Second)
+		if got := statesOf(mesh, a, toHere(1), 2); !slices.Equal(got, []mailbox.State{mailbox.Undeliverable, mailbox.Consumed}) {
+			t.Errorf("damaged %t: they end %v", damaged, got)
+		}
+	}
+}
+
+func TestRepeatOfALostRowFollowsTheGapOfAnOlderSession(t *testing.T) {
+	for want, repeated := range map[string][]uint64{"gap m2": {2}, "m1 m2": {1, 2}, "m1 gap": {1}} {
+		mesh := newCrowd()
+		a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
+		mesh.Partition(a.ID)
+		mustPost(t, a, toHere(1), 1, "m1")
+		mustPost(t, a, toHere(2), 1, "m2")
+		mesh.Run(time.Second)
+		deleteRow(a, "mail-out", 0)
+		loseRow(a, "mail-out", 0)
+		mesh.Heal()
+		mesh.Run(3 * time.Second)
+		for _, session := range repeated {
+			mustPost(t, a, toHere(session), 1, fmt.Sprint("m", session))
+		}
+		mesh.Run(30 * time.Second)
+		r.want(t, strings.Fields(want)...)
+	}
+}
+
+// waitInTwoSessions has c hold another pair's message in its first row, and then one of each of two sessions of a's.
+func waitInTwoSessions(t *testing.T) (mesh *sim.Mesh, a *sim.Host, k *keeper) {
+	t.Helper()
+	mesh = newCrowd()
+	a = mesh.Host("a")
+	mustPost(t, mesh.Host("b"), mailbox.Stream{From: there, To: 2, Session: 1}, 1, "hello")
+	mesh.Run(time.Second)
+	mustPost(t, a, toHere(1), 1, "open")
+	mustPost(t, a, toHere(2), 1, "close")
+	mesh.Run(2 * time.Second)
+	return mesh, a, &keeper{host: mesh.Host("c")}
+}
+
+func TestDamageToAnotherPairsRowCostsAPairNothing(t *testing.T) {
+	mesh, a, k := waitInTwoSessions(t)
+	restart(a, sim.NewDisk())
+	loseRow(k.host, "mail-in", 0)
+	mustPost(t, a, toHere(3), 1, "later")
+	k.pollFor(mesh, 20*time.Second)
+	k.want(t, "open?", "close?", "later")
+}
+
+func TestWhatADamagedInboxHasDroppedIsAGapOnceItsSenderIsRetired(t *testing.T) {
+	for _, retiredFirst := range []bool{false, true} {
+		mesh, a, k := waitInTwoSessions(t)
+		a.Crash()
+		if !retiredFirst {
+			loseRow(k.host, "mail-in", 1)
+			mesh.Run(time.Second)
+		}
+		amend(t, mesh, func(draft *manifest.Draft) { draft.Drop(a.ID) })
+		if retiredFirst {
+			loseRow(k.host, "mail-in", 1)
+		}
+		k.pollFor(mesh, 20*time.Second)
+		k.want(t, "gap", "gap")
+	}
+}
+
+func TestWhatADamagedInboxHasDroppedIsAGapAtItsReceiversNewHost(t *testing.T) {
+	mesh, a, k := waitInTwoSessions(t)
+	a.Crash()
+	loseRow(k.host, "mail-in", 1)
+	mesh.Run(15 * time.Second)
+	b := mesh.Host("b")
+	move(t, mesh, here, b)
+	restart(a, sim.NewDisk())
+	r := read(mesh, b, here)
+	mesh.Run(time.Minute)
+	r.want(t, "gap", "gap")
+}
+
+func TestNextMessageAfterALostRowIsRefusedUntilThatIsSentAgain(t *testing.T) {
+	mesh := newCrowd()
+	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(time.Second)
+	loseRow(a, "mail-out", 0)
+	if err := post(a, toHere(1), 2, "close", long); !errors.Is(err, mailbox.ErrOutOfOrder) {
+		t.Errorf("the next message gave %v", err)
+	}
+	mustPost(t, a, toHere(1), 1, "open")
+	mustPost(t, a, toHere(1), 2, "close")
+	mesh.Heal()
+	mesh.Run(15 * time.Second)
+	r.want(t, "open", "close")
+}
+
+// postSkipping sends the second message of a stream, and says that the first is finished.
+func postSkipping(t *testing.T, h *sim.Host, stream mailbox.Stream, text string) {
+	t.Helper()
+	payloads, err := mailbox.Pack([][]byte{[]byte(text)})
+	if err == nil {
+		h.Do(func(n *node.Node) {
+			_, _, err = n.Mailbox.Send(mailbox.Batch{Stream: stream, First: 2, Skip: 1, Payloads: payloads, Expiry: long})
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 }

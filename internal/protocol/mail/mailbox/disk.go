@@ -67,12 +67,47 @@ func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 		} else {
 			s.unsaved = false
 			disk.Put(tableInStreams, streamKey(key), m.encodeIn(s))
+			m.writeLastRow(s)
 		}
 	}
 	for _, r := range u.deletes {
 		disk.Delete(r.table, runKey(r.id))
 	}
 	u.outStreams, u.inStreams, u.deletes = u.outStreams[:0], u.inStreams[:0], u.deletes[:0]
+}
+
+// writeLastRow notes how far a stream's rows go, so that damage to one pair's puts no other's in doubt.
+// The note's key is the stream's and one more byte, for which earlier builds drop it.
+func (m *Mailbox) writeLastRow(s *inStream) {
+	last := s.lastStored()
+	if last == s.lastRow {
+		return
+	}
+	s.lastRow = last
+	if key := append(streamKey(s.Stream), 0); last == 0 {
+		m.env.Disk.Delete(tableInStreams, key)
+	} else {
+		m.env.Disk.Put(tableInStreams, key, binary.AppendUvarint(nil, last))
+	}
+}
+
+func (s *inStream) lastStored() uint64 {
+	for _, r := range slices.Backward(s.runs) {
+		if r.stored {
+			return r.last()
+		}
+	}
+	return 0
+}
+
+// restoreLastRow reads that note, which follows its stream's row.
+func (m *Mailbox) restoreLastRow(stream Stream, r *wire.Reader) bool {
+	s, last := m.in.streams[stream], readSequence(r)
+	if s == nil || last == 0 || r.Finish() != nil {
+		return false
+	}
+	s.lastRow = last
+	return true
 }
 
 func (m *Mailbox) writeLife() {
@@ -194,6 +229,9 @@ func (m *Mailbox) restore() {
 		for _, s := range lane.streams {
 			s.runs = slices.DeleteFunc(s.runs, func(r *inRun) bool { return r.place > damaged })
 			m.arrange(s)
+			if s.lastRow != s.lastStored() {
+				m.saveIn(s)
+			}
 		}
 	}
 	m.migrate(oldStreams, oldRows)
@@ -282,7 +320,11 @@ func (m *Mailbox) restoreOutStream(key, r *wire.Reader) bool {
 }
 
 func (m *Mailbox) restoreInStream(key, r *wire.Reader) bool {
-	stream, consumed, keepUntil, listed, passed := readStream(key), readMark(r), readMillis(r), r.Bool(), r.Uint()
+	stream := readStream(key)
+	if key.Left() == 1 {
+		return m.restoreLastRow(stream, r)
+	}
+	consumed, keepUntil, listed, passed := readMark(r), readMillis(r), r.Bool(), r.Uint()
 	var blanks []*inRun
 	for r.Left() > 0 && r.Err() == nil {
 		b := &inRun{place: r.Uint(), run: run{first: max(readSequence(r), 1)}}

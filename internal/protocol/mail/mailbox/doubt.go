@@ -114,6 +114,7 @@ func (l *inLane) trustDisk() {
 // This host needs no key to know what it took from its own agents.
 func (m *Mailbox) withdraw(lanes []*inLane) {
 	for _, lane := range lanes {
+		m.withdrawDropped(lane)
 		if lane.held.runs == 0 {
 			continue
 		}

@@ -25,6 +25,14 @@ const placeOfDropped = math.MaxUint64
 // owesDropped reports whether this host itself has dropped messages that have neither come again nor become a gap.
 func (s *inStream) owesDropped() bool { return s.dropped.last > s.have && !s.dropped.hearsay }
 
+// known returns the last number that this host has had of a stream.
+func (s *inStream) known() uint64 {
+	if s.owesDropped() {
+		return s.dropped.last
+	}
+	return s.have
+}
+
 // awaitDropped takes the word of the sender's host. Its agent gets resendGrace to send them again.
 func (m *Mailbox) awaitDropped(s *inStream, known Mark, unfinished, closed bool) {
 	d, p, now := &s.dropped, m.peerOf(s.From), m.env.Now()
@@ -39,9 +47,28 @@ func (m *Mailbox) awaitDropped(s *inStream, known Mark, unfinished, closed bool)
 		m.env.After(resendGrace, func() { s.ask(m.peerOf(s.From)) })
 	case d.hearsay && !s.listed && !m.roomForFormer(s.lane):
 	case now >= d.gapAt:
-		m.confirmKnown(s, Mark{}.Miss(d.above))
-		s.keepUntil = max(s.keepUntil, m.age(now)+RepeatWithin)
-		m.appendRun(p, &inRun{run: run{first: s.have + 1, blank: d.last - s.have, takenAt: now, deadline: now}, stream: s, owner: &p.held})
+		m.giveUpDropped(s)
+	}
+}
+
+func (m *Mailbox) giveUpDropped(s *inStream) {
+	now := m.env.Now()
+	m.confirmKnown(s, Mark{}.Miss(s.dropped.above))
+	s.keepUntil = max(s.keepUntil, m.age(now)+RepeatWithin)
+	gap := run{first: s.have + 1, blank: s.dropped.last - s.have, takenAt: now, deadline: now}
+	m.appendRun(m.peerOf(s.From), &inRun{run: gap, stream: s, owner: m.ownerOf(s.Stream)})
+}
+
+// withdrawDropped waits for no word from a sender's host that has left the mesh, or is quarantined.
+func (m *Mailbox) withdrawDropped(lane *inLane) {
+	host, placed := m.hostOf(lane.From)
+	if int(lane.From) >= len(m.env.Manifest().Agents) || placed && !m.env.Standing.Quarantined(host) {
+		return
+	}
+	for _, s := range lane.streams {
+		if s.owesDropped() {
+			m.giveUpDropped(s)
+		}
 	}
 }
 
@@ -52,7 +79,7 @@ func (m *Mailbox) tellDropped() {
 	idle := map[*peer]bool{}
 	for _, lane := range m.in.list {
 		for _, s := range lane.streams {
-			if s.finished() || s.have <= s.movedOn || s.keepUntil <= m.age(now) || m.local(s.To) {
+			if s.known() <= max(s.consumed.Sequence, s.movedOn) || s.keepUntil <= m.age(now) || m.local(s.To) {
 				continue
 			}
 			p := m.peerOf(s.To)
@@ -63,7 +90,7 @@ func (m *Mailbox) tellDropped() {
 			if idle[p] = idle[p] || len(p.early) == 0; idle[p] { // Or they would pile up for a host that is down.
 				p.say(kindDropped, s.Stream, func(w *wire.Writer) {
 					w.Uint(s.consumed.Sequence)
-					w.Uint(s.have)
+					w.Uint(s.known())
 				})
 			}
 		}

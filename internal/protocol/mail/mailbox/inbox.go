@@ -76,6 +76,8 @@ type inStream struct {
 	handed     Mark // to the present reader, with only the gaps beyond consumed
 	handedLife uint64
 	dropped    dropped
+	// lastRow is the last number in any of its runs' rows, as the disk has noted that, or 0.
+	lastRow uint64
 	// lasting is how far a sweep has made sure that the disk has it as consumed.
 	lasting uint64
 	// movedOn is how far the receiver has confirmed it at another host, by that host's word.
@@ -194,7 +196,7 @@ func (m *Mailbox) appendRun(p *peer, r *inRun) {
 	}
 	if !s.listed {
 		s.setListed(true)
-		if m.Limits.crowded(lane) {
+		if p != nil && m.Limits.crowded(lane) {
 			p.tellRoom(s.Stream, false)
 		}
 	}

@@ -63,12 +63,12 @@ func (s *inStream) vouch(p *peer, through uint64) {
 // orphaned reports whether only this inbox would know of a stream's unconfirmed messages, once some hosts have left.
 // A voucher that has not been heard since the inquiry began, at upTo, may be dead with its disk.
 func (m *Mailbox) orphaned(s *inStream, upTo uint64, leaving wire.Bits) bool {
-	v := s.voucher
-	if s.finished() || v.peer == nil {
-		return !s.finished()
+	v, last := s.voucher, s.known()
+	if unconfirmed := last > s.consumed.Sequence; !unconfirmed || v.peer == nil {
+		return unconfirmed
 	}
 	host := v.peer.channel.Host
-	return v.epoch != v.peer.epoch || v.through < s.have || leaving.Has(int(host)) || !m.env.Manifest().Active(host) ||
+	return v.epoch != v.peer.epoch || v.through < last || leaving.Has(int(host)) || !m.env.Manifest().Active(host) ||
 		m.env.Standing.Quarantined(host) || !v.peer.livedAt(upTo)
 }
 

@@ -224,3 +224,56 @@ func TestSecondRestartAfterALostRowKeepsItsReceiptTrue(t *testing.T) {
 func TestSenderWhoseDiskFailedForMinutesMakesNoGapOfAConsumedMessage(t *testing.T) {
 	confirmOverAFailingDisk(t, "a")
 }
+
+func TestGapForWhatADamagedInboxHasDroppedComesAheadOfLaterMessages(t *testing.T) {
+	mesh, a, k := waitInTwoSessions(t)
+	restart(a, sim.NewDisk())
+	loseRow(k.host, "mail-in", 1)
+	mustPost(t, a, toHere(3), 1, "later")
+	k.pollFor(mesh, 30*time.Second)
+	k.want(t, "gap", "gap", "later")
+}
+
+func TestSoundMessageOfAMovedSenderOutlivesDamageToItsPair(t *testing.T) {
+	mesh := newCrowd()
+	b, k := mesh.Host("b"), &keeper{host: mesh.Host("c")}
+	mustPost(t, b, fromThere(1), 1, "open")
+	mustPost(t, b, fromThere(2), 1, "close")
+	mesh.Run(2 * time.Second)
+	move(t, mesh, there, mesh.Host("a"))
+	loseRow(k.host, "mail-in", 1)
+	k.pollFor(mesh, 30*time.Second)
+	k.want(t, "open?", "gap")
+}
+
+func TestLostRowAheadOfAnExpiredOneComesIfItIsSentAgain(t *testing.T) {
+	mesh := newCrowd()
+	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(1), 1, "open")
+	postBrief(t, a, toHere(1), 2, "expires")
+	mesh.Run(5 * time.Second)
+	loseRow(a, "mail-out", 0)
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Heal()
+	mesh.Run(15 * time.Second)
+	r.want(t, "open", "gap")
+}
+
+func TestGapOfALostRowComesAheadOfARepeatThoughSessionsTookTurns(t *testing.T) {
+	mesh := newCrowd()
+	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(1), 1, "m1")
+	mustPost(t, a, toHere(2), 1, "m2")
+	mustPost(t, a, toHere(1), 2, "m3")
+	mesh.Run(time.Second)
+	deleteRow(a, "mail-out", 0)
+	deleteRow(a, "mail-out", 0)
+	loseRow(a, "mail-out", 0)
+	mesh.Heal()
+	mustPost(t, a, toHere(1), 1, "m1")
+	mustPost(t, a, toHere(1), 2, "m3")
+	mesh.Run(30 * time.Second)
+	r.want(t, "m1", "gap", "m3")
+}

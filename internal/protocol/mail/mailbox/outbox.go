@@ -127,9 +127,6 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 		m.number(lane, &b)
 	}
 	s, accepted := m.out.streams[b.Stream], uint64(0)
-	if s == nil || b.First > max(s.counted, s.accepted) {
-		m.endRepeats(lane)
-	}
 	if s != nil {
 		accepted = s.accepted
 	}
@@ -171,6 +168,11 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	s.brief = s.brief && b.NoLateRepeats
 	r.trim(accepted)
 	m.take(s, r)
+	if r.last() > s.counted {
+		m.endRepeats(lane)
+	} else {
+		m.endOlderRepeats(s)
+	}
 	return b.Stream, b.First, nil
 }
 

@@ -17,12 +17,13 @@ type outcome struct {
 }
 
 // Receipts calls done with the state of all of a stream's messages, once that is on disk.
-// Numbers that this host never took, or has forgotten, are left out.
+// Numbers that this host never took, has lost or has forgotten, are left out.
 func (m *Mailbox) Receipts(stream Stream, done func([]Receipt, error)) {
 	m.answerOnDisk(stream, done, func(s *outStream) []Receipt { return s.describe(1, s.accepted) })
 }
 
-// BatchReceipts is Receipts for the numbers of a batch that Send has not refused. It leaves none out.
+// BatchReceipts is Receipts for the numbers of a batch that Send has not refused. It leaves out only those that this host
+// does not hold, and whose end it has yet to hear of.
 func (m *Mailbox) BatchReceipts(stream Stream, first, last uint64, done func([]Receipt, error)) {
 	m.answerOnDisk(stream, done, func(s *outStream) []Receipt { return s.describeAll(first, last) })
 }
@@ -30,7 +31,7 @@ func (m *Mailbox) BatchReceipts(stream Stream, first, last uint64, done func([]R
 func (m *Mailbox) answerOnDisk(stream Stream, done func([]Receipt, error), describe func(*outStream) []Receipt) {
 	var receipts []Receipt
 	if s := m.out.streams[stream]; s != nil {
-		receipts = describe(s)
+		receipts = slices.DeleteFunc(describe(s), func(r Receipt) bool { return r.State == unknown })
 	}
 	m.Sync(func(err error) { done(receipts, err) })
 }
@@ -87,8 +88,14 @@ func (s *outStream) overlapping(first, last uint64) []*outRun {
 	return s.runs[from:to]
 }
 
+// unknown is the state of a run with no payloads. It is on no disk that this host can vouch for, so it gets no receipt but a final one.
+const unknown State = 0
+
 // state holds once the run is on this host's disk.
 func (r *outRun) state() State {
+	if r.blank > 0 {
+		return unknown
+	}
 	if r.last() <= r.stream.acknowledged {
 		return Acknowledged
 	}

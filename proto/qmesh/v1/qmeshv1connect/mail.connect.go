@@ -49,6 +49,7 @@ const (
 type MailServiceClient interface {
 	// Send returns once the messages are queued. Repeating a numbered batch is safe, and returns its
 	// present state. A refusal is an error, after which nothing new of the batch has been taken.
+	// It leaves out a repeated number that this host has counted and does not hold, until that is final.
 	Send(context.Context, *connect.Request[v1.Batch]) (*connect.Response[v1.Receipts], error)
 	// GetReceipts gives the state of a stream's messages. A number that is missing from the answer is
 	// one that this host does not know: send it again, within 24 h of its expiry.
@@ -145,6 +146,7 @@ func (c *mailServiceClient) Exchange(ctx context.Context) *connect.BidiStreamFor
 type MailServiceHandler interface {
 	// Send returns once the messages are queued. Repeating a numbered batch is safe, and returns its
 	// present state. A refusal is an error, after which nothing new of the batch has been taken.
+	// It leaves out a repeated number that this host has counted and does not hold, until that is final.
 	Send(context.Context, *connect.Request[v1.Batch]) (*connect.Response[v1.Receipts], error)
 	// GetReceipts gives the state of a stream's messages. A number that is missing from the answer is
 	// one that this host does not know: send it again, within 24 h of its expiry.
