@@ -1,16 +1,13 @@
 # SC7: a host that had left a branch forgot an id, if the kept branch had used the same slot
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of the fix of [SC3](SC3-id-of-a-left-term-is-saved-again.md), on real hosts.
 
-**Cause.** A host that held an outcome of a slot did not look for another id there.
+**Cause.** A host that held an outcome of a slot did not look for another id there. And a slot had room for one id without a record, so the kept branch's id took that place when its round was pruned.
 
-**Fix.** It does, also when it builds its index anew.
+**Fix.** A host looks for both, also when it builds its index anew. A left branch's ids have a table of their own, which does not go by slot: see [TC2](TC2-ids-of-a-left-authority-are-forgotten.md).
 
-**Test.** `TestIDOfALeftTermHidesNoneThatTheKeptBranchSavedInItsSlot`.
+**Test.** `TestIDOfALeftTermHidesNoneThatTheKeptBranchSavedInItsSlot`, `TestIDOfALeftTermOutlastsThePruningOfTheKeptRoundInItsSlot`.
 
-**Cost.** None.
-
-**What is left.** A slot has room for one id without a record. If the kept branch's round there is pruned within the day, its id takes that place. The left term's id can then be saved again, though no disk was lost, which [SC3](SC3-id-of-a-left-term-is-saved-again.md) needs.
-`TestIDOfALeftTermOutlastsThePruningOfTheKeptRoundInItsSlot` is the expected failure. Room for several ids in a slot would change a stored table, and was not tried.
+**Cost.** See TC2.

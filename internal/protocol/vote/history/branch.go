@@ -2,6 +2,7 @@ package history
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -40,12 +41,18 @@ func NewParting(env *core.Env, id manifest.AuthorityID, common, from uint64) *Pa
 	return p
 }
 
-// Leave deletes the outcomes that rest on those terms. It remembers their ids, and by slot those that an archive has shown.
-// The host compares all else with its peers again.
-func (p *Parting) Leave(archived map[uint64]string) {
-	l := p.log
+// Remember keeps the ids of Saved, and by slot those that an archive has shown. It comes before Leave or Erase.
+func (p *Parting) Remember(archived map[uint64]string) {
 	maps.Copy(p.ids, archived)
-	for slot, id := range p.ids {
+	for _, slot := range slices.Sorted(maps.Keys(p.ids)) {
+		p.log.rememberLeft(p.ids[slot], slot)
+	}
+}
+
+// Leave deletes the outcomes that rest on those terms. The host compares all else with its peers again.
+func (p *Parting) Leave() {
+	l := p.log
+	for slot, id := range p.ids { // As a pruned round's, an id reaches the peers that copy from below a mark.
 		l.env.Disk.Put(prunedIDTable, l.key(slot), []byte(id))
 		l.env.PutNumber(idTable, l.idKey(id), slot)
 	}
@@ -97,7 +104,7 @@ func (p *Parting) marksReach() uint64 {
 	return endOfTime
 }
 
-// Erase deletes all of an authority that only the left branch has founded. The kept one may give its identifier to another.
+// Erase deletes all else of an authority that only the left branch has founded. The kept one may give its identifier to another.
 func (p *Parting) Erase() {
 	for _, table := range []core.Table{outcomeTable, blockTable, idTable, prunedIDTable, stateTable, traceTable} {
 		p.log.env.DeleteRows(table, p.log.id, func(uint64, []byte) bool { return true })

@@ -47,6 +47,14 @@ func (l *Log) unindex(id string, slot uint64) {
 // RoundOf returns the round of a motion id, unless it has none or that has failed.
 // If the round was saved and has been pruned, the result is Archived and has no motion.
 func (l *Log) RoundOf(id string) (Result, bool) {
+	own, taken := l.indexedRoundOf(id)
+	if left, saved := l.leftRoundOf(id); saved && !taken {
+		return left, true
+	}
+	return own, taken
+}
+
+func (l *Log) indexedRoundOf(id string) (Result, bool) {
 	slot, indexed := l.env.GetNumber(idTable, l.idKey(id))
 	if !indexed {
 		return Result{}, false
@@ -58,8 +66,12 @@ func (l *Log) RoundOf(id string) (Result, bool) {
 }
 
 // Repeats returns another recent slot with a round of the motion's id that was saved, or has a tally and may yet be.
+// A left branch's round has no slot on this one, and gives 0.
 func (l *Log) Repeats(m *tally.Motion) (uint64, bool) {
-	first, taken := l.RoundOf(m.ID)
+	if _, saved := l.leftRoundOf(m.ID); saved {
+		return 0, true
+	}
+	first, taken := l.indexedRoundOf(m.ID)
 	if !taken || first.Slot == m.Slot.Number || first.Slot < l.rememberedFrom() {
 		return 0, false
 	}
@@ -84,7 +96,7 @@ func (l *Log) forgetIDs() (more bool) {
 		l.unindex(string(l.env.Disk.Get(prunedIDTable, l.key(slot))), slot)
 		l.env.Disk.Delete(prunedIDTable, l.key(slot))
 	}
-	return len(slots) == batch
+	return l.forgetLeftIDs() || len(slots) == batch
 }
 
 func (l *Log) indexed() bool {

@@ -105,8 +105,9 @@ func (p *Parting) handedOver(id manifest.AuthorityID) bool {
 // archived holds the ids that those terms have saved, by slot.
 func (p *Parting) Leave(archived map[manifest.AuthorityID]map[uint64]string) {
 	for id, h := range p.Histories {
+		h.Remember(archived[id])
 		if p.leaveTerms(id); int(id) < len(p.common.Authorities) {
-			h.Leave(archived[id])
+			h.Leave()
 		} else {
 			h.Erase()
 		}
