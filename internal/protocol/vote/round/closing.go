@@ -242,7 +242,10 @@ func (sl *slot) liars() (liars wire.Bits) {
 
 // beyondRecovery reports whether this host is an only voter that cannot know what it went on to sign. Its disk may be a backup from
 // the middle of the round, and nobody else can speak for it. A lock, or the opener's word that it gave up, leaves only one outcome.
+// So does an earlier term's round from before this one's start, where it can have saved nothing.
 func (sl *slot) beyondRecovery() bool {
 	gaveUp := sl.cause.Tally != nil && sl.cause.Tally.Failed()
-	return len(sl.Members) == 1 && sl.recovering() && sl.Lock == nil && !gaveUp
+	start, _ := sl.auth.terms.certified.Start(sl.Slot.Term)
+	ceded := sl.cause.Motion.Slot.Term < sl.Slot.Term && sl.Slot.Number < start
+	return len(sl.Members) == 1 && sl.recovering() && sl.Lock == nil && !gaveUp && !ceded
 }

@@ -455,3 +455,22 @@ func TestOnlyVoterClosesNoSlotWhoseOutcomeItsDiskMayLack(t *testing.T) {
 		})
 	}
 }
+
+// Host 0 opens a round that gets no further, and crashes. The slot is ceded to host 1 alone, which has restarted since.
+func TestOnlyVoterClosesACededSlotFromBeforeItsTermThoughItHasRestarted(t *testing.T) {
+	body := sim.Layout(complete(5))
+	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{0, 1}, nil
+	w := worldOf(t, sim.Options{Body: body})
+	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind == round.CallMotion }
+	w.publish(0, func(b *manifest.Body) { b.Authorities[0].Voters = []manifest.AgentID{1} })
+	slot := w.propose(0)
+	w.Run(period / 8)
+	w.Hosts[0].Crash()
+	w.Run(2 * period)
+	w.restartAll()
+	w.Run(period)
+	w.tap = nil
+	if term := w.want(round.Failed, slot, time.Minute, 1).Record.Slot.Term; term != 2 {
+		t.Errorf("term %d has closed the slot", term)
+	}
+}
