@@ -20,9 +20,7 @@ func (n *Network) Learn(boundaries ...[]byte) error {
 			err = n.learn(b)
 		}
 		if err == nil {
-			if older, ok := n.learned.Load(b.Authority); !ok || older.(*tally.Boundaries).Last().Term < b.Last().Term {
-				n.learned.Store(b.Authority, b)
-			}
+			n.keepIfLatest(b)
 		}
 		// Those of an authority or a manifest that this network was not given can judge nothing here.
 		if err != nil && !errors.Is(err, ErrCannotJudge) {
@@ -30,6 +28,13 @@ func (n *Network) Learn(boundaries ...[]byte) error {
 		}
 	}
 	return nil
+}
+
+// keepIfLatest has later evidence judged by verified boundaries, unless a later term's are known.
+func (n *Network) keepIfLatest(b *tally.Boundaries) {
+	if older, ok := n.learned.Load(b.Authority); !ok || older.(*tally.Boundaries).Last().Term < b.Last().Term {
+		n.learned.Store(b.Authority, b)
+	}
 }
 
 func (n *Network) learn(b *tally.Boundaries) error {
@@ -47,11 +52,14 @@ func (n *Network) learn(b *tally.Boundaries) error {
 func (n *Network) judgeTerm(evidence tally.Evidence) error {
 	b := evidence.Boundaries
 	if b != nil {
-		err := n.learn(b)
-		if errors.Is(err, manifest.ErrUnknownManifest) {
+		switch err := n.learn(b); {
+		case errors.Is(err, manifest.ErrUnknownManifest):
 			b = nil
-		} else if err != nil {
+		case err != nil:
 			return err
+		case errors.Is(b.Judge(n.chain, evidence.Record), tally.ErrNoBoundary): // Their signers' term is replaced too, and may be voting on.
+			n.keepIfLatest(b)
+			b = nil
 		}
 	}
 	if learned, ok := n.learned.Load(evidence.Record.Slot.Authority); ok && b == nil {
@@ -71,7 +79,7 @@ func (n *Network) judgeTerm(evidence tally.Evidence) error {
 	return err
 }
 
-// mayPredateBoundaries reports whether evidence could be the first release's, and its file is the only word that its term
+// mayPredateBoundaries reports whether evidence shows no word of the newest term, as the first release's does not, and its file is the only word that its term
 // was replaced. A thief could as well have left the later manifests out of that file, so to refuse it would protect nobody.
 func (n *Network) mayPredateBoundaries(evidence tally.Evidence) bool {
 	slot := evidence.Record.Slot
@@ -79,7 +87,8 @@ func (n *Network) mayPredateBoundaries(evidence tally.Evidence) bool {
 	if successor == 0 {
 		successor = n.chain.Latest().Authorities[slot.Authority].Term
 	}
-	return evidence.Boundaries == nil && n.trusted < successor
+	b := evidence.Boundaries
+	return (b == nil || tally.NextTerm(n.chain, b.Authority, b.Last().Term) != 0) && n.trusted < successor
 }
 
 // dateRelied returns the date of the manifest that ended a record's term, if only that date shows that the term held the slot.

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -110,6 +111,15 @@ func (b *Boundaries) GoesOn(chain *manifest.Chain, r *Record, begun uint64) (Wor
 	}
 	vouched := !Overridden(chain, word.Slot) && word.Slot.Term >= begun && !chain.Latest().Authorities[r.Slot.Authority].Retired && word.trusted(chain)
 	return word, vouched && (!whileRetired(chain, r.Slot) || r.trusted(chain))
+}
+
+// Confirms reports whether an actuator may act on a verified record, if b is the newest certificate that it has seen. b may be nil.
+func (b *Boundaries) Confirms(chain *manifest.Chain, r *Record) bool {
+	if err := b.Judge(chain, r); !errors.Is(err, ErrNoBoundary) {
+		return err == nil
+	}
+	word, goesOn := b.GoesOn(chain, r, b.Last().Term)
+	return goesOn && word.Stands(chain)
 }
 
 func (r *Record) trusted(chain *manifest.Chain) bool {
@@ -269,7 +279,7 @@ func (e Evidence) Excerpt(chain *manifest.Chain) ([][]byte, error) {
 // EvidenceOf returns the bytes from which a verifier can judge a record. b may be nil.
 func EvidenceOf(chain *manifest.Chain, record *Record, b *Boundaries) []byte {
 	w := wire.Writer(record.Encode())
-	if b.Last().Term > record.Slot.Term && (*Boundaries)(nil).Judge(chain, record) != nil && b.Judge(chain, record) == nil {
+	if b.Last().Term > record.Slot.Term && (*Boundaries)(nil).Judge(chain, record) != nil && b.Confirms(chain, record) {
 		b.Put(&w)
 	}
 	return w

@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 // judgedTerms shows history the terms. It implements history.Terms.
@@ -44,14 +45,12 @@ func (t *terms) admits(record *tally.Record) error {
 	if a != nil && a.slots[number] != nil && a.slots[number].witnessed(record) {
 		return nil
 	}
-	if word, ok := t.goesOn(record); ok && (word.Stands(t.env.Chain) || (a != nil && a.takesPartIn(word.Slot))) {
+	word, ok := t.certified.GoesOn(t.env.Chain, record, t.certified.Last().Term)
+	if ok && (word.Stands(t.env.Chain) || (a != nil && a.takesPartIn(word.Slot))) {
 		return nil
 	}
+	t.unjudged = t.unjudged.Overstated(history.Span{From: number, Below: number + 1})
 	return err
-}
-
-func (t *terms) goesOn(record *tally.Record) (tally.Word, bool) {
-	return t.certified.GoesOn(t.env.Chain, record, t.certified.Last().Term)
 }
 
 // takesPartIn reports whether this host votes or opens in a slot's term, and would still follow a round there.
@@ -63,13 +62,7 @@ func (a *authority) takesPartIn(slot tally.Slot) bool {
 
 // Confirmed reports whether an actuator may act on a record that this host holds.
 func (s *Service) Confirmed(record *tally.Record) bool {
-	t := s.termsOf(record.Slot.Authority)
-	err := t.certified.Judge(s.env.Chain, record)
-	if !errors.Is(err, tally.ErrNoBoundary) {
-		return err == nil
-	}
-	word, goesOn := t.goesOn(record)
-	return goesOn && word.Stands(s.env.Chain)
+	return s.termsOf(record.Slot.Authority).certified.Confirms(s.env.Chain, record)
 }
 
 // Evidence returns a record as programs get it: with all that a verifier needs besides the manifests.

@@ -240,3 +240,9 @@ func TestSavedSlotOutlastsTheRestoreOfEveryDisk(t *testing.T) {
 func TestSlotIsSavedThoughItsClaimWasMadeBehindAPartitionThatLeftNoQuorum(t *testing.T) {
 	wantSavedAsItHeals(t, []core.HostID{1, 4, 5}, 1, 0)
 }
+
+func TestFollowerIsToldOfNoOverdueRoundWhoseTallyItsHostCannotJudgeYet(t *testing.T) {
+	if w, slot := unjudgedTally(t); w.known(3, slot).State == round.Overdue {
+		t.Error("bug: it is overdue")
+	}
+}

@@ -1,6 +1,7 @@
 package round_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // queued has hosts 0 to 3 vote in the first term. A term for the given voters waits, and then one for the third voters. Hosts 8 and 9 are down.
@@ -133,5 +136,31 @@ func TestLongQueueOfTermsIsPassedInAFewSlots(t *testing.T) {
 	}
 	if lost > 3 {
 		t.Errorf("%d rounds in a row were not saved", lost)
+	}
+}
+
+func TestEvidenceOfAConfirmedTallyNeedsNoOtherBoundariesWhileTermsAreQueued(t *testing.T) {
+	w := queued(t, keys.Standard, func(w *world) { w.Partition(4, 5, 6, 7) }, []manifest.AgentID{4, 5, 6, 7}, []manifest.AgentID{4, 5, 8, 9})
+	record := w.want(round.Saved, w.propose(0), period, 0).Record
+	w.Heal()
+	w.Run(10 * period)
+	w.wantTerm(2)
+	h := w.Hosts[0]
+	evidence := h.Node.Rounds.Evidence(record)
+	network := sure(verify.OpenTrusting([][]byte{h.Chain.Latest().File()}, h.Chain.Files()))
+	if _, err := network.Outcome(evidence); !errors.Is(err, verify.ErrNoBoundary) {
+		t.Errorf("a verifier with no memory says %v", err)
+	}
+	export := &qmeshv1.Bundle{Outcomes: [][]byte{evidence}, Manifests: sure(sure(tally.DecodeEvidence(evidence)).Excerpt(h.Chain))}
+	if report, err := sure(verify.Open(network.Identity(), export.GetManifests()...)).Bundle(export); err != nil || !report.Outcomes[0].Unconfirmed {
+		t.Errorf("the export is not just unconfirmed: %v", err)
+	}
+	network = sure(verify.OpenTrusting([][]byte{h.Chain.Latest().File()}, h.Chain.Files()))
+	network.Remember("main", 1)
+	if _, err := network.Outcome(evidence); err != nil || !h.Node.Rounds.Confirmed(record) {
+		t.Errorf("the tally is not confirmed: %v", err)
+	}
+	if _, err := network.Outcome(w.thief().record(w.slot()).Encode()); err == nil {
+		t.Error("the first term still holds the present slot")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 // terms is what a host knows of which slots each of an authority's terms holds. Any host keeps it, since any may read a slot.
@@ -24,6 +25,8 @@ type terms struct {
 	looked    uint64
 	// starts adds the terms that the first release began to certified. It is not signed.
 	starts *tally.Boundaries
+	// unjudged holds the slots of verified records that only the end of a handover can show to be true.
+	unjudged history.Spans
 	// mayAskAt paces the questions of a host that takes no part in the rounds.
 	mayAskAt time.Duration
 }
