@@ -13,4 +13,5 @@ That test passed, and `TestRogueMotionUnderTheSameIDDoesNotKeepAHostFromItsSlot`
 To the standby, a host that could not hear its claim looks just like a rogue that ignores it. So any rule that gives way to the first hands the rogue a slot that the standby had won, with no partition at all.
 To tell them apart, the voters would have to acknowledge every claim.
 
-The owed slot that an opener leaves unopened after a hidden claim was not tried.
+**Tried, for the owed slot that an opener leaves unopened after a hidden claim.** An opener that had lost a round to a rival went on opening any free slot, and not only those that it owns.
+In `TestHiddenClaimsCannotSpoilEveryRetry` it then saved nothing in 6 slots, since each retry fell in a slot that the rogue had claimed unseen. It was not kept: one unopened slot is the lesser loss.

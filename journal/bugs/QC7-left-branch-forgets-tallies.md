@@ -18,6 +18,10 @@ It remembers the ids and what was pruned. It deletes no tally until the command 
 **Cost.** Two more options, and one stored certificate for each term. Voters that leave a term which had begun must all be up before they vote again.
 
 **What is left.** A tally that the left branch's own term saved is only in its archive, and its slot reads `empty` on the kept branch. No host there can call it saved: the kept manifests name no such electorate,
-and if both branches have voted, the slot may have a tally on each. To call it stranded was considered and not built, since the old voters need not know which slots those are. `TestSlotThatALeftTermSavedDoesNotReadEmpty` is the expected failure.
+and if both branches have voted, the slot may have a tally on each. `TestSlotThatALeftTermSavedDoesNotReadEmpty` is the expected failure.
+
+**Tried.** Hosts that had left withheld their pledge of each slot that the left term had saved, and called it stranded. The slot then read `catching up`. But only those hosts called it stranded: on any other it was a plain `catching up`,
+at which `qmesh archive` stops. With the four voters' disks replaced one by one, it became `unused` after the third and `empty` after the fourth. So it put the wrong answer off, at the price of a stuck archive, and was not kept.
+The kept branch would need a certificate of those slots.
 
 A voter that never held its term's own certificate must still give up `data/`. Without one, the voters would begin that term again at a later slot, and void its tallies.
