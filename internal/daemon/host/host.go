@@ -174,13 +174,13 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 		return err
 	}
 	defer func() { err = errors.Join(err, closeLinks()) }()
-	defer h.keepOldKeys(ctx)()
+	defer h.keepOldKeys(ctx, min(fileWait, kept.Patience()))()
 
 	h.node = h.Build(h.env, h.loop.Post)
 	h.node.Quarantine.Recall(h.proofs)
 	h.node.Rounds.KeepFor = time.Duration(h.settings.ArchiveKeepS) * time.Second
 	if !kept.Unreachable() {
-		defer h.keepLog(kept.Patience)()
+		defer h.keepLog(kept)()
 	}
 	h.loop.Gathered = h.node.Relay.TakeFrames // Or a timeout could overtake the reply that came with it.
 	h.loop.Post(func() {

@@ -9,23 +9,33 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 )
 
 // keepLog puts the node's blocks in the ring on disk, and returns the function that closes it.
-func (h *incarnation) keepLog(patience func() time.Duration) func() {
+func (h *incarnation) keepLog(kept *store.Store) func() {
 	dir := hostlog.In(h.Folder.Data())
-	ring, err := disk.Within(patience(), func() (*hostlog.Ring, error) { return hostlog.Open(h.FS, dir, h.settings.LogBudgetMiB<<20, h.env.Log) })
+	ring, err := disk.Within(kept.Patience(), func() (*hostlog.Ring, error) { return hostlog.Open(h.FS, dir, h.settings.LogBudgetMiB<<20, h.env.Log) })
 	if err != nil {
 		h.env.Log.Error("cannot open the log; until the next start, only the latest blocks are kept, in memory", "cause", err)
 		return func() {}
 	}
-	head, _ := disk.Within(patience(), func() (keys.Hash, error) { return dir.LastHead(), nil }) // Without one, the log begins anew.
+	head, _ := disk.Within(kept.Patience(), func() (keys.Hash, error) { return dir.LastHead(), nil }) // Without one, the log begins anew.
 	h.node.Relay.Follow(head)
 	h.node.Witness.Log, h.node.Witness.Stopwatch = ring, cpuStopwatch
 	return func() {
-		if _, err := disk.Within(patience(), func() (any, error) { return nil, ring.Close() }); err != nil {
-			h.env.Log.Error("the end of the log may be lost", "cause", err)
+		var unclosed error
+		closed, cause := make(chan struct{}), disk.ErrNoAnswer
+		go func() {
+			defer close(closed)
+			unclosed = ring.Close()
+		}()
+		if kept.AwaitEnd(closed) {
+			cause = unclosed
+		}
+		if cause != nil {
+			h.env.Log.Error("the end of the log may be lost", "cause", cause)
 		}
 	}
 }

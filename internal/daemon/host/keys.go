@@ -29,15 +29,15 @@ func (h *incarnation) identify() error {
 
 // keepOldKeys gives the cores the keys that this host has rotated out, until they are done with them.
 // A rotation's files may have to wait for the disk, and the host does not. It returns the function that stops the attempts.
-func (h *incarnation) keepOldKeys(ctx context.Context) (stop func()) {
+func (h *incarnation) keepOldKeys(ctx context.Context, patience time.Duration) (stop func()) {
 	ctx, stop = context.WithCancel(ctx)
 	replaced := h.identity.Replaced
 	if replaced != nil {
 		tried := make(chan struct{})
 		go h.rotate(ctx, replaced, tried)
-		disk.Await(fileWait, tried)
+		disk.Await(patience, tried)
 	}
-	signers, err := disk.Within(fileWait, h.Folder.OldSigners)
+	signers, err := disk.Within(patience, h.Folder.OldSigners)
 	if err != nil {
 		h.env.Log.Error("cannot read an old key; this host cannot help to end the terms that name it", "error", err)
 	}

@@ -42,7 +42,7 @@ func (h *incarnation) serve(ctx context.Context, kept *store.Store) (stop func()
 	}()
 	stop = func() {
 		cancel()
-		disk.Await(kept.Patience(), ended)
+		kept.AwaitEnd(ended)
 	}
 	if _, err := disk.Within(kept.Patience(), func() (any, error) { return nil, <-opened }); err != nil && !disk.Fault(err) {
 		stop()

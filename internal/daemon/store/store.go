@@ -81,7 +81,7 @@ type Store struct {
 	waiters   []func(error)
 	lazy      core.Timer
 	due, busy bool
-	hung      bool      // It could not be closed.
+	hung      bool      // AwaitEnd has waited in vain.
 	began     time.Time // The last job.
 	failure   error     // Of the last job; only a checkpoint can mend it.
 	short     error     // Set while the reserve is spent.
@@ -237,11 +237,18 @@ func (s *Store) Mend() {
 // Call it after the loop has ended. Unsynced writes are lost.
 func (s *Store) Close() error {
 	close(s.jobs)
-	if !disk.Await(s.Patience(), s.closed) {
-		s.hung = true
+	if !s.AwaitEnd(s.closed) {
 		return nil
 	}
 	return s.unclosed
+}
+
+// AwaitEnd reports whether some last work on the store's disk is done within its Patience. If not, the disk is known to hang.
+// Call it after the loop has ended.
+func (s *Store) AwaitEnd(done <-chan struct{}) bool {
+	ended := disk.Await(s.Patience(), done)
+	s.hung = s.hung || !ended
+	return ended
 }
 
 // Patience returns how long it is worth waiting for the store's disk: hardly at all, if that is known to hang.
