@@ -116,3 +116,14 @@ func TestAllMachinesReadmitAHostCleanWithTheSameNewKey(t *testing.T) {
 		t.Error("two machines signed different manifests")
 	}
 }
+
+// A host that is only retired must be asked first whether it holds the last copies, so publish can refuse that.
+func TestRevokeRevokesAndDoesNotOnlyRetire(t *testing.T) {
+	d := direct(t, `{at="2s", do="revoke", hosts=["2"], for="2m"}`)
+	if d.at(1, 2); !d.chain.Latest().Hosts[2].Revoked {
+		t.Error("the manifest does not call the host revoked")
+	}
+	if d.at(3, 2); d.chain.Latest().Hosts[2].Revoked {
+		t.Error("it is still revoked after its readmission")
+	}
+}

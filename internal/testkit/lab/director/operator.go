@@ -83,6 +83,7 @@ func (d *Director) signManifest(newKeys map[int]keys.Secret, readmitted ...manif
 	}
 	for _, host := range d.revoked() {
 		draft.Drop(manifest.HostID(host))
+		draft.Hosts[host].Revoked = true
 	}
 	draft.SetTerms(last)
 	draft.SetRotations(last, readmitted...)
