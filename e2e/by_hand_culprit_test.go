@@ -33,6 +33,19 @@ func (w *logWatch) Write(line []byte) (int, error) {
 // Host e was down when d was proved a cheat, so it has no proof by which to refuse d's new key.
 func TestRotationThatWasInstalledByHandFreesNoCulprit(t *testing.T) {
 	t.Parallel()
+	offerACulpritsRotation(t, func(*archived) {})
+}
+
+func TestNeighbourThatIsAloneFreesNoCulprit(t *testing.T) {
+	t.Parallel()
+	offerACulpritsRotation(t, func(a *archived) {
+		a.Stop("b")
+		a.Stop("c")
+		time.Sleep(4 * time.Second) // For its first 3 s no host counts as left behind.
+	})
+}
+
+func offerACulpritsRotation(t *testing.T, before func(*archived)) {
 	a := &archived{Mesh: hosttest.New(t, sim.Layout("a-b b-c c-a a-d a-e"))}
 	refusal, options := &logWatch{words: "--readmit d"}, a.Options("a")
 	options.Log = slog.New(slog.NewTextHandler(refusal, nil))
@@ -55,6 +68,7 @@ func TestRotationThatWasInstalledByHandFreesNoCulprit(t *testing.T) {
 		b.Hosts[3] = setup.Enrol("d", b.Hosts[3].Address, keys.Standard.NewSigner(keys.NewSecret().Signing), len(b.Hosts[3].Seats))
 		b.SetRotations(last)
 	})).Want(0)
+	before(a)
 	a.Start("e")
 	hosttest.Eventually(t, "a verdict", func() bool { return refusal.seen.Load() || a.manifestOn("a") == 2 })
 	if a.manifestOn("a") != 1 {

@@ -13,13 +13,19 @@ import (
 
 // CheckManifest refuses a chain's next manifest if it would free a culprit, or if saved tallies or queued messages would leave the mesh with it.
 func (s *Server) CheckManifest(ctx context.Context, chain *manifest.Chain, next *manifest.Manifest) error {
-	if _, err := onLoop(ctx, s, func(n *node.Node) (struct{}, error) { return struct{}{}, freesCulprit(n, next) }); err != nil {
+	if err := s.CheckCulprits(ctx, next); err != nil {
 		return err
 	}
 	if err := s.keepsHistory(ctx, chain, next); err != nil {
 		return err
 	}
 	return s.keepsMessages(ctx, next)
+}
+
+// CheckCulprits is the part of CheckManifest that needs no other host.
+func (s *Server) CheckCulprits(ctx context.Context, next *manifest.Manifest) error {
+	_, err := onLoop(ctx, s, func(n *node.Node) (struct{}, error) { return struct{}{}, freesCulprit(n, next) })
+	return err
 }
 
 // keepsHistory refuses a manifest that retires the hosts which hold the last copies of saved tallies.

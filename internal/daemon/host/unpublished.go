@@ -58,7 +58,7 @@ func (h *incarnation) changeByHand(change func(uint64) uint64) error {
 }
 
 // Check implements link.Unpublished. It asks the mesh about one manifest at a time. A host that
-// the mesh has left behind has nobody to ask, so it takes the manifest as if it had been installed here by hand.
+// the mesh has left behind has nobody to ask, so it takes the manifest as if it had been installed here by hand, unless its own proofs forbid that.
 func (h *incarnation) Check(ctx context.Context, chain *manifest.Chain, next *manifest.Manifest) error {
 	server := h.checker.Load()
 	if server == nil || !h.checking.TryLock() {
@@ -69,7 +69,7 @@ func (h *incarnation) Check(ctx context.Context, chain *manifest.Chain, next *ma
 	if refusal == nil {
 		return nil
 	}
-	if behind, err := server.LeftBehind(ctx, next); err != nil || !behind {
+	if behind, err := server.LeftBehind(ctx, next); err != nil || !behind || server.CheckCulprits(ctx, next) != nil {
 		return refusal
 	}
 	return h.changeByHand(func(noted uint64) uint64 { return max(noted, next.Number) })
