@@ -12,6 +12,9 @@ Found by model-run tests of rounds, the record and the operator's tools.
 | any later manifest, for a whole archive | Each file was judged alone | [NO4](NO4-archive-during-a-draft-cannot-be-judged.md): the indexes carry the manifests and boundaries | `TestArchiveThatWasWrittenWhileDraftsWaitedIsJudgedByLaterManifests` |
 
 **What is left.** If over a third of a retired authority's keys are then replaced or revoked, its rounds from after the retirement's date cannot be told from a thief's. Only the operator
-could sign the last slot, and manifests have no field for that.
+could sign the last slot, and manifests have no field for that. Such a field was not tried.
+
+**Tried.** A verifier took those rounds whatever had become of their keys, since they are never in force. The true tally then verified. So did one that revoked keys made after the retirement, as genuine and expired
+(`TestLaterManifestGivesARetiredAuthoritysKeysNoMoreSlots`). That is a wrong answer in place of "cannot judge", and was not kept.
 
 **Cost.** Archive indexes carry manifests and boundaries.

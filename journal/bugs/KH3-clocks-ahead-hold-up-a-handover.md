@@ -10,4 +10,7 @@ The old term's orders are obeyed during the wait ([FR1](FR1-no-order-while-a-han
 **What is left.** After a real endorsement the term still ends only when that slot has passed, or by an override, which voids the far tally. The way out is a manifest that names the spent slots,
 which the old term keeps and the new one never opens. That changes the manifest and every verifier, and was not tried.
 
+**Tried.** A voter whose last endorsement lay far ahead was allowed to stop all the same. The next term still saved nothing, for this bug or for [KH6](KH6-liar-withholds-its-stop.md), and the old one no longer voted on
+(`TestTermThatSavedUnderClocksThatWereAheadVotesOnUntilItCanStop`). It was not kept: had the handover ended, it would have voided the far tally.
+
 **Cost.** See FH10.
