@@ -8,7 +8,9 @@ State: partly fixed
 - **Fix.** They count only while its clock has had no neighbour on its side since the start, and has agreed with no other host's motion.
 - **Test.** `TestNeighboursThatRunAheadOverruleNoClockThatWasOnceRight`, `TestRoundThatAHostVotesInBearsOutItsClockAgainstItsNeighbours`.
 - **Cost.** A host whose clock is set back while it runs is not corrected.
-- **What is left.** A host that votes in no other's rounds, and starts while its neighbours are ahead, cannot tell that from a slow start of its own. Its gateway pages, and does not obey until the clocks agree.
-  `TestOutsiderThatStartsAmongFastRelaysKeepsItsTrueTime` is expected to fail.
-- **Not done.** Asking the voters for their time, which takes a new field in their reports. What they pledge does not tell: one that has just restarted can be as silent on a past slot as on a running one.
-  Or counting the neighbours only for orders from before the start, by this machine's clock. A clock that resumes where it stopped dates the orders of its downtime after the start.
+- **A host with no vote.** One that starts while its neighbours are ahead cannot tell that from a slow start of its own. It asks all voting hosts for their time, and over half of them bear its clock out (`watch/voters.go`).
+  The tests are in `watch/voters_test.go`. It costs two more kinds of packet, which an earlier release ignores, and an order may still page in the second or so before the answers.
+- **What is left.** Half of the mesh's voting hosts are down or ahead as well, or the host's only vote is in an authority that is idle. Its gateway then pages, and does not obey until the clocks agree.
+  `TestOutsiderThatStartsAmongFastRelaysKeepsItsTrueTimeThoughMostVotersOfOtherAuthoritiesAreDown` is expected to fail.
+- **Not taken.** To let one authority's quorum, or most of those who answer, suffice. A small authority can share a power cut with the host, and start with the same stopped clock. An expired order would then run.
+  Or to count the neighbours only for orders from before the start, by this machine's clock. A clock that resumes where it stopped dates the orders of its downtime after the start.

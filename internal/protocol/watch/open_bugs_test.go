@@ -24,10 +24,15 @@ func TestAnOpenersLieAboutFailedRoundsMisleadsNoOutsider(t *testing.T) {
 	}
 }
 
-func TestOutsiderThatStartsAmongFastRelaysKeepsItsTrueTime(t *testing.T) {
-	body := sim.Layout("a-b a-c b-d c-d")
+func TestOutsiderThatStartsAmongFastRelaysKeepsItsTrueTimeThoughMostVotersOfOtherAuthoritiesAreDown(t *testing.T) {
+	body := sim.Layout("a-b a-c b-d c-d a-e a-f")
 	body.Authorities[0].Voters = []manifest.AgentID{0}
+	other := body.Authorities[0]
+	other.Name, other.Voters, other.Openers, other.Proposers = "other", []manifest.AgentID{4, 5}, []manifest.HostID{4}, nil
+	body.Authorities = append(body.Authorities, other)
 	w := newWorld(t, body)
+	w.Hosts[4].Crash()
+	w.Hosts[5].Crash()
 	w.Hosts[1].ClockError, w.Hosts[2].ClockError = time.Hour, time.Hour
 	w.Hosts[3].Crash()
 	w.Hosts[3].Start()

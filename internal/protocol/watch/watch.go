@@ -42,6 +42,8 @@ const (
 	kindHeartbeat byte = iota + 1
 	kindReport
 	kindSummaries
+	kindAskTime
+	kindTime
 )
 
 // Watch is what one host knows of the health of the mesh. Only the loop may call it.
@@ -57,8 +59,9 @@ type Watch struct {
 	tickedAt time.Duration
 
 	neighbours map[core.HostID]*neighbour
-	// borneOut is set once this host's clock has had a neighbour on its side, and no majority against it, or has agreed with another host's motion.
-	borneOut bool
+	// borneOut is set once this host's clock has had a neighbour on its side, and no majority against it, or has agreed with another host's motion or with most voters.
+	borneOut  bool
+	timeCheck timeCheck
 	// unanswered counts the motions that each of this host's agents has been shown since its last vote.
 	unanswered map[round.Voter]int
 	// reports has at most one entry for each host, this one included.
@@ -92,6 +95,7 @@ func New(n *node.Node) *Watch {
 	}
 	// A start ends an outage too, and hosts that start seconds apart are never reported as down.
 	w.reach.unsettledSince, w.reach.explainsUntil = w.env.Now(), w.env.Now()+aftermath
+	w.timeCheck.answers = pace.Allowances[core.HostID]{}
 	w.sent.body = tally.Encode(&Report{})
 	w.reports[w.env.Self] = &heldReport{Report: &Report{}}
 	w.env.Ports[core.PortWatch] = w.receive
@@ -152,6 +156,7 @@ func (w *Watch) onTick() {
 	}
 	w.noteTroubles()
 	w.countSilence()
+	w.askVotersTime()
 	w.report()
 	w.Refresh()
 	w.summarise(false)
@@ -248,5 +253,9 @@ func (w *Watch) receive(p core.Packet) {
 		w.takeReport(p.Origin, r)
 	case kind == kindSummaries && p.Flooded:
 		w.takeSummaries(p.Origin, r)
+	case kind == kindAskTime && !p.Flooded: // Each voter would answer a flood with a flood.
+		w.tellTime(p, r)
+	case kind == kindTime:
+		w.takeTime(p.Payload[1:])
 	}
 }
