@@ -153,6 +153,8 @@ type Actuator struct {
 	schedule verify.Schedule
 	refusal  error
 	hostName string
+	// followed is how far the stream has got.
+	followed followed
 	// greeted is when the host last said who it is. Any other call may be waiting for the mesh.
 	greeted time.Time
 	// inTouch asks whether the host hears from the voters.

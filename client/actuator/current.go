@@ -179,7 +179,7 @@ func (a *Actuator) list(ctx context.Context, from uint64) (unknown uint64, err e
 		}
 		for _, r := range results {
 			if holdsNoTally(r) && r.GetSlot() <= present {
-				a.settleWithout(r)
+				a.settleWithout(ctx, r)
 			}
 		}
 		a.take(ctx, results)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"os"
 	"slices"
@@ -55,6 +56,22 @@ func (r *running) wantNone(wait time.Duration) {
 	case order := <-r.orders:
 		r.t.Fatalf("order %s is handed over: %+v", order.ID, order)
 	case <-time.After(wait):
+	}
+}
+
+// gapped is a host whose stream gives a cursor, and then nothing. To follow from that cursor gives an error, if one is set.
+type gapped struct {
+	*script
+	err error
+}
+
+func (g gapped) Follow(ctx context.Context, interest *client.Interest) iter.Seq2[*client.Events, error] {
+	return func(yield func(*client.Events, error) bool) {
+		if interest.GetCursor() != "" && g.err != nil {
+			yield(nil, g.err)
+		} else if yield(&client.Events{Cursor: "here"}, nil) {
+			<-ctx.Done()
+		}
 	}
 }
 
@@ -574,6 +591,22 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				r = run(t, config)
 				if err := r.ReadPast(t.Context(), time.Time{}, config.Now()); err != nil || r.PrunedBefore().IsZero() != read {
 					t.Errorf("they were read: %v, the answer is %v, and PrunedBefore gives %v", read, err, r.PrunedBefore())
+				}
+				r.stop()
+			}
+		},
+		"slots that were followed hide nothing when they are pruned, unless the cursor has a gap": func(t *testing.T, s *ticking) {
+			for _, err := range []error{nil, client.ErrGap} {
+				config, began := s.config(), time.Now()
+				config.Now = func() time.Time { return h.older.GetMotion().GetOpened().AsTime().Add(time.Since(began)) }
+				config.Host, config.Seen, config.State = gapped{s.script, err}, func([]*verify.Outcome) {}, fmt.Sprint(config.State, err == nil)
+				s.hostClock, s.listed = config.Now, []*client.Result{h.older}
+				r := run(t, config)
+				r.finish(h.older)
+				time.Sleep(10 * time.Second)
+				s.with(func() { s.listed = []*client.Result{{Slot: h.older.GetSlot() + 100, State: client.Archived}} })
+				if time.Sleep(time.Minute); r.PrunedBefore().IsZero() != (err == nil) {
+					t.Errorf("the cursor gives %v, and PrunedBefore %v", err, r.PrunedBefore())
 				}
 				r.stop()
 			}

@@ -59,7 +59,7 @@ func (a *Actuator) readUnknown(ctx context.Context, from, below uint64) error {
 		read := from
 		for _, r := range results {
 			if holdsNoTally(r) {
-				a.settleWithout(r)
+				a.settleWithout(ctx, r)
 			}
 			if r.GetSlot() == read && (a.isKnown(read) || (r.GetState() != client.Saved && !mayShowMore(r))) {
 				read++

@@ -107,12 +107,13 @@ func (a *Actuator) readHeld(ctx context.Context) {
 func (a *Actuator) follow(ctx context.Context) {
 	for ; ctx.Err() == nil; pause(ctx, retryAfter, nil) {
 		first := true
-		for events, err := range a.config.Host.Follow(ctx, &client.Interest{Results: true, Evidence: true, Authorities: []string{a.config.Authority}}) {
+		for events, err := range a.config.Host.Follow(ctx, a.interest("")) {
 			if err != nil {
 				a.complain(ctx, "the host refuses to report results", err)
 				break
 			}
 			taken := a.take(ctx, events.GetResults())
+			a.noteFollowed(events.GetCursor(), first || !taken)
 			if first || !taken || len(events.GetResults()) == 0 {
 				signal(a.reread)
 				signal(a.gap)
@@ -120,6 +121,10 @@ func (a *Actuator) follow(ctx context.Context) {
 			first = false
 		}
 	}
+}
+
+func (a *Actuator) interest(cursor string) *client.Interest {
+	return &client.Interest{Results: true, Evidence: true, Authorities: []string{a.config.Authority}, Cursor: cursor}
 }
 
 // recall gives Config.Seen the last orders that were carried out before the slots that a start reads. They have expired, but what they did may stand.
@@ -208,7 +213,7 @@ func (a *Actuator) read(ctx context.Context, owed uint64) bool {
 			case r.GetState() == client.Saved:
 				check, expired = append(append(check, expired...), r), nil
 			case holdsNoTally(r):
-				a.settleWithout(r)
+				a.settleWithout(ctx, r)
 			default:
 				a.noteUnused(r)
 			}
@@ -249,17 +254,6 @@ func (a *Actuator) awaitsBefore(slot uint64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return slices.ContainsFunc(slices.Collect(maps.Keys(a.waiting)), func(other uint64) bool { return other < slot })
-}
-
-// settleWithout settles a slot that will never show a tally. If it was pruned before this state had read it, it may have held an order whose effect stands.
-func (a *Actuator) settleWithout(r *client.Result) {
-	a.mu.Lock()
-	unread := a.config.Seen != nil && r.GetSlot() >= a.state.Backlog.Next && !a.knows(r.GetSlot())
-	a.mu.Unlock()
-	if unread && r.GetState() == client.Archived {
-		a.notePruned(r.GetSlot() + 1)
-	}
-	a.settle(r.GetSlot(), time.Time{})
 }
 
 func (a *Actuator) settle(slot uint64, from time.Time) {

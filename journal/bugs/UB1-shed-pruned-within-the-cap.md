@@ -10,8 +10,11 @@ Found by a model-run test of the gateway, on real hosts.
 
 **Fix.** Each reading notes a pruned slot that the state has not read. The backlog's place is saved once it has passed a round, so that a later start knows what was read.
 
-**Dropped.** To move that place on at a stop, which broke a test of [SB3](SB3-pruned-shed-is-closed.md)'s fix.
+Empty slots are read only every 30 s, so with a short `--keep` that alone would hold back the restores of a gateway that never stopped.
+A slot counts as read if the stream has been followed since before it, and the host finds no gap in its cursor.
 
-**Test.** `TestNoOldOrderPassesForANewOne`, the case of the pruned slots that could still hold an order in force.
+**Dropped.** To believe the next motion's word that there was no round, since its opener may have missed one. And to move the backlog's place on at a stop, which broke a test of [SB3](SB3-pruned-shed-is-closed.md)'s fix.
 
-**Cost.** About two more saves a minute while rounds are held. A slot counts as read up to a minute after its end. If it is pruned sooner, or the gateway stops sooner and it is pruned meanwhile, a breaker that does not read as closed needs one close by an operator.
+**Test.** `TestNoOldOrderPassesForANewOne`, the case of the pruned slots that could still hold an order in force, and that of the slots that were followed.
+
+**Cost.** About two more saves a minute while rounds are held. If a gateway stops within a minute of a round, and that is pruned before its next start, a breaker that does not read as closed needs one close by an operator.
