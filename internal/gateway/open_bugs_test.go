@@ -115,3 +115,12 @@ func TestUpgradeAfterPruningHoldsBackNoRestoreThatCannotBeReadBack(t *testing.T)
 		b.wantCommands("trip=1 shut=1")
 	})
 }
+
+func TestWriterWhoseMeterIsFrozenAtAHealthyValueRepeatsNoPulseOfASagThatDeepens(t *testing.T) {
+	onBench(t, strings.Replace(shedTables, "write =", `write = [{ device = "rtu", at = "trip", at_least = 30, value = 1, confirm = "none" }] #`, 1), func(b *bench) {
+		b.automatic("shed", "30")
+		b.want(13*second, "trip=1", unconfirmed)
+		b.automatic("shed", "60")
+		b.want(5*second, "", unconfirmed)
+	})
+}
