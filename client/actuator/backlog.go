@@ -88,10 +88,15 @@ func (a *Actuator) noteBacklog() {
 	if b.Below > max(present, b.From) { // The clock was ahead, or is now behind.
 		b.Next, b.Below, b.Read, a.behind = max(oldest, b.From), max(oldest, b.From), nil, 0
 	}
-	if b.Next != 0 && b.Next < oldest {
+	if a.passKnown(oldest); b.Next != 0 && b.Next < oldest {
 		b.extend(oldest)
 	}
-	for b.Next != 0 && b.Next < present && a.knows(b.Next) {
+	a.passKnown(present)
+}
+
+// passKnown moves the backlog's place past the slots that have been read, up to a given one. It needs a.mu.
+func (a *Actuator) passKnown(below uint64) {
+	for b := &a.state.Backlog; b.Next != 0 && b.Next < below && a.knows(b.Next); {
 		_, round := a.known[b.Next] // Pruning ends at a round, and the next start must know that this was read.
 		b.Next++
 		a.unsaved = a.unsaved || round || b.Next%slotsAtOnce == 0

@@ -611,6 +611,21 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				r.stop()
 			}
 		},
+		"slots that were read and then soon pass out of force do not join the backlog": func(t *testing.T, s *ticking) {
+			config, began := s.config(), time.Now()
+			config.Now = func() time.Time {
+				return h.older.GetMotion().GetOpened().AsTime().Add(20*time.Second + time.Since(began) + time.Duration(s.ownOff.Load()))
+			}
+			config.Seen, s.hostClock, s.listed, s.takes = func([]*verify.Outcome) {}, config.Now, []*client.Result{h.older}, time.Millisecond
+			r := run(t, config)
+			r.finish(h.older)
+			time.Sleep(10 * time.Second)
+			s.with(func() { s.listed = []*client.Result{{Slot: h.older.GetSlot() + 50, State: client.Archived}} })
+			s.ownOff.Store(int64(6 * time.Minute))
+			if time.Sleep(time.Minute); !r.PrunedBefore().IsZero() {
+				t.Errorf("PrunedBefore gives %v", r.PrunedBefore())
+			}
+		},
 		"all orders can be known since before the first slot": func(t *testing.T, s *ticking) {
 			if err := s.start().Current(t.Context(), time.Unix(0, 0)); err != nil {
 				t.Error(err)

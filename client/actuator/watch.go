@@ -175,6 +175,7 @@ func (a *Actuator) unsettled() (slots []uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := a.clock.Own()
+	a.passKnown(oldest) // Under a short cap on validity, it may not have got there yet.
 	maps.DeleteFunc(a.settled, func(slot uint64, _ time.Time) bool { return slot < oldest })
 	maps.DeleteFunc(a.unused, func(slot uint64, told time.Time) bool { return slot < oldest || now.Before(told) })
 	maps.DeleteFunc(a.known, func(slot, _ uint64) bool { return slot < oldest })

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by reading, in a model-run review of the gateway, and confirmed in a test on a made-up clock.
+Found by reading, in a model-run review of the gateway, and confirmed in a test on a made-up clock. A model-run test on real hosts found it too (UB5).
 
 **How it showed.** Slots of one absence were pruned unread. After each later absence that outlasted the longest validity, `PrunedBefore` moved on, though the actuator had read all that was pruned since.
 A close row with no read-back was then held back, and paged, until an operator had closed once more.
@@ -15,4 +15,8 @@ A close row with no read-back was then held back, and paged, until an operator h
 
 **Cost.** The state file has an optional list of up to 64 stretches. An earlier release ignores it.
 
-**Limits.** The slots of an absence that lie behind an overdue one count as unread until that has its outcome. If they are pruned before then, `PrunedBefore` moves past them at the next start.
+**Found with it.** Under a cap on validity of 45 s, a gateway that never stopped met the same. The backlog's place moves every 30 s, and slots that had been read left the window before it got there.
+It now passes them first. The same test has that case.
+
+**Limits.** Under a cap of less than 30 s, empty slots can leave the window unlisted, and a `--keep` that short can prune them before the backlog is read.
+The slots of an absence that lie behind an overdue one count as unread until that has its outcome. If they are pruned before then, `PrunedBefore` moves past them at the next start.
