@@ -17,7 +17,11 @@ A reader forgets what over a third of the voters list since it last asked, and r
 **Still open.** A cursor passes a slot that a quorum has called empty, once 32 later runs of outcomes have followed. If the opener comes back only then, the follower never gets that failure, on any host.
 `TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed` shows it. No tally can be missed so.
 
-| Option | Why not |
+| Attempt | What broke |
 | --- | --- |
-| Give a late failure though the cursor is past it | A cursor of bounded size cannot tell a slot that it passed from one that it was given, so a follower that changes hosts would get some twice |
-| Voters that have pledged a slot refuse to fail it | None knows whether a quorum has. A slot that half of them pledged would never be empty, and never fail |
+| Give a failure that is news to the host, though the cursor is past its slot | Built. A follower that had got two such failures on one voter got both again on another, which had been cut off |
+| Keep in the cursor how far it has passed empty slots, and end the follow with `data_loss` if the voters list a late failure below that | Built, for a host that is no voter. It named the true gap. It also ended the follow of one that had been given that failure, and had passed other slots since |
+| Voters that have pledged a slot refuse to fail it | Not built. None knows whether a quorum has. A slot that half of them pledged would never be empty, and never fail |
+
+Both attempts fail for one reason. Any of the empty slots may yet fail, and a cursor of bounded size cannot say of each whether it was passed or given.
+It would take an order of late failures that all voters agree on, so that one number could stand for those that were given. That was not tried.
