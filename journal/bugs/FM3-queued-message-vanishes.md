@@ -28,4 +28,5 @@ A former host is now told of room whatever it last sent (`TestPairThatWaitedForR
 A gap ahead of "close" is false in the second. Delivering "close" with none makes the gap late in the first. Holding it back until the old host speaks would stop a sender for good once that host is dead, which is the usual reason for a move.
 `TestGapFromAFormerHostThatIsCutOffComesAheadOfLaterMessages` is an expected failure.
 
-**Not tried.** Neighbours could keep a signed note of what a host has queued. That would help where the host was still linked when it took the message, and also [KW8](KW8-queued-on-a-lost-disk.md). Each `queued` would have to wait for a second host's disk.
+**An attempt that failed.** Neighbours kept a note of what a linked host had queued; [KW8](KW8-queued-on-a-lost-disk.md) has the design and its results. With the old host dead and the sender moved, the gap then came, but behind "close".
+And a repeat from the new host after 40 s, which arrives today, became a gap. It was taken out again.

@@ -15,6 +15,22 @@ For the same reason nothing keeps the place of such a message, if its agent send
 
 `TestQueuedMessageThatGoesWithItsDiskLeavesAGap` is the expected failure. `TestMessageThatItsHostNeverWroteIsNotGivenUpEarly` shows the part that is fixed.
 
-Neighbours could keep a note of what a linked host has queued, and hand it back after the loss. That was not built. The agent may send those numbers again until they expire, so the gap could still come only after later messages.
+**An attempt for a host that is linked.** After each sync the host told its neighbours how far the session went. They kept that in memory, unsigned, and told the receiver's host every 10 s, as a [former host](TA2-receiver-moves-and-a-disk-is-lost.md) does.
+We played it in the simulator, with the receiver's host down while "open" was queued, and took it out again.
+
+| Then | Without notes | With them |
+| --- | --- | --- |
+| The disk is lost | nothing | a gap |
+| The same, and "close" is sent | "close" | "close", and then the gap |
+| The links fell silent just before "open" | nothing | nothing |
+| The agent sends "open" again after 40 s, with an hour to live | "open" | a gap |
+| Nothing was queued, and a neighbour lies about the agent's next session | "open" | a gap |
+
+Four tests of slow and full paths failed too. A signature would stop the liar, and fewer notes might mend those four. The other rows stay:
+
+- A host cannot tell that it is linked, but by an answer. So `queued` would have to wait for a neighbour's disk, and a host that is cut off could take nothing.
+- A gap before the expiry takes a message from an agent that keeps the rules, as in the fourth row. A gap at the expiry comes up to 24 h behind later messages, unless those wait as long.
+
+Signed and stored notes with a gap at the expiry would turn some silent losses into late gaps. That was not built.
 
 The manual now says that `queued` rests on one disk. The library and `qmesh send` keep a message until its final receipt, and send it again before anything new.

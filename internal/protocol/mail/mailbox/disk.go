@@ -20,7 +20,7 @@ const (
 	tableInRuns     core.Table = "mail-in"
 	tableInStreams  core.Table = "mail-had"
 	tableStarts     core.Table = "mail-starts"
-	// tableLife has one row: the host's age, and the number, the life and the leap of its incarnation.
+	// tableLife has one row: the host's age, the number, the life and the leap of its incarnation, and the time by its wall clock.
 	tableLife core.Table = "mail-life"
 )
 
@@ -115,7 +115,9 @@ func (m *Mailbox) writeLife() {
 	putMillis(&w, m.age(m.env.Now()))
 	w.Uint(m.env.Incarnation.Number)
 	w.Uint(m.life)
-	m.leap.put(&w)
+	w.Uint(m.leap.from)
+	w.Uint(m.leap.to)
+	w.Int(m.env.Wall().UnixMilli())
 	m.env.Disk.Put(tableLife, lifeKey, w)
 }
 
@@ -126,6 +128,9 @@ func (m *Mailbox) restoreLife() (replaced uint64) {
 	number, life := r.Uint(), r.Uint()
 	m.life = max(m.env.Incarnation.Number, min(life, incarnationMask)+1)
 	m.leap = readLeap(r).above(m.env.Incarnation.Number)
+	if r.Left() > 0 {
+		m.wasDown = max(m.env.Wall().Sub(time.UnixMilli(r.Int()))-m.env.Now(), 0)
+	}
 	if number == m.env.Replaces && number > 0 {
 		return life
 	}
@@ -349,6 +354,7 @@ func (m *Mailbox) restoreStream(stream Stream, consumed Mark, keepUntil time.Dur
 	s := m.addInStream(stream, m.ownerOf(stream))
 	s.charged.addSessions(gapsCost(consumed))
 	s.consumed, s.handed, s.have, s.keepUntil = consumed, Mark{Sequence: consumed.Sequence}, consumed.Sequence, max(s.keepUntil, keepUntil)
+	s.overstay = s.keepUntil - keepUntil + min(m.wasDown, keepUntil)
 	s.setListed(listed)
 	s.pass(passed)
 	return s

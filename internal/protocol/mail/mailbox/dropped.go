@@ -79,6 +79,10 @@ func (m *Mailbox) tellDropped() {
 	idle := map[*peer]bool{}
 	for _, lane := range m.in.list {
 		for _, s := range lane.streams {
+			if s.overstay > 0 && s.known() > s.consumed.Sequence && !m.local(s.To) { // Their time has run on.
+				s.keepUntil, s.overstay = s.keepUntil-s.overstay, 0
+				m.saveIn(s)
+			}
 			if s.known() <= max(s.consumed.Sequence, s.movedOn) || s.keepUntil <= m.age(now) || m.local(s.To) {
 				continue
 			}

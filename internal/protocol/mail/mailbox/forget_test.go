@@ -5,10 +5,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
+
+// postInBriefSession sends "open" in a brief session. A failing disk refuses it.
+func postInBriefSession(t *testing.T, h *sim.Host, stream mailbox.Stream) {
+	t.Helper()
+	payloads, err := mailbox.Pack([][]byte{[]byte("open")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.Do(func(n *node.Node) {
+		_, _, _ = n.Mailbox.Send(mailbox.Batch{Stream: stream, First: 1, Payloads: payloads, Expiry: 10 * time.Second, NoLateRepeats: true})
+	})
+}
 
 // confirmOverAFailingDisk has four brief sessions from a consumed at c while the disk of one of the two takes no writes.
 // That host crashes once they are old enough to be forgotten.
@@ -17,25 +30,16 @@ func confirmOverAFailingDisk(t *testing.T, name string) {
 	mesh := newCrowd()
 	a, b, c, failing := mesh.Host("a"), mesh.Host("b"), mesh.Host("c"), mesh.Host(name)
 	a.Node.Mailbox.Limits.Kept, c.Node.Mailbox.Limits.Kept = 1, 1
-	payloads, err := mailbox.Pack([][]byte{[]byte("open")})
-	if err != nil {
-		t.Fatal(err)
-	}
-	send := func(h *sim.Host, stream mailbox.Stream) {
-		h.Do(func(n *node.Node) { // A failing disk refuses it.
-			_, _, _ = n.Mailbox.Send(mailbox.Batch{Stream: stream, First: 1, Payloads: payloads, Expiry: 10 * time.Second, NoLateRepeats: true})
-		})
-	}
 	for session := range uint64(4) {
-		send(a, toHere(session+1))
+		postInBriefSession(t, a, toHere(session+1))
 	}
 	mesh.Run(2 * time.Second)
 	failing.Disk.Full = true
 	k := &keeper{host: c}
 	for session := range uint64(4) { // Any new session has a host look for old ones.
 		k.pollFor(mesh, 45*time.Second)
-		send(a, mailbox.Stream{To: there, Session: session + 1})
-		send(b, fromThere(session+1))
+		postInBriefSession(t, a, mailbox.Stream{To: there, Session: session + 1})
+		postInBriefSession(t, b, fromThere(session+1))
 	}
 	k.pollFor(mesh, 2*time.Second)
 	failing.Crash()
@@ -49,4 +53,40 @@ func confirmOverAFailingDisk(t *testing.T, name string) {
 
 func TestCursorKeepsASessionUntilItsHostHasTheConfirmOnDisk(t *testing.T) {
 	confirmOverAFailingDisk(t, "c")
+}
+
+// consumeWhileTheOldHostIsDown moves a receiver from b, which is down with a copy of "open", to c. It reads that there, and both a and c forget the session.
+func consumeWhileTheOldHostIsDown(t *testing.T) (mesh *sim.Mesh, b *sim.Host, r *reader) {
+	t.Helper()
+	body := sim.Layout("a-b b-c a-c")
+	body.Agents = append(body.Agents, manifest.Agent{Name: "here", Host: 1})
+	mesh = sim.New(sim.Options{Body: body})
+	mesh.Run(time.Second)
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	postInBriefSession(t, a, toHere(1))
+	mesh.Run(2 * time.Second)
+	b.Crash()
+	move(t, mesh, here, c)
+	r = read(mesh, c, here)
+	mesh.Run(5 * time.Second)
+	restart(a, a.Disk.Copy())
+	a.Node.Mailbox.Limits.Kept, c.Node.Mailbox.Limits.Kept = 1, 1
+	for session := range uint64(5) {
+		postInBriefSession(t, a, toHere(session+2))
+		mesh.Run(45 * time.Second)
+	}
+	if len(r.texts) != 6 || r.forgotten == 0 {
+		t.Fatalf("the agent got %q, and forgot %d sessions", r.story, r.forgotten)
+	}
+	r.story = nil
+	return mesh, b, r
+}
+
+func TestOldHostThatIsBackLateMakesNoGapOfAConsumedMessage(t *testing.T) {
+	mesh, b, r := consumeWhileTheOldHostIsDown(t)
+	for range 2 {
+		restart(b, b.Disk.Copy())
+		mesh.Run(40 * time.Second)
+		r.want(t)
+	}
 }

@@ -93,6 +93,8 @@ type inStream struct {
 	unanswered int
 	// keepUntil is the age until which it is remembered.
 	keepUntil time.Duration
+	// overstay is how much longer that is than at other hosts, because of this start.
+	overstay time.Duration
 
 	listed, unsure     bool
 	asking, lacks      bool // for the next status
@@ -186,6 +188,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 func (m *Mailbox) appendRun(p *peer, r *inRun) {
 	s, lane := r.stream, r.stream.lane
 	m.keep(r)
+	s.overstay = 0
 	r.place, r.heard, s.have, s.runs = r.id, max(r.life, 1), r.last(), append(s.runs, r)
 	if lane.box.reader != nil {
 		lane.waiting = append(lane.waiting, r)

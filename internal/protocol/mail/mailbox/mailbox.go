@@ -37,6 +37,8 @@ type Mailbox struct {
 	agents int
 	// ageAtStart is how long the host had run on this disk before this start, and graceEnds is startGrace after that.
 	ageAtStart, graceEnds time.Duration
+	// wasDown is how long its age stood still before this start, by its own wall clock.
+	wasDown time.Duration
 	// starting holds for the batch of events in which the disk is read.
 	starting bool
 	// undated says that runs were read from the disk, and the time is not yet known.

@@ -277,3 +277,11 @@ func TestGapOfALostRowComesAheadOfARepeatThoughSessionsTookTurns(t *testing.T) {
 	mesh.Run(30 * time.Second)
 	r.want(t, "m1", "gap", "m3")
 }
+
+func TestOldHostWhoseClockMissedItsDowntimeMakesNoGapOfAConsumedMessage(t *testing.T) {
+	mesh, b, r := consumeWhileTheOldHostIsDown(t)
+	b.ClockError = -time.Hour
+	b.Start()
+	mesh.Run(40 * time.Second)
+	r.want(t)
+}

@@ -1,0 +1,19 @@
+# UA10: a receiver's old host came back, and made a gap of a message that was consumed
+
+State: partly fixed
+
+**Found by** a model-run test of the fix of [TA2](TA2-receiver-moves-and-a-disk-is-lost.md), on real processes. That fix caused it.
+
+**How it showed.** "open" was acknowledged at a host that then stopped. Its receiver was moved, and consumed it. After 300 more `qmesh send` and 160 s the old host was started, and the receiver got a gap.
+
+**Cause.** The old host tells of a session for as long as others remember it, and counted that in its own running time. Each start also gave it another minute. The other two hosts had forgotten the session, which looks like a lost disk.
+
+**Fix.** The mailbox notes the wall clock beside its age. For a receiver that has left, it takes the time that it was down, and that minute, off the session. No wall clock shortens a session of its own receivers.
+On real processes no gap comes now.
+
+**Test.** `TestOldHostThatIsBackLateMakesNoGapOfAConsumedMessage`.
+
+**Cost.** One more field in a row, which earlier builds pass over. An old host that is back later than the manual allows gives no gap for a true loss either, nor does one whose clock is that far ahead.
+
+**What is left.** The false gap, in a pair with over 256 sessions, if the old host cannot tell how long it was down. Its clock is behind, its disk is from an earlier build, or it restarts once more before it hears of the move.
+`TestOldHostWhoseClockMissedItsDowntimeMakesNoGapOfAConsumedMessage` is the expected failure. Going by the neighbours' clocks was not tried.
