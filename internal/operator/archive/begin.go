@@ -73,9 +73,7 @@ func (w *Writer) reachBack(ctx context.Context, p *Progress, authority string, s
 	if err != nil || from >= first {
 		return err
 	}
-	// As stranded slots they are tried by this run and each later one, and are a gap until then.
-	w.index.Stranded = append(w.index.Stranded, &qmeshv1.SlotRange{Authority: authority, FromSlot: from, BelowSlot: first})
-	return w.saveIndex(ctx)
+	return w.fillGap(ctx, p, &qmeshv1.SlotRange{Authority: authority, FromSlot: from, BelowSlot: first}, true)
 }
 
 // meshHoldsBelow reports whether there is an outcome below a slot: this host's oldest, the voters' oldest, or the last that the index calls missing.

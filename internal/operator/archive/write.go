@@ -97,12 +97,13 @@ func (w *Writer) end(authority string) (below uint64) {
 	return below
 }
 
-// Rounds tries again the slots that earlier runs went past, and those of lost files. Then it archives an authority's slots, from where
+// Rounds tries again the slots that earlier runs went past or left out, and those of lost files. Then it archives an authority's slots, from where
 // its files end or from skipTo, to the first that is not settled, and soon may be. Last it looks for outcomes that have come late.
 func (w *Writer) Rounds(ctx context.Context, authority string, skipTo uint64) (p Progress, err error) {
 	if w.overrides, err = w.host.overrides(ctx, w.chain, authority); err != nil {
 		return p, err
 	}
+	gaps := w.gaps(authority, skipTo)
 	p.From = max(w.end(authority), skipTo)
 	if w.end(authority) == 0 {
 		p.From, err = w.begin(ctx, authority, skipTo, endOfTime)
@@ -116,17 +117,14 @@ func (w *Writer) Rounds(ctx context.Context, authority string, skipTo uint64) (p
 	if files := w.series[prefix(authority)].rounds; len(files) > 0 {
 		recheckFrom = min(recheckFrom, files[max(0, len(files)-recheckFiles)].from)
 	}
-	if err := w.mend(ctx, &p, authority); err != nil {
+	if err := w.mend(ctx, &p, authority, gaps); err != nil {
 		return p, err
 	}
 	below, err := w.lastSlot(ctx, authority)
 	if err != nil {
 		return p, err
 	}
-	err = w.walk(ctx, &p, reader{host: w.host, authority: authority, overrides: w.overrides, next: p.From, below: below}, func(skipped *qmeshv1.SlotRange) error {
-		w.index.Stranded, p.Skipped = append(w.index.Stranded, skipped), true
-		return w.saveIndex(ctx) // Before any later file, or a run that is cut short would leave a gap that no other comes back to.
-	})
+	err = w.walk(ctx, &p, reader{host: w.host, authority: authority, overrides: w.overrides, next: p.From, below: below}, w.strander(ctx, &p))
 	if err == nil {
 		err = w.recheck(ctx, &p, authority, recheckFrom)
 	}
@@ -137,24 +135,12 @@ func (w *Writer) Rounds(ctx context.Context, authority string, skipTo uint64) (p
 	return p, err
 }
 
-// mend archives what the mesh now has of an authority's stranded slots, and of those whose files have been lost.
-func (w *Writer) mend(ctx context.Context, p *Progress, authority string) error {
-	lost := archiveindex.Of(w.lost(), authority)
-	for i, r := range slices.Concat(lost, w.stranded(authority)) {
-		if archiveindex.Late(r) {
-			w.index.Missing = append(archiveindex.Without(w.index.Missing, archiveindex.Slots(r)), archiveindex.Slots(r))
-			continue
-		}
-		outcomes := Progress{}
-		if err := w.walk(ctx, &outcomes, reader{host: w.host, authority: authority, overrides: w.overrides, next: r.GetFromSlot(), below: r.GetBelowSlot()}, nil); err != nil {
-			return err
-		}
-		p.Outcomes, p.Open = p.Outcomes+outcomes.Outcomes, append(p.Open, outcomes.Open...)
-		if i < len(lost) && outcomes.Below < r.GetBelowSlot() {
-			p.Lacks = append(p.Lacks, fmt.Sprintf("the file of slots %d to %d is lost, and the mesh cannot give them: restore it from your second copy", outcomes.Below, r.GetBelowSlot()-1))
-		}
+// strander returns a function that notes slots which the archive goes past.
+func (w *Writer) strander(ctx context.Context, p *Progress) func(*qmeshv1.SlotRange) error {
+	return func(skipped *qmeshv1.SlotRange) error {
+		w.index.Stranded, p.Skipped = append(w.index.Stranded, skipped), true
+		return w.saveIndex(ctx) // Before any later file, or a run that is cut short would leave them as a gap.
 	}
-	return nil
 }
 
 // lastSlot returns where an authority's archive ends for good. Only one that is retired and has lost its voters has such an end:

@@ -26,7 +26,7 @@ func checkHolders(chain *manifest.Chain, next *manifest.Body) error {
 	}
 	risks, err := history.Risks(chain, &manifest.Manifest{Body: *next})
 	for _, risk := range risks {
-		if a := last.Authorities[risk.Authority]; risk.Term == a.Term || (risk.Term == 0 && len(last.Archivers) > 0) {
+		if a := last.Authorities[risk.Authority]; (risk.Term == a.Term && !risk.Doubtful) || (risk.Term == 0 && len(last.Archivers) > 0) {
 			return fmt.Errorf("the manifest retires the hosts that hold the last copies of the tallies of %q, before %s can have copied them: "+
 				"keep those in the topology for now, and retire them in a later manifest; if they are stolen or lost, name them with --revoke", a.Name, next.HostNames(newcomers))
 		}

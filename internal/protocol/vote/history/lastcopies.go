@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -14,6 +15,8 @@ type Risk struct {
 	Authority manifest.AuthorityID
 	// Term is the one that held it, or 0 for the rounds that have been pruned.
 	Term uint64
+	// Doubtful is set if enough of its hosts stay, unless some of those have lost their disks.
+	Doubtful bool
 	// Handover is set if that term would be left with no quorum, which it needs until it has handed over.
 	Handover bool
 	// keepers holds the present and former archivers that are retired, if Term is 0.
@@ -56,9 +59,9 @@ func Risks(chain *manifest.Chain, next *manifest.Manifest) (risks []Risk, err er
 			if err != nil {
 				return nil, err
 			}
-			if staying := stayers(chain, a, next); slices.ContainsFunc(a.HostIDs(), retired) {
-				if a.IsQuorum(without(a, staying)) {
-					risks = append(risks, Risk{Authority: id, Term: term})
+			if staying := stayers(chain, a, next); slices.ContainsFunc(slices.Concat(a.HostIDs(), a.Openers), retired) {
+				if a.IsQuorum(without(a, lessTolerated(a, staying))) {
+					risks = append(risks, Risk{Authority: id, Term: term, Doubtful: !a.IsQuorum(without(a, staying))})
 				}
 				if awaited && term != now.Authorities[id].Term && a.IsQuorum(stayers(chain, a, now)) && !a.IsQuorum(staying) {
 					risks = append(risks, Risk{Authority: id, Term: term, Handover: true})
@@ -75,6 +78,15 @@ func stayers(chain *manifest.Chain, a tally.Agreement, next *manifest.Manifest) 
 	return membersWhere(a, func(host core.HostID) bool {
 		return chain.Continues(host, a.Manifest.Hosts[host].Key) && next.Keeps(chain.Latest(), host)
 	})
+}
+
+// lessTolerated takes as many from some members as their term can lose, and at least one, beginning with those that have most agents.
+func lessTolerated(a tally.Agreement, members wire.Bits) (rest wire.Bits) {
+	byAgents := slices.SortedStableFunc(members.All(), func(x, y int) int { return cmp.Compare(len(a.Members[y].Agents), len(a.Members[x].Agents)) })
+	for _, member := range byAgents[min(len(byAgents), max(1, (len(a.Members)-1)/3)):] {
+		rest.Add(member)
+	}
+	return rest
 }
 
 // PrunedOn reports whether a stopped host's disk shows that some of an authority's rounds have been pruned.
@@ -153,7 +165,8 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 	if err != nil {
 		return false
 	}
-	stays := func(host core.HostID) bool { return next.Keeps(l.env.Manifest(), host) }
+	// Nothing shows whether a next key is on the same machine, so only one that keeps its key vouches.
+	stays := func(host core.HostID) bool { return next.Trusts(host, l.env.Manifest().Hosts[host].Key) }
 	archived := uint64(0)
 	for _, archiver := range l.env.Manifest().Archivers {
 		if stays(archiver) {
@@ -172,19 +185,13 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 		knowsLater := func(host core.HostID) bool { return answers[host].intactIn > term }
 		return l.judge.TermAt(l.id, endOfTime) > term || a.IncludesHonest(membersWhere(a, knowsLater)) || newest.IncludesHonest(membersWhere(newest, knowsLater))
 	}
-	wholeIn := func(host core.HostID, term uint64) bool {
-		return stays(host) && answers[host].intactIn != 0 && answers[host].wholeIn >= term
-	}
-	if newest.IncludesHonest(membersWhere(newest, func(host core.HostID) bool { return wholeIn(host, term+1) })) {
+	heirs := membersWhere(newest, func(host core.HostID) bool {
+		return stays(host) && answers[host].intactIn != 0 && answers[host].wholeIn > term
+	})
+	if newest.IncludesHonest(heirs) {
 		return true
 	}
-	staying := stayers(l.env.Chain, a, next)
-	for at, member := range a.Members {
-		if wholeIn(member.Host, term) { // A new machine counts once it has copied.
-			staying.Add(at)
-		}
-	}
-	if !a.IsQuorum(without(a, staying)) {
+	if keeping := membersWhere(a, func(host core.HostID) bool { return stays(host) && answers[host].intactIn >= term }); !a.IsQuorum(without(a, keeping)) {
 		return true
 	}
 	end, ended := l.judge.End(l.id, term)
@@ -213,7 +220,8 @@ func (l *Log) lastUsedBy(a tally.Agreement, answers map[core.HostID]holdings) (u
 func (l *Log) votersHoldAll(newest tally.Agreement, answers map[core.HostID]holdings) bool {
 	answered := membersWhere(newest, func(host core.HostID) bool { _, ok := answers[host]; return ok })
 	heirs := membersWhere(newest, func(host core.HostID) bool { return heirsWord(answers[host].standing, holding{Agreement: newest}) })
-	return l.archivedBelow() == 0 && newest.IsQuorum(answered) && (l.predecessor(newest.Slot.Term) == 0 || newest.IncludesHonest(heirs))
+	lacking := membersWhere(newest, func(host core.HostID) bool { return answers[host].intactIn == 0 })
+	return l.archivedBelow() == 0 && newest.IsQuorum(answered) && !newest.IsQuorum(lacking) && (l.predecessor(newest.Slot.Term) == 0 || newest.IncludesHonest(heirs))
 }
 
 // keepersAddNothing reports whether each of some keepers holds nothing, or nothing that an archiver which stays has not copied.

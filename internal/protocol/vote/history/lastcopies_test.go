@@ -226,3 +226,45 @@ func TestHostsThatAHandoverStillNeedsAreNotRetired(t *testing.T) {
 		t.Error("they may not go after the handover")
 	}
 }
+
+func TestOnlyVotersHelperIsNotRetiredWhileItHasTheOnlyCopies(t *testing.T) {
+	for name, addHelper := range map[string]func(*manifest.Body){
+		"a standby":   func(b *manifest.Body) { b.Authorities[0].Openers = []manifest.HostID{0, 3} },
+		"an archiver": func(b *manifest.Body) { b.Archivers = []manifest.HostID{3} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			body := loneVoter()
+			addHelper(&body)
+			w := newWorld(t, body)
+			slot := w.save()
+			w.Run(3 * time.Minute)
+			w.Hosts[0].Crash()
+			if w.mayRetire(1, false, 3) {
+				t.Error("it may go while the voter is down")
+			}
+			w.tap = func(to manifest.HostID, p core.Packet) bool { return to != 0 || p.Origin != 3 }
+			w.restart(0, sim.NewDisk())
+			if w.Run(time.Minute); w.mayRetire(1, false, 3) {
+				t.Error("it may go before the voter's new disk has copied")
+			}
+			w.tap = nil
+			if w.wantWhole(slot, 0); !w.mayRetire(1, false, 3) {
+				t.Error("it may not go afterwards")
+			}
+		})
+	}
+}
+
+func TestHalfOfTheVotersAreNotRetiredWhileAnotherHasANewDisk(t *testing.T) {
+	w := newWorld(t, layout(5, 4))
+	slot := w.save()
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Retired = true })
+	w.Hosts[1].Crash()
+	if w.mayRetire(4, false, 2, 3) || !w.mayRetire(4, false, 3) {
+		t.Error("two may go while a third is silent, or one may not")
+	}
+	w.restart(1, sim.NewDisk())
+	if w.wantWhole(slot, 1); !w.mayRetire(4, false, 2, 3) {
+		t.Error("two may not go once it has copied")
+	}
+}

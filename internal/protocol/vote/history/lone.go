@@ -28,6 +28,8 @@ type tracer struct {
 	neighbours map[core.HostID]*traced
 	// found is set if a neighbour had a trace from before this host started.
 	found bool
+	// heardEnough is set once it has awaited no neighbour.
+	heardEnough bool
 	// helped holds the helpers that have shown their recent rounds.
 	helped wire.Bits
 	// lost holds a span from each trace that this host's disk lacked, to the start at which it found that.
@@ -162,6 +164,7 @@ func (l *Log) hearTrace(n *traced, slot uint64) {
 		t.lost = t.lost.With(Span{slot, l.startedIn() + 1}).newest()
 		l.env.Disk.Put(stateTable, l.key(rowLost), tally.Encode(t.lost))
 	}
+	t.heardEnough = t.heardEnough || (t.found && !l.awaitsNeighbours())
 }
 
 // unheard returns those of some neighbours that have not shown their trace.
@@ -199,12 +202,16 @@ func (l *Log) mayBeRestored() bool {
 	if !slices.ContainsFunc(helpers, func(host core.HostID) bool { return !l.tracer.helped.Has(int(host)) }) {
 		return false
 	}
-	// A tally can have reached a helper through any one neighbour. Helpers are left out, or each restart would wait for them.
+	// A neighbour that has been added since this start has relayed nothing from before it.
+	settled := l.tracer.heardEnough && l.env.Manifest().Issued.After(l.env.Wall().Add(-l.env.Now()))
+	return (!settled && l.awaitsNeighbours()) || len(l.tracer.lost.within(Span{l.rememberedFrom(), endOfTime})) > 0
+}
+
+// awaitsNeighbours reports whether a tally can have reached a helper through a neighbour that is unheard. Helpers are left out, or each restart would wait for them.
+func (l *Log) awaitsNeighbours() bool {
+	helpers := l.loneHelpers()
 	mayHaveRelayed := func(host core.HostID) bool { return !slices.Contains(helpers, host) }
-	if l.tracer.found && slices.ContainsFunc(l.unheard(l.tracedOn()), mayHaveRelayed) {
-		return true
-	}
-	return !l.heardMost(l.tracedOn()) || len(l.tracer.lost.within(Span{l.rememberedFrom(), endOfTime})) > 0
+	return !l.heardMost(l.tracedOn()) || (l.tracer.found && slices.ContainsFunc(l.unheard(l.tracedOn()), mayHaveRelayed))
 }
 
 // consultHelpers asks them, and takes note of a hearing of the recent slots.

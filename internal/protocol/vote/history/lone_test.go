@@ -276,3 +276,18 @@ func TestOnlyVoterThatIsRestoredFromBeforeItsStandbyWasNamedWaitsForIt(t *testin
 		}
 	}
 }
+
+func TestOnlyVoterWithADeadStandbyVotesOnWhenItGetsANeighbourThatHasNotStarted(t *testing.T) {
+	body := layout(5, 1)
+	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{0, 1}, nil
+	body.Links = slices.DeleteFunc(body.Links, func(l manifest.Link) bool { return l.A == 0 && l.B == 4 })
+	w := newWorld(t, body)
+	w.save()
+	w.Run(time.Minute)
+	w.Hosts[1].Crash()
+	w.Hosts[4].Crash()
+	w.restart(0, w.Hosts[0].Disk.Copy())
+	w.Run(3 * period)
+	w.amend(func(b *manifest.Body) { b.Links = slices.Insert(b.Links, 3, manifest.Link{A: 0, B: 4}) })
+	w.save()
+}
