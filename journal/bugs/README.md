@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 420, 340 are fixed, 63 partly fixed and 17 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 431, 350 are fixed, 65 partly fixed and 16 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -476,7 +476,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [TA6](TA6-third-host-cannot-be-retired.md) | `publish` refused for good to retire a retired authority's third host | fixed |
 | [TA7](TA7-retirement-stops-a-waiting-handover.md) | Retiring old voters while their handover waited stopped the authority for good | fixed |
 | [TA8](TA8-retired-host-leaves-gaps.md) | Retiring a sender's host makes gaps of its acknowledged messages | **open** |
-| [TA9](TA9-receiver-moves-and-a-backup-is-restored.md) | After its receiver has moved, a restore at the sender takes an `acknowledged` message with no gap | **open** |
+| [TA9](TA9-receiver-moves-and-a-backup-is-restored.md) | After its receiver had moved, a restore at the sender took an `acknowledged` message with no gap | **partly fixed** |
 | [TA10](TA10-dropped-messages-forgotten.md) | A damaged inbox dropped sound messages, and a restart forgot their gap | fixed |
 | [TA11](TA11-joined-mark-after-damage.md) | After damage to the outbox, confirmed messages between many gaps ended `undeliverable` | **partly fixed** |
 | [TB1](TB1-repeat-is-confirmed-after-a-fault.md) | A repeated shed that was refused, lost or overtaken was confirmed, with no command and no alarm | fixed |
@@ -492,3 +492,14 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [TM1](TM1-simulated-crash-takes-back-old-writes.md) | A simulated crash takes back writes that are minutes old, and a consumed message gets a gap | **open** |
 | [TO1](TO1-rotation-by-hand-frees-a-culprit.md) | A rotation that one host had got by hand freed a proved cheat | **partly fixed** |
 | [TO2](TO2-deploy-starts-a-stolen-host-of-another-branch.md) | `deploy.yml` started a revoked host that held another manifest of that number | fixed |
+| [UC1](UC1-new-machine-passes-for-a-rotation.md) | A new machine that was enrolled without `--readmit` passed for a rotation | fixed |
+| [UC3](UC3-archive-calls-unread-slots-stranded.md) | An archive that reached back called saved slots stranded, and pruned empty ones for good | fixed |
+| [UC6](UC6-new-neighbour-stops-an-only-voter.md) | A new neighbour stopped an only voter whose standby was dead | fixed |
+| [UG1](UG1-second-absence-needs-another-close.md) | After pruning, each long absence of a gateway cost one more close by an operator | fixed |
+| [UH1](UH1-new-machines-replace-the-last-holders.md) | `publish` let new machines replace the last holders, or the voters of a waiting handover | fixed |
+| [UH4](UH4-upgraded-voters-refuse-to-prune.md) | After the upgrade, one dead voter made all the others refuse `prune` | fixed |
+| [UH5](UH5-lagging-archiver-vouches.md) | `publish` retired the only archiver with a retired authority's last tallies | fixed |
+| [UH6](UH6-rotated-hosts-never-prune.md) | A retired authority is never pruned once its hosts have rotated their keys | **partly fixed** |
+| [UH7](UH7-last-standby-is-retired.md) | `publish` retired the last holder of saved tallies, if it was a standby or the others had lost their disks | fixed |
+| [UM1](UM1-new-records-under-an-old-link-version.md) | Two builds with different records took each other's links | fixed |
+| [UO1](UO1-ready-without-the-saved-ids.md) | A voter said that it was able to vote before it had the saved ids | fixed |

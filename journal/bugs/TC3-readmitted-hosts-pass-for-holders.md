@@ -12,4 +12,5 @@ The same happened to a retired authority with two voters readmitted, in that man
 **Test.** `TestMachinesThatAreReadmittedDoNotPassForHolders`.
 
 **Cost.** A manifest cannot show whether a readmitted host has kept its disk, so one that both readmits and retires may be refused though nothing would be lost. Publish it as two.
-A disk that is wiped under the same key still counts as staying, unless the check is made for another reason. Asking at every retirement would take a survey for each term of each of the host's authorities.
+
+The first fix left [UC1](UC1-new-machine-passes-for-a-rotation.md), [UH1](UH1-new-machines-replace-the-last-holders.md) and [UH7](UH7-last-standby-is-retired.md).

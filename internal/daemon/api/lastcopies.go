@@ -30,7 +30,11 @@ func (s *Server) CheckCulprits(ctx context.Context, next *manifest.Manifest) err
 
 // keepsHistory refuses a manifest that retires the hosts which hold the last copies of saved tallies.
 func (s *Server) keepsHistory(ctx context.Context, chain *manifest.Chain, next *manifest.Manifest) error {
-	risks, err := history.Risks(chain, next)
+	displaced, err := s.displaced(ctx, chain.Latest(), next)
+	if err != nil {
+		return err
+	}
+	risks, err := history.Risks(chain, next, displaced...)
 	if err != nil {
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
@@ -44,13 +48,13 @@ func (s *Server) keepsHistory(ctx context.Context, chain *manifest.Chain, next *
 			return err
 		case outlives:
 		case risk.Handover:
-			return refuse(connect.CodeFailedPrecondition, "the manifest retires hosts without which the voters that %q had under manifest %d cannot hand over, "+
+			return refuse(connect.CodeFailedPrecondition, "the manifest retires or replaces hosts without which the voters that %q had under manifest %d cannot hand over, "+
 				"and no host has said that they have: keep them until `qmesh status` shows no handover waiting. If they are lost, draft it with --force-handover", name, risk.Term)
 		case risk.Term == 0:
-			return refuse(connect.CodeFailedPrecondition, "the manifest retires hosts that may hold the last copies of the pruned rounds of %q: "+
+			return refuse(connect.CodeFailedPrecondition, "the manifest retires or replaces hosts that may hold the last copies of the pruned rounds of %q: "+
 				"keep them until an archiver that stays is up and no longer refilling"+otherwise, name)
 		default:
-			return refuse(connect.CodeFailedPrecondition, "the manifest retires hosts that may hold the last copies of tallies that %q saved under manifest %d: "+
+			return refuse(connect.CodeFailedPrecondition, "the manifest retires or replaces hosts that may hold the last copies of tallies that %q saved under manifest %d: "+
 				"keep them until its new voters or an archiver have copied those, or until they are archived and pruned"+otherwise, name, risk.Term)
 		}
 	}

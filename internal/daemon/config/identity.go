@@ -43,6 +43,18 @@ func (f Folder) Identity(m *manifest.Manifest) (Identity, error) {
 	return Identity{}, fmt.Errorf("%s, manifest %d: %w", f.KeyFile(), m.Number, ErrNotEnrolled)
 }
 
+// NextKey returns the key that waits for a manifest, or else the present one.
+func (f Folder) NextKey() (keys.Public, error) {
+	secret, err := keys.LoadSecret(f.NextKeyFile())
+	if errors.Is(err, fs.ErrNotExist) { // It may just have been taken up.
+		secret, err = keys.LoadSecret(f.KeyFile())
+	}
+	if err != nil {
+		return keys.Public{}, err
+	}
+	return keys.Standard.NewSigner(secret.Signing).Public(), nil
+}
+
 // oldKeyFile names a key that has been rotated out. The pattern "*" matches all.
 func (f Folder) oldKeyFile(pattern string) string { return f.Path("old-" + pattern + ".key") }
 

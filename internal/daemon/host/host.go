@@ -179,6 +179,7 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 	h.node = h.Build(h.env, h.loop.Post)
 	h.node.Quarantine.Recall(h.proofs)
 	h.node.Rounds.KeepFor = time.Duration(h.settings.ArchiveKeepS) * time.Second
+	h.node.Rounds.NextKey = h.nextKeyReader()
 	if !kept.Unreachable() {
 		defer h.keepLog(kept)()
 	}

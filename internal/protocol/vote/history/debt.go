@@ -318,11 +318,15 @@ func (d *debt) sealed(slot uint64) bool {
 	return slot < d.sealedBelow && !slices.Contains(d.openWhenSealed, slot)
 }
 
-// NeverCompared reports whether there may be rounds that this host has never held: it is still copying those of other terms, or of a disk that it has lost.
+// NeverCompared reports whether there may be rounds that this host has never held: it is still copying those of a lost disk, of terms without it, or from before an override.
 // A restart alone does not count, or a host with a full disk could not prune.
 func (l *Log) NeverCompared() bool {
 	d := &l.debt
-	return d.comparison != nil && (!d.intact || (d.wholeIn < d.term && len(l.terms()) > 1))
+	mayHaveMissed := func(term uint64) bool {
+		a, err := l.term(term)
+		return err == nil && (!l.takesPart(a) || a.ForcedFrom != 0)
+	}
+	return d.comparison != nil && (!d.intact || (d.wholeIn < d.term && slices.ContainsFunc(l.terms(), mayHaveMissed)))
 }
 
 // Copying is how a host is getting on with the history that it owes of an authority.

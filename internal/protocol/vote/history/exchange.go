@@ -40,6 +40,7 @@ const (
 	kindUnstopped
 	kindHoldings
 	kindTrace
+	kindNextKey
 	numKinds
 )
 
@@ -183,6 +184,10 @@ func (h *History) serve(asker core.HostID, q query, answer respond) {
 	r := wire.NewReader(q.body)
 	if q.kind == kindGreeting {
 		h.onGreeting(r, answer)
+		return
+	}
+	if q.kind == kindNextKey {
+		h.onNextKey(answer)
 		return
 	}
 	if int(q.authority) >= len(h.env.Manifest().Authorities) {

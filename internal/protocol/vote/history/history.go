@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -68,6 +69,8 @@ type History struct {
 	KeepFor time.Duration
 	// RememberFor is RememberIDs, unless a test runs its days faster.
 	RememberFor time.Duration
+	// NextKey, if set, calls done later with the key that waits in this host's folder, or else with the one in use there. It may give no answer.
+	NextKey func(done func(keys.Public))
 
 	env  *core.Env
 	logs map[manifest.AuthorityID]*Log

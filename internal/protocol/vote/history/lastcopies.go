@@ -23,12 +23,14 @@ type Risk struct {
 	keepers []core.HostID
 }
 
-// Risks returns what the next manifest puts at risk by the hosts that it retires. A revocation, a readmission or an override is the operator's
-// word that they must go all the same. It may read every manifest, so it is not for the loop.
-func Risks(chain *manifest.Chain, next *manifest.Manifest) (risks []Risk, err error) {
+// Risks returns what the next manifest puts at risk by the hosts that it retires, and by the running machines that it displaces.
+// A revocation or an override is the operator's word that they must go all the same. It may read every manifest, so it is not for the loop.
+func Risks(chain *manifest.Chain, next *manifest.Manifest, displaced ...core.HostID) (risks []Risk, err error) {
 	now := chain.Latest()
 	leaves := func(host core.HostID) bool { return now.Active(host) && !next.Active(host) }
-	retired := func(host core.HostID) bool { return leaves(host) && !next.Hosts[host].Revoked }
+	retired := func(host core.HostID) bool {
+		return (leaves(host) && !next.Hosts[host].Revoked) || slices.Contains(displaced, host)
+	}
 	anyRetired := false
 	var keepers []core.HostID
 	for host := range now.Hosts {
@@ -103,6 +105,8 @@ type holdings struct {
 	lastUsed, archived uint64
 	// refilled is set on an archiver that has compared all with the present and former ones.
 	refilled bool
+	// shown is how far its operator has shown it an archive.
+	shown uint64
 }
 
 func (h holdings) Put(w *wire.Writer) {
@@ -110,14 +114,15 @@ func (h holdings) Put(w *wire.Writer) {
 	w.Uint(h.lastUsed)
 	w.Uint(h.archived)
 	w.Bool(h.refilled)
+	w.Uint(h.shown)
 }
 
 func readHoldings(r *wire.Reader) holdings {
-	return holdings{readStanding(r), r.Uint(), r.Uint(), r.Bool()}
+	return holdings{readStanding(r), r.Uint(), r.Uint(), r.Bool(), r.Uint()}
 }
 
 func (l *Log) holdings() holdings {
-	h := holdings{standing: l.standing(false), lastUsed: l.LastUsed(endOfTime)}
+	h := holdings{standing: l.standing(false), lastUsed: l.LastUsed(endOfTime), shown: l.marks.shown}
 	if h.refilled = l.archiver.running && l.archives() && !l.refilling(); h.refilled {
 		h.archived = append(l.unsettled().minus(l.archived()), Span{From: l.archivedHere()})[0].From
 	}
@@ -175,7 +180,8 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 	}
 	term := risk.Term
 	if term == 0 { // The marks came with the answers.
-		return archived >= max(l.archivedBelow(), 1) || l.votersHoldAll(newest, answers) || l.keepersAddNothing(risk.keepers, stays, answers)
+		votersStay := !newest.IsQuorum(membersWhere(newest, func(host core.HostID) bool { return !next.Active(host) || !l.inMesh(host) }))
+		return (votersStay && archived >= max(l.archivedBelow(), 1)) || l.votersHoldAll(newest, answers) || l.keepersAddNothing(risk.keepers, stays, answers)
 	}
 	a, err := l.term(term)
 	if err != nil {
@@ -203,7 +209,9 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 			end, ended = used+1, true
 		}
 	}
-	return ended && end <= max(archived, l.archivedBelow())
+	// A retired authority whose keys have been rotated can sign no mark. Its voters' word on the archive is what one would rest on.
+	shown := vouchedFor(a, func(host core.HostID) uint64 { return answers[host].shown })
+	return ended && (end <= max(archived, l.archivedBelow()) || (l.spec().Retired && end <= shown))
 }
 
 // lastUsedBy returns the newest slot with a round that a term's hosts can hold, once a quorum that has lost nothing has said so, or all that are left.

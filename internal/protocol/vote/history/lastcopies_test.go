@@ -268,3 +268,56 @@ func TestHalfOfTheVotersAreNotRetiredWhileAnotherHasANewDisk(t *testing.T) {
 		t.Error("two may not go once it has copied")
 	}
 }
+
+func TestArchiverThatMissedARetiredAuthoritysLastTallyDoesNotVouchForTheOther(t *testing.T) {
+	body := layout(7, 4)
+	body.Archivers = []manifest.HostID{4, 5}
+	w := newWorld(t, body)
+	w.save()
+	w.Run(3 * time.Minute)
+	w.Partition(5)
+	w.save()
+	w.Run(3 * time.Minute)
+	w.installAt(6, func(b *manifest.Body) { b.Authorities[0].Retired = true; b.Drop(0, 1, 2, 3) })
+	w.Run(period)
+	w.Hosts[4].Crash()
+	w.Heal()
+	w.Hosts[5].Install(w.Hosts[6].Chain)
+	if w.Run(3 * time.Minute); w.mayRetire(6, false, 4) {
+		t.Error("the only holder may go")
+	}
+}
+
+func TestStandbyThatIsTheLastHolderIsNotRetired(t *testing.T) {
+	body := loneVoter()
+	body.Authorities[0].Openers = []manifest.HostID{0, 1}
+	w := newWorld(t, body)
+	w.save()
+	w.installAt(2, func(b *manifest.Body) { b.Authorities[0].Retired = true; b.Drop(0) })
+	if w.Run(time.Minute); w.mayRetire(2, false, 1) {
+		t.Error("it may go")
+	}
+}
+
+// retiredAndRotated returns a retired authority whose voters have all rotated their keys since, and the slot of its tally.
+func retiredAndRotated(t *testing.T) (*world, uint64) {
+	w := newWorld(t, layout(5, 4))
+	slot := w.save()
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Retired = true })
+	for _, h := range w.Hosts[:4] {
+		w.Rekey(h, w.Hosts[4], false)
+		h.Start()
+		w.Run(5 * period)
+	}
+	return w, slot
+}
+
+func TestRetiredAuthoritysRotatedHostsMayGoOnceTheyHaveBeenShownAnArchive(t *testing.T) {
+	w, slot := retiredAndRotated(t)
+	if w.prune(slot+1, 0); w.mayRetire(4, false, 0, 1, 2, 3) {
+		t.Error("they may go on one host's word")
+	}
+	if w.prune(slot+1, 1); !w.mayRetire(4, false, 0, 1, 2, 3) {
+		t.Error("they may not go")
+	}
+}

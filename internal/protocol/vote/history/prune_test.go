@@ -367,3 +367,28 @@ func TestHostKeepsARecordThatAnotherVoterNeverHeardOf(t *testing.T) {
 	w.prune(slot+1, 0)
 	w.wantHolders(slot, 0, 1, 2)
 }
+
+func TestUpgradedVotersOfEveryTermPruneThoughTheyCannotFinishComparing(t *testing.T) {
+	w := newWorld(t, layout(5, 4))
+	slot := w.save()
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Voters = []manifest.AgentID{0, 1, 2, 4} })
+	w.Run(time.Minute)
+	w.amend(func(b *manifest.Body) { b.Drop(3) })
+	w.Hosts[2].Crash()
+	for _, host := range []int{0, 1, 4} {
+		disk := w.Hosts[host].Disk.Copy()
+		disk.Delete("round-marks", []byte("custody"))
+		disk.Delete("round-marks", rowKey(23))
+		w.Hosts[host].Crash()
+		w.Hosts[host].Disk = disk
+	}
+	for _, host := range []int{0, 1, 4} {
+		w.Hosts[host].Start()
+	}
+	if w.Run(time.Minute); !w.catchingUp(0) {
+		t.Fatal("it has finished comparing")
+	}
+	if w.prune(slot+1, 0, 1); w.held(1, slot).Record != nil {
+		t.Error("nothing is pruned")
+	}
+}

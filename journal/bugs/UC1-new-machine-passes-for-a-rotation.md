@@ -1,0 +1,17 @@
+# UC1: a new machine that was enrolled without `--readmit` passed for a rotation
+
+State: fixed
+
+Found by model-run tests of the fixes of [TC6](TC6-readmitted-host-loses-its-messages.md) and [TC3](TC3-readmitted-hosts-pass-for-holders.md), on real hosts.
+The old machine ran, `publish` asked it nothing, and it halted with its queued messages. With a second archiver retired in that manifest, all pruned tallies left the mesh.
+
+**Cause.** A manifest calls each changed key a rotation unless the operator says otherwise, and every check took a rotated host's disk to stay.
+
+**Fix.** `publish` asks each running host whose key changes which key waits in its folder, and refuses a rotation to any other. No host vouches for history in the manifest that changes its key.
+
+A mark in the enrolment would have let `draft` refuse. It was not built, since the manual's cure for a lost `host.key` is a new enrolment with no flag, and that loses nothing more.
+
+**Test.** `TestRunningMachinesAreNotReplacedWithTheLastCopiesOrAsARotation`.
+
+**Cost.** One more request between hosts. A rotation waits up to 6 s for a host that seems reachable and does not answer. A machine that is off or out of reach counts as lost, as for TC6.
+A manifest that rotates some holders and retires the others may be refused: publish it as two.

@@ -1,0 +1,13 @@
+# UH7: `publish` retired the last holder of saved tallies, if it was a standby or the others had lost their disks
+
+State: fixed
+
+Found by two model-run tests of the operator's tools, on real hosts. An only voter was revoked, or had lost its disk, and its standby was then retired with the only copies. In the second case an id was saved again.
+
+**Cause.** The check ran only if a quorum of a term's voters left the manifest, and took every voter that stayed for a holder.
+
+**Fix.** It also runs for a standby, and whenever those that leave and as many lost disks as the term tolerates, at least one, would be a quorum. A voter that stays counts only if it says that it has lost nothing.
+
+**Tests.** `TestStandbyThatIsTheLastHolderIsNotRetired`, `TestOnlyVotersHelperIsNotRetiredWhileItHasTheOnlyCopies`, `TestHalfOfTheVotersAreNotRetiredWhileAnotherHasANewDisk`.
+
+**Cost.** Such a retirement is refused while the voters that stay are down. Asking at every retirement would take a survey for each term of each of the host's authorities, so more lost disks than that can still go unnoticed.
