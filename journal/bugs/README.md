@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 431, 350 are fixed, 65 partly fixed and 16 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 450, 367 are fixed, 69 partly fixed and 14 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -429,7 +429,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [RC6](RC6-review-misses-a-returning-authority.md) | The review did not say that an authority which comes back cannot hand over | fixed |
 | [RC7](RC7-old-voters-refuse-an-override.md) | Old voters refused a forced handover for good, and each slot got two tallies | fixed |
 | [RC8](RC8-manifest-gets-no-file-after-a-full-disk.md) | A manifest that met a full disk got no file, and `qmesh log` called the sound log damaged | fixed |
-| [RC9](RC9-rotation-on-a-hung-disk-stops-relaying.md) | A rotation on a hung disk stops the host's relaying for about half a minute | **open** |
+| [RC9](RC9-rotation-on-a-hung-disk-stops-relaying.md) | A rotation on a hung disk stops the host's relaying for about 15 s | **partly fixed** |
 | [RC10](RC10-left-behind-host-hands-a-manifest-on.md) | A host that was left behind handed a refused manifest to the last holders | fixed |
 | [RC11](RC11-revocation-carries-a-refused-retirement.md) | Any revocation in a refused manifest let a new host spread it | fixed |
 | [RC12](RC12-readmitted-voters-hide-lost-rounds.md) | Once lost voters were readmitted, `decisions` exited with 0 without their rounds again | fixed |
@@ -462,12 +462,14 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [SC4](SC4-old-library-joins-gaps.md) | Messages that version 3's library confirms after a restart of its host end `undeliverable` | **open** |
 | [SC5](SC5-gap-before-the-expiry.md) | Where answers take over 2 s, a gap comes up to 1.4 s before its message's expiry | **open** |
 | [SC6](SC6-forced-left-term-cannot-be-archived.md) | A side that had forced a handover on its own branch could not leave it by the manual | fixed |
-| [SC7](SC7-left-id-is-forgotten-in-a-shared-slot.md) | A host that had left a branch forgot an id, if the kept branch had used the same slot | **partly fixed** |
+| [SC7](SC7-left-id-is-forgotten-in-a-shared-slot.md) | A host that had left a branch forgot an id, if the kept branch had used the same slot | fixed |
 | [SD1](SD1-proposed-close-is-never-sent.md) | No close that gateways proposed was sent until an operator had ordered on its question | fixed |
 | [SD2](SD2-upgrade-after-pruning-bars-closes.md) | After the upgrade of a network that had pruned, gateways' closes were held back for good | fixed |
 | [SD3](SD3-another-close-frees-a-shed.md) | An operator's close of a tie breaker let gateways close a feeder that the operator had tripped | fixed |
 | [SD4](SD4-reserve-is-not-restored-after-pruning.md) | With a new state after pruning, a reserve feeder was never restored | fixed |
 | [SD5](SD5-upgrade-after-pruning-bars-restores.md) | After the upgrade of a network that has pruned, gateways' restores are held back in some layouts | **partly fixed** |
+| [SE1](SE1-evidence-lacks-boundaries-in-a-queue.md) | A confirmed tally's evidence lacked its boundaries while terms were queued | fixed |
+| [SE2](SE2-saved-tally-reads-overdue-in-a-wait.md) | An old voter with a new disk read saved tallies as overdue | **partly fixed** |
 | [TA1](TA1-acknowledged-within-one-host.md) | An `acknowledged` message between two agents of one host was lost with one disk | fixed |
 | [TA2](TA2-receiver-moves-and-a-disk-is-lost.md) | After its receiver had moved, one lost disk took an `acknowledged` message with no gap | **partly fixed** |
 | [TA3](TA3-repeat-after-a-damaged-outbox.md) | After damage to the outbox, a message that was sent again was called `undeliverable` at once | **partly fixed** |
@@ -484,17 +486,32 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [TB3](TB3-deeper-sag-hides-the-calm.md) | A shed was confirmed and never sent if the second sag had two orders | fixed |
 | [TB4](TB4-standby-lowers-an-amount.md) | A standby sent an old order that lowers an amount, as if it were a shed | fixed |
 | [TC1](TC1-dead-old-electorate-votes-on.md) | While a handover waited, `status` passed over the loss of the old voters | fixed |
+| [TC2](TC2-ids-of-a-left-authority-are-forgotten.md) | Hosts that left a branch forgot the ids of an authority that was founded on it | fixed |
 | [TC3](TC3-readmitted-hosts-pass-for-holders.md) | `publish` retired the last holders of saved tallies, taking a new machine for the old one | fixed |
 | [TC4](TC4-prune-after-an-override.md) | `prune` after a forced handover called tallies archived that no archive had | fixed |
 | [TC5](TC5-archive-never-gets-its-first-rounds.md) | An archive never got the rounds from before its first file | fixed |
 | [TC6](TC6-readmitted-host-loses-its-messages.md) | A running host that got a new machine lost its queued messages, with no gap | **partly fixed** |
 | [TG1](TG1-new-state-pages-for-an-undone-order.md) | A gateway with a new state paged for an operator's close that a later shed had undone | fixed |
-| [TM1](TM1-simulated-crash-takes-back-old-writes.md) | A simulated crash takes back writes that are minutes old, and a consumed message gets a gap | **open** |
+| [TM1](TM1-simulated-crash-takes-back-old-writes.md) | A crash took back writes that were minutes old, and a consumed message got a gap | **partly fixed** |
 | [TO1](TO1-rotation-by-hand-frees-a-culprit.md) | A rotation that one host had got by hand freed a proved cheat | **partly fixed** |
 | [TO2](TO2-deploy-starts-a-stolen-host-of-another-branch.md) | `deploy.yml` started a revoked host that held another manifest of that number | fixed |
+| [TR1](TR1-only-voter-leaves-a-ceded-slot-open.md) | A slot that was ceded to an only voter stayed overdue for good | fixed |
+| [UA1](UA1-dropped-messages-leave-no-gap.md) | What a damaged inbox had dropped left no gap, if its sender's host was retired or its receiver moved | fixed |
+| [UA2](UA2-damage-to-another-pair.md) | A wrong bit in one pair's row cost other pairs their acknowledged messages | **partly fixed** |
+| [UA3](UA3-repeat-overtakes-a-gap.md) | After damage to the outbox, a repeat came ahead of the gap of an older session | **partly fixed** |
+| [UA4](UA4-acknowledged-on-no-disk.md) | A message that no disk had was called `acknowledged` | fixed |
+| [UA9](UA9-next-message-ends-the-wait.md) | After damage to the outbox, an agent's next message made gaps of its queued ones | fixed |
+| [UB1](UB1-shed-pruned-within-the-cap.md) | Gateways closed a feeder that an operator had tripped, if that round was pruned while younger than the cap on validity | fixed |
+| [UB2](UB2-reserve-close-is-confirmed-unsent.md) | Gateways' second close of a reserve feeder was confirmed with no command, after one "device busy" | fixed |
+| [UB3](UB3-standby-confirms-a-refused-shed.md) | A standby confirmed a repeated shed that the device had refused, and sent nothing after the takeover | fixed |
+| [UB4](UB4-standby-lowers-the-second-time.md) | A standby lowered an amount after a newer order, if the lower one was given twice | fixed |
+| [UB6](UB6-standby-repeats-a-pulse-of-a-deeper-sag.md) | A standby paged for the pulse of a sag that deepened, and could repeat it | fixed |
+| [UB7](UB7-standby-holds-back-for-an-unsent-amount.md) | A standby held back a shed because of an amount that nobody had sent | fixed |
 | [UC1](UC1-new-machine-passes-for-a-rotation.md) | A new machine that was enrolled without `--readmit` passed for a rotation | fixed |
 | [UC3](UC3-archive-calls-unread-slots-stranded.md) | An archive that reached back called saved slots stranded, and pruned empty ones for good | fixed |
+| [UC5](UC5-status-counts-new-machines-as-old-voters.md) | `status` counted new machines as the old voters, and exited with 0 for an authority that had stopped | fixed |
 | [UC6](UC6-new-neighbour-stops-an-only-voter.md) | A new neighbour stopped an only voter whose standby was dead | fixed |
+| [UC7](UC7-lonely-neighbour-frees-a-culprit.md) | A neighbour that held the proof took a culprit's rotation while it was alone | fixed |
 | [UG1](UG1-second-absence-needs-another-close.md) | After pruning, each long absence of a gateway cost one more close by an operator | fixed |
 | [UH1](UH1-new-machines-replace-the-last-holders.md) | `publish` let new machines replace the last holders, or the voters of a waiting handover | fixed |
 | [UH4](UH4-upgraded-voters-refuse-to-prune.md) | After the upgrade, one dead voter made all the others refuse `prune` | fixed |
@@ -502,4 +519,6 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [UH6](UH6-rotated-hosts-never-prune.md) | A retired authority is never pruned once its hosts have rotated their keys | **partly fixed** |
 | [UH7](UH7-last-standby-is-retired.md) | `publish` retired the last holder of saved tallies, if it was a standby or the others had lost their disks | fixed |
 | [UM1](UM1-new-records-under-an-old-link-version.md) | Two builds with different records took each other's links | fixed |
+| [UM2](UM2-simulated-restart-drops-a-proof.md) | A simulated restart within the process dropped a proof that a real one keeps | fixed |
 | [UO1](UO1-ready-without-the-saved-ids.md) | A voter said that it was able to vote before it had the saved ids | fixed |
+| [UO2](UO2-labs-revoke-only-retired.md) | The lab's `revoke` only retired a host | fixed |
