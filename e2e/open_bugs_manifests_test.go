@@ -44,3 +44,12 @@ func TestAuditCallsNoBlockOfALeftBranchDamaged(t *testing.T) {
 		t.Error("bug: a sound log is called damaged")
 	}
 }
+
+func TestStatusCountsNoNewMachineAsAnOldVoterThoughItWasNotReadmitted(t *testing.T) {
+	a := replaceDeadVoter(t, false)
+	hosttest.Eventually(t, "e to hear of c", func() bool { return a.qmesh(t, "e", "hosts", "c").Wait() == 0 })
+	status := a.qmesh(t, "e", "status")
+	if status.Wait(); !strings.Contains(status.Output(), "too few of its 3 old") {
+		t.Error("bug: the new machine counts as the old voter")
+	}
+}

@@ -72,12 +72,15 @@ func (a *archived) awaitStatus(t *testing.T, host, words string) {
 	})
 }
 
-func TestStatusCountsNoNewMachineAsAnOldVoter(t *testing.T) {
-	t.Parallel()
+// replaceDeadVoter starts a new machine in the place of c, under a manifest that readmits it or calls that a rotation.
+func replaceDeadVoter(t *testing.T, readmitted bool) *archived {
 	a := startWithAVoterDead(t)
-	secret, folder := keys.NewSecret(), a.Folder("c")
+	secret, folder, last := keys.NewSecret(), a.Folder("c"), a.Chain.Latest()
 	a.publish(t, time.Now(), func(b *manifest.Body) {
 		b.Hosts[2] = setup.Enrol("c", b.Hosts[2].Address, keys.Standard.NewSigner(secret.Signing), len(b.Hosts[2].Seats))
+		if !readmitted {
+			b.SetRotations(last)
+		}
 	})
 	a.Wipe("c")
 	must(t, os.Remove(folder.KeyFile()))
@@ -85,6 +88,12 @@ func TestStatusCountsNoNewMachineAsAnOldVoter(t *testing.T) {
 	must(t, folder.SaveChain(a.Chain))
 	a.Start("c")
 	a.AwaitCaughtUp("c")
+	return a
+}
+
+func TestStatusCountsNoNewMachineAsAnOldVoter(t *testing.T) {
+	t.Parallel()
+	a := replaceDeadVoter(t, true)
 	for _, host := range []string{"a", "e"} {
 		a.awaitStatus(t, host, "too few of its 3 old")
 		hosttest.Eventually(t, host+" to hear of c", func() bool { return a.qmesh(t, host, "hosts", "c").Wait() == 0 })

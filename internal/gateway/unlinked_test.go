@@ -84,16 +84,19 @@ func apartTables(keys string) string {
 
 func TestBreakerThatHasReadAsClosedSinceThePrunedRoundsIsRestoredByItsCloseCoil(t *testing.T) {
 	for _, c := range []struct {
+		pruned           bool
 		open             float64
 		commands, alarms string
 	}{
-		{0, "shut=1", ""},
-		{1, "", heldBack},
+		{true, 0, "shut=1", ""},
+		{true, 1, "", heldBack},
+		{false, 0, "shut=1", ""},
 	} {
 		onBench(t, apartTables(`confirm = "position", confirm_value = 0`), func(b *bench) {
 			b.set("position", c.open)
-			time.Sleep(second)
-			b.pruned.Store(new(time.Now()))
+			if time.Sleep(second); c.pruned {
+				b.pruned.Store(new(time.Now()))
+			}
 			time.Sleep(5 * second)
 			b.give(b.after("shed", "30", false))
 			b.want(5*second, "trip=1", unconfirmed)

@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 450, 367 are fixed, 69 partly fixed and 14 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 452, 366 are fixed, 71 partly fixed and 15 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -501,13 +501,15 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [UA3](UA3-repeat-overtakes-a-gap.md) | After damage to the outbox, a repeat came ahead of the gap of an older session | **partly fixed** |
 | [UA4](UA4-acknowledged-on-no-disk.md) | A message that no disk had was called `acknowledged` | fixed |
 | [UA9](UA9-next-message-ends-the-wait.md) | After damage to the outbox, an agent's next message made gaps of its queued ones | fixed |
+| [UA10](UA10-late-old-host-makes-a-false-gap.md) | A receiver's old host came back, and made a gap of a message that was consumed | **partly fixed** |
 | [UB1](UB1-shed-pruned-within-the-cap.md) | Gateways closed a feeder that an operator had tripped, if that round was pruned while younger than the cap on validity | fixed |
 | [UB2](UB2-reserve-close-is-confirmed-unsent.md) | Gateways' second close of a reserve feeder was confirmed with no command, after one "device busy" | fixed |
 | [UB3](UB3-standby-confirms-a-refused-shed.md) | A standby confirmed a repeated shed that the device had refused, and sent nothing after the takeover | fixed |
 | [UB4](UB4-standby-lowers-the-second-time.md) | A standby lowered an amount after a newer order, if the lower one was given twice | fixed |
 | [UB6](UB6-standby-repeats-a-pulse-of-a-deeper-sag.md) | A standby paged for the pulse of a sag that deepened, and could repeat it | fixed |
 | [UB7](UB7-standby-holds-back-for-an-unsent-amount.md) | A standby held back a shed because of an amount that nobody had sent | fixed |
-| [UC1](UC1-new-machine-passes-for-a-rotation.md) | A new machine that was enrolled without `--readmit` passed for a rotation | fixed |
+| [UB8](UB8-frozen-meter-repeats-a-pulse.md) | A writer whose meter is frozen at a healthy value repeats the first stage's pulse when a sag deepens | **open** |
+| [UC1](UC1-new-machine-passes-for-a-rotation.md) | A new machine that was enrolled without `--readmit` passed for a rotation | **partly fixed** |
 | [UC3](UC3-archive-calls-unread-slots-stranded.md) | An archive that reached back called saved slots stranded, and pruned empty ones for good | fixed |
 | [UC5](UC5-status-counts-new-machines-as-old-voters.md) | `status` counted new machines as the old voters, and exited with 0 for an authority that had stopped | fixed |
 | [UC6](UC6-new-neighbour-stops-an-only-voter.md) | A new neighbour stopped an only voter whose standby was dead | fixed |

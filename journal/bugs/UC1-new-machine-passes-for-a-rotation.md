@@ -1,6 +1,6 @@
 # UC1: a new machine that was enrolled without `--readmit` passed for a rotation
 
-State: fixed
+State: partly fixed
 
 Found by model-run tests of the fixes of [TC6](TC6-readmitted-host-loses-its-messages.md) and [TC3](TC3-readmitted-hosts-pass-for-holders.md), on real hosts.
 The old machine ran, `publish` asked it nothing, and it halted with its queued messages. With a second archiver retired in that manifest, all pruned tallies left the mesh.
@@ -9,9 +9,12 @@ The old machine ran, `publish` asked it nothing, and it halted with its queued m
 
 **Fix.** `publish` asks each running host whose key changes which key waits in its folder, and refuses a rotation to any other. No host vouches for history in the manifest that changes its key.
 
-A mark in the enrolment would have let `draft` refuse. It was not built, since the manual's cure for a lost `host.key` is a new enrolment with no flag, and that loses nothing more.
+A mark in the enrolment would have let `draft` refuse. It was not built, since version 3's cure for a lost `host.key` is a new enrolment with no flag, and that loses nothing more.
 
 **Test.** `TestRunningMachinesAreNotReplacedWithTheLastCopiesOrAsARotation`.
+
+**What is left.** A dead machine cannot be asked. Its successor then counts as the old voter, so neither the review nor a non-voter's `status` says that a handover has lost its quorum. Nothing is lost by that.
+The mark in the enrolment could cure the review, and only a new field in manifests the status. Neither was tried. `TestStatusCountsNoNewMachineAsAnOldVoterThoughItWasNotReadmitted` is the expected failure.
 
 **Cost.** One more request between hosts. A rotation waits up to 6 s for a host that seems reachable and does not answer. A machine that is off or out of reach counts as lost, as for TC6.
 A manifest that rotates some holders and retires the others may be refused: publish it as two.
