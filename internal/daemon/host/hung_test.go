@@ -1,7 +1,7 @@
 package host_test
 
 import (
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,15 +14,16 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-// hanging is a disk on which no write ends while its lock is held.
+// hanging is a disk on which no write ends once it is frozen. It never thaws, since late writes would race with the removal of the test's folder.
 type hanging struct {
 	disk.OS
-	frozen sync.RWMutex
+	frozen atomic.Bool
 }
 
 func (h *hanging) wait() {
-	h.frozen.RLock()
-	defer h.frozen.RUnlock()
+	if h.frozen.Load() {
+		select {}
+	}
 }
 
 func (h *hanging) Commit(write func() error) error {
@@ -58,8 +59,7 @@ func rotateOnAHungDisk(t *testing.T) time.Duration {
 	amend(t, m, func(d *manifest.Draft) {
 		d.Hosts[1] = setup.Enrol("b", d.Hosts[1].Address, keys.Standard.NewSigner(next.Signing), len(d.Hosts[1].Seats))
 	})
-	files.frozen.Lock()
-	defer files.frozen.Unlock()
+	files.frozen.Store(true)
 	began := time.Now()
 	m.Start("a")
 	awaitLink(t, m, "a", 1)
