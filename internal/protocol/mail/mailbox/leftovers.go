@@ -96,19 +96,13 @@ func (p *peer) livedAt(id uint64) bool {
 	return false
 }
 
-// staysUnder reports whether a host's machine stays in the mesh. One that is readmitted with another key may be a new one, with an empty disk.
-func staysUnder(next, now *manifest.Manifest, host core.HostID) bool {
-	key := now.Hosts[host].Key
-	return next.Trusts(host, key) || next.RotatesOut(now, host, key)
-}
-
 // Leftovers asks the hosts that the next manifest retires, readmits, or takes an agent from. It calls done once, later, with those that have not cleared it.
 // A host that is revoked or quarantined is not asked, nor are those that count as lost.
 func (m *Mailbox) Leftovers(next *manifest.Manifest, done func([]Leftovers), lost ...core.HostID) {
 	var leaving wire.Bits
 	now := m.env.Manifest()
 	for i := range now.Hosts {
-		if host := core.HostID(i); now.Active(host) && !staysUnder(next, now, host) {
+		if host := core.HostID(i); now.Active(host) && !next.Keeps(now, host) {
 			leaving.Add(i)
 		}
 	}
@@ -237,7 +231,7 @@ func (p *peer) receiveLeftovers(r *wire.Reader) {
 		if !placed || int(l.to) >= len(q.next.Agents) {
 			continue
 		}
-		if a := &q.next.Agents[l.to]; !a.Retired && q.next.Active(a.Host) && (!l.arrived || a.Host != was || !staysUnder(q.next, p.m.env.Manifest(), was)) {
+		if a := &q.next.Agents[l.to]; !a.Retired && q.next.Active(a.Host) && (!l.arrived || a.Host != was || !q.next.Keeps(p.m.env.Manifest(), was)) {
 			q.found.Receivers = append(q.found.Receivers, l.to)
 		}
 	}
