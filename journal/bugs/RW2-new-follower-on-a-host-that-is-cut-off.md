@@ -6,7 +6,7 @@ State: partly fixed
 
 **Cause.** A cursor awaited an earlier slot only if its host heard of the round while it had no outcome. An outcome does not say when it was certified.
 
-**Fix.** Voters remember when their last 256 late rounds ended. A survey can ask which were awaited at some time since a follower began (`api/inquiry.go`).
+**Fix.** Voters remember when their last 256 late rounds ended, on disk too. A survey can ask which were awaited at some time since a follower began (`api/inquiry.go`).
 A host that is no voter asks once for each new follower. A voter asks only if it learns of an earlier outcome that the follower does not await.
 Until a quorum has answered, the cursor also holds the date of its beginning. Another host, or the same after a restart, asks from that date, once a neighbour agrees with its clock.
 
@@ -14,7 +14,7 @@ Until a quorum has answered, the cursor also holds the date of its beginning. An
 
 **Tests.** `TestNewFollowerGetsARoundThatWasOverdueThoughItEndsBeforeItsHostHearsOfIt`, and those in `api/inquiry_test.go`. They also show that a round which had ended before the follower began does not come.
 
-**Cost.** At most one more survey a second on each host. Cursors have a third version, 6 bytes longer for each authority while they hold a date. The earlier ones still open, and hold none.
+**Cost.** At most one more survey a second on each host. A voter writes up to 2.5 kB for each round that ends over a period late. Cursors have a third version, 6 bytes longer for each authority while they hold a date. The earlier ones still open, and hold none.
 
-**Still open.** Voters keep the ends in memory. So the round is still missed if most of them restart after it has ended, and before any host has asked.
-`TestNewFollowerGetsARoundThatWasOverdueThoughTheVotersRestartBeforeItsHostHearsOfIt` shows it.
+**Still open.** An outcome that is copied does not say when it ended. So the round is still missed if most voters lose their disks after it has ended, and before any host has asked.
+`TestNewFollowerGetsARoundThatWasOverdueThoughTheVotersLoseTheirDisksBeforeItsHostHearsOfIt` shows it.

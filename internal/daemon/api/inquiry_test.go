@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 func TestNewFollowerGetsARoundThatWasOverdueThoughItsHostRestartsBeforeItHearsOfIt(t *testing.T) {
@@ -56,5 +58,32 @@ func TestNewFollowerThatChangesHostsGetsARoundOnlyIfThatWasOverdueWhenItBegan(t 
 		if kept, _ := parseCursor(r.interest.GetCursor()); kept.places[0].dated != 0 {
 			t.Errorf("%+v: each further host would ask again", c)
 		}
+	}
+}
+
+func getsOverdueRoundAfterTheVotersRestart(t *testing.T, meanwhile func(voter *sim.Host)) bool {
+	r := newRoamer(t, nil)
+	r.Partition(0)
+	r.Partition(4)
+	open := r.open("a", "stuck", 15*time.Minute)
+	r.Run(20 * time.Second)
+	r.want("e")
+	r.Heal()
+	r.Partition(4)
+	r.Run(time.Minute)
+	for _, voter := range r.Hosts[:4] {
+		voter.Crash()
+		meanwhile(voter)
+		voter.Start()
+		r.Run(20 * time.Second)
+	}
+	r.Heal()
+	r.want("e")
+	return slices.Contains(r.outcomes, open)
+}
+
+func TestNewFollowerGetsARoundThatWasOverdueThoughTheVotersRestartBeforeItsHostHearsOfIt(t *testing.T) {
+	if !getsOverdueRoundAfterTheVotersRestart(t, func(*sim.Host) {}) {
+		t.Error("the follower never got the outcome")
 	}
 }

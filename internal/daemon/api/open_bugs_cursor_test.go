@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 func TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
@@ -35,24 +36,8 @@ func TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
 	}
 }
 
-func TestNewFollowerGetsARoundThatWasOverdueThoughTheVotersRestartBeforeItsHostHearsOfIt(t *testing.T) {
-	r := newRoamer(t, nil)
-	r.Partition(0)
-	r.Partition(4)
-	open := r.open("a", "stuck", 15*time.Minute)
-	r.Run(20 * time.Second)
-	r.want("e")
-	r.Heal()
-	r.Partition(4)
-	r.Run(time.Minute)
-	for _, voter := range r.Hosts[:4] {
-		voter.Crash()
-		voter.Start()
-		r.Run(20 * time.Second)
-	}
-	r.Heal()
-	r.want("e")
-	if !slices.Contains(r.outcomes, open) {
+func TestNewFollowerGetsARoundThatWasOverdueThoughTheVotersLoseTheirDisksBeforeItsHostHearsOfIt(t *testing.T) {
+	if !getsOverdueRoundAfterTheVotersRestart(t, func(voter *sim.Host) { voter.Disk = sim.NewDisk() }) {
 		t.Error("bug: the follower never got the outcome")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -46,7 +47,31 @@ func (l *Log) noteAwaited(r *Result) {
 	if now := l.env.Wall(); now.After(r.Deadline) && !l.owes() {
 		ended := awaitedUntil{r.Slot, l.env.Now() + min(0, r.Expires.Sub(now))}
 		l.wereAwaited = append(l.wereAwaited[max(0, len(l.wereAwaited)-4*maxAwaited+1):], ended)
+		// A new follower gets a round that ended sooner in any case.
+		if now.Sub(r.Deadline) > l.spec().Period {
+			l.storeAwaited()
+		}
 	}
+}
+
+// storeAwaited keeps the ends by the wall clock, for a follower whose host asks only after this one has restarted.
+func (l *Log) storeAwaited() {
+	var w wire.Writer
+	started := l.env.Wall().Add(-l.env.Now())
+	wire.PutList(&w, l.wereAwaited, func(w *wire.Writer, was awaitedUntil) {
+		w.Uint(was.slot)
+		w.Int(started.Add(was.until).UnixMilli())
+	})
+	l.env.Disk.Put(stateTable, l.key(rowAwaited), w)
+}
+
+func (l *Log) loadAwaited() {
+	started := l.env.Wall().Add(-l.env.Now())
+	l.wereAwaited, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowAwaited)), func(r *wire.Reader) []awaitedUntil {
+		return wire.List(r, 4*maxAwaited, func(r *wire.Reader) awaitedUntil {
+			return awaitedUntil{r.Uint(), min(time.UnixMilli(r.Int()).Sub(started), 0)}
+		})
+	})
 }
 
 func (l *Log) reportAwaited(s survey) []uint64 {

@@ -180,6 +180,7 @@ func (h *History) Log(id manifest.AuthorityID) *Log {
 		l.loadMarks()
 		l.loadPledges()
 		l.loadLate()
+		l.loadAwaited()
 		l.loadCustody()
 		l.loadTracer()
 		l.packer.next, _ = l.state(rowPacked)

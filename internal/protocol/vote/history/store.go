@@ -44,6 +44,7 @@ const (
 	rowLost      uint64 = 29
 	rowNewIn     uint64 = 30 // A disk that is not intact yet was first used by this slot.
 	rowLate      uint64 = 40
+	rowAwaited   uint64 = 47
 )
 
 // endOfTime is above every slot.
