@@ -70,3 +70,19 @@ func TestArchiveIsWholeOnceItHasReachedBackOverPrunedSlots(t *testing.T) {
 	s.archiveFrom(tuesday, "tuesday")
 	s.awaitWhole("a", "monday", "tuesday")
 }
+
+func TestArchiveFillsThePartOfAGapThatLiesBehindPrunedRounds(t *testing.T) {
+	t.Parallel()
+	s := startFourVoters(t, 3*time.Second)
+	s.saveOn("a", "monday")
+	s.upTo("monday")
+	behind := s.copyFolder(t)
+	s.saveOn("a", "tuesday")
+	s.upTo("tuesday")
+	s.pruneAll()
+	s.folder = behind
+	s.saveOn("a", "wednesday")
+	s.archiveFrom(s.saveOn("a", "thursday"), "thursday")
+	hosttest.Eventually(t, "a run to succeed", func() bool { return s.qmesh(t, "a", "archive", s.folder).Wait() == 0 })
+	s.offline(t, "decisions", "--archive", s.folder).Want(1, "wednesday", "has a gap")
+}

@@ -59,7 +59,14 @@ func (w *Writer) fillGap(ctx context.Context, p *Progress, gap *qmeshv1.SlotRang
 		return err
 	}
 	held, err := w.host.firstHeld(ctx, gap.GetAuthority(), reached)
-	if isNew || (held != nil && held.GetSlot() < gap.GetBelowSlot()) {
+	holds := held != nil && held.GetSlot() < gap.GetBelowSlot()
+	if holds && held.GetSlot() > reached {
+		// A pruned slot will never be settled, so the rounds behind it do not wait for it.
+		if stop, err := w.host.result(ctx, gap.GetAuthority(), reached); err == nil && stop.GetState() == client.Archived {
+			return w.fillGap(ctx, p, &qmeshv1.SlotRange{Authority: gap.GetAuthority(), FromSlot: held.GetSlot(), BelowSlot: gap.GetBelowSlot()}, isNew)
+		}
+	}
+	if isNew || holds {
 		p.Lacks = append(p.Lacks, fmt.Sprintf("no file covers slots %d to %d, and the mesh cannot settle the first of them yet: run this again later", reached, gap.GetBelowSlot()-1))
 	}
 	return err
