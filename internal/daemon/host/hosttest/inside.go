@@ -125,7 +125,7 @@ func (m *Mesh) AwaitReady(names ...string) {
 	m.await(names, "be ready", func(n *node.Node) bool { return caughtUp(n) && len(n.Rounds.AwaitsIDs()) == 0 })
 }
 
-// AwaitCaughtUp is AwaitReady for a network whose quorum has never run, so that its hosts cannot get the saved ids.
+// AwaitCaughtUp is AwaitReady for hosts that may be unable to get the saved ids, as when a quorum has never run.
 func (m *Mesh) AwaitCaughtUp(names ...string) {
 	m.t.Helper()
 	m.await(names, "catch up", caughtUp)
