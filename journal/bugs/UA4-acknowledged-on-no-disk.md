@@ -9,7 +9,7 @@ It needed no fault if a full link had refused a message, and that was sent again
 
 **Cause.** A number with no payload stays unfinished until the receiver's host says what became of it. It got the receipts of an ordinary run meanwhile, and the receiver's word on its disk passes over gaps.
 
-**Fix.** Such a number gets no receipt but its final one. `Send` and `GetReceipts` leave it out. On real processes none of the four forms gives the false receipt now.
+**Fix.** Such a number gets no receipt but its final one. `Send` and `GetReceipts` leave it out. On real processes none of the four forms gives the false receipt now. A repeat after a second fault is [VA2](VA2-repeat-acknowledged-over-a-gap.md).
 
 **Test.** `TestNumberWithNoPayloadIsNeitherQueuedNorAcknowledged`.
 

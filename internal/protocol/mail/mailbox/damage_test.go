@@ -273,6 +273,34 @@ func TestNumberWithNoPayloadIsNeitherQueuedNorAcknowledged(t *testing.T) {
 	}
 }
 
+// repeatOverAGap has c hold a gap and "close". Then a loses the rest, and its agent sends both messages again.
+func repeatOverAGap(t *testing.T, lose func(a *sim.Host)) {
+	t.Helper()
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	send := func() {
+		mustPost(t, a, toHere(1), 1, "open")
+		mustPost(t, a, toHere(1), 2, "close")
+		mesh.Run(3 * time.Second)
+	}
+	mesh.Partition(a.ID)
+	send()
+	loseRow(a, "mail-out", 0)
+	mesh.Heal()
+	mesh.Run(15 * time.Second)
+	lose(a)
+	send()
+	told := statesOf(mesh, a, toHere(1), 1)
+	k.pollFor(mesh, 5*time.Second)
+	if len(k.story) != 2 || k.story[0] == "gap" && slices.Contains(told, mailbox.Acknowledged) {
+		t.Errorf("the sender was told %v of the first, and the agent got %q", told, k.story)
+	}
+}
+
+func TestRepeatAfterDamageIsNotAcknowledgedOverAGap(t *testing.T) {
+	repeatOverAGap(t, func(a *sim.Host) { loseRow(a, "mail-out", 0) })
+}
+
 func TestRepeatOfALostRowFollowsTheGapOfAnOlderSession(t *testing.T) {
 	for want, repeated := range map[string][]uint64{"gap m2": {2}, "m1 m2": {1, 2}, "m1 gap": {1}} {
 		mesh := newCrowd()
@@ -360,6 +388,20 @@ func TestNextMessageAfterALostRowIsRefusedUntilThatIsSentAgain(t *testing.T) {
 	mesh.Heal()
 	mesh.Run(15 * time.Second)
 	r.want(t, "open", "close")
+}
+
+func TestNextMessageAfterALostRowIsTakenOnceTheWaitForARepeatIsOver(t *testing.T) {
+	mesh := newCrowd()
+	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(time.Second)
+	loseRow(a, "mail-out", 0)
+	mesh.Heal()
+	mesh.Run(11 * time.Second)
+	mustPost(t, a, toHere(1), 2, "close")
+	mesh.Run(5 * time.Second)
+	r.want(t, "gap", "close")
 }
 
 // postSkipping sends the second message of a stream, and says that the first is finished.

@@ -1,6 +1,7 @@
 package mailbox_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -53,6 +54,37 @@ func confirmOverAFailingDisk(t *testing.T, name string) {
 
 func TestCursorKeepsASessionUntilItsHostHasTheConfirmOnDisk(t *testing.T) {
 	confirmOverAFailingDisk(t, "c")
+}
+
+func TestSessionInUseGoesOnWhileAFailingDiskKeepsTheCursorFull(t *testing.T) {
+	mesh, a, b := newTinyPair(1)
+	r, session, taken := read(mesh, b, 1), uint64(1), 0
+	payloads, err := mailbox.Pack([][]byte{[]byte("open")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	send := func(session, first uint64) (err error) {
+		a.Do(func(n *node.Node) {
+			_, _, err = n.Mailbox.Send(mailbox.Batch{Stream: mailbox.Stream{To: 1, Session: session}, First: first, Payloads: payloads, Expiry: 5 * time.Second, NoLateRepeats: session > 1})
+		})
+		if err == nil {
+			taken++
+		}
+		mesh.Run(5 * time.Second)
+		return err
+	}
+	b.Disk.Full = true
+	for ; session <= 100; session++ {
+		err = send(session, 1)
+	}
+	if inUse := send(1, 2); !errors.Is(err, mailbox.ErrFull) || inUse != nil || len(r.texts) != taken {
+		t.Fatalf("the last new session got %v, the one in use %v, and %d of %d came", err, inUse, len(r.texts), taken)
+	}
+	b.Disk.Full = false
+	_ = send(session, 1) // Its refusal has the host ask again.
+	if err := send(session+1, 1); err != nil || len(r.texts) != taken {
+		t.Errorf("with the disk mended, a new session got %v, and %d of %d came", err, len(r.texts), taken)
+	}
 }
 
 // consumeWhileTheOldHostIsDown moves a receiver from b, which is down with a copy of "open", to c. It reads that there, and both a and c forget the session.

@@ -285,3 +285,7 @@ func TestOldHostWhoseClockMissedItsDowntimeMakesNoGapOfAConsumedMessage(t *testi
 	mesh.Run(40 * time.Second)
 	r.want(t)
 }
+
+func TestRepeatAfterALostDiskIsNotAcknowledgedOverAGap(t *testing.T) {
+	repeatOverAGap(t, func(a *sim.Host) { restart(a, sim.NewDisk()) })
+}

@@ -96,7 +96,8 @@ func (r *outRun) state() State {
 	if r.blank > 0 {
 		return unknown
 	}
-	if r.last() <= r.stream.acknowledged {
+	// The other host's word passes over gaps, and it may have one for a message that damage once took from here.
+	if r.last() <= r.stream.acknowledged && r.first > r.stream.counted {
 		return Acknowledged
 	}
 	return Queued

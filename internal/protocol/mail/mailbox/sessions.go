@@ -64,8 +64,9 @@ func (p *peer) tellRoom(key Stream, known bool) {
 	m.sweepIn()
 	if lane := m.inLane(key.pair()); m.Limits.crowded(lane) {
 		fullFor = MaxExpiry + RepeatWithin
+		sweeps := m.env.Disk.Err() == nil // A session goes only once its confirm is on the disk.
 		for _, s := range lane.streams {
-			if s.listed && s.finished() && s != lane.passedIn {
+			if sweeps && s.listed && s.finished() && s != lane.passedIn {
 				fullFor = min(fullFor, s.keepUntil+sweepEvery-m.age(m.env.Now()))
 			}
 		}
