@@ -9,6 +9,7 @@ Found by the simulator, in 5 of about 62,000 schedules, once a lost disk no long
 **Cause,** traced in seed 1700044122. The host queued message 7 and was backed up. On another disk it sent message 8 again, and then 9. The backup was restored and sent 7, which the receiver's host made a gap, as the manual says.
 The host lost that disk too, and the agent sent 7 again. The receiver was not reading, so it got the gap only afterwards. Had it read at once, the check would have accepted the same gap. Seed 1800353556 has the same sends and restores. Seed 2000000002 of ed966628 does too. The other schedules were not traced.
 Seeds 2200038655, 2200064248 and 2200076960 of 76b96604 end the same way: the sender's host loses or changes its disk five times or more, and the message is sent again behind later ones. We read their traces only that far.
+Seeds 2400008143, 2400014888, 2400029010 and 2400029758 fail the same check, on 76b96604 too, and were not traced.
 
 **Why no fix is possible.** There are two places for the message. Behind 9 it is "open" after "close", which the manual rules out for a message from a backup, and the host has the evidence.
 Ahead of 8 it is right only if the receiver has had no later message. But 8 came marked as sent again. Take a second history, in which an agent with no cursor has read 8, and its host is back on a disk from before that.

@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 453, 367 are fixed, 71 partly fixed and 15 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 456, 368 are fixed, 72 partly fixed and 16 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -524,4 +524,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [UM2](UM2-simulated-restart-drops-a-proof.md) | A simulated restart within the process dropped a proof that a real one keeps | fixed |
 | [UO1](UO1-ready-without-the-saved-ids.md) | A voter said that it was able to vote before it had the saved ids | fixed |
 | [UO2](UO2-labs-revoke-only-retired.md) | The lab's `revoke` only retired a host | fixed |
+| [VA1](VA1-full-disk-stops-sessions-in-use.md) | While the receiver's disk was full, new sessions were taken, and held up those in use | fixed |
+| [VA2](VA2-repeat-acknowledged-over-a-gap.md) | A repeat was called `acknowledged`, though the receiver's host held a gap for it | **partly fixed** |
 | [VC1](VC1-gap-behind-pruned-rounds.md) | After `--from` had skipped pruned rounds, every run of `archive` failed | fixed |
+| [VS1](VS1-listing-is-judged-too-late.md) | The simulator blames a listing for a tally that was saved after it | **open** |
