@@ -25,6 +25,9 @@ const (
 func (g *Gateway) keep(ctx context.Context, o *output) {
 	for ctx.Err() == nil {
 		g.takeOver(o)
+		if g.catchUp(o) {
+			g.saveOutputs(ctx)
+		}
 		pause := g.step(ctx, o)
 		if o.standby {
 			pause = min(pause, tryEvery)
@@ -52,6 +55,7 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 	before := *w.progress
 	g.takeAsSent(w)
 	g.takeAsUnsent(w)
+	g.takeAsAccepted(w)
 	// A new order is written at once, without a read, unless that could lower what is in effect.
 	mayLower := w.raiseOnly && (w.row.scale != 0 || w.hasStageAbove())
 	look := w.row.readBack != nil && (w.Stage != due || w.refused || w.waits || g.doubted(w) || mayLower || !g.maySend(w))
@@ -81,7 +85,7 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 	if !write && (w.Stage == taken || g.left(w.order) <= 0) {
 		pause = checkEvery
 	}
-	changed := write || w.Stage != was || w.Final != before.Final || *o.memory != knew || w.Over != w.savedOver
+	changed := write || w.Stage != was || w.Final != before.Final || w.Accepted != before.Accepted || *o.memory != knew || w.Over != w.savedOver
 	w.savedOver = w.Over
 	g.ledger.mu.Unlock()
 
@@ -89,12 +93,16 @@ func (g *Gateway) step(ctx context.Context, o *output) time.Duration {
 		pause = 0
 	}
 	if changed {
-		g.complain(ctx, "the state of the outputs cannot be recorded", g.ledger.save())
+		g.saveOutputs(ctx)
 	}
 	if pause == checkEvery {
 		g.lookForClosed(attempt, o)
 	}
 	return pause
+}
+
+func (g *Gateway) saveOutputs(ctx context.Context) {
+	g.complain(ctx, "the state of the outputs cannot be recorded", g.ledger.save())
 }
 
 // doubted reports whether an order is from before this process was the output's writer. It may have been carried out

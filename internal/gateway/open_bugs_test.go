@@ -124,3 +124,36 @@ func TestWriterWhoseMeterIsFrozenAtAHealthyValueRepeatsNoPulseOfASagThatDeepens(
 		b.want(5*second, "", unconfirmed)
 	})
 }
+
+func TestStandbyThatWasDownThroughALowerAmountAndABootSendsTheNextShed(t *testing.T) {
+	onBench(t, topicTables, func(b *bench) {
+		b.standByAt60()
+		b.stop()
+		less := b.after("shed", "10", true)
+		b.writerIsAccepted(less)
+		time.Sleep(2 * validFor)
+		b.marks.Clear()
+		b.with(func() { b.twin = false })
+		b.start()
+		b.give(less)
+		time.Sleep(10 * second)
+		b.automatic("shed", "30")
+		b.wantCommands("topic=30")
+	})
+}
+
+func TestStandbyThatSharesNoMemoryWithItsWriterLowersNoAmountAfterARefusal(t *testing.T) {
+	onBench(t, topicTables, func(b *bench) {
+		b.with(func() { b.twin = true })
+		b.restart()
+		for _, amount := range []string{"60", "10"} { // The device refuses the second.
+			b.give(b.after("shed", amount, true))
+			b.with(func() { b.told["topic"] = true })
+			time.Sleep(2 * validFor)
+		}
+		b.with(func() { b.twin = false })
+		time.Sleep(10 * second)
+		b.automatic("shed", "30")
+		b.wantCommands("")
+	})
+}

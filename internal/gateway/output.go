@@ -44,6 +44,8 @@ type output struct {
 	// leftToWriter holds the commands with no read-back of which there is no word from that one, oldest first. standing is the value from before them.
 	leftToWriter []*claim
 	standing     *float64
+	// caughtUp is the date of the last order whose accepted command was taken from the machine's memory.
+	caughtUp time.Time
 	// deaf is set if it cannot be told of that one's commands, and mute counts the looks since that one last said that it tells.
 	deaf bool
 	mute int

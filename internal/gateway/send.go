@@ -145,6 +145,7 @@ func (s *sending) leave(ctx context.Context, peer string) error {
 		}
 	})
 	if err == nil && ctx.Err() == nil {
+		s.doubtAccepted(s.w)
 		s.mark(s.w.row.output, s.w.Opened)
 		s.tellStandbys(s.w)
 	}
@@ -157,6 +158,9 @@ func (s *sending) note(ctx context.Context, err error) bool {
 	standby := errors.Is(err, errStandby)
 	untouched := !standby && (errors.Is(err, field.ErrNotSent) || errors.Is(err, field.ErrRefused))
 	answered := row.mayPulse && (err == nil || errors.Is(err, field.ErrOddAnswer))
+	if err == nil {
+		s.markAs(acceptedMark, w)
+	}
 	if answered {
 		s.markAs(answeredMark, w)
 	}

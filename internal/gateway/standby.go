@@ -93,7 +93,7 @@ func (g *Gateway) reckonGiven(o *output) {
 	if len(o.leftToWriter) == 0 {
 		return
 	}
-	for len(o.leftToWriter) > 0 && g.writerHasSent(o.leftToWriter[0]) {
+	for len(o.leftToWriter) > 0 && g.writerHasSent(o.leftToWriter[0]) && !g.unaccepted(o.leftToWriter[0]) {
 		o.standing, o.leftToWriter = new(o.leftToWriter[0].value()), o.leftToWriter[1:]
 	}
 	o.memory.Given = o.standing

@@ -1,0 +1,18 @@
+# VG1: a standby took a refused amount for the output's value, and lowered the true one in a sag
+
+State: partly fixed
+
+Found by reading, during the fix of [VB1](VB1-restarted-standby-forgets-a-lower-amount.md), and then shown on real hosts.
+
+**How it showed.** A register with `confirm = "none"` had 60. An operator ordered 10, and the device was busy until that had expired. The standby took over, and sent the next sag's 30.
+
+**Cause.** The writer tells of a command before that leaves. The standby took the output to have 10 from then on.
+
+**Fix.** Until the machine's memory shows that a command was accepted, the standby takes the output to have the greater amount.
+
+**Test.** `TestStandbyTakesNoLowerAmountToStandThatTheDeviceHasNotAccepted`.
+
+**Cost.** If a lower amount arrives and its answer is lost, the standby holds back a later shed for less than the old amount, and pages.
+
+**What is left.** A standby that shares no `/dev/shm` with its writer, or whose writer is of an earlier release, has only the first word. To distrust that would hold back a shed after every restore, and was not tried.
+`TestStandbyThatSharesNoMemoryWithItsWriterLowersNoAmountAfterARefusal` is expected to fail.
