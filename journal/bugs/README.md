@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 456, 368 are fixed, 72 partly fixed and 16 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 462, 371 are fixed, 74 partly fixed and 17 open.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
 
 ## Saved tallies that were lost, denied or saved twice
@@ -526,5 +526,11 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [UO2](UO2-labs-revoke-only-retired.md) | The lab's `revoke` only retired a host | fixed |
 | [VA1](VA1-full-disk-stops-sessions-in-use.md) | While the receiver's disk was full, new sessions were taken, and held up those in use | fixed |
 | [VA2](VA2-repeat-acknowledged-over-a-gap.md) | A repeat was called `acknowledged`, though the receiver's host held a gap for it | **partly fixed** |
+| [VB1](VB1-restarted-standby-forgets-a-lower-amount.md) | A restarted standby forgot that its writer had lowered an amount, and held back the next shed | fixed |
+| [VB2](VB2-standby-misses-a-restore.md) | A standby that was down through a restore held back the next shed | **partly fixed** |
+| [VB3](VB3-standby-starts-just-after-a-lower-amount.md) | A standby that started within 5 s of a lower amount kept the higher one, and held back the next shed | fixed |
+| [VB4](VB4-takeover-pages-for-a-sent-shed.md) | After a takeover, a gateway paged for a command that its writer had sent | fixed |
+| [VB5](VB5-restore-waits-after-a-hosts-restart.md) | With a voter down, a restore soon after a restart of the writer's host waits 7 s, and may expire | **open** |
 | [VC1](VC1-gap-behind-pruned-rounds.md) | After `--from` had skipped pruned rounds, every run of `archive` failed | fixed |
+| [VG1](VG1-standby-believes-a-refused-amount.md) | A standby took a refused amount for the output's value, and lowered the true one in a sag | **partly fixed** |
 | [VS1](VS1-listing-is-judged-too-late.md) | The simulator blames a listing for a tally that was saved after it | **open** |
