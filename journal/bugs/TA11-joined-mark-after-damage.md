@@ -13,3 +13,5 @@ State: partly fixed
 **Test.** `TestLateRepeatOfALostRowBetweenManyGapsGetsATrueReceipt`.
 
 **What is left.** Only memory knows of them, so a further restart before the mark comes brings the bug back. Keeping that on the disk was not tried. `TestSecondRestartAfterALostRowKeepsItsReceiptTrue` is an expected failure.
+
+**Not traced.** A later model-run check saw one confirmed message end `undeliverable` with few gaps, after both hosts' stores were damaged within 3 s. In that run a receiver with no cursor also got a gap for messages that it had consumed.

@@ -289,3 +289,16 @@ func TestOldHostWhoseClockMissedItsDowntimeMakesNoGapOfAConsumedMessage(t *testi
 func TestRepeatAfterALostDiskIsNotAcknowledgedOverAGap(t *testing.T) {
 	repeatOverAGap(t, func(a *sim.Host) { restart(a, sim.NewDisk()) })
 }
+
+func TestAcknowledgedMessageThatGoesWithBothDisksLeavesAGap(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(5 * time.Second)
+	a.Crash()
+	restart(c, sim.NewDisk())
+	restart(a, sim.NewDisk())
+	r := read(mesh, c, here)
+	mesh.Run(2 * long)
+	r.want(t, "gap")
+}

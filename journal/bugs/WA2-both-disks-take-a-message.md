@@ -1,0 +1,11 @@
+# WA2: an `acknowledged` message is lost with no gap if both hosts lose their disks
+
+State: open
+
+Found by model-run checks of clients' records, on real hosts, in runs that wiped or restored both ends within seconds. The checker accepts such runs, so the losses were found by reading its traces.
+
+**Cause.** Such a message is on two disks. Both were lost before either host could refill the other, and the agent never sent it again.
+
+**Why no fix is possible** with two copies. Nothing that is left differs from a mesh in which it was never sent. A note on a third host was built for [KW8](KW8-queued-on-a-lost-disk.md), and failed.
+
+**Test.** `TestAcknowledgedMessageThatGoesWithBothDisksLeavesAGap` is the expected failure.
