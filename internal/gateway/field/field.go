@@ -57,6 +57,12 @@ type Output struct {
 	Unset func(value float64) bool
 	// Volatile is set if the value is lost with the gateway's process, so that it cannot carry an order.
 	Volatile bool
+	// Relayed is set if the other end is a broker. That it has accepted a command says nothing of the device:
+	// any other subscriber makes its answer the same.
+	Relayed bool
+	// Fault returns why a command could not reach the other end now, as far as that is known. It touches no network,
+	// and is for any goroutine. A device that runs keeps it current, though it has no points. It may be nil.
+	Fault func() error
 }
 
 // CellsAt returns Cells as they are spelled for another address of the device.
@@ -137,6 +143,7 @@ type Settings struct {
 	Timeout      Duration `toml:"timeout"`
 	Poll         Duration `toml:"poll"`
 	ConnectPause Duration `toml:"connect_pause"`
+	Pause        Duration `toml:"pause"`
 	Unit         *uint8   `toml:"unit"`
 	LowWordFirst bool     `toml:"low_word_first"`
 	Username     string   `toml:"username"`

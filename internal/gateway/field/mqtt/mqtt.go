@@ -86,7 +86,7 @@ func (b *broker) Output(at field.Address) (field.Output, error) {
 		return field.Output{}, fmt.Errorf(`payload: %q is neither "number" nor "json"`, at.Payload)
 	}
 	return field.Output{
-		At: at.At, Cells: []string{fmt.Sprintf("topic %s at %s", at.At, b.name)}, Address: b.name, Aliases: b.aliases,
+		At: at.At, Cells: []string{fmt.Sprintf("topic %s at %s", at.At, b.name)}, Address: b.name, Aliases: b.aliases, Relayed: true,
 		Held:  func(value float64) (float64, error) { return value, nil },
 		Write: func(ctx context.Context, c field.Command) error { return b.publish(ctx, at.At, c, asJSON) },
 	}, errors.Join(checkTopic(at.At), field.Only(at, "at", "payload"))
