@@ -159,7 +159,7 @@ func (s *story) calm() {
 
 func TestBreakerGetsNoStaleOrRepeatedCloseAndMissesNoOrderInSilence(t *testing.T) {
 	counts := map[string]int{}
-	for seed := range uint64(tooltest.Sweep(12, 150)) {
+	for seed := range uint64(tooltest.Sweep(60, 150)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			onBench(t, drawnTables, func(b *bench) {
 				s := &story{bench: b, random: rand.New(rand.NewPCG(seed, 0)), closed: map[string]bool{}, counts: counts, snapshot: []byte("{}")}

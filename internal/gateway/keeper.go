@@ -282,6 +282,10 @@ func (g *Gateway) unlocked(w *wanted) bool {
 		w.Stage, w.Trouble = barred, byUnknown
 		return false
 	}
+	if bar := w.barToRestore(); bar != "" {
+		w.Stage, w.Trouble = barred, bar
+		return false
+	}
 	lockout := w.row.lockout
 	if lockout == nil {
 		return true

@@ -281,14 +281,14 @@ func TestOptionThatIsHeldBackHereIsProposedOnceInEachEvent(t *testing.T) {
 	})
 }
 
-func TestAgentThatHasMovedRestoresItsOwnShed(t *testing.T) {
+func TestAgentThatIsNoOperatorRestoresNotEvenItsOwnShed(t *testing.T) {
 	onBench(t, bothTables, func(b *bench) {
 		b.orderAs("gateway-1", "shed", "30")
 		b.want(second, "a=1", "")
 		o := b.after("restore", "restore", true)
 		o.Opener, o.Proposer = "s2", "gateway-1"
 		b.give(o)
-		b.want(second, "a=0 b=0", "")
+		b.want(second, "", heldBack)
 	})
 }
 
@@ -311,12 +311,12 @@ func TestProposalRestoresOnlyWhatWasClosedSinceThePrunedRounds(t *testing.T) {
 	})
 }
 
-func TestAgentThatVotesRestoresAShedWhoseProposerWasNotKept(t *testing.T) {
+func TestAgentThatVotesRestoresNoShedWhoseProposerWasNotKept(t *testing.T) {
 	onBench(t, bothTables, func(b *bench) {
 		b.order("shed", "30")
 		b.want(second, "a=1", "")
 		b.orderAs("gateway-1", "restore", "restore")
-		b.want(second, "a=0 b=0", "")
+		b.want(second, "", heldBack)
 	})
 }
 
@@ -426,7 +426,13 @@ func TestNoCloseButAnOperatorsUndoesAShedThatMayBePruned(t *testing.T) {
 		close  func(*bench)
 	}{
 		{closingTables, func(b *bench) { b.automatic("breaker", "close") }},
-		{strings.Replace(restoreTables, `, { device = "rtu", at = "topic" }`, "", 1), func(b *bench) { b.orderAs("gateway-1", "restore", "restore") }},
+		{strings.Replace(restoreTables, `, { device = "rtu", at = "topic" }`, "", 1), func(b *bench) {
+			b.with(func() { b.values["a"] = 1 })
+			b.give(b.after("shed", "30", false))
+			time.Sleep(second)
+			b.with(func() { b.commands = nil })
+			b.automatic("restore", "restore")
+		}},
 	} {
 		for was, want := range map[float64][2]string{0: {"a=0", ""}, 1: {"", heldBack}} {
 			onBench(t, c.tables, func(b *bench) {

@@ -70,6 +70,8 @@ type write struct {
 	// shown returns what readBack gives once a value has taken, which it may take so long to do.
 	shown  func(value float64) float64
 	within time.Duration
+	// contact is the point that confirm names, or nil.
+	contact *point
 	// lockout bars the row unless it reads 0. It may be nil.
 	lockout *point
 	// undoes holds the outputs whose shedding the row restores, if it does. They are guessed if the file links it to none.
@@ -186,6 +188,7 @@ func (g *Gateway) addReadBack(w *write, c writeConfig) error {
 		}
 	default:
 		p, err := lookUp("confirm", c.Confirm, g.points)
+		w.contact = p
 		w.readBack = func(context.Context) field.Sample {
 			s := p.sample()
 			if errors.Is(s.Err, field.ErrWriteOnly) { // That says nothing of the output: the point should be one that can be read.

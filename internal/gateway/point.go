@@ -44,6 +44,10 @@ type point struct {
 	dated, retained field.Sample
 	run             int
 
+	// expected is the reading that a shed should bring, and moved is set while it has.
+	expected *float64
+	moved    bool
+
 	// reviewed is what was last logged of it: nothing, unread, good or bad.
 	reviewed string
 }
@@ -97,6 +101,9 @@ func (p *point) report(s field.Sample) {
 		p.ignored = p.followRetained(s)
 	default:
 		p.ignored = nil
+	}
+	if s.Err == nil {
+		p.noteMove(s.Value)
 	}
 	if s.Err == nil && s.Value != 0 && p.valid(s.Value) {
 		p.noteSet(s)

@@ -117,7 +117,7 @@ func (s *rivalry) draw() {
 
 func TestBreakerIsClosedOnlyOnceAndByThoseWhoMay(t *testing.T) {
 	counts := map[string]int{}
-	for seed := range uint64(tooltest.Sweep(6, 100)) {
+	for seed := range uint64(tooltest.Sweep(18, 100)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			onBench(t, drawnTables, func(b *bench) {
 				s := &rivalry{spent: map[string]bool{}, story: &story{bench: b, random: rand.New(rand.NewPCG(seed, 1)), closed: map[string]bool{}, counts: counts}}

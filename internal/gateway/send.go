@@ -145,6 +145,7 @@ func (s *sending) leave(ctx context.Context, peer string) error {
 		}
 	})
 	if err == nil && ctx.Err() == nil {
+		s.w.noteTrip()
 		s.doubtAccepted(s.w)
 		s.mark(s.w.row.output, s.w.Opened)
 		s.tellStandbys(s.w)

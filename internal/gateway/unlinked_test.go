@@ -82,15 +82,15 @@ func apartTables(keys string) string {
 	).Replace(restoreTables)
 }
 
-func TestBreakerThatHasReadAsClosedSinceThePrunedRoundsIsRestoredByItsCloseCoil(t *testing.T) {
+func TestBreakerThatNoShedWasSeenToOpenIsNotRestoredByItsCloseCoil(t *testing.T) {
 	for _, c := range []struct {
 		pruned           bool
 		open             float64
 		commands, alarms string
 	}{
-		{true, 0, "shut=1", ""},
+		{true, 0, "", heldBack}, // The row that sheds names no contact, so nothing has seen the shed open it.
 		{true, 1, "", heldBack},
-		{false, 0, "shut=1", ""},
+		{false, 0, "", heldBack},
 	} {
 		onBench(t, apartTables(`confirm = "position", confirm_value = 0`), func(b *bench) {
 			b.set("position", c.open)

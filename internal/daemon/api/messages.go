@@ -50,6 +50,7 @@ func motionMessage(chain *manifest.Chain, motion *tally.Motion) *qmeshv1.Motion 
 		Expires:   timestamppb.New(motion.Expires(chain)),
 		Digest:    motion.Hash[:],
 		Ordered:   motion.Ordered,
+		Proposer:  motion.Proposer,
 	}
 }
 

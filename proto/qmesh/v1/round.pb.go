@@ -223,7 +223,9 @@ type Motion struct {
 	// Until when the result could be acted on.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=expires,proto3" json:"expires,omitempty"`
 	// The options are the rising steps of an amount. Vote with as_amount.
-	Ordered       bool `protobuf:"varint,12,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Ordered bool `protobuf:"varint,12,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	// The agent that asked, by the word of the opener, which can name only its own. A motion of an earlier release may name none.
+	Proposer      string `protobuf:"bytes,13,opt,name=proposer,proto3" json:"proposer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +342,13 @@ func (x *Motion) GetOrdered() bool {
 		return x.Ordered
 	}
 	return false
+}
+
+func (x *Motion) GetProposer() string {
+	if x != nil {
+		return x.Proposer
+	}
+	return ""
 }
 
 // Amount is what the votes on an ordered motion show. Each field is one of its options, or empty.
@@ -1100,7 +1109,7 @@ var File_qmesh_v1_round_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\n" +
-	"\x14qmesh/v1/round.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x99\x03\n" +
+	"\x14qmesh/v1/round.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb5\x03\n" +
 	"\x06Motion\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x0e\n" +
@@ -1114,7 +1123,8 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\x06digest\x18\n" +
 	" \x01(\fR\x06digest\x124\n" +
 	"\aexpires\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x18\n" +
-	"\aordered\x18\f \x01(\bR\aordered\"z\n" +
+	"\aordered\x18\f \x01(\bR\aordered\x12\x1a\n" +
+	"\bproposer\x18\r \x01(\tR\bproposer\"z\n" +
 	"\x06Amount\x12\x19\n" +
 	"\bat_least\x18\x04 \x01(\tR\aatLeast\x12\x17\n" +
 	"\aat_most\x18\x05 \x01(\tR\x06atMost\x12\x16\n" +
