@@ -533,6 +533,6 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [VB5](VB5-restore-waits-after-a-hosts-restart.md) | With a voter down, a restore soon after a restart of the writer's host waits 7 s, and may expire | **open** |
 | [VC1](VC1-gap-behind-pruned-rounds.md) | After `--from` had skipped pruned rounds, every run of `archive` failed | fixed |
 | [VG1](VG1-standby-believes-a-refused-amount.md) | A standby took a refused amount for the output's value, and lowered the true one in a sag | **partly fixed** |
-| [VS1](VS1-listing-is-judged-too-late.md) | The simulator blames a listing for a tally that was saved after it | **open** |
+| [VS1](VS1-listing-is-judged-too-late.md) | The simulator blames a listing for a tally that was saved after it | fixed |
 | [WA1](WA1-new-archivers-hold-up-a-retirement.md) | A retired authority's last hosts cannot be retired once both archivers have had new disks | **open** |
 | [WA2](WA2-both-disks-take-a-message.md) | An `acknowledged` message is lost with no gap if both hosts lose their disks | **open** |

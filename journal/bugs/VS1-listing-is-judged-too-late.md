@@ -1,6 +1,6 @@
 # VS1: the simulator blames a listing for a tally that was saved after it
 
-State: open
+State: fixed
 
 Found by the simulator, in 1 of 30,000 schedules. 76b96604 has it too. The product's answer is right.
 
@@ -8,6 +8,6 @@ Found by the simulator, in 1 of 30,000 schedules. 76b96604 has it too. The produ
 
 **Cause.** `demandOutcomes` compares a listing with what is saved when it looks, and not when the listing was made.
 
-**Fix.** None was tried. Noting the saved slots before the listing would do, but that accepts more, and so needs a second reader.
+**Fix.** A listing owes the tallies that were saved when it began. That alone would accept more, so if another is saved meanwhile the host must list again, and show it.
 
-**Test.** `qmesh-lab simulate --from 2400006981 --count 1` is the expected failure.
+**Test.** The seed is in `TestSchedulesThatOnceFailedKeepEveryPromise`.

@@ -296,16 +296,7 @@ func (a authority) demandOutcomes(healthy []core.HostID, last uint64) {
 		a.broke("T3", "host %d has no outcome for slot %d of authority %d, although hosts %v can close it: %s", host, open.Slot, a.id, healthy, open.Reason)
 	}
 	a.checkStatus(healthy)
-	reader := pick(a.Rand, healthy...)
-	for _, r := range a.demandListing(reader) {
-		v := a.outcomes.decided[place{a.id, r.Slot}]
-		if v != nil && v.Saved() && r.Slot <= last && (len(a.holders(healthy, r.Slot)) > 0 || v.Slot.Term >= a.since && a.closable(healthy, r.Slot)) {
-			a.count("tallies read back")
-			if r.State != round.Saved && r.State != round.Archived {
-				a.broke("T2", "slot %d of authority %d saved a tally, which hosts %v hold, but host %d lists it as %v: %s", r.Slot, a.id, a.holders(healthy, r.Slot), reader, r.State, r.Reason)
-			}
-		}
-	}
+	a.demandTallies(pick(a.Rand, healthy...), healthy, last)
 }
 
 func (a authority) demandListing(reader core.HostID) (listing []round.Result) {
