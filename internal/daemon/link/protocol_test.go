@@ -8,7 +8,7 @@ import (
 )
 
 func TestHostsOfTwoReleasesRefuseEachOtherAndSayWhy(t *testing.T) {
-	for _, earlier := range []string{"qmesh/3", "qmesh/4"} {
+	for _, earlier := range []string{"qmesh/3", "qmesh/4", "qmesh/5"} {
 		t.Run(earlier, func(t *testing.T) { wantRefusal(t, earlier) })
 	}
 }

@@ -58,7 +58,7 @@ func (v *Voter) Recover(a Answers, liars wire.Bits) {
 	if v.Phase() != Recovering || !a.Fit() || !slices.Contains(a.Nonces, v.recovery.nonce) || a.Second.View <= v.recovery.storedView {
 		return
 	}
-	if !OthersSuffice(v.electorate, a.First.Members(), liars, v.member) || !OthersSuffice(v.electorate, a.Second.Members(), liars, v.member) {
+	if !Referees(v.electorate, a.First.Members(), liars, v.member) || !Referees(v.electorate, a.Second.Members(), liars, v.member) {
 		return
 	}
 	if a.Lock.Rank() > v.Lock.Rank() {
@@ -83,40 +83,4 @@ func (v *Voter) Keep(lock *tally.Lock, evidence *tally.ViewChange) {
 // Wants reports whether this voter may have forgotten a lock.
 func (v *Voter) Wants(lock *tally.Lock) bool {
 	return v.Phase() == Recovering && lock.Rank() > v.Lock.Rank()
-}
-
-// OthersSuffice reports whether the members that answered can speak for one that has restarted: they are a quorum without
-// it or, where no quorum is without it, they are everyone else. Proved liars count as having answered, since they could have given any answer at all.
-// A voter that is dead or replaced does not: it may have held the only honest lock.
-func OthersSuffice(a tally.Agreement, answered, liars wire.Bits, restarted int) bool {
-	others := slices.Clone(answered)
-	for member := range liars.All() {
-		others.Add(member)
-	}
-	others.Remove(restarted)
-	return a.IsQuorum(others) || (others.Count() == len(a.Members)-1 && !outweighs(a, restarted))
-}
-
-// outweighs reports whether a member could make a quorum with others that hold under a third of the
-// agents. All of those may be liars, so the whole electorate's answers need not show what it has forgotten.
-func outweighs(a tally.Agreement, member int) bool {
-	if len(a.Members) == 1 || 3*len(a.Members[member].Agents) <= len(a.Voters) {
-		return false
-	}
-	// most[agents] is the most members, this one included, among which the others hold exactly so many agents. It is 0 if none do.
-	most := make([]int, (len(a.Voters)+2)/3)
-	most[0] = 1
-	for at, other := range a.Members {
-		for agents := len(most) - 1; at != member && agents >= len(other.Agents); agents-- {
-			if without := most[agents-len(other.Agents)]; without > 0 {
-				most[agents] = max(most[agents], without+1)
-			}
-		}
-	}
-	for agents, hosts := range most {
-		if a.Quorum(hosts, agents+len(a.Members[member].Agents)) {
-			return true
-		}
-	}
-	return false
 }

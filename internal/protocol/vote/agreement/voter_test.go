@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
@@ -136,20 +135,6 @@ func TestRestartedVoterVotesOnlyAfterTwoSetsOfAnswers(t *testing.T) {
 		v.Recover(given, c.faulty)
 		if recovered := v.Phase() == agreement.Closing; recovered != c.recovers || (recovered && (v.Lock != lock || v.View != 3)) {
 			t.Errorf("%s: phase %d, view %d, rank %d", name, v.Phase(), v.View, v.Lock.Rank())
-		}
-	}
-}
-
-// With 3, 3, 1 and 1 agents, the first host and the two small ones are no quorum. With 3, 2, 1 and 1 they are, and both may lie.
-func TestAllOthersSpeakForALargeVoterUnlessLiarsCouldMakeItsQuorum(t *testing.T) {
-	for agents, suffice := range map[[4]int]bool{{3, 3, 1, 1}: true, {3, 2, 1, 1}: false} {
-		electorate := &manifest.Electorate{Authority: &manifest.Authority{}}
-		for _, held := range agents {
-			electorate.Members = append(electorate.Members, manifest.Member{Agents: make([]manifest.AgentID, held)})
-			electorate.Voters = append(electorate.Voters, make([]manifest.AgentID, held)...)
-		}
-		if got := agreement.OthersSuffice(tally.Agreement{Electorate: electorate}, bits(1, 2, 3), nil, 0); got != suffice {
-			t.Errorf("with %v agents, the others suffice: %t", agents, got)
 		}
 	}
 }

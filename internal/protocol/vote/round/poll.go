@@ -129,7 +129,7 @@ func (p *polling) suffice(members wire.Bits) bool {
 		liars = p.sl.liars()
 	}
 	for asker := range p.askers.All() {
-		if agreement.OthersSuffice(p.Agreement, members, liars, asker) {
+		if agreement.Referees(p.Agreement, members, liars, asker) {
 			helped++
 		}
 	}

@@ -1,0 +1,83 @@
+package agreement
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// Referees reports whether the members that answered can speak for one that has restarted, and whose disk may be old. Without
+// that one they must share an honest voter with every quorum, which takes 3 of four voters and also 3 of five. Where it has a part in
+// every quorum, they are everyone else. With restarted -1 the asker has no vote, and needs a quorum.
+//
+// Proved liars count as having answered, since they could have given any answer at all.
+// A voter that is dead or replaced does not: it may have held the only honest lock.
+func Referees(a tally.Agreement, answered, liars wire.Bits, restarted int) bool {
+	others := slices.Clone(answered)
+	for member := range liars.All() {
+		others.Add(member)
+	}
+	if restarted < 0 {
+		return a.IsQuorum(others)
+	}
+	// Their answers also serve as a quorum's, with the asker's own.
+	if others.Add(restarted); !a.IsQuorum(others) {
+		return false
+	}
+	others.Remove(restarted)
+	return a.IsQuorum(others) || meetHonestly(a, others) || (others.Count() == len(a.Members)-1 && !outweighs(a, restarted))
+}
+
+// Unrefereed returns a member for which not even all the others can speak, or -1. An only voter is one.
+func Unrefereed(a tally.Agreement) int {
+	for member := range a.Members {
+		if len(a.Members) == 1 || !Referees(a, a.Everyone(), nil, member) {
+			return member
+		}
+	}
+	return -1
+}
+
+// meetHonestly reports whether some members share a third of the hosts, and of the agents, with every quorum.
+func meetHonestly(a tally.Agreement, members wire.Bits) bool {
+	leftOut := func(all int) int { return (all - 1) / 3 }
+	hosts := members.Count() - leftOut(len(a.Members))
+	if 3*hosts < len(a.Members) {
+		return false
+	}
+	var weights []int
+	for member := range members.All() {
+		weights = append(weights, len(a.Members[member].Agents))
+	}
+	slices.Sort(weights)
+	lightest := 0
+	for _, weight := range weights[:hosts] {
+		lightest += weight
+	}
+	return 3*max(lightest, a.Agents(members)-leftOut(len(a.Voters))) >= len(a.Voters)
+}
+
+// outweighs reports whether a member could make a quorum with others that hold under a third of the
+// agents. All of those may be liars, so the whole electorate's answers need not show what it has forgotten.
+func outweighs(a tally.Agreement, member int) bool {
+	if len(a.Members) == 1 || 3*len(a.Members[member].Agents) <= len(a.Voters) {
+		return false
+	}
+	// most[agents] is the most members, this one included, among which the others hold exactly so many agents. It is 0 if none do.
+	most := make([]int, (len(a.Voters)+2)/3)
+	most[0] = 1
+	for at, other := range a.Members {
+		for agents := len(most) - 1; at != member && agents >= len(other.Agents); agents-- {
+			if without := most[agents-len(other.Agents)]; without > 0 {
+				most[agents] = max(most[agents], without+1)
+			}
+		}
+	}
+	for agents, hosts := range most {
+		if a.Quorum(hosts, agents+len(a.Members[member].Agents)) {
+			return true
+		}
+	}
+	return false
+}
