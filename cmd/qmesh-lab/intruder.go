@@ -68,7 +68,7 @@ Most attacks end in a proof, which quarantines the host's key for good.`,
 	flags.DurationVar(&after, "after", 5*time.Second, "how long to behave honestly first")
 	flags.DurationVar(&lasting, "for", 0, "how long to attack (default: until stopped)")
 	flags.Float64Var(&attack.Share, "share", 1, "the part of its packets or blocks that an attack touches")
-	flags.StringVar(&attack.Only, "only", "", "the one `kind` that drop-relay drops: votes, replies, proofs or messages")
+	flags.StringVar(&attack.Only, "only", "", "the one `kind` that drop-relay or delay-relay touches: votes, replies, proofs or messages; or motions, for stall-round")
 	flags.DurationVar(&attack.By, "by", time.Second, "how long delay-relay holds a packet")
 	cobra.CheckErr(cmd.MarkFlagRequired("do"))
 	return cmd

@@ -59,11 +59,13 @@ type judge struct {
 	rooms map[roomKey]*room
 	// exhausted holds the periods in which each host was out of CPU.
 	exhausted map[int]spans
+	// excused counts the uses of each excuse.
+	excused map[*excuse]int
 }
 
 // Run judges a run's merged record.
 func Run(p *plan.Plan, record *history.Record, verifier Verifier) *Result {
-	j := &judge{plan: p, record: record, verifier: verifier, truth: newTruth(p, record), result: newResult(), rooms: map[roomKey]*room{}, exhausted: map[int]spans{}}
+	j := &judge{plan: p, record: record, verifier: verifier, truth: newTruth(p, record), result: newResult(), rooms: map[roomKey]*room{}, exhausted: map[int]spans{}, excused: map[*excuse]int{}}
 	if len(record.Machines) > 1 {
 		j.slack = clockError
 	}
@@ -82,13 +84,18 @@ func Run(p *plan.Plan, record *history.Record, verifier Verifier) *Result {
 	}
 	j.noteGaps()
 	j.result.Effects = j.truth.effects
-	j.result.finish(p.Scenario.Expect)
+	j.result.finish(slices.Concat(p.Scenario.Expect, j.countExcuses()))
 	return j.result
 }
 
 // noteGaps says where the run fell short of its scenario, so that nobody takes it for more than it shows.
 func (j *judge) noteGaps() {
 	if len(j.record.Lost) > 0 {
+		for _, unrecorded := range j.truth.unrecorded {
+			if unrecorded {
+				j.excuse(unrecordedHost, 1)
+			}
+		}
 		j.result.note("A machine died during the run. Its hosts count as killed from then on, and what their agents sent and got was not checked.")
 	}
 	for i, event := range j.plan.Scenario.Events {

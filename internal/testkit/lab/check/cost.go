@@ -2,11 +2,13 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
 // origin says which process a sample is of, and when it was taken.
@@ -147,8 +149,13 @@ func (j *judge) measurePeriods(cpuIn func(span) map[int]float64) {
 		}
 	}
 	r.Figures["cost.machine_worst_period"] = slices.Max(r.Busy)
-	if full > 0 {
-		r.note("The CPU was full: hosts and agents used over %.0f%% of a machine's cores in %d of %d periods. Times and missed rounds then tell of the machine as much as of the mesh.",
-			100*fullMachine, full, len(r.Busy))
+	if full == 0 {
+		return
+	}
+	finding := fmt.Sprintf("The CPU was full: hosts and agents used over %.0f%% of a machine's cores in %d of %d periods.", 100*fullMachine, full, len(r.Busy))
+	if j.plan.Scenario.Overload == scenario.OverloadNone && len(j.stallEnds()) == 0 {
+		r.Invalid = finding + ` Times and missed rounds then tell of the machine, not of the mesh. Use more cores, or set overload = "passing" if that is the subject.`
+	} else {
+		r.note("%s", finding)
 	}
 }

@@ -93,6 +93,7 @@ func (j *judge) checkFlow(i int, taken, givenUp history.Ranges) {
 		r.violate("M1", "messages.reordered", f.Reordered, "%d messages %s were delivered after later ones", f.Reordered, name)
 	} else { // Only messages that had expired by then were never in an intruder's hands.
 		promised[0].To = j.plan.DueBefore(i, firstAttack-j.plan.Scenario.Traffic.Expiry-settleTime)
+		j.excuse(intrudersMessages, f.Told[history.Offered].Minus(promised).Minus(f.Delivered).Count())
 	}
 	violate := func(promise, figure string, numbers history.Ranges, what string) {
 		numbers = numbers.Intersect(promised)
@@ -110,6 +111,8 @@ func (j *judge) checkFlow(i int, taken, givenUp history.Ranges) {
 	for _, report := range f.GivenUp {
 		if j.hadRoom(Owed, i, report.At) {
 			owed.Add(report.Range)
+		} else {
+			j.excuse(noRoom, history.Ranges{report.Range}.Intersect(promised).Count())
 		}
 		if j.hadRoom(Version2, i, report.At) {
 			byVersion2.Add(report.Range)
@@ -117,7 +120,7 @@ func (j *judge) checkFlow(i int, taken, givenUp history.Ranges) {
 	}
 	r.count("messages.expired_with_room", byVersion2.Intersect(promised).Count())
 	violate("M2", "messages.owed_missed", owed, "were reported undeliverable after 5 s with a healthy path that had room")
-	violate("M2", "messages.owed_missed", j.refusedWithRoom(i).Minus(taken), "were refused after 5 s with a healthy path that had room")
+	violate("M2", "messages.owed_missed", j.refusedWithRoom(i, promised.Minus(taken)), "were refused after 5 s with a healthy path that had room")
 }
 
 // measureFlowRecovery finds the longest time, after the first event, in which a flow had

@@ -112,8 +112,8 @@ func TestCostsCoverTheMeasuredRunAcrossRestarts(t *testing.T) {
 		"cost.audit_cpu_share": 0.02, "cost.audit_byte_share": 0.05,
 		"routing.busiest_before": 20, "routing.busiest_after": 60, "routing.pile_up": 3,
 	})
-	if !strings.Contains(strings.Join(r.Notes, " "), "The CPU was full") {
-		t.Errorf("notes: %q", r.Notes)
+	if !strings.Contains(r.Invalid, "The CPU was full") {
+		t.Errorf("invalid: %q", r.Invalid)
 	}
 	if v := r.Figures["routing.vs_shortest"]; v < 2.0/29 || v > 1 {
 		t.Errorf("2 ballots are %v of what the busiest relay carries on shortest paths", v)

@@ -22,6 +22,8 @@ type debt struct {
 	settled bool
 	// winnerInReach says that votes which give a winner could arrive in time for the last two steps.
 	winnerInReach bool
+	// excuse says why the round is not owed, if it is not.
+	excuse *excuse
 }
 
 // member is a voting host in one round.
@@ -62,6 +64,7 @@ func (j *judge) owed(round plan.Round) (debt, bool) {
 	}
 	// A healthy standby that has taken the slot for this very round owes it in the acting host's place.
 	d, winnable = j.winnable(round, holder)
+	d.excuse = othersTurn
 	return d, winnable && j.proposed(holder, round) && !j.gaveWay(holder, round, acting)
 }
 
@@ -70,7 +73,12 @@ func (j *judge) winnable(round plan.Round, opener int) (debt, bool) {
 	authority, deadline := j.plan.Authorities[round.Authority], j.plan.Scenario.Voting.Deadline
 	opens := j.plan.Opens(round)
 	d := debt{authority: round.Authority, acting: opener, view: j.truth.healthy(opens, opens+deadline)}
-	if !d.view.reachesQuorum(d.acting, round.Authority) {
+	switch {
+	case !d.view.has(opener):
+		d.excuse = openerUnhealthy
+		return d, false
+	case !d.view.reachesQuorum(opener, round.Authority):
+		d.excuse = noQuorum
 		return d, false
 	}
 
@@ -118,6 +126,7 @@ func (j *judge) winnable(round plan.Round, opener int) (debt, bool) {
 		}
 	}
 	d.winnerInReach = j.plan.Winner(&inReach, len(authority.Voters)) != ""
+	d.excuse = tooFar
 	return d, enough(d.hosts, d.agents)
 }
 

@@ -54,7 +54,7 @@ func (j *judge) checkProofs() {
 	}
 
 	offences := slices.SortedStableFunc(slices.Values(j.record.Offences), func(a, b history.Offence) int { return cmp.Compare(a.At, b.At) })
-	judged := map[int]bool{}
+	judged, missed := map[int]bool{}, map[int]bool{}
 	for _, offence := range offences {
 		provedAt := history.Never
 		if c := j.proved[offence.Host]; c != nil {
@@ -68,8 +68,15 @@ func (j *judge) checkProofs() {
 			detect = append(detect, ms(max(0, provedAt-offence.At)))
 		}
 		if due := offence.At + proofTime; due <= j.record.End && provedAt > due {
+			missed[offence.Host] = true
 			r.violate("Q1", "quarantine.guilty_missed", 1, "host %s did %s at %s, and no honest host held a proof by %s",
 				j.plan.Hosts[offence.Host], j.plan.Scenario.Events[offence.Event].Do, clock(offence.At), clock(due))
+		}
+	}
+	for host := range j.plan.Hosts {
+		offended := slices.ContainsFunc(offences, func(o history.Offence) bool { return o.Host == host })
+		if offended && j.proved[host] == nil && !missed[host] {
+			j.excuse(unprovable, 1)
 		}
 	}
 	r.distribution("quarantine.detect_ms", detect)
@@ -237,12 +244,17 @@ func (j *judge) checkTwins() {
 	j.result.count("twins.alarms", len(alarmed))
 	for _, e := range j.truth.effects {
 		do := j.truth.event(e).Do
-		if do != scenario.Clone && do != scenario.TwoFaced || e.Until-e.From < startTime || e.From+settleTime > j.record.End {
+		if do != scenario.Clone && do != scenario.TwoFaced {
 			continue
 		}
+		hadTime := e.Until-e.From >= startTime && e.From+settleTime <= j.record.End
 		v := j.truth.healthy(e.From, e.From+settleTime)
 		for _, host := range e.Hosts {
-			if !alarmed[host] && j.seenTwice(v, host, do) {
+			switch {
+			case alarmed[host]:
+			case !hadTime || !j.seenTwice(v, host, do):
+				j.excuse(unseenTwin, 1)
+			default:
 				j.result.violate("twins", "twins.missed", 1, "host %s ran twice from %s (%s), in sight of a healthy neighbour, and no alarm went off",
 					j.plan.Hosts[host], clock(e.From), do)
 			}

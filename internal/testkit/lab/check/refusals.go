@@ -9,15 +9,25 @@ import (
 // No mailbox is full with under leastFull bytes, of which each message may take heldOverhead besides its size.
 const leastFull, heldOverhead = 4 << 20, 200
 
-// refusedWithRoom returns the messages of a flow that were refused without an excuse.
-func (j *judge) refusedWithRoom(flow int) (owed history.Ranges) {
+// refusedWithRoom returns those of some messages of a flow that were refused without an excuse.
+func (j *judge) refusedWithRoom(flow int, among history.Ranges) (owed history.Ranges) {
 	f, from := &j.record.Flows[flow], j.plan.Flows[flow].From
 	for _, report := range f.Refusals {
-		numbers := history.Ranges{report.Range}
-		if len(numbers.Intersect(f.Told[history.BoxFull])) > 0 && j.mayBeFull(from, report.At) {
-			numbers = numbers.Minus(f.Told[history.BoxFull])
+		numbers := history.Ranges{report.Range}.Intersect(among)
+		if len(numbers) == 0 {
+			continue
 		}
-		if len(numbers) > 0 && !j.shortOfCPU(from, report.At) && j.hadRoom(Owed, flow, report.At) {
+		if !j.hadRoom(Owed, flow, report.At) {
+			j.excuse(noRoom, numbers.Count())
+			continue
+		}
+		if full := numbers.Intersect(f.Told[history.BoxFull]); len(full) > 0 && j.mayBeFull(from, report.At) {
+			j.excuse(mailboxFull, full.Count())
+			numbers = numbers.Minus(full)
+		}
+		if j.shortOfCPU(from, report.At) {
+			j.excuse(cpuFull, numbers.Count())
+		} else {
 			owed = owed.Union(numbers)
 		}
 	}

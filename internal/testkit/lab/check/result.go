@@ -17,6 +17,7 @@ import (
 const (
 	StatusOK         = 0
 	StatusViolation  = 1
+	StatusInvalid    = 2
 	StatusGoalMissed = 3
 )
 
@@ -29,6 +30,8 @@ type Result struct {
 	// Figures holds what was measured, by its key in scenario.Figures. What was not is absent.
 	Figures map[string]float64
 	Goals   []GoalResult
+	// Invalid, unless empty, says why the run's times tell nothing of the mesh.
+	Invalid string
 	// Notes say what could not be checked.
 	Notes []string
 
@@ -77,6 +80,8 @@ func (r *Result) Status() int {
 	switch {
 	case len(r.Violations) > 0:
 		return StatusViolation
+	case r.Invalid != "":
+		return StatusInvalid
 	case slices.ContainsFunc(r.Goals, func(g GoalResult) bool { return !g.Met }):
 		return StatusGoalMissed
 	default:
@@ -89,6 +94,9 @@ func (r *Result) MarshalJSON() ([]byte, error) {
 	root := map[string]any{"ok": len(r.Violations) == 0, "violations": r.Violations}
 	if len(r.Goals) > 0 {
 		root["expect"] = r.Goals
+	}
+	if r.Invalid != "" {
+		root["invalid"] = r.Invalid
 	}
 	if len(r.Notes) > 0 {
 		root["notes"] = r.Notes

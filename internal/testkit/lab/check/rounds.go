@@ -28,6 +28,8 @@ type Round struct {
 	Opens  history.Time
 	Ending Ending
 	Owed   bool
+	// Refused says that it is Unopened because its host told the proposer that the mesh is overloaded.
+	Refused bool
 	// Acting is the authority's acting host at the opening.
 	Acting int
 	// Took is the time from the opening to the saved tally in the proposer's hands, or zero if it never got one.
@@ -51,7 +53,7 @@ func (j *judge) checkRounds() {
 		return
 	}
 	r := j.result
-	r.measured("rounds.due", "rounds.owed", "rounds.owed_missed", "rounds.warmup_missed", "rounds.starved", "rounds.voters_ignored")
+	r.measured("rounds.due", "rounds.owed", "rounds.owed_missed", "rounds.warmup_missed", "rounds.starved", "rounds.voters_ignored", "rounds.refused")
 	for _, ending := range []Ending{Saved, Late, Failed, Unopened, CutOff, Unresolved} {
 		r.measured("rounds." + string(ending))
 	}
@@ -65,6 +67,7 @@ func (j *judge) checkRounds() {
 		j.checkStarvation(authority, r.Rounds[first:])
 		j.checkVoters(authority, r.Rounds[first:])
 	}
+	j.judgeOverload()
 	r.ratio("rounds.saved_share", r.Figures["rounds.saved"], r.Figures["rounds.due"])
 	r.ratio("rounds.owed_share", r.Figures["rounds.owed"], r.Figures["rounds.due"])
 	r.distribution("rounds.latency_ms", samples.latency)
@@ -110,7 +113,16 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 		judged.Took, judged.savedIn = j.proposerTime(decided.saved, judged.Opens), decided
 	}
 	debt, owed := j.owed(round)
-	owed = owed && (ending == Failed || !j.winsOutOfReach(decided, debt, judged))
+	if owed && ending != Failed && j.winsOutOfReach(decided, debt, judged) {
+		owed, debt.excuse = false, winnerOutOfReach
+	}
+	judged.Refused = ending == Unopened && j.refusedOpenly(round, debt.acting)
+	if excuse := j.excuseForRefusal(judged); owed && excuse != nil {
+		owed, debt.excuse = false, excuse
+	}
+	if !owed && ending != Saved {
+		j.excuse(debt.excuse, 1)
+	}
 	judged.Owed, judged.Acting = owed, debt.acting
 	if owed && ending != Saved {
 		j.result.violate("L1", missedFigure(judged.Opens), 1, "%s, which was to open at %s, %s. It was owed: %s",
@@ -126,6 +138,9 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 	j.result.count("rounds.due", 1)
 	if ending != Unresolved { // That is counted as a violation, in the warm-up too.
 		j.result.count("rounds."+string(ending), 1)
+	}
+	if judged.Refused {
+		j.result.count("rounds.refused", 1)
 	}
 	if judged.Took > 0 {
 		samples.saved = append(samples.saved, ms(judged.Took))
@@ -235,6 +250,7 @@ func (j *judge) withoutOutcome(s *slot) Ending {
 			}
 		}
 	}
+	j.excuse(noOutcome, 1)
 	return CutOff
 }
 

@@ -71,6 +71,7 @@ func (j *judge) checkSlots() {
 		}
 	}
 	if unverified > 0 {
+		j.excuse(unsignedTally, unverified)
 		j.result.note("The record has no signed copy of %d saved tallies, so their ballots were not checked.", unverified)
 	}
 	j.checkSurvivors()

@@ -86,16 +86,21 @@ func (j *judge) asked(host int, round plan.Round, acting bool) bool {
 func (j *judge) checkStarvation(authority int, rounds []Round) {
 	hosts := j.plan.Authorities[authority].Hosts
 	for _, host := range hosts {
-		waited := 0
+		waited, since := 0, history.Time(0)
 		for number, round := range rounds {
+			if j.excuseForRefusal(round) != nil { // checkShares judges those.
+				continue
+			}
 			if !j.waitedInVain(host, rounds, number) {
 				waited = 0
 				continue
 			}
-			waited++
+			if waited++; waited == 1 {
+				since = round.Opens
+			}
 			if waited == 2*len(hosts)+1 {
 				j.result.violate("L1", "rounds.starved", 1, "%s: host %s was healthy, joined to a quorum and had a proposal waiting, and saved none in the %d slots from %s to %s",
-					j.plan.Authorities[authority].Name, j.plan.Hosts[host], waited, clock(rounds[number-waited+1].Opens), clock(round.Opens))
+					j.plan.Authorities[authority].Name, j.plan.Hosts[host], waited, clock(since), clock(round.Opens))
 			}
 		}
 	}

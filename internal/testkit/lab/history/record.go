@@ -81,6 +81,8 @@ type Proposal struct {
 	At   Time
 	// Error is why the host did not open it, or empty.
 	Error string
+	// Overloaded says that the host refused it openly, as more than the mesh can afford.
+	Overloaded bool
 }
 
 // SlotID names one agreement. Number is the mesh's own slot number.

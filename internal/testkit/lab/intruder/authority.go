@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
 // keptSlots bounds the slots for which an attack remembers something.
@@ -107,7 +108,7 @@ type stall struct {
 }
 
 // stallRound stops each round at a random step, finishes it for a few voters, or finishes it just past
-// the deadline. What it knows of the round it then keeps from closers too.
+// the deadline. What it knows of the round it then keeps from closers too. With scenario.OnlyMotions, every round fails after its first step.
 func stallRound(c *campaign) {
 	ReportNobody(c.env)
 	var stalls bySlot[stall]
@@ -123,7 +124,9 @@ func stallRound(c *campaign) {
 	})
 	c.onOpenersCalls(func(s showing) {
 		plan := stalls.of(s.Slot)
-		if plan.step == 0 {
+		if c.Only == scenario.OnlyMotions {
+			plan.step = round.CallEndorse
+		} else if plan.step == 0 {
 			plan.step = round.CallEndorse + round.CallKind(c.env.Rand.IntN(3))
 			switch audience := slices.Collect(s.message.Audience.All()); c.env.Rand.IntN(3) {
 			case 0:

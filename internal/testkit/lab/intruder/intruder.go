@@ -17,7 +17,7 @@ type Attack struct {
 	Do string
 	// Share is the part of its packets or blocks that the attack touches.
 	Share float64
-	// Only is empty, or the one kind of traffic that drop-relay drops.
+	// Only is as in scenario.Event.
 	Only string
 	// By is the delay of delay-relay.
 	By time.Duration

@@ -154,6 +154,15 @@ func TestDroppingAndDelayingTouchOnlyWhatTheyName(t *testing.T) {
 	s.wantProof(0)
 }
 
+func TestADelayerCanSpareAllButOneKind(t *testing.T) {
+	s := besiege(t, 1)
+	s.start(intruder.Attack{Do: "delay-relay", By: 700 * time.Millisecond, Only: "votes"})
+	s.traffic(time.Second)
+	if slices.Min(s.arrived[core.ClassRound]) < 700*time.Millisecond || slices.Max(s.arrived[core.ClassMessage]) > 200*time.Millisecond {
+		t.Errorf("these came: %v", s.arrived)
+	}
+}
+
 func TestNothingCrossesADropperNotEvenASearch(t *testing.T) {
 	for _, share := range []float64{0, 1} {
 		var x *intruder.Foothold

@@ -3,6 +3,7 @@ package intruder_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,6 +75,16 @@ func TestStalledRoundsAreClosedByTheVoters(t *testing.T) {
 	}
 	if states[round.Saved] == 0 || states[round.Failed] == 0 || states[round.Saved]+states[round.Failed]+states[0] != 16 {
 		t.Errorf("want 16 outcomes, some late and some failed; got %v", states)
+	}
+	s.wantProof(0)
+}
+
+func TestAnOpenerCanMakeEveryRoundFail(t *testing.T) {
+	s := besiege(t, 1)
+	s.start(intruder.Attack{Do: "stall-round", Only: "motions", Colluders: []int{0}})
+	results := s.rounds("x", 6)
+	if len(results) != 6 || slices.ContainsFunc(results, func(r round.Result) bool { return r.State != round.Failed }) {
+		t.Errorf("want 6 failed rounds, got %+v", results)
 	}
 	s.wantProof(0)
 }

@@ -79,11 +79,11 @@ func (h holder) releases(to core.HostID, packet *block.Packet) bool {
 	return h.released[key]
 }
 
-// delayRelay holds all that it relays for a while.
+// delayRelay holds what it relays for a while.
 func delayRelay(c *campaign) {
 	hold := c.newHolder()
 	c.leaving = func(to core.HostID, packet *block.Packet) bool {
-		if !c.relays(packet) || hold.releases(to, packet) {
+		if !c.relays(packet) || !isKind(packet, c.Only) || hold.releases(to, packet) {
 			return true
 		}
 		hold.holds(to, packet, c.By)

@@ -49,6 +49,12 @@ func (k *Picker) Pick(event int, acting []int) Targets {
 		targets.Hosts = e.Hosts
 	case e.Do.OnLinks() && e.Pick == scenario.PickRandom:
 		targets.Links = k.randomLinks(event)
+	case e.Standbys:
+		for _, authority := range k.plan.Authorities[:e.Count] {
+			targets.Hosts = appendNew(targets.Hosts, authority.Hosts, len(k.plan.Hosts))
+		}
+		held := k.held(event)
+		targets.Hosts = slices.DeleteFunc(targets.Hosts, func(h int) bool { return held[h] })
 	default:
 		held := k.held(event)
 		free := slices.DeleteFunc(k.candidates(event, acting, held), func(h int) bool { return held[h] })

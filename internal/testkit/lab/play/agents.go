@@ -67,7 +67,9 @@ func (m *member) ask(who proposer, r plan.Round) {
 		entry, record.Proposals = len(record.Proposals), append(record.Proposals, history.Proposal{Round: r, Slot: m.slotOf(r), Host: m.host, At: m.now()})
 	})
 	m.propose(who, r, false, func(err error) {
-		m.recorder.Update(func(record *history.Record) { record.Proposals[entry].Error = err.Error() })
+		m.recorder.Update(func(record *history.Record) {
+			record.Proposals[entry].Error, record.Proposals[entry].Overloaded = err.Error(), voting.Overloaded(err)
+		})
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
 // maxShown is how many violations of each promise the terminal gets.
@@ -29,6 +30,7 @@ var summaryLines = []struct {
 	{"Rounds", []phrase{
 		{"rounds.due", "%s due", false}, {"rounds.owed", "%s owed", false}, {"rounds.saved", "%s saved", false},
 		{"rounds.late", "%s late", true}, {"rounds.failed", "%s failed", true}, {"rounds.unopened", "%s unopened", true},
+		{"rounds.refused", "%s of those refused openly", true}, {"rounds.periods_to_resume", "all saved again %s periods after the stall", false},
 		{"rounds.cut_off", "%s cut off", true}, {"rounds.unresolved", "%s unresolved", true},
 		{"rounds.owed_missed", "%s owed and missed", true}, {"rounds.warmup_missed", "%s more missed in the warm-up", true},
 	}},
@@ -68,8 +70,14 @@ func summarize(p *plan.Plan, r *check.Result) string {
 			lines = append(lines, fmt.Sprintf("  %-11s %s", line.title, strings.Join(parts, ", ")))
 		}
 	}
+	if used := excusesUsed(r); len(used) > 0 {
+		lines = append(lines, fmt.Sprintf("  %-11s %s", "Excused", strings.Join(used, ", ")))
+	}
 	for _, note := range r.Notes {
 		lines = append(lines, "Note: "+note)
+	}
+	if r.Invalid != "" {
+		lines = append(lines, "INVALID: "+r.Invalid)
 	}
 	shown := map[string]int{}
 	for _, v := range r.Violations {
@@ -91,6 +99,15 @@ func summarize(p *plan.Plan, r *check.Result) string {
 	return strings.Join(append(lines, verdict(r)), "\n")
 }
 
+func excusesUsed(r *check.Result) (used []string) {
+	for _, key := range scenario.Figures {
+		if name, ok := strings.CutPrefix(key, "excuses."); ok && r.Figures[key] > 0 {
+			used = append(used, number(r.Figures[key])+" "+name)
+		}
+	}
+	return used
+}
+
 // printable keeps a host's name or a hostile reason from steering the terminal.
 func printable(r rune) rune {
 	if unicode.IsControl(r) {
@@ -108,6 +125,8 @@ func verdict(r *check.Result) string {
 	switch {
 	case r.Status() == check.StatusViolation:
 		return "A promise was broken."
+	case r.Status() == check.StatusInvalid:
+		return "The run is invalid, since its machine was full."
 	case r.Status() == check.StatusGoalMissed:
 		return "Every promise held, but a goal was missed."
 	case len(r.Goals) > 0:

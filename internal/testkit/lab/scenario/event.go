@@ -21,6 +21,8 @@ type Event struct {
 	Pick  Pick
 	// Hosts are numbered as in the topology.
 	Hosts []int
+	// Standbys makes PickAuthorities take all the hosts of Count authorities.
+	Standbys bool
 	// SameAs is the index of an earlier event, or -1.
 	SameAs int
 
@@ -36,7 +38,7 @@ type Event struct {
 	LinkRate  int64
 	// Share is the part of its packets or blocks that an attack touches.
 	Share float64
-	// Only is empty, or the one kind of traffic that DropRelay drops.
+	// Only is empty, or the one kind of traffic that DropRelay or DelayRelay touches. For StallRound it may be OnlyMotions.
 	Only string
 }
 
@@ -55,6 +57,7 @@ const (
 	OnlyReplies  = "replies"
 	OnlyProofs   = "proofs"
 	OnlyMessages = "messages"
+	OnlyMotions  = "motions"
 )
 
 // Pick is a way to choose an event's hosts.

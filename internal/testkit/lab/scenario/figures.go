@@ -7,7 +7,7 @@ import "strings"
 var Figures = expandFigures(`
 	hosts cores
 	rounds.due rounds.saved rounds.late rounds.failed rounds.unopened rounds.cut_off rounds.unresolved
-	rounds.saved_share rounds.owed_share rounds.wrong rounds.lost rounds.owed rounds.owed_missed rounds.warmup_missed rounds.starved
+	rounds.saved_per_period rounds.refused rounds.periods_to_resume rounds.saved_share rounds.owed_share rounds.wrong rounds.lost rounds.owed rounds.owed_missed rounds.warmup_missed rounds.starved
 	rounds.latency_ms.* rounds.close_latency_ms.* rounds.saved_latency_ms.* rounds.floor_ms.* rounds.learned_ms.*
 	rounds.takeover_ms.* rounds.rejoin_ms.* rounds.verified rounds.voters_ignored
 	twins.alarms twins.missed twins.false
@@ -20,6 +20,10 @@ var Figures = expandFigures(`
 	cost.cpu_per_host cost.cpu_busiest_host cost.cpu_worst_period cost.cpu_ms_per_round cost.bytes_per_round cost.lab_cpu
 	cost.machine_worst_period
 	cost.rss_mib.* cost.disk_bytes_per_s.* cost.link_bytes_per_s.* cost.audit_cpu_share cost.audit_byte_share
+	excuses.opener_unhealthy excuses.no_quorum excuses.too_far excuses.others_turn excuses.winner_out_of_reach
+	excuses.refused_in_overload excuses.refused_after_stall excuses.no_outcome excuses.unsigned_tally
+	excuses.no_room excuses.mailbox_full excuses.cpu_full excuses.intruders_messages
+	excuses.unprovable excuses.unseen_twin excuses.unrecorded_host
 `)
 
 // expandFigures splits a list of keys, in which a distribution ends in "*".

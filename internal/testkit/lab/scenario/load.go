@@ -67,6 +67,7 @@ func readScenario(t *table) *Scenario {
 		Seed:     get(t, "seed", 1, is[int64]("a whole number")),
 		Warmup:   get(t, "warmup", 10*time.Second, duration(0, maxTime)),
 		Duration: get(t, "duration", time.Minute, duration(time.Millisecond, maxTime)),
+		Overload: get(t, "overload", OverloadNone, oneOf(OverloadNone, OverloadPassing, OverloadLasting)),
 		Mesh:     readMesh(t.section("mesh")),
 		Hosts:    readHosts(t.section("hosts")),
 	}
@@ -214,7 +215,7 @@ func figuresLike(key string) string {
 			return "it has " + strings.Join(like, ", ")
 		}
 	}
-	return "its groups are rounds, twins, messages, quarantine, routing and cost"
+	return "its groups are rounds, twins, messages, quarantine, routing, cost and excuses"
 }
 
 var truthAsNumber = strings.NewReplacer("true", "1", "false", "0")

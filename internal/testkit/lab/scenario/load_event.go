@@ -58,6 +58,9 @@ func named(events []Event, name string) int {
 func (e *Event) readTargets(t *table, earlier []Event, s *Scenario) {
 	e.Pick = get(t, "pick", PickRandom, oneOf(Picks...))
 	e.Count = get(t, "count", 0, whole(1, 1<<24))
+	if e.Pick == PickAuthorities {
+		e.Standbys = get(t, "standbys", false, boolean)
+	}
 	e.Hosts = get(t, "hosts", nil, listOf(hostIn(s.Mesh.Topology)))
 	slices.Sort(e.Hosts)
 	e.Hosts = slices.Compact(e.Hosts)
@@ -115,6 +118,8 @@ func hostIn(mesh *topology.Topology) reader[int] {
 	}
 }
 
+var kindOfTraffic = oneOf(OnlyVotes, OnlyReplies, OnlyProofs, OnlyMessages)
+
 // readExtras reads the keys that only some actions have.
 func (e *Event) readExtras(t *table) {
 	switch e.Do {
@@ -124,8 +129,12 @@ func (e *Event) readExtras(t *table) {
 		e.OneWay = get(t, "one_way", false, boolean)
 	case CutLinks, ResetLinks:
 		e.Flap = get(t, "flap", 0, duration(time.Millisecond, maxTime))
-	case SlowDisk, DelayRelay:
+	case SlowDisk:
 		e.By = need(t, "by", duration(0, maxTime))
+	case DelayRelay:
+		e.By, e.Only = need(t, "by", duration(0, maxTime)), get(t, "only", "", kindOfTraffic)
+	case StallRound:
+		e.Only = get(t, "only", "", oneOf(OnlyMotions))
 	case ShiftClock:
 		e.By = get(t, "by", -5*time.Second, duration(-maxClockJump, maxClockJump))
 	case SlowLinks:
@@ -140,6 +149,6 @@ func (e *Event) readExtras(t *table) {
 		e.Share = get(t, "share", 0.2, number(0, 1))
 	case DropRelay:
 		e.Share = get(t, "share", 1, number(0, 1))
-		e.Only = get(t, "only", "", oneOf(OnlyVotes, OnlyReplies, OnlyProofs, OnlyMessages))
+		e.Only = get(t, "only", "", kindOfTraffic)
 	}
 }

@@ -17,6 +17,8 @@ type Scenario struct {
 	Warmup time.Duration
 	// Duration is measured. Event times count from its start.
 	Duration time.Duration
+	// Overload says how far overload is the run's subject: OverloadNone, OverloadPassing or OverloadLasting.
+	Overload string
 	Mesh     Mesh
 	Hosts    Hosts
 	Voting   Voting
@@ -26,6 +28,16 @@ type Scenario struct {
 	Events []Event
 	Expect []Goal
 }
+
+// Values of Scenario.Overload.
+const (
+	// OverloadNone makes a run on a full machine invalid.
+	OverloadNone = "none"
+	// OverloadPassing lets the machine be full. Every owed round must still be saved.
+	OverloadPassing = "passing"
+	// OverloadLasting also lets hosts refuse rounds openly.
+	OverloadLasting = "lasting"
+)
 
 // Mesh is the graph, and the values of the links for which its file gives none.
 type Mesh struct {

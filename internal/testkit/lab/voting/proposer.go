@@ -2,6 +2,7 @@ package voting
 
 import (
 	"context"
+	"strings"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
@@ -76,6 +77,9 @@ func (p *proposer) unopened(ctx context.Context, slot uint64) bool {
 	return err == nil && result.GetMotion() == nil
 }
 
+// Overloaded reports whether a proposal was refused as more than the mesh can afford. The API carries that only in words.
+func Overloaded(err error) bool { return strings.Contains(err.Error(), "short of processor time") }
+
 // try gives up within the round's slot.
 func (p *proposer) try(ctx context.Context, round plan.Round) {
 	ctx, cancel := context.WithDeadline(ctx, p.Time.Wall(p.opens(round.Number)+WaitLimit(p.Plan)))
@@ -91,7 +95,7 @@ func (p *proposer) try(ctx context.Context, round plan.Round) {
 		Ordered:   ordered,
 	})
 	if err != nil {
-		attempt.Error = err.Error()
+		attempt.Error, attempt.Overloaded = err.Error(), Overloaded(err)
 	} else {
 		slot := history.SlotID{Authority: p.authority, Number: opening.GetSlot()}
 		p.standby.Opened(slot.Number)
