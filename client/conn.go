@@ -65,7 +65,7 @@ func Dial(address string) (*Conn, error) {
 	transport := &http.Transport{
 		Protocols: new(http.Protocols),
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, at.Network, at.Address)
+			conn, err := at.Dial(ctx)
 			if at.Network == "unix" && errors.Is(err, syscall.EAGAIN) {
 				return awaitTurn(ctx, at.Address)
 			}

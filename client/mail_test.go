@@ -385,7 +385,7 @@ func TestMailWaitsWhileItsAgentsOtherCallsHoldTheHostsRoom(t *testing.T) {
 	_, credential := mesh.Dial("a")
 	var unfinished []net.Conn
 	for range 2 {
-		conn, err := new(net.Dialer).DialContext(t.Context(), "unix", mesh.Socket("a"))
+		conn, err := hosttest.Dial(t.Context(), mesh.Socket("a"))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -80,7 +80,7 @@ func pythonAgent(t *testing.T, verifier string) (agent *harness.Process, decide 
 	hosttest.KeepVoting(t, own.Agent(1))
 	agent.Await("ready")
 	return agent, func(winner, loser string) {
-		result := hosttest.Win(t, mesh.Host("a").Agent(1), &client.Proposal{
+		result := hosttest.WinAtLast(t, mesh.Host("a").Agent(1), &client.Proposal{
 			Authority: "main", Id: winner, Body: []byte("feeder 7"), Options: []string{winner, loser}, ValidForMs: 600_000,
 		})
 		hosttest.Eventually(t, "its host to have the tally", func() bool {

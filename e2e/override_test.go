@@ -134,7 +134,7 @@ func TestPruneWaitsForOverriddenVotersAndGoesOnWithOtherAuthorities(t *testing.T
 		main.ForcedFrom = main.SlotAt(time.Now()) + 1
 	})).Want(0)
 	from := fmt.Sprint(s.saveOn("b", "tuesday").GetSlot())
-	hosttest.Win(t, s.Agent("b"), &client.Proposal{Authority: "other", Id: "tuesday", Options: []string{"shed", "hold"}, ValidForMs: 1})
+	hosttest.WinAtLast(t, s.Agent("b"), &client.Proposal{Authority: "other", Id: "tuesday", Options: []string{"shed", "hold"}, ValidForMs: 1})
 	holds := func(id manifest.AuthorityID) (rounds int) {
 		s.Do("b", func(n *node.Node) { rounds = len(n.Rounds.Known(id, 0, 100)) })
 		return rounds

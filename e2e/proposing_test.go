@@ -32,7 +32,7 @@ func TestPersonAtAShellDecidesAnAmountThroughAStandbyAndReplacesCredentials(t *t
 	file := writeFile(t, "tally.json", a.Qmesh("export", round).Want(0))
 	harness.Qmesh(t, "verify", file, "--network", mesh.Network).Want(0, `The amount is "40"`)
 	harness.Qmesh(t, "verify", file, "--network", mesh.Network, "--authority", "main", "--allows", "40").Want(3)
-	time.Sleep(hosttest.Deadline)
+	time.Sleep(hosttest.LongDeadline)
 	if said := b.Qmesh(propose...).Want(1, round, "it is old"); strings.Contains(said, "saved: 40") {
 		t.Errorf("an expired tally reads as an order: %s", said)
 	}

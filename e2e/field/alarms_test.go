@@ -26,7 +26,7 @@ import (
 // order has the other hosts' agents order "shed", and returns the tally.
 func (a *alone) order(question string, validFor time.Duration) *client.Result {
 	a.asked++
-	return hosttest.Win(a.t, a.proposer, &client.Proposal{
+	return hosttest.WinAtLast(a.t, a.proposer, &client.Proposal{
 		Authority: "main", Id: fmt.Sprint("test-", a.asked, "-"), Body: []byte(question), Options: []string{"shed", "hold"}, ValidForMs: uint32(validFor.Milliseconds()),
 	})
 }
@@ -138,7 +138,7 @@ func TestMQTTCommandArrivesWhateverItsIdAndDoesNotConfirmItself(t *testing.T) {
 		device.broker = { protocol = "mqtt", address = %q }
 		point.state = { device = "broker", at = "breaker", max_age = "1h" }
 	`, b.address) + obeys("shed", `device = "broker", at = "breaker", confirm = "state"`))
-	hosttest.Win(t, g.proposer, &client.Proposal{Authority: "main", Id: "test\r", Body: []byte("shed"), Options: []string{"shed", "hold"}, ValidForMs: 600_000})
+	hosttest.WinAtLast(t, g.proposer, &client.Proposal{Authority: "main", Id: "test\r", Body: []byte("shed"), Options: []string{"shed", "hold"}, ValidForMs: 600_000})
 	hosttest.Eventually(t, "the command", func() bool { return len(device.History()) > 0 })
 	time.Sleep(time.Second) // Its own command would have come back by now.
 	g.Await("order is not in effect")

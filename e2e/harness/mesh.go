@@ -52,7 +52,7 @@ func FromFile(t testing.TB, topology string, flags ...string) *Mesh {
 }
 
 // Unhurried is the flag with which no round fails because the machine is busy.
-var Unhurried = "--deadline=" + hosttest.Deadline.String()
+var Unhurried = "--deadline=" + hosttest.LongDeadline.String()
 
 // Host returns a host, running or not.
 func (m *Mesh) Host(name string) *Host {

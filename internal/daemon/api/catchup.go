@@ -39,6 +39,9 @@ func (c *connection) catchUp(ctx context.Context, limit time.Duration) bool {
 // unread returns how many bytes wait in the kernel, and whether the caller has hung up behind them.
 func (c *connection) unread() (bytes int64, closed bool) {
 	inner := c.Conn
+	if own, ok := inner.(interface{ Unread() (int64, bool) }); ok {
+		return own.Unread()
+	}
 	if wrapped, ok := inner.(*socket.Conn); ok {
 		inner = wrapped.Conn
 	}

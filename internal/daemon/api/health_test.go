@@ -20,7 +20,7 @@ func TestHealthAndReflectionAnswerProbesWithNoCredential(t *testing.T) {
 	mesh := hosttest.New(t, squareBody())
 	mesh.Start("a")
 	transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", mesh.Socket("a"))
+		return hosttest.Dial(ctx, mesh.Socket("a"))
 	}}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	defer transport.CloseIdleConnections()

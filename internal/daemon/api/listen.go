@@ -50,6 +50,9 @@ func Listen(at endpoint.Endpoint, certFile, keyFile string) (listener net.Listen
 	return listener, nil
 }
 
+// Admit is Listen for a listener that the caller has opened, and that needs no TLS.
+func Admit(listener net.Listener) net.Listener { return newDoor(listener) }
+
 func listenUnix(path string) (*net.UnixListener, error) {
 	if len(path) > maxSocketPath {
 		return nil, fmt.Errorf("%w: socket path %s has %d bytes, and the limit is %d", ErrBadAddress, path, len(path), maxSocketPath)

@@ -54,7 +54,7 @@ type loopPipe struct {
 	mailReader
 	encoder
 	all    *loopPipes
-	socket *socket.Polled
+	socket socket.Polled
 	share  *share
 	again  *core.Alarm
 	listed bool // in loopPipes.busy

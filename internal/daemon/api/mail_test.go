@@ -21,7 +21,7 @@ func mailCaller(t *testing.T, mesh *hosttest.Mesh, name string) func(method, bod
 	_, credential := mesh.Dial(name)
 	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		for {
-			conn, err := new(net.Dialer).DialContext(ctx, "unix", mesh.Socket(name))
+			conn, err := hosttest.Dial(ctx, mesh.Socket(name))
 			if err == nil || ctx.Err() != nil {
 				return conn, err
 			}

@@ -38,7 +38,7 @@ func (b buggy) rpc() qmeshv1connect.AgentServiceClient {
 
 // begin writes the start of an HTTP/1.1 request on a connection of its own.
 func (b buggy) begin(request string) net.Conn {
-	conn := checked(new(net.Dialer).DialContext(b.Context(), "unix", b.mesh.Socket("a")))(b)
+	conn := checked(hosttest.Dial(b.Context(), b.mesh.Socket("a")))(b)
 	b.Cleanup(func() { _ = conn.Close() })
 	checked(io.WriteString(conn, strings.ReplaceAll(request, "TOKEN", b.credential)))(b)
 	return conn

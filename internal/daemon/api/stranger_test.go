@@ -23,7 +23,7 @@ func TestOnlyAConnectionThatShowedACredentialMayIdle(t *testing.T) {
 		_ = answer.Body.Close()
 	}
 	dial := func(path, credential string) net.Conn {
-		conn := checked(new(net.Dialer).DialContext(t.Context(), "unix", mesh.Socket("a")))(t)
+		conn := checked(hosttest.Dial(t.Context(), mesh.Socket("a")))(t)
 		t.Cleanup(func() { _ = conn.Close() })
 		if err := conn.SetDeadline(time.Now().Add(hosttest.WaitLimit)); err != nil {
 			t.Fatal(err)

@@ -67,7 +67,7 @@ func fortyAuthorities() manifest.Body {
 	for i := range 40 {
 		first := manifest.AgentID(1 + i%5)
 		body.Authorities = append(body.Authorities, manifest.Authority{
-			Name: fmt.Sprint("feeder ", i+1), Period: time.Second, Deadline: hosttest.Deadline,
+			Name: fmt.Sprint("feeder ", i+1), Period: time.Second, Deadline: hosttest.LongDeadline,
 			Openers: []manifest.HostID{manifest.HostID(first)}, Proposers: []manifest.AgentID{first}, Voters: []manifest.AgentID{first, first + 1, first + 2, first + 3},
 		})
 	}

@@ -32,7 +32,7 @@ func TestConsoleOfAHostThatTakesNoPartGivesNoFalseAlarmAndNoFalseComfort(t *test
 	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"), mesh.Agent("d"))
 	var result *client.Result
 	for try := 0; result == nil || result.GetLate(); try++ { // On a busy machine a round can truly be late.
-		result = hosttest.Win(t, mesh.Agent("a"), &client.Proposal{Authority: "main", Id: fmt.Sprint(try, "/"), Options: []string{"shed", "hold"}, ValidForMs: 600_000})
+		result = hosttest.WinAtLast(t, mesh.Agent("a"), &client.Proposal{Authority: "main", Id: fmt.Sprint(try, "/"), Options: []string{"shed", "hold"}, ValidForMs: 600_000})
 	}
 	page := browsertest.Open(t, console.Address(address, credential))
 	page.MustSetViewport(360, 740, 2, true)

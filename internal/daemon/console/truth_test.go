@@ -69,7 +69,7 @@ func TestAnAgentWhoseBallotTheTallyLacksIsNamedAndNotSaidToHaveTakenPart(t *test
 	mesh, page := watched(t, body, "b", "c", "d")
 	mesh.AwaitReady("a", "b", "c", "d")
 	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"))
-	result := hosttest.Win(t, mesh.Agent("a"), &client.Proposal{Authority: "main", Id: "feeder\u00a0", Options: []string{"shed", "hold"}, ValidForMs: 600_000})
+	result := hosttest.WinAtLast(t, mesh.Agent("a"), &client.Proposal{Authority: "main", Id: "feeder\u00a0", Options: []string{"shed", "hold"}, ValidForMs: 600_000})
 	page.Click(fmt.Sprintf(`.bars [title*="/%d:"]`, result.GetSlot()))
 	hosttest.Eventually(t, "the console to name agent d, or its host", func() bool {
 		text := page.MustElement("#detail").MustText()

@@ -29,7 +29,7 @@ func TestTheWatchdogIsFedOnlyWhileTheLoopRuns(t *testing.T) {
 		}
 		return string(state[:n])
 	}
-	h := &incarnation{Options: Options{Log: slog.New(slog.DiscardHandler)}, loop: loop.New(time.Now)}
+	h := &incarnation{Options: Options{Log: slog.New(slog.DiscardHandler)}, loop: loop.Linux.NewLoop(time.Now)}
 	go h.notifySystemd(t.Context())
 	if got := next(100 * time.Millisecond); got != "" {
 		t.Fatalf("before the loop ran, systemd got %q", got)

@@ -12,8 +12,10 @@ import (
 	"os"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/link"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
@@ -38,9 +40,12 @@ type Options struct {
 	Dial   func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
 	Listen func(address string) (net.Listener, error)
 	LookUp func(ctx context.Context, name string) ([]string, error)
-	Wall   func() time.Time
-	FS     disk.FS
-	Log    *slog.Logger
+	// ListenAPI opens the API's port, and the console's.
+	ListenAPI func(at endpoint.Endpoint, certFile, keyFile string) (net.Listener, error)
+	Wall      func() time.Time
+	Machine   *loop.Machine
+	FS        disk.FS
+	Log       *slog.Logger
 	// Build makes each incarnation's cores. post queues a call on that incarnation's loop, from any goroutine.
 	Build func(env *core.Env, post func(func())) *node.Node
 }
@@ -53,6 +58,12 @@ func (o *Options) fillDefaults() {
 	}
 	if o.Listen == nil {
 		o.Listen = link.Listen
+	}
+	if o.ListenAPI == nil {
+		o.ListenAPI = api.Listen
+	}
+	if o.Machine == nil {
+		o.Machine = &loop.Linux
 	}
 	if o.Wall == nil {
 		o.Wall = time.Now
@@ -91,7 +102,7 @@ func Run(ctx context.Context, options Options) error {
 	defer keeper.Close()
 	byHand := loadByHand(options.Folder)
 	for last := (legacy{newestManifest: newest, proofs: options.copiedProofs()}); ; {
-		life := &incarnation{Options: options, settings: settings, loop: loop.New(options.Wall), legacy: last}
+		life := &incarnation{Options: options, settings: settings, loop: options.Machine.NewLoop(options.Wall), legacy: last}
 		life.chain.Store(chain)
 		life.byHand = byHand
 		err := life.run(ctx, keeper)

@@ -104,7 +104,7 @@ func (h *incarnation) open(p port) (net.Listener, error) {
 		return nil, nil
 	}
 	certificate, key := h.settings.TLSFiles(h.Folder)
-	return api.Listen(h.Folder.Endpoint(p.address), certificate, key)
+	return h.ListenAPI(h.Folder.Endpoint(p.address), certificate, key)
 }
 
 // keepServing serves a port until ctx ends, beginning with listener if that is not nil.

@@ -97,7 +97,7 @@ func newMesh(t *testing.T, edges string) mesh {
 }
 
 func (m mesh) start(t *testing.T, id core.HostID, seed keys.Seed, chain *manifest.Chain) *peer {
-	p, l := &peer{frames: make(chan string, 100)}, loop.New(time.Now)
+	p, l := &peer{frames: make(chan string, 100)}, loop.Linux.NewLoop(time.Now)
 	p.chain.Store(chain)
 	env := &core.Env{Self: id, Chain: chain, Loop: l, Standing: p, Log: slog.New(slog.DiscardHandler)}
 	env.ReceiveFrame = func(_ core.HostID, frame []byte, _ bool) { p.frames <- string(frame) }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestTimersFireInOrderUnlessStopped(t *testing.T) {
-	l, done := New(time.Now), errors.New("done")
+	l, done := Linux.NewLoop(time.Now), errors.New("done")
 	var fired []int
 	l.Post(func() {
 		l.After(3*time.Millisecond, func() { l.Halt(done) })
@@ -28,7 +28,7 @@ func TestTimersFireInOrderUnlessStopped(t *testing.T) {
 }
 
 func TestAnUrgentJobDoesNotWaitForABackgroundJob(t *testing.T) {
-	l, release := New(time.Now), make(chan struct{})
+	l, release := Linux.NewLoop(time.Now), make(chan struct{})
 	l.Post(func() {
 		l.Work(core.Background, func() { <-release }, func() { l.Restart("both ran") })
 		l.Work(core.Urgent, func() {}, func() { close(release) })
@@ -39,7 +39,7 @@ func TestAnUrgentJobDoesNotWaitForABackgroundJob(t *testing.T) {
 }
 
 func TestTimersThatKeepRingingLateSignalOverload(t *testing.T) {
-	l, done, left := New(time.Now), errors.New("done"), 25
+	l, done, left := Linux.NewLoop(time.Now), errors.New("done"), 25
 	var hold func()
 	hold = func() {
 		left--
@@ -57,7 +57,7 @@ func TestTimersThatKeepRingingLateSignalOverload(t *testing.T) {
 
 func TestLongJobsAddAThreadUntilTheLastHasEnded(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	l, begun, release := New(time.Now), make(chan struct{}), make(chan struct{})
+	l, begun, release := Linux.NewLoop(time.Now), make(chan struct{}), make(chan struct{})
 	var during int
 	l.Post(func() {
 		l.Work(core.Background, func() { close(begun); <-release; during = runtime.GOMAXPROCS(0) }, func() { l.Restart("both ran") })
@@ -72,7 +72,7 @@ func TestLongJobsAddAThreadUntilTheLastHasEnded(t *testing.T) {
 }
 
 func TestTimeGoesOnWhileTheMachineIsSuspended(t *testing.T) {
-	l, expired := New(time.Now), errors.New("expired")
+	l, expired := Linux.NewLoop(time.Now), errors.New("expired")
 	l.Post(func() {
 		l.After(time.Hour, func() { l.Halt(expired) })
 		l.uptime = func() time.Duration { return uptime() + 2*time.Hour }

@@ -15,7 +15,23 @@ import (
 
 // Polled is a stream socket whose bytes wake nobody unless it is armed. Go's poller wakes the process
 // for all that comes to a socket of its own, even if no goroutine is reading. Only Wait blocks.
-type Polled struct {
+type Polled interface {
+	// Read returns what has come, which may be nothing. The buffer must not be empty.
+	Read(buffer []byte) (int, error)
+	// Offer writes as much as the socket takes. The buffer must not be empty.
+	Offer(buffer []byte) (int, error)
+	// Arm has Wait return once, as soon as the socket can be read or written, as asked. It replaces the last call.
+	Arm(read, write bool)
+	// Wait blocks until what Arm asked for, or until the socket breaks. It returns an error once the socket is closed.
+	Wait() error
+	// Close may be called from any goroutine, and again.
+	Close()
+}
+
+// Pollable is a connection that is not the kernel's.
+type Pollable interface{ Poll() Polled }
+
+type epolled struct {
 	// poller is an epoll instance that holds only this socket. It is what Go's poller watches.
 	poller *os.File
 	raw    syscall.RawConn
@@ -25,7 +41,10 @@ type Polled struct {
 }
 
 // Poll takes a TCP or Unix socket away from Go's poller. It closes conn, unless it fails.
-func Poll(conn net.Conn) (*Polled, error) {
+func Poll(conn net.Conn) (Polled, error) {
+	if own, ok := conn.(Pollable); ok {
+		return own.Poll(), nil
+	}
 	if wrapped, ok := conn.(*Conn); ok {
 		conn = wrapped.Conn
 	}
@@ -34,7 +53,7 @@ func Poll(conn net.Conn) (*Polled, error) {
 		return nil, fmt.Errorf("create a poller: %w", err)
 	}
 	err = unix.SetNonblock(epoll, true) // Or Go would not watch it.
-	p := &Polled{poller: os.NewFile(uintptr(epoll), "poller"), fd: -1}
+	p := &epolled{poller: os.NewFile(uintptr(epoll), "poller"), fd: -1}
 	var pollerErr, copyErr error
 	p.raw, pollerErr = p.poller.SyscallConn()
 	raw, connErr := conn.(syscall.Conn).SyscallConn()
@@ -54,13 +73,13 @@ func Poll(conn net.Conn) (*Polled, error) {
 	return p, nil
 }
 
-// Read returns what has come, which may be nothing. The buffer must not be empty.
-func (p *Polled) Read(buffer []byte) (int, error) { return p.call(syscall.SYS_READ, "read", buffer) }
+func (p *epolled) Read(buffer []byte) (int, error) { return p.call(syscall.SYS_READ, "read", buffer) }
 
-// Offer writes as much as the socket takes. The buffer must not be empty.
-func (p *Polled) Offer(buffer []byte) (int, error) { return p.call(syscall.SYS_WRITE, "write", buffer) }
+func (p *epolled) Offer(buffer []byte) (int, error) {
+	return p.call(syscall.SYS_WRITE, "write", buffer)
+}
 
-func (p *Polled) call(trap uintptr, name string, buffer []byte) (int, error) {
+func (p *epolled) call(trap uintptr, name string, buffer []byte) (int, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	n, _, errno := syscall.RawSyscall(trap, uintptr(p.fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
@@ -75,8 +94,7 @@ func (p *Polled) call(trap uintptr, name string, buffer []byte) (int, error) {
 	return int(n), nil
 }
 
-// Arm has Wait return once, as soon as the socket can be read or written, as asked. It replaces the last call.
-func (p *Polled) Arm(read, write bool) {
+func (p *epolled) Arm(read, write bool) {
 	event := unix.EpollEvent{Events: unix.EPOLLONESHOT}
 	if read {
 		event.Events |= unix.EPOLLIN
@@ -92,8 +110,7 @@ func (p *Polled) Arm(read, write bool) {
 	})
 }
 
-// Wait blocks until what Arm asked for, or until the socket breaks. It returns an error once the socket is closed.
-func (p *Polled) Wait() error {
+func (p *epolled) Wait() error {
 	return p.raw.Read(func(epoll uintptr) bool {
 		var event unix.EpollEvent
 		n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
@@ -101,8 +118,7 @@ func (p *Polled) Wait() error {
 	})
 }
 
-// Close may be called from any goroutine, and again.
-func (p *Polled) Close() {
+func (p *epolled) Close() {
 	_ = p.poller.Close()
 	p.mu.Lock()
 	defer p.mu.Unlock()

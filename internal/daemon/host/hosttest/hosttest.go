@@ -1,8 +1,10 @@
-// Package hosttest runs real hosts inside a test's process, on loopback sockets and temporary folders.
+// Package hosttest runs real hosts inside a test's process, in temporary folders. Under Test they have a fake clock
+// and a network in memory. Elsewhere they have the real clock and loopback sockets, for tests that need another program.
 package hosttest
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -11,17 +13,21 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/link"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/memnet"
 )
 
 // Mesh is a network of hosts that stop when the test ends.
@@ -30,11 +36,14 @@ type Mesh struct {
 	// Wall, unless nil, is the clock of the hosts that start from now on.
 	Wall func() time.Time
 
-	t     testing.TB
-	dir   string
+	t   testing.TB
+	dir string
+	// fake says that the test runs under Test.
+	fake  bool
 	stops map[string]func()
 	// addresses holds where each host listens now. The system picks the ports, so tests never clash.
 	addresses sync.Map
+	ports     atomic.Int64
 	// loops holds the function that queues a call on each host's latest incarnation.
 	loops sync.Map
 }
@@ -91,6 +100,7 @@ func newMesh(t testing.TB) *Mesh {
 		t.Fatal(err)
 	}
 	m := &Mesh{t: t, dir: filepath.Join(parent, "net"), stops: map[string]func(){}}
+	_, m.fake = onFakeClock.Load(t)
 	t.Cleanup(func() {
 		for name := range m.stops {
 			m.Stop(name)
@@ -111,7 +121,7 @@ func (m *Mesh) Socket(name string) string { return m.Folder(name).Path("api.sock
 // Options returns those with which Start runs a host.
 func (m *Mesh) Options(name string) host.Options {
 	id, _ := m.Chain.Latest().HostByName(name)
-	return host.Options{
+	options := host.Options{
 		Folder:        m.Folder(name),
 		SharesProcess: true,
 		Configure:     func(c *config.Config) { c.ReserveMiB = 0 },
@@ -121,13 +131,29 @@ func (m *Mesh) Options(name string) host.Options {
 		Dial:          m.DialHost,
 		LookUp:        LookUp,
 		Listen: func(string) (net.Listener, error) {
-			listener, err := link.Listen("127.0.0.1:0")
+			listener, err := m.listen()
 			if err == nil {
 				m.addresses.Store(id, listener.Addr().String())
 			}
 			return listener, err
 		},
 	}
+	if m.fake {
+		options.Machine, options.ListenAPI = &fakeClock, listenInMemory
+	}
+	return options
+}
+
+func (m *Mesh) listen() (net.Listener, error) {
+	if m.fake {
+		return memnet.Listen(filepath.Join(m.dir, fmt.Sprint("link-", m.ports.Add(1))))
+	}
+	return link.Listen("127.0.0.1:0")
+}
+
+func listenInMemory(at endpoint.Endpoint, _, _ string) (net.Listener, error) {
+	listener, err := memnet.Listen(at.Address)
+	return api.Admit(listener), err
 }
 
 // Start starts a host that is stopped.
@@ -155,6 +181,9 @@ func (m *Mesh) DialHost(ctx context.Context, peer core.HostID, _ string) (net.Co
 	address, listening := stored.(string)
 	if !listening {
 		return nil, net.ErrClosed
+	}
+	if m.fake {
+		return Dial(ctx, address)
 	}
 	return link.Dial(ctx, address)
 }

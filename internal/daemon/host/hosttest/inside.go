@@ -20,8 +20,11 @@ import (
 // WaitLimit is how long a test waits for anything. It is no speed goal.
 const WaitLimit = time.Minute
 
-// Deadline is for the rounds of a test that wants each to succeed, however busy the machine is.
-const Deadline = 20 * time.Second
+// Deadline is the one that rounds are promised. It is for tests on the fake clock.
+const Deadline = 2 * time.Second
+
+// LongDeadline is for rounds on the real clock, where a time limit only detects a hang.
+const LongDeadline = 20 * time.Second
 
 // Main is the body of TestMain in a package of such tests. They mostly wait, so six run at a time whatever the number of cores.
 func Main(m *testing.M) {
@@ -68,9 +71,19 @@ func VoteUntil(ctx context.Context, agents ...*client.Agent) {
 	}
 }
 
-// Win returns a tally in force that an option has won. On a busy machine the agents may be too late for
-// a round, or its tally may have expired, so the motion is put again, with the number of the try after its id.
+// Win puts a motion once, and returns its tally, which must be in force and have a winner. It is for tests on the fake clock.
 func Win(t testing.TB, proposer *client.Agent, motion *client.Proposal) *client.Result {
+	t.Helper()
+	result, err := proposer.Decide(Context(t), motion)
+	if err != nil || result.GetWinner() == "" {
+		t.Fatalf("%q was not won: %v, %v", motion.GetId(), result, err)
+	}
+	return result
+}
+
+// WinAtLast is Win on the real clock. On a busy machine the agents may be too late for a round,
+// or its tally may have expired, so the motion is put again, with the number of the try after its id.
+func WinAtLast(t testing.TB, proposer *client.Agent, motion *client.Proposal) *client.Result {
 	t.Helper()
 	ctx, id := Context(t), motion.GetId()
 	motion = proto.CloneOf(motion)
@@ -87,14 +100,16 @@ func Win(t testing.TB, proposer *client.Agent, motion *client.Proposal) *client.
 	}
 }
 
-// unhurried is the loop of a host that never finds itself short of processor time. Other tests
-// take that time, and a host that noticed would refuse messages. The simulator tests overload.
+// unhurried is the loop of a host on the real clock, which never finds itself short of processor time.
+// Other tests take that time, and a host that noticed would refuse messages.
 type unhurried struct{ core.Loop }
 
 func (unhurried) Overload() time.Duration { return 0 }
 
 func (m *Mesh) build(env *core.Env, post func(func())) *node.Node {
-	env.Loop = unhurried{env.Loop}
+	if !m.fake {
+		env.Loop = unhurried{env.Loop}
+	}
 	n := node.New(env)
 	env.Started.Watch(func() {
 		m.loops.Store(env.Self, func(f func(*node.Node)) { post(func() { f(n) }) })

@@ -1,0 +1,65 @@
+// Package memnet stands in for Unix sockets under testing/synctest, whose clock moves only while
+// every goroutine waits for another. Its connections have a bounded buffer, deadlines and half closes.
+package memnet
+
+import (
+	"net"
+	"sync"
+	"syscall"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
+)
+
+// backlog is how many connections may wait to be accepted, as on Linux.
+const backlog = 4096
+
+type listener struct {
+	path     string
+	withdraw func()
+
+	mu      sync.Mutex
+	waiting chan net.Conn
+	closed  bool
+}
+
+// Listen accepts what this process dials at path through package endpoint. It makes no file.
+func Listen(path string) (net.Listener, error) {
+	l := &listener{path: path, waiting: make(chan net.Conn, backlog)}
+	l.withdraw = endpoint.Endpoint{Network: "unix", Address: path}.ServeInProcess(l.dial)
+	return l, nil
+}
+
+func (l *listener) dial() (net.Conn, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed || len(l.waiting) == backlog {
+		return nil, &net.OpError{Op: "dial", Net: "unix", Addr: l.Addr(), Err: syscall.ECONNREFUSED}
+	}
+	near, far := pair(l.Addr())
+	l.waiting <- far
+	return near, nil
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	if conn, open := <-l.waiting; open {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l *listener) Addr() net.Addr { return &net.UnixAddr{Net: "unix", Name: l.path} }
+
+func (l *listener) Close() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return net.ErrClosed
+	}
+	l.closed = true
+	l.withdraw()
+	close(l.waiting)
+	for conn := range l.waiting {
+		_ = conn.Close() // It was open.
+	}
+	return nil
+}
