@@ -18,6 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/memnet"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -112,202 +113,220 @@ func wantNumbered(t *testing.T, messages []client.Message, first, last uint64) {
 
 func TestMailSurvivesTheLossOfEveryDisk(t *testing.T) {
 	t.Parallel()
-	mesh := hosttest.Start(t, sim.Layout("a-b b-c"))
-	from, to := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("c"), client.MailOptions{Receive: true})
-	sent := uint64(0)
-	for _, wiped := range [][]string{{"a"}, {"c"}, {"a", "c"}} {
-		// Of each 30 messages, 10 are consumed, 10 are read but not confirmed, and 10 find the host down.
-		send := func() {
-			for range 10 {
-				sent++
-				from.send("c", numbered(sent), time.Hour)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b b-c"))
+		from, to := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("c"), client.MailOptions{Receive: true})
+		sent := uint64(0)
+		for _, wiped := range [][]string{{"a"}, {"c"}, {"a", "c"}} {
+			// Of each 30 messages, 10 are consumed, 10 are read but not confirmed, and 10 find the host down.
+			send := func() {
+				for range 10 {
+					sent++
+					from.send("c", numbered(sent), time.Hour)
+				}
 			}
+			first := sent + 1
+			send()
+			send()
+			got := receive(t, to, 20)
+			to.Confirm(got[9])
+			from.await(client.MessageConsumed, first, first+9)
+			from.await(client.MessageAcknowledged, first+10, sent)
+			for _, name := range wiped {
+				mesh.Stop(name)
+				mesh.Wipe(name)
+			}
+			send()
+			for _, name := range wiped {
+				mesh.Start(name)
+			}
+			got = append(got, receive(t, to, 10)...)
+			wantNumbered(t, got, first, sent)
+			to.Confirm(got...)
+			from.await(client.MessageConsumed, first, sent)
 		}
-		first := sent + 1
-		send()
-		send()
-		got := receive(t, to, 20)
-		to.Confirm(got[9])
-		from.await(client.MessageConsumed, first, first+9)
-		from.await(client.MessageAcknowledged, first+10, sent)
-		for _, name := range wiped {
-			mesh.Stop(name)
-			mesh.Wipe(name)
-		}
-		send()
-		for _, name := range wiped {
-			mesh.Start(name)
-		}
-		got = append(got, receive(t, to, 10)...)
-		wantNumbered(t, got, first, sent)
-		to.Confirm(got...)
-		from.await(client.MessageConsumed, first, sent)
-	}
+	})
 }
 
 func TestReceiverResumesFromItsCursor(t *testing.T) {
 	t.Parallel()
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	from, to := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true})
-	for n := range uint64(6) {
-		from.send("b", numbered(n+1), time.Hour)
-	}
-	got := receive(t, to, 6)
-	mesh.Stop("b") // So no host ever hears of this confirm.
-	to.Confirm(got[:4]...)
-	cursor, err := to.Cursor()
-	if err != nil {
-		t.Fatal(err)
-	}
-	to.Close()
-	mesh.Start("b")
-	wantNumbered(t, receive(t, startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true, Cursor: cursor}), 2), 5, 6)
-	from.await(client.MessageConsumed, 1, 4)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		from, to := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true})
+		for n := range uint64(6) {
+			from.send("b", numbered(n+1), time.Hour)
+		}
+		got := receive(t, to, 6)
+		mesh.Stop("b") // So no host ever hears of this confirm.
+		to.Confirm(got[:4]...)
+		cursor, err := to.Cursor()
+		if err != nil {
+			t.Fatal(err)
+		}
+		to.Close()
+		mesh.Start("b")
+		wantNumbered(t, receive(t, startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true, Cursor: cursor}), 2), 5, 6)
+		from.await(client.MessageConsumed, 1, 4)
+	})
 }
 
 func TestReceiverThatStoresItsCursorBeforeItConfirmsLosesAndRepeatsNothing(t *testing.T) {
 	t.Parallel()
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	from := newSender(t, mesh.Agent("a"))
-	for n := range uint64(6) {
-		from.send("b", numbered(n+1), time.Hour)
-	}
-	var stored []byte
-	// Each run dies before it confirms: the first before it has stored anything, and the second just after.
-	for run, first := range []uint64{1, 1, 5} {
-		to := startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true, Cursor: stored})
-		got := receive(t, to, int(7-first))
-		wantNumbered(t, got, first, 6)
-		cursor, err := to.CursorAfter(got[:len(got)-2]...)
-		if err != nil {
-			t.Fatal(err)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		from := newSender(t, mesh.Agent("a"))
+		for n := range uint64(6) {
+			from.send("b", numbered(n+1), time.Hour)
 		}
-		if run > 0 {
-			stored = cursor
+		var stored []byte
+		// Each run dies before it confirms: the first before it has stored anything, and the second just after.
+		for run, first := range []uint64{1, 1, 5} {
+			to := startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true, Cursor: stored})
+			got := receive(t, to, int(7-first))
+			wantNumbered(t, got, first, 6)
+			cursor, err := to.CursorAfter(got[:len(got)-2]...)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if run > 0 {
+				stored = cursor
+			}
+			to.Close()
 		}
-		to.Close()
-	}
-	from.await(client.MessageConsumed, 1, 4)
+		from.await(client.MessageConsumed, 1, 4)
+	})
 }
 
 func TestLargestPayloadsArriveAndLargerAreRefused(t *testing.T) {
 	t.Parallel()
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	from, to := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true})
-	payload := bytes.Repeat([]byte("0123456789abcdef"), client.MaxPayload/16)
-	if _, err := from.Send("b", append(payload, 0), time.Hour); err == nil {
-		t.Error("a payload past the limit was taken")
-	}
-	const count = 6 // more than the host delivers ahead of confirms
-	for range count {
-		from.send("b", payload, time.Hour)
-	}
-	for got := 0; got < count; {
-		for _, message := range receive(t, to, 1) {
-			got++
-			if !bytes.Equal(message.Payload, payload) {
-				t.Fatalf("message %d was altered", message.Sequence)
-			}
-			to.Confirm(message)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		from, to := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true})
+		payload := bytes.Repeat([]byte("0123456789abcdef"), client.MaxPayload/16)
+		if _, err := from.Send("b", append(payload, 0), time.Hour); err == nil {
+			t.Error("a payload past the limit was taken")
 		}
-	}
-	from.await(client.MessageConsumed, 1, count)
+		const count = 6 // more than the host delivers ahead of confirms
+		for range count {
+			from.send("b", payload, time.Hour)
+		}
+		for got := 0; got < count; {
+			for _, message := range receive(t, to, 1) {
+				got++
+				if !bytes.Equal(message.Payload, payload) {
+					t.Fatalf("message %d was altered", message.Sequence)
+				}
+				to.Confirm(message)
+			}
+		}
+		from.await(client.MessageConsumed, 1, count)
+	})
 }
 
 func TestMessagesThatCannotArriveAreReported(t *testing.T) {
 	t.Parallel()
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	stranger := newSender(t, mesh.Agent("a"))
-	stranger.send("nobody", nil, time.Hour)
-	if r := stranger.await(client.MessageRefused, 1, 1); !strings.Contains(r.Reason, `"nobody"`) {
-		t.Errorf("the refusal does not name the receiver: %q", r.Reason)
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		stranger := newSender(t, mesh.Agent("a"))
+		stranger.send("nobody", nil, time.Hour)
+		if r := stranger.await(client.MessageRefused, 1, 1); !strings.Contains(r.Reason, `"nobody"`) {
+			t.Errorf("the refusal does not name the receiver: %q", r.Reason)
+		}
 
-	mesh.Stop("a")
-	from := newSender(t, mesh.Agent("a"))
-	from.send("b", numbered(1), time.Millisecond)
-	if from.await(client.MessageUndeliverable, 1, 1).MayHaveArrived {
-		t.Error("a message that no host ever saw may have arrived")
-	}
-	mesh.Start("a")
-	from.send("b", numbered(2), time.Hour)
-	got := receive(t, startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true}), 2)
-	if got[0].Gap != 1 || got[0].Sequence != 1 {
-		t.Errorf("in place of a gap came %+v", got[0])
-	}
-	wantNumbered(t, got[1:], 2, 2)
+		mesh.Stop("a")
+		from := newSender(t, mesh.Agent("a"))
+		from.send("b", numbered(1), time.Millisecond)
+		if from.await(client.MessageUndeliverable, 1, 1).MayHaveArrived {
+			t.Error("a message that no host ever saw may have arrived")
+		}
+		mesh.Start("a")
+		from.send("b", numbered(2), time.Hour)
+		got := receive(t, startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true}), 2)
+		if got[0].Gap != 1 || got[0].Sequence != 1 {
+			t.Errorf("in place of a gap came %+v", got[0])
+		}
+		wantNumbered(t, got[1:], 2, 2)
+	})
 }
 
 func TestFullOutboxRefusesNewMessagesAndKeepsOldOnes(t *testing.T) {
 	t.Parallel()
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	mesh.Stop("b")
-	from, payload := newSender(t, mesh.Agent("a")), make([]byte, client.MaxPayload)
-	for range 20 {
-		from.send("b", payload, time.Hour)
-	}
-	if r := from.await(client.MessageRefused, 20, 20); !strings.Contains(r.Reason, "full") {
-		t.Errorf("refused with %q", r.Reason)
-	}
-	from.await(client.MessageQueued, 1, 16)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		mesh.Stop("b")
+		from, payload := newSender(t, mesh.Agent("a")), make([]byte, client.MaxPayload)
+		for range 20 {
+			from.send("b", payload, time.Hour)
+		}
+		if r := from.await(client.MessageRefused, 20, 20); !strings.Contains(r.Reason, "full") {
+			t.Errorf("refused with %q", r.Reason)
+		}
+		from.await(client.MessageQueued, 1, 16)
 
-	mesh.Stop("a")
-	var err error
-	for i := 0; i < 64 && err == nil; i++ {
-		_, err = from.Send("b", payload, time.Hour)
-	}
-	if !errors.Is(err, client.ErrMailFull) {
-		t.Errorf("with the host down, the library's answer to 64 MiB is %v", err)
-	}
+		mesh.Stop("a")
+		var err error
+		for i := 0; i < 64 && err == nil; i++ {
+			_, err = from.Send("b", payload, time.Hour)
+		}
+		if !errors.Is(err, client.ErrMailFull) {
+			t.Errorf("with the host down, the library's answer to 64 MiB is %v", err)
+		}
+	})
 }
 
 func TestNewerReceiverEndsTheOlder(t *testing.T) {
 	t.Parallel()
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	from, older := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("a"), client.MailOptions{Receive: true})
-	from.send("a", numbered(1), time.Hour)
-	receive(t, older, 1)
-	wantNumbered(t, receive(t, startMail(t, mesh.Agent("a"), client.MailOptions{Receive: true}), 1), 1, 1)
-	if _, err := older.Receive(t.Context()); connect.CodeOf(err) != connect.CodeAborted {
-		t.Errorf("the older receiver got %v", err)
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		from, older := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("a"), client.MailOptions{Receive: true})
+		from.send("a", numbered(1), time.Hour)
+		receive(t, older, 1)
+		wantNumbered(t, receive(t, startMail(t, mesh.Agent("a"), client.MailOptions{Receive: true}), 1), 1, 1)
+		if _, err := older.Receive(t.Context()); connect.CodeOf(err) != connect.CodeAborted {
+			t.Errorf("the older receiver got %v", err)
+		}
+	})
 }
 
 func TestMailEndsOnAWrongCredential(t *testing.T) {
 	t.Parallel()
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	conn, _ := mesh.Dial("a")
-	_, others := mesh.Dial("b")
-	mail := startMail(t, conn.Agent(others), client.MailOptions{Receive: true})
-	if _, err := mail.Receive(t.Context()); connect.CodeOf(err) != connect.CodeUnauthenticated {
-		t.Errorf("another host's agent got %v", err)
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		conn, _ := mesh.Dial("a")
+		_, others := mesh.Dial("b")
+		mail := startMail(t, conn.Agent(others), client.MailOptions{Receive: true})
+		if _, err := mail.Receive(t.Context()); connect.CodeOf(err) != connect.CodeUnauthenticated {
+			t.Errorf("another host's agent got %v", err)
+		}
+	})
 }
 
 func TestMessageThatWaitsForAPausedHostGainsNoTime(t *testing.T) {
 	t.Parallel()
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	from, to := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true})
-	from.send("b", numbered(1), time.Hour)
-	to.Confirm(receive(t, to, 1)...)
-	from.await(client.MessageConsumed, 1, 1)
-	mesh.Do("a", func(*node.Node) {
-		from.send("b", numbered(2), time.Second)
-		from.Flush()
-		from.await(client.MessageUndeliverable, 2, 2)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		from, to := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true})
+		from.send("b", numbered(1), time.Hour)
+		to.Confirm(receive(t, to, 1)...)
+		from.await(client.MessageConsumed, 1, 1)
+		mesh.Do("a", func(*node.Node) {
+			from.send("b", numbered(2), time.Second)
+			from.Flush()
+			from.await(client.MessageUndeliverable, 2, 2)
+		})
+		from.send("b", numbered(3), time.Hour)
+		got := receive(t, to, 2)
+		if got[0].Gap != 1 {
+			t.Errorf("after its sender was told that it had expired, came %+v", got[0])
+		}
+		wantNumbered(t, got[1:], 3, 3)
 	})
-	from.send("b", numbered(3), time.Hour)
-	got := receive(t, to, 2)
-	if got[0].Gap != 1 {
-		t.Errorf("after its sender was told that it had expired, came %+v", got[0])
-	}
-	wantNumbered(t, got[1:], 3, 3)
 }
 
 // holdFirstGreeting returns an address of a host, at which its first exchange's greeting takes some time. The channel closes then.
 func holdFirstGreeting(t *testing.T, socket string, hold time.Duration) (address string, released <-chan struct{}) {
 	t.Helper()
-	listener, err := net.Listen("unix", socket+"2")
+	listener, err := memnet.Listen(socket + "2")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -315,7 +334,7 @@ func holdFirstGreeting(t *testing.T, socket string, hold time.Duration) (address
 	done := make(chan struct{})
 	relay := func(agent net.Conn, first bool) {
 		defer func() { _ = agent.Close() }()
-		host, err := net.Dial("unix", socket)
+		host, err := hosttest.Dial(t.Context(), socket)
 		if err != nil {
 			return
 		}
@@ -349,100 +368,110 @@ func holdFirstGreeting(t *testing.T, socket string, hold time.Duration) (address
 
 func TestVerySlowGreetingEndsNoBatchEarly(t *testing.T) {
 	t.Parallel()
-	const expiry = 10 * time.Second
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	mesh.AwaitReady("a", "b")
-	_, credential := mesh.Dial("a")
-	address, released := holdFirstGreeting(t, mesh.Socket("a"), expiry+time.Second)
-	conn, err := client.Dial(address)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	from := newSender(t, conn.Agent(credential))
-	<-released
-	from.send("b", numbered(1), expiry)
-	from.await(client.MessageAcknowledged, 1, 1)
-	wantNumbered(t, receive(t, startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true}), 1), 1, 1)
+	hosttest.Test(t, func(t *testing.T) {
+		const expiry = 10 * time.Second
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		mesh.AwaitReady("a", "b")
+		_, credential := mesh.Dial("a")
+		address, released := holdFirstGreeting(t, mesh.Socket("a"), expiry+time.Second)
+		conn, err := client.Dial(address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		from := newSender(t, conn.Agent(credential))
+		<-released
+		from.send("b", numbered(1), expiry)
+		from.await(client.MessageAcknowledged, 1, 1)
+		wantNumbered(t, receive(t, startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true}), 1), 1, 1)
+	})
 }
 
 func TestNameThatIsNotTextIsRefusedAndStopsNoOtherMessage(t *testing.T) {
 	t.Parallel()
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	s := newSender(t, mesh.Agent("a"))
-	for _, name := range []string{"caf\xe9", strings.Repeat("b", 5<<20)} {
-		if _, err := s.Send(name, nil, time.Hour); err == nil {
-			t.Errorf("%.10q was taken", name)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		s := newSender(t, mesh.Agent("a"))
+		for _, name := range []string{"caf\xe9", strings.Repeat("b", 5<<20)} {
+			if _, err := s.Send(name, nil, time.Hour); err == nil {
+				t.Errorf("%.10q was taken", name)
+			}
 		}
-	}
-	s.await(client.MessageQueued, 1, s.send("b", nil, time.Hour))
+		s.await(client.MessageQueued, 1, s.send("b", nil, time.Hour))
+	})
 }
 
 func TestMailWaitsWhileItsAgentsOtherCallsHoldTheHostsRoom(t *testing.T) {
 	t.Parallel()
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	mesh.AwaitReady("a")
-	_, credential := mesh.Dial("a")
-	var unfinished []net.Conn
-	for range 2 {
-		conn, err := hosttest.Dial(t.Context(), mesh.Socket("a"))
-		if err != nil {
-			t.Fatal(err)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		mesh.AwaitReady("a")
+		_, credential := mesh.Dial("a")
+		var unfinished []net.Conn
+		for range 2 {
+			conn, err := hosttest.Dial(t.Context(), mesh.Socket("a"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			unfinished = append(unfinished, conn)
+			_, err = fmt.Fprintf(conn, "POST /qmesh.v1.MailService/Send HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n"+
+				"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", credential, 4<<20, strings.Repeat(" ", 3<<20))
+			if err != nil {
+				t.Fatal(err)
+			}
 		}
-		unfinished = append(unfinished, conn)
-		_, err = fmt.Fprintf(conn, "POST /qmesh.v1.MailService/Send HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n"+
-			"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", credential, 4<<20, strings.Repeat(" ", 3<<20))
-		if err != nil {
-			t.Fatal(err)
+		s := newSender(t, mesh.Agent("a"))
+		s.send("b", make([]byte, client.MaxPayload), time.Hour)
+		hosttest.Eventually(t, "a refusal", func() bool {
+			_, page := hosttest.HTTP(mesh.Socket("a"), "GET", "/metrics", mesh.Secrets[0].OperatorCredential(), "")
+			return bytes.Contains(page, []byte("\nqmesh_api_over_share_total ")) && !bytes.Contains(page, []byte("\nqmesh_api_over_share_total 0\n"))
+		})
+		for _, conn := range unfinished {
+			_ = conn.Close()
 		}
-	}
-	s := newSender(t, mesh.Agent("a"))
-	s.send("b", make([]byte, client.MaxPayload), time.Hour)
-	hosttest.Eventually(t, "a refusal", func() bool {
-		_, page := hosttest.HTTP(mesh.Socket("a"), "GET", "/metrics", mesh.Secrets[0].OperatorCredential(), "")
-		return bytes.Contains(page, []byte("\nqmesh_api_over_share_total ")) && !bytes.Contains(page, []byte("\nqmesh_api_over_share_total 0\n"))
+		s.await(client.MessageQueued, 1, 1)
 	})
-	for _, conn := range unfinished {
-		_ = conn.Close()
-	}
-	s.await(client.MessageQueued, 1, 1)
 }
 
 func TestHostThatHasHeardNoNeighbourEndsNoMailForAnUnknownCredential(t *testing.T) {
 	t.Parallel()
-	mesh := hosttest.New(t, sim.Layout("a-b"))
-	mesh.Start("a")
-	conn, _ := mesh.Dial("a")
-	if _, err := mesh.Agent("a").Describe(hosttest.Context(t)); err != nil {
-		t.Fatal(err)
-	}
-	mail := startMail(t, conn.Agent("that of a newer agent"), client.MailOptions{Receive: true})
-	select {
-	case <-mail.Done():
-		t.Fatalf("it ended with %v", mail.Err())
-	case <-time.After(time.Second):
-	}
-	mesh.Start("b")
-	if _, err := mail.Receive(hosttest.Context(t)); connect.CodeOf(err) != connect.CodeUnauthenticated {
-		t.Errorf("once the host had heard, it ended with %v", err)
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.New(t, sim.Layout("a-b"))
+		mesh.Start("a")
+		conn, _ := mesh.Dial("a")
+		if _, err := mesh.Agent("a").Describe(hosttest.Context(t)); err != nil {
+			t.Fatal(err)
+		}
+		mail := startMail(t, conn.Agent("that of a newer agent"), client.MailOptions{Receive: true})
+		select {
+		case <-mail.Done():
+			t.Fatalf("it ended with %v", mail.Err())
+		case <-time.After(time.Second):
+		}
+		mesh.Start("b")
+		if _, err := mail.Receive(hosttest.Context(t)); connect.CodeOf(err) != connect.CodeUnauthenticated {
+			t.Errorf("once the host had heard, it ended with %v", err)
+		}
+	})
 }
 
 func TestCursorOfAnotherAgentIsRefused(t *testing.T) {
 	t.Parallel()
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	s, b := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true})
-	s.send("b", nil, time.Hour)
-	got, err := b.Receive(hosttest.Context(t))
-	b.Confirm(got...)
-	cursor, cursorErr := b.Cursor()
-	if err != nil || cursorErr != nil {
-		t.Fatal(err, cursorErr)
-	}
-	other := startMail(t, mesh.Agent("a"), client.MailOptions{Receive: true, Cursor: cursor})
-	if _, err := other.Receive(hosttest.Context(t)); connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), "another agent") {
-		t.Errorf("got %v", err)
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		s, b := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true})
+		s.send("b", nil, time.Hour)
+		got, err := b.Receive(hosttest.Context(t))
+		b.Confirm(got...)
+		cursor, cursorErr := b.Cursor()
+		if err != nil || cursorErr != nil {
+			t.Fatal(err, cursorErr)
+		}
+		other := startMail(t, mesh.Agent("a"), client.MailOptions{Receive: true, Cursor: cursor})
+		if _, err := other.Receive(hosttest.Context(t)); connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), "another agent") {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 // The older reaches its host through a link, which is gone while the host restarts and the newer attaches.
@@ -491,11 +520,13 @@ func TestOlderReceiverThatConnectsAgainDoesNotEndTheNewer(t *testing.T) {
 
 func TestCallThatCannotBeSentIsRefusedAtOnce(t *testing.T) {
 	t.Parallel()
-	agent := hosttest.Start(t, sim.Layout("a-b")).Agent("a")
-	for _, p := range []*client.Proposal{{Id: "caf\xe9"}, {Id: "large", Body: make([]byte, 3<<20)}} {
-		p.Authority, p.Options = "main", []string{"shed", "hold"}
-		if _, err := agent.Decide(hosttest.Context(t), p); connect.CodeOf(err) != connect.CodeInvalidArgument {
-			t.Errorf("%q gave %v", p.GetId(), err)
+	hosttest.Test(t, func(t *testing.T) {
+		agent := hosttest.Start(t, sim.Layout("a-b")).Agent("a")
+		for _, p := range []*client.Proposal{{Id: "caf\xe9"}, {Id: "large", Body: make([]byte, 3<<20)}} {
+			p.Authority, p.Options = "main", []string{"shed", "hold"}
+			if _, err := agent.Decide(hosttest.Context(t), p); connect.CodeOf(err) != connect.CodeInvalidArgument {
+				t.Errorf("%q gave %v", p.GetId(), err)
+			}
 		}
-	}
+	})
 }

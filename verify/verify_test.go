@@ -54,7 +54,8 @@ func makeRecord(t *testing.T) (r record) {
 }
 
 func TestEvidenceFromRealHosts(t *testing.T) {
-	r := makeRecord(t)
+	var r record
+	hosttest.Test(t, func(t *testing.T) { r = makeRecord(t) })
 	t.Run("a tally allows its winner, for its authority, until it expires", r.testAllows)
 	t.Run("no changed byte changes what is shown", r.testTampering)
 	t.Run("another network's manifests are not trusted", r.testTrust)

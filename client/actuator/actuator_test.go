@@ -348,25 +348,27 @@ func TestAmountIsAnOrderOnlyWithTheProgramsOwnSteps(t *testing.T) {
 
 func TestNoOrderIsMissedWhenTheHostComesBackWithAnyDisk(t *testing.T) {
 	t.Parallel()
-	m := startMesh(t, hosttest.Deadline)
-	start := func(agent string) *running {
-		r := run(t, actuator.Config{
-			Host: m.Agent(agent), Network: m.Chain.Latest().NetworkID().String(), Authority: "main",
-			State: filepath.Join(t.TempDir(), "orders"), Log: slog.New(slog.DiscardHandler),
-		})
-		r.patience = 2 * hosttest.WaitLimit
-		return r
-	}
-	restore := m.Backup("d")
-	before := decide(t, m, "main", "before", "before", 5*time.Minute)
-	voter, outsider := start("d"), start("e")
-	voter.finish(before)
-	outsider.finish(before)
-	for disk, comeBack := range map[string]func(){"intact": func() { m.Start("d") }, "old": restore, "empty": func() { m.Wipe("d"); m.Start("d") }} {
-		m.Stop("d")
-		missed := decide(t, m, "main", disk, disk, 5*time.Minute)
-		comeBack()
-		voter.finish(missed)
-		outsider.finish(missed)
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		m := startMesh(t, hosttest.Deadline)
+		start := func(agent string) *running {
+			r := run(t, actuator.Config{
+				Host: m.Agent(agent), Network: m.Chain.Latest().NetworkID().String(), Authority: "main",
+				State: filepath.Join(t.TempDir(), "orders"), Log: slog.New(slog.DiscardHandler),
+			})
+			r.patience = 2 * hosttest.WaitLimit
+			return r
+		}
+		restore := m.Backup("d")
+		before := decide(t, m, "main", "before", "before", 5*time.Minute)
+		voter, outsider := start("d"), start("e")
+		voter.finish(before)
+		outsider.finish(before)
+		for disk, comeBack := range map[string]func(){"intact": func() { m.Start("d") }, "old": restore, "empty": func() { m.Wipe("d"); m.Start("d") }} {
+			m.Stop("d")
+			missed := decide(t, m, "main", disk, disk, 5*time.Minute)
+			comeBack()
+			voter.finish(missed)
+			outsider.finish(missed)
+		}
+	})
 }

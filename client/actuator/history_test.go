@@ -19,10 +19,10 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-// The stories need rounds that follow each other closely, which a busy machine does not give. So real hosts made them once.
+// Real hosts made the stories' rounds once.
 const historyFile = "testdata/history.json"
 
-var record = flag.Bool("record", false, "have real hosts make "+historyFile+" anew, for one test on an idle machine")
+var record = flag.Bool("record", false, "have real hosts make "+historyFile+" anew, for one test")
 
 // history is real evidence, oldest first. All of it is about feeder 7 but for elsewhere and last. The
 // last is sent to show that nothing came before it. renewed is of the term that the second manifest began.
@@ -103,7 +103,7 @@ func (h *history) save() {
 
 func loadHistory(t *testing.T) *history {
 	if *record {
-		makeHistory(t).save()
+		hosttest.Test(t, func(t *testing.T) { makeHistory(t).save() })
 	}
 	var r recording
 	tooltest.Must(0, json.Unmarshal(tooltest.Must(os.ReadFile(historyFile)), &r))

@@ -40,79 +40,87 @@ func credentialWorks(t *testing.T, mesh *hosttest.Mesh, token string) bool {
 }
 
 func TestReplacedCredentialHasEndedEvenIfTheCommandCannotDialItsHost(t *testing.T) {
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	folder := mesh.Folder("a")
-	old := printedCredential(t, folder)
-	if !credentialWorks(t, mesh, old) {
-		t.Fatal("the first credential is refused")
-	}
-	tooltest.Must(0, os.WriteFile(folder.ConfigFile(), []byte(`api = "unix:elsewhere.sock"`), 0o600))
-	successor := printedCredential(t, folder, "--replace")
-	if credentialWorks(t, mesh, old) || !credentialWorks(t, mesh, successor) {
-		t.Error("the old credential works, or its successor does not")
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		folder := mesh.Folder("a")
+		old := printedCredential(t, folder)
+		if !credentialWorks(t, mesh, old) {
+			t.Fatal("the first credential is refused")
+		}
+		tooltest.Must(0, os.WriteFile(folder.ConfigFile(), []byte(`api = "unix:elsewhere.sock"`), 0o600))
+		successor := printedCredential(t, folder, "--replace")
+		if credentialWorks(t, mesh, old) || !credentialWorks(t, mesh, successor) {
+			t.Error("the old credential works, or its successor does not")
+		}
+	})
 }
 
 func TestRestoredKeyFileRevivesNoCredential(t *testing.T) {
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	folder := mesh.Folder("a")
-	dead := []string{printedCredential(t, folder)}
-	credentialWorks(t, mesh, dead[0])
-	dead = append(dead, printedCredential(t, folder, "--replace"))
-	backup := tooltest.Must(os.ReadFile(folder.KeyFile()))
-	live := printedCredential(t, folder, "--replace")
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		folder := mesh.Folder("a")
+		dead := []string{printedCredential(t, folder)}
+		credentialWorks(t, mesh, dead[0])
+		dead = append(dead, printedCredential(t, folder, "--replace"))
+		backup := tooltest.Must(os.ReadFile(folder.KeyFile()))
+		live := printedCredential(t, folder, "--replace")
 
-	mesh.Stop("a")
-	tooltest.Must(0, os.WriteFile(folder.KeyFile(), backup, 0o600))
-	agent := printedCredential(t, folder, "a", "--replace")
-	mesh.Start("a")
-	for i, token := range dead {
-		if credentialWorks(t, mesh, token) {
-			t.Errorf("credential %d works again", i)
+		mesh.Stop("a")
+		tooltest.Must(0, os.WriteFile(folder.KeyFile(), backup, 0o600))
+		agent := printedCredential(t, folder, "a", "--replace")
+		mesh.Start("a")
+		for i, token := range dead {
+			if credentialWorks(t, mesh, token) {
+				t.Errorf("credential %d works again", i)
+			}
 		}
-	}
-	if !credentialWorks(t, mesh, live) || !credentialWorks(t, mesh, agent) || printedCredential(t, folder) != live {
-		t.Error("a present credential is refused, or the key file has not been mended")
-	}
+		if !credentialWorks(t, mesh, live) || !credentialWorks(t, mesh, agent) || printedCredential(t, folder) != live {
+			t.Error("a present credential is refused, or the key file has not been mended")
+		}
+	})
 }
 
 func TestNeighbourEndsACredentialThatARestoredFolderRevived(t *testing.T) {
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	folder := mesh.Folder("a")
-	dead, backup := printedCredential(t, folder), tooltest.Must(os.ReadFile(folder.KeyFile()))
-	credentialWorks(t, mesh, dead)
-	live := printedCredential(t, folder, "--replace")
-	hosttest.Eventually(t, "the neighbour's copy", func() (kept bool) {
-		mesh.Do("b", func(n *node.Node) {
-			n.Env.Disk.Scan("replaced-copies", nil, func(_, _ []byte) bool { kept = true; return false })
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		folder := mesh.Folder("a")
+		dead, backup := printedCredential(t, folder), tooltest.Must(os.ReadFile(folder.KeyFile()))
+		credentialWorks(t, mesh, dead)
+		live := printedCredential(t, folder, "--replace")
+		hosttest.Eventually(t, "the neighbour's copy", func() (kept bool) {
+			mesh.Do("b", func(n *node.Node) {
+				n.Env.Disk.Scan("replaced-copies", nil, func(_, _ []byte) bool { kept = true; return false })
+			})
+			return kept
 		})
-		return kept
+		mesh.Stop("a")
+		mesh.Stop("b")
+		mesh.Wipe("a")
+		tooltest.Must(0, os.WriteFile(folder.KeyFile(), backup, 0o600))
+		mesh.Start("a")
+		mesh.Start("b")
+		hosttest.Eventually(t, "the key file to be mended", func() bool { return printedCredential(t, folder) == live })
+		if credentialWorks(t, mesh, dead) || !credentialWorks(t, mesh, live) {
+			t.Error("the replaced credential works again, or its successor does not")
+		}
 	})
-	mesh.Stop("a")
-	mesh.Stop("b")
-	mesh.Wipe("a")
-	tooltest.Must(0, os.WriteFile(folder.KeyFile(), backup, 0o600))
-	mesh.Start("a")
-	mesh.Start("b")
-	hosttest.Eventually(t, "the key file to be mended", func() bool { return printedCredential(t, folder) == live })
-	if credentialWorks(t, mesh, dead) || !credentialWorks(t, mesh, live) {
-		t.Error("the replaced credential works again, or its successor does not")
-	}
 }
 
 func TestPrintingACredentialLeavesARotationToTheHost(t *testing.T) {
-	mesh := hosttest.New(t, sim.Layout("a-b"))
-	folder, next := mesh.Folder("a"), keys.Secret{Signing: keys.Seed{7}, Credentials: mesh.Secrets[0].Credentials}
-	draft := mesh.Chain.Latest().Next(time.Now(), "")
-	draft.Hosts[0] = setup.Enrol("a", draft.Hosts[0].Address, keys.Standard.NewSigner(next.Signing), 1)
-	draft.SetTerms(mesh.Chain.Latest())
-	draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
-	tooltest.Must(0, config.SaveKey(folder.NextKeyFile(), next))
-	tooltest.Must(0, folder.SaveChain(tooltest.Must(mesh.Chain.Extend(draft.Encode()))))
-	if printedCredential(t, folder) != next.OperatorCredential() {
-		t.Error("it is not the host's credential")
-	}
-	if _, err := os.Stat(folder.NextKeyFile()); err != nil {
-		t.Error(err)
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.New(t, sim.Layout("a-b"))
+		folder, next := mesh.Folder("a"), keys.Secret{Signing: keys.Seed{7}, Credentials: mesh.Secrets[0].Credentials}
+		draft := mesh.Chain.Latest().Next(time.Now(), "")
+		draft.Hosts[0] = setup.Enrol("a", draft.Hosts[0].Address, keys.Standard.NewSigner(next.Signing), 1)
+		draft.SetTerms(mesh.Chain.Latest())
+		draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+		tooltest.Must(0, config.SaveKey(folder.NextKeyFile(), next))
+		tooltest.Must(0, folder.SaveChain(tooltest.Must(mesh.Chain.Extend(draft.Encode()))))
+		if printedCredential(t, folder) != next.OperatorCredential() {
+			t.Error("it is not the host's credential")
+		}
+		if _, err := os.Stat(folder.NextKeyFile()); err != nil {
+			t.Error(err)
+		}
+	})
 }

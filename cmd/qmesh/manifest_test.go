@@ -56,75 +56,81 @@ func wantFailure(t *testing.T, err error, cause string) {
 }
 
 func TestHostLeavesABranchWithItsData(t *testing.T) {
-	mesh := hosttest.New(t, sim.Layout("a-b"))
-	left, right := signedAfter(t, mesh, "left", noChange, noChange), signedAfter(t, mesh, "right", noChange)
-	folder := mesh.Folder("a")
-	tooltest.Must(0, manifestCommand(folder, "install", left...))
-	tooltest.Must(0, manifestCommand(mesh.Folder("b"), "install", right...))
-	mesh.Start("b")
-	runAndKeep := func() {
-		mesh.Start("a")
-		synced := make(chan error, 1)
-		mesh.Do("a", func(n *node.Node) { n.Env.Disk.Sync(func(err error) { synced <- err }) })
-		tooltest.Must(0, <-synced)
-	}
-	runAndKeep()
-	mesh.Stop("a")
-	wantFailure(t, manifestCommand(folder, "install", right...), "--leave-branch")
-	tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
-	runAndKeep()
-	mesh.AwaitReady("a")
-
-	// The store, which mends a lost file, has left the branch too.
-	mesh.Stop("a")
-	tooltest.Must(0, os.Remove(folder.ManifestFile(2)))
-	mesh.Start("a")
-	mesh.Do("a", func(n *node.Node) {
-		if m := n.Env.Manifest(); m.Number != 2 || m.Note != "right" {
-			t.Errorf("it holds manifest %d of the %s", m.Number, m.Note)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.New(t, sim.Layout("a-b"))
+		left, right := signedAfter(t, mesh, "left", noChange, noChange), signedAfter(t, mesh, "right", noChange)
+		folder := mesh.Folder("a")
+		tooltest.Must(0, manifestCommand(folder, "install", left...))
+		tooltest.Must(0, manifestCommand(mesh.Folder("b"), "install", right...))
+		mesh.Start("b")
+		runAndKeep := func() {
+			mesh.Start("a")
+			synced := make(chan error, 1)
+			mesh.Do("a", func(n *node.Node) { n.Env.Disk.Sync(func(err error) { synced <- err }) })
+			tooltest.Must(0, <-synced)
 		}
+		runAndKeep()
+		mesh.Stop("a")
+		wantFailure(t, manifestCommand(folder, "install", right...), "--leave-branch")
+		tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
+		runAndKeep()
+		mesh.AwaitReady("a")
+
+		// The store, which mends a lost file, has left the branch too.
+		mesh.Stop("a")
+		tooltest.Must(0, os.Remove(folder.ManifestFile(2)))
+		mesh.Start("a")
+		mesh.Do("a", func(n *node.Node) {
+			if m := n.Env.Manifest(); m.Number != 2 || m.Note != "right" {
+				t.Errorf("it holds manifest %d of the %s", m.Number, m.Note)
+			}
+		})
 	})
 }
 
 func TestLogOfALeftBranchIsNoDamage(t *testing.T) {
-	mesh := hosttest.New(t, sim.Layout("a-b"))
-	left, right := signedAfter(t, mesh, "left", noChange, noChange), signedAfter(t, mesh, "right", noChange)
-	for _, name := range []string{"a", "b"} {
-		tooltest.Must(0, manifestCommand(mesh.Folder(name), "install", left...))
-		mesh.Start(name)
-	}
-	mesh.AwaitReady("a")
-	mesh.Stop("a")
-	folder := mesh.Folder("a")
-	tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
-	checkLog := func() error {
-		command := newLogCommand()
-		command.SetOut(io.Discard)
-		command.SetErr(io.Discard)
-		command.SetArgs([]string{"--dir", string(folder)})
-		return command.Execute()
-	}
-	if err := checkLog(); err != nil {
-		t.Errorf("with the left manifests: %v", err)
-	}
-	tooltest.Must(0, os.RemoveAll(tooltest.Must(filepath.Glob(folder.Path("manifests-left-*")))[0]))
-	if checkLog() == nil {
-		t.Error("blocks that no manifest at hand bears out pass for sound")
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.New(t, sim.Layout("a-b"))
+		left, right := signedAfter(t, mesh, "left", noChange, noChange), signedAfter(t, mesh, "right", noChange)
+		for _, name := range []string{"a", "b"} {
+			tooltest.Must(0, manifestCommand(mesh.Folder(name), "install", left...))
+			mesh.Start(name)
+		}
+		mesh.AwaitReady("a")
+		mesh.Stop("a")
+		folder := mesh.Folder("a")
+		tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
+		checkLog := func() error {
+			command := newLogCommand()
+			command.SetOut(io.Discard)
+			command.SetErr(io.Discard)
+			command.SetArgs([]string{"--dir", string(folder)})
+			return command.Execute()
+		}
+		if err := checkLog(); err != nil {
+			t.Errorf("with the left manifests: %v", err)
+		}
+		tooltest.Must(0, os.RemoveAll(tooltest.Must(filepath.Glob(folder.Path("manifests-left-*")))[0]))
+		if checkLog() == nil {
+			t.Error("blocks that no manifest at hand bears out pass for sound")
+		}
+	})
 }
 
 func TestNoBranchIsLeftThatAloneHasShutOutAKey(t *testing.T) {
-	revoke := func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true }
-	for _, meant := range []bool{true, false} {
-		mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
-		folder, right := mesh.Folder("a"), signedAfter(t, mesh, "right", noChange, revoke)
-		tooltest.Must(0, manifestCommand(folder, "install", signedAfter(t, mesh, "left", revoke)...))
-		wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right[0]), `shut out the key of "c"`)
-		if meant {
-			right = []string{right[0], "--trust-again", "c"}
+	hosttest.Test(t, func(t *testing.T) {
+		revoke := func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true }
+		for _, meant := range []bool{true, false} {
+			mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
+			folder, right := mesh.Folder("a"), signedAfter(t, mesh, "right", noChange, revoke)
+			tooltest.Must(0, manifestCommand(folder, "install", signedAfter(t, mesh, "left", revoke)...))
+			wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right[0]), `shut out the key of "c"`)
+			if meant {
+				right = []string{right[0], "--trust-again", "c"}
+			}
+			tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
 		}
-		tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
-	}
+	})
 }
 
 func rotating(mesh *hosttest.Mesh, seed byte) func(*manifest.Draft) {
@@ -135,121 +141,138 @@ func rotating(mesh *hosttest.Mesh, seed byte) func(*manifest.Draft) {
 }
 
 func TestRotationOnTheKeptBranchIsNoRevocation(t *testing.T) {
-	mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
-	right := signedAfter(t, mesh, "right", rotating(mesh, 7))[0]
-	revoke := func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true }
-	tooltest.Must(0, manifestCommand(mesh.Folder("a"), "install", signedAfter(t, mesh, "left", revoke)...))
-	wantFailure(t, manifestCommand(mesh.Folder("a"), "install", "--leave-branch", right), `shut out the key of "c"`)
-	tooltest.Must(0, manifestCommand(mesh.Folder("b"), "install", signedAfter(t, mesh, "left", rotating(mesh, 8))...))
-	tooltest.Must(0, manifestCommand(mesh.Folder("b"), "install", "--leave-branch", right))
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
+		right := signedAfter(t, mesh, "right", rotating(mesh, 7))[0]
+		revoke := func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true }
+		tooltest.Must(0, manifestCommand(mesh.Folder("a"), "install", signedAfter(t, mesh, "left", revoke)...))
+		wantFailure(t, manifestCommand(mesh.Folder("a"), "install", "--leave-branch", right), `shut out the key of "c"`)
+		tooltest.Must(0, manifestCommand(mesh.Folder("b"), "install", signedAfter(t, mesh, "left", rotating(mesh, 8))...))
+		tooltest.Must(0, manifestCommand(mesh.Folder("b"), "install", "--leave-branch", right))
+	})
 }
 
 func TestNoHostIsReadmittedUnderTheKeyThatIsProvedGuilty(t *testing.T) {
-	mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
-	folder, files := mesh.Folder("a"), signedAfter(t, mesh, "next", rotating(mesh, 7), func(d *manifest.Draft) { d.Rotations = nil })
-	tooltest.Must(0, manifestCommand(folder, "install", files[0]))
-	cheat := &sim.Host{ID: 2, Chain: tooltest.Must(chainIfAny(folder)), Signer: keys.Standard.NewSigner([32]byte{7})}
-	tooltest.Must(0, folder.SaveProofs(tooltest.Must(protojson.Marshal(&qmeshv1.Bundle{Proofs: [][]byte{proof.Encode(prooftest.Guilt(cheat))}}))))
-	wantFailure(t, manifestCommand(folder, "install", files[1]), "only with a new key")
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
+		folder, files := mesh.Folder("a"), signedAfter(t, mesh, "next", rotating(mesh, 7), func(d *manifest.Draft) { d.Rotations = nil })
+		tooltest.Must(0, manifestCommand(folder, "install", files[0]))
+		cheat := &sim.Host{ID: 2, Chain: tooltest.Must(chainIfAny(folder)), Signer: keys.Standard.NewSigner([32]byte{7})}
+		tooltest.Must(0, folder.SaveProofs(tooltest.Must(protojson.Marshal(&qmeshv1.Bundle{Proofs: [][]byte{proof.Encode(prooftest.Guilt(cheat))}}))))
+		wantFailure(t, manifestCommand(folder, "install", files[1]), "only with a new key")
+	})
 }
 
 func TestNoBranchIsLeftThatHasAddedAnAgentOrAnArchiverElsewhere(t *testing.T) {
-	adding := func(host manifest.HostID) func(*manifest.Draft) {
-		return func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: "tx", Host: host}) }
-	}
-	for want, changes := range map[string][2]func(*manifest.Draft){
-		`move "tx" to "b"`:     {adding(1), adding(0)},
-		`name "c" an archiver`: {func(d *manifest.Draft) { d.Archivers = []manifest.HostID{0, 2} }, func(d *manifest.Draft) { d.Drop(2) }},
-	} {
-		mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
-		tooltest.Must(0, manifestCommand(mesh.Folder("a"), "install", signedAfter(t, mesh, "left", changes[0])...))
-		mesh.Start("a")
-		mesh.Stop("a")
-		wantFailure(t, manifestCommand(mesh.Folder("a"), "install", "--leave-branch", signedAfter(t, mesh, "right", changes[1])[0]), want)
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		adding := func(host manifest.HostID) func(*manifest.Draft) {
+			return func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: "tx", Host: host}) }
+		}
+		for want, changes := range map[string][2]func(*manifest.Draft){
+			`move "tx" to "b"`:     {adding(1), adding(0)},
+			`name "c" an archiver`: {func(d *manifest.Draft) { d.Archivers = []manifest.HostID{0, 2} }, func(d *manifest.Draft) { d.Drop(2) }},
+		} {
+			mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
+			tooltest.Must(0, manifestCommand(mesh.Folder("a"), "install", signedAfter(t, mesh, "left", changes[0])...))
+			mesh.Start("a")
+			mesh.Stop("a")
+			wantFailure(t, manifestCommand(mesh.Folder("a"), "install", "--leave-branch", signedAfter(t, mesh, "right", changes[1])[0]), want)
+		}
+	})
 }
 
 func TestNoBranchIsLeftThatAloneHasRetiredAnAgent(t *testing.T) {
-	body := sim.Layout("a-b")
-	body.Agents = append(body.Agents, manifest.Agent{Name: "logger", Host: 1})
-	mesh := hosttest.New(t, body)
-	folder, right := mesh.Folder("a"), signedAfter(t, mesh, "right", noChange)[0]
-	tooltest.Must(0, manifestCommand(folder, "install", signedAfter(t, mesh, "left", func(d *manifest.Draft) { d.Agents[2].Retired = true })...))
-	wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right), `agent "logger"`)
-	tooltest.Must(0, manifestCommand(folder, "install", "--leave-branch", right, "--trust-again", "logger"))
+	hosttest.Test(t, func(t *testing.T) {
+		body := sim.Layout("a-b")
+		body.Agents = append(body.Agents, manifest.Agent{Name: "logger", Host: 1})
+		mesh := hosttest.New(t, body)
+		folder, right := mesh.Folder("a"), signedAfter(t, mesh, "right", noChange)[0]
+		tooltest.Must(0, manifestCommand(folder, "install", signedAfter(t, mesh, "left", func(d *manifest.Draft) { d.Agents[2].Retired = true })...))
+		wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right), `agent "logger"`)
+		tooltest.Must(0, manifestCommand(folder, "install", "--leave-branch", right, "--trust-again", "logger"))
+	})
 }
 
 func TestNoBranchIsLeftThatAloneKnowsWhereRoundsOrMessagesAre(t *testing.T) {
-	for want, change := range map[string]func(*manifest.Draft){
-		`name "b" an archiver`:     func(d *manifest.Draft) { d.Archivers = []manifest.HostID{1, 2} },
-		`to "a", in manifest 2 or`: func(d *manifest.Draft) { d.Agents[2].Host = 0 },
-	} {
-		body := sim.Layout("a-b b-c c-a")
-		body.Authorities[0].Voters, body.Authorities[0].Proposers, body.Authorities[0].Openers = []manifest.AgentID{0}, nil, []manifest.HostID{0}
-		mesh := hosttest.New(t, body)
-		folder, right := mesh.Folder("a"), signedAfter(t, mesh, "right", noChange, change)
-		tooltest.Must(0, manifestCommand(folder, "install", signedAfter(t, mesh, "left", change)...))
-		mesh.Start("a")
-		mesh.Stop("a")
-		wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right[0]), want)
-		tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		for want, change := range map[string]func(*manifest.Draft){
+			`name "b" an archiver`:     func(d *manifest.Draft) { d.Archivers = []manifest.HostID{1, 2} },
+			`to "a", in manifest 2 or`: func(d *manifest.Draft) { d.Agents[2].Host = 0 },
+		} {
+			body := sim.Layout("a-b b-c c-a")
+			body.Authorities[0].Voters, body.Authorities[0].Proposers, body.Authorities[0].Openers = []manifest.AgentID{0}, nil, []manifest.HostID{0}
+			mesh := hosttest.New(t, body)
+			folder, right := mesh.Folder("a"), signedAfter(t, mesh, "right", noChange, change)
+			tooltest.Must(0, manifestCommand(folder, "install", signedAfter(t, mesh, "left", change)...))
+			mesh.Start("a")
+			mesh.Stop("a")
+			wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right[0]), want)
+			tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
+		}
+	})
 }
 
 func TestNoBranchIsLeftThatAloneHasProvedACheat(t *testing.T) {
-	for _, rotated := range []bool{false, true} {
-		mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
-		changes := []func(*manifest.Draft){func(d *manifest.Draft) { d.Settings.Version = 2 }}
-		left, folder := signedAfter(t, mesh, "left", changes...), mesh.Folder("a")
-		if rotated {
-			changes = append(changes, rotating(mesh, 7))
+	hosttest.Test(t, func(t *testing.T) {
+		for _, rotated := range []bool{false, true} {
+			mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
+			changes := []func(*manifest.Draft){func(d *manifest.Draft) { d.Settings.Version = 2 }}
+			left, folder := signedAfter(t, mesh, "left", changes...), mesh.Folder("a")
+			if rotated {
+				changes = append(changes, rotating(mesh, 7))
+			}
+			right := signedAfter(t, mesh, "right", append(changes, func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true })...)
+			tooltest.Must(0, manifestCommand(folder, "install", left...))
+			cheat := &sim.Host{ID: 2, Chain: tooltest.Must(chainIfAny(folder)), Signer: keys.Standard.NewSigner(mesh.Secrets[2].Signing)}
+			export := &qmeshv1.Bundle{Proofs: [][]byte{proof.Encode(prooftest.Guilt(cheat))}}
+			tooltest.Must(0, folder.SaveProofs(tooltest.Must(protojson.Marshal(export))))
+			for i := range changes {
+				wantFailure(t, manifestCommand(folder, "install", append([]string{"--leave-branch"}, right[:i+1]...)...), "--revoke c")
+			}
+			tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
 		}
-		right := signedAfter(t, mesh, "right", append(changes, func(d *manifest.Draft) { d.Drop(2); d.Hosts[2].Revoked = true })...)
-		tooltest.Must(0, manifestCommand(folder, "install", left...))
-		cheat := &sim.Host{ID: 2, Chain: tooltest.Must(chainIfAny(folder)), Signer: keys.Standard.NewSigner(mesh.Secrets[2].Signing)}
-		export := &qmeshv1.Bundle{Proofs: [][]byte{proof.Encode(prooftest.Guilt(cheat))}}
-		tooltest.Must(0, folder.SaveProofs(tooltest.Must(protojson.Marshal(export))))
-		for i := range changes {
-			wantFailure(t, manifestCommand(folder, "install", append([]string{"--leave-branch"}, right[:i+1]...)...), "--revoke c")
-		}
-		tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
-	}
+	})
 }
 
 func TestTallyOfATermOnAnotherBranchIsNeitherReadNorDeleted(t *testing.T) {
-	mesh := hosttest.New(t, sim.Layout("a-b"))
-	left := signedAfter(t, mesh, "left", func(d *manifest.Draft) { d.Authorities[0].WinPermille = 600 })
-	right, folder := signedAfter(t, mesh, "right", noChange), mesh.Folder("a")
-	for _, name := range []string{"a", "b"} {
-		tooltest.Must(0, manifestCommand(mesh.Folder(name), "install", left...))
-		mesh.Start(name)
-	}
-	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"))
-	hosttest.Eventually(t, "a tally of the left term", func() bool {
-		result, _ := mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "one", Options: []string{"shed", "hold"}})
-		return result.GetState() == client.Saved
-	})
-	synced := make(chan error, 1)
-	mesh.Do("a", func(n *node.Node) { n.Env.Disk.Sync(func(err error) { synced <- err }) })
-	tooltest.Must(0, <-synced)
-	mesh.Stop("a")
-	wantFailure(t, manifestCommand(folder, "install", right[0], "--leave-branch"), "keep that branch")
+	t.Parallel()
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.New(t, sim.Layout("a-b"))
+		left := signedAfter(t, mesh, "left", func(d *manifest.Draft) { d.Authorities[0].WinPermille = 600 })
+		right, folder := signedAfter(t, mesh, "right", noChange), mesh.Folder("a")
+		for _, name := range []string{"a", "b"} {
+			tooltest.Must(0, manifestCommand(mesh.Folder(name), "install", left...))
+			mesh.Start(name)
+		}
+		hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"))
+		hosttest.Eventually(t, "a tally of the left term", func() bool {
+			result, _ := mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "one", Options: []string{"shed", "hold"}})
+			return result.GetState() == client.Saved
+		})
+		synced := make(chan error, 1)
+		mesh.Do("a", func(n *node.Node) { n.Env.Disk.Sync(func(err error) { synced <- err }) })
+		tooltest.Must(0, <-synced)
+		mesh.Stop("a")
+		wantFailure(t, manifestCommand(folder, "install", right[0], "--leave-branch"), "keep that branch")
 
-	tooltest.Must(0, os.Rename(folder.Data(), folder.Path("old")))
-	tooltest.Must(0, manifestCommand(folder, "install", right[0], "--leave-branch", "--archive", t.TempDir()))
-	tooltest.Must(0, os.Rename(folder.Path("old"), folder.Data()))
-	wantFailure(t, host.Run(hosttest.Context(t), mesh.Options("a")), "keep that branch")
+		tooltest.Must(0, os.Rename(folder.Data(), folder.Path("old")))
+		tooltest.Must(0, manifestCommand(folder, "install", right[0], "--leave-branch", "--archive", t.TempDir()))
+		tooltest.Must(0, os.Rename(folder.Path("old"), folder.Data()))
+		wantFailure(t, host.Run(hosttest.Context(t), mesh.Options("a")), "keep that branch")
+	})
 }
 
 func TestOfficeWithALostManifestBeginsNoBranch(t *testing.T) {
-	mesh := hosttest.New(t, sim.Layout("a-b"))
-	left, right := signedAfter(t, mesh, "left", noChange, noChange), signedAfter(t, mesh, "right", noChange)
-	folder := mesh.Folder("a")
-	tooltest.Must(0, manifestCommand(folder, "install", left...))
-	tooltest.Must(0, os.Remove(folder.ManifestFile(2)))
-	for _, args := range [][]string{{"draft", filepath.Join(t.TempDir(), "next")}, {"review", right[0]}, {"sign", right[0], "--key", "none"}} {
-		wantFailure(t, manifestCommand(folder, args[0], args[1:]...), "000002.manifest is missing")
-	}
-	wantFailure(t, manifestCommand(folder, "install", right...), "does not agree")
-	tooltest.Must(0, manifestCommand(folder, "install", left[0]))
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.New(t, sim.Layout("a-b"))
+		left, right := signedAfter(t, mesh, "left", noChange, noChange), signedAfter(t, mesh, "right", noChange)
+		folder := mesh.Folder("a")
+		tooltest.Must(0, manifestCommand(folder, "install", left...))
+		tooltest.Must(0, os.Remove(folder.ManifestFile(2)))
+		for _, args := range [][]string{{"draft", filepath.Join(t.TempDir(), "next")}, {"review", right[0]}, {"sign", right[0], "--key", "none"}} {
+			wantFailure(t, manifestCommand(folder, args[0], args[1:]...), "000002.manifest is missing")
+		}
+		wantFailure(t, manifestCommand(folder, "install", right...), "does not agree")
+		tooltest.Must(0, manifestCommand(folder, "install", left[0]))
+	})
 }

@@ -12,17 +12,19 @@ import (
 )
 
 func TestRestoredKeyFileRevivesNoCredentialOnALostDiskWithNoNeighbour(t *testing.T) {
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	folder := mesh.Folder("a")
-	dead, backup := printedCredential(t, folder), tooltest.Must(os.ReadFile(folder.KeyFile()))
-	credentialWorks(t, mesh, dead)
-	printedCredential(t, folder, "--replace")
-	mesh.Stop("a")
-	mesh.Stop("b")
-	mesh.Wipe("a")
-	tooltest.Must(0, os.WriteFile(folder.KeyFile(), backup, 0o600))
-	mesh.Start("a")
-	if credentialWorks(t, mesh, dead) {
-		t.Error("the replaced credential works again")
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		folder := mesh.Folder("a")
+		dead, backup := printedCredential(t, folder), tooltest.Must(os.ReadFile(folder.KeyFile()))
+		credentialWorks(t, mesh, dead)
+		printedCredential(t, folder, "--replace")
+		mesh.Stop("a")
+		mesh.Stop("b")
+		mesh.Wipe("a")
+		tooltest.Must(0, os.WriteFile(folder.KeyFile(), backup, 0o600))
+		mesh.Start("a")
+		if credentialWorks(t, mesh, dead) {
+			t.Error("the replaced credential works again")
+		}
+	})
 }

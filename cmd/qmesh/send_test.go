@@ -46,88 +46,96 @@ func mailCommandsOn(t *testing.T, mesh *hosttest.Mesh) func(agent, input string,
 }
 
 func TestListenPrintsWhatWasSentOnceAndInOrder(t *testing.T) {
-	run := mailCommands(t)
-	want := func(wanted, agent, input string, args ...string) {
-		t.Helper()
-		if got, err := run(agent, input, args...); err != nil || got != wanted {
-			t.Errorf("%v printed %.200q and returned %v, want %.200q", args, got, err, wanted)
+	hosttest.Test(t, func(t *testing.T) {
+		run := mailCommands(t)
+		want := func(wanted, agent, input string, args ...string) {
+			t.Helper()
+			if got, err := run(agent, input, args...); err != nil || got != wanted {
+				t.Errorf("%v printed %.200q and returned %v, want %.200q", args, got, err, wanted)
+			}
 		}
-	}
-	want("2 of 2 acknowledged\n", "a", "\ufeffshed 5 MW\r\n\x1b[2J\r\n", "send", "b", "--until", "acknowledged")
-	want("1 of 1 queued\n", "a", "", "send", "b", "süd", "--until", "queued")
-	cursor := filepath.Join(t.TempDir(), "cursor")
-	want("a #1: shed 5 MW\n", "b", "", "listen", "--count", "1", "--cursor", cursor)
-	want("a #2: \"\\x1b[2J\"\na #1: süd\n", "b", "", "listen", "--count", "2")
+		want("2 of 2 acknowledged\n", "a", "\ufeffshed 5 MW\r\n\x1b[2J\r\n", "send", "b", "--until", "acknowledged")
+		want("1 of 1 queued\n", "a", "", "send", "b", "süd", "--until", "queued")
+		cursor := filepath.Join(t.TempDir(), "cursor")
+		want("a #1: shed 5 MW\n", "b", "", "listen", "--count", "1", "--cursor", cursor)
+		want("a #2: \"\\x1b[2J\"\na #1: süd\n", "b", "", "listen", "--count", "2")
 
-	file, content := filepath.Join(t.TempDir(), "settings"), strings.Repeat("\x00\xff\n.", 1<<18)
-	if err := os.WriteFile(file, []byte(content), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	var sending sync.WaitGroup
-	sending.Go(func() { want("1 of 1 consumed\n", "a", "", "send", "b", "--file", file) })
-	want(content, "b", "", "listen", "--count", "1", "--raw", "--cursor", cursor)
-	sending.Wait()
+		file, content := filepath.Join(t.TempDir(), "settings"), strings.Repeat("\x00\xff\n.", 1<<18)
+		if err := os.WriteFile(file, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		var sending sync.WaitGroup
+		sending.Go(func() { want("1 of 1 consumed\n", "a", "", "send", "b", "--file", file) })
+		want(content, "b", "", "listen", "--count", "1", "--raw", "--cursor", cursor)
+		sending.Wait()
+	})
 }
 
 func TestSendSaysWhyItFailed(t *testing.T) {
-	run := mailCommands(t)
-	for _, c := range []struct {
-		input  string
-		args   []string
-		says   string
-		status bool
-	}{
-		{"", []string{"nobody", "hello"}, `refused: no such agent`, true},
-		{"", []string{"b", "hello", "--expiry", "50ms"}, "message 1: undeliverable", true},
-		{strings.Repeat("x", 1<<20+3), []string{"b"}, "line 1 is longer than 1 MiB", false},
-		{strings.Repeat("x", 1<<20+1), []string{"b", "--file", "-"}, "larger than 1 MiB", false},
-		{"", []string{"b", "hello", "--until", "read"}, "--until", false},
-	} {
-		output, err := run("a", c.input, append([]string{"send"}, c.args...)...)
-		if said := fmt.Sprint(output, err); err == nil || !strings.Contains(said, c.says) || errors.Is(err, needsAttention) != c.status {
-			t.Errorf("send %v said %q, want %q", c.args, said, c.says)
+	hosttest.Test(t, func(t *testing.T) {
+		run := mailCommands(t)
+		for _, c := range []struct {
+			input  string
+			args   []string
+			says   string
+			status bool
+		}{
+			{"", []string{"nobody", "hello"}, `refused: no such agent`, true},
+			{"", []string{"b", "hello", "--expiry", "50ms"}, "message 1: undeliverable", true},
+			{strings.Repeat("x", 1<<20+3), []string{"b"}, "line 1 is longer than 1 MiB", false},
+			{strings.Repeat("x", 1<<20+1), []string{"b", "--file", "-"}, "larger than 1 MiB", false},
+			{"", []string{"b", "hello", "--until", "read"}, "--until", false},
+		} {
+			output, err := run("a", c.input, append([]string{"send"}, c.args...)...)
+			if said := fmt.Sprint(output, err); err == nil || !strings.Contains(said, c.says) || errors.Is(err, needsAttention) != c.status {
+				t.Errorf("send %v said %q, want %q", c.args, said, c.says)
+			}
 		}
-	}
+	})
 }
 
 // The sender's host is down, so only the command's own cursor can tell that the disk is old.
 func TestListenRepeatsNothingAfterItsHostGetsAnOldDisk(t *testing.T) {
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	run := mailCommandsOn(t, mesh)
-	want := func(wanted, agent string, args ...string) {
-		t.Helper()
-		if got, err := run(agent, "", args...); err != nil || got != wanted {
-			t.Fatalf("%v printed %q and returned %v, want %q", args, got, err, wanted)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		run := mailCommandsOn(t, mesh)
+		want := func(wanted, agent string, args ...string) {
+			t.Helper()
+			if got, err := run(agent, "", args...); err != nil || got != wanted {
+				t.Fatalf("%v printed %q and returned %v, want %q", args, got, err, wanted)
+			}
 		}
-	}
-	want("2 of 2 acknowledged\n", "a", "send", "b", "open", "close", "--until", "acknowledged")
-	restore := mesh.Backup("b")
-	want("a #1: open\n", "b", "listen", "--count", "1")
-	mesh.Stop("a")
-	restore()
-	want("a #2: close\n", "b", "listen", "--count", "1")
+		want("2 of 2 acknowledged\n", "a", "send", "b", "open", "close", "--until", "acknowledged")
+		restore := mesh.Backup("b")
+		want("a #1: open\n", "b", "listen", "--count", "1")
+		mesh.Stop("a")
+		restore()
+		want("a #2: close\n", "b", "listen", "--count", "1")
+	})
 }
 
 func TestListenStopsWhenToldThoughNobodyReadsItsOutput(t *testing.T) {
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	if _, err := mailCommandsOn(t, mesh)("a", "", "send", "b", "open", "--until", "queued"); err != nil {
-		t.Fatal(err)
-	}
-	unread, output := io.Pipe()
-	defer func() { _ = unread.Close() }()
-	ctx, stop := context.WithCancel(t.Context())
-	root, ended := newRootCommand(), make(chan error, 1)
-	root.SetArgs([]string{"listen", "--as", "b", "--dir", string(mesh.Folder("b"))})
-	root.SetOut(output)
-	go func() { ended <- root.ExecuteContext(ctx) }()
-	_, _ = unread.Read(make([]byte, 1)) // It is now in the middle of a write.
-	stop()
-	select {
-	case err := <-ended:
-		if err != nil {
-			t.Error(err)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		if _, err := mailCommandsOn(t, mesh)("a", "", "send", "b", "open", "--until", "queued"); err != nil {
+			t.Fatal(err)
 		}
-	case <-time.After(hosttest.WaitLimit):
-		t.Error("it is still running")
-	}
+		unread, output := io.Pipe()
+		defer func() { _ = unread.Close() }()
+		ctx, stop := context.WithCancel(t.Context())
+		root, ended := newRootCommand(), make(chan error, 1)
+		root.SetArgs([]string{"listen", "--as", "b", "--dir", string(mesh.Folder("b"))})
+		root.SetOut(output)
+		go func() { ended <- root.ExecuteContext(ctx) }()
+		_, _ = unread.Read(make([]byte, 1)) // It is now in the middle of a write.
+		stop()
+		select {
+		case err := <-ended:
+			if err != nil {
+				t.Error(err)
+			}
+		case <-time.After(hosttest.WaitLimit):
+			t.Error("it is still running")
+		}
+	})
 }

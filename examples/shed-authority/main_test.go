@@ -13,21 +13,23 @@ import (
 )
 
 func TestExampleAuthorityDeniesNoOrderOfAWaitingHandover(t *testing.T) {
-	body := sim.Layout("a-b b-c c-a")
-	body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, hosttest.Deadline
-	mesh := hosttest.Start(t, body)
-	mesh.AwaitReady("a", "b", "c")
-	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"))
-	first := mesh.Chain.Latest()
-	draft := first.Next(time.Now().Add(-time.Second), "a term that never begins")
-	draft.Authorities[0].Deadline += time.Second
-	draft.SetTerms(first)
-	draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
-	result := tooltest.Must(mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "m", Options: []string{"shed", "hold"}, ValidForMs: 60_000}))
-	*identity = first.NetworkID().String()
-	if _, err := check(&client.Bundle{Manifests: tooltest.Must(mesh.Chain.Extend(draft.Encode())).Files()}, result); err != nil {
-		t.Error(err)
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		body := sim.Layout("a-b b-c c-a")
+		body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, hosttest.Deadline
+		mesh := hosttest.Start(t, body)
+		mesh.AwaitReady("a", "b", "c")
+		hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"))
+		first := mesh.Chain.Latest()
+		draft := first.Next(time.Now().Add(-time.Second), "a term that never begins")
+		draft.Authorities[0].Deadline += time.Second
+		draft.SetTerms(first)
+		draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+		result := tooltest.Must(mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "m", Options: []string{"shed", "hold"}, ValidForMs: 60_000}))
+		*identity = first.NetworkID().String()
+		if _, err := check(&client.Bundle{Manifests: tooltest.Must(mesh.Chain.Extend(draft.Encode())).Files()}, result); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestExampleAuthorityTakesNoOtherRoundsTally(t *testing.T) {

@@ -10,12 +10,14 @@ import (
 )
 
 func TestAGatewayWhoseCredentialIsRefusedDoesNotLookHealthy(t *testing.T) {
-	mesh := hosttest.Start(t, sim.Layout("a-b"))
-	conn, token := mesh.Dial("a")
-	g := &Gateway{log: slog.New(slog.DiscardHandler), agent: conn.Agent(token), viewer: newViewer(conn, credential.FirstViewer(mesh.Secrets[0]))}
-	hosttest.Eventually(t, "a host that shows as ready", func() bool { return g.hostHealth(t.Context())["ready"] == 1 })
-	g.agent = conn.Agent("replaced")
-	if health := g.hostHealth(t.Context()); health["host_up"] != 0 || health["ready"] != 0 {
-		t.Errorf("with a credential that the host refuses, it shows %v", health)
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		conn, token := mesh.Dial("a")
+		g := &Gateway{log: slog.New(slog.DiscardHandler), agent: conn.Agent(token), viewer: newViewer(conn, credential.FirstViewer(mesh.Secrets[0]))}
+		hosttest.Eventually(t, "a host that shows as ready", func() bool { return g.hostHealth(t.Context())["ready"] == 1 })
+		g.agent = conn.Agent("replaced")
+		if health := g.hostHealth(t.Context()); health["host_up"] != 0 || health["ready"] != 0 {
+			t.Errorf("with a credential that the host refuses, it shows %v", health)
+		}
+	})
 }

@@ -16,7 +16,9 @@ import (
 // offers. With -cpu 1, host and agents share one thread, so the time is the CPU of both. The votes
 // name no round, which leaves only the cost of the call.
 func BenchmarkFifteenVotes(b *testing.B) {
-	mesh := hosttest.New(b, squareBody())
+	body := squareBody()
+	body.Authorities[0].Deadline = hosttest.LongDeadline
+	mesh := hosttest.New(b, body)
 	mesh.Start("a")
 	shared, credential := mesh.Dial("a")
 	checked(shared.Agent(credential).Describe(b.Context()))(b)

@@ -23,7 +23,6 @@ import (
 
 func startPair(t *testing.T) *hosttest.Mesh {
 	t.Helper()
-	t.Parallel()
 	mesh := hosttest.Start(t, sim.Layout("a-b"))
 	mesh.AwaitReady("a", "b")
 	return mesh
@@ -31,42 +30,45 @@ func startPair(t *testing.T) *hosttest.Mesh {
 
 // The Go library uses a pipe, so this is the way of other languages.
 func TestExchangeOverGRPCTalksToTheGoLibrary(t *testing.T) {
-	mesh := startPair(t)
-	ctx, cancel := context.WithCancel(hosttest.Context(t))
-	defer cancel()
-	conn, credential := mesh.Dial("a")
-	stream := client.Service(conn, credential, qmeshv1connect.NewMailServiceClient).Exchange(ctx)
-	send := func(request *qmeshv1.ExchangeRequest) {
-		if err := stream.Send(request); err != nil {
+	t.Parallel()
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := startPair(t)
+		ctx, cancel := context.WithCancel(hosttest.Context(t))
+		defer cancel()
+		conn, credential := mesh.Dial("a")
+		stream := client.Service(conn, credential, qmeshv1connect.NewMailServiceClient).Exchange(ctx)
+		send := func(request *qmeshv1.ExchangeRequest) {
+			if err := stream.Send(request); err != nil {
+				t.Fatal(err)
+			}
+		}
+		send(&qmeshv1.ExchangeRequest{Receive: true, Batches: []*qmeshv1.Batch{{To: "b", Session: 7, First: 1, Payloads: [][]byte{[]byte("ping")}}}})
+
+		mail := checked(mesh.Agent("b").Mail(client.MailOptions{Receive: true}))(t)
+		defer mail.Close()
+		got := checked(mail.Receive(ctx))(t)
+		if len(got) != 1 || string(got[0].Payload) != "ping" {
+			t.Fatalf("b got %v", got)
+		}
+		mail.Confirm(got...)
+		checked(mail.Send("a", []byte("pong"), time.Minute))(t)
+
+		for consumed, answered := false, false; !consumed || !answered; {
+			update := checked(stream.Receive())(t)
+			for _, r := range update.GetReceipts() {
+				consumed = consumed || r.GetState() == client.MessageConsumed
+			}
+			for _, d := range update.GetDeliveries() {
+				answered = string(d.GetPayloads()[0]) == "pong"
+			}
+		}
+		if err := stream.CloseRequest(); err != nil {
 			t.Fatal(err)
 		}
-	}
-	send(&qmeshv1.ExchangeRequest{Receive: true, Batches: []*qmeshv1.Batch{{To: "b", Session: 7, First: 1, Payloads: [][]byte{[]byte("ping")}}}})
-
-	mail := checked(mesh.Agent("b").Mail(client.MailOptions{Receive: true}))(t)
-	defer mail.Close()
-	got := checked(mail.Receive(ctx))(t)
-	if len(got) != 1 || string(got[0].Payload) != "ping" {
-		t.Fatalf("b got %v", got)
-	}
-	mail.Confirm(got...)
-	checked(mail.Send("a", []byte("pong"), time.Minute))(t)
-
-	for consumed, answered := false, false; !consumed || !answered; {
-		update := checked(stream.Receive())(t)
-		for _, r := range update.GetReceipts() {
-			consumed = consumed || r.GetState() == client.MessageConsumed
+		if update, err := stream.Receive(); !errors.Is(err, io.EOF) {
+			t.Errorf("the stream ended with %v, %v", update, err)
 		}
-		for _, d := range update.GetDeliveries() {
-			answered = string(d.GetPayloads()[0]) == "pong"
-		}
-	}
-	if err := stream.CloseRequest(); err != nil {
-		t.Fatal(err)
-	}
-	if update, err := stream.Receive(); !errors.Is(err, io.EOF) {
-		t.Errorf("the stream ended with %v, %v", update, err)
-	}
+	})
 }
 
 // upgrade asks for a pipe, and sends some bytes without waiting for the answer.
@@ -76,9 +78,14 @@ func upgrade(t *testing.T, mesh *hosttest.Mesh, credential, protocol, early stri
 	return status, p
 }
 
-func upgradeConn(t *testing.T, mesh *hosttest.Mesh, credential, protocol, early string) (int, *pipe.Pipe, *net.UnixConn) {
+type halfCloser interface {
+	net.Conn
+	CloseWrite() error
+}
+
+func upgradeConn(t *testing.T, mesh *hosttest.Mesh, credential, protocol, early string) (int, *pipe.Pipe, halfCloser) {
 	t.Helper()
-	conn := checked(net.DialUnix("unix", nil, &net.UnixAddr{Name: mesh.Socket("a")}))(t)
+	conn := checked(hosttest.Dial(t.Context(), mesh.Socket("a")))(t).(halfCloser)
 	t.Cleanup(func() { _ = conn.Close() })
 	_ = conn.SetDeadline(time.Now().Add(time.Minute))
 	checked(fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n%s",
@@ -89,27 +96,30 @@ func upgradeConn(t *testing.T, mesh *hosttest.Mesh, credential, protocol, early 
 }
 
 func TestPipeRefusesStrangersAndBadFrames(t *testing.T) {
-	mesh := startPair(t)
-	_, credential := mesh.Dial("a")
-	if status, _ := upgrade(t, mesh, "wrong", pipe.Protocol, ""); status != http.StatusUnauthorized {
-		t.Errorf("a stranger got status %d", status)
-	}
-	if status, _ := upgrade(t, mesh, credential, "websocket", ""); status != http.StatusBadRequest {
-		t.Errorf("another protocol got status %d", status)
-	}
-	for frame, want := range map[string]connect.Code{
-		"\x00\xff\xff\xff\xff":     connect.CodeResourceExhausted,
-		"\x07\x00\x00\x00\x00":     connect.CodeInvalidArgument,
-		"\x00\x00\x00\x00\x01\xff": connect.CodeInvalidArgument,
-	} {
-		status, p := upgrade(t, mesh, credential, pipe.Protocol, frame)
-		if err := p.Receive(new(qmeshv1.ExchangeResponse)); status != http.StatusSwitchingProtocols || !connect.IsWireError(err) || connect.CodeOf(err) != want {
-			t.Errorf("the frame %q got status %d and %v", frame, status, err)
+	t.Parallel()
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := startPair(t)
+		_, credential := mesh.Dial("a")
+		if status, _ := upgrade(t, mesh, "wrong", pipe.Protocol, ""); status != http.StatusUnauthorized {
+			t.Errorf("a stranger got status %d", status)
 		}
-	}
+		if status, _ := upgrade(t, mesh, credential, "websocket", ""); status != http.StatusBadRequest {
+			t.Errorf("another protocol got status %d", status)
+		}
+		for frame, want := range map[string]connect.Code{
+			"\x00\xff\xff\xff\xff":     connect.CodeResourceExhausted,
+			"\x07\x00\x00\x00\x00":     connect.CodeInvalidArgument,
+			"\x00\x00\x00\x00\x01\xff": connect.CodeInvalidArgument,
+		} {
+			status, p := upgrade(t, mesh, credential, pipe.Protocol, frame)
+			if err := p.Receive(new(qmeshv1.ExchangeResponse)); status != http.StatusSwitchingProtocols || !connect.IsWireError(err) || connect.CodeOf(err) != want {
+				t.Errorf("the frame %q got status %d and %v", frame, status, err)
+			}
+		}
 
-	_, p := upgrade(t, mesh, credential, pipe.Protocol, "\x00\x00\x00\x00\x00\x02\x00\x00\x00\x00")
-	if hello, end := p.Receive(new(qmeshv1.ExchangeResponse)), p.Receive(new(qmeshv1.ExchangeResponse)); hello != nil || !errors.Is(end, io.EOF) {
-		t.Errorf("an empty request and an end got %v, and then %v", hello, end)
-	}
+		_, p := upgrade(t, mesh, credential, pipe.Protocol, "\x00\x00\x00\x00\x00\x02\x00\x00\x00\x00")
+		if hello, end := p.Receive(new(qmeshv1.ExchangeResponse)), p.Receive(new(qmeshv1.ExchangeResponse)); hello != nil || !errors.Is(end, io.EOF) {
+			t.Errorf("an empty request and an end got %v, and then %v", hello, end)
+		}
+	})
 }

@@ -15,8 +15,7 @@ func TestMain(m *testing.M) { hosttest.Main(m) }
 
 var fourHosts = []string{"a", "b", "c", "d"}
 
-// squareBody is four hosts, of which any one may be lost. Slots are short and deadlines long, so
-// that tests are quick and a busy machine fails no round.
+// squareBody is four hosts, of which any one may be lost. Slots are short.
 func squareBody() manifest.Body {
 	body := sim.Layout("a-b b-c c-d d-a a-c")
 	body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, hosttest.Deadline
@@ -25,7 +24,6 @@ func squareBody() manifest.Body {
 
 func startSquare(t *testing.T) *hosttest.Mesh {
 	t.Helper()
-	t.Parallel()
 	mesh := hosttest.Start(t, squareBody())
 	mesh.AwaitReady(fourHosts...)
 	return mesh

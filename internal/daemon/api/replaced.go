@@ -2,12 +2,12 @@ package api
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/longlock"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -30,7 +30,7 @@ type keyFile struct {
 	behind atomic.Bool
 
 	// The lock is held while the file is read.
-	sync.Mutex
+	longlock.Mutex
 	read    time.Time        // When that last began.
 	inUse   *credential.Book // What the loop was last known to go by.
 	failure string           // The last that was logged.
@@ -64,7 +64,7 @@ func (s *Server) reloadBook(ctx context.Context) *credential.Book {
 	f, asked := &s.keyFile, time.Now()
 	f.Lock()
 	defer f.Unlock()
-	if !f.read.Before(asked) {
+	if f.read.After(asked) {
 		return f.inUse
 	}
 	time.Sleep(time.Until(f.read.Add(rereadGap)))

@@ -187,9 +187,11 @@ var abuses = map[string]func(buggy){
 	},
 }
 
+// This runs on the real clock, since net/http's writers wait for a full connection under a mutex.
 func TestOneAgentUsesUpOnlyItsOwnShareAndTheOperatorStillGetsAnAnswer(t *testing.T) {
 	t.Parallel()
 	body := squareBody()
+	body.Authorities[0].Deadline = hosttest.LongDeadline
 	for name := range abuses {
 		body.Agents = append(body.Agents, manifest.Agent{Name: name})
 	}
@@ -211,45 +213,47 @@ func TestOneAgentUsesUpOnlyItsOwnShareAndTheOperatorStillGetsAnAnswer(t *testing
 
 func TestProposalsOpenInOrderWithUrgentOnesFirstAndTheQueueIsBounded(t *testing.T) {
 	t.Parallel()
-	body := squareBody()
-	body.Authorities[0].Period = 100 * time.Millisecond
-	mesh := hosttest.Start(t, body)
-	mesh.AwaitReady(fourHosts...)
-	keepQuorumVoting(t, mesh)
-	conn, credential := mesh.Dial("a")
-	ctx, cancel := context.WithCancel(hosttest.Context(t))
-	defer cancel()
-	stream, calls := client.Service(conn, credential, qmeshv1connect.NewAgentServiceClient).Session(ctx), &qmeshv1.Calls{}
-	// Even if a slow host opens some while the rest come in, more than 64 are left to wait.
-	const ordinary, firstUrgent, secondUrgent, marker = 200, 200, 201, 202
-	for id := range uint64(marker) {
-		p := proposal(fmt.Sprint("motion ", id))
-		p.Urgent = id >= ordinary
-		calls.Calls = append(calls.Calls, &qmeshv1.Call{Id: id, Credential: credential, Request: &qmeshv1.Call_Propose{Propose: p}})
-	}
-	// The marker is refused at once, which shows that all proposals have come.
-	calls.Calls = append(calls.Calls, &qmeshv1.Call{Id: marker, Credential: credential, Request: &qmeshv1.Call_Vote{Vote: &qmeshv1.VoteRequest{}}})
-	_ = stream.Send(calls) // Receive gives the cause of any error.
-	var opened, refused []uint64
-	early := -1
-	for early < 0 || len(opened) < early+12 {
-		for _, reply := range checked(stream.Receive())(t).GetReplies() {
-			switch {
-			case reply.GetId() == marker:
-				early = len(opened)
-			case reply.GetPropose() != nil:
-				opened = append(opened, reply.GetId())
-			case reply.GetFailure().GetCode() == uint32(connect.CodeResourceExhausted):
-				refused = append(refused, reply.GetId())
+	hosttest.Test(t, func(t *testing.T) {
+		body := squareBody()
+		body.Authorities[0].Period = 100 * time.Millisecond
+		mesh := hosttest.Start(t, body)
+		mesh.AwaitReady(fourHosts...)
+		keepQuorumVoting(t, mesh)
+		conn, credential := mesh.Dial("a")
+		ctx, cancel := context.WithCancel(hosttest.Context(t))
+		defer cancel()
+		stream, calls := client.Service(conn, credential, qmeshv1connect.NewAgentServiceClient).Session(ctx), &qmeshv1.Calls{}
+		// Even if a slow host opens some while the rest come in, more than 64 are left to wait.
+		const ordinary, firstUrgent, secondUrgent, marker = 200, 200, 201, 202
+		for id := range uint64(marker) {
+			p := proposal(fmt.Sprint("motion ", id))
+			p.Urgent = id >= ordinary
+			calls.Calls = append(calls.Calls, &qmeshv1.Call{Id: id, Credential: credential, Request: &qmeshv1.Call_Propose{Propose: p}})
+		}
+		// The marker is refused at once, which shows that all proposals have come.
+		calls.Calls = append(calls.Calls, &qmeshv1.Call{Id: marker, Credential: credential, Request: &qmeshv1.Call_Vote{Vote: &qmeshv1.VoteRequest{}}})
+		_ = stream.Send(calls) // Receive gives the cause of any error.
+		var opened, refused []uint64
+		early := -1
+		for early < 0 || len(opened) < early+12 {
+			for _, reply := range checked(stream.Receive())(t).GetReplies() {
+				switch {
+				case reply.GetId() == marker:
+					early = len(opened)
+				case reply.GetPropose() != nil:
+					opened = append(opened, reply.GetId())
+				case reply.GetFailure().GetCode() == uint32(connect.CodeResourceExhausted):
+					refused = append(refused, reply.GetId())
+				}
 			}
 		}
-	}
-	urgent, second := slices.Index(opened, firstUrgent), slices.Index(opened, secondUrgent)
-	rest := slices.DeleteFunc(slices.Clone(opened), func(id uint64) bool { return id >= ordinary })
-	if urgent < 0 || second < urgent || second > early+5 || !slices.IsSorted(rest) || rest[9] != 9 { // A few may have been opening.
-		t.Errorf("%d opened before all had come, and the order was %v", early, opened)
-	}
-	if len(refused) < ordinary-64-early-1 || refused[0] < 64 {
-		t.Errorf("of %d proposals, these were refused: %v", ordinary, refused)
-	}
+		urgent, second := slices.Index(opened, firstUrgent), slices.Index(opened, secondUrgent)
+		rest := slices.DeleteFunc(slices.Clone(opened), func(id uint64) bool { return id >= ordinary })
+		if urgent < 0 || second < urgent || second > early+5 || !slices.IsSorted(rest) || rest[9] != 9 { // A few may have been opening.
+			t.Errorf("%d opened before all had come, and the order was %v", early, opened)
+		}
+		if len(refused) < ordinary-64-early-1 || refused[0] < 64 {
+			t.Errorf("of %d proposals, these were refused: %v", ordinary, refused)
+		}
+	})
 }

@@ -3,7 +3,6 @@ package host_test
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net"
 	"sync/atomic"
 	"syscall"
@@ -11,31 +10,30 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/link"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 func TestARunningHostMovesToItsNewAddress(t *testing.T) {
 	t.Parallel()
-	const moved = "127.0.0.2:7000" // Only a name: Listen lets the system pick the port.
-	m := hosttest.New(t, sim.Layout("a-b"))
-	amend(t, m, func(d *manifest.Draft) { d.Hosts[1].Address = moved })
-	m.Start("a")
-	ctx, stop := context.WithCancel(hosttest.Context(t))
-	err := host.Run(ctx, host.Options{
-		Folder: m.Folder("b"), Log: slog.New(slog.DiscardHandler), Dial: m.DialHost, LookUp: hosttest.LookUp,
-		Listen: func(address string) (net.Listener, error) {
+	hosttest.Test(t, func(t *testing.T) {
+		const moved = "127.0.0.2:7000" // Only a name: Listen picks another.
+		m := hosttest.New(t, sim.Layout("a-b"))
+		amend(t, m, func(d *manifest.Draft) { d.Hosts[1].Address = moved })
+		m.Start("a")
+		ctx, stop := context.WithCancel(hosttest.Context(t))
+		options := m.Options("b")
+		options.Listen = func(address string) (net.Listener, error) {
 			if address == moved {
 				stop()
 			}
-			return link.Listen("127.0.0.1:0")
-		},
+			return m.Listen()
+		}
+		if err := host.Run(ctx, options); err != nil || !errors.Is(ctx.Err(), context.Canceled) {
+			t.Fatalf("the host has not listened at its new address: %v", err)
+		}
+		stop()
 	})
-	if err != nil || !errors.Is(ctx.Err(), context.Canceled) {
-		t.Fatalf("the host has not listened at its new address: %v", err)
-	}
-	stop()
 }
 
 // exclusivePort can be open only once, as a port on every interface and the same port on one.
@@ -51,19 +49,21 @@ func (p exclusivePort) Close() error {
 
 func TestAHostThatGetsASecondAddressListensOnEveryInterface(t *testing.T) {
 	t.Parallel()
-	m := hosttest.New(t, sim.Layout("a-b"))
-	amend(t, m, func(d *manifest.Draft) { d.Hosts[1].Address = "127.0.0.2:7000,127.0.0.3:7000" })
-	m.Start("a")
-	var open, moved atomic.Bool
-	options := m.Options("b")
-	options.Listen = func(address string) (net.Listener, error) {
-		if open.Swap(true) {
-			return nil, syscall.EADDRINUSE
+	hosttest.Test(t, func(t *testing.T) {
+		m := hosttest.New(t, sim.Layout("a-b"))
+		amend(t, m, func(d *manifest.Draft) { d.Hosts[1].Address = "127.0.0.2:7000,127.0.0.3:7000" })
+		m.Start("a")
+		var open, moved atomic.Bool
+		options := m.Options("b")
+		options.Listen = func(address string) (net.Listener, error) {
+			if open.Swap(true) {
+				return nil, syscall.EADDRINUSE
+			}
+			moved.Store(address == ":7000")
+			listener, err := m.Listen()
+			return exclusivePort{listener, &open}, err
 		}
-		moved.Store(address == ":7000")
-		listener, err := link.Listen("127.0.0.1:0")
-		return exclusivePort{listener, &open}, err
-	}
-	run(t, options)
-	hosttest.Eventually(t, "the port on every interface", moved.Load)
+		run(t, options)
+		hosttest.Eventually(t, "the port on every interface", moved.Load)
+	})
 }

@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,22 +15,22 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
-// hanging is a disk on which no write ends once it is frozen. It never thaws, since late writes would race with the removal of the test's folder.
+// hanging is a disk on which no write ends once it is frozen. When the test has ended, they fail.
 type hanging struct {
 	disk.OS
 	frozen atomic.Bool
+	ended  chan struct{}
 }
 
-func (h *hanging) wait() {
+func (h *hanging) unlessFrozen(write func() error) error {
 	if h.frozen.Load() {
-		select {}
+		<-h.ended
+		return syscall.EIO
 	}
-}
-
-func (h *hanging) Commit(write func() error) error {
-	h.wait()
 	return write()
 }
+
+func (h *hanging) Commit(write func() error) error { return h.unlessFrozen(write) }
 
 func (h *hanging) Open(path string) (disk.File, error) {
 	file, err := h.OS.Open(path)
@@ -41,15 +42,14 @@ type hangingFile struct {
 	disk *hanging
 }
 
-func (f hangingFile) Sync() error {
-	f.disk.wait()
-	return f.File.Sync()
-}
+func (f hangingFile) Sync() error { return f.disk.unlessFrozen(f.File.Sync) }
 
 // rotateOnAHungDisk returns how long the host then has no link.
 func rotateOnAHungDisk(t *testing.T) time.Duration {
+	files := &hanging{ended: make(chan struct{})}
+	t.Cleanup(func() { close(files.ended) })
 	m := hosttest.New(t, sim.Layout("a-b"))
-	next, files, options := keys.NewSecret(), &hanging{}, m.Options("b")
+	next, options := keys.NewSecret(), m.Options("b")
 	must(t, config.SaveKey(m.Folder("b").NextKeyFile(), next))
 	options.FS = files
 	m.Start("a")
@@ -69,7 +69,9 @@ func rotateOnAHungDisk(t *testing.T) time.Duration {
 // The limit is 10 s. One such wait and the short ones take 15 s, and two take 24 s.
 func TestRotationWaitsOutTheLimitForAHungDiskOnlyOnce(t *testing.T) {
 	t.Parallel()
-	if cutOff := rotateOnAHungDisk(t); cutOff > 23*time.Second {
-		t.Errorf("it had no link for %v", cutOff)
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		if cutOff := rotateOnAHungDisk(t); cutOff > 23*time.Second {
+			t.Errorf("it had no link for %v", cutOff)
+		}
+	})
 }

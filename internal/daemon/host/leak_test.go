@@ -14,7 +14,7 @@ func TestHostsThatHaveVotedAndRestartedLeaveNoGoroutine(t *testing.T) {
 	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
 	t.Run("mesh", func(t *testing.T) {
 		body := sim.Layout("a-b b-c c-d d-a")
-		body.Authorities[0].Deadline = hosttest.Deadline
+		body.Authorities[0].Deadline = hosttest.LongDeadline
 		m := hosttest.Start(t, body)
 		m.Stop("d")
 		m.Start("d")

@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/longlock"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -28,13 +28,13 @@ func manifestKey(number uint64) []byte { return binary.BigEndian.AppendUint64(ni
 
 // manifests is the newest chain, which the loop's copy follows.
 type manifests struct {
-	installing sync.Mutex
+	installing longlock.Mutex
 	chain      atomic.Pointer[manifest.Chain]
 	// toAdopt is for the loop, which skips to the newest if manifests come faster than it takes them.
 	toAdopt atomic.Pointer[manifest.Chain]
 	// toSave waits for saving, which a disk that hangs may keep for long.
 	toSave atomic.Pointer[manifest.Chain]
-	saving sync.Mutex
+	saving longlock.Mutex
 	// unsaved is set while that fails. saving guards it.
 	unsaved bool
 	// damage is why the incarnation must end, once a file has failed it.

@@ -18,28 +18,35 @@ import (
 )
 
 func TestQuarantineOutlastsALostDiskWithNoNeighbourToBringTheProof(t *testing.T) {
-	if !remembersCulprit(t, true) {
-		t.Error("bug: the culprit is free")
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		if !remembersCulprit(t, true) {
+			t.Error("bug: the culprit is free")
+		}
+	})
 }
 
 func TestHostWithNoStoreAndAKeyNewerThanItsManifestsAsksItsNeighbours(t *testing.T) {
-	m := hosttest.New(t, sim.Layout("a-b"))
-	next := keys.NewSecret()
-	must(t, os.WriteFile(m.Folder("b").KeyFile(), next.Encode(), 0o600))
-	amend(t, m, func(d *manifest.Draft) {
-		d.Hosts[1] = setup.Enrol("b", d.Hosts[1].Address, keys.Standard.NewSigner(next.Signing), len(d.Hosts[1].Seats))
+	t.Parallel()
+	hosttest.Test(t, func(t *testing.T) {
+		m := hosttest.New(t, sim.Layout("a-b"))
+		next := keys.NewSecret()
+		must(t, os.WriteFile(m.Folder("b").KeyFile(), next.Encode(), 0o600))
+		amend(t, m, func(d *manifest.Draft) {
+			d.Hosts[1] = setup.Enrol("b", d.Hosts[1].Address, keys.Standard.NewSigner(next.Signing), len(d.Hosts[1].Seats))
+		})
+		m.Start("a")
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if err := host.Run(ctx, m.Options("b")); errors.Is(err, host.ErrHalted) {
+			t.Errorf("bug: it halts: %v", err)
+		}
 	})
-	m.Start("a")
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	if err := host.Run(ctx, m.Options("b")); errors.Is(err, host.ErrHalted) {
-		t.Errorf("bug: it halts: %v", err)
-	}
 }
 
 func TestHostOnAHungDiskRelaysAgainSoonAfterARotation(t *testing.T) {
-	if cutOff := rotateOnAHungDisk(t); cutOff > 10*time.Second {
-		t.Errorf("bug: it had no link for %v", cutOff)
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		if cutOff := rotateOnAHungDisk(t); cutOff > 10*time.Second {
+			t.Errorf("bug: it had no link for %v", cutOff)
+		}
+	})
 }

@@ -2,7 +2,6 @@ package host_test
 
 import (
 	"errors"
-	"log/slog"
 	"os"
 	"testing"
 
@@ -16,31 +15,32 @@ func TestDataOfAnotherNetworkOrHostIsRefusedAndKept(t *testing.T) {
 	t.Parallel()
 	for name, marked := range map[string]bool{"marked": true, "format 1": false} {
 		t.Run(name, func(t *testing.T) {
-			trial, live := hosttest.Start(t, sim.Layout("a-b")), hosttest.New(t, sim.Layout("a-b b-c"))
-			trial.AwaitReady("a", "b")
-			synced := make(chan error)
-			trial.Do("a", func(n *node.Node) {
-				if !marked {
-					n.Env.Disk.Delete("owner", []byte("owner"))
-				}
-				n.Env.Disk.Sync(func(err error) { synced <- err })
-			})
-			must(t, <-synced)
-			trial.Stop("a")
-			trial.Stop("b")
-			trial.Wipe("b")
+			hosttest.Test(t, func(t *testing.T) {
+				trial, live := hosttest.Start(t, sim.Layout("a-b")), hosttest.New(t, sim.Layout("a-b b-c"))
+				trial.AwaitReady("a", "b")
+				synced := make(chan error)
+				trial.Do("a", func(n *node.Node) {
+					if !marked {
+						n.Env.Disk.Delete("owner", []byte("owner"))
+					}
+					n.Env.Disk.Sync(func(err error) { synced <- err })
+				})
+				must(t, <-synced)
+				trial.Stop("a")
+				trial.Stop("b")
+				trial.Wipe("b")
 
-			for _, other := range []host.Options{{Folder: live.Folder("a")}, {Folder: trial.Folder("b")}} {
-				must(t, os.Rename(trial.Folder("a").Data(), other.Folder.Data()))
-				other.Log = slog.New(slog.DiscardHandler)
-				if err := host.Run(t.Context(), other); !errors.Is(err, host.ErrForeignData) || !errors.Is(err, host.ErrHalted) {
-					t.Fatalf("%s ran on another's data, and ended with %v", other.Folder, err)
+				for _, other := range []host.Options{live.Options("a"), trial.Options("b")} {
+					must(t, os.Rename(trial.Folder("a").Data(), other.Folder.Data()))
+					if err := host.Run(t.Context(), other); !errors.Is(err, host.ErrForeignData) || !errors.Is(err, host.ErrHalted) {
+						t.Fatalf("%s ran on another's data, and ended with %v", other.Folder, err)
+					}
+					must(t, os.Rename(other.Folder.Data(), trial.Folder("a").Data()))
 				}
-				must(t, os.Rename(other.Folder.Data(), trial.Folder("a").Data()))
-			}
-			trial.Start("a")
-			trial.Start("b")
-			trial.AwaitReady("a", "b")
+				trial.Start("a")
+				trial.Start("b")
+				trial.AwaitReady("a", "b")
+			})
 		})
 	}
 }

@@ -49,96 +49,104 @@ func publish(t *testing.T, m *hosttest.Mesh, at string, file []byte) error {
 
 func TestRotationEndsNoQuarantineUnlessTheOperatorAsks(t *testing.T) {
 	t.Parallel()
-	m := hosttest.Start(t, sim.Layout("a-b b-c c-a"))
-	m.Convict("b", "a")
-	quarantined := func(at string) (is bool) {
-		m.Do(at, func(n *node.Node) { is = n.Quarantine.Quarantined(1) })
-		return is
-	}
-	hosttest.Eventually(t, "the quarantine", func() bool { return quarantined("a") && quarantined("c") })
-	file := rotateB(t, m)
-	if err := publish(t, m, "a", file); connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), "--readmit b") {
-		t.Errorf("publishing a rotation of the convicted key: %v", err)
-	}
-	rotation := &tooltest.Must(manifest.Decode(file)).Body
-	hosttest.Eventually(t, "the proofs in c's folder to refuse it too", func() bool {
-		return enrol.CheckProofs(m.Chain, rotation, m.Folder("c").Proofs(), func(string) {}) != nil
-	})
-	if !quarantined("a") || !quarantined("c") {
-		t.Error("the quarantine has ended")
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		m := hosttest.Start(t, sim.Layout("a-b b-c c-a"))
+		m.Convict("b", "a")
+		quarantined := func(at string) (is bool) {
+			m.Do(at, func(n *node.Node) { is = n.Quarantine.Quarantined(1) })
+			return is
+		}
+		hosttest.Eventually(t, "the quarantine", func() bool { return quarantined("a") && quarantined("c") })
+		file := rotateB(t, m)
+		if err := publish(t, m, "a", file); connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), "--readmit b") {
+			t.Errorf("publishing a rotation of the convicted key: %v", err)
+		}
+		rotation := &tooltest.Must(manifest.Decode(file)).Body
+		hosttest.Eventually(t, "the proofs in c's folder to refuse it too", func() bool {
+			return enrol.CheckProofs(m.Chain, rotation, m.Folder("c").Proofs(), func(string) {}) != nil
+		})
+		if !quarantined("a") || !quarantined("c") {
+			t.Error("the quarantine has ended")
+		}
 
-	draft := tooltest.Must(manifest.Decode(file))
-	draft.Rotations, draft.Signatures = nil, nil
-	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
-	must(t, publish(t, m, "a", draft.Encode()))
-	awaitManifest(t, m, "c", 2)
-	if quarantined("a") || quarantined("c") {
-		t.Error("the readmission has not ended the quarantine")
-	}
+		draft := tooltest.Must(manifest.Decode(file))
+		draft.Rotations, draft.Signatures = nil, nil
+		draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
+		must(t, publish(t, m, "a", draft.Encode()))
+		awaitManifest(t, m, "c", 2)
+		if quarantined("a") || quarantined("c") {
+			t.Error("the readmission has not ended the quarantine")
+		}
+	})
 }
 
 func TestProofThatComesAfterARotationStandsUntilTheReadmission(t *testing.T) {
 	t.Parallel()
-	m := hosttest.Start(t, sim.Layout("a-b b-c c-a"))
-	check := func(unsettled int) {
-		hosttest.Eventually(t, "c's metrics to count the unsettled hosts", func() bool {
-			_, page := hosttest.HTTP(m.Socket("c"), "GET", "/metrics", m.Secrets[2].OperatorCredential(), "")
-			return strings.Contains(string(page), fmt.Sprintf("\nqmesh_hosts_unsettled %d\n", unsettled))
-		})
-		for events, err := range m.Agent("c").Follow(hosttest.Context(t), &client.Interest{Alarms: true}) {
-			must(t, err)
-			if alarms := events.GetAlarms(); len(alarms) != 1 || alarms[0].GetPast() != (unsettled == 0) {
-				t.Errorf("with %d unsettled, an agent that starts is told %v", unsettled, alarms)
+	hosttest.Test(t, func(t *testing.T) {
+		m := hosttest.Start(t, sim.Layout("a-b b-c c-a"))
+		check := func(unsettled int) {
+			hosttest.Eventually(t, "c's metrics to count the unsettled hosts", func() bool {
+				_, page := hosttest.HTTP(m.Socket("c"), "GET", "/metrics", m.Secrets[2].OperatorCredential(), "")
+				return strings.Contains(string(page), fmt.Sprintf("\nqmesh_hosts_unsettled %d\n", unsettled))
+			})
+			for events, err := range m.Agent("c").Follow(hosttest.Context(t), &client.Interest{Alarms: true}) {
+				must(t, err)
+				if alarms := events.GetAlarms(); len(alarms) != 1 || alarms[0].GetPast() != (unsettled == 0) {
+					t.Errorf("with %d unsettled, an agent that starts is told %v", unsettled, alarms)
+				}
+				break
 			}
-			break
 		}
-	}
-	m.AwaitReady("a")
-	file := rotateB(t, m)
-	must(t, publish(t, m, "a", file))
-	m.Convict("b", "a")
-	check(1)
+		m.AwaitReady("a")
+		file := rotateB(t, m)
+		must(t, publish(t, m, "a", file))
+		m.Convict("b", "a")
+		check(1)
 
-	rotated := tooltest.Must(m.Chain.Extend(file)).Latest()
-	draft := rotated.Next(time.Now(), "b was cleaned")
-	draft.Hosts[1] = setup.Enrol("b", draft.Hosts[1].Address, keys.Standard.NewSigner(keys.Seed{7}), len(draft.Hosts[1].Seats))
-	draft.SetTerms(rotated)
-	draft.SetRotations(rotated, 1)
-	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
-	m.Stop("b")
-	must(t, publish(t, m, "a", draft.Encode()))
-	check(0)
+		rotated := tooltest.Must(m.Chain.Extend(file)).Latest()
+		draft := rotated.Next(time.Now(), "b was cleaned")
+		draft.Hosts[1] = setup.Enrol("b", draft.Hosts[1].Address, keys.Standard.NewSigner(keys.Seed{7}), len(draft.Hosts[1].Seats))
+		draft.SetTerms(rotated)
+		draft.SetRotations(rotated, 1)
+		draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
+		m.Stop("b")
+		must(t, publish(t, m, "a", draft.Encode()))
+		check(0)
+	})
 }
 
 func TestRotationLeavesABusyHostsLogSound(t *testing.T) {
 	t.Parallel()
-	m := hosttest.Start(t, sim.Layout("a-b b-c"))
-	m.AwaitReady("a", "b", "c") // A host with no link yet signs no block.
-	m.Do("b", func(n *node.Node) {
-		var chatter func()
-		chatter = func() {
-			n.Env.Net.Send(core.Path{1, 0}, core.PortRelay, core.ClassRound, nil)
-			n.Env.After(5*time.Millisecond, chatter)
-		}
-		chatter()
+	hosttest.Test(t, func(t *testing.T) {
+		m := hosttest.Start(t, sim.Layout("a-b b-c"))
+		m.AwaitReady("a", "b", "c") // A host with no link yet signs no block.
+		m.Do("b", func(n *node.Node) {
+			var chatter func()
+			chatter = func() {
+				n.Env.Net.Send(core.Path{1, 0}, core.PortRelay, core.ClassRound, nil)
+				n.Env.After(5*time.Millisecond, chatter)
+			}
+			chatter()
+		})
+		file := takeNewKeyAtB(t, m)
+		awaitManifest(t, m, "c", 2)
+		wantSoundLogAtB(t, m, file)
 	})
-	file := takeNewKeyAtB(t, m)
-	awaitManifest(t, m, "c", 2)
-	wantSoundLogAtB(t, m, file)
 }
 
 func TestRotationBeforeAHostsFirstBlockLeavesItsLogSound(t *testing.T) {
 	t.Parallel()
-	m := hosttest.New(t, sim.Layout("a-b b-c"))
-	m.Start("b")
-	tooltest.Must(m.Agent("b").Describe(hosttest.Context(t)))
-	file := takeNewKeyAtB(t, m)
-	m.Start("a")
-	m.Start("c")
-	awaitManifest(t, m, "c", 2)
-	m.AwaitReady("a", "b", "c")
-	wantSoundLogAtB(t, m, file)
+	hosttest.Test(t, func(t *testing.T) {
+		m := hosttest.New(t, sim.Layout("a-b b-c"))
+		m.Start("b")
+		tooltest.Must(m.Agent("b").Describe(hosttest.Context(t)))
+		file := takeNewKeyAtB(t, m)
+		m.Start("a")
+		m.Start("c")
+		awaitManifest(t, m, "c", 2)
+		m.AwaitReady("a", "b", "c")
+		wantSoundLogAtB(t, m, file)
+	})
 }
 
 func takeNewKeyAtB(t *testing.T, m *hosttest.Mesh) (file []byte) {
@@ -183,7 +191,9 @@ func remembersCulprit(t *testing.T, losesCopy bool) (remembers bool) {
 
 func TestQuarantineOutlastsALostStoreWithNoNeighbourToBringTheProof(t *testing.T) {
 	t.Parallel()
-	if !remembersCulprit(t, false) {
-		t.Error("the culprit is free")
-	}
+	hosttest.Test(t, func(t *testing.T) {
+		if !remembersCulprit(t, false) {
+			t.Error("the culprit is free")
+		}
+	})
 }

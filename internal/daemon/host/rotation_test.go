@@ -18,44 +18,46 @@ import (
 // Host d never starts, so the old term cannot stop without the key that b has rotated out.
 func TestRotationWithOneVoterGoneHandsOverAndOldTalliesStillVerify(t *testing.T) {
 	t.Parallel()
-	m, ctx := hosttest.New(t, sim.Layout("a-b b-c c-a c-d")), hosttest.Context(t)
-	voters := []string{"a", "b", "c"}
-	for _, name := range voters {
-		m.Start(name)
-		hosttest.KeepVoting(t, m.Agent(name))
-	}
-	m.AwaitReady(voters...)
-	proposer, proposed := m.Agent("a"), 0
-	decide := func() *client.Result {
-		proposed++
-		result, err := proposer.Decide(ctx, &client.Proposal{Authority: "main", Id: fmt.Sprint(proposed), Options: []string{"shed", "hold"}, ValidForMs: 600_000})
-		must(t, err)
-		return result
-	}
-	before := decide()
-
-	m.Stop("b")
-	next := keys.NewSecret()
-	next.Credentials = m.Secrets[1].Credentials
-	must(t, config.SaveKey(m.Folder("b").NextKeyFile(), next))
-	chain := amend(t, m, func(d *manifest.Draft) {
-		d.Hosts[1] = setup.Enrol("b", d.Hosts[1].Address, keys.Standard.NewSigner(next.Signing), len(d.Hosts[1].Seats))
-	})
-	must(t, m.Folder("b").SaveChain(chain))
-	m.Start("b")
-	after := decide()
-
-	if kept, _ := filepath.Glob(m.Folder("b").Path("old-*.key")); len(kept) != 1 {
-		t.Errorf("b keeps %q", kept)
-	}
-	before, err := proposer.Result(ctx, "main", before.GetSlot())
-	must(t, err)
-	network, err := verify.OpenTrusting([][]byte{chain.Latest().File()}, chain.Files())
-	must(t, err)
-	for i, result := range []*client.Result{before, after} {
-		outcome, err := network.Outcome(result.GetEvidence())
-		if err != nil || outcome.Manifest != uint64(i+1) {
-			t.Errorf("the tally of term %d: %+v, %v", i+1, outcome, err)
+	hosttest.Test(t, func(t *testing.T) {
+		m, ctx := hosttest.New(t, sim.Layout("a-b b-c c-a c-d")), hosttest.Context(t)
+		voters := []string{"a", "b", "c"}
+		for _, name := range voters {
+			m.Start(name)
+			hosttest.KeepVoting(t, m.Agent(name))
 		}
-	}
+		m.AwaitReady(voters...)
+		proposer, proposed := m.Agent("a"), 0
+		decide := func() *client.Result {
+			proposed++
+			result, err := proposer.Decide(ctx, &client.Proposal{Authority: "main", Id: fmt.Sprint(proposed), Options: []string{"shed", "hold"}, ValidForMs: 600_000})
+			must(t, err)
+			return result
+		}
+		before := decide()
+
+		m.Stop("b")
+		next := keys.NewSecret()
+		next.Credentials = m.Secrets[1].Credentials
+		must(t, config.SaveKey(m.Folder("b").NextKeyFile(), next))
+		chain := amend(t, m, func(d *manifest.Draft) {
+			d.Hosts[1] = setup.Enrol("b", d.Hosts[1].Address, keys.Standard.NewSigner(next.Signing), len(d.Hosts[1].Seats))
+		})
+		must(t, m.Folder("b").SaveChain(chain))
+		m.Start("b")
+		after := decide()
+
+		if kept, _ := filepath.Glob(m.Folder("b").Path("old-*.key")); len(kept) != 1 {
+			t.Errorf("b keeps %q", kept)
+		}
+		before, err := proposer.Result(ctx, "main", before.GetSlot())
+		must(t, err)
+		network, err := verify.OpenTrusting([][]byte{chain.Latest().File()}, chain.Files())
+		must(t, err)
+		for i, result := range []*client.Result{before, after} {
+			outcome, err := network.Outcome(result.GetEvidence())
+			if err != nil || outcome.Manifest != uint64(i+1) {
+				t.Errorf("the tally of term %d: %+v, %v", i+1, outcome, err)
+			}
+		}
+	})
 }

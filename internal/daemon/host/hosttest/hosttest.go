@@ -131,7 +131,7 @@ func (m *Mesh) Options(name string) host.Options {
 		Dial:          m.DialHost,
 		LookUp:        LookUp,
 		Listen: func(string) (net.Listener, error) {
-			listener, err := m.listen()
+			listener, err := m.Listen()
 			if err == nil {
 				m.addresses.Store(id, listener.Addr().String())
 			}
@@ -144,7 +144,8 @@ func (m *Mesh) Options(name string) host.Options {
 	return options
 }
 
-func (m *Mesh) listen() (net.Listener, error) {
+// Listen opens a port for links, of which the other hosts know nothing.
+func (m *Mesh) Listen() (net.Listener, error) {
 	if m.fake {
 		return memnet.Listen(filepath.Join(m.dir, fmt.Sprint("link-", m.ports.Add(1))))
 	}
