@@ -1,6 +1,4 @@
 version: "2"
-run:
-  build-tags: [open_bugs]
 linters:
   default: standard
   enable:

@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package client_test
 
 import (
@@ -9,10 +7,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The receiver follows version 3's manual, and dies before it has stored anything.
 func TestReceiverThatConfirmsBeforeItStoresItsCursorLosesNothing(t *testing.T) {
+	tooltest.ExpectFailure(t, "QB11", "bug: ")
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
 		from := newSender(t, mesh.Agent("a"))

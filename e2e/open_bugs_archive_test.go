@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package e2e
 
 import (
@@ -7,9 +5,11 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestVerifyNoticesAnArchiveThatWasCutBackToAnEarlierRun(t *testing.T) {
+	tooltest.ExpectFailure(t, "KW18", "bug: ")
 	s := startFourVoters(t, 3*time.Second)
 	s.save("monday")
 	s.upTo("monday")
@@ -22,6 +22,7 @@ func TestVerifyNoticesAnArchiveThatWasCutBackToAnEarlierRun(t *testing.T) {
 }
 
 func TestManifestThatRetiresTheLastHoldersIsNotInstalledOnEveryStoppedHost(t *testing.T) {
+	tooltest.ExpectFailure(t, "PB1", "bug: ")
 	a := startArchived(t)
 	a.decideAndPrune(t)
 	heirs := a.signNext(t, time.Now(), func(b *manifest.Body) { b.Archivers = []manifest.HostID{1, 2} })

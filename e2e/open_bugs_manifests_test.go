@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package e2e
 
 import (
@@ -10,9 +8,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestRevocationIsPublishedAfterAManifestThatWasRefused(t *testing.T) {
+	tooltest.ExpectFailure(t, "SA1", "bug: ")
 	a := startWithALoneHolder(t, star, func(*manifest.Body) {})
 	revocation := a.signNext(t, time.Now(), func(b *manifest.Body) {
 		b.Drop(5)
@@ -24,6 +24,7 @@ func TestRevocationIsPublishedAfterAManifestThatWasRefused(t *testing.T) {
 }
 
 func TestAuditCallsNoBlockOfALeftBranchDamaged(t *testing.T) {
+	tooltest.ExpectFailure(t, "SC2", "bug: ")
 	a := &archived{Mesh: hosttest.New(t, sim.Layout("a-b"))}
 	common := a.Chain
 	left := a.signNext(t, time.Now(), func(b *manifest.Body) { b.Note = "left" })
@@ -46,6 +47,7 @@ func TestAuditCallsNoBlockOfALeftBranchDamaged(t *testing.T) {
 }
 
 func TestStatusCountsNoNewMachineAsAnOldVoterThoughItWasNotReadmitted(t *testing.T) {
+	tooltest.ExpectFailure(t, "UC1", "bug: ")
 	a := replaceDeadVoter(t, false)
 	hosttest.Eventually(t, "e to hear of c", func() bool { return a.qmesh(t, "e", "hosts", "c").Wait() == 0 })
 	status := a.qmesh(t, "e", "status")

@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package actuator_test
 
 import (
@@ -8,10 +6,12 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The order has expired an hour ago. Both machines have been off, and their clocks have stood still meanwhile.
 func TestOrderThatExpiredWhileAllClocksStoodStillIsNotHandedOver(t *testing.T) {
+	tooltest.ExpectFailure(t, "FG18", "bug: ")
 	h := loadHistory(t)
 	synctest.Test(t, func(t *testing.T) {
 		s := newScript(t, h.first, h.now)

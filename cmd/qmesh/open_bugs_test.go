@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package main
 
 import (
@@ -12,6 +10,7 @@ import (
 )
 
 func TestRestoredKeyFileRevivesNoCredentialOnALostDiskWithNoNeighbour(t *testing.T) {
+	tooltest.ExpectFailure(t, "KS4", "the replaced credential works again")
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
 		folder := mesh.Folder("a")

@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package gateway
 
 import (
@@ -14,6 +12,7 @@ import (
 )
 
 func TestPulseWithNoConfirmIsNotRepeatedAfterALostFolderAndABoot(t *testing.T) {
+	tooltest.ExpectFailure(t, "KW2", "the commands are")
 	onBench(t, pulseTables, func(b *bench) {
 		o := b.outcome("shed", "30", true)
 		b.give(o)
@@ -33,10 +32,12 @@ func TestPulseWithNoConfirmIsNotRepeatedAfterALostFolderAndABoot(t *testing.T) {
 }
 
 func TestFirstPulseWithNoConfirmIsNotRepeatedAfterALostAnswer(t *testing.T) {
+	tooltest.ExpectFailure(t, "KW2", "the commands are")
 	onBench(t, pulseTables, func(b *bench) { b.wantOnePulse(errSilent) })
 }
 
 func TestPulseThatOutlastsConfirmWithinIsSentOnceInAnEvent(t *testing.T) {
+	tooltest.ExpectFailure(t, "RG6", "the commands are")
 	onBench(t, breakerTables, func(b *bench) {
 		b.set("frequency", 49)
 		b.automatic("breaker", "open")
@@ -49,6 +50,7 @@ func TestPulseThatOutlastsConfirmWithinIsSentOnceInAnEvent(t *testing.T) {
 }
 
 func TestShedThatNothingTellsFromACloseIsSentAfterABoot(t *testing.T) {
+	tooltest.ExpectFailure(t, "KW2", "the commands are")
 	onBench(t, namedTables("start", "stop", false), func(b *bench) {
 		b.orderAcrossABoot("start")
 		b.wantCommands("trip=1")
@@ -56,6 +58,7 @@ func TestShedThatNothingTellsFromACloseIsSentAfterABoot(t *testing.T) {
 }
 
 func TestCoilThatLosesItsVeryFirstValueAtOnceIsShedAgain(t *testing.T) {
+	tooltest.ExpectFailure(t, "NG1", "the commands are")
 	onBench(t, breakerTables, func(b *bench) {
 		b.set("frequency", 49)
 		b.automatic("breaker", "open")
@@ -67,6 +70,7 @@ func TestCoilThatLosesItsVeryFirstValueAtOnceIsShedAgain(t *testing.T) {
 }
 
 func TestFirstCommandThatIsLostWithItsWriterIsShedAgain(t *testing.T) {
+	tooltest.ExpectFailure(t, "NG6", "the commands are")
 	onBench(t, breakerTables, func(b *bench) {
 		b.with(func() { b.twin, b.values["frequency"] = true, 49 })
 		b.restart()
@@ -87,6 +91,7 @@ func (b *bench) wantCommands(commands string) {
 }
 
 func TestNewGatewaySendsItsFirstAmountThoughAnOperatorOnceOrderedMore(t *testing.T) {
+	tooltest.ExpectFailure(t, "QH5", "the commands are")
 	onBench(t, shedTables, func(b *bench) {
 		b.stop()
 		old := b.outcome("shed", "60", true)
@@ -106,6 +111,7 @@ func TestNewGatewaySendsItsFirstAmountThoughAnOperatorOnceOrderedMore(t *testing
 
 // A gateway of version 3 ran until the upgrade, and so has seen that no operator shed in the rounds that are now pruned.
 func TestUpgradeAfterPruningHoldsBackNoRestoreThatCannotBeReadBack(t *testing.T) {
+	tooltest.ExpectFailure(t, "SD5", `the commands are "trip=1",`)
 	onBench(t, apartTables(`confirm = "none"`), func(b *bench) {
 		b.pruned.Store(new(time.Now()))
 		time.Sleep(5 * second)
@@ -117,6 +123,7 @@ func TestUpgradeAfterPruningHoldsBackNoRestoreThatCannotBeReadBack(t *testing.T)
 }
 
 func TestWriterWhoseMeterIsFrozenAtAHealthyValueRepeatsNoPulseOfASagThatDeepens(t *testing.T) {
+	tooltest.ExpectFailure(t, "UB8", `commands "trip=1"`)
 	onBench(t, strings.Replace(shedTables, "write =", `write = [{ device = "rtu", at = "trip", at_least = 30, value = 1, confirm = "none" }] #`, 1), func(b *bench) {
 		b.automatic("shed", "30")
 		b.want(13*second, "trip=1", unconfirmed)
@@ -126,6 +133,7 @@ func TestWriterWhoseMeterIsFrozenAtAHealthyValueRepeatsNoPulseOfASagThatDeepens(
 }
 
 func TestStandbyThatWasDownThroughALowerAmountAndABootSendsTheNextShed(t *testing.T) {
+	tooltest.ExpectFailure(t, "VB2", `the commands are "", want "topic=30"`)
 	onBench(t, topicTables, func(b *bench) {
 		b.standByAt60()
 		b.stop()
@@ -143,6 +151,7 @@ func TestStandbyThatWasDownThroughALowerAmountAndABootSendsTheNextShed(t *testin
 }
 
 func TestStandbyThatSharesNoMemoryWithItsWriterLowersNoAmountAfterARefusal(t *testing.T) {
+	tooltest.ExpectFailure(t, "VG1", `the commands are "topic=30", want ""`)
 	onBench(t, topicTables, func(b *bench) {
 		b.with(func() { b.twin = true })
 		b.restart()

@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package api
 
 import (
@@ -10,9 +8,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
+	tooltest.ExpectFailure(t, "RA2", "bug: ")
 	r := newRoamer(t, func(a *manifest.Authority) { a.Openers, a.Proposers = []manifest.HostID{0, 3}, nil })
 	r.want("e")
 	r.open("a", "first", 0)
@@ -37,6 +37,7 @@ func TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
 }
 
 func TestNewFollowerGetsARoundThatWasOverdueThoughTheVotersLoseTheirDisksBeforeItsHostHearsOfIt(t *testing.T) {
+	tooltest.ExpectFailure(t, "RW2", "bug: ")
 	if !getsOverdueRoundAfterTheVotersRestart(t, func(voter *sim.Host) { voter.Disk = sim.NewDisk() }) {
 		t.Error("bug: the follower never got the outcome")
 	}

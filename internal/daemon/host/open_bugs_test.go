@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package host_test
 
 import (
@@ -15,9 +13,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestQuarantineOutlastsALostDiskWithNoNeighbourToBringTheProof(t *testing.T) {
+	tooltest.ExpectFailure(t, "QE3", "bug: ")
 	hosttest.Test(t, func(t *testing.T) {
 		if !remembersCulprit(t, true) {
 			t.Error("bug: the culprit is free")
@@ -26,6 +26,7 @@ func TestQuarantineOutlastsALostDiskWithNoNeighbourToBringTheProof(t *testing.T)
 }
 
 func TestHostWithNoStoreAndAKeyNewerThanItsManifestsAsksItsNeighbours(t *testing.T) {
+	tooltest.ExpectFailure(t, "NO7", "bug: ")
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.New(t, sim.Layout("a-b"))
@@ -44,6 +45,7 @@ func TestHostWithNoStoreAndAKeyNewerThanItsManifestsAsksItsNeighbours(t *testing
 }
 
 func TestHostOnAHungDiskRelaysAgainSoonAfterARotation(t *testing.T) {
+	tooltest.ExpectFailure(t, "RC9", "bug: ")
 	hosttest.Test(t, func(t *testing.T) {
 		if cutOff := rotateOnAHungDisk(t); cutOff > 10*time.Second {
 			t.Errorf("bug: it had no link for %v", cutOff)

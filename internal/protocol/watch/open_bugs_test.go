@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package watch_test
 
 import (
@@ -10,9 +8,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestAnOpenersLieAboutFailedRoundsMisleadsNoOutsider(t *testing.T) {
+	tooltest.ExpectFailure(t, "KW19", "a host with no vote believes in a failed round in slot")
 	w := newWorld(t, outsider(8, 3))
 	motion := w.rounds(1)
 	w.Hosts[0].Do(func(n *node.Node) {
@@ -25,6 +25,7 @@ func TestAnOpenersLieAboutFailedRoundsMisleadsNoOutsider(t *testing.T) {
 }
 
 func TestOutsiderThatStartsAmongFastRelaysKeepsItsTrueTimeThoughMostVotersOfOtherAuthoritiesAreDown(t *testing.T) {
+	tooltest.ExpectFailure(t, "PF7", "its gateways take every order for")
 	body := sim.Layout("a-b a-c b-d c-d a-e a-f")
 	body.Authorities[0].Voters = []manifest.AgentID{0}
 	other := body.Authorities[0]

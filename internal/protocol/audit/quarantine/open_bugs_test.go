@@ -1,13 +1,14 @@
-//go:build open_bugs
-
 package quarantine_test
 
 import (
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestCulpritStaysOutAfterARotationThatTheToolsNeverSaw(t *testing.T) {
+	tooltest.ExpectFailure(t, "KS2", "the culprit votes under its next key")
 	mesh := start(square)
 	a, x := mesh.Host("a"), mesh.Host("x")
 	accuse(a, x)

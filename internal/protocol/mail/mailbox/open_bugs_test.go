@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package mailbox_test
 
 import (
@@ -11,14 +9,17 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // To the host this looks like a reboot of 10 s, after which its own clock is 110 s ahead.
 func TestNeighboursThatAreFarBehindAtARebootPutOffNoExpiry(t *testing.T) {
+	tooltest.ExpectFailure(t, "KW6", "the agent got")
 	rebootAmongSlowClocks(t, 2*time.Minute, 110*time.Second).want(t, "gap")
 }
 
 func TestQueuedMessageThatGoesWithItsDiskLeavesAGap(t *testing.T) {
+	tooltest.ExpectFailure(t, "KW8", "the agent got")
 	mesh := newCrowd()
 	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
 	mesh.Partition(a.ID)
@@ -31,6 +32,7 @@ func TestQueuedMessageThatGoesWithItsDiskLeavesAGap(t *testing.T) {
 }
 
 func TestGapFromAFormerHostThatIsCutOffComesAheadOfLaterMessages(t *testing.T) {
+	tooltest.ExpectFailure(t, "FM3", "the agent got")
 	mesh := newCrowd()
 	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
 	move(t, mesh, there, a)
@@ -46,6 +48,7 @@ func TestGapFromAFormerHostThatIsCutOffComesAheadOfLaterMessages(t *testing.T) {
 }
 
 func TestCursorAloneTellsOfEveryConfirmedMessage(t *testing.T) {
+	tooltest.ExpectFailure(t, "FM4", "the agent got")
 	mesh := newCrowd()
 	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
 	want := alternate(t, mesh, 3000)
@@ -60,6 +63,7 @@ func TestCursorAloneTellsOfEveryConfirmedMessage(t *testing.T) {
 }
 
 func TestLifeThatFastNeighboursRaisedMakesNoGapAfterALostDisk(t *testing.T) {
+	tooltest.ExpectFailure(t, "QM1", "the agent got")
 	mesh, a, c := newWatchedRing()
 	b := mesh.Host("b")
 	b.ClockError, c.ClockError = time.Hour, time.Hour
@@ -82,6 +86,7 @@ func TestLifeThatFastNeighboursRaisedMakesNoGapAfterALostDisk(t *testing.T) {
 
 // Both copies of the disk count on from the raised life, and reach the same one.
 func TestTwoRestoresOfARaisedLifeKeepOrder(t *testing.T) {
+	tooltest.ExpectFailure(t, "RM2", "the agent got")
 	mesh, a, k := startAmongFastClocks()
 	mustPost(t, a, toHere(1), 1, "hello")
 	k.pollFor(mesh, 2*time.Second)
@@ -102,6 +107,7 @@ func TestTwoRestoresOfARaisedLifeKeepOrder(t *testing.T) {
 
 // Version 3's library joins all but 8 gaps.
 func TestGapsThatAnAgentJoinsDoubtNothingAfterARestartEither(t *testing.T) {
+	tooltest.ExpectFailure(t, "SC4", "confirmed messages are called consumed")
 	mesh := newCrowd()
 	want, c := alternate(t, mesh, 20), mesh.Host("c")
 	restart(c, nil)
@@ -117,6 +123,7 @@ func TestGapsThatAnAgentJoinsDoubtNothingAfterARestartEither(t *testing.T) {
 
 // Only the answers are slow, so the receiver's host knows the sender's clock to within 2.2 s.
 func TestNoGapComesEarlyThoughAnswersAreSlow(t *testing.T) {
+	tooltest.ExpectFailure(t, "SC5", "a gap came")
 	mesh := newCrowd()
 	b, c := mesh.Host("b"), mesh.Host("c")
 	env := b.Node.Env
@@ -155,6 +162,7 @@ func TestNoGapComesEarlyThoughAnswersAreSlow(t *testing.T) {
 }
 
 func TestLostRowAheadOfASoundOneComesIfItIsSentAgain(t *testing.T) {
+	tooltest.ExpectFailure(t, "TA3", "the agent got")
 	mesh := newCrowd()
 	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
 	mesh.Partition(a.ID)
@@ -169,6 +177,7 @@ func TestLostRowAheadOfASoundOneComesIfItIsSentAgain(t *testing.T) {
 }
 
 func TestGapThatAMovedReceiverLeftBehindComesAheadOfLaterMessages(t *testing.T) {
+	tooltest.ExpectFailure(t, "TA2", "the agent got")
 	mesh, a, _, c := moveToAHostThatIsDown(t)
 	restart(a, sim.NewDisk())
 	c.Start()
@@ -179,6 +188,7 @@ func TestGapThatAMovedReceiverLeftBehindComesAheadOfLaterMessages(t *testing.T) 
 }
 
 func TestAcknowledgedMessageOfAHostThatIsOnlyRetiredComes(t *testing.T) {
+	tooltest.ExpectFailure(t, "TA8", "the agent got")
 	mesh := newCrowd()
 	a := mesh.Host("a")
 	mustPost(t, a, toHere(1), 1, "open")
@@ -190,6 +200,7 @@ func TestAcknowledgedMessageOfAHostThatIsOnlyRetiredComes(t *testing.T) {
 }
 
 func TestMovedReceiverGetsAGapThoughItsSenderIsBackOnABackup(t *testing.T) {
+	tooltest.ExpectFailure(t, "TA9", "the agent got")
 	mesh := newCrowd()
 	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
 	read(mesh, b, there)
@@ -209,6 +220,7 @@ func TestMovedReceiverGetsAGapThoughItsSenderIsBackOnABackup(t *testing.T) {
 }
 
 func TestSecondRestartAfterALostRowKeepsItsReceiptTrue(t *testing.T) {
+	tooltest.ExpectFailure(t, "TA11", "these are called consumed:")
 	mesh := newCrowd()
 	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
 	want := alternate(t, mesh, 20)
@@ -222,10 +234,12 @@ func TestSecondRestartAfterALostRowKeepsItsReceiptTrue(t *testing.T) {
 }
 
 func TestSenderWhoseDiskFailedForMinutesMakesNoGapOfAConsumedMessage(t *testing.T) {
+	tooltest.ExpectFailure(t, "TM1", "the agent got")
 	confirmOverAFailingDisk(t, "a")
 }
 
 func TestGapForWhatADamagedInboxHasDroppedComesAheadOfLaterMessages(t *testing.T) {
+	tooltest.ExpectFailure(t, "UA2", "the agent got")
 	mesh, a, k := waitInTwoSessions(t)
 	restart(a, sim.NewDisk())
 	loseRow(k.host, "mail-in", 1)
@@ -235,6 +249,7 @@ func TestGapForWhatADamagedInboxHasDroppedComesAheadOfLaterMessages(t *testing.T
 }
 
 func TestSoundMessageOfAMovedSenderOutlivesDamageToItsPair(t *testing.T) {
+	tooltest.ExpectFailure(t, "UA2", "the agent got")
 	mesh := newCrowd()
 	b, k := mesh.Host("b"), &keeper{host: mesh.Host("c")}
 	mustPost(t, b, fromThere(1), 1, "open")
@@ -247,6 +262,7 @@ func TestSoundMessageOfAMovedSenderOutlivesDamageToItsPair(t *testing.T) {
 }
 
 func TestLostRowAheadOfAnExpiredOneComesIfItIsSentAgain(t *testing.T) {
+	tooltest.ExpectFailure(t, "TA3", "the agent got")
 	mesh := newCrowd()
 	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
 	mesh.Partition(a.ID)
@@ -261,6 +277,7 @@ func TestLostRowAheadOfAnExpiredOneComesIfItIsSentAgain(t *testing.T) {
 }
 
 func TestGapOfALostRowComesAheadOfARepeatThoughSessionsTookTurns(t *testing.T) {
+	tooltest.ExpectFailure(t, "UA3", "the agent got")
 	mesh := newCrowd()
 	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
 	mesh.Partition(a.ID)
@@ -279,6 +296,7 @@ func TestGapOfALostRowComesAheadOfARepeatThoughSessionsTookTurns(t *testing.T) {
 }
 
 func TestOldHostWhoseClockMissedItsDowntimeMakesNoGapOfAConsumedMessage(t *testing.T) {
+	tooltest.ExpectFailure(t, "UA10", "the agent got")
 	mesh, b, r := consumeWhileTheOldHostIsDown(t)
 	b.ClockError = -time.Hour
 	b.Start()
@@ -287,10 +305,12 @@ func TestOldHostWhoseClockMissedItsDowntimeMakesNoGapOfAConsumedMessage(t *testi
 }
 
 func TestRepeatAfterALostDiskIsNotAcknowledgedOverAGap(t *testing.T) {
+	tooltest.ExpectFailure(t, "VA2", "the sender was told")
 	repeatOverAGap(t, func(a *sim.Host) { restart(a, sim.NewDisk()) })
 }
 
 func TestAcknowledgedMessageThatGoesWithBothDisksLeavesAGap(t *testing.T) {
+	tooltest.ExpectFailure(t, "WA2", "the agent got")
 	mesh := newCrowd()
 	a, c := mesh.Host("a"), mesh.Host("c")
 	mustPost(t, a, toHere(1), 1, "open")

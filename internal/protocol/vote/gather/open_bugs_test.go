@@ -1,10 +1,13 @@
-//go:build open_bugs
-
 package gather_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
 
 func TestVotersStopFloodingForAnOpenerThatNeverGetsAQuorum(t *testing.T) {
+	tooltest.ExpectFailure(t, "KL6", "replies were flooded in")
 	p := newHopeless()
 	for range 20 {
 		p.run()

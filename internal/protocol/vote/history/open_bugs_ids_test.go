@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package history_test
 
 import (
@@ -7,9 +5,11 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestOnlyVoterSavesNoIDThatWasLostWithItsDisk(t *testing.T) {
+	tooltest.ExpectFailure(t, "KW9", "bug: ")
 	w := newWorld(t, loneVoter())
 	w.save()
 	w.Run(time.Minute)
@@ -25,6 +25,7 @@ func TestOnlyVoterSavesNoIDThatWasLostWithItsDisk(t *testing.T) {
 }
 
 func TestRestoredOnlyVoterSavesNoIDWhoseOnlyTraceWentWithANeighboursDisk(t *testing.T) {
+	tooltest.ExpectFailure(t, "QF5", "bug: ")
 	w := withStandby(t)
 	w.save()
 	w.Run(time.Minute)

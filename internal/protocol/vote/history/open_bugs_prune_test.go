@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package history_test
 
 import (
@@ -8,9 +6,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestRetiredAuthorityIsPrunedAfterItsHostsHaveRotatedTheirKeys(t *testing.T) {
+	tooltest.ExpectFailure(t, "UH6", "bug: ")
 	w, slot := retiredAndRotated(t)
 	if w.prune(slot+1, 0, 1, 2, 3); len(w.holders(slot)) > 0 {
 		t.Error("bug: nothing is pruned")
@@ -18,6 +18,7 @@ func TestRetiredAuthorityIsPrunedAfterItsHostsHaveRotatedTheirKeys(t *testing.T)
 }
 
 func TestRetiredAuthoritysLastHostsMayGoAfterBothArchiversHaveHadNewDisks(t *testing.T) {
+	tooltest.ExpectFailure(t, "WA1", "bug: ")
 	w := newWorld(t, withArchivers())
 	w.save()
 	w.Run(5 * period)

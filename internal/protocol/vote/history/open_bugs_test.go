@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package history_test
 
 import (
@@ -8,10 +6,12 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The earlier release moved the authority and left its history behind.
 func TestUpgradedVotersSaveNoIDThatOnlyTheFormerOnesHold(t *testing.T) {
+	tooltest.ExpectFailure(t, "NH3", "bug: ")
 	w := newWorld(t, firstSiteAlone(2))
 	slot := w.save()
 	w.amend(moveTo(1, true))
@@ -36,6 +36,7 @@ func TestUpgradedVotersSaveNoIDThatOnlyTheFormerOnesHold(t *testing.T) {
 
 // Hosts 0 to 2 save a tally. Host 0 then hides it, host 1 is restored, and host 2 is down.
 func TestNoSavedSlotIsMarkedUnusedBesideALiarAndARestoredVoter(t *testing.T) {
+	tooltest.ExpectFailure(t, "PF1", "bug: ")
 	w := newWorld(t, layout(4, 4))
 	w.save()
 	w.Run(time.Minute)
@@ -53,6 +54,7 @@ func TestNoSavedSlotIsMarkedUnusedBesideALiarAndARestoredVoter(t *testing.T) {
 }
 
 func TestNoTallyIsSavedInASlotThatWasMarkedUnusedUnderClocksThatWereAhead(t *testing.T) {
+	tooltest.ExpectFailure(t, "PF1", "bug: ")
 	w := newWorld(t, layout(4, 4))
 	w.save()
 	coming := w.slot() + 100
@@ -69,6 +71,7 @@ func TestNoTallyIsSavedInASlotThatWasMarkedUnusedUnderClocksThatWereAhead(t *tes
 }
 
 func TestRestoredOnlyVoterSavesNoIDThatOnlyItsSilentStandbyHasHeardOf(t *testing.T) {
+	tooltest.ExpectFailure(t, "QF5", "bug: ")
 	w := withStandby(t)
 	w.save()
 	w.Run(time.Minute)
@@ -87,6 +90,7 @@ func TestRestoredOnlyVoterSavesNoIDThatOnlyItsSilentStandbyHasHeardOf(t *testing
 }
 
 func TestSlotThatALeftTermSavedDoesNotReadEmpty(t *testing.T) {
+	tooltest.ExpectFailure(t, "QC7", "bug: ")
 	w := newWorld(t, layout(4, 4))
 	common := w.Hosts[0].Chain
 	w.amend(winning(600))
@@ -99,6 +103,7 @@ func TestSlotThatALeftTermSavedDoesNotReadEmpty(t *testing.T) {
 }
 
 func TestIDThatALeftTermSavedOutlastsTheDisksThatLeft(t *testing.T) {
+	tooltest.ExpectFailure(t, "SC3", "bug: ")
 	w := newWorld(t, layout(4, 4))
 	common := w.Hosts[0].Chain
 	w.amend(winning(600))

@@ -1,5 +1,3 @@
-//go:build open_bugs
-
 package round_test
 
 import (
@@ -12,9 +10,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestOutsiderReadsATallyWhileAMoveToOtherHostsWaits(t *testing.T) {
+	tooltest.ExpectFailure(t, "FR3", "bug: ")
 	body := sim.Layout(complete(9))
 	a := &body.Authorities[0]
 	a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{0}, nil
@@ -30,6 +30,7 @@ func TestOutsiderReadsATallyWhileAMoveToOtherHostsWaits(t *testing.T) {
 }
 
 func TestOrderStaysInForceThoughTheLastQueuedTermKeepsNoVoter(t *testing.T) {
+	tooltest.ExpectFailure(t, "PA2", "bug: ")
 	w := queued(t, sim.Cheap, func(w *world) { w.Partition(4, 5, 6, 7) }, []manifest.AgentID{4, 5, 6, 7}, []manifest.AgentID{8, 9})
 	record := w.want(round.Saved, w.propose(0), period, 0).Record
 	w.Heal()
@@ -41,6 +42,7 @@ func TestOrderStaysInForceThoughTheLastQueuedTermKeepsNoVoter(t *testing.T) {
 }
 
 func TestLastTallyOfARetiredAuthorityVerifiesAfterItsKeysAreRotated(t *testing.T) {
+	tooltest.ExpectFailure(t, "FR5", "bug: ")
 	w := realPilot(t)
 	w.Partition(7)
 	w.publish(7, retire)
@@ -71,6 +73,7 @@ func farTallyOfASilentHolder(t *testing.T) *world {
 }
 
 func TestEmptiedVoterSignsNoStopBeforeATallyWhoseHolderIsSilent(t *testing.T) {
+	tooltest.ExpectFailure(t, "KW10", "bug: ")
 	w := farTallyOfASilentHolder(t)
 	w.publish(0, changeRules)
 	w.Run(5 * period)
@@ -81,6 +84,7 @@ func TestEmptiedVoterSignsNoStopBeforeATallyWhoseHolderIsSilent(t *testing.T) {
 
 // Hosts 2 and 3 stay in the electorate. Host 3 has not heard that the handover ended, and commits to the round of a thief who holds hosts 0 to 2.
 func TestCutOffVoterThatStaysHelpsNoFormerQuorumToAnOrder(t *testing.T) {
+	tooltest.ExpectFailure(t, "KW11", "bug: ")
 	w := handedOverWithoutHost3(t, 2, 3, 4, 5)
 	r, th := w.rogue(), w.thief()
 	th.envs[0] = r.env
@@ -117,12 +121,14 @@ func twoStarts(t *testing.T) (first, second uint64) {
 }
 
 func TestEmptiedVoterHelpsToCertifyNoSecondStart(t *testing.T) {
+	tooltest.ExpectFailure(t, "KW12", "bug: ")
 	if first, second := twoStarts(t); second != 0 {
 		t.Errorf("bug: term 2 began in slot %d, and again in %d", first, second)
 	}
 }
 
 func TestOverrideGivesNoSlotTwoTalliesWhileTheOldVotersAreCutOff(t *testing.T) {
+	tooltest.ExpectFailure(t, "KW13", "bug: ")
 	w := twoElectorates(t)
 	w.Partition(0, 1, 2, 3)
 	w.publish(4, func(b *manifest.Body) {
@@ -136,6 +142,7 @@ func TestOverrideGivesNoSlotTwoTalliesWhileTheOldVotersAreCutOff(t *testing.T) {
 }
 
 func TestOldTermVotesOnThoughAllVotersStartedWithTheirClocksBehind(t *testing.T) {
+	tooltest.ExpectFailure(t, "KH2", "bug: ")
 	w := waitingHandover(t)
 	w.Run(10 * time.Minute)
 	w.setClocks(-5 * time.Minute)
@@ -151,6 +158,7 @@ func TestOldTermVotesOnThoughAllVotersStartedWithTheirClocksBehind(t *testing.T)
 }
 
 func TestTermEndsThoughItSavedARoundUnderClocksThatWereAhead(t *testing.T) {
+	tooltest.ExpectFailure(t, "KH3", "bug: ")
 	w := newWorld(t, 4)
 	w.setClocks(4 * time.Hour)
 	w.want(round.Saved, w.propose(0), period)
@@ -163,6 +171,7 @@ func TestTermEndsThoughItSavedARoundUnderClocksThatWereAhead(t *testing.T) {
 }
 
 func TestSlotOfABlackoutIsSoonEmpty(t *testing.T) {
+	tooltest.ExpectFailure(t, "KH5", "bug: ")
 	body := sim.Layout(complete(4))
 	body.Issued = sim.Epoch
 	w := worldOf(t, sim.Options{Body: body})
@@ -180,6 +189,7 @@ func TestSlotOfABlackoutIsSoonEmpty(t *testing.T) {
 
 // Host 1 has endorsed in a slot that is far ahead. The liar, host 0, is ready to stop, and then gives neither its stop nor a vote.
 func TestLiarThatWithholdsItsStopHaltsNoAuthority(t *testing.T) {
+	tooltest.ExpectFailure(t, "KH6", "bug: ")
 	w := worldWithOpeners(t, 0, 2)
 	w.tap = func(host core.HostID, call *round.Call) bool { return host == 1 || call.Kind == round.CallMotion }
 	w.setClocks(4 * time.Hour)
@@ -206,6 +216,7 @@ func TestLiarThatWithholdsItsStopHaltsNoAuthority(t *testing.T) {
 }
 
 func TestFalseShareConvictsItsSender(t *testing.T) {
+	tooltest.ExpectFailure(t, "KS7", "bug: ")
 	w := newWorld(t, 4)
 	w.guilty[3] = true
 	w.Hosts[2].Crash() // So that the opener needs the forger's share.
@@ -219,6 +230,7 @@ func TestFalseShareConvictsItsSender(t *testing.T) {
 }
 
 func TestSavedSlotOutlastsTheRestoreOfEveryDisk(t *testing.T) {
+	tooltest.ExpectFailure(t, "PB3", "bug: ")
 	w := newWorld(t, 4)
 	var backups []*sim.Disk
 	for _, h := range w.Hosts {
@@ -238,10 +250,12 @@ func TestSavedSlotOutlastsTheRestoreOfEveryDisk(t *testing.T) {
 }
 
 func TestSlotIsSavedThoughItsClaimWasMadeBehindAPartitionThatLeftNoQuorum(t *testing.T) {
+	tooltest.ExpectFailure(t, "KL4", "at the deadline the openers say unknown and unknown")
 	wantSavedAsItHeals(t, []core.HostID{1, 4, 5}, 1, 0)
 }
 
 func TestFollowerIsToldOfNoOverdueRoundWhoseTallyItsHostCannotJudgeYet(t *testing.T) {
+	tooltest.ExpectFailure(t, "SE2", "bug: ")
 	if w, slot := unjudgedTally(t); w.known(3, slot).State == round.Overdue {
 		t.Error("bug: it is overdue")
 	}
