@@ -36,7 +36,7 @@ func TestTheOperatorsGuideWorksAsWrittenAndMissesNoRound(t *testing.T) {
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	r := rehearsal{t, dir, filepath.Join(dir, "bin")}
 	r.install(r.bin)
-	r.install(filepath.Join(dir, "next"), "-tags", "qmesh_nextformat")
+	r.install(filepath.Join(dir, "next"), "-ldflags", "-s") // Another binary of the same protocol.
 	run := r.shell()
 
 	ctx, stopLoad := context.WithCancel(t.Context())
@@ -182,7 +182,7 @@ func (r rehearsal) keepProposing(ctx context.Context) func() []*client.Opening {
 	}()
 	return func() []*client.Opening {
 		so := count()
-		hosttest.Eventually(r.t, "rounds in the new format", func() bool { return count() >= so+2 })
+		hosttest.Eventually(r.t, "rounds under the last manifest", func() bool { return count() >= so+2 })
 		stop()
 		mu.Lock()
 		defer mu.Unlock()

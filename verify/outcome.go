@@ -35,7 +35,7 @@ type Outcome struct {
 	// Ordered says that Options are the rising steps of an amount.
 	Ordered bool   `json:"ordered,omitempty"`
 	Opener  string `json:"opener"`
-	// Proposer is the agent that asked, by the opener's word alone: see Network.Proposers. Motions under a manifest of format 1 name none.
+	// Proposer is the agent that asked, by the opener's word alone: see Network.Proposers. Motions of earlier releases may name none.
 	Proposer string `json:"proposer,omitempty"`
 
 	// Previous is the last slot before this one that the opener knew to be in use, or 0.

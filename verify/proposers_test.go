@@ -14,10 +14,10 @@ import (
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
-func TestMotionNamesItsAgentOnceNoEarlierVerifierIsLeft(t *testing.T) {
+func TestMotionNamesItsAgentInEveryFormat(t *testing.T) {
 	hosttest.Test(t, func(t *testing.T) {
 		voter, dispatcher := verify.Proposer{Name: "a", Votes: true}, verify.Proposer{Name: "dispatcher"}
-		for version, want := range map[byte][]verify.Proposer{1: {voter, dispatcher}, manifest.BranchVersion: {voter}} {
+		for _, version := range []byte{1, manifest.Version} {
 			body := sim.Layout("a-b b-c c-a")
 			main := &body.Authorities[0]
 			body.Settings = manifest.DefaultSettings
@@ -30,8 +30,12 @@ func TestMotionNamesItsAgentOnceNoEarlierVerifierIsLeft(t *testing.T) {
 			result := tooltest.Must(mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "m", Options: []string{"shed", "hold"}, ValidForMs: 60_000}))
 			network := tooltest.Must(verify.Open(mesh.Chain.Latest().NetworkID().String(), mesh.Chain.Files()...))
 			o := tooltest.Must(network.Outcome(result.GetEvidence()))
-			if got := network.Proposers(o); !slices.Equal(got, want) {
-				t.Errorf("under format %d it may be of %v, want %v", version, got, want)
+			if got := network.Proposers(o); !slices.Equal(got, []verify.Proposer{voter}) {
+				t.Errorf("under format %d it may be of %v, want %v", version, got, voter)
+			}
+			o.Proposer = ""
+			if got := network.Proposers(o); !slices.Equal(got, []verify.Proposer{voter, dispatcher}) {
+				t.Errorf("a stored motion that names nobody may be of %v, want both agents of its host", got)
 			}
 			o.Opener, o.Proposer = "b", dispatcher.Name
 			if got := network.Proposers(o); len(got) > 0 {

@@ -41,7 +41,6 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 	wanted.Caps = capsFlags(command)
 	flags.StringArrayVar(&wanted.Revoke, "revoke", nil, "a host whose key must never be trusted again")
 	flags.StringArrayVar(&wanted.Readmit, "readmit", nil, "a host that has been cleaned, and whose new key ends its quarantine or revocation")
-	flags.Uint8Var(&wanted.Settings.Version, "format-version", 0, "the format version to switch to, once every host speaks it (from the second manifest on, 2)")
 	flags.IntVar(&wanted.Settings.Witnesses, "witnesses", 0, "how many hosts audit each host (at first, 5)")
 	flags.IntVar(&wanted.Settings.AuditOneIn, "audit-one-in", 0, "witnesses replay one block in this many, from 1 to 100 (at first, 100)")
 	flags.StringArrayVar(&wanted.Force, "force-handover", nil, "an authority whose old electorate is lost for good; if it still works, one slot can get two tallies")

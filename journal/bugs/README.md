@@ -258,7 +258,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NA7](NA7-falling-amount.md) | An amount below otherwise won with one vote | fixed |
 | [NA8](NA8-slow-disk-and-lockout.md) | A close was sent 3 s after its lockout was set | fixed |
 | [NA9](NA9-barred-restore-hides-loss.md) | A barred restore hid the loss of a shed | fixed |
-| [NA10](NA10-any-proposer-is-an-operator.md) | Any proposer can pass for an operator | **partly fixed** |
+| [NA10](NA10-any-proposer-is-an-operator.md) | Any proposer can pass for an operator | fixed |
 | [NA11](NA11-dead-health-unit.md) | A dead health display stopped a restore | fixed |
 | [NA12](NA12-lower-bound-never-restored.md) | What a lower bound had shed was never restored | fixed |
 | [NA13](NA13-another-agents-cursor.md) | Another agent's cursor confirmed messages that nobody had | fixed |

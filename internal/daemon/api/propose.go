@@ -80,7 +80,7 @@ func (s *Server) submit(n *node.Node, p *proposal) {
 		p.done(nil, err)
 		return
 	}
-	question := p.question(n)
+	question := p.question()
 	opened, err := n.Rounds.Examine(id, &question)
 	if err != nil || opened.Repeated {
 		p.answer(opened, err)
@@ -103,16 +103,11 @@ func (c caller) mayPropose(n *node.Node, id manifest.AuthorityID) error {
 	return nil
 }
 
-func (p *proposal) question(n *node.Node) tally.Question {
+func (p *proposal) question() tally.Question {
 	r := p.request
-	q := tally.Question{
-		ID: r.GetId(), Options: r.GetOptions(), Ordered: r.GetOrdered(), Payload: r.GetBody(), ValidFor: time.Duration(r.GetValidForMs()) * time.Millisecond,
+	return tally.Question{
+		Proposer: p.who.name, ID: r.GetId(), Options: r.GetOptions(), Ordered: r.GetOrdered(), Payload: r.GetBody(), ValidFor: time.Duration(r.GetValidForMs()) * time.Millisecond,
 	}
-	// Verifiers of earlier releases could not judge such a motion. They are gone once a manifest has this format.
-	if n.Env.Manifest().Settings.Version >= manifest.BranchVersion {
-		q.Proposer = p.who.name
-	}
-	return q
 }
 
 func (p *proposal) answer(opened round.Opened, err error) {
@@ -210,7 +205,7 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 	}
 	a := &env.Manifest().Authorities[q.authority]
 	now := env.Wall()
-	opened, err := q.node.Rounds.ProposeIn(q.authority, slot, p.question(q.node))
+	opened, err := q.node.Rounds.ProposeIn(q.authority, slot, p.question())
 	busy, isBusy := errors.AsType[*round.BusyError](err)
 	switch {
 	case isBusy && slot == 0 && q.givesUpOn(p):

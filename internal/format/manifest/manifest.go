@@ -76,7 +76,7 @@ type Body struct {
 
 // Settings are the parts of the protocol that all hosts must agree on.
 type Settings struct {
-	// Version is the format version in force. The operator raises it once every host speaks the next.
+	// Version is the format version in force.
 	Version byte
 	// Witnesses is how many hosts audit each host.
 	Witnesses int
@@ -84,8 +84,11 @@ type Settings struct {
 	AuditOneIn int
 }
 
-// DefaultSettings suit most first manifests. Those have no branches, so they need only the format that every verifier reads.
-var DefaultSettings = Settings{Version: 1, Witnesses: 5, AuditOneIn: 100}
+// Version is the newest format that this build speaks, and the one that it drafts in.
+const Version = 2
+
+// DefaultSettings suit most first manifests.
+var DefaultSettings = Settings{Version: Version, Witnesses: 5, AuditOneIn: 100}
 
 // Host is one machine of the mesh.
 type Host struct {

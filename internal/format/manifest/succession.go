@@ -18,7 +18,7 @@ func (m *Manifest) Next(issued time.Time, note string) *Draft {
 	draft.Network, draft.Number, draft.Previous = m.network, m.Number+1, m.Hash
 	draft.Issued, draft.Note, draft.Signatures = issued, note, nil
 	draft.FirstLayout, draft.last = false, m
-	draft.Settings.Version = max(draft.Settings.Version, BranchVersion)
+	draft.Settings.Version = Version
 	return draft
 }
 

@@ -55,7 +55,7 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 	}
 	draft.Threshold = cmp.Or(wanted.Threshold, draft.Threshold, len(draft.Operators)/2+1)
 	draft.Settings = manifest.Settings{
-		Version:    cmp.Or(wanted.Settings.Version, draft.Settings.Version),
+		Version:    manifest.Version,
 		Witnesses:  cmp.Or(wanted.Settings.Witnesses, draft.Settings.Witnesses),
 		AuditOneIn: cmp.Or(wanted.Settings.AuditOneIn, draft.Settings.AuditOneIn),
 	}

@@ -35,7 +35,7 @@ func TestTheRiskOfAChangeComesBeforeTheRest(t *testing.T) {
 		`a third or more: "main" (+0, -3 of 8)`:             func(d *manifest.Draft) { d.Authorities[0].Voters = d.Authorities[0].Voters[:5] },
 		`or force the handover: "main"`:                     func(d *manifest.Draft) { d.Drop(5, 6, 7) },
 		`proposers removed: "a" of "main"`:                  func(d *manifest.Draft) { d.Authorities[0].Proposers = d.Authorities[0].Proposers[1:] },
-		`format becomes version 2`:                          func(d *manifest.Draft) { d.Settings.Version = 2 },
+		`format becomes version 1`:                          func(d *manifest.Draft) { d.Settings.Version = 1 },
 		`HANDOVER FORCED`:                                   func(d *manifest.Draft) { d.Authorities[0].ForcedFrom = 9 },
 		`on whose word hosts delete tallies: "a" "b"`:       func(d *manifest.Draft) { d.Archivers = []manifest.HostID{0, 1} },
 		`No change of a risky kind`:                         func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: "new"}) },

@@ -62,6 +62,9 @@ func Build(suite keys.Suite, seed keys.Seed, body manifest.Body) (*Network, erro
 // Complete puts a body's links and voters in order, and fills in the defaults.
 func Complete(body *manifest.Body) {
 	body.Settings = cmp.Or(body.Settings, manifest.DefaultSettings)
+	if body.FirstLayout {
+		body.Settings.Version = 1 // That layout was written in no other.
+	}
 	body.Archivers = slices.Compact(slices.Sorted(slices.Values(body.Archivers)))
 	body.Links = slices.Clone(body.Links)
 	for i, link := range body.Links {
