@@ -133,7 +133,7 @@ type Sample struct {
 	Err      error
 }
 
-// ErrNoNews marks a message that says nothing of a point, so that its last reading stands.
+// ErrNoNews marks a message or an answer that says nothing of a point, so that its last reading stands.
 var ErrNoNews = errors.New("no reading")
 
 // Settings describe a device. The example configuration explains each.
@@ -162,6 +162,8 @@ type Address struct {
 	Key     string `toml:"key"`
 	TimeKey string `toml:"time_key"`
 	Payload string `toml:"payload"`
+	// Votes is set for a point that the gateway votes by. On a slow line, it does not wait for all the others to be read.
+	Votes bool `toml:"-"`
 }
 
 // Only returns an error if Settings or an Address has a key set besides those named, which would be ignored.

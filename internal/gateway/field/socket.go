@@ -12,9 +12,12 @@ import (
 	"time"
 )
 
+// Dialer makes connections, as Dial does.
+type Dialer func(ctx context.Context, address string, timeout time.Duration) (net.Conn, error)
+
 // Dial returns a connection that drops what it has not delivered when it is closed, or when the process dies.
 // An ordinary one goes on sending for minutes, and would deliver a command long after a newer one.
-func Dial(ctx context.Context, address string, timeout time.Duration) (*net.TCPConn, error) {
+func Dial(ctx context.Context, address string, timeout time.Duration) (net.Conn, error) {
 	conn, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err

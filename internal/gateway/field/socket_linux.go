@@ -9,8 +9,12 @@ import (
 )
 
 // GiveUpAfter has the kernel end a connection whose bytes stay undelivered for a time, even if the process is paused then.
-func GiveUpAfter(conn *net.TCPConn, d time.Duration) error {
-	raw, err := conn.SyscallConn()
+func GiveUpAfter(conn net.Conn, d time.Duration) error {
+	socket, inKernel := conn.(*net.TCPConn)
+	if !inKernel {
+		return nil
+	}
+	raw, err := socket.SyscallConn()
 	if err != nil {
 		return err
 	}

@@ -8,4 +8,4 @@ import (
 )
 
 // GiveUpAfter needs Linux. Elsewhere only the running process, or its end, stops undelivered bytes.
-func GiveUpAfter(*net.TCPConn, time.Duration) error { return nil }
+func GiveUpAfter(net.Conn, time.Duration) error { return nil }

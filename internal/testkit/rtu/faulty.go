@@ -202,16 +202,24 @@ func (f *Faulty) work() {
 	}
 }
 
-// do takes one cell at a time.
+// do reads any number of cells, and writes one at a time.
 func (f *Faulty) do(pdu []byte, arrived time.Time) []byte {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	address, value := binary.BigEndian.Uint16(pdu[1:]), binary.BigEndian.Uint16(pdu[3:])
 	switch pdu[0] {
 	case 1, 2:
-		return []byte{pdu[0], 1, byte(f.cells[address])}
+		bits := make([]byte, (value+7)/8)
+		for i := range value {
+			bits[i/8] |= byte(f.cells[address+i]&1) << (i % 8)
+		}
+		return append([]byte{pdu[0], byte(len(bits))}, bits...)
 	case 3, 4:
-		return binary.BigEndian.AppendUint16([]byte{pdu[0], 2}, f.cells[address])
+		reply := []byte{pdu[0], byte(2 * value)}
+		for i := range value {
+			reply = binary.BigEndian.AppendUint16(reply, f.cells[address+i])
+		}
+		return reply
 	case 5:
 		value >>= 15
 	case 15:

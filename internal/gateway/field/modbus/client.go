@@ -3,11 +3,9 @@ package modbus
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,6 +16,8 @@ import (
 const (
 	defaultPoll    = 200 * time.Millisecond
 	defaultTimeout = time.Second
+	// A unit that says it is busy is asked again so often, each time after busyPause.
+	busyTries, busyPause = 3, 50 * time.Millisecond
 	// Units 0 and anyUnit mean the device itself, which most also know as defaultUnit.
 	defaultUnit, anyUnit = 1, 255
 
@@ -27,30 +27,15 @@ const (
 
 var readFunctions = map[string]byte{coil: 1, discrete: 2, holding: 3, input: 4}
 
-// errEcho comes from a device that confirms a read as it would a write. It may act on one too, so such an output is not polled.
-var errEcho = fmt.Errorf("%w: the device answers a read as if it were a command", field.ErrWriteOnly)
-
-// exception is a device's answer that it has not done, or not yet done, what it was asked.
-type exception byte
-
-const illegalFunction, illegalAddress, acknowledge, noPath, unitSilent exception = 1, 2, 5, 10, 11
-
-var exceptionNames = map[exception]string{
-	illegalFunction: "illegal function", illegalAddress: "illegal data address", 3: "illegal data value", 4: "device failure", acknowledge: "under way",
-	6: "device busy", noPath: "no path to the unit", unitSilent: "the unit does not answer",
-}
-
-func (e exception) Error() string { return fmt.Sprintf("exception %d: %s", byte(e), exceptionNames[e]) }
-
-// Is tells the exceptions that a device gives before it acts from those that leave this open.
-func (e exception) Is(target error) bool {
-	return (target == field.ErrRefused && slices.Contains([]exception{illegalFunction, illegalAddress, 3, 6, noPath}, e)) ||
-		(target == field.ErrFailed && e != unitSilent) ||
-		(target == field.ErrWriteOnly && (e == illegalFunction || e == illegalAddress))
-}
+// meansItself reports whether a unit stands for the device itself. Some give it in every reply, and a converter in an exception of its own.
+func meansItself(unit byte) bool { return unit == 0 || unit == anyUnit }
 
 // Clients makes the devices of one gateway. Those at one address share a connection. The zero value is ready for use.
-type Clients struct{ links map[string]*link }
+type Clients struct {
+	// Dial is field.Dial if it is nil.
+	Dial  field.Dialer
+	links map[string]*link
+}
 
 // client is one unit at an address.
 type client struct {
@@ -59,19 +44,21 @@ type client struct {
 	unit     byte
 	link     *link
 	// next admits one command at a time to the link's queue, so that the units take turns.
-	next chan struct{}
-	// first is set for the one client that runs the link.
-	first bool
-	polls []func(context.Context)
+	next            chan struct{}
+	points, outputs []point
+	signs           signs
+	// pause is how long the line must be quiet after a reply, for the unit to hear a request. It belongs to the link's run.
+	pause time.Duration
 }
 
 // New returns a device that calls a Modbus TCP server.
 func (all *Clients) New(s field.Settings) (field.Device, error) {
 	address, err := hostAndPort(s.Address)
-	if err := errors.Join(err, field.Only(s, "protocol", "address", "timeout", "poll", "connect_pause", "unit", "low_word_first")); err != nil {
+	if err := errors.Join(err, field.Only(s, "protocol", "address", "timeout", "poll", "pause", "connect_pause", "unit", "low_word_first")); err != nil {
 		return nil, err
 	}
 	c := &client{settings: s, timeout: s.Timeout.Or(defaultTimeout), unit: defaultUnit, link: all.links[address], next: make(chan struct{}, 1)}
+	c.pause = s.Pause.Or(withMargin(shortestPause))
 	if s.Unit != nil {
 		c.unit = *s.Unit
 	}
@@ -81,24 +68,25 @@ func (all *Clients) New(s field.Settings) (field.Device, error) {
 	if c.link == nil {
 		c.link = &link{
 			name: address, address: strings.TrimPrefix(s.Address, "tcp://"), number: uint16(rand.Uint32()),
-			aliases: field.Aliases(address, c.timeout), commands: make(chan func()), others: make(chan func()), doubtful: make(chan struct{}, 1),
+			aliases: field.Aliases(address, c.timeout), dial: all.Dial, doubtful: make(chan struct{}, 1),
 		}
-		c.first, all.links[address] = true, c.link
+		if c.link.dial == nil {
+			c.link.dial = field.Dial
+		}
+		for lane := range lanes {
+			c.link.queues[lane] = make(chan func())
+		}
+		all.links[address] = c.link
 	}
+	c.link.units = append(c.link.units, c)
 	return c, nil
 }
 
 func (c *client) Input(at field.Address, report func(field.Sample)) error {
 	r, err := parseRegister(at, c.settings.LowWordFirst)
-	c.polls = append(c.polls, func(ctx context.Context) {
-		for alive, silent := true, false; alive; alive = field.Sleep(ctx, c.settings.Poll.Or(defaultPoll)) {
-			sample := c.read(ctx, r, &silent)
-			if sample.Err == nil && r.meansNoValue(sample.Value) {
-				sample.Err = fmt.Errorf("the device gives %v, which means that it has no value", sample.Value)
-			}
-			report(sample)
-		}
-	})
+	if err == nil {
+		c.points = append(c.points, point{r, at.Votes, report})
+	}
 	return err
 }
 
@@ -108,24 +96,30 @@ func (c *client) Output(at field.Address) (field.Output, error) {
 		err = fmt.Errorf("at: only a coil or a holding register can be written, and not %q", at.At)
 	}
 	unit := c.unit
-	if unit == 0 || unit == anyUnit {
+	if meansItself(unit) {
 		unit = defaultUnit
 	}
-	silent, plural, echoes := false, r.words > 1, false
+	a, plural, echoes := &asker{client: c, lane: readBacks}, r.words > 1, false
+	if err == nil {
+		c.outputs = append(c.outputs, point{register: r})
+	}
 	return field.Output{
 		At: r.String(), Cells: r.cells(fmt.Sprint("unit ", unit, " at ", c.link.name)), Address: c.link.name, Aliases: c.link.aliases, Held: r.held, Unset: r.meansNoValue,
+		Fault: c.signs.fault,
 		Read: func(ctx context.Context) (float64, error) {
 			if echoes {
 				return 0, errEcho
 			}
-			sample := c.read(ctx, r, &silent)
-			echoes = errors.Is(sample.Err, errEcho)
-			return sample.Value, sample.Err
+			values, _, err := a.read(ctx, block{{register: r}})
+			if echoes = errors.Is(err, errEcho); err != nil {
+				return 0, err
+			}
+			return values[0], nil
 		},
 		Write: func(ctx context.Context, command field.Command) error {
-			err := c.write(ctx, r, command, plural, &silent)
+			err := a.write(ctx, r, command, plural)
 			if errors.Is(err, illegalFunction) && !plural { // Some devices take only the functions that write several.
-				err = c.write(ctx, r, command, true, &silent)
+				err = a.write(ctx, r, command, true)
 				plural = err == nil
 			}
 			return err
@@ -135,10 +129,13 @@ func (c *client) Output(at field.Address) (field.Output, error) {
 
 func (c *client) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
-	for _, poll := range c.polls {
-		tasks.Go(func() { poll(ctx) })
+	for _, b := range blocksOf(c.points) {
+		tasks.Go(func() { c.poll(ctx, b, func() bool { return true }) })
 	}
-	if c.first {
+	if len(c.points)+len(c.outputs) > 0 {
+		tasks.Go(func() { c.watch(ctx) })
+	}
+	if c == c.link.units[0] {
 		c.link.run(ctx)
 	}
 	tasks.Wait()
@@ -146,42 +143,20 @@ func (c *client) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *client) ask(ctx context.Context, r register, pdu []byte, command *field.Command, silent *bool) (reply []byte, sent time.Time, err error) {
-	reply, err = c.link.ask(ctx, request{c, pdu, command, r.readRequest(), &sent}, silent)
-	if err == nil && reply[0] == pdu[0]|exceptionBit {
-		err = exception(reply[1])
+// ask makes a request in its turn. A busy unit has done nothing, so it is asked again.
+func (a *asker) ask(ctx context.Context, lane lane, r request) (answer reply, err error) {
+	for try := 0; ; try++ {
+		err = a.inTurn(ctx, lane, func() (err error) {
+			answer, err = a.link.exchange(ctx, r)
+			return err
+		})
+		if !errors.Is(err, busy) || try == busyTries || !field.Sleep(ctx, busyPause) {
+			return answer, err
+		}
 	}
-	return reply, sent, err
 }
 
-func (r register) readRequest() []byte {
-	return pack([]byte{readFunctions[r.table]}, r.address, uint16(r.words))
-}
-
-func (c *client) read(ctx context.Context, r register, silent *bool) field.Sample {
-	function, size := readFunctions[r.table], 2*r.words
-	if r.isBit() {
-		size = 1
-	}
-	reply, sent, err := c.ask(ctx, r, r.readRequest(), nil, silent)
-	switch {
-	case err != nil:
-		return field.Sample{Err: err}
-	case bytes.Equal(reply, r.readRequest()):
-		return field.Sample{Err: errEcho}
-	case len(reply) != 2+size || reply[0] != function || int(reply[1]) != size:
-		return field.Sample{Err: fmt.Errorf("the device answers a read with % x", reply)}
-	case r.isBit():
-		return field.Sample{Value: float64(reply[2] & 1), Taken: sent}
-	}
-	words := make([]uint16, r.words)
-	for i := range words {
-		words[i] = binary.BigEndian.Uint16(reply[2+2*i:])
-	}
-	return field.Sample{Value: r.decode(words), Taken: sent}
-}
-
-func (c *client) write(ctx context.Context, r register, command field.Command, plural bool, silent *bool) error {
+func (a *asker) write(ctx context.Context, r register, command field.Command, plural bool) error {
 	words, err := r.encode(command.Value)
 	if err != nil {
 		return field.NotSent(err)
@@ -198,12 +173,16 @@ func (c *client) write(ctx context.Context, r register, command field.Command, p
 		pdu = pack([]byte{writeRegister}, r.address, words[0])
 	}
 	const echoBytes = 5
-	reply, _, err := c.ask(ctx, r, pdu, &command, silent)
+	lane := commands
+	if command.Order == "" {
+		lane = otherPolls
+	}
+	answer, err := a.ask(ctx, lane, request{a.client, pdu, &command, block{{register: r}}.request()})
 	switch {
 	case errors.Is(err, acknowledge):
 		return nil
-	case err == nil && !bytes.Equal(reply, pdu[:echoBytes]):
-		return fmt.Errorf("%w: % x", field.ErrOddAnswer, reply)
+	case err == nil && !bytes.Equal(answer.pdu, pdu[:echoBytes]):
+		return fmt.Errorf("%w: % x", field.ErrOddAnswer, answer.pdu)
 	}
 	return err
 }

@@ -34,7 +34,7 @@ func newRig(t *testing.T, settings ...field.Settings) *rig {
 	r := &rig{Faulty: tooltest.Must(rtu.NewFaulty("127.0.0.1:0")), t: t}
 	t.Cleanup(r.Close)
 	for _, s := range settings {
-		s.Address = r.Address
+		s.Address, s.Pause = r.Address, duration("1ns") // These tests count requests, so none is spent on measuring it.
 		r.devices = append(r.devices, tooltest.Must(r.clients.New(s)))
 	}
 	return r
@@ -106,7 +106,7 @@ func TestNoByteOfACommandOutlivesItsAttempt(t *testing.T) {
 func TestCommandIsNotSentIntoAConnectionThatHasLainIdle(t *testing.T) {
 	r := newRig(t, patient)
 	out := r.coil(0)
-	r.run()
+	go r.devices[0].(*client).link.run(t.Context()) // With no probes, as while the gateway is paused.
 	tooltest.Must(out.Read(t.Context()))
 	tooltest.Must(out.Read(t.Context()))
 	forgotten := time.Now()
@@ -175,7 +175,9 @@ func TestDeviceThatTakesAReadForACommandIsNotPolled(t *testing.T) {
 	r.run()
 	var reads atomic.Int32
 	r.Answer(func(q *rtu.Request) {
-		reads.Add(1)
+		if q.Address == 3 {
+			reads.Add(1)
+		}
 		q.Reply(pack([]byte{q.Function}, q.Address, 1)...)
 	})
 	for range 3 {
@@ -191,12 +193,12 @@ func TestCommandGoesAheadOfPollsAndSilentRegistersStarveNoOther(t *testing.T) {
 	asked := make(chan uint16, 10_000)
 	r.Answer(func(q *rtu.Request) {
 		asked <- q.Address
-		if q.Address == 0 || q.Address > silent {
+		if q.Address == 0 || q.Address > 2*silent {
 			q.Reply(q.Do()...)
 		}
 	})
 	for address := range 1 + silent {
-		tooltest.Must(0, r.devices[0].Input(field.Address{At: fmt.Sprint("coil ", address)}, func(field.Sample) {}))
+		tooltest.Must(0, r.devices[0].Input(field.Address{At: fmt.Sprint("coil ", 2*address)}, func(field.Sample) {}))
 	}
 	out := r.coil(99)
 	r.run()
@@ -239,7 +241,7 @@ func TestUnitsThatAConverterAnswersForLeaveTheLinkToTheSoundOnes(t *testing.T) {
 				}
 			})
 			for address := range 4 {
-				tooltest.Must(0, r.devices[0].Input(field.Address{At: fmt.Sprint("coil ", address)}, func(field.Sample) {}))
+				tooltest.Must(0, r.devices[0].Input(field.Address{At: fmt.Sprint("coil ", 2*address)}, func(field.Sample) {}))
 			}
 			r.run()
 			// A sound point comes to be read many times in a row.
@@ -263,9 +265,11 @@ func TestLateReplyIsNotTakenForAnother(t *testing.T) {
 			late.Store(q)
 			return
 		}
-		old := *late.Load()
-		old.Conn = q.Conn
-		old.Reply(1, 1, 1)
+		if command := late.Load(); command != nil {
+			old := *command
+			old.Conn = q.Conn
+			old.Reply(1, 1, 1)
+		}
 		q.Reply(q.Do()...)
 	})
 	out := r.coil(0)
@@ -362,7 +366,7 @@ func TestUnitsTakeTurnsSoThatASilentOneMakesNoOtherMissItsOrder(t *testing.T) {
 	r.Answer(func(q *rtu.Request) {
 		if q.Unit == alive {
 			q.Reply(q.Do()...)
-		} else {
+		} else if q.Function == writeCoil {
 			unanswered.Add(1)
 		}
 	})

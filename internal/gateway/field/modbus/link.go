@@ -3,7 +3,6 @@ package modbus
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -13,14 +12,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
 
-const (
-	// A frame's header holds its number, the protocol's, its length and the unit.
-	headerBytes, maxFrameBytes = 7, 260
-	// idleLimit is how long a connection may lie unused. After that the device or a firewall may have forgotten it, and would swallow a command.
-	idleLimit = 5 * time.Second
-	// longestRest is how long the link is left to the sound points after a request has gone unanswered again, so that their readings are fresh for a while.
-	longestRest = time.Second
-)
+// idleLimit is how long a connection may lie unused. After that the device or a firewall may have forgotten it, and would swallow a command.
+const idleLimit = 5 * time.Second
 
 var errSilent = errors.New("the device does not answer")
 
@@ -30,22 +23,24 @@ type link struct {
 	// name is address in one spelling.
 	name, address string
 	aliases       func() []string
-	// commands go ahead of others.
-	commands, others chan func()
+	dial          field.Dialer
+	units         []*client
+	queues        [lanes]chan func()
 	// doubtful admits one at a time of the requests that went unanswered last time, so that many cost the rest no more than one.
 	doubtful chan struct{}
 
 	// The rest belongs to run.
-	conn   *net.TCPConn
+	conn   net.Conn
 	frames *bufio.Reader
 	// number runs on across connections, so that a late reply is never taken for that of another request.
 	number uint16
 	// replies counts those on conn, and silences the requests since the last of them.
 	replies, silences int
-	used              time.Time
+	// used is when conn was made or its last request ended, and replied when the last reply came.
+	used, replied time.Time
 }
 
-// request is what one point asks of its device.
+// request is what is asked of one unit.
 type request struct {
 	*client
 	pdu []byte
@@ -53,119 +48,93 @@ type request struct {
 	command *field.Command
 	// probe is a read of the point that a command writes.
 	probe []byte
-	// sent is given the time at which the request leaves.
-	sent *time.Time
 }
 
-func (l *link) run(ctx context.Context) {
-	defer l.hangUp()
-	for ctx.Err() == nil {
-		job := func() {}
-		select {
-		case job = <-l.commands:
-		default:
-			select {
-			case job = <-l.commands:
-			case job = <-l.others:
-			case <-ctx.Done():
-			}
-		}
-		job()
-	}
+// reply is a unit's answer, of at least two bytes.
+type reply struct {
+	pdu []byte
+	// sent is when the request left.
+	sent time.Time
 }
 
-// ask waits for a request's turn, and returns the reply. silent is its point's memory of having had none.
-func (l *link) ask(ctx context.Context, r request, silent *bool) (reply []byte, err error) {
-	queue, dequeued := l.others, func() {}
-	if r.command != nil && r.command.Order != "" {
-		select {
-		case r.next <- struct{}{}:
-			queue, dequeued = l.commands, func() { <-r.next }
-		case <-ctx.Done():
-			return nil, field.NotSent(ctx.Err())
-		}
-	} else if *silent {
-		select {
-		case l.doubtful <- struct{}{}:
-			began := time.Now()
-			defer func() {
-				if *silent {
-					time.AfterFunc(min(time.Since(began), longestRest), func() { <-l.doubtful })
-				} else {
-					<-l.doubtful
-				}
-			}()
-		case <-ctx.Done():
-		}
+// rest keeps the line quiet after a reply for as long as any unit needs, and reports whether ctx is still alive.
+func (l *link) rest(ctx context.Context) bool {
+	var pause time.Duration
+	for _, c := range l.units {
+		pause = max(pause, c.pause)
 	}
-	done := make(chan struct{})
-	job := func() {
-		defer close(done)
-		dequeued()
-		began := time.Now()
-		reply, err = l.exchange(ctx, r)
-		// A converter waits for a dead unit as well, and then answers in its place.
-		spokenFor := err == nil && reply[0]&exceptionBit != 0 && (exception(reply[1]) == unitSilent || exception(reply[1]) == noPath)
-		*silent = spokenFor || (err != nil && time.Since(began) >= r.timeout)
-	}
-	select {
-	case queue <- job:
-		<-done
-		return reply, err
-	case <-ctx.Done():
-		dequeued()
-		return nil, field.NotSent(ctx.Err())
-	}
+	return field.Sleep(ctx, time.Until(l.replied.Add(pause)))
 }
 
-func (l *link) exchange(ctx context.Context, r request) ([]byte, error) {
-	if l.conn != nil && (time.Since(l.used) > idleLimit || (r.command != nil && l.hungUp(ctx, r))) {
+// exchange returns an exception as an error, and keeps the unit's vital signs.
+func (l *link) exchange(ctx context.Context, r request) (reply, error) {
+	answer, err := l.attempt(ctx, r)
+	if err == nil && answer.pdu[0] == r.pdu[0]|exceptionBit {
+		err = exception(answer.pdu[1])
+	}
+	var withheld withheldError
+	if errors.As(err, &withheld) {
+		return answer, withheld.error
+	}
+	if ctx.Err() == nil {
+		r.signs.note(err)
+	}
+	return answer, err
+}
+
+// withheldError is the gateway's own reason for not sending a command, which says nothing of the device.
+type withheldError struct{ error }
+
+func (l *link) attempt(ctx context.Context, r request) (reply, error) {
+	if l.conn != nil && r.command != nil && time.Since(l.used) <= idleLimit && l.hungUp(ctx, r) {
 		l.hangUp()
 	}
-	reused := l.conn != nil
-	if err := l.connect(ctx, r); err != nil {
-		return nil, field.NotSent(err)
+	reused, err := l.connect(ctx, r.client)
+	if err != nil {
+		return reply{}, field.NotSent(err)
 	}
 	limit := r.timeout
 	if r.command != nil {
+		l.rest(ctx) // The probe may just have been answered.
 		left, err := r.command.Begin(ctx, field.Peer(l.conn))
 		if err != nil {
-			return nil, err
+			return reply{}, withheldError{err}
 		}
 		limit = min(limit, left)
 	}
-	reply, err := l.roundTrip(ctx, r, limit)
+	answer, err := l.roundTrip(ctx, r, limit)
 	l.used = time.Now()
 	switch {
 	case err == nil:
 		l.replies, l.silences = l.replies+1, 0
-		return reply, nil
-	case errors.Is(err, os.ErrDeadlineExceeded):
+		return answer, nil
+	case errors.Is(err, errSilent):
 		// One unanswered read leaves the connection open, for a device that ignores a new one at first. No command is left in it.
 		l.silences++
 		if r.command != nil || l.silences > 1 {
 			l.hangUp()
 		}
-		return nil, errSilent
+		return reply{}, err
 	}
 	l.hangUp()
 	if reused && r.command == nil && ctx.Err() == nil {
-		return l.exchange(ctx, r)
+		return l.attempt(ctx, r)
 	}
-	return nil, err
+	return reply{}, err
 }
 
-func (l *link) connect(ctx context.Context, r request) (err error) {
-	if l.conn != nil {
-		return ctx.Err()
+func (l *link) connect(ctx context.Context, c *client) (reused bool, err error) {
+	if l.conn != nil && time.Since(l.used) <= idleLimit {
+		return true, ctx.Err()
 	}
-	l.conn, err = field.Dial(ctx, l.address, r.timeout)
+	l.hangUp()
+	l.conn, err = l.dial(ctx, l.address, c.timeout)
 	if err != nil {
-		return err
+		return false, err
 	}
 	l.frames, l.replies, l.silences, l.used = bufio.NewReader(l.conn), 0, 0, time.Now()
-	field.Sleep(ctx, r.settings.ConnectPause.Or(0))
-	return ctx.Err()
+	field.Sleep(ctx, c.settings.ConnectPause.Or(0))
+	return false, ctx.Err()
 }
 
 func (l *link) hangUp() {
@@ -181,7 +150,7 @@ func (l *link) hungUp(ctx context.Context, r request) bool {
 	if l.replies == 1 {
 		r.pdu = r.probe
 		_, err := l.roundTrip(ctx, r, r.timeout)
-		return err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
+		return err != nil && !errors.Is(err, errSilent)
 	}
 	err := l.conn.SetReadDeadline(time.Now().Add(time.Millisecond))
 	if err == nil {
@@ -190,41 +159,34 @@ func (l *link) hungUp(ctx context.Context, r request) bool {
 	return !errors.Is(err, os.ErrDeadlineExceeded)
 }
 
-func (l *link) roundTrip(ctx context.Context, r request, limit time.Duration) ([]byte, error) {
+func (l *link) roundTrip(ctx context.Context, r request, limit time.Duration) (reply, error) {
 	conn := l.conn
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(limit)), field.GiveUpAfter(conn, limit)); err != nil {
-		return nil, field.NotSent(err)
+		return reply{}, field.NotSent(err)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	defer stop()
-	l.number, *r.sent = l.number+1, time.Now()
-	if _, err := conn.Write(append(append(pack(nil, l.number, 0, uint16(1+len(r.pdu))), r.unit), r.pdu...)); err != nil {
-		return nil, err
-	}
-	for {
-		header, err := l.frames.Peek(headerBytes)
-		if err != nil {
-			return nil, err
-		}
-		size := headerBytes - 1 + int(binary.BigEndian.Uint16(header[4:]))
-		if size <= headerBytes+1 || size > maxFrameBytes || binary.BigEndian.Uint16(header[2:]) != 0 {
-			return nil, fmt.Errorf("the device sends % x, which is not Modbus TCP", header)
-		}
-		if _, err := l.frames.Peek(size); err != nil {
-			return nil, err
-		}
-		frame := make([]byte, size)
-		_, _ = l.frames.Read(frame) // It is all in the buffer.
-		// A converter gives unit 255 in an exception of its own.
-		if unit := frame[headerBytes-1]; binary.BigEndian.Uint16(frame) == l.number && (unit == r.unit || unit == anyUnit) {
-			return frame[headerBytes:], nil
+	l.number++
+	sent, silence := time.Now(), errSilent
+	_, err := conn.Write(frame{l.number, r.unit, r.pdu}.bytes())
+	for err == nil {
+		var f frame
+		f, err = readFrame(l.frames)
+		switch {
+		case err != nil:
+		case f.number != l.number:
+			silence = fmt.Errorf("%w with the request's transaction number, %d, but with %d", errSilent, l.number, f.number)
+		case f.unit != r.unit && !meansItself(f.unit):
+			silence = fmt.Errorf("%w as unit %d, but as unit %d", errSilent, r.unit, f.unit)
+		case len(f.pdu) < 2:
+			err = fmt.Errorf("the device answers with % x alone", f.pdu)
+		default:
+			l.replied = time.Now()
+			return reply{f.pdu, sent}, nil
 		}
 	}
-}
-
-func pack(to []byte, words ...uint16) []byte {
-	for _, word := range words {
-		to = binary.BigEndian.AppendUint16(to, word)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = silence
 	}
-	return to
+	return reply{}, err
 }

@@ -1,27 +1,27 @@
 package modbus
 
 import (
+	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
-	"io"
-	"log"
+	"math"
+	"net"
 	"strings"
 	"sync"
-
-	"github.com/simonvetter/modbus"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
 
-// maxReaders is how many connections the server takes. Further ones are closed.
-const maxReaders = 32
+// The server takes maxReaders connections, and closes further ones. It also closes one that has been idle for readerIdleLimit.
+const maxReaders, readerIdleLimit = 32, 2 * time.Minute
 
 // server shows the gateway's outputs to whoever reads them. Modbus has no authentication, so it takes no writes.
 type server struct {
-	*modbus.ModbusServer
-	address      string
-	lowWordFirst bool
-	taken        map[cell]bool
+	// name is address in one spelling.
+	name, address string
+	lowWordFirst  bool
 
 	mu    sync.Mutex
 	cells map[cell]uint16
@@ -38,9 +38,7 @@ func NewServer(settings field.Settings) (field.Device, error) {
 	if err := errors.Join(err, field.Only(settings, "protocol", "address", "low_word_first")); err != nil {
 		return nil, err
 	}
-	s := &server{address: address, lowWordFirst: settings.LowWordFirst, taken: map[cell]bool{}, cells: map[cell]uint16{}}
-	s.ModbusServer, err = modbus.NewServer(&modbus.ServerConfiguration{URL: "tcp://" + strings.TrimPrefix(settings.Address, "tcp://"), MaxClients: maxReaders, Logger: log.New(io.Discard, "", 0)}, s)
-	return s, err
+	return &server{name: address, address: strings.TrimPrefix(settings.Address, "tcp://"), lowWordFirst: settings.LowWordFirst, cells: map[cell]uint16{}}, nil
 }
 
 func (s *server) Input(field.Address, func(field.Sample)) error {
@@ -50,9 +48,9 @@ func (s *server) Input(field.Address, func(field.Sample)) error {
 func (s *server) Output(at field.Address) (field.Output, error) {
 	r, err := parseRegister(at, s.lowWordFirst)
 	for i := range uint16(r.words) {
-		s.taken[cell{r.table, r.address + i}] = true
+		s.cells[cell{r.table, r.address + i}] = 0
 	}
-	return field.Output{At: r.String(), Cells: r.cells("the server at " + s.address), Volatile: true, Held: r.held, Write: func(_ context.Context, c field.Command) error {
+	return field.Output{At: r.String(), Cells: r.cells("the server at " + s.name), Volatile: true, Held: r.held, Write: func(_ context.Context, c field.Command) error {
 		words, err := r.encode(c.Value)
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -64,50 +62,87 @@ func (s *server) Output(at field.Address) (field.Output, error) {
 }
 
 func (s *server) Run(ctx context.Context) error {
-	if err := s.Start(); err != nil {
+	listener, err := net.Listen("tcp", s.address)
+	if err != nil {
 		return err
 	}
-	<-ctx.Done()
-	return s.Stop()
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	life, end := context.WithCancel(ctx)
+	defer end()
+	readers.Go(func() {
+		<-life.Done()
+		_ = listener.Close() // It is closed only here.
+	})
+	for places := make(chan struct{}, maxReaders); ; {
+		conn, err := listener.Accept()
+		if ctx.Err() != nil && err != nil {
+			return nil //nolint:nilerr // The end of ctx has closed the listener.
+		} else if err != nil {
+			return err
+		}
+		select {
+		case places <- struct{}{}:
+			readers.Go(func() {
+				s.serve(life, conn)
+				<-places
+			})
+		default:
+			_ = conn.Close() // It is new.
+		}
+	}
 }
 
-func (s *server) words(table string, from, count uint16, write bool) ([]uint16, error) {
-	if write {
-		return nil, modbus.ErrIllegalFunction
+func (s *server) serve(ctx context.Context, conn net.Conn) {
+	hangUp := func() { _ = conn.Close() } // It may be closed already.
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)()
+	for frames := bufio.NewReader(conn); conn.SetDeadline(time.Now().Add(readerIdleLimit)) == nil; {
+		f, err := readFrame(frames)
+		if err == nil {
+			f.pdu = s.answer(f.pdu)
+			_, err = conn.Write(f.bytes())
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// answer makes the checks of the Modbus specification in its order: the function, the count, and then the addresses.
+func (s *server) answer(pdu []byte) []byte {
+	refuse := func(e exception) []byte { return []byte{pdu[0] | exceptionBit, byte(e)} }
+	var r register
+	for table, function := range readFunctions {
+		if function == pdu[0] {
+			r.table = table
+		}
+	}
+	const readBytes = 5
+	if r.table == "" {
+		return refuse(illegalFunction)
+	} else if len(pdu) != readBytes {
+		return refuse(illegalValue)
+	}
+	from, count := int(binary.BigEndian.Uint16(pdu[1:])), int(binary.BigEndian.Uint16(pdu[3:]))
+	if count == 0 || count > mostAtOnce(r.isBit()) {
+		return refuse(illegalValue)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	words := make([]uint16, count)
+	var data []byte
 	for i := range count {
-		at := cell{table, from + i}
-		if !s.taken[at] {
-			return nil, modbus.ErrIllegalDataAddress
+		word, taken := s.cells[cell{r.table, uint16(from + i)}]
+		switch {
+		case !taken || from+i > math.MaxUint16:
+			return refuse(illegalAddress)
+		case !r.isBit():
+			data = pack(data, word)
+		case i%8 == 0:
+			data = append(data, byte(word))
+		default:
+			data[i/8] |= byte(word) << (i % 8)
 		}
-		words[i] = s.cells[at]
 	}
-	return words, nil
-}
-
-func bits(words []uint16, err error) ([]bool, error) {
-	on := make([]bool, len(words))
-	for i, word := range words {
-		on[i] = word != 0
-	}
-	return on, err
-}
-
-func (s *server) HandleCoils(r *modbus.CoilsRequest) ([]bool, error) {
-	return bits(s.words(coil, r.Addr, r.Quantity, r.IsWrite))
-}
-
-func (s *server) HandleDiscreteInputs(r *modbus.DiscreteInputsRequest) ([]bool, error) {
-	return bits(s.words(discrete, r.Addr, r.Quantity, false))
-}
-
-func (s *server) HandleHoldingRegisters(r *modbus.HoldingRegistersRequest) ([]uint16, error) {
-	return s.words(holding, r.Addr, r.Quantity, r.IsWrite)
-}
-
-func (s *server) HandleInputRegisters(r *modbus.InputRegistersRequest) ([]uint16, error) {
-	return s.words(input, r.Addr, r.Quantity, false)
+	return append([]byte{pdu[0], byte(len(data))}, data...)
 }

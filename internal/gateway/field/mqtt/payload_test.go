@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/eclipse/paho.golang/paho"
+	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
@@ -50,11 +50,10 @@ func TestPayloadGivesAValueWithItsAgeOrAnError(t *testing.T) {
 func TestCommandIsNoReadingButAnAnswerWithItsPropertiesIs(t *testing.T) {
 	var heard []string
 	b := &broker{inputs: map[string][]subscriber{}}
-	properties := new(paho.PublishProperties)
-	properties.User.Add("order", "storm-41").Add("expires", stamp(time.Now())).Add("topic", "breaker/set")
+	properties := &packets.Properties{User: []packets.User{{Key: "order", Value: "storm-41"}, {Key: "expires", Value: stamp(time.Now())}, {Key: "topic", Value: "breaker/set"}}}
 	for _, topic := range []string{"breaker/set", "breaker/state"} {
 		b.inputs[topic] = []subscriber{{report: func(field.Sample) { heard = append(heard, topic) }}}
-		_, _ = b.receive(paho.PublishReceived{Packet: &paho.Publish{Topic: topic, Payload: []byte("1"), Properties: properties}})
+		b.receive(&packets.Publish{Topic: topic, Payload: []byte("1"), Properties: properties}, nil)
 	}
 	if len(heard) != 1 || heard[0] != "breaker/state" {
 		t.Errorf("it has readings of %q", heard)

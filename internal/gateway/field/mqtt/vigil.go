@@ -37,9 +37,7 @@ func (v *vigil) keep(ctx context.Context, probe func() error) error {
 		if err := probe(); err != nil {
 			return err
 		}
-		answered := time.Now()
-		field.Sleep(ctx, vigilEvery) // The library passes messages on apart from its answers.
-		v.wake(answered)
+		v.wake(time.Now())
 	}
 	return nil
 }

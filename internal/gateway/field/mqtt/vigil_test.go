@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
-	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -21,7 +20,7 @@ func TestReadingThatWaitedThroughAPauseIsAsOldAsThePause(t *testing.T) {
 		b := &broker{inputs: map[string][]subscriber{"meter": {{report: func(s field.Sample) { got = s }}}}}
 		wantAge := func(want time.Duration) {
 			t.Helper()
-			_, _ = b.receive(paho.PublishReceived{Packet: &paho.Publish{Topic: "meter", Payload: []byte("49")}})
+			b.receive(&packets.Publish{Topic: "meter", Payload: []byte("49"), Properties: &packets.Properties{}}, nil)
 			if age := time.Since(got.Taken); got.Value != 49 || age != want {
 				t.Errorf("it reads %v, %v old, want %v", got.Value, age, want)
 			}
@@ -47,7 +46,7 @@ func TestReadingThatWaitedThroughAPauseIsAsOldAsThePause(t *testing.T) {
 func TestVigilBeginsBeforeTheFirstSubscription(t *testing.T) {
 	listener := tooltest.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer func() { _ = listener.Close() }()
-	b := &broker{access: access{address: listener.Addr().String(), timeout: time.Minute}, inputs: map[string][]subscriber{"meter": nil}}
+	b := &broker{dial: field.Dial, access: access{address: listener.Addr().String(), timeout: time.Minute}, inputs: map[string][]subscriber{"meter": nil}}
 	ctx, cancel := context.WithCancel(t.Context())
 	var attending sync.WaitGroup
 	defer attending.Wait()
