@@ -7,7 +7,8 @@
 //	}
 //
 // Calls outlive the host: they wait while it restarts, with or without its disk, until their
-// context ends. Other errors are the host's refusals, and connect.CodeOf gives their kind.
+// context ends. Other errors are the host's refusals, and connect.CodeOf gives their kind, or else
+// what waiting cannot cure, such as a certificate that is not trusted, or a reply of over 64 MiB.
 package client
 
 import (
@@ -21,6 +22,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unicode"
 
 	"connectrpc.com/connect"
 
@@ -110,7 +112,14 @@ func (c *Conn) Close() {
 func Service[T any](c *Conn, credential string, build func(connect.HTTPClient, string, ...connect.ClientOption) T) T {
 	// Compression costs more than it saves on a local socket.
 	plain := connect.WithAcceptCompression("gzip", nil, nil)
-	return build(newBearer(c.transport, credential), c.url, connect.WithGRPC(), plain)
+	limited := func(bytes int) T {
+		return build(newBearer(c.transport, credential), c.url, connect.WithGRPC(), plain, connect.WithReadMaxBytes(bytes))
+	}
+	service := limited(maxReplyBytes)
+	if agent, ok := any(&service).(*qmeshv1connect.AgentServiceClient); ok {
+		*agent = withBundles{*agent, any(limited(maxBundleBytes)).(qmeshv1connect.AgentServiceClient)}
+	}
+	return service
 }
 
 type bearer struct {
@@ -122,7 +131,17 @@ func newBearer(transport *http.Transport, credential string) bearer {
 	return bearer{transport, strings.TrimSpace(credential)}
 }
 
+func (b bearer) check() error {
+	if strings.ContainsFunc(b.credential, unicode.IsControl) {
+		return errCredential
+	}
+	return nil
+}
+
 func (b bearer) Do(r *http.Request) (*http.Response, error) {
+	if err := b.check(); err != nil {
+		return nil, err
+	}
 	if b.credential != "" {
 		r.Header.Set("Authorization", "Bearer "+b.credential)
 	}
@@ -131,6 +150,9 @@ func (b bearer) Do(r *http.Request) (*http.Response, error) {
 
 // session returns the shared stream, and opens another with credential if the last has ended.
 func (c *Conn) session(ctx context.Context, credential string) (*session, error) {
+	if err := newBearer(nil, credential).check(); err != nil { // It would end the stream for every agent.
+		return nil, err
+	}
 	c.mu.Lock()
 	if c.current == nil || c.current.life.Err() != nil {
 		c.current = openSession(c.life, Service(c, credential, qmeshv1connect.NewAgentServiceClient))
@@ -167,13 +189,4 @@ func (c *Conn) retry(ctx context.Context, attempt func() error) error {
 			return fmt.Errorf("%w, after: %w", ctx.Err(), err)
 		}
 	}
-}
-
-// transient tells a host that is away or not ready from one that has refused.
-func transient(err error) bool {
-	var failure *connect.Error
-	if !errors.As(err, &failure) {
-		return false
-	}
-	return !connect.IsWireError(failure) || failure.Code() == connect.CodeUnavailable
 }
