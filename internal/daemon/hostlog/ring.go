@@ -243,7 +243,8 @@ func (r *Ring) room() int64 {
 	if unix.Statfs(filepath.Dir(string(r.dir)), &space) != nil || space.Blocks == 0 {
 		return r.budget // The write will tell.
 	}
-	spare := int64(space.Bavail)*space.Frsize - min(keptFree, int64(space.Blocks)*space.Frsize/4)
+	block := int64(space.Frsize) //nolint:unconvert // It has 32 bits on some machines.
+	spare := int64(space.Bavail)*block - min(keptFree, int64(space.Blocks)*block/4)
 	for _, s := range r.segments {
 		spare += s.size
 	}
