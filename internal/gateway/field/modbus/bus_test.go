@@ -352,7 +352,7 @@ func FuzzDeviceAnswers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, answer []byte, framed bool) {
 		onBus(t, field.Settings{}, func(b *bus) {
 			faulty := true
-			b.habit = func(request, reply frame) []byte {
+			b.habit = func(_, reply frame) []byte {
 				if faulty && !framed {
 					return answer
 				} else if faulty {
