@@ -289,6 +289,12 @@ func (r *run) counts() []string {
 	return counts
 }
 
+// Untimed returns the report without the checks that a slow machine could break.
+func (r Report) Untimed() Report {
+	r.Verdicts = slices.DeleteFunc(slices.Clone(r.Verdicts), func(v Verdict) bool { return v.Timed })
+	return r
+}
+
 // Kept reports whether every promise was put to the test, and kept.
 func (r Report) Kept() bool {
 	return !slices.ContainsFunc(r.Verdicts, func(v Verdict) bool { return !v.Kept() })

@@ -105,6 +105,9 @@ only for a start from an old or empty disk. Faults may overlap.`,
 }
 
 func conclude(c *cobra.Command, report judge.Report, examples int, logs string) error {
+	if untimed, _ := c.Flags().GetBool("untimed"); untimed { // The root declares it.
+		report = report.Untimed()
+	}
 	report.Print(c.OutOrStdout(), examples)
 	report.Trace(c.OutOrStdout(), examples, os.DirFS(logs))
 	if !report.Kept() {

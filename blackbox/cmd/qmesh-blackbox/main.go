@@ -21,6 +21,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.PersistentFlags().Bool("untimed", false, "judge only what holds however slow the machines are, for a run on a busy one")
 	root.AddCommand(localCommand(), drawnCommand(), enrolCommand(), hostsCommand(), awaitSaveCommand(), awaitReadyCommand(), agentsCommand(), checkCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

@@ -23,8 +23,10 @@ func Heavy(t *testing.T) {
 	}
 }
 
-// Alone leaves a test to .ci/check-alone, which runs it with no other beside it.
-// It is for a test of real hosts that is long, or that judges a promise with a time limit.
+// Idle reports whether the machine is said to be idle, as under `.ci/run --idle`. Only then may a verdict depend on the real clock.
+func Idle() bool { return os.Getenv("QMESH_IDLE") != "" }
+
+// Alone leaves a long test of real processes to .ci/check-alone. On an idle machine it runs with no other beside it.
 func Alone(t *testing.T) {
 	if !long {
 		t.Skip(".ci/check-alone runs it")
