@@ -135,7 +135,7 @@ func TestNoBranchIsLeftThatAloneHasShutOutAKey(t *testing.T) {
 
 func rotating(mesh *hosttest.Mesh, seed byte) func(*manifest.Draft) {
 	return func(d *manifest.Draft) {
-		d.Settings.Version, d.Hosts[2].Key = 2, keys.Standard.NewSigner([32]byte{seed}).Public()
+		d.Hosts[2].Key = keys.Standard.NewSigner([32]byte{seed}).Public()
 		d.SetRotations(mesh.Chain.Latest())
 	}
 }
@@ -216,7 +216,7 @@ func TestNoBranchIsLeftThatAloneHasProvedACheat(t *testing.T) {
 	hosttest.Test(t, func(t *testing.T) {
 		for _, rotated := range []bool{false, true} {
 			mesh := hosttest.New(t, sim.Layout("a-b b-c c-a"))
-			changes := []func(*manifest.Draft){func(d *manifest.Draft) { d.Settings.Version = 2 }}
+			changes := []func(*manifest.Draft){func(*manifest.Draft) {}}
 			left, folder := signedAfter(t, mesh, "left", changes...), mesh.Folder("a")
 			if rotated {
 				changes = append(changes, rotating(mesh, 7))

@@ -8,7 +8,7 @@ import (
 )
 
 // Facts returns the body as lines of text, one fact a line, in a stable order.
-// Two bodies with equal facts differ only in their number, date and note.
+// Two bodies with equal facts differ only in their number, date, note and clearance.
 func (b *Body) Facts() (lines []string) {
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
 	say("operators needed: %d of %d", b.Threshold, len(b.Operators))
@@ -43,6 +43,33 @@ func (b *Body) Facts() (lines []string) {
 		for _, agent := range a.Voters {
 			say("authority %q: voter %q", a.Name, b.Agents[agent].Name)
 		}
+	}
+	return append(lines, b.thirdFacts()...)
+}
+
+func (b *Body) thirdFacts() (lines []string) {
+	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	if b.Trial {
+		say("the network is a trial")
+	}
+	if b.Release.Name != "" {
+		say("release %v", b.Release)
+	}
+	for _, build := range b.Release.Builds {
+		say("release %q: SHA-256 %v on %s", b.Release.Name, build.SHA256, build.Architecture)
+	}
+	if b.ArchiveKeep != 0 {
+		say("voters keep archived rounds for %v", b.ArchiveKeep)
+	}
+	for i := range b.Feeders {
+		say("%s", b.describeFeeder(&b.Feeders[i]))
+	}
+	for i := range b.Grants {
+		say("%s", b.DescribeGrant(&b.Grants[i]))
+	}
+	for _, e := range b.Ends {
+		say("authority %q: term %d, of manifest %.16s, has ended; its rounds lie from slot %d to before slot %d, seal %.16s",
+			b.Authorities[e.Authority].Name, e.Term, e.Manifest, e.From, e.Below, e.Seal)
 	}
 	return lines
 }

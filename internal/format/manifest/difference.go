@@ -57,7 +57,7 @@ func readDifference(file []byte) (*difference, error) {
 	return d, nil
 }
 
-// readHead reads the head of a manifest of the second layout, with nothing after it.
+// readHead reads the head of a manifest of a later layout than the first, with nothing after it.
 func readHead(head []byte) (*header, error) {
 	h, p, err := split(head)
 	if err == nil && len(p.content) > 0 {

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -21,7 +22,10 @@ const (
 	kindDifference
 	kindExcerpt
 	kindSheet
+	kindThirdLayout
 )
+
+func isWhole(kind byte) bool { return kind <= kindWhole || kind == kindThirdLayout }
 
 // Draft is a manifest that is gathering operators' signatures, or has not been checked yet.
 type Draft struct {
@@ -36,7 +40,7 @@ type Approval struct {
 }
 
 // parts is a manifest's file in three pieces. The content is the same whoever has signed it.
-// The first layout has no head, and its signatures as the tail. The second has them in the head, and no tail.
+// The first layout has no head, and its signatures as the tail. The later ones have them in the head, and no tail.
 type parts struct{ head, content, tail []byte }
 
 func (p parts) join() []byte { return slices.Concat(p.head, p.content, p.tail) }
@@ -60,7 +64,7 @@ func open(file []byte) (byte, *wire.Reader, error) {
 	r := wire.NewReader(file)
 	r.Raw(len(magic))
 	kind := r.Byte()
-	if kind < kindFirstLayout || kind > kindSheet {
+	if kind < kindFirstLayout || kind > kindThirdLayout {
 		return 0, nil, fmt.Errorf("%w: manifest layout %d", ErrUnknownVersion, kind)
 	}
 	return kind, r, nil
@@ -106,15 +110,23 @@ func (b *Body) encode(signatures []Approval) (parts, keys.Hash) {
 	}
 	wire.PutList(&content, b.Archivers, wire.PutID)
 	told.put(&content)
+	kind := byte(kindWhole)
+	if b.thirdLayout() {
+		kind = kindThirdLayout
+		b.putThird(&content)
+	}
 	b.putRotations(&content)
 
-	head, contentHash, summaryHash := start(kindWhole), keys.Sum(content), keys.Sum(b.summary(told))
+	head, contentHash, summaryHash := start(kind), keys.Sum(content), keys.Sum(b.summary(told))
 	b.putPreamble(&head)
 	wire.PutList(&head, b.OperatorNames, (*wire.Writer).Text)
 	wire.PutList(&head, told.signers, (*wire.Writer).Uint)
 	head.Raw(contentHash[:])
 	head.Raw(summaryHash[:])
-	hash := b.digest(kindWhole, head[len(magic)+1:])
+	if b.thirdLayout() {
+		b.putExtension(&head)
+	}
+	hash := b.digest(kind, head[len(magic)+1:])
 	putApprovals(&head, signatures)
 	return parts{head: head, content: content}, hash
 }
@@ -138,13 +150,13 @@ func readApprovals(r *wire.Reader) []Approval {
 	})
 }
 
-// split reads the header of a whole manifest. Of the second layout, the head alone will do.
+// split reads the header of a whole manifest. Of a later layout than the first, the head alone will do.
 func split(file []byte) (*header, parts, error) {
 	kind, r, err := open(file)
 	if err != nil {
 		return nil, parts{}, err
 	}
-	if kind > kindWhole {
+	if !isWhole(kind) {
 		return nil, parts{}, ErrNotWhole
 	}
 	h, begin := &header{}, r.Offset()
@@ -156,6 +168,12 @@ func split(file []byte) (*header, parts, error) {
 		h.OperatorNames = wire.List(r, MaxOperators, func(r *wire.Reader) string { return r.Text(MaxName) })
 		h.history.signers = wire.List(r, maxSignerChanges, (*wire.Reader).Uint)
 		h.contentHash, h.summaryHash = readHash(r), readHash(r)
+	}
+	if h.thirdLayout() != (kind == kindThirdLayout) {
+		r.Fail("format %d is not written in layout %d", h.Settings.Version, kind)
+	}
+	if h.thirdLayout() {
+		h.readExtension(r)
 	}
 	signed, end := r.Since(begin), r.Offset()
 	h.Signatures = readApprovals(r)
@@ -188,7 +206,7 @@ func (h *header) holds(content []byte) error {
 }
 
 func (h *header) decode(content []byte) (*Draft, error) {
-	if err := h.holds(content); err != nil {
+	if err := cmp.Or(h.validateVersion(), h.holds(content)); err != nil {
 		return nil, err
 	}
 	d, r := h.Draft, wire.NewReader(content)
@@ -203,7 +221,9 @@ func (h *header) decode(content []byte) (*Draft, error) {
 			d.Authorities[i].Caps = readCaps(r)
 		}
 		d.Archivers = wire.List(r, MaxArchivers, wire.ID[HostID])
-		d.history.read(r)
+		if d.history.read(r); d.thirdLayout() {
+			d.readThird(r)
+		}
 		d.readRotations(r, len(content))
 		if uint64(len(d.history.hashes))+1 != d.Number || !d.history.equal(d.told()) || keys.Sum(d.summary(d.history)) != h.summaryHash {
 			r.Fail("the content does not fit the header")

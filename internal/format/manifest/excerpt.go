@@ -17,7 +17,7 @@ const maxBridgeBytes = 384 << 10
 // An excerpt is a tree of hashes. The newest header holds the hash of a summary, which holds the
 // hash of each authority's list of terms, which holds the hash of each term's sheet.
 
-// summary returns the history that statements are judged by, and the names of hosts and authorities.
+// summary returns the history that statements are judged by, the names of hosts and authorities, and the ends.
 func (b *Body) summary(h history) []byte {
 	var w wire.Writer
 	h.putPublic(&w)
@@ -32,6 +32,9 @@ func (b *Body) summary(h history) []byte {
 		w.Int(int64(a.Offset))
 		w.Bool(a.Retired)
 		w.Raw(hash[:])
+	}
+	if b.thirdLayout() {
+		putEnds(&w, b.Ends)
 	}
 	return w
 }
@@ -182,6 +185,9 @@ func (h *header) fromExcerpt(file []byte) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := h.validateVersion(); err != nil {
+		return nil, err
+	}
 	r.Bytes(MaxBytes)
 	summary, id, terms := r.Bytes(MaxBytes), r.Below(MaxAuthorities), r.Rest()
 	if r.Err() != nil || keys.Sum(summary) != h.summaryHash {
@@ -199,6 +205,9 @@ func (h *header) fromExcerpt(file []byte) (*Draft, error) {
 		}
 		return a
 	})
+	if d.thirdLayout() {
+		d.Ends = readEnds(r)
+	}
 	if uint64(len(d.history.hashes))+1 != d.Number || id >= len(termHashes) || keys.Sum(terms) != termHashes[id] {
 		r.Fail("the list of terms is not the one that the summary names")
 	}

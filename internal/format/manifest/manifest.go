@@ -69,6 +69,19 @@ type Body struct {
 	// Rotations are in the order of their hosts. A host with a new key has been readmitted unless it is among them.
 	Rotations []Rotation
 
+	// Trial marks a network that switches nothing real, and may have electorates that cannot recover from a lost disk.
+	Trial   bool
+	Release Release
+	// ArchiveKeep, unless 0, is how long voters keep a round that is archived.
+	ArchiveKeep time.Duration
+	Feeders     []Feeder
+	// Grants are in the order of their authorities, agents and orders.
+	Grants []Grant
+	// Ends are in the order in which manifests have named them.
+	Ends []End
+	// Clearance is nil unless a host has cleared this manifest.
+	Clearance *Clearance
+
 	history history
 	decoded bool      // The history is that of a file.
 	last    *Manifest // In a draft that Next made, the manifest that it follows.
@@ -85,7 +98,7 @@ type Settings struct {
 }
 
 // Version is the newest format that this build speaks, and the one that it drafts in.
-const Version = 2
+const Version = 3
 
 // DefaultSettings suit most first manifests.
 var DefaultSettings = Settings{Version: Version, Witnesses: 5, AuditOneIn: 100}

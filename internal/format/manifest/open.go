@@ -100,7 +100,7 @@ func (g given) trust(file []byte) (*header, error) {
 			return nil, fmt.Errorf("its manifest %d is not the trusted one", h.Number)
 		}
 	}
-	if kind, _, _ := open(file); kind <= kindWhole || g.files[h.Number] == nil {
+	if kind, _, _ := open(file); isWhole(kind) || g.files[h.Number] == nil {
 		g.files[h.Number] = file
 	}
 	return h, nil
@@ -152,7 +152,7 @@ func (h *header) covers(file []byte) error {
 	return err
 }
 
-// Open checks the manifests on a shelf, up to the newest. If that has the second layout, it reads only
+// Open checks the manifests on a shelf, up to the newest. Unless that has the first layout, it reads only
 // the newest and the headers that changed the operators. An error about a file is a *FileError.
 func (s Shelf) Open(suite keys.Suite, newest uint64) (*Chain, error) {
 	return s.open(suite, newest, &header{})
@@ -269,7 +269,7 @@ func (s Shelf) newest(suite keys.Suite, h *header) (*Manifest, error) {
 	m := h.wrap(suite, d)
 	m.partial = true
 	m.index()
-	return m, m.validateVersion()
+	return m, nil
 }
 
 // manifest rebuilds a manifest. The caller checks its hash.

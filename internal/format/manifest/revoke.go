@@ -21,4 +21,5 @@ func (b *Body) Drop(hosts ...HostID) {
 			a.Openers, a.Voters, a.Proposers = openers, voters, slices.DeleteFunc(a.Proposers, onDropped)
 		}
 	}
+	b.Grants = slices.DeleteFunc(b.Grants, func(g Grant) bool { return onDropped(g.Agent) })
 }

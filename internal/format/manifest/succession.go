@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,7 +17,7 @@ func (m *Manifest) Next(issued time.Time, note string) *Draft {
 		panic(err) // The file was decoded once already.
 	}
 	draft.Network, draft.Number, draft.Previous = m.network, m.Number+1, m.Hash
-	draft.Issued, draft.Note, draft.Signatures = issued, note, nil
+	draft.Issued, draft.Note, draft.Signatures, draft.Clearance = issued, note, nil, nil
 	draft.FirstLayout, draft.last = false, m
 	draft.Settings.Version = Version
 	return draft
@@ -77,7 +78,7 @@ func (b *Body) checkHistory(last *Manifest) (history, error) {
 	if !b.FirstLayout && !derived.equal(b.told()) {
 		return history{}, errors.New("what it says of the earlier manifests is not true")
 	}
-	return derived, nil
+	return derived, cmp.Or(b.checkEnds(last, derived), b.checkClearance(last))
 }
 
 // follows checks that identifiers and slot numbers keep their meaning from the last manifest, which is nil for the first.
@@ -91,14 +92,19 @@ func (b *Body) follows(last *Manifest) error {
 	if b.Number != last.Number+1 {
 		return fmt.Errorf("manifest %d must come next", last.Number+1)
 	}
-	if b.FirstLayout && !last.FirstLayout {
-		return errors.New("a network cannot go back to the first layout")
+	if (b.FirstLayout && !last.FirstLayout) || (last.thirdLayout() && !b.thirdLayout()) {
+		return errors.New("a network cannot go back to an earlier layout")
 	}
 	if b.Network != last.network || b.Previous != last.Hash {
 		return fmt.Errorf("it does not follow manifest %d of network %v", last.Number, last.network)
 	}
-	if len(b.Hosts) < len(last.Hosts) || len(b.Agents) < len(last.Agents) || len(b.Authorities) < len(last.Authorities) {
-		return errors.New("hosts, agents and authorities may be retired, but not deleted")
+	if len(b.Hosts) < len(last.Hosts) || len(b.Agents) < len(last.Agents) || len(b.Authorities) < len(last.Authorities) || len(b.Feeders) < len(last.Feeders) {
+		return errors.New("hosts, agents, authorities and feeders may be retired, but not deleted")
+	}
+	for id, was := range last.Feeders {
+		if b.Feeders[id].Name != was.Name {
+			return fmt.Errorf("feeder %q may not be renamed", was.Name)
+		}
 	}
 	for id, was := range last.Hosts {
 		if b.Hosts[id].Name != was.Name {

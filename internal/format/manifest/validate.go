@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	maxAddress  = 300
-	maxValidity = 366 * 24 * time.Hour
+	maxAddress     = 300
+	maxValidity    = 366 * 24 * time.Hour
+	maxArchiveKeep = 50 * maxValidity
 	// minPeriod and maxPeriod bound an authority's period and its deadline.
 	minPeriod, maxPeriod = 50 * time.Millisecond, 24 * time.Hour
 )
@@ -43,7 +44,7 @@ func (b *Body) Validate() error {
 	case len(b.Agents) > MaxAgents || len(b.Authorities) > MaxAuthorities:
 		return fmt.Errorf("%d agents and %d authorities: the limits are %d and %d", len(b.Agents), len(b.Authorities), MaxAgents, MaxAuthorities)
 	}
-	for _, check := range []func() error{b.validateHosts, b.validateLinks, b.validateAgents, b.validateAuthorities, b.validateSecondLayout, b.validateRotations} {
+	for _, check := range []func() error{b.validateHosts, b.validateLinks, b.validateAgents, b.validateAuthorities, b.validateSecondLayout, b.validateRotations, b.validateThird} {
 		if err := check(); err != nil {
 			return err
 		}
@@ -52,13 +53,17 @@ func (b *Body) Validate() error {
 }
 
 func (b *Body) validateVersion() error {
-	if b.Settings.Version < 1 || b.Settings.Version > Version {
-		return fmt.Errorf("%w %d: this build speaks up to %d", ErrUnknownVersion, b.Settings.Version, Version)
+	if b.Settings.Version >= 1 && b.Settings.Version <= Version {
+		return nil
 	}
-	return nil
+	err := fmt.Errorf("%w %d: this build speaks up to %d", ErrUnknownVersion, b.Settings.Version, Version)
+	if b.Release.Name != "" {
+		return fmt.Errorf("%w, and the manifest names release %q", err, b.Release.Name)
+	}
+	return err
 }
 
-// validateSecondLayout checks what only the second layout can hold.
+// validateSecondLayout checks what the first layout cannot hold.
 func (b *Body) validateSecondLayout() error {
 	if len(b.OperatorNames) != 0 && len(b.OperatorNames) != len(b.Operators) {
 		return fmt.Errorf("%d names for %d operators", len(b.OperatorNames), len(b.Operators))
@@ -86,9 +91,20 @@ func (b *Body) validateSecondLayout() error {
 // names checks the names in one list.
 type names map[string]struct{}
 
-func (seen names) add(kind, name string) error {
-	if name == "" || len(name) > MaxName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+func isText(s string, most int) bool {
+	return len(s) <= most && utf8.ValidString(s) && !strings.ContainsFunc(s, unicode.IsControl)
+}
+
+func checkName(kind, name string) error {
+	if name == "" || !isText(name, MaxName) {
 		return fmt.Errorf("%s %q: a name is 1 to %d bytes of text without control characters", kind, name, MaxName)
+	}
+	return nil
+}
+
+func (seen names) add(kind, name string) error {
+	if err := checkName(kind, name); err != nil {
+		return err
 	}
 	if _, twice := seen[name]; twice {
 		return fmt.Errorf("%s %q is listed twice", kind, name)
@@ -123,7 +139,7 @@ func (b *Body) validateHosts() error {
 }
 
 // Validate checks a host's name and address.
-func (h *Host) Validate() error { return cmp.Or(names{}.add("host", h.Name), h.validateAddress()) }
+func (h *Host) Validate() error { return cmp.Or(checkName("host", h.Name), h.validateAddress()) }
 
 func (h *Host) validateAddress() error {
 	if len(h.Address) > maxAddress {

@@ -18,7 +18,7 @@ var ErrNoBoundary = fmt.Errorf("%w: no certificate shows which slots its term he
 // The newest term has it everywhere, since its quorum is trusted. An ended term has it between its
 // boundaries. Without those, the manifests' dates show slots that were surely its own, and the rest cannot be judged.
 // An ended term's boundaries are trusted only as far as its records are, and never to refuse a record.
-// No successor says where a retired term ended. After the retirement's date only keys that are still trusted count.
+// No successor says where a retired term ended, but a later manifest may.
 func (b *Boundaries) Judge(chain *manifest.Chain, r *Record) error {
 	id, term, number := r.Slot.Authority, r.Slot.Term, r.Slot.Number
 	if InOffice(chain, id, term) {
@@ -27,7 +27,7 @@ func (b *Boundaries) Judge(chain *manifest.Chain, r *Record) error {
 	if _, err := Of(chain, r.Slot); err != nil {
 		return err
 	}
-	if whileRetired(chain, r.Slot) && !r.trusted(chain) {
+	if r.mayBeAThiefs(chain) {
 		return ErrNoBoundary
 	}
 	if signers := b.Last().Term; signers > term && unreplaced(chain, Slot{id, signers, number}) && !afterRetirement(chain, Slot{id, signers, number}) {
@@ -110,7 +110,7 @@ func (b *Boundaries) GoesOn(chain *manifest.Chain, r *Record, begun uint64) (Wor
 		word = Word{Slot{r.Slot.Authority, b.Last().Term, r.Slot.Number}, b.Signed.Members}
 	}
 	vouched := !Overridden(chain, word.Slot) && word.Slot.Term >= begun && !chain.Latest().Authorities[r.Slot.Authority].Retired && word.trusted(chain)
-	return word, vouched && (!whileRetired(chain, r.Slot) || r.trusted(chain))
+	return word, vouched && !r.mayBeAThiefs(chain)
 }
 
 // Confirms reports whether an actuator may act on a verified record, if b is the newest certificate that it has seen. b may be nil.
@@ -122,8 +122,13 @@ func (b *Boundaries) Confirms(chain *manifest.Chain, r *Record) bool {
 	return goesOn && word.Stands(chain)
 }
 
-func (r *Record) trusted(chain *manifest.Chain) bool {
-	return Word{r.Slot, r.Committed.Members}.trusted(chain)
+// mayBeAThiefs reports whether a record is from after its authority's retirement, and rests neither on its term's end nor on keys that are still trusted.
+func (r *Record) mayBeAThiefs(chain *manifest.Chain) bool {
+	if !whileRetired(chain, r.Slot) {
+		return false
+	}
+	end, _ := chain.EndOf(r.Slot.Authority, r.Slot.Term)
+	return !end.Holds(r.Slot.Number) && !Word{r.Slot, r.Committed.Members}.trusted(chain)
 }
 
 // trusted reports whether a quorum gave the word with keys that no manifest has replaced or revoked.

@@ -36,9 +36,16 @@ func TestTheRiskOfAChangeComesBeforeTheRest(t *testing.T) {
 		`or force the handover: "main"`:                     func(d *manifest.Draft) { d.Drop(5, 6, 7) },
 		`proposers removed: "a" of "main"`:                  func(d *manifest.Draft) { d.Authorities[0].Proposers = d.Authorities[0].Proposers[1:] },
 		`format becomes version 1`:                          func(d *manifest.Draft) { d.Settings.Version = 1 },
-		`HANDOVER FORCED`:                                   func(d *manifest.Draft) { d.Authorities[0].ForcedFrom = 9 },
-		`on whose word hosts delete tallies: "a" "b"`:       func(d *manifest.Draft) { d.Archivers = []manifest.HostID{0, 1} },
-		`No change of a risky kind`:                         func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: "new"}) },
+		`to release "7" from 2030-01-01T00:00:00Z, FINAL`:   func(d *manifest.Draft) { d.Release = manifest.Release{Name: "7", From: sim.Epoch, Final: true} },
+		`IS A TRIAL`:                                  func(d *manifest.Draft) { d.Trial = true },
+		`archived rounds for 1h0m0s`:                  func(d *manifest.Draft) { d.ArchiveKeep = time.Hour },
+		`may be shed: "Mill"`:                         func(d *manifest.Draft) { d.Feeders = []manifest.Feeder{{Name: "Mill", Ordered: true}} },
+		`"a" may order "shed" in "main" up to 5 kW`:   func(d *manifest.Draft) { d.Grants = []manifest.Grant{{Order: "shed", LimitKW: 5}} },
+		`only in archives: "main"`:                    func(d *manifest.Draft) { d.Ends = []manifest.End{{Term: 2, Manifest: keys.Hash{1}}} },
+		`host "b" has cleared it`:                     func(d *manifest.Draft) { d.Clearance = &manifest.Clearance{Host: 1} },
+		`HANDOVER FORCED`:                             func(d *manifest.Draft) { d.Authorities[0].ForcedFrom = 9 },
+		`on whose word hosts delete tallies: "a" "b"`: func(d *manifest.Draft) { d.Archivers = []manifest.HostID{0, 1} },
+		`No change of a risky kind`:                   func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: "new"}) },
 	} {
 		draft := last.Next(time.Now(), "")
 		draft.Settings = last.Settings
@@ -48,6 +55,15 @@ func TestTheRiskOfAChangeComesBeforeTheRest(t *testing.T) {
 		if risks, _, _ := strings.Cut(text, "\n\n"); !strings.Contains(risks, want) {
 			t.Errorf("want %s, got%s", want, text)
 		}
+	}
+}
+
+func TestFeederThatLosesItsExemptionOrItsPointsIsARisk(t *testing.T) {
+	was := manifest.Body{Feeders: []manifest.Feeder{{Name: "Hospital"}, {Name: "Mill", Ordered: true}}}
+	now := manifest.Body{Feeders: []manifest.Feeder{{Name: "Hospital", Ordered: true}, {Name: "Mill", Ordered: true, Points: []manifest.Point{{Key: "trip", Value: "1"}}}}}
+	got := strings.Join(comparison{was: &was, now: &now}.dispatchRisks(), "\n")
+	if want := "FEEDERS NO LONGER EXEMPT: \"Hospital\"\nfeeders on other gateways, devices or points: \"Mill\""; got != want {
+		t.Errorf("got %s", got)
 	}
 }
 

@@ -63,7 +63,7 @@ func (t Trial) Body(mesh *topology.Topology) (body manifest.Body, err error) {
 	for _, opener := range main.Openers {
 		main.Proposers = append(main.Proposers, manifest.AgentID(int(opener)*t.AgentsPerHost))
 	}
-	body.Authorities = []manifest.Authority{main}
+	body.Authorities, body.Trial = []manifest.Authority{main}, true
 	return body, nil
 }
 

@@ -1,0 +1,73 @@
+package review
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+)
+
+// releaseRisks tells of the build that hosts will run, and of the limits that a trial is free of.
+func (c comparison) releaseRisks() (lines []string) {
+	was, now := c.was, c.now
+	switch {
+	case reflect.DeepEqual(was.Release, now.Release):
+	case now.Release.Name == "":
+		lines = append(lines, fmt.Sprintf("hosts are no longer held to release %q", was.Release.Name))
+	default:
+		lines = append(lines, fmt.Sprintf("ALL HOSTS SWITCH to release %v; compare its hashes with the published ones", now.Release))
+	}
+	if now.Trial && !was.Trial {
+		lines = append(lines, "THE NETWORK IS A TRIAL: it may have electorates that one lost disk makes unsafe, so let it switch nothing real")
+	}
+	if was.ArchiveKeep != now.ArchiveKeep {
+		lines = append(lines, fmt.Sprintf("voters keep archived rounds for %v, and not for %v; 0s leaves it to each host", now.ArchiveKeep, was.ArchiveKeep))
+	}
+	return lines
+}
+
+// dispatchRisks tells who may shed what.
+func (c comparison) dispatchRisks() []string {
+	var f findings
+	sheds := func(f manifest.Feeder) bool { return !f.Retired && (f.Ordered || f.UnderFrequency) }
+	for id, now := range c.now.Feeders {
+		if id >= len(c.was.Feeders) {
+			f.note(sheds(now), "new feeders that may be shed", "%q", now.Name)
+			continue
+		}
+		was := c.was.Feeders[id]
+		rewired := now.Device != was.Device || !slices.Equal(now.Points, was.Points) || !slices.Equal(now.Gateways, was.Gateways)
+		f.note(sheds(now) && !sheds(was), "FEEDERS NO LONGER EXEMPT", "%q", now.Name)
+		f.note(sheds(was) && (now.Use() != was.Use() || now.Authority != was.Authority), "feeders with another use", "%q (%s)", now.Name, now.Use())
+		f.note(rewired, "feeders on other gateways, devices or points", "%q", now.Name)
+	}
+	before := map[string]bool{}
+	for i := range c.was.Grants {
+		before[c.was.DescribeGrant(&c.was.Grants[i])] = true
+	}
+	for i := range c.now.Grants {
+		grant := c.now.DescribeGrant(&c.now.Grants[i])
+		f.note(!before[grant], "NEW RIGHTS TO ORDER", "%s", grant)
+	}
+	return f.lines()
+}
+
+// endRisks tells of the ends that the draft adds, and of its clearance.
+func (c comparison) endRisks() []string {
+	if c.chain == nil {
+		return nil
+	}
+	var f findings
+	for _, e := range c.now.Ends[min(len(c.was.Ends), len(c.now.Ends)):] {
+		a := &c.now.Authorities[e.Authority]
+		until := a.SlotStart(e.Below).UTC()
+		own, _ := c.chain.HashAt(e.Term) // A left term may be past the chain's end.
+		f.note(own == e.Manifest, "retired authorities whose rounds stay valid whatever becomes of their keys", "%q until %v", a.Name, until)
+		f.note(own != e.Manifest, "TERMS OF A LEFT BRANCH, whose tallies are only in archives", "%q from %v until %v", a.Name, a.SlotStart(e.From).UTC(), until)
+	}
+	if cleared := c.now.Clearance; cleared != nil {
+		return append(f.lines(), fmt.Sprintf("host %q has cleared it, so no host will ask again whether tallies or messages would be lost", c.now.Hosts[cleared.Host].Name))
+	}
+	return f.lines()
+}
