@@ -31,9 +31,10 @@ const (
 
 // Load is the agents of a site at work.
 type Load struct {
-	site   *site.Site
-	office site.Office
-	hosts  []*host
+	site     *site.Site
+	office   site.Office
+	hosts    []*host
+	patience time.Duration
 
 	// Proposing, sending and reading end first. Voting, following and receiving go on until all has settled.
 	whole, working, listening  context.Context
@@ -68,9 +69,10 @@ func (h *host) operator() qmeshv1connect.OperatorServiceClient {
 }
 
 // Start waits until all hosts can vote, and sets the agents to work. Each honest host sends rate messages a second.
-func Start(ctx context.Context, s *site.Site, office site.Office, config *tls.Config, rate int) (*Load, error) {
+// patience is added to each wait for the mesh, at the start and at the end.
+func Start(ctx context.Context, s *site.Site, office site.Office, config *tls.Config, rate int, patience time.Duration) (*Load, error) {
 	l := &Load{
-		site: s, office: office, whole: ctx, record: &record.Record{Start: time.Now()}, evidence: map[string]int{},
+		site: s, office: office, patience: patience, whole: ctx, record: &record.Record{Start: time.Now()}, evidence: map[string]int{},
 		saved: map[string][]uint64{}, savedIDs: map[string][]string{}, seen: map[record.Slot]bool{}, streams: map[[2]int]*record.Stream{},
 	}
 	l.listening, l.stopListening = context.WithCancel(ctx)
@@ -102,7 +104,7 @@ func dial(s *site.Site, i int, config *tls.Config) *host {
 }
 
 func (l *Load) start(rate int) error {
-	ctx, cancel := context.WithTimeout(l.working, startLimit)
+	ctx, cancel := context.WithTimeout(l.working, startLimit+l.patience)
 	defer cancel()
 	for _, h := range l.hosts {
 		if why := h.awaitReady(ctx); why != "" && h.Honest() {
@@ -160,7 +162,7 @@ func (l *Load) Finish() *record.Record {
 	l.note(func(r *record.Record) { r.LoadEnded = l.now() })
 	l.stopWorking()
 	l.workers.Wait()
-	ctx, cancel := context.WithTimeout(l.listening, settleLimit)
+	ctx, cancel := context.WithTimeout(l.listening, settleLimit+l.patience)
 	defer cancel()
 	var audits sync.WaitGroup
 	for _, h := range l.honest() {

@@ -96,7 +96,7 @@ func (l *Load) audit(ctx context.Context, h *host) {
 		}
 		l.addResults(h, record.Listed, called, slots)
 	}
-	call, cancel := context.WithTimeout(l.listening, callLimit)
+	call, cancel := context.WithTimeout(l.listening, callLimit+l.patience)
 	defer cancel()
 	hosts, err := h.operator().Hosts(call, connect.NewRequest(&qmeshv1.HostsRequest{TroubledOnly: true}))
 	if err != nil {

@@ -90,6 +90,7 @@ var checks = []check{
 	{"one-final-receipt", false, (*run).oneFinalReceipt},
 	{"true-receipts", false, (*run).trueReceipts},
 	{"full-lifetime", false, (*run).fullLifetime},
+	{"taken", true, (*run).taken},
 	{"never-late", true, (*run).neverLate},
 	{"delivered", true, (*run).delivered},
 	{"recovers", false, (*run).recovers},

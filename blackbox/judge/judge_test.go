@@ -103,6 +103,11 @@ var doctorings = map[string]func(*story){
 		st.fault(record.Clock, 0, 5*sec, 0)
 		undeliverable(st)
 	},
+	"full-lifetime: refused after it was taken": func(st *story) { st.Streams[0].Receipts[1].State = client.MessageRefused },
+	"taken: refused": func(st *story) {
+		st.Streams[0].Receipts = st.Streams[0].Receipts[1:]
+		st.Streams[0].Receipts[0].State = client.MessageRefused
+	},
 	"one-tally-an-id: twice":    func(st *story) { st.tally().ID = "m4" },
 	"never-denied: empty":       func(st *story) { st.say(1, record.Read, client.Empty) },
 	"kept: lost":                func(st *story) { st.say(1, record.Listed, client.CatchingUp) },

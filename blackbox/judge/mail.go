@@ -34,10 +34,12 @@ func (r *run) inOrderOnce(v *Verdict) {
 // fate is what became of one message, at both ends.
 type fate struct {
 	record.Sent
-	number      int
-	last        record.Receipt
-	finals      int
-	wentBack    bool
+	number   int
+	last     record.Receipt
+	finals   int
+	wentBack bool
+	// taken says that its host has given it some state other than refused.
+	taken       bool
 	delivered   bool
 	deliveredAt time.Duration
 }
@@ -51,7 +53,7 @@ func fates(s *record.Stream) []fate {
 		for n := max(receipt.First, 1); n <= min(receipt.Last, uint64(len(all))); n++ {
 			f := &all[n-1]
 			f.wentBack = f.wentBack || f.finals > 0 || receipt.State < f.last.State
-			f.last = receipt
+			f.last, f.taken = receipt, f.taken || receipt.State != client.MessageRefused
 			if receipt.State >= client.MessageConsumed {
 				f.finals++
 			}
@@ -93,12 +95,28 @@ func (r *run) trueReceipts(v *Verdict) {
 	})
 }
 
-// fullLifetime: a host that keeps running gives no message up before its expiry, whatever its wall clock does.
+// fullLifetime: a host that keeps running gives no message that it took up before its expiry, whatever its wall clock does.
 func (r *run) fullLifetime(v *Verdict) {
-	r.eachMessage(func(s *record.Stream, name string, f fate) {
-		if f.finals > 0 && r.troubled(f.At, f.last.At, record.Partition, record.OneWay, record.Clock)[r.site.Hosts[s.From].Machine] == 0 {
+	r.eachOfARunningHost(func(s *record.Stream, name string, f fate) {
+		if f.taken {
 			v.want(f.last.State == client.MessageConsumed || f.last.At >= f.At+s.Expiry, "%s #%d, sent at %v for %v, was %v at %v. %s",
 				name, f.number, f.At, s.Expiry, f.last.State, f.last.At, f.last.Reason)
+		}
+	})
+}
+
+// taken: nor does it refuse one. A host that is short of processor time may, since its paths then count as full.
+func (r *run) taken(v *Verdict) {
+	r.eachOfARunningHost(func(s *record.Stream, name string, f fate) {
+		v.want(f.taken, "%s #%d, sent at %v for %v, was refused at %v. %s", name, f.number, f.At, s.Expiry, f.last.At, f.last.Reason)
+	})
+}
+
+// eachOfARunningHost is eachMessage for those with a final receipt whose sender's host kept running until then.
+func (r *run) eachOfARunningHost(do func(s *record.Stream, name string, f fate)) {
+	r.eachMessage(func(s *record.Stream, name string, f fate) {
+		if f.finals > 0 && r.troubled(f.At, f.last.At, record.Partition, record.OneWay, record.Clock)[r.site.Hosts[s.From].Machine] == 0 {
+			do(s, name, f)
 		}
 	})
 }

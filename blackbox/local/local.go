@@ -34,6 +34,8 @@ type mesh struct {
 	paths   site.Paths
 	tls     *tls.Config
 	network *network
+	// limit is how long the plan waits for a tally, or for a machine to catch up.
+	limit time.Duration
 	// A fault of a machine's processes waits for the last one to be undone.
 	busy [machines]sync.Mutex
 
@@ -44,7 +46,7 @@ type mesh struct {
 // Run carries out a plan with the programs in bin. It leaves the site, the hosts' logs, the record and the faults in dir.
 // If the plan waits in vain for a tally, Run judges the record so far, and returns an error beside the report.
 func Run(ctx context.Context, plan Plan, bin, dir string) (report judge.Report, err error) {
-	m := &mesh{paths: site.Paths{Bin: bin, Site: filepath.Join(dir, "site"), Data: filepath.Join(dir, "data"), Logs: filepath.Join(dir, Logs)}}
+	m := &mesh{limit: time.Minute + plan.Patience, paths: site.Paths{Bin: bin, Site: filepath.Join(dir, "site"), Data: filepath.Join(dir, "data"), Logs: filepath.Join(dir, Logs)}}
 	spec := plan.Spec
 	spec.Proxied, spec.FirstPort = true, 11400
 	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250)) // Runs side by side do not meet.
@@ -73,12 +75,15 @@ func Run(ctx context.Context, plan Plan, bin, dir string) (report judge.Report, 
 	if err != nil {
 		return report, err
 	}
-	load, err := agents.Start(ctx, m.site, office, m.tls, plan.Rate)
+	load, err := agents.Start(ctx, m.site, office, m.tls, plan.Rate, plan.Patience)
 	if err != nil {
 		return report, err
 	}
 	defer load.Close()
 	faults, err := m.follow(ctx, plan)
+	if err == nil && plan.Patience > 0 {
+		err = m.awaitChangedAuthorities(ctx)
+	}
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return report, err
 	}
@@ -113,7 +118,7 @@ func (m *mesh) follow(ctx context.Context, plan Plan) ([]record.Fault, error) {
 func (m *mesh) followSteps(ctx context.Context, steps []Step) (faults []record.Fault, err error) {
 	for _, step := range steps {
 		if step.Kind == afterSave {
-			step.Machines, err = m.awaitSave(ctx)
+			step.Machines, err = m.awaitSave(ctx, &m.site.Authorities[0])
 			if err != nil {
 				return faults, err
 			}
@@ -121,7 +126,7 @@ func (m *mesh) followSteps(ctx context.Context, steps []Step) (faults []record.F
 		fault, err := m.make(ctx, step)
 		faults = append(faults, fault)
 		if err == nil && m.site.Wide() && fault.LosesDisk() { // The manual wants one disk replaced at a time.
-			ready, cancel := context.WithTimeout(ctx, time.Minute)
+			ready, cancel := context.WithTimeout(ctx, m.limit)
 			err = agents.AwaitReady(ready, m.site, m.tls, step.Machines[0])
 			cancel()
 		}
@@ -166,11 +171,33 @@ func (m *mesh) inflict(step Step) (undo func() error, err error) {
 	return func() error { m.network.setCut(nil); return nil }, nil
 }
 
-// awaitSave returns the machine of whichever host next saves a tally of the first authority.
-func (m *mesh) awaitSave(ctx context.Context) ([]int, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+// awaitChangedAuthorities lets each authority that manifests have changed save a tally, however slow the machine is.
+func (m *mesh) awaitChangedAuthorities(ctx context.Context) error {
+	var group errgroup.Group
+	for _, a := range m.site.Authorities {
+		if m.changes(&a) {
+			group.Go(func() error {
+				_, err := m.awaitSave(ctx, &a)
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (m *mesh) changes(a *site.Authority) bool {
+	for manifest := uint64(2); manifest <= m.site.Newest(); manifest++ {
+		if m.site.Touches(a, manifest) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitSave returns the machine of whichever host next saves a tally of an authority.
+func (m *mesh) awaitSave(ctx context.Context, authority *site.Authority) ([]int, error) {
+	ctx, cancel := context.WithTimeout(ctx, m.limit)
 	defer cancel()
-	authority := m.site.Authorities[0]
 	saved := make(chan int, len(authority.Proposers))
 	for _, host := range authority.Proposers {
 		go func() {

@@ -12,6 +12,8 @@ type Plan struct {
 	Spec   site.Spec
 	Rate   int // messages a second from each host
 	WarmUp time.Duration
+	// Patience is added to each wait for the mesh. A run on a busy machine needs Untimed.
+	Patience time.Duration
 	// Tracks are made side by side, before Steps. Only one may cut links, and only one may replace disks.
 	Tracks [][]Step
 	Steps  []Step
@@ -39,6 +41,9 @@ var (
 	all   = []int{0, 1, 2, 3, 4, 5, 6, 7}
 )
 
+// Untimed is a Patience after which a wait only detects a hang.
+const Untimed = 3 * time.Minute
+
 const sec = time.Second
 
 // Short has each kind of fault once, in about a minute.
@@ -47,7 +52,7 @@ var Short = Plan{
 		HostsPerMachine: 2, Authorities: 2, SeatsPerMachine: 2, Seed: 1,
 		Attacks: []string{"equivocate-ballot"}, AttackEvery: 5 * sec,
 	},
-	Rate: 20, WarmUp: 6 * sec,
+	Rate: 20, WarmUp: 6 * sec, Patience: Untimed,
 	Steps: []Step{
 		{kill, []int{4}, 1 * sec, 2 * sec},
 		{record.Partition, []int{1}, 7 * sec, 1 * sec},

@@ -45,7 +45,7 @@ func agentsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		load, err := agents.Start(context.WithoutCancel(c.Context()), s, office, config, int(*rate))
+		load, err := agents.Start(context.WithoutCancel(c.Context()), s, office, config, int(*rate), patience(c))
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -59,6 +60,7 @@ func runPlan(c *cobra.Command, plan local.Plan, bin, dir string) error {
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return err
 	}
+	plan.Patience = patience(c)
 	report, err := local.Run(c.Context(), plan, bin, dir)
 	return cmp.Or(err, conclude(c, report, defaultExamples, filepath.Join(dir, local.Logs)))
 }
@@ -104,8 +106,15 @@ only for a start from an old or empty disk. Faults may overlap.`,
 	return c
 }
 
-func conclude(c *cobra.Command, report judge.Report, examples int, logs string) error {
+func patience(c *cobra.Command) time.Duration {
 	if untimed, _ := c.Flags().GetBool("untimed"); untimed { // The root declares it.
+		return local.Untimed
+	}
+	return 0
+}
+
+func conclude(c *cobra.Command, report judge.Report, examples int, logs string) error {
+	if patience(c) > 0 {
 		report = report.Untimed()
 	}
 	report.Print(c.OutOrStdout(), examples)
