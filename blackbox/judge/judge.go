@@ -34,6 +34,8 @@ type Verdict struct {
 	Timed    bool
 	Cases    int
 	Breaches []string
+	// Excused counts the other cases, which were not owed.
+	Excused map[excuse]int
 }
 
 // want counts one case, and a breach unless ok.
@@ -185,8 +187,9 @@ func newRun(s *site.Site, rec *record.Record, faults []record.Fault) *run {
 }
 
 func (r *run) judge(c check) Verdict {
-	verdict := Verdict{Name: c.name, Timed: c.timed}
+	verdict := Verdict{Name: c.name, Timed: c.timed, Excused: map[excuse]int{}}
 	c.run(r, &verdict)
+	verdict.limitExcuses()
 	slices.Sort(verdict.Breaches)
 	return verdict
 }
@@ -313,7 +316,7 @@ func (r Report) Print(w io.Writer, examples int) {
 		} else if !v.Kept() {
 			word = "BROKEN"
 		}
-		fmt.Fprintf(w, "%-8s %-21s %d of %d\n", word, v.Name, v.Cases-len(v.Breaches), v.Cases)
+		fmt.Fprintf(w, "%-8s %-21s %d of %d%s\n", word, v.Name, v.Cases-len(v.Breaches), v.Cases, v.excusesInWords())
 		for _, breach := range v.Breaches[:min(examples, len(v.Breaches))] {
 			fmt.Fprintln(w, "          ", breach)
 		}

@@ -180,6 +180,23 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 	}
 }
 
+func TestACheckIsBrokenIfTooManyOfItsCasesAreExcused(t *testing.T) {
+	for _, kept := range []bool{true, false} {
+		st := newStory(t)
+		s := st.Streams[0]
+		for range 10 * freeExcuses {
+			s.Sent = append(s.Sent, record.Sent{At: 25 * sec})
+		}
+		s.Receipts[1].Last = uint64(len(s.Sent))
+		if !kept {
+			st.fault("kill", 20*sec, 21*sec, st.site.Hosts[s.From].Machine)
+		}
+		if v := st.verdict("delivered"); v.Cases == 0 || v.Kept() != kept {
+			t.Errorf("got %+v", v)
+		}
+	}
+}
+
 func TestOnlyAFaultThatTakesTheQuorumExcusesARound(t *testing.T) {
 	for _, c := range []struct {
 		machines []int

@@ -83,7 +83,7 @@ func (r *run) gapOrder(v *Verdict) {
 			return nil
 		}
 		at := slices.IndexFunc(p.Letters, func(l *record.Letter) bool { return l.Session == a.Session && l.Number == a.Number-a.Gap+1 })
-		if at < 0 || r.lostDisk(p.From, p.Letters[at].Called, a.At) {
+		if at < 0 || v.excuses(diskLost, r.lostDisk(p.From, p.Letters[at].Called, a.At)) {
 			return nil
 		}
 		return p.Letters[at]
@@ -140,7 +140,7 @@ func (r *run) plainReceipts(v *Verdict) {
 				v.want(l.MayHaveArrived || arrived[n] == end, "%s: letter %d arrived at %v, but at %v was called undeliverable for sure", name, n, arrived[n], l.FinalAt)
 			case p.Habit != record.Sessionless || !r.lostDisk(p.From, l.Called, end):
 				v.want(false, "%s: letter %d, sent at %v, has no final receipt", name, n, l.Called)
-			case l.Acknowledged && !r.lostDisk(p.To, l.Called, l.Called+l.Expiry+recovery):
+			case v.owes(l.Acknowledged && !r.lostDisk(p.To, l.Called, l.Called+l.Expiry+recovery), diskLost):
 				told := slices.ContainsFunc(p.Arrivals, func(a record.Arrival) bool {
 					return a.Session == l.Session && a.Number >= l.Number && a.Number-max(a.Gap, 1) < l.Number
 				})
@@ -154,7 +154,7 @@ func (r *run) plainReceipts(v *Verdict) {
 func (r *run) plainLifetime(v *Verdict) {
 	r.eachPair(func(p *record.Pair, name string) {
 		for n, l := range p.Letters {
-			if l.Final != 0 && !r.lostDisk(p.From, l.Called, l.FinalAt) {
+			if l.Final != 0 && !v.excuses(diskLost, r.lostDisk(p.From, l.Called, l.FinalAt)) {
 				v.want(l.Final == client.MessageConsumed || l.FinalAt >= l.Called+l.Expiry, "%s: letter %d, sent at %v for %v, was %v at %v", name, n, l.Called, l.Expiry, l.Final, l.FinalAt)
 			}
 		}
@@ -166,7 +166,8 @@ func (r *run) plainRemembered(v *Verdict) {
 	r.eachPair(func(p *record.Pair, name string) {
 		for n, l := range p.Letters {
 			if len(l.Taken) > 0 {
-				v.want(len(l.Forgotten) == 0 || r.lostDisk(p.From, l.Called, l.Forgotten[0]), "%s: letter %d was taken at %v, and had no receipt at %v", name, n, l.Taken, l.Forgotten)
+				forgotten := len(l.Forgotten) > 0
+				v.wantOr(!forgotten, diskLost, forgotten && r.lostDisk(p.From, l.Called, l.Forgotten[0]), "%s: letter %d was taken at %v, and had no receipt at %v", name, n, l.Taken, l.Forgotten)
 			}
 		}
 	})
@@ -187,7 +188,7 @@ func (r *run) plainDelivered(v *Verdict) {
 					longest, from = max(longest, away.From-from), away.To
 				}
 			}
-			if max(longest, to-from) >= min(recovery, to-l.Taken[0]) && r.partsDuring(l.Called, max(to, l.FinalAt)).joined(p.From, p.To) {
+			if max(longest, to-from) >= min(recovery, to-l.Taken[0]) && v.owes(r.partsDuring(l.Called, max(to, l.FinalAt)).joined(p.From, p.To), notJoined) {
 				v.want(l.Final == client.MessageConsumed, "%s: letter %d, sent at %v for %v, was %v at %v", name, n, l.Called, l.Expiry, l.Final, l.FinalAt)
 			}
 		}

@@ -97,7 +97,7 @@ func (r *run) trueReceipts(v *Verdict) {
 
 // fullLifetime: a host that keeps running gives no message that it took up before its expiry, whatever its wall clock does.
 func (r *run) fullLifetime(v *Verdict) {
-	r.eachOfARunningHost(func(s *record.Stream, name string, f fate) {
+	r.eachOfARunningHost(v, func(s *record.Stream, name string, f fate) {
 		if f.taken {
 			v.want(f.last.State == client.MessageConsumed || f.last.At >= f.At+s.Expiry, "%s #%d, sent at %v for %v, was %v at %v. %s",
 				name, f.number, f.At, s.Expiry, f.last.State, f.last.At, f.last.Reason)
@@ -107,15 +107,15 @@ func (r *run) fullLifetime(v *Verdict) {
 
 // taken: nor does it refuse one. A host that is short of processor time may, since its paths then count as full.
 func (r *run) taken(v *Verdict) {
-	r.eachOfARunningHost(func(s *record.Stream, name string, f fate) {
+	r.eachOfARunningHost(v, func(s *record.Stream, name string, f fate) {
 		v.want(f.taken, "%s #%d, sent at %v for %v, was refused at %v. %s", name, f.number, f.At, s.Expiry, f.last.At, f.last.Reason)
 	})
 }
 
 // eachOfARunningHost is eachMessage for those with a final receipt whose sender's host kept running until then.
-func (r *run) eachOfARunningHost(do func(s *record.Stream, name string, f fate)) {
+func (r *run) eachOfARunningHost(v *Verdict, do func(s *record.Stream, name string, f fate)) {
 	r.eachMessage(func(s *record.Stream, name string, f fate) {
-		if f.finals > 0 && r.troubled(f.At, f.last.At, record.Partition, record.OneWay, record.Clock)[r.site.Hosts[s.From].Machine] == 0 {
+		if f.finals > 0 && v.owes(r.troubled(f.At, f.last.At, record.Partition, record.OneWay, record.Clock)[r.site.Hosts[s.From].Machine] == 0, notRunning) {
 			do(s, name, f)
 		}
 	})
@@ -124,7 +124,7 @@ func (r *run) eachOfARunningHost(do func(s *record.Stream, name string, f fate))
 // delivered: a message whose ends are joined by healthy hosts until it would expire is consumed.
 func (r *run) delivered(v *Verdict) {
 	r.eachMessage(func(s *record.Stream, name string, f fate) {
-		if r.partsDuring(f.At, f.At+s.Expiry).joined(s.From, s.To) {
+		if v.owes(r.partsDuring(f.At, f.At+s.Expiry).joined(s.From, s.To), notJoined) {
 			v.want(f.last.State == client.MessageConsumed, "%s #%d, sent at %v for %v, was %v at %v; delivered: %t, at %v. %s",
 				name, f.number, f.At, s.Expiry, f.last.State, f.last.At, f.delivered, f.deliveredAt, f.last.Reason)
 		}
@@ -138,7 +138,7 @@ func (r *run) neverLate(v *Verdict) {
 		frozen := r.hit(s.To, f.At, f.At+s.Expiry+allowance, func(fault record.Fault) bool {
 			return fault.Kind == record.Pause && fault.From.Sub(r.Start)+reportSlack > f.At
 		})
-		if f.delivered && !frozen {
+		if f.delivered && !v.excuses(paused, frozen) {
 			v.want(f.deliveredAt <= f.At+s.Expiry+allowance+reportSlack, "%s #%d, sent at %v for %v, was delivered at %v", name, f.number, f.At, s.Expiry, f.deliveredAt)
 		}
 	})

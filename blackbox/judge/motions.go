@@ -95,10 +95,10 @@ func (r *run) repeatReturns(v *Verdict) {
 	for _, p := range r.Repeats {
 		slot, ok := first[p.ID]
 		a := r.site.Authority(p.Authority)
-		if !ok || p.Called < r.firstSave[slot]+a.Deadline+tallySpread || !r.reachesQuorum(r.partsDuring(p.Called-recovery, p.Answered), p.Host, a) {
+		if !ok || p.Called < r.firstSave[slot]+a.Deadline+tallySpread || !v.owes(r.reachesQuorum(r.partsDuring(p.Called-recovery, p.Answered), p.Host, a), noQuorum) {
 			continue
 		}
 		excused := r.mayBePruned(slot, p.Answered) && p.Error != ""
-		v.want(p.Slot == slot && p.Repeated || excused, "%s is saved in %v, but at %v %s gave slot %d; repeated: %t. %s", p.ID, slot, p.Called, r.name(p.Host), p.Number, p.Repeated, p.Error)
+		v.wantOr(p.Slot == slot && p.Repeated, pruned, excused, "%s is saved in %v, but at %v %s gave slot %d; repeated: %t. %s", p.ID, slot, p.Called, r.name(p.Host), p.Number, p.Repeated, p.Error)
 	}
 }

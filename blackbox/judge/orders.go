@@ -57,7 +57,7 @@ func (r *run) ordersArrive(v *Verdict) {
 		for _, host := range r.site.Actuators(r.site.Authority(slot.Authority)) {
 			key := hostSlot{host, slot}
 			reported := slices.ContainsFunc(r.followed[key], func(result record.Result) bool { return result.Evidence != 0 && result.At+reportSlack < expires })
-			if o.Winner != "" && reported && expires < r.LoadEnded && r.running(host, o.Opened.Sub(r.Start), expires) {
+			if o.Winner != "" && reported && expires < r.LoadEnded && v.owes(r.running(host, o.Opened.Sub(r.Start), expires), notRunning) {
 				v.want(had[key], "%v was saved at %v, and never reached the actuator on %s", slot, r.firstSave[slot], r.name(host))
 			}
 		}
@@ -68,7 +68,7 @@ func (r *run) ordersArrive(v *Verdict) {
 func (r *run) ordersRetried(v *Verdict) {
 	for n, order := range r.Orders {
 		o, due := r.tallies[order.Slot], order.At+retryLimit
-		if order.Failed && o != nil && due < min(o.Expires.Sub(r.Start), r.LoadEnded) && r.running(order.Host, order.At, due) {
+		if order.Failed && o != nil && due < min(o.Expires.Sub(r.Start), r.LoadEnded) && v.owes(r.running(order.Host, order.At, due), notRunning) {
 			again := slices.ContainsFunc(r.Orders[n+1:], func(next record.Order) bool { return next.Host == order.Host && next.Slot == order.Slot })
 			v.want(again, "%v failed at %v on %s, and never came again", order.Round, order.At, r.name(order.Host))
 		}

@@ -98,12 +98,12 @@ func (r *run) idleIsEmpty(v *Verdict) {
 // kept: after all faults, every honest voter gives every tally.
 func (r *run) kept(v *Verdict) {
 	for slot := range r.firstSave {
-		if r.afterTheLoad(slot) {
+		if v.excuses(outsideLoad, r.afterTheLoad(slot)) {
 			continue
 		}
 		for _, voter := range r.honestVoters(slot.Authority) {
 			result := r.listed[hostSlot{voter, slot}]
-			v.want(result.State == client.Saved || r.archivedForGood(result), "%v was saved, but at the end %s says %v", slot, r.name(voter), what(result))
+			v.wantOr(result.State == client.Saved, pruned, r.archivedForGood(result), "%v was saved, but at the end %s says %v", slot, r.name(voter), what(result))
 		}
 	}
 }
@@ -122,7 +122,9 @@ func (r *run) allRoundsEnd(v *Verdict) {
 		for _, voter := range r.honestVoters(slot.Authority) {
 			result := r.listed[hostSlot{voter, slot}]
 			empty := result.State == client.Empty || result.State == client.Archived && !remembered[slot] && r.mayBePruned(slot, result.At)
-			v.want(result.Evidence != 0 || r.archivedForGood(result) || empty && !widelyHeard, "%v had a round, but at the end %s says %v", slot, r.name(voter), what(result))
+			if !v.excuses(pruned, result.Evidence == 0 && r.archivedForGood(result)) {
+				v.wantOr(result.Evidence != 0, unheard, empty && !widelyHeard, "%v had a round, but at the end %s says %v", slot, r.name(voter), what(result))
+			}
 		}
 	}
 }
@@ -164,7 +166,9 @@ func (r *run) followedOnce(v *Verdict) {
 	for slot, at := range r.firstSave {
 		for _, voter := range r.honestVoters(slot.Authority) {
 			n := outcomes(hostSlot{voter, slot})
-			v.want(n == 1 || n == 0 && (r.mayMiss(voter, slot) || r.beforeTheLoad(slot) || r.afterTheLoad(slot)), "%v, saved at %v: the follower on %s got it %d times", slot, at, r.name(voter), n)
+			if !v.excuses(outsideLoad, n == 0 && (r.beforeTheLoad(slot) || r.afterTheLoad(slot))) {
+				v.wantOr(n == 1, pruned, n == 0 && r.mayMiss(voter, slot), "%v, saved at %v: the follower on %s got it %d times", slot, at, r.name(voter), n)
+			}
 		}
 	}
 	for key := range r.followed {

@@ -16,8 +16,8 @@ func (r *run) readable(v *Verdict) {
 			continue
 		}
 		a, saved := r.site.Authority(result.Authority), r.firstSave[result.Slot]
-		if result.Called > saved+a.Deadline && r.reachesQuorum(r.partsDuring(result.Called, result.At), result.Host, a) {
-			v.want(result.State == client.Saved || r.archivedForNow(result), "%v was saved at %v, but %s, asked at %v, said %v",
+		if result.Called > saved+a.Deadline && v.owes(r.reachesQuorum(r.partsDuring(result.Called, result.At), result.Host, a), noQuorum) {
+			v.wantOr(result.State == client.Saved, pruned, r.archivedForNow(result), "%v was saved at %v, but %s, asked at %v, said %v",
 				result.Slot, saved, r.name(result.Host), result.Called, what(result))
 		}
 	}
@@ -26,7 +26,7 @@ func (r *run) readable(v *Verdict) {
 // toldByDeadline: a running host that showed a motion says saved, failed or overdue by its deadline, cut off or not.
 func (r *run) toldByDeadline(v *Verdict) {
 	for _, m := range r.Motions {
-		if due := max(m.At, m.Deadline) + reportSlack; due < r.LoadEnded && r.running(m.Host, m.At, due) {
+		if due := max(m.At, m.Deadline) + reportSlack; due < r.LoadEnded && v.owes(r.running(m.Host, m.At, due), notRunning) {
 			results := r.followed[hostSlot{m.Host, m.Slot}]
 			v.want(len(results) > 0 && results[0].At <= due, "%v: %s had said nothing at %v", m.Round, r.name(m.Host), due)
 		}
@@ -38,7 +38,7 @@ func (r *run) lateMarked(v *Verdict) {
 	for _, m := range r.Motions {
 		for _, result := range r.followed[hostSlot{m.Host, m.Slot}] {
 			past := result.At - m.Deadline
-			if result.State == client.Saved && result.ID == m.ID && past.Abs() > reportSlack && r.running(m.Host, m.At, result.At) {
+			if result.State == client.Saved && result.ID == m.ID && past.Abs() > reportSlack && v.owes(r.running(m.Host, m.At, result.At), notRunning) {
 				v.want(result.Late == (past > 0), "%v was due at %v, and %s said %v; late: %t", m.Round, m.Deadline, r.name(m.Host), what(result), result.Late)
 			}
 		}
@@ -47,7 +47,7 @@ func (r *run) lateMarked(v *Verdict) {
 
 // winnable calls do for each round whose opener was joined to a healthy quorum until the deadline.
 // It leaves out slots that another of the authority's hosts also opened, or that belonged to one: see uncontested.
-func (r *run) winnable(do func(record.Proposal)) {
+func (r *run) winnable(v *Verdict, do func(record.Proposal)) {
 	openers := map[record.Slot]int{}
 	for _, p := range r.Proposals {
 		openers[p.Slot]++
@@ -62,7 +62,7 @@ func (r *run) winnable(do func(record.Proposal)) {
 			continue
 		}
 		a := r.site.Authority(p.Authority)
-		if r.reachesQuorum(r.partsDuring(p.Answered, p.Answered+a.Deadline), p.Host, a) {
+		if v.owes(r.reachesQuorum(r.partsDuring(p.Answered, p.Answered+a.Deadline), p.Host, a), noQuorum) {
 			do(p)
 		}
 	}
@@ -70,7 +70,7 @@ func (r *run) winnable(do func(record.Proposal)) {
 
 // winnableSaved: such a round is saved, and its opener knows that by the deadline.
 func (r *run) winnableSaved(v *Verdict) {
-	r.winnable(func(p record.Proposal) {
+	r.winnable(v, func(p record.Proposal) {
 		said := words(r.followed[hostSlot{p.Host, p.Slot}])
 		v.want(len(said) > 0 && said[0].State == client.Saved && !said[0].Late, "%v opened at %v, and %s said %v", p.Round, p.Answered, r.name(p.Host), said)
 	})
@@ -80,7 +80,7 @@ func (r *run) winnableSaved(v *Verdict) {
 // They vote as soon as they get a motion, so a vote that their host called late counts here too.
 func (r *run) winnerFound(v *Verdict) {
 	cast := r.votesCast()
-	r.winnable(func(p record.Proposal) {
+	r.winnable(v, func(p record.Proposal) {
 		o := r.tallies[p.Slot]
 		if o == nil || o.Ordered {
 			return
@@ -105,7 +105,7 @@ func (r *run) winnerFound(v *Verdict) {
 
 // votersReached: every healthy voter that is joined to the opener of such a round has its tally soon after.
 func (r *run) votersReached(v *Verdict) {
-	r.winnable(func(p record.Proposal) {
+	r.winnable(v, func(p record.Proposal) {
 		saved, ok := r.firstSave[p.Slot]
 		due := max(saved, p.Deadline) + tallySpread
 		if !ok || due > r.LoadEnded {
@@ -113,7 +113,7 @@ func (r *run) votersReached(v *Verdict) {
 		}
 		healthy := r.partsDuring(p.Answered, due)
 		for _, voter := range r.votersOf(p.Slot) {
-			if healthy.joined(p.Host, voter) {
+			if v.owes(healthy.joined(p.Host, voter), notJoined) {
 				told := slices.ContainsFunc(r.followed[hostSlot{voter, p.Slot}], func(result record.Result) bool {
 					return result.State == client.Saved && result.At <= due
 				})
@@ -138,7 +138,7 @@ func (r *run) takeover(v *Verdict) {
 		}
 		for from := r.Proposals[0].Called; from+takeover < r.LoadEnded; from += time.Second {
 			healthy := r.partsDuring(from, from+takeover)
-			if slices.ContainsFunc(a.Proposers, func(host int) bool { return r.reachesQuorum(healthy, host, a) }) {
+			if v.owes(slices.ContainsFunc(a.Proposers, func(host int) bool { return r.reachesQuorum(healthy, host, a) }), noQuorum) {
 				v.want(slices.ContainsFunc(saves, func(at time.Duration) bool { return from <= at && at <= from+takeover }),
 					"%s saved nothing from %v to %v", a.Name, from, from+takeover)
 			}
@@ -181,7 +181,8 @@ func (r *run) overdueEnds(v *Verdict) {
 			from += time.Second
 		}
 		due := from + takeover
-		if due < r.LoadEnded && !r.lostDisk(key.host, said[0].At, due) && (!decided[key.Slot] || !r.mayBePruned(key.Slot, due)) {
+		if v.owes(due < r.LoadEnded, noSpareQuorum) && !v.excuses(diskLost, r.lostDisk(key.host, said[0].At, due)) &&
+			!v.excuses(pruned, decided[key.Slot] && r.mayBePruned(key.Slot, due)) {
 			ended := slices.ContainsFunc(said, func(result record.Result) bool { return result.Evidence != 0 && result.At <= due })
 			v.want(ended, "%v: %s was joined to a quorum from %v, and said only %v", key.Slot, r.name(key.host), from, words(said))
 		}

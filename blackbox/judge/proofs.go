@@ -99,7 +99,7 @@ func (r *run) culpritOpensNothing(v *Verdict) {
 	times := r.proofTimes()
 	for _, m := range r.Motions {
 		at, proved := times[m.Opener][m.Host]
-		v.want(!proved || m.At < at+reportSlack || r.lostDisk(m.Host, at-reportSlack, m.At),
+		v.wantOr(!proved || m.At < at+reportSlack, diskLost, r.lostDisk(m.Host, at-reportSlack, m.At),
 			"%v: at %v %s showed a motion by %s, whose proof it held at %v", m.Round, m.At, r.name(m.Host), m.Opener, at)
 	}
 }

@@ -43,7 +43,7 @@ func (r *run) getsSlot(v *Verdict) {
 				}
 			}
 			due := since + twoTurns(a) + reportSlack
-			if !p.Abandoned && r.reachesQuorum(r.partsDuring(p.Called, min(due, p.Answered)), host, a) {
+			if !p.Abandoned && v.owes(r.reachesQuorum(r.partsDuring(p.Called, min(due, p.Answered)), host, a), noQuorum) {
 				v.want(p.Number != 0 && p.Answered <= due, "%s was first in the queue of %s from %v, and at %v got slot %d. %s", p.ID, r.name(host), since, p.Answered, p.Number, p.Error)
 			}
 		}
@@ -55,7 +55,7 @@ func (r *run) standbySaves(v *Verdict) {
 	r.eachQueue(func(a *site.Authority, host int, calls []record.Proposal) {
 		limit := 2*(twoTurns(a)+a.Deadline) + reportSlack
 		for _, p := range calls {
-			if p.Called+limit < r.LoadEnded && r.reachesQuorum(r.partsDuring(p.Called, p.Called+limit), host, a) {
+			if p.Called+limit < r.LoadEnded && v.owes(r.reachesQuorum(r.partsDuring(p.Called, p.Called+limit), host, a), noQuorum) {
 				saved := slices.ContainsFunc(calls, func(q record.Proposal) bool {
 					o, at := r.tallies[q.Slot], r.firstSave[q.Slot]
 					return o != nil && o.ID == q.ID && p.Called <= at && at <= p.Called+limit
@@ -80,7 +80,7 @@ func (r *run) uncontested(v *Verdict) {
 		troubled := func(p record.Proposal) bool {
 			return !r.reachesQuorum(r.partsDuring(p.Answered, p.Answered+a.Deadline), p.Host, a)
 		}
-		if len(opened) > 1 && !slices.ContainsFunc(opened, troubled) {
+		if len(opened) > 1 && !v.excuses(noQuorum, slices.ContainsFunc(opened, troubled)) {
 			v.want(slices.ContainsFunc(opened, r.savedInTime), "%v was opened %d times from %v, by healthy hosts, and not saved in time", slot, len(opened), opened[0].Answered)
 		}
 	}
@@ -91,7 +91,7 @@ func (r *run) uncontested(v *Verdict) {
 			continue
 		}
 		healthy := r.partsDuring(p.Answered-a.Deadline, p.Answered+a.Deadline)
-		if !slices.ContainsFunc(a.Proposers, func(host int) bool { return !r.reachesQuorum(healthy, host, a) }) {
+		if !v.excuses(noQuorum, slices.ContainsFunc(a.Proposers, func(host int) bool { return !r.reachesQuorum(healthy, host, a) })) {
 			v.want(r.savedInTime(p), "%v opened at %v, and %s said %v", p.Round, p.Answered, r.name(p.Host), words(r.followed[hostSlot{p.Host, p.Slot}]))
 		}
 	}
@@ -109,7 +109,7 @@ func (r *run) queueOrder(v *Verdict) {
 		for _, p := range calls {
 			for _, q := range calls {
 				together := p.Called+arrival < q.Called && q.Called+arrival < p.Answered
-				if together && p.Number != 0 && q.Number != 0 && r.running(host, p.Called, max(p.Answered, q.Answered)) {
+				if together && p.Number != 0 && q.Number != 0 && v.owes(r.running(host, p.Called, max(p.Answered, q.Answered)), notRunning) {
 					v.want((q.Number < p.Number) == (q.Urgent && !p.Urgent), "%v (urgent: %t) came at %v, and %v (urgent: %t) at %v", p.Round, p.Urgent, p.Called, q.Round, q.Urgent, q.Called)
 				}
 			}
@@ -126,7 +126,7 @@ func (r *run) abandoned(v *Verdict) {
 	r.eachQueue(func(_ *site.Authority, host int, calls []record.Proposal) {
 		for _, p := range calls {
 			behind := slices.ContainsFunc(calls, func(q record.Proposal) bool { return q.Called+arrival < p.Called && p.Answered+arrival < q.Answered })
-			if p.Abandoned && behind && r.running(host, p.Called, p.Answered) {
+			if p.Abandoned && behind && v.owes(r.running(host, p.Called, p.Answered), notRunning) {
 				v.want(!shown[p.ID], "%s was given up at %v, and opened all the same", p.ID, p.Answered)
 			}
 		}

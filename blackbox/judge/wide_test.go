@@ -201,7 +201,7 @@ func TestAnUnheardRoundMayReadArchivedOnlyIfItsOpenerLostItsDisk(t *testing.T) {
 		if lost {
 			st.loseDisk(p.Host, p.Answered+sec)
 		}
-		if v := st.verdict("all-rounds-end"); v.Kept() != lost {
+		if v := st.verdict("all-rounds-end"); (len(v.Breaches) == 0) != lost || (v.Excused[unheard] > 0) != lost {
 			t.Errorf("with the disk lost at once: %t, got %+v", lost, v)
 		}
 	}
