@@ -25,6 +25,8 @@ type Env struct {
 	OldSigners []keys.Signer
 	// LastStart is presence's to set. A Restart hands it to the next Env, since a full disk cannot.
 	LastStart []byte
+	// BeganBlank is presence's to set: the store held no earlier start. Cores ask a Blank.
+	BeganBlank bool
 	// Replaces is the number of the incarnation that a Restart ended, or 0. An old disk would name another.
 	Replaces uint64
 	Boot     Boot
@@ -65,6 +67,8 @@ type Env struct {
 	ManifestChanged Signal
 	// StandingChanged fires when a host has lost its vote, or may carry less or more than before.
 	StandingChanged Signal
+	// ProofsHeard fires when Standing becomes informed.
+	ProofsHeard Signal
 	// OldKeysDone fires when no term needs OldSigners any more, so that they can be deleted.
 	OldKeysDone Signal
 	// RowsLost fires when damage has cost a table rows that had been synced, or with AnyTable if nobody knows which.

@@ -28,6 +28,8 @@ type Standing interface {
 	Convicted(key keys.Public) (proof Proof, since time.Duration, ok bool)
 	// Quarantined reports whether a proof is held against the host's present key, or it awaits readmission: one was held against an earlier key before the operator rotated that.
 	Quarantined(host HostID) bool
+	// Informed is false while a host with a blank store has yet to hear of the others' proofs. It then hands agents no message of another host's. ProofsHeard fires when that ends.
+	Informed() bool
 	// Carriage says what a host may relay.
 	Carriage(host HostID) Carriage
 }

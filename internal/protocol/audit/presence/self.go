@@ -42,6 +42,7 @@ func (p *Presence) begin() {
 	now := env.Wall().Add(time.Millisecond - 1).Truncate(time.Millisecond)
 	votesFrom := now
 	last := p.lastStart()
+	env.BeganBlank = env.Disk.Get(selfTable, lastKey) == nil
 	if ahead := last.VotesFrom.Sub(now); ahead > 0 && ahead < clockJump {
 		votesFrom = last.VotesFrom
 	}

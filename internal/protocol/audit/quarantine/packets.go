@@ -7,8 +7,16 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// packetOffer is the first byte of a packet on core.PortProof that holds a proof.
-const packetOffer = 1
+// The first byte of a packet on core.PortProof. Only the canvass's travel further than to a neighbour.
+const (
+	packetOffer        = 1
+	packetQuestion     = 2 // A nonce, and the first 8 bytes of each culprit's key that the sender knows.
+	packetNoOtherProof = 3 // A statement of the question's hash.
+	packetLackedProof  = 4 // An offer.
+)
+
+// maxCulpritsNamed keeps a question within one packet.
+const maxCulpritsNamed = core.MaxPayload/8 - 2
 
 // Offer is a proof on its way to a neighbour. It names the culprit, so that a repeat costs no check.
 type Offer struct {

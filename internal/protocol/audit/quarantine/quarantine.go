@@ -44,6 +44,7 @@ type Keeper struct {
 	nextKey     uint64
 	containment *Containment // Computed when first needed.
 	exchange    exchange
+	canvass     canvass
 }
 
 // New reads the proofs on disk, and sets env.Standing.
@@ -51,6 +52,7 @@ func New(env *core.Env) *Keeper {
 	k := &Keeper{env: env, byKey: map[keys.Public]*Record{}, byHost: map[core.HostID]*Record{}}
 	env.Standing = k
 	k.exchange.init(k)
+	k.canvass.init(k)
 	k.load()
 	env.ManifestChanged.Watch(k.rematch)
 	return k
@@ -194,6 +196,9 @@ func (k *Keeper) Convicted(key keys.Public) (core.Proof, time.Duration, bool) {
 
 // Quarantined implements core.Standing.
 func (k *Keeper) Quarantined(host core.HostID) bool { return k.byHost[host] != nil }
+
+// Informed implements core.Standing.
+func (k *Keeper) Informed() bool { return !k.canvass.blank.Pending() }
 
 // Carriage implements core.Standing.
 func (k *Keeper) Carriage(host core.HostID) core.Carriage {

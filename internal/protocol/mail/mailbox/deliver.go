@@ -168,7 +168,7 @@ func (p *Port) gatherDeliveries() (full bool) {
 			lane.waiting, lane.changed = lane.queue(), false
 		}
 		switch {
-		case lane.restored || len(lane.waiting) == 0 || lane.waiting[0].missing:
+		case lane.restored || len(lane.waiting) == 0 || lane.waiting[0].missing || p.m.mayBeCulprits(lane.waiting[0]):
 			lane.queued = false
 		case !lane.window.open(now, p.box.confirmedAt):
 			shut = append(shut, lane)

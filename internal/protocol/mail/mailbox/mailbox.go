@@ -98,6 +98,7 @@ func New(env *core.Env) *Mailbox {
 	env.ManifestChanged.Watch(m.followManifest)
 	env.StandingChanged.Watch(func() { m.withdraw(m.in.list) })
 	env.CatchUp.Done.Watch(m.offerRestored)
+	env.ProofsHeard.Watch(m.offerAll)
 	return m
 }
 

@@ -123,6 +123,8 @@ type standing struct {
 
 func (s standing) Report(p core.Proof) { s.mesh.Proofs = append(s.mesh.Proofs, p) }
 
+func (standing) Informed() bool { return true }
+
 func (s standing) Carriage(host core.HostID) core.Carriage { return s.mesh.carriage[host] }
 
 func (s standing) Quarantined(host core.HostID) bool {

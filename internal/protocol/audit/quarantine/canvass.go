@@ -1,0 +1,260 @@
+package quarantine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+// A culprit brings no proof against itself, so a host behind one cannot go by its neighbours. At each start it asks other
+// hosts too, nearest first. Each sends a proof that it lacks, or signs that there is none. With a blank store it waits for that.
+
+const (
+	purposeNoOtherProof keys.Purpose = "no other proof"
+	// A host wants the word of over a third of the hosts: of fewestWitnesses at least, and of mostWitnesses at most.
+	fewestWitnesses, mostWitnesses = 2, 8
+	// The wait between two askings doubles from soonestAsking up to slowestAsking, or blankAsking while the host waits.
+	soonestAsking, blankAsking, slowestAsking = time.Second / 2, 2 * time.Second, time.Minute
+	// For the questions that come by one link, a host signs one answer in signGap and sends one proof in offerGap, after a burst.
+	signGap, signBurst   = 100 * time.Millisecond, 32
+	offerGap, offerBurst = time.Second, 4
+)
+
+type canvass struct {
+	keeper *Keeper
+	env    *core.Env
+	blank  *core.Blank
+	met    func()
+
+	nonce uint64
+	// sent holds the hash of the last question to each host, and the path that it took. asked is cleared at each asking.
+	sent  map[core.HostID]question
+	asked wire.Bits
+	// witnesses holds the path to each host that has signed.
+	witnesses map[core.HostID]core.Path
+	done      bool
+	wait      time.Duration
+	retry     core.Timer
+
+	signed, offered pace.Allowances[core.HostID]
+}
+
+type question struct {
+	hash keys.Hash
+	path core.Path
+}
+
+// init must follow the exchange's, whose port it shares.
+func (c *canvass) init(k *Keeper) {
+	env := k.env
+	*c = canvass{
+		keeper: k, env: env, blank: core.NewBlank(env, "proofs"), met: func() {}, nonce: env.Incarnation.Nonce,
+		sent: map[core.HostID]question{}, witnesses: map[core.HostID]core.Path{}, signed: pace.Allowances[core.HostID]{}, offered: pace.Allowances[core.HostID]{},
+	}
+	if c.blank.Pending() {
+		c.met = env.CatchUp.Need("the proofs that more hosts hold, since its data folder is new")
+	}
+	gossip := env.Ports[core.PortProof]
+	env.Ports[core.PortProof] = func(p core.Packet) {
+		if !c.receive(p) {
+			gossip(p)
+		}
+	}
+	env.Started.Watch(c.askAgain)
+	env.LinkUp.Watch(func(host core.HostID) {
+		c.asked.Remove(int(host))
+		c.advance()
+	})
+	k.Added.Watch(func(*Record) {
+		c.asked = nil
+		env.After(0, c.advance)
+	})
+	env.ManifestChanged.Watch(c.advance)
+}
+
+func (c *canvass) askAgain() {
+	c.asked = nil
+	if c.advance(); c.done {
+		return
+	}
+	if c.wait > 0 { // The way on may lead through a host that gives no answer.
+		c.askAtRandom()
+	}
+	longest := slowestAsking
+	if c.blank.Pending() {
+		longest = blankAsking
+	}
+	c.wait = min(max(2*c.wait, soonestAsking), longest)
+	c.retry = c.env.After(c.wait, c.askAgain)
+}
+
+// advance ends the canvass, or asks the neighbours of this host and of its witnesses.
+func (c *canvass) advance() {
+	if c.done {
+		return
+	}
+	if c.enough() {
+		c.finish()
+		return
+	}
+	m := c.env.Manifest()
+	ways := []core.Path{{c.env.Self}}
+	for _, host := range slices.Sorted(maps.Keys(c.witnesses)) {
+		ways = append(ways, c.witnesses[host])
+	}
+	var paths []core.Path
+	for _, way := range ways {
+		for _, next := range m.Neighbours(way[len(way)-1]) {
+			if c.wanted(next) && !slices.Contains(way, next) {
+				paths = append(paths, append(slices.Clip(way), next))
+			}
+		}
+	}
+	if c.wait > soonestAsking { // The nearest may be dead.
+		c.env.Rand.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+	}
+	for _, path := range paths {
+		if c.asked.Count() < 2*mostWitnesses && c.wanted(path[len(path)-1]) {
+			c.ask(path)
+		}
+	}
+}
+
+func (c *canvass) askAtRandom() {
+	others := slices.DeleteFunc(c.others(), func(host core.HostID) bool { return !c.wanted(host) })
+	for range min(len(others), fewestWitnesses) {
+		if path := c.env.Routes.Path(others[c.env.Rand.IntN(len(others))]); path != nil {
+			c.ask(path)
+		}
+	}
+}
+
+func (c *canvass) wanted(host core.HostID) bool {
+	return c.witnesses[host] == nil && !c.asked.Has(int(host)) && c.counts(host)
+}
+
+func (c *canvass) counts(host core.HostID) bool {
+	return host != c.env.Self && c.env.Manifest().Active(host) && !c.keeper.Quarantined(host)
+}
+
+// others returns the hosts whose word would count, and which the manifest joins to this one.
+func (c *canvass) others() (hosts []core.HostID) {
+	for _, host := range c.env.Manifest().Graph().BFS(int(c.env.Self)).Order {
+		if c.counts(core.HostID(host)) {
+			hosts = append(hosts, core.HostID(host))
+		}
+	}
+	return hosts
+}
+
+// enough reports whether no more witnesses are needed. A quorum that this host completes is enough, so that no round waits for more hosts than it needs.
+func (c *canvass) enough() bool {
+	heard := func(host core.HostID) bool { return c.witnesses[host] != nil && c.counts(host) }
+	others, witnesses := c.others(), 0
+	for _, host := range others {
+		if heard(host) {
+			witnesses++
+		}
+	}
+	if witnesses >= min(len(others), max(fewestWitnesses, min(len(others)/3+1, mostWitnesses))) {
+		return true
+	}
+	m := c.env.Manifest()
+	for id := range m.Authorities {
+		if id := manifest.AuthorityID(id); witnesses >= fewestWitnesses && !m.Authorities[id].Retired && m.VotesIn(c.env.Self, id) {
+			e := m.Electorate(id)
+			if e.Spare(func(at int) bool { return e.Members[at].Host == c.env.Self || heard(e.Members[at].Host) }) >= 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (c *canvass) finish() {
+	c.done, c.sent, c.witnesses = true, nil, nil
+	if c.retry != nil {
+		c.retry.Stop()
+	}
+	if c.blank.Pending() {
+		c.blank.Filled()
+		c.env.After(0, func() { // What it sets going may send, and this may be the end of a batch.
+			c.met()
+			c.env.ProofsHeard.Fire()
+		})
+	}
+}
+
+func (c *canvass) ask(path core.Path) {
+	packet := wire.Writer{packetQuestion}
+	packet.Fixed64(c.nonce)
+	for _, record := range c.keeper.records[:min(len(c.keeper.records), maxCulpritsNamed)] {
+		packet.Fixed64(shortKey(record.Finding.Key))
+	}
+	if host := path[len(path)-1]; c.env.Net.Send(path, core.PortProof, core.ClassProof, packet) {
+		c.sent[host] = question{keys.Sum(packet), slices.Clone(path)}
+		c.asked.Add(int(host))
+	}
+}
+
+func shortKey(key keys.Public) uint64 { return binary.BigEndian.Uint64(key[:]) }
+
+// receive returns false for a packet that is not the canvass's.
+func (c *canvass) receive(p core.Packet) bool {
+	if p.Flooded || len(p.Path) < 2 || len(p.Payload) == 0 {
+		return false
+	}
+	switch p.Payload[0] {
+	case packetQuestion:
+		c.answer(p)
+	case packetNoOtherProof:
+		c.takeWord(p.Payload[1:])
+	case packetLackedProof:
+		if o, err := DecodeOffer(p.Payload[1:]); err == nil && c.sent[p.Origin].path != nil && c.keeper.byKey[o.culprit] == nil {
+			c.keeper.ReportFrom(p.Origin, o.Proof)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (c *canvass) answer(p core.Packet) {
+	r, held := wire.NewReader(p.Payload[1:]), map[uint64]bool{}
+	for r.Fixed64(); r.Left() > 0 && r.Err() == nil; {
+		held[r.Fixed64()] = true
+	}
+	link, now := p.Inlet().Neighbour, c.env.Now()
+	if r.Err() != nil || !c.signed.Take(link, now, signGap, signBurst) {
+		return
+	}
+	switch at := slices.IndexFunc(c.keeper.records, func(record *Record) bool { return !held[shortKey(record.Finding.Key)] }); {
+	case at < 0:
+		hash := keys.Sum(p.Payload)
+		word := c.env.Sign(purposeNoOtherProof, hash[:])
+		c.env.Routes.Reply(p, core.PortProof, core.ClassProof, append([]byte{packetNoOtherProof}, word.Encode()...))
+	case len(p.Path) > 2 && c.offered.Take(link, now, offerGap, offerBurst): // A neighbour gets it by gossip.
+		c.env.Routes.Reply(p, core.PortProof, core.ClassProof, append([]byte{packetLackedProof}, c.keeper.exchange.offer(c.keeper.records[at].Finding.Key)...))
+	}
+}
+
+func (c *canvass) takeWord(data []byte) {
+	word, err := core.DecodeStatement(data, purposeNoOtherProof)
+	q, awaited := c.sent[word.Host]
+	if err != nil || !awaited || !bytes.Equal(word.Body, q.hash[:]) {
+		return
+	}
+	delete(c.sent, word.Host) // So each question costs one check at most.
+	if word.VerifyCurrent(c.env.Chain) == nil {
+		c.witnesses[word.Host] = q.path
+		c.advance()
+	}
+}
