@@ -19,6 +19,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/archivedir"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -100,8 +101,8 @@ func (s *fourVoters) copyFolder(t *testing.T) string {
 
 // fileWith returns the name of the file that holds a result.
 func (s *fourVoters) fileWith(result *client.Result) string {
-	for _, path := range tooltest.Must(archive.Files(s.folder)) {
-		if covers := tooltest.Must(archive.Read(path)).GetCovers(); covers.GetFromSlot() <= result.GetSlot() && result.GetSlot() < covers.GetBelowSlot() {
+	for _, path := range tooltest.Must(archivedir.Files(s.folder)) {
+		if covers := tooltest.Must(verify.ReadFile(path)).GetCovers(); covers.GetFromSlot() <= result.GetSlot() && result.GetSlot() < covers.GetBelowSlot() {
 			return filepath.Base(path)
 		}
 	}
@@ -165,7 +166,7 @@ func TestNoCommandPassesOverAHoleInAnArchive(t *testing.T) {
 		folder, listed := s.copyFolder(t), false
 		editFiles(t, folder, s.fileWith(wednesday), func(b *qmeshv1.Bundle) { b.Outcomes = nil })
 		for _, path := range tooltest.Must(filepath.Glob(folder + "/index-*")) {
-			listed = listed || slices.ContainsFunc(tooltest.Must(archive.Read(path)).GetIndex().GetFiles(), func(f *qmeshv1.ArchivedFile) bool {
+			listed = listed || slices.ContainsFunc(tooltest.Must(verify.ReadFile(path)).GetIndex().GetFiles(), func(f *qmeshv1.ArchivedFile) bool {
 				return f.GetCovers().GetBelowSlot() > wednesday.GetSlot()
 			})
 			if listed {
@@ -181,9 +182,9 @@ func TestNoCommandPassesOverAHoleInAnArchive(t *testing.T) {
 		s.qmesh(t, "a", "archive", folder).Want(2, "changed after it was signed")
 	})
 	t.Run("another network", func(t *testing.T) {
-		before := tooltest.Must(archive.Files(s.folder))
+		before := tooltest.Must(archivedir.Files(s.folder))
 		startFourVoters(t, 4*time.Second).qmesh(t, "a", "archive", s.folder).Want(2, "not this network's archive")
-		if after := tooltest.Must(archive.Files(s.folder)); !slices.Equal(before, after) {
+		if after := tooltest.Must(archivedir.Files(s.folder)); !slices.Equal(before, after) {
 			t.Errorf("the folder now holds %q", after)
 		}
 	})

@@ -18,11 +18,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // archived is a mesh of four voters and two archivers, e and f, which has saved and pruned some rounds of
@@ -188,7 +188,7 @@ func (a *archived) testLacks(t *testing.T) {
 
 func editFiles(t *testing.T, folder, pattern string, edit func(*qmeshv1.Bundle)) {
 	for _, path := range tooltest.Must(filepath.Glob(filepath.Join(folder, pattern))) {
-		bundle := tooltest.Must(archive.Read(path))
+		bundle := tooltest.Must(verify.ReadFile(path))
 		edit(bundle)
 		must(t, os.WriteFile(path, tooltest.Must(protojson.Marshal(bundle)), 0o600))
 	}

@@ -8,19 +8,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func TestVerifyNoticesAnArchiveThatWasCutBackToAnEarlierRun(t *testing.T) {
-	tooltest.ExpectFailure(t, "KW18", "bug: ")
-	s := startFourVoters(t, 3*time.Second)
-	s.save("monday")
-	s.upTo("monday")
-	cutBack := s.copyFolder(t)
-	s.save("tuesday")
-	s.upTo("tuesday")
-	if s.offline(t, "verify", cutBack).Wait() == 0 {
-		t.Error("bug: an archive without its last run's files verifies")
-	}
-}
-
 func TestManifestThatRetiresTheLastHoldersIsNotInstalledOnEveryStoppedHost(t *testing.T) {
 	tooltest.ExpectFailure(t, "PB1", "bug: ")
 	a := startArchived(t)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,20 @@ func ReadBundle(r io.Reader) (*qmeshv1.Bundle, error) {
 	return bundle, nil
 }
 
+// ReadFile is ReadBundle for a file, which its errors name.
+func ReadFile(path string) (*qmeshv1.Bundle, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	bundle, err := ReadBundle(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return bundle, nil
+}
+
 // Report is all that a bundle shows.
 type Report struct {
 	Network  string     `json:"network"`
@@ -50,8 +65,8 @@ type Report struct {
 	Coverage *Coverage `json:"coverage,omitempty"`
 
 	index *index
-	// authorities names those that the file's newest manifest has or had.
-	authorities []string
+	// authorities names those that the file's newest manifest has or had, and retired the latter.
+	authorities, retired []string
 }
 
 // Bundle checks every outcome and alarm in a bundle, on all cores, and stops if one fails.
@@ -80,6 +95,9 @@ func (n *Network) Bundle(bundle *qmeshv1.Bundle) (*Report, error) {
 	}
 	for _, a := range n.chain.Latest().Authorities {
 		report.authorities = append(report.authorities, a.Name)
+		if a.Retired {
+			report.retired = append(report.retired, a.Name)
+		}
 	}
 	if bundle.GetCovers() != nil {
 		report.Coverage, err = n.cover(bundle, outcomes)

@@ -12,6 +12,7 @@ type Archive struct {
 	alarms      []*Alarm
 	indexes     []*index
 	authorities []string
+	retired     map[string]bool
 }
 
 // Add takes note of one file. It keeps none of its outcomes.
@@ -22,6 +23,12 @@ func (a *Archive) Add(report *Report) {
 	}
 	if report.index != nil {
 		a.indexes = append(a.indexes, report.index)
+	}
+	if a.retired == nil {
+		a.retired = map[string]bool{}
+	}
+	for _, name := range report.retired {
+		a.retired[name] = true
 	}
 	for _, name := range report.authorities {
 		if !slices.Contains(a.authorities, name) {
@@ -41,6 +48,8 @@ type Inventory struct {
 	Signers     []string  `json:"signers,omitempty"`
 	FirstSigned time.Time `json:"first_signed,omitzero"`
 	LastSigned  time.Time `json:"last_signed,omitzero"`
+	// Reaches is the time up to which it has the rounds of each authority, and a signed index. It is zero without an index.
+	Reaches time.Time `json:"reaches,omitzero"`
 }
 
 // Whole reports whether nothing is known to be missing.
@@ -81,6 +90,7 @@ func (a *Archive) Inventory(only string) (*Inventory, error) {
 		}
 	}
 	a.checkSigned(i, only)
+	a.noteReach(i)
 	return i, nil
 }
 

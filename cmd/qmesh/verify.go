@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -31,6 +30,9 @@ type verifier struct {
 	atLeast bool
 	// boundaries names an export of the manifests.
 	boundaries string
+	// through is a date, which ends at throughTime.
+	through     string
+	throughTime time.Time
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -51,6 +53,7 @@ Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
 	out, flags := outputFlag(command), command.Flags()
 	v.addTrustFlags(command)
 	flags.StringVar(&v.boundaries, "boundaries", "", "a recent export of the manifests, to settle which slots each replaced electorate held")
+	flags.StringVar(&v.through, "through", "", "with an archive: demand that it reaches to the end of this day, or to this time, in UTC")
 	flags.StringVar(&v.option, "allows", "", "also demand one saved tally that this option won, and that is in force now")
 	flags.StringVar(&v.amounts, "amounts", "", "with --allows: demand an amount with these steps, as FIRST:LAST:STEP")
 	flags.StringSliceVar(&v.steps, "steps", nil, "with --allows: demand an amount with these named steps, lowest first")
@@ -61,16 +64,18 @@ Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
 		if err := v.readDemand(command.Flags().Changed("allows")); err != nil {
 			return err
 		}
-		found, err := v.checkAll(command.InOrStdin(), args[0])
+		shown, err := v.check(command.InOrStdin(), args[0])
+		found := &findings{}
 		var status exitCode
 		switch {
 		case errors.Is(err, verify.ErrInvalid):
-			found, status = &findings{}, needsAttention
+			status = needsAttention
 		case errors.Is(err, verify.ErrNoBoundary):
 			return errors.New(printable(err.Error()) + ". " + boundariesAdvice)
 		case err != nil:
 			return errors.New(printable(err.Error()))
 		default:
+			found.Genuine, found.Findings = true, *shown
 			err = v.lacks(found)
 			if err != nil {
 				status = genuineButLacking
@@ -91,6 +96,11 @@ func (v *verifier) readDemand(allows bool) (err error) {
 	if v.amounts != "" {
 		v.steps, err = parseAmounts(v.amounts)
 	}
+	if v.through != "" && err == nil {
+		var whole time.Duration
+		v.throughTime, whole, err = parseDate(v.through)
+		v.throughTime = v.throughTime.Add(whole)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -110,73 +120,34 @@ func (v *verifier) addTrustFlags(command *cobra.Command) {
 	command.MarkFlagsMutuallyExclusive("network", "manifest")
 }
 
-// findings is what a file or an archive shows.
+// findings is what `qmesh verify` prints.
 type findings struct {
 	Genuine bool   `json:"genuine"`
 	Problem string `json:"problem,omitempty"`
-	verify.Report
-	verify.Inventory
-	// Unconfirmed counts the outcomes that verify.Outcome marks so.
-	Unconfirmed int `json:"unconfirmed,omitempty"`
-	// isArchive is set for a folder with files of rounds, or an index.
-	isArchive bool
+	verify.Findings
 }
 
-func (v *verifier) checkAll(stdin io.Reader, path string) (found *findings, err error) {
-	paths := []string{path}
-	info, statErr := os.Stat(path)
-	folder := statErr == nil && info.IsDir()
-	if folder {
-		paths, err = archive.Files(path)
-		if err == nil && len(paths) == 0 {
-			err = fmt.Errorf("%s holds no .json file", path)
+func (v *verifier) check(stdin io.Reader, path string) (*verify.Findings, error) {
+	judge := &verify.Judge{Open: v.open}
+	if v.boundaries != "" {
+		if err := judge.Consult(v.boundaries); err != nil {
+			return nil, err
 		}
 	}
-	judge := &archive.Judge{Open: v.open}
-	if err == nil && v.boundaries != "" {
-		err = judge.Consult(v.boundaries)
-	} else if folder {
-		judge.ConsultIndexes(path)
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return judge.Folder(path, verify.Demand{Authority: v.authority, Through: v.throughTime})
 	}
-	found = &findings{Genuine: true}
-	var files verify.Archive
-	for i := 0; i < len(paths) && err == nil; i++ {
-		var report *verify.Report
-		report, err = checkFile(judge, stdin, paths[i])
-		if err == nil {
-			files.Add(report)
-			found.add(report, folder)
-		}
+	if v.through != "" {
+		return nil, fmt.Errorf("--through is for the folder of an archive, and %s is none", path)
 	}
-	if err != nil || !found.isArchive {
-		return found, err
+	report, err := checkFile(judge, stdin, path)
+	if err != nil {
+		return nil, err
 	}
-	inventory, err := files.Inventory(v.authority)
-	if err == nil {
-		found.Inventory = *inventory
-	}
-	return found, err
+	return report.Findings(), nil
 }
 
-// add keeps only the sum of a whole archive's outcomes, which may be millions.
-func (f *findings) add(report *verify.Report, folder bool) {
-	f.Network, f.Manifest, f.Alarms = report.Network, max(f.Manifest, report.Manifest), append(f.Alarms, report.Alarms...)
-	// A folder that holds no more than exported tallies is no archive.
-	f.isArchive = f.isArchive || (folder && (report.Coverage != nil || len(report.Outcomes) == 0))
-	for _, outcome := range report.Outcomes {
-		if outcome.Unconfirmed {
-			f.Unconfirmed++
-		}
-	}
-	if report.Coverage != nil && !folder {
-		f.Rounds = append(f.Rounds, report.Coverage)
-	}
-	if report.Coverage == nil || !folder {
-		f.Outcomes = append(f.Outcomes, report.Outcomes...)
-	}
-}
-
-func checkFile(judge *archive.Judge, stdin io.Reader, path string) (*verify.Report, error) {
+func checkFile(judge *verify.Judge, stdin io.Reader, path string) (*verify.Report, error) {
 	if path != "-" {
 		_, report, err := judge.File(path)
 		return report, err
@@ -211,7 +182,7 @@ func (v *verifier) lacks(found *findings) error {
 	if !found.Whole() {
 		return errors.New("the archive has gaps")
 	}
-	if v.option == "" && (v.authority == "" || found.isArchive) {
+	if v.option == "" && (v.authority == "" || found.IsArchive) {
 		return nil
 	}
 	if n := len(found.Outcomes); n != 1 {
@@ -256,6 +227,10 @@ func (f *findings) write(w io.Writer, asJSON bool) error {
 	}
 	for _, claim := range f.Unvouched {
 		parts = append(parts, "The archive cannot show "+claim+".\n")
+	}
+	if !f.Reaches.IsZero() {
+		parts = append(parts, fmt.Sprintf("THE ARCHIVE REACHES TO %s UTC, which is %v ago. It shows nothing of later rounds or proofs. To demand a date, give --through.\n",
+			f.Reaches.Format(time.DateTime), max(0, time.Since(f.Reaches)).Round(time.Second)))
 	}
 	if f.Unconfirmed > 0 {
 		parts = append(parts, fmt.Sprintf("%d of the outcomes are UNCONFIRMED, and no ground to act. %s\n", f.Unconfirmed, boundariesAdvice))

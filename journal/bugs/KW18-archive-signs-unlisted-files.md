@@ -1,6 +1,6 @@
 # KW18: `archive` signed files that no index listed, and an archive that was cut back still verified
 
-State: partly fixed
+State: fixed
 
 Known from the design of [archives](../archives.md). Cut the last rounds from a file and delete its index, and `verify` exited 0. The next run then signed the file.
 
@@ -9,7 +9,7 @@ What the file lacks is added. A round that has been pruned since goes into the i
 
 **Test.** `TestNoCommandPassesOverAHoleInAnArchive`.
 
-**No fix is possible** for a folder that is cut back to an earlier run, whole. It is byte for byte the archive of that day, which had to verify then, and an offline check has no other input.
-`verify` prints the date of the last index. The next `archive` fetches the rounds and proofs again, or stops at those that have been pruned.
+**A folder that is cut back to an earlier run, whole,** is byte for byte the archive of that day, so only a date from outside can show it. `verify` says how far an archive reaches, and `--through DATE` demands that.
+Each authority's files must reach the date, and so must the last index, which covers the proofs. `TestVerifyNoticesAnArchiveThatWasCutBackToAnEarlierRun`.
 
 **Cost.** After a run that was cut short, `verify` exits 3 until the next run, and that run waits for a quorum.

@@ -184,7 +184,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [KW15](KW15-sample-of-twelve.md) | A starting voter calls itself caught up on a sample | fixed |
 | [KW16](KW16-full-cursor-passes-unsettled-slots.md) | A full cursor took a quorum's plain answers, and could silently miss a saved round | fixed |
 | [KW17](KW17-losses-that-passed-unseen.md) | Two kinds of loss in the store passed unseen | fixed |
-| [KW18](KW18-archive-signs-unlisted-files.md) | `archive` signed files that no index listed, and an archive that was cut back still verified | **partly fixed** |
+| [KW18](KW18-archive-signs-unlisted-files.md) | `archive` signed files that no index listed, and an archive that was cut back still verified | fixed |
 | [KW19](KW19-what-the-status-cannot-know.md) | The status hid suspects, and passed claims on as facts | **partly fixed** |
 
 ## Known before: containment

@@ -5,31 +5,15 @@ package archive
 import (
 	"fmt"
 	"net/url"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 
+	"github.com/quarantine-mesh/qmesh/internal/archivedir"
 	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
-	"github.com/quarantine-mesh/qmesh/verify"
 )
-
-const suffix = ".json"
-
-// Files returns the paths of the bundles in a folder. Each authority's are in order of slot.
-func Files(dir string) (paths []string, err error) {
-	entries, err := os.ReadDir(dir)
-	for _, entry := range entries {
-		// A dot begins the name of a file that is being written, or that a file manager added.
-		if name := entry.Name(); strings.HasSuffix(name, suffix) && !strings.HasPrefix(name, ".") {
-			paths = append(paths, filepath.Join(dir, name))
-		}
-	}
-	return paths, err
-}
 
 // roundFile is a file of one authority's outcomes from a slot on, or of that slot's alone.
 type roundFile struct {
@@ -72,7 +56,7 @@ var roundFileName = regexp.MustCompile(`^(rounds-.*-)([0-9]{20})(-late)?\.json$`
 
 // roundFiles returns each authority's files, by the prefix of their names.
 func roundFiles(dir string) (map[string]series, error) {
-	paths, err := Files(dir)
+	paths, err := archivedir.Files(dir)
 	all := map[string]series{}
 	for _, path := range paths {
 		parts := roundFileName.FindStringSubmatch(filepath.Base(path))
@@ -97,25 +81,11 @@ func prefix(authority string) string {
 	return fmt.Sprintf("rounds-%.64s-%.8s-", url.QueryEscape(authority), keys.Sum([]byte(authority)).String())
 }
 
-// fileName returns the name of the file with a range, without its suffix.
+// fileName returns the name of the file with a range, without its archivedir.Suffix.
 func fileName(covers *qmeshv1.SlotRange) string {
 	name := fmt.Sprintf("%s%020d", prefix(covers.GetAuthority()), covers.GetFromSlot())
 	if archiveindex.Late(covers) {
 		name += "-late"
 	}
 	return name
-}
-
-// Read reads one bundle.
-func Read(path string) (*qmeshv1.Bundle, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = file.Close() }()
-	bundle, err := verify.ReadBundle(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return bundle, nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/archivedir"
 	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -54,7 +55,7 @@ func (d *Decisions) lackAll(a *manifest.Authority, ranges []*qmeshv1.SlotRange, 
 }
 
 func (d *Decisions) newestManifest(f *folder) (newest *manifest.Manifest, err error) {
-	paths, err := signedIndexes(f.dir)
+	paths, err := archivedir.SignedIndexes(f.dir)
 	if err != nil {
 		return nil, err
 	}
@@ -66,9 +67,9 @@ func (d *Decisions) newestManifest(f *folder) (newest *manifest.Manifest, err er
 		files := slices.Concat(s.late, s.rounds)
 		paths = append(paths, files[len(files)-1].path)
 	}
-	newest = newestWhole(f.judge.export)
+	newest = newestWhole(f.judge.Export())
 	for _, path := range paths {
-		bundle, err := Read(path)
+		bundle, err := verify.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/quarantine-mesh/qmesh/internal/archivedir"
 	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/verify"
@@ -14,7 +15,7 @@ import (
 // folder is an archive whose signed indexes have been checked.
 type folder struct {
 	dir   string
-	judge Judge
+	judge verify.Judge
 	// series holds the files that it had when it was opened.
 	series map[string]series
 	// files holds the indexes, of which newest is the last or nil, and what has been checked since.
@@ -25,9 +26,9 @@ type folder struct {
 }
 
 func openFolder(dir string, open func(manifests [][]byte) (*verify.Network, error)) (*folder, error) {
-	f := &folder{dir: dir, judge: Judge{Open: open}, listed: map[string]*qmeshv1.ArchivedFile{}}
+	f := &folder{dir: dir, judge: verify.Judge{Open: open}, listed: map[string]*qmeshv1.ArchivedFile{}}
 	f.judge.ConsultIndexes(dir)
-	paths, err := signedIndexes(dir)
+	paths, err := archivedir.SignedIndexes(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +50,7 @@ func openFolder(dir string, open func(manifests [][]byte) (*verify.Network, erro
 }
 
 func (f *folder) path(covers *qmeshv1.SlotRange) string {
-	return filepath.Join(f.dir, fileName(covers)+suffix)
+	return filepath.Join(f.dir, fileName(covers)+archivedir.Suffix)
 }
 
 // lost returns the ranges that the indexes list, and whose files are gone.
@@ -62,7 +63,7 @@ func (f *folder) lost() []*qmeshv1.SlotRange {
 
 // sound returns a file of rounds only if it verifies, and is what its name and the indexes say.
 func (f *folder) sound(path string) (*qmeshv1.Bundle, error) {
-	bundle, err := Read(path)
+	bundle, err := verify.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +75,7 @@ func (f *folder) sound(path string) (*qmeshv1.Bundle, error) {
 	case !bytes.Equal(listed.GetDigest(), digest[:]):
 		return nil, fmt.Errorf("%s was changed after its index was signed", path)
 	default:
-		err = f.judge.checkSample(bundle)
+		err = f.checkSample(bundle)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -5,23 +5,15 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
-	"regexp"
 	"slices"
 
 	"connectrpc.com/connect"
 
+	"github.com/quarantine-mesh/qmesh/internal/archivedir"
 	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
-
-var signedIndexName = regexp.MustCompile(`^index-[0-9]{8}-.*\.json$`)
-
-// signedIndexes returns the paths of a folder's signed indexes, oldest first.
-func signedIndexes(dir string) ([]string, error) {
-	paths, err := Files(dir)
-	return slices.DeleteFunc(paths, func(path string) bool { return !signedIndexName.MatchString(filepath.Base(path)) }), err
-}
 
 // follow begins the index that comes after another, which may be nil.
 func follow(last *qmeshv1.ArchiveIndex) *qmeshv1.ArchiveIndex {
@@ -68,7 +60,7 @@ func (w *Writer) Finish(ctx context.Context) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	paths, err := Files(w.dir)
+	paths, err := archivedir.Files(w.dir)
 	if err != nil {
 		return 0, err
 	}
@@ -79,7 +71,7 @@ func (w *Writer) Finish(ctx context.Context) (int, error) {
 			w.index.Proofs = append(w.index.Proofs, alarm.GetHost())
 		}
 		name := fmt.Sprintf("alarm-%.64s-%.16s", url.QueryEscape(alarm.GetHost()), keys.Sum([]byte(alarm.GetExplanation())).String())
-		if slices.Contains(paths, filepath.Join(w.dir, name+suffix)) {
+		if slices.Contains(paths, filepath.Join(w.dir, name+archivedir.Suffix)) {
 			continue
 		}
 		bundle := &qmeshv1.Bundle{}

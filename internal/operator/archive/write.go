@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarantine-mesh/qmesh/internal/archivedir"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -238,7 +239,7 @@ func (w *Writer) save(ctx context.Context, name string, bundle *qmeshv1.Bundle) 
 		return err
 	}
 	bundle.Manifests = exported.Msg.GetManifests()
-	if bundle.GetIndex() != nil && w.judge.lacks(exported.Msg) { // Earlier files cannot know where their terms were to end.
+	if bundle.GetIndex() != nil && w.lacks(exported.Msg) { // Earlier files cannot know where their terms were to end.
 		bundle.Boundaries = exported.Msg.GetBoundaries()
 	} else if bundle.GetCovers() != nil || bundle.GetIndex() != nil {
 		if err := cutManifests(bundle); err != nil {
@@ -249,7 +250,7 @@ func (w *Writer) save(ctx context.Context, name string, bundle *qmeshv1.Bundle) 
 	if err != nil {
 		return err
 	}
-	return disk.WriteNew(filepath.Join(w.dir, name+suffix), data, 0o640)
+	return disk.WriteNew(filepath.Join(w.dir, name+archivedir.Suffix), data, 0o640)
 }
 
 // cutManifests leaves a file with only the part of the manifests that its outcomes need. That has every host's key, which is all that an index needs.
