@@ -66,6 +66,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | Why does a check have three answers? | [verdicts-of-checks](verdicts-of-checks.md) |
 | What outlasts a restart, and what a new key? | [guilt-and-keys](guilt-and-keys.md) |
 | How is a restart told from a twin? | [incarnations](incarnations.md) |
+| What may a host do that has lost its data? | [blank-hosts](blank-hosts.md) | |
 
 ## What is kept
 

@@ -80,6 +80,24 @@ func TestRestoredKeyFileRevivesNoCredential(t *testing.T) {
 	})
 }
 
+func TestRestoredKeyFileRevivesNoCredentialOnALostDiskWithNoNeighbour(t *testing.T) {
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		folder := mesh.Folder("a")
+		dead, backup := printedCredential(t, folder), tooltest.Must(os.ReadFile(folder.KeyFile()))
+		credentialWorks(t, mesh, dead)
+		printedCredential(t, folder, "--replace")
+		mesh.Stop("a")
+		mesh.Stop("b")
+		mesh.Wipe("a")
+		tooltest.Must(0, os.WriteFile(folder.KeyFile(), backup, 0o600))
+		mesh.Start("a")
+		if credentialWorks(t, mesh, dead) {
+			t.Error("the replaced credential works again")
+		}
+	})
+}
+
 func TestNeighbourEndsACredentialThatARestoredFolderRevived(t *testing.T) {
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))

@@ -70,7 +70,11 @@ func secretToEnrol(folder config.Folder, rotate bool) (keys.Secret, error) {
 	if err := os.MkdirAll(string(folder), 0o750); err != nil {
 		return keys.Secret{}, err
 	}
-	for _, err := range []error{config.SaveKey(path, fresh), disk.WriteNew(folder.ConfigFile(), config.Example, 0o640)} {
+	saved := config.SaveKey(path, fresh)
+	if saved == nil && path == folder.KeyFile() {
+		saved = folder.MarkUnstarted()
+	}
+	for _, err := range []error{saved, disk.WriteNew(folder.ConfigFile(), config.Example, 0o640)} {
 		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return keys.Secret{}, err
 		}

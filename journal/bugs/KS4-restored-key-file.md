@@ -6,15 +6,16 @@ State: partly fixed
 
 **Cause.** Replacements were recorded only in the key file.
 
-**Fix.** The store keeps a copy, which is synced before `--replace` ends. Each neighbour keeps one too, under a MAC, and hands it back at every new connection (`credential/copies.go`).
+**Fix.** The store keeps a copy, which is synced before `--replace` ends. Each neighbour keeps one too, under a MAC, and hands it back at every new connection (`protocol/escrow`).
 The host goes by all of them, and appends to the key file what that lacks. A copy that adds no replacement is passed over, so no neighbour can undo one.
 
 **Tests.** `TestRestoredKeyFileRevivesNoCredential`, `TestNeighbourEndsACredentialThatARestoredFolderRevived` and `TestNeighbourCanNeitherForgeAReplacementNorUndoOne`.
 
 **Cost.** A port, and up to 32 KiB for each neighbour. A host that has replaced a credential sends its copy to each neighbour every 30 s, and gets it back. Neighbours learn whose credentials were replaced.
 
-**What stays.** If the key file is old and `data/` is lost or as old, the credential works until a neighbour that has the copy connects. The same holds for good if no neighbour heard of the replacement.
+**With `data/` lost,** the host takes no credential until a neighbour has answered: see [blank-hosts](../blank-hosts.md). `TestRestoredKeyFileRevivesNoCredentialOnALostDiskWithNoNeighbour`.
 
-**Why that has no fix.** Such a folder is byte for byte one in which nothing was replaced. So a host could only refuse every credential after every start, until it has heard a neighbour.
-That would lock the operator out of a host that is cut off, and its agents could queue no message. An empty `data/` is no sign either, since every first start has one.
-A short wait at each start would close the window only where a neighbour answers within it, and would delay every host that is cut off. `TestRestoredKeyFileRevivesNoCredentialOnALostDiskWithNoNeighbour` is an expected failure.
+**What stays.** If the key file and `data/` are both restored, the credential works until a neighbour that has the copy connects. The same holds for good if no neighbour heard of the replacement.
+
+**Why.** Such a folder is byte for byte one in which nothing was replaced. So a host could only refuse every credential after every start, until it has heard a neighbour.
+A substation that restarts while it is cut off would then lock out its own agents, which could queue no message. `TestRestoredFolderRevivesNoCredentialWithNoNeighbour` is an expected failure.

@@ -1,6 +1,6 @@
 # QE3: a host behind a confined culprit forgot the quarantine with its `data/`
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of containment, on real hosts.
 
@@ -14,4 +14,5 @@ Found by a model-run test of containment, on real hosts.
 
 **Cost.** One more file is read at a start.
 
-**What has no fix.** If the whole disk is lost, the host sees just what it would had no proof ever been found. Give it another host's `proofs/held.json` before you start it.
+**With the whole disk lost,** the host sees just what it would had no proof ever been found. So it now waits for the signed word of hosts beyond its neighbours: see [blank-hosts](../blank-hosts.md).
+`TestHostBehindCulpritsLearnsOfThemAgainAfterALostOrRestoredDisk`, `TestBlankHostThatHearsOnlyCulpritsTakesNoCommandThoughItRestarts`.

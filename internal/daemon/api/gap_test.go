@@ -292,6 +292,8 @@ func TestCursorPastAGapStillAwaitsTheRoundsThatItsHostHeld(t *testing.T) {
 	r := newRoamer(t, nil)
 	r.want("d")
 	owed := []uint64{r.save(0, "first"), r.save(0, "second")}
+	r.Host("d").Node.Env.Disk.Sync(func(error) {}) // A crash may lose what nobody has synced.
+	r.Run(time.Second)
 	r.Host("d").Crash()
 	owed = append(owed, r.save(0, "third"), r.save(0, "fourth"))
 	r.prune(owed[3]+1, "a", "b", "c")

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/longlock"
@@ -17,6 +19,8 @@ const (
 	// rereadGap is the least time between two readings of the key file, and rereadEvery the most.
 	rereadGap   = 200 * time.Millisecond
 	rereadEvery = time.Second
+	// sureWait is how long a call waits for a blank host's first link.
+	sureWait = 3 * time.Second
 )
 
 // replacedTable maps a seed of credentials to a copy of its replacements, so that an old key file revives none.
@@ -34,6 +38,37 @@ type keyFile struct {
 	read    time.Time        // When that last began.
 	inUse   *credential.Book // What the loop was last known to go by.
 	failure string           // The last that was logged.
+}
+
+// heedNeighbours takes up the replacements that neighbours hand back. It runs on the loop.
+func (s *Server) heedNeighbours(n *node.Node) {
+	n.Escrow.Returned.Watch(func(copied []byte) {
+		if fuller := s.book.WithCopy(copied); fuller != nil {
+			s.goBy(n.Env, fuller)
+			s.keyFile.behind.Store(true)
+		}
+	})
+	if n.Escrow.Sure() {
+		close(s.sure)
+	}
+	n.Escrow.Answered.Watch(func() { close(s.sure) })
+}
+
+// awaitSure refuses a call while the host has a blank store and no neighbour has answered: an old key file may have revived its credential.
+func (s *Server) awaitSure(ctx context.Context) error {
+	select {
+	case <-s.sure:
+		return nil
+	default:
+	}
+	select {
+	case <-s.sure:
+		return nil
+	case <-ctx.Done():
+		return errGone
+	case <-time.After(sureWait):
+		return refuse(connect.CodeUnavailable, "this host's data folder is new, so it takes no credential until a neighbour has said whether any was replaced: start a neighbour, and see `qmesh status`")
+	}
 }
 
 // takeBook goes by the key file's book and the one in use together, or at first the store's copy. It runs on the loop.
@@ -55,7 +90,7 @@ func (s *Server) goBy(env *core.Env, book *credential.Book) {
 		env.Log.Info("credentials were replaced")
 	}
 	s.book = book
-	s.copies.Share(book)
+	s.escrow.Share(book.Copy())
 	s.admit(env)
 }
 
@@ -125,7 +160,7 @@ func (s *Server) followKeyFile(ctx context.Context) {
 // synced waits until the store and a neighbour have the copy, or have failed to take it, which does not keep a credential alive. It is false if ctx ends first.
 func (s *Server) synced(ctx context.Context) bool {
 	done, _ := await(ctx, s, func(n *node.Node, done func(bool, error)) {
-		n.Env.Disk.Sync(func(error) { s.copies.AwaitCopy(func() { done(true, nil) }) })
+		n.Env.Disk.Sync(func(error) { s.escrow.AwaitCopy(func() { done(true, nil) }) })
 	})
 	return done
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/escrow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
@@ -71,15 +72,17 @@ type Server struct {
 	callers atomic.Pointer[callers]
 	// informed says that the host has had the chance to learn of all its agents.
 	informed atomic.Bool
-	shares   *shares
-	bad      badCredentials
-	keyFile  keyFile
+	// sure is closed once the host can know which credentials were replaced.
+	sure    chan struct{}
+	shares  *shares
+	bad     badCredentials
+	keyFile keyFile
 	// now is the loop's clock, which any goroutine may read. It is set before the first call is served.
 	now func() time.Duration
 
 	// The rest belongs to the loop.
 	book      *credential.Book
-	copies    *credential.Copies
+	escrow    *escrow.Escrow
 	feed      *feed
 	pipes     loopPipes
 	watch     *watch.Watch
@@ -90,7 +93,7 @@ type Server struct {
 
 // New returns a server that checks credentials against the secret and the replacements of a host's folder.
 func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
-	s := &Server{loop: loop, shares: newShares(), troubles: map[string]string{}, proposals: map[manifest.AuthorityID]*proposalQueue{}}
+	s := &Server{loop: loop, sure: make(chan struct{}), shares: newShares(), troubles: map[string]string{}, proposals: map[manifest.AuthorityID]*proposalQueue{}}
 	s.keyFile.folder, s.keyFile.secret = folder, secret
 	book, err := credential.Load(folder, secret)
 	if err != nil {
@@ -99,13 +102,11 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	s.metrics = newMetrics(s)
 	s.callers.Store(&callers{})
 	loop.Do(func(n *node.Node) {
-		s.feed, s.watch, s.now = newFeed(n), watch.New(n), n.Env.Now
+		n.Watch.Start()
+		s.feed, s.watch, s.escrow, s.now = newFeed(n), n.Watch, n.Escrow, n.Env.Now
 		s.pipes.watch(n.Env)
 		s.awaitManifests(n.Env)
-		s.copies = credential.NewCopies(n.Env, func(fuller *credential.Book) {
-			s.goBy(n.Env, fuller)
-			s.keyFile.behind.Store(true)
-		})
+		s.heedNeighbours(n)
 		s.takeBook(n.Env, book)
 		s.metrics.count(n)
 		n.Env.ManifestChanged.Watch(func() { s.admit(n.Env) })

@@ -187,6 +187,7 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 	defer func() { err = errors.Join(err, closeLinks()) }()
 	defer h.keepOldKeys(ctx, min(fileWait, kept.Patience()))()
 
+	h.env.FirstStart, _ = disk.Within(fileWait, func() (bool, error) { return h.Folder.TakeUnstarted(), nil }) // On a hung disk it is false.
 	h.node = h.Build(h.env, h.loop.Post)
 	h.node.Quarantine.Recall(h.proofs)
 	h.node.Rounds.KeepFor = time.Duration(h.settings.ArchiveKeepS) * time.Second

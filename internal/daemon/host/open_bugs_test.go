@@ -16,15 +16,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func TestQuarantineOutlastsALostDiskWithNoNeighbourToBringTheProof(t *testing.T) {
-	tooltest.ExpectFailure(t, "QE3", "bug: ")
-	hosttest.Test(t, func(t *testing.T) {
-		if !remembersCulprit(t, true) {
-			t.Error("bug: the culprit is free")
-		}
-	})
-}
-
 func TestHostWithNoStoreAndAKeyNewerThanItsManifestsAsksItsNeighbours(t *testing.T) {
 	tooltest.ExpectFailure(t, "NO7", "bug: ")
 	t.Parallel()

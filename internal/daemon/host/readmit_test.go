@@ -170,8 +170,8 @@ func wantSoundLogAtB(t *testing.T, m *hosttest.Mesh, file []byte) {
 	}
 }
 
-// remembersCulprit has a host behind a culprit lose its store, and perhaps its copy of the proof.
-func remembersCulprit(t *testing.T, losesCopy bool) (remembers bool) {
+// afterLosingTheStore has a host behind a culprit lose its store, and perhaps its copy of the proof.
+func afterLosingTheStore(t *testing.T, losesCopy bool, look func(*node.Node)) {
 	m := hosttest.Start(t, sim.Layout("a-b b-c"))
 	m.Stop("b")
 	m.Convict("b", "a")
@@ -185,15 +185,27 @@ func remembersCulprit(t *testing.T, losesCopy bool) (remembers bool) {
 		must(t, os.RemoveAll(m.Folder("a").Proofs()))
 	}
 	m.Start("a")
-	m.Do("a", func(n *node.Node) { remembers = n.Quarantine.Quarantined(1) })
-	return remembers
+	m.Do("a", look)
+}
+
+func TestHostThatHasLostEveryCopyOfAProofTakesNobodyForHonest(t *testing.T) {
+	t.Parallel()
+	hosttest.Test(t, func(t *testing.T) {
+		afterLosingTheStore(t, true, func(n *node.Node) {
+			if n.Quarantine.Informed() {
+				t.Error("the culprit is free")
+			}
+		})
+	})
 }
 
 func TestQuarantineOutlastsALostStoreWithNoNeighbourToBringTheProof(t *testing.T) {
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
-		if !remembersCulprit(t, false) {
-			t.Error("the culprit is free")
-		}
+		afterLosingTheStore(t, false, func(n *node.Node) {
+			if !n.Quarantine.Quarantined(1) {
+				t.Error("the culprit is free")
+			}
+		})
 	})
 }

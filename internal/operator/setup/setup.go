@@ -118,6 +118,9 @@ func (n *Network) WriteHost(folder config.Folder, id manifest.HostID, manifestPa
 	if err := config.SaveKey(folder.KeyFile(), n.Secrets[id]); err != nil {
 		return err
 	}
+	if err := folder.MarkUnstarted(); err != nil {
+		return err
+	}
 	if err := os.Link(manifestPath, folder.ManifestFile(1)); err != nil {
 		return err
 	}

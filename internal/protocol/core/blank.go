@@ -4,17 +4,17 @@ package core
 const blankTable Table = "blank"
 
 // Blank says that a store began empty, at this start or an earlier one, and that other hosts have yet to make up for that in some way.
-// Such a store may be a new host's, or may have taken the place of one that knew better.
+// Such a store may have taken the place of one that knew better.
 type Blank struct {
 	env     *Env
 	key     []byte
 	pending bool
 }
 
-// NewBlank is for a core's constructor. The name is stored.
-func NewBlank(env *Env, name string) *Blank {
+// NewBlank is for a core's constructor. The name is stored. nothingToKnow excuses an empty store, as on a host that has never run.
+func NewBlank(env *Env, name string, nothingToKnow bool) *Blank {
 	b := &Blank{env: env, key: []byte(name)}
-	if env.BeganBlank {
+	if env.BeganBlank && !nothingToKnow {
 		env.Disk.Put(blankTable, b.key, []byte{1})
 	}
 	b.pending = env.Disk.Get(blankTable, b.key) != nil

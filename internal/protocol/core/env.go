@@ -25,6 +25,8 @@ type Env struct {
 	OldSigners []keys.Signer
 	// LastStart is presence's to set. A Restart hands it to the next Env, since a full disk cannot.
 	LastStart []byte
+	// FirstStart says that the host has never run under this key.
+	FirstStart bool
 	// BeganBlank is presence's to set: the store held no earlier start. Cores ask a Blank.
 	BeganBlank bool
 	// Replaces is the number of the incarnation that a Restart ended, or 0. An old disk would name another.

@@ -7,11 +7,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/escrow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 )
 
 // Node is one incarnation of a host. Only its loop may touch it.
@@ -25,6 +27,9 @@ type Node struct {
 	Rounds     *round.Service
 	Mailbox    *mailbox.Mailbox
 	Witness    *witness.Witness
+	Escrow     *escrow.Escrow
+	// Watch does nothing until its Start is called.
+	Watch *watch.Watch
 }
 
 // New builds the cores on an Env that has its identity, Loop, Disk and Links.
@@ -39,6 +44,8 @@ func New(env *core.Env) *Node {
 	n.Rounds = round.New(env, n.Gather)
 	n.Mailbox = mailbox.New(env)
 	n.Witness = witness.New(env, n.Relay)
+	n.Escrow = escrow.New(env)
+	n.Watch = watch.New(env, n.Relay, n.Rounds)
 	return n
 }
 

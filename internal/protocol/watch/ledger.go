@@ -69,7 +69,7 @@ func (w *Watch) Ledger(id manifest.AuthorityID) *Ledger {
 		l := &Ledger{w: w, id: id, runs: map[core.HostID]*runs{}}
 		w.ledgers[id] = l
 		if l.Followed() {
-			for _, result := range slices.Backward(w.node.Rounds.Latest(id, paceSample)) {
+			for _, result := range slices.Backward(w.rounds.Latest(id, paceSample)) {
 				l.add(markOf(&result))
 			}
 		}
@@ -80,7 +80,7 @@ func (w *Watch) Ledger(id manifest.AuthorityID) *Ledger {
 func (l *Ledger) spec() *manifest.Authority { return &l.w.env.Manifest().Authorities[l.id] }
 
 // Followed reports whether this host takes part in the authority's rounds.
-func (l *Ledger) Followed() bool { return l.w.node.Rounds.Follows(l.id) }
+func (l *Ledger) Followed() bool { return l.w.rounds.Follows(l.id) }
 
 func markOf(r *round.Result) Mark {
 	mark := Mark{Slot: r.Slot, State: r.State, Late: r.Late, Opener: r.Motion.Opener(), Opened: r.Motion.Opened, id: r.Motion.ID}

@@ -44,7 +44,7 @@ func (w *Watch) linkUp(host core.HostID) {
 
 // beats reports whether heartbeats cross a link. Nothing but proofs passes to or from a quarantined host.
 func (w *Watch) beats(host core.HostID) bool {
-	return w.node.Relay.Up(host) && !w.env.Standing.Quarantined(host) && !w.env.Standing.Quarantined(w.env.Self)
+	return w.relay.Up(host) && !w.env.Standing.Quarantined(host) && !w.env.Standing.Quarantined(w.env.Self)
 }
 
 // countSilence also sends the heartbeats that cannot wait for the shared instant: a connection's first, and those that settle whose clock is wrong.
@@ -53,7 +53,7 @@ func (w *Watch) countSilence() {
 	w.borneOut = w.borneOut || (len(w.agreeing(0)) > 0 && w.ClockError() == 0)
 	for _, host := range w.env.Manifest().Neighbours(w.env.Self) {
 		n := w.neighbour(host)
-		if !w.node.Relay.Up(host) {
+		if !w.relay.Up(host) {
 			n.unconnected++
 		}
 		if !w.beats(host) {
@@ -97,7 +97,7 @@ func (w *Watch) lost(host core.HostID) bool {
 }
 
 // Hears reports whether a neighbour is connected, and has not fallen silent.
-func (w *Watch) Hears(host core.HostID) bool { return w.node.Relay.Up(host) && !w.lost(host) }
+func (w *Watch) Hears(host core.HostID) bool { return w.relay.Up(host) && !w.lost(host) }
 
 // tolerance is how far clocks may differ before some authority's rounds suffer.
 func (w *Watch) tolerance() time.Duration {

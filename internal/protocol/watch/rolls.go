@@ -212,7 +212,7 @@ func (w *Watch) Uncounted() (all []Omission) {
 		switch {
 		case run != nil && run.Refused.Has(member):
 			all = append(all, Omission{id, run.Refusal})
-		case run != nil || w.node.Rounds.LeftOutBy(id, last.Opener):
+		case run != nil || w.rounds.LeftOutBy(id, last.Opener):
 			all = append(all, Omission{Authority: id})
 		}
 	}

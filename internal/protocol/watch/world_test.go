@@ -51,7 +51,8 @@ func newWorld(t *testing.T, body manifest.Body) *world {
 func (w *world) build(env *core.Env) *node.Node {
 	n := node.New(env)
 	env.Started.Watch(func() {
-		w.watches[env.Self] = watch.New(n)
+		n.Watch.Start()
+		w.watches[env.Self] = n.Watch
 		receive := env.Ports[core.PortWatch]
 		env.Ports[core.PortWatch] = func(p core.Packet) {
 			if p.Flooded && env.Self == 0 {

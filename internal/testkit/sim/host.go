@@ -44,8 +44,9 @@ type Host struct {
 	Overload  time.Duration
 	Saturated bool
 
-	mesh *Mesh
-	life *life
+	mesh   *Mesh
+	life   *life
+	hasRun bool
 }
 
 // life is one incarnation's view of the world: its core.Loop, core.Disk and core.Links.
@@ -81,6 +82,7 @@ func (h *Host) start(lastStart []byte, replaces uint64, proofs [][]byte) {
 		l.env.Boot = core.Boot{ID: h.Boot, Uptime: h.mesh.now}
 	}
 	l.env.OldKeysDone.Watch(func() { h.OldSigners = nil })
+	l.env.FirstStart, h.hasRun = !h.hasRun, true
 	h.life, h.Halted = l, nil
 	h.Node = h.Build(l.env)
 	if len(proofs) > 0 {

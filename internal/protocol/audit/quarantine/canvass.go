@@ -55,8 +55,10 @@ type question struct {
 // init must follow the exchange's, whose port it shares.
 func (c *canvass) init(k *Keeper) {
 	env := k.env
+	// A machine that joins later may take the place of one that held proofs.
+	founder := env.FirstStart && env.Manifest().Number == 1
 	*c = canvass{
-		keeper: k, env: env, blank: core.NewBlank(env, "proofs"), met: func() {}, nonce: env.Incarnation.Nonce,
+		keeper: k, env: env, blank: core.NewBlank(env, "proofs", founder), met: func() {}, nonce: env.Incarnation.Nonce,
 		sent: map[core.HostID]question{}, witnesses: map[core.HostID]core.Path{}, signed: pace.Allowances[core.HostID]{}, offered: pace.Allowances[core.HostID]{},
 	}
 	if c.blank.Pending() {

@@ -11,7 +11,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -159,7 +158,7 @@ func TestFalsifiedLogIsProvedBusyOrQuiet(t *testing.T) {
 func TestFalsifiedLogIsProvedWhereOnlyHeartbeatsPass(t *testing.T) {
 	w := newWorld(t, sim.Layout(ring), 1)
 	for _, host := range w.Hosts {
-		host.Do(func(n *node.Node) { watch.New(n) })
+		host.Do(func(n *node.Node) { n.Watch.Start() })
 	}
 	w.Run(time.Minute)
 	w.attack(0, "falsify-log", 0.5)

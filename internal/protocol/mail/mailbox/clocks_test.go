@@ -9,7 +9,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -19,7 +18,7 @@ func newWatchedRing() (mesh *sim.Mesh, a, c *sim.Host) {
 	body.Issued, body.Agents = sim.Epoch, append(body.Agents, manifest.Agent{Name: "here", Host: 2})
 	mesh = sim.New(sim.Options{Body: body, Build: func(env *core.Env) *node.Node {
 		n := node.New(env)
-		env.Started.Watch(func() { watch.New(n) })
+		env.Started.Watch(func() { n.Watch.Start() })
 		return n
 	}})
 	mesh.Run(time.Second)

@@ -10,7 +10,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -141,7 +140,7 @@ func waitThroughAnOutage(t *testing.T, edges, restarts, wrong string, clockError
 	t.Helper()
 	mesh := sim.New(sim.Options{Body: sim.Layout(edges), Build: func(env *core.Env) *node.Node {
 		n := node.New(env)
-		env.Started.Watch(func() { watch.New(n) })
+		env.Started.Watch(func() { n.Watch.Start() })
 		return n
 	}})
 	a, c, keeps := mesh.Host("a"), mesh.Host("c"), mesh.Host(restarts)

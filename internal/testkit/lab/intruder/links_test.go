@@ -100,12 +100,19 @@ func TestEachProvableAttackOnLinksEndsInItsProof(t *testing.T) {
 		{intruder.Attack{Do: "inject-relay"}, blame.ProofForgedRelay},
 	} {
 		t.Run(c.attack.Do, func(t *testing.T) {
-			for seed := range uint64(6) {
+			for seed, proved := uint64(0), 0; proved < 6; seed++ {
 				t.Log("seed", seed)
 				s := besiege(t, seed)
 				s.start(c.attack)
 				s.traffic(9 * time.Second)
+				// One injection in four is a bundle, which has a proof of its own.
+				held, _, _ := s.Host("a").Node.Env.Standing.Convicted(s.Host("x").Signer.Public())
+				if c.attack.Do == "inject-relay" && held.Kind == blame.ProofForgedBundle && seed < 12 {
+					s.wantProof(blame.ProofForgedBundle)
+					continue
+				}
 				s.wantProof(c.kind)
+				proved++
 			}
 		})
 	}

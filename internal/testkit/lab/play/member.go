@@ -10,7 +10,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/sizing"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/fleet"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
@@ -120,7 +119,7 @@ func (m *member) start(p *machine) {
 		p.cpu = newProcessor(m, p, env)
 		n := options.Build(env, func(f func()) { env.After(0, f) })
 		p.cpu.meter(n)
-		env.Started.Watch(func() { watch.New(n) })
+		env.Started.Watch(func() { n.Watch.Start() })
 		if p == m.main {
 			m.attach(n)
 		}

@@ -1,0 +1,187 @@
+// Package escrow has a host's neighbours each keep a copy of its record of replaced credentials, and hand it back at every new
+// connection. So a folder that is restored, or has lost its data, learns what was replaced. The record is opaque here.
+package escrow
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+// Header is the length of a copy that records nothing. It begins with a hash that names the record, which only ever grows under that name.
+const Header = 2 * len(keys.Hash{})
+
+const (
+	// copiesTable maps a neighbour to its copy.
+	copiesTable core.Table = "replaced-copies"
+	// repeatEvery makes up for packets that were lost, and askEvery does while a blank store waits.
+	repeatEvery, askEvery = 30 * time.Second, time.Second
+	// A neighbour can have this host write its copy, or send it, keepBurst times at once, and then once a second.
+	keepBurst = 16
+	// copyWait is how long a replacement waits for a neighbour to hand it back.
+	copyWait = 3 * time.Second
+)
+
+// The first byte of a packet.
+const (
+	sendersCopy   byte = iota
+	receiversCopy      // It is empty in answer to askForCopy, if none is kept.
+	askForCopy
+)
+
+// Escrow exchanges copies with a host's neighbours.
+type Escrow struct {
+	// Returned fires for each copy that a neighbour hands back as this host's. Nothing has checked it.
+	Returned core.Event[[]byte]
+	// Answered fires when Sure becomes true.
+	Answered core.Signal
+
+	env   *core.Env
+	blank *core.Blank
+	// own is nil until it has been shared.
+	own    []byte
+	chores pace.Allowances[core.HostID]
+	// kept is the last version of own that a neighbour has handed back, and waiters wait for that.
+	kept    []byte
+	waiters []func()
+}
+
+// New takes over the port for credentials.
+func New(env *core.Env) *Escrow {
+	e := &Escrow{env: env, blank: core.NewBlank(env, "replaced", env.FirstStart), chores: pace.Allowances[core.HostID]{}}
+	env.Ports[core.PortCredentials] = e.receive
+	env.LinkUp.Watch(func(neighbour core.HostID) { e.tell(neighbour) })
+	return e
+}
+
+// Sure is false while the store is blank and no neighbour has said what it keeps. Any credential may then be one that was replaced.
+func (e *Escrow) Sure() bool { return !e.blank.Pending() }
+
+// Share gives the neighbours the record that the host goes by.
+func (e *Escrow) Share(own []byte) {
+	was := e.own
+	if e.own = own; bytes.Equal(was, own) {
+		return
+	}
+	if len(own) >= core.MaxPayload {
+		e.env.Log.Warn("too many credentials have been replaced for the neighbours to keep a copy: back up the key file after each replacement")
+	}
+	if was == nil {
+		e.repeat()
+	} else {
+		e.tellAll()
+	}
+}
+
+func (e *Escrow) repeat() {
+	// A culprit's packets are dropped, so no answer can come from one.
+	if !slices.ContainsFunc(e.env.Manifest().Neighbours(e.env.Self), func(host core.HostID) bool { return !e.env.Standing.Quarantined(host) }) {
+		e.becomeSure()
+	}
+	e.tellAll()
+	if e.Sure() {
+		e.env.After(repeatEvery, e.repeat)
+	} else {
+		e.env.After(askEvery, e.repeat)
+	}
+}
+
+func (e *Escrow) becomeSure() {
+	if !e.Sure() {
+		e.blank.Filled()
+		e.Answered.Fire()
+	}
+}
+
+// AwaitCopy calls done once a neighbour has the record on its disk. It does not wait if none is linked, or for over copyWait.
+func (e *Escrow) AwaitCopy(done func()) {
+	if bytes.Equal(e.kept, e.own) || !e.tellAll() {
+		done()
+		return
+	}
+	once := sync.OnceFunc(done)
+	e.waiters = append(e.waiters, once)
+	e.env.After(copyWait, once)
+}
+
+// tellAll reports whether this host's copy has left for some neighbour.
+func (e *Escrow) tellAll() (sent bool) {
+	for _, host := range e.env.Manifest().Neighbours(e.env.Self) {
+		sent = e.tell(host) || sent
+	}
+	return sent
+}
+
+func (e *Escrow) tell(neighbour core.HostID) bool {
+	if kept := e.keptFor(neighbour); kept != nil {
+		e.send(neighbour, receiversCopy, kept)
+	}
+	if e.own != nil && !e.Sure() {
+		e.sendAs(core.ClassMessage, neighbour, askForCopy, nil)
+	}
+	return len(e.own) > Header && e.send(neighbour, sendersCopy, e.own)
+}
+
+func (e *Escrow) send(to core.HostID, kind byte, copied []byte) bool {
+	return e.sendAs(core.ClassAudit, to, kind, copied)
+}
+
+// sendAs is for what a blank host's agents wait for. Audits leave only at the shared instants.
+func (e *Escrow) sendAs(class core.Class, to core.HostID, kind byte, copied []byte) bool {
+	return len(copied) < core.MaxPayload && e.env.Net.Send(core.Path{e.env.Self, to}, core.PortCredentials, class, append([]byte{kind}, copied...))
+}
+
+func (e *Escrow) receive(p core.Packet) {
+	if p.Flooded || len(p.Path) != 2 || len(p.Payload) == 0 {
+		return
+	}
+	switch kind, copied := p.Payload[0], p.Payload[1:]; {
+	case kind == sendersCopy && len(copied) > Header:
+		e.keep(p.Origin, copied)
+	case kind == receiversCopy && e.own != nil:
+		e.takeBack(copied)
+	case kind == askForCopy && e.chores.Take(p.Origin, e.env.Now(), time.Second, keepBurst):
+		e.sendAs(core.ClassMessage, p.Origin, receiversCopy, e.keptFor(p.Origin))
+	}
+}
+
+func (e *Escrow) takeBack(copied []byte) {
+	if len(copied) > Header {
+		e.Returned.Fire(copied)
+	}
+	e.becomeSure()
+	if bytes.Equal(copied, e.own) {
+		for _, done := range e.waiters {
+			done()
+		}
+		e.kept, e.waiters = e.own, nil
+	}
+}
+
+// keep takes no shorter copy of one record, since that comes from a host which has yet to hear of the rest.
+func (e *Escrow) keep(neighbour core.HostID, copied []byte) {
+	kept := e.keptFor(neighbour)
+	if len(copied) <= len(kept) && bytes.HasPrefix(kept, copied[:len(keys.Hash{})]) {
+		return
+	}
+	if e.chores.Take(neighbour, e.env.Now(), time.Second, keepBurst) {
+		e.env.Disk.Put(copiesTable, copyKey(neighbour), slices.Clone(copied))
+		e.env.Disk.Sync(func(err error) {
+			if err == nil {
+				e.send(neighbour, receiversCopy, e.keptFor(neighbour))
+			}
+		})
+	}
+}
+
+func (e *Escrow) keptFor(neighbour core.HostID) []byte {
+	return e.env.Disk.Get(copiesTable, copyKey(neighbour))
+}
+
+func copyKey(host core.HostID) []byte { return binary.BigEndian.AppendUint32(nil, uint32(host)) }

@@ -1,0 +1,55 @@
+package escrow_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/escrow"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+var (
+	nothing  = make([]byte, escrow.Header)
+	replaced = append(make([]byte, escrow.Header), "replaced"...)
+)
+
+func TestReplacementWaitsForALinkedNeighboursDiskAndABlankStoreForItsWord(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b")})
+	mesh.Run(2 * time.Second)
+	a, b := mesh.Host("a"), mesh.Host("b")
+	var synced *sim.Disk
+	a.Do(func(n *node.Node) {
+		n.Escrow.Share(replaced)
+		n.Escrow.AwaitCopy(func() { synced = b.Disk.Copy() })
+	})
+	if mesh.Run(time.Second); synced == nil || !a.Node.Escrow.Sure() {
+		t.Fatal("the neighbour has not answered")
+	}
+	a.Crash()
+	b.Crash()
+	a.Disk, b.Disk = sim.NewDisk(), synced
+	var returned []byte
+	for range 2 {
+		a.Crash()
+		a.Start()
+		a.Do(func(n *node.Node) {
+			n.Escrow.Returned.Watch(func(copied []byte) { returned = copied })
+			n.Escrow.Share(nothing)
+		})
+		if mesh.RunUntil(time.Minute, a.Node.Escrow.Sure) {
+			t.Fatal("with a blank store and no neighbour, it is sure that nothing was replaced")
+		}
+	}
+	b.Start()
+	if !mesh.RunUntil(5*time.Second, a.Node.Escrow.Sure) || !bytes.Equal(returned, replaced) {
+		t.Errorf("when the wait ended, the neighbour had handed back %q", returned)
+	}
+	mesh.Run(5 * time.Second)
+	a.Crash()
+	b.Crash()
+	if a.Start(); !a.Node.Escrow.Sure() {
+		t.Error("an ordinary start waits for a neighbour")
+	}
+}
