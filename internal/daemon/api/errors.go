@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
@@ -15,7 +16,7 @@ var (
 	// errGone ends a call whose caller has left, or whose incarnation is over.
 	errGone = connect.NewError(connect.CodeUnavailable, errors.New("the host is stopping or restarting"))
 	// errResume ends a follow that is to be made again from its last cursor.
-	errResume = connect.NewError(connect.CodeAborted, errors.New("follow again from the last cursor"))
+	errResume = connect.NewError(connect.CodeAborted, follow.ErrResume)
 )
 
 func refuse(code connect.Code, format string, args ...any) error {

@@ -190,9 +190,9 @@ func (s agentService) Export(ctx context.Context, r *connect.Request[qmeshv1.Exp
 		if _, err := findHost(n.Env.Manifest(), r.Msg.GetHost()); err != nil {
 			return nil, err
 		}
-		for _, alarm := range s.feed.alarms {
-			if alarm.GetHost() == r.Msg.GetHost() {
-				bundle.AddAlarm(alarm.Alarm)
+		for _, alarm := range n.Feed.Alarms() {
+			if message := alarmMessage(n, alarm); message.GetHost() == r.Msg.GetHost() {
+				bundle.AddAlarm(message)
 			}
 		}
 		if len(bundle.Proofs)+len(bundle.Twins) == 0 {

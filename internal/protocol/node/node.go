@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
@@ -25,6 +26,7 @@ type Node struct {
 	Routes     *route.Router
 	Gather     *gather.Gatherer
 	Rounds     *round.Service
+	Feed       *follow.Feed
 	Mailbox    *mailbox.Mailbox
 	Witness    *witness.Witness
 	Escrow     *escrow.Escrow
@@ -42,6 +44,7 @@ func New(env *core.Env) *Node {
 	n.Routes = route.New(env)
 	n.Gather = gather.New(env)
 	n.Rounds = round.New(env, n.Gather)
+	n.Feed = follow.New(env, n.Rounds, n.Quarantine, n.Presence)
 	n.Mailbox = mailbox.New(env)
 	n.Witness = witness.New(env, n.Relay)
 	n.Escrow = escrow.New(env)

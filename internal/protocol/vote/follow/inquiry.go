@@ -1,4 +1,4 @@
-package api
+package follow
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 // maxRemembered bounds each list of the inquirer.
 const maxRemembered = 256
 
-// inquirer has one question under way at a time. It belongs to the loop.
+// inquirer has one question under way at a time.
 type inquirer struct {
 	busy     bool
 	answered []answer
@@ -60,8 +60,8 @@ func remember[T any](list []T, item T) []T {
 	return append(list[max(0, len(list)-maxRemembered+1):], item)
 }
 
-func (f *feed) noteBelated(r *round.Result) {
-	env := f.node.Env
+func (f *Feed) noteBelated(r *round.Result) {
+	env := f.env
 	until := env.Now() + min(0, r.Expires.Sub(env.Wall()))
 	if r.Record != nil && until > 0 && f.holds(r.Authority) && r.Slot < f.oldestRunning(r.Authority, 0) {
 		f.inquirer.belated = remember(f.inquirer.belated, belated{r.Authority, r.Slot, until})
@@ -70,7 +70,7 @@ func (f *feed) noteBelated(r *round.Result) {
 }
 
 // mayLack reports whether a place may be owed an earlier outcome that it does not await.
-func (f *feed) mayLack(p *place) bool {
+func (f *Feed) mayLack(p *place) bool {
 	if p.use != followed || f.inquirer.answerFor(p) != nil {
 		return false
 	}
@@ -83,31 +83,31 @@ func (f *feed) mayLack(p *place) bool {
 	})
 }
 
-func (f *feed) inquireForAll() {
-	for who := range f.followers {
+func (f *Feed) inquireForAll() {
+	for who := range f.each {
 		f.inquire(who)
 	}
 }
 
-func (f *feed) inquire(who *follower) {
+func (f *Feed) inquire(who *Follower) {
 	q := &f.inquirer
-	if q.busy || !who.interest.GetResults() {
+	if q.busy || !who.Results {
 		return
 	}
 	at := slices.IndexFunc(who.cursor.places, func(p place) bool { return f.mayLack(&p) })
 	if at < 0 {
 		return
 	}
-	p, env := who.cursor.places[at], f.node.Env
+	p, env := who.cursor.places[at], f.env
 	since := cmp.Or(p.begun, env.Now()-max(env.Wall().Sub(time.UnixMilli(p.dated)), 0))
 	q.busy = true
 	done := func(heard bool) {
 		if heard {
 			q.answered = remember(q.answered, answer{p.beginning(), since})
 		}
-		for other := range f.followers {
+		for other := range f.each {
 			if theirs := other.cursor.place(p.authority); theirs != nil && theirs.use == followed && f.awaitOverdue(theirs) {
-				f.drop(other, errResume)
+				f.drop(other, ErrResume)
 			}
 		}
 		env.After(fetchPause, func() {
@@ -117,7 +117,7 @@ func (f *feed) inquire(who *follower) {
 	}
 	// A date says how long ago that was only by a clock that is right.
 	doubted := p.begun == 0 && !env.ClockIsBacked() && len(env.Manifest().Neighbours(env.Self)) > 0
-	if doubted || f.node.Rounds.Log(p.authority).AskAwaited(p.first, since, done) != nil {
+	if doubted || f.rounds.Log(p.authority).AskAwaited(p.first, since, done) != nil {
 		env.After(0, func() { done(false) })
 	}
 }

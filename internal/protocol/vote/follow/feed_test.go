@@ -1,4 +1,4 @@
-package api
+package follow_test
 
 import (
 	"fmt"
@@ -7,12 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
-	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 func TestFollowThatBeganUnderAClockALittleAheadGetsTheNextOutcome(t *testing.T) {
@@ -21,13 +20,13 @@ func TestFollowThatBeganUnderAClockALittleAheadGetsTheNextOutcome(t *testing.T) 
 	host, saved := mesh.Hosts[1], 0
 	host.ClockError = 40 * time.Second
 	host.Do(func(n *node.Node) {
-		newFeed(n).attach(&follower{
-			who: caller{role: operatorRole}, interest: &qmeshv1.FollowRequest{Results: true},
-			deliver: func(events *qmeshv1.Events) bool {
-				saved += len(events.GetResults())
+		n.Feed.Attach(&follow.Follower{
+			Request: follow.Request{Results: true},
+			Deliver: func(events *follow.Events) bool {
+				saved += len(events.Results)
 				return true
 			},
-			end: func(err error) { t.Error(err) },
+			End: func(err error) { t.Error(err) },
 		})
 	})
 	host.ClockError = 0
@@ -54,15 +53,15 @@ func TestFollowThatBeginsWhileARoundIsOverdueGetsItsOutcomeUnlessItHasExpired(t 
 			}
 		})
 		mesh.Run(10 * time.Second)
-		var results []*qmeshv1.Result
+		var results []*round.Result
 		mesh.Hosts[1].Do(func(n *node.Node) {
-			newFeed(n).attach(&follower{
-				who: caller{role: operatorRole}, interest: &qmeshv1.FollowRequest{Results: true},
-				deliver: func(events *qmeshv1.Events) bool {
-					results = append(results, events.GetResults()...)
+			n.Feed.Attach(&follow.Follower{
+				Request: follow.Request{Results: true},
+				Deliver: func(events *follow.Events) bool {
+					results = append(results, events.Results...)
 					return true
 				},
-				end: func(err error) { t.Error(err) },
+				End: func(err error) { t.Error(err) },
 			})
 		})
 		mesh.Heal()
@@ -93,17 +92,17 @@ func TestFollowerFarBehindASparseAuthorityGetsEachOutcomeOnce(t *testing.T) {
 }
 
 func followFromFarBehind(t *testing.T, links string, fault func(*sim.Mesh)) (gaps int) {
-	const rounds = maxSpans + 100
+	const rounds = follow.MaxSpans + 100
 	body := sim.Layout(links)
 	a := &body.Authorities[0]
 	body.Issued, a.Period, a.Deadline = sim.Epoch, 50*time.Millisecond, 50*time.Millisecond
 	mesh := sim.New(sim.Options{Body: body, Seed: 1})
 	mesh.Run(6*time.Second + 5*time.Millisecond)
 	host, got, latest := mesh.Hosts[1], map[uint64]int{}, ""
-	var f *feed
+	var f *follow.Feed
 	host.Do(func(n *node.Node) {
-		f = newFeed(n)
-		latest = (&cursor{places: []place{f.present(0)}}).String()
+		f = n.Feed
+		latest = f.PresentCursor(0)
 	})
 	for i := range rounds {
 		if _, err := mesh.Hosts[0].Propose(0, tally.Question{ID: fmt.Sprint(i), Options: []string{"yes", "no"}}); err != nil {
@@ -112,26 +111,26 @@ func followFromFarBehind(t *testing.T, links string, fault func(*sim.Mesh)) (gap
 		mesh.Run(2 * a.Period)
 	}
 	fault(mesh)
-	var follow func()
-	follow = func() {
-		f.attach(&follower{
-			who: caller{role: operatorRole}, interest: &qmeshv1.FollowRequest{Results: true, Cursor: latest},
-			deliver: func(events *qmeshv1.Events) bool {
-				for _, result := range events.GetResults() {
-					got[result.GetSlot()]++
+	var attach func()
+	attach = func() {
+		f.Attach(&follow.Follower{
+			Request: follow.Request{Results: true, Cursor: latest},
+			Deliver: func(events *follow.Events) bool {
+				for _, result := range events.Results {
+					got[result.Slot]++
 				}
-				latest = events.GetCursor()
+				latest = events.Cursor
 				return true
 			},
-			end: func(err error) {
-				if connect.CodeOf(err) == connect.CodeDataLoss {
-					gaps, latest = gaps+1, cursorPast(err)
+			End: func(err error) {
+				if gapOf(err) != nil {
+					gaps, latest = gaps+1, gapOf(err).Past
 				}
-				f.node.Env.After(0, follow)
+				host.Node.Env.After(0, attach)
 			},
 		})
 	}
-	host.Do(func(*node.Node) { follow() })
+	host.Do(func(*node.Node) { attach() })
 	mesh.Run(time.Minute)
 	if counts := slices.Collect(maps.Values(got)); len(counts) != rounds || slices.Max(counts) != 1 {
 		t.Errorf("the follower got %d of %d outcomes, and one %d times", len(counts), rounds, slices.Max(counts))

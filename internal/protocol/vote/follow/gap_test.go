@@ -1,35 +1,26 @@
-package api
+package follow_test
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
-	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
-
-var gapSlots = regexp.MustCompile(`slots (\d+) to (\d+)`)
 
 // pollPastGaps polls a host for half a minute, and returns the slots that errors have named.
 func (r *roamer) pollPastGaps(host string) (named history.Spans) {
 	r.t.Helper()
 	for range 30 {
-		if err := r.poll(host); connect.CodeOf(err) == connect.CodeDataLoss {
-			slots := gapSlots.FindStringSubmatch(err.Error())
-			first, _ := strconv.ParseUint(slots[1], 10, 64)
-			last, _ := strconv.ParseUint(slots[2], 10, 64)
-			named, r.interest.Cursor = named.With(history.Span{From: first, Below: last + 1}), cursorPast(err)
+		if err := r.poll(host); gapOf(err) != nil {
+			named, r.interest.Cursor = named.With(gapOf(err).Slots), gapOf(err).Past
 		} else if err != nil {
 			r.t.Fatal(err)
 		}
@@ -110,13 +101,13 @@ func TestStreamGetsTheOutcomeOfARoundOfWhichItsHostHearsLate(t *testing.T) {
 		open := r.open("a", "stuck", 15*time.Minute)
 		r.Run(20 * time.Second)
 		r.Host(host).Start()
-		var follow func()
+		var attach func()
 		r.Host(host).Do(func(n *node.Node) {
-			f := newFeed(n)
-			follow = func() {
-				f.attach(&follower{who: r.who, interest: r.interest, deliver: r.take, end: func(error) { n.Env.After(0, follow) }})
+			f := n.Feed
+			attach = func() {
+				f.Attach(&follow.Follower{Request: r.interest, Deliver: r.take, End: func(error) { n.Env.After(0, attach) }})
 			}
-			follow()
+			attach()
 		})
 		r.Run(20 * time.Second)
 		r.Host("c").Start()
@@ -183,7 +174,7 @@ func TestFollowerIsToldOfAPrunedRoundThatNoLaterMotionNames(t *testing.T) {
 			t.Fatalf("the follower has %q and %v, or the motion names the round", r.got, err)
 		}
 		steady := *r
-		steady.interest = &qmeshv1.FollowRequest{Results: true, Cursor: r.interest.GetCursor()}
+		steady.interest = follow.Request{Results: true, Cursor: r.interest.Cursor}
 		steady.want("b", "unnamed", "next")
 		r.prune(next+1, "a", "b", "c")
 		r.Host("d").Crash()
@@ -203,7 +194,7 @@ func TestFollowerOnAHostThatIsNoVoterGetsAFailureInASlotThatReadEmpty(t *testing
 	r.Partition(0)
 	unheard := r.open("a", "unheard", 0)
 	r.want("e")
-	if !r.feeds[r.Host("e").Node].fetcher.empty(0, history.Span{From: unheard, Below: unheard + 1}) {
+	if !r.Host("e").Node.Feed.ReadEmpty(0, unheard) {
 		t.Fatal("the slot does not read empty")
 	}
 	r.Heal()
@@ -300,10 +291,10 @@ func TestCursorPastAGapStillAwaitsTheRoundsThatItsHostHeld(t *testing.T) {
 	r.Host("d").Start()
 	r.Run(10 * time.Second)
 	err := r.poll("d")
-	if connect.CodeOf(err) != connect.CodeDataLoss || !r.Host("d").Node.Rounds.Log(0).Decided(owed[1]) {
+	if gapOf(err) == nil || !r.Host("d").Node.Rounds.Log(0).Decided(owed[1]) {
 		t.Fatalf("d says %v, or has pruned", err)
 	}
-	r.interest.Cursor = cursorPast(err)
+	r.interest.Cursor = gapOf(err).Past
 	r.save(0, "later")
 	named := r.pollPastGaps("b")
 	if !named.Has(owed[0]) || !named.Has(owed[1]) {

@@ -1,4 +1,4 @@
-package api
+package follow
 
 import (
 	"cmp"
@@ -7,7 +7,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
@@ -26,9 +25,10 @@ const (
 )
 
 // fetcher reads outcomes through the mesh, for those who follow an authority whose rounds do not come to this host.
-// It has one read under way at a time, however many they are, and glances at the running rounds while that is held up. It belongs to the loop.
+// It has one read under way at a time, however many they are, and glances at the running rounds while that is held up.
 type fetcher struct {
-	node *node.Node
+	env    *core.Env
+	rounds *round.Service
 	// found is given each outcome that is read, and idle is called when a read may be wanted again.
 	found func(round.Result)
 	idle  func(manifest.AuthorityID)
@@ -61,7 +61,7 @@ func (f *fetcher) of(id manifest.AuthorityID) *fetched {
 	if f.authorities[id] == nil {
 		a := &fetched{}
 		f.authorities[id] = a
-		f.node.Rounds.Log(id).Doubted.Watch(func(slots history.Span) { a.doubted = a.doubted.Overstated(slots) })
+		f.rounds.Log(id).Doubted.Watch(func(slots history.Span) { a.doubted = a.doubted.Overstated(slots) })
 	}
 	return f.authorities[id]
 }
@@ -80,7 +80,7 @@ func (f *fetcher) has(id manifest.AuthorityID, slot uint64) bool {
 
 // skipEmpty returns the first slot from a given one on that may have an outcome to read.
 func (f *fetcher) skipEmpty(id manifest.AuthorityID, slot uint64) uint64 {
-	a, log := f.of(id), f.node.Rounds.Log(id)
+	a, log := f.of(id), f.rounds.Log(id)
 	for {
 		next := log.SkipArchived(slot)
 		if next >= log.ArchivedBelow() {
@@ -114,7 +114,7 @@ func (f *fetcher) want(p *place) {
 		a.from, _ = p.delivered(a.unsettled.Skip(f.skipEmpty(id, a.from)))
 	}
 	a.busy, f.queue = true, append(f.queue, id)
-	a.glance = f.node.Env.After(fetchPause/2, func() { f.glanceAt(id) })
+	a.glance = f.env.After(fetchPause/2, func() { f.glanceAt(id) })
 	if len(f.queue) == 1 {
 		f.read()
 	}
@@ -122,7 +122,7 @@ func (f *fetcher) want(p *place) {
 
 // glanceAt reads the slots whose rounds may be running. A read of older ones can wait for a dead voter until those have expired.
 func (f *fetcher) glanceAt(id manifest.AuthorityID) {
-	env, a := f.node.Env, f.of(id)
+	env, a := f.env, f.of(id)
 	a.glance = env.After(fetchPause, func() { f.glanceAt(id) })
 	if a.glancing || f.glances >= maxGlances || env.Now() >= a.glanceUntil {
 		return
@@ -130,7 +130,7 @@ func (f *fetcher) glanceAt(id manifest.AuthorityID) {
 	spec := &env.Manifest().Authorities[id]
 	end := spec.SlotAt(env.Wall()) + 1
 	count := min(fetchSlots, end-spec.SlotAt(env.Wall().Add(-spec.Deadline)))
-	err := f.node.Rounds.Slots(id, end-count, int(count), func(results []round.Result) {
+	err := f.rounds.Slots(id, end-count, int(count), func(results []round.Result) {
 		a.glancing, f.glances = false, f.glances-1
 		f.keepOutcomes(id, results)
 	})
@@ -141,24 +141,24 @@ func (f *fetcher) glanceAt(id manifest.AuthorityID) {
 
 func (f *fetcher) read() {
 	id := f.queue[0]
-	a, spec := f.of(id), &f.node.Env.Manifest().Authorities[id]
-	end := spec.SlotAt(f.node.Env.Wall()) + 1
+	a, spec := f.of(id), &f.env.Manifest().Authorities[id]
+	end := spec.SlotAt(f.env.Wall()) + 1
 	var err error
 	switch {
 	case a.from >= end:
-		f.node.Env.After(0, func() { f.finish(true) })
+		f.env.After(0, func() { f.finish(true) })
 	case a.oldest == 0 && end-a.from > farBehind:
-		err = f.node.Rounds.Extent(id, func(e history.Extent) {
+		err = f.rounds.Extent(id, func(e history.Extent) {
 			a.oldest = min(e.Oldest, end-fetchSlots)
 			f.finish(a.oldest == 0)
 		})
 	default:
-		err = f.node.Rounds.Slots(id, a.from, int(min(fetchSlots, end-a.from)), func(results []round.Result) {
+		err = f.rounds.Slots(id, a.from, int(min(fetchSlots, end-a.from)), func(results []round.Result) {
 			f.finish(!f.keep(id, results) || results[len(results)-1].Slot+1 == end)
 		})
 	}
 	if err != nil {
-		f.node.Env.After(0, func() { f.finish(true) })
+		f.env.After(0, func() { f.finish(true) })
 	}
 }
 
@@ -179,7 +179,7 @@ func (f *fetcher) keep(id manifest.AuthorityID, results []round.Result) (over bo
 		}
 	}
 	if len(a.unsettled) == 0 {
-		a.retryAt = f.node.Env.Now() + askAgainAfter
+		a.retryAt = f.env.Now() + askAgainAfter
 	}
 	a.empty, a.unsettled = a.empty.With(empty...), a.unsettled.With(unsettled...)
 	if again := a.empty.Within(a.doubted); len(again) > 0 { // They are read again once the present has been.
@@ -211,15 +211,15 @@ func (f *fetcher) finish(upToDate bool) {
 	a := f.of(id)
 	a.glance.Stop()
 	if upToDate {
-		pause, a.glanceUntil = fetchPause, f.node.Env.Now()+glanceFor
-		if f.node.Env.Manifest().Authorities[id].Retired && f.node.Env.Wall().Sub(f.node.Env.Manifest().Issued) > retiredPause {
+		pause, a.glanceUntil = fetchPause, f.env.Now()+glanceFor
+		if f.env.Manifest().Authorities[id].Retired && f.env.Wall().Sub(f.env.Manifest().Issued) > retiredPause {
 			pause = retiredPause
 		}
-		if f.node.Env.Now() >= a.retryAt {
+		if f.env.Now() >= a.retryAt {
 			a.unsettled = nil
 		}
 	}
-	f.node.Env.After(pause, func() {
+	f.env.After(pause, func() {
 		a.busy = false
 		f.idle(id)
 	})

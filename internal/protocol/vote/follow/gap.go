@@ -1,9 +1,7 @@
-package api
+package follow
 
 import (
 	"slices"
-
-	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
@@ -11,9 +9,9 @@ import (
 
 // gapError returns the error that ends a follow which cannot be given every outcome, or nil.
 // It names the slots, and ends with a cursor that goes on without them.
-func (f *feed) gapError(who *follower) error {
+func (f *Feed) gapError(who *Follower) error {
 	for i, p := range who.cursor.places {
-		if p.use != followed || !who.interest.GetResults() {
+		if p.use != followed || !who.Results {
 			continue
 		}
 		p.done, p.early = slices.Clone(p.done), slices.Clone(p.early)
@@ -28,15 +26,14 @@ func (f *feed) gapError(who *follower) error {
 		past := who.cursor
 		past.places = slices.Clone(past.places)
 		past.places[i] = p
-		return refuse(connect.CodeDataLoss, "outcomes of %q in slots %d to %d may have been missed: %s. To go on without them, follow from the cursor %s",
-			f.node.Env.Manifest().Authorities[p.authority].Name, missed[0].From, missed[len(missed)-1].Below-1, why, past.String())
+		return &Gap{f.env.Manifest().Authorities[p.authority].Name, history.Span{From: missed[0].From, Below: missed[len(missed)-1].Below}, why, past.String()}
 	}
 	return nil
 }
 
 // passPruned moves a place past the rounds that it is known to lack and that have been pruned, and returns their slots.
-func (f *feed) passPruned(p *place) (missed history.Spans) {
-	log := f.node.Rounds.Log(p.authority)
+func (f *Feed) passPruned(p *place) (missed history.Spans) {
+	log := f.rounds.Log(p.authority)
 	lost := func(slot uint64) bool {
 		_, done := p.delivered(slot)
 		return !done && slot != 0 && log.Pruned(slot) && !f.fetcher.has(p.authority, slot)
@@ -71,11 +68,11 @@ func (f *feed) passPruned(p *place) (missed history.Spans) {
 }
 
 // passUnsettled makes room in a full place, by closing the gaps that a quorum has been asked about in vain, and returns their slots.
-func (f *feed) passUnsettled(p *place) (missed history.Spans) {
+func (f *Feed) passUnsettled(p *place) (missed history.Spans) {
 	if !p.heldBack {
 		return nil
 	}
-	log := f.node.Rounds.Log(p.authority)
+	log := f.rounds.Log(p.authority)
 	for _, despiteRounds := range []bool{false, true} {
 		p.closeGaps(maxSpans/2, func(gap span) bool {
 			asked := log.Surveyed(slotsOf(gap)) || (!f.holds(p.authority) && f.fetcher.asked(p.authority, slotsOf(gap)))
@@ -93,8 +90,8 @@ func (f *feed) passUnsettled(p *place) (missed history.Spans) {
 }
 
 // barren returns the test of whether a gap in an authority's slots may be closed.
-func (f *feed) barren(id manifest.AuthorityID) barren {
-	log := f.node.Rounds.Log(id)
+func (f *Feed) barren(id manifest.AuthorityID) barren {
+	log := f.rounds.Log(id)
 	return func(gap span) bool {
 		// Pruning settles nothing for a follower that was owed one of those rounds.
 		last := log.ArchivedBelow() - 1

@@ -1,4 +1,4 @@
-package api
+package follow
 
 import (
 	"math/rand/v2"

@@ -1,4 +1,4 @@
-package api
+package follow_test
 
 import (
 	"fmt"

@@ -1,11 +1,9 @@
-package api
+package follow
 
 import (
 	"cmp"
 	"slices"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
@@ -16,31 +14,28 @@ import (
 const clockSlack = time.Minute
 
 // position gives a follower a place with each authority that it follows. It keeps all the other places of its cursor.
-func (f *feed) position(who *follower) error {
-	if f.follows[who.who] >= maxFollows {
-		return refuse(connect.CodeResourceExhausted, "one credential may have %d follows at a time", maxFollows)
+func (f *Feed) position(who *Follower) error {
+	if !who.Motions && !who.Results && !who.Alarms {
+		return refuse(Invalid, "ask for motions, results or alarms")
 	}
-	if i := who.interest; !i.GetMotions() && !i.GetResults() && !i.GetAlarms() {
-		return refuse(connect.CodeInvalidArgument, "ask for motions, results or alarms")
-	}
-	given, err := parseCursor(who.interest.GetCursor())
+	given, err := parseCursor(who.Cursor)
 	if err != nil {
-		return connect.NewError(connect.CodeInvalidArgument, err)
+		return refuse(Invalid, "%v", err)
 	}
-	m, c := f.node.Env.Manifest(), &who.cursor
+	m, c := f.env.Manifest(), &who.cursor
 	identity := m.NetworkID()
 	*c = given
 	c.network, c.manifest = [len(c.network)]byte(identity[:]), max(given.manifest, m.Number)
 	if given.manifest != 0 && given.network != c.network {
-		return refuse(connect.CodeInvalidArgument, "the cursor came from a host of another network")
+		return refuse(Invalid, "the cursor came from a host of another network")
 	}
 	authorities, err := f.authorities(who)
 	if err != nil && given.manifest > m.Number {
-		return refuse(connect.CodeUnavailable, "this host has manifest %d, and the cursor has met manifest %d", m.Number, given.manifest)
+		return refuse(Behind, "this host has manifest %d, and the cursor has met manifest %d", m.Number, given.manifest)
 	} else if err != nil {
 		return err
 	}
-	if c.incarnation = f.node.Env.Incarnation.Nonce; c.incarnation != given.incarnation {
+	if c.incarnation = f.env.Incarnation.Nonce; c.incarnation != given.incarnation {
 		c.alarms = 0
 		for i := range c.places {
 			c.places[i].begun = 0
@@ -65,22 +60,8 @@ func (f *feed) position(who *follower) error {
 	return nil
 }
 
-// byDefault reports whether a follower leaves it to the manifest which authorities it follows.
-func (who *follower) byDefault() bool {
-	return len(who.interest.GetAuthorities()) == 0 && (who.interest.GetMotions() || who.interest.GetResults())
-}
-
-func (who *follower) takesPartIn(a *manifest.Authority) bool {
-	return who.who.role != agentRole || who.who.votesFor(a) || who.who.proposesTo(a)
-}
-
-// owed reports whether a follower should get a result of one of its places.
-func (who *follower) owed(p *place, r *round.Result) bool {
-	return p.use == followed || (p.use == left && r.Electorate != nil && who.takesPartIn(r.Electorate.Authority))
-}
-
-func (f *feed) authorities(who *follower) (ids []manifest.AuthorityID, err error) {
-	m := f.node.Env.Manifest()
+func (f *Feed) authorities(who *Follower) (ids []manifest.AuthorityID, err error) {
+	m := f.env.Manifest()
 	switch {
 	case who.byDefault():
 		for id := range m.Authorities {
@@ -88,15 +69,15 @@ func (f *feed) authorities(who *follower) (ids []manifest.AuthorityID, err error
 				ids = append(ids, manifest.AuthorityID(id))
 			}
 		}
-	case !who.interest.GetMotions() && !who.interest.GetResults():
+	case !who.Motions && !who.Results:
 		return nil, nil
-	case len(who.interest.GetAuthorities()) > len(m.Authorities):
-		return nil, refuse(connect.CodeInvalidArgument, "more authorities are named than the %d of manifest %d", len(m.Authorities), m.Number)
+	case len(who.Authorities) > len(m.Authorities):
+		return nil, refuse(Invalid, "more authorities are named than the %d of manifest %d", len(m.Authorities), m.Number)
 	}
-	for _, name := range who.interest.GetAuthorities() {
-		id, err := findAuthority(m, name)
-		if err != nil {
-			return nil, err
+	for _, name := range who.Authorities {
+		id, known := m.AuthorityByName(name)
+		if !known {
+			return nil, refuse(Unknown, "manifest %d has no authority %.128q", m.Number, name)
 		}
 		ids = append(ids, id)
 	}
@@ -106,8 +87,8 @@ func (f *feed) authorities(who *follower) (ids []manifest.AuthorityID, err error
 
 // firstPlace returns where a follower begins with an authority for which its cursor has no place.
 // That is the present, unless the follower has been owed the authority's outcomes since some manifest.
-func (f *feed) firstPlace(who *follower, given *cursor, id manifest.AuthorityID) place {
-	chain := f.node.Env.Chain
+func (f *Feed) firstPlace(who *Follower, given *cursor, id manifest.AuthorityID) place {
+	chain := f.env.Chain
 	a := &chain.Latest().Authorities[id]
 	switch terms := chain.Terms(id); {
 	case given.manifest == 0:
@@ -118,7 +99,7 @@ func (f *feed) firstPlace(who *follower, given *cursor, id manifest.AuthorityID)
 		return placeAt(id, 0)
 	case who.byDefault() && given.byDefault != 0 && given.byDefault < chain.Latest().Number:
 		// A draft can wait for days. What had been pruned when the cursor was last used was saved before its agent joined.
-		start := min(f.node.Rounds.Log(id).ArchivedBelow(), a.SlotAt(time.Unix(given.used, 0)))
+		start := min(f.rounds.Log(id).ArchivedBelow(), a.SlotAt(time.Unix(given.used, 0)))
 		if next, err := chain.At(given.byDefault + 1); err == nil {
 			start = max(start, a.SlotAt(next.Issued))
 		}
@@ -128,8 +109,8 @@ func (f *feed) firstPlace(who *follower, given *cursor, id manifest.AuthorityID)
 }
 
 // lastHeard returns when the newest slot of a cursor began.
-func (f *feed) lastHeard(c *cursor) (last time.Time) {
-	authorities := f.node.Env.Manifest().Authorities
+func (f *Feed) lastHeard(c *cursor) (last time.Time) {
+	authorities := f.env.Manifest().Authorities
 	for _, p := range c.places {
 		if int(p.authority) >= len(authorities) {
 			continue
@@ -143,15 +124,15 @@ func (f *feed) lastHeard(c *cursor) (last time.Time) {
 
 // present returns the place of a follower that starts now: after every outcome that is known, and
 // before every round that may still be running, or is overdue and could yet be acted on.
-func (f *feed) present(id manifest.AuthorityID) place {
-	log := f.node.Rounds.Log(id)
+func (f *Feed) present(id manifest.AuthorityID) place {
+	log := f.rounds.Log(id)
 	start := f.oldestRunning(id, 0)
 	if f.holds(id) && !log.CatchingUp() { // Then the clock need not be believed.
 		start = min(start, max(log.LastUsed(start)+1, log.ArchivedBelow()))
 	}
 	p := placeAt(id, start)
-	p.earliest, p.begun = min(start, max(log.LastDecided(start)+1, log.ArchivedBelow())), max(f.node.Env.Now(), time.Millisecond)
-	p.dated = f.node.Env.Wall().UnixMilli()
+	p.earliest, p.begun = min(start, max(log.LastDecided(start)+1, log.ArchivedBelow())), max(f.env.Now(), time.Millisecond)
+	p.dated = f.env.Wall().UnixMilli()
 	p.pass(log.ArchivedIn(history.Span{From: start, Below: log.ArchivedBelow()}), 0)
 	f.awaitOverdue(&p)
 	f.replay(&p, func(r *round.Result) bool {
@@ -163,35 +144,35 @@ func (f *feed) present(id manifest.AuthorityID) place {
 
 // awaitOverdue makes a follower owed the unexpired rounds that have no outcome, and so had none when it began. It reports whether any is news.
 // A host may hear of such a round long after the follower's beginning.
-func (f *feed) awaitOverdue(p *place) (news bool) {
-	since := cmp.Or(p.begun, f.node.Env.Now()-askAgainAfter)
+func (f *Feed) awaitOverdue(p *place) (news bool) {
+	since := cmp.Or(p.begun, f.env.Now()-askAgainAfter)
 	if asked := f.inquirer.answerFor(p); asked != nil {
 		since, p.dated = min(since, asked.since), 0
 	}
-	for _, slot := range f.node.Rounds.Log(p.authority).Awaited(since) {
+	for _, slot := range f.rounds.Log(p.authority).Awaited(since) {
 		news = p.await(slot) || news
 	}
 	return news
 }
 
 // oldestRunning returns the first slot whose round may have been running so long ago.
-func (f *feed) oldestRunning(id manifest.AuthorityID, ago time.Duration) uint64 {
-	a := &f.node.Env.Manifest().Authorities[id]
-	return a.SlotAt(f.node.Env.Wall().Add(-ago - a.Deadline - a.Period))
+func (f *Feed) oldestRunning(id manifest.AuthorityID, ago time.Duration) uint64 {
+	a := &f.env.Manifest().Authorities[id]
+	return a.SlotAt(f.env.Wall().Add(-ago - a.Deadline - a.Period))
 }
 
 // rewind mends a place that was made, or moved on, under a clock that was ahead.
-func (f *feed) rewind(p *place) {
-	m, now := f.node.Env.Manifest(), f.node.Env.Wall()
-	if now.Before(m.Issued.Add(-clockSlack)) || f.node.Env.ClockMayBeBehind() { // It is this clock that is wrong.
+func (f *Feed) rewind(p *place) {
+	m, now := f.env.Manifest(), f.env.Wall()
+	if now.Before(m.Issued.Add(-clockSlack)) || f.env.ClockMayBeBehind() { // It is this clock that is wrong.
 		return
 	}
 	a := &m.Authorities[p.authority]
 	if p.begun != 0 {
-		if dated := now.Add(p.begun - f.node.Env.Now()); time.UnixMilli(p.dated).Sub(dated) > time.Second {
+		if dated := now.Add(p.begun - f.env.Now()); time.UnixMilli(p.dated).Sub(dated) > time.Second {
 			p.dated = dated.UnixMilli()
 		}
-		p.beginBy(max(p.earliest, f.oldestRunning(p.authority, f.node.Env.Now()-p.begun)))
+		p.beginBy(max(p.earliest, f.oldestRunning(p.authority, f.env.Now()-p.begun)))
 	} else if p.first > a.SlotAt(now) {
 		p.beginBy(p.earliest)
 	}

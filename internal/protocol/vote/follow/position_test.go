@@ -1,30 +1,36 @@
-package api
+package follow_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
-	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-func cursorPast(gap error) string { return gap.Error()[strings.LastIndex(gap.Error(), " ")+1:] }
+func gapOf(err error) *follow.Gap {
+	gap, _ := errors.AsType[*follow.Gap](err)
+	return gap
+}
+
+func refused(err error, kind follow.RefusalKind) bool {
+	refusal, ok := errors.AsType[*follow.Refusal](err)
+	return ok && refusal.Kind == kind
+}
 
 // roamer polls simulated hosts with one cursor. Hosts a to d vote, and e does not.
 type roamer struct {
 	*sim.Mesh
 	t        *testing.T
-	who      caller
-	interest *qmeshv1.FollowRequest
-	feeds    map[*node.Node]*feed
+	interest follow.Request
 	// got holds the ids of the outcomes, and notices counts all other events.
 	got     []string
 	notices int
@@ -42,21 +48,20 @@ func newRoamerIn(t *testing.T, body manifest.Body, change func(*manifest.Authori
 		change(&body.Authorities[0])
 	}
 	r := &roamer{
-		Mesh: sim.New(sim.Options{Body: body, Seed: 1}), t: t, who: caller{role: operatorRole},
-		interest: &qmeshv1.FollowRequest{Results: true, Evidence: true}, feeds: map[*node.Node]*feed{},
+		Mesh: sim.New(sim.Options{Body: body, Seed: 1}), t: t, interest: follow.Request{Results: true},
 	}
 	r.Run(20 * time.Second)
 	return r
 }
 
-func (r *roamer) take(events *qmeshv1.Events) bool {
-	r.interest.Cursor, r.notices = events.GetCursor(), r.notices+len(events.GetMotions())
-	for _, result := range events.GetResults() {
-		if len(result.GetEvidence()) > 0 {
-			r.outcomes = append(r.outcomes, result.GetSlot())
+func (r *roamer) take(events *follow.Events) bool {
+	r.interest.Cursor, r.notices = events.Cursor, r.notices+len(events.Motions)
+	for _, result := range events.Results {
+		if result.Record != nil {
+			r.outcomes = append(r.outcomes, result.Slot)
 		}
-		if result.GetState() == qmeshv1.State_STATE_SAVED {
-			r.got = append(r.got, result.GetMotion().GetId())
+		if result.State == round.Saved {
+			r.got = append(r.got, result.Motion.ID)
 		} else {
 			r.notices++
 		}
@@ -66,14 +71,11 @@ func (r *roamer) take(events *qmeshv1.Events) bool {
 
 func (r *roamer) poll(host string) (err error) {
 	r.Host(host).Do(func(n *node.Node) {
-		if r.feeds[n] == nil {
-			r.feeds[n] = newFeed(n)
-		}
-		who := &follower{who: r.who, interest: r.interest, deliver: r.take, end: func(why error) { err = why }}
-		r.feeds[n].attach(who)
-		r.feeds[n].detach(who)
+		who := &follow.Follower{Request: r.interest, Deliver: r.take, End: func(why error) { err = why }}
+		n.Feed.Attach(who)
+		n.Feed.Detach(who)
 	})
-	if connect.CodeOf(err) == connect.CodeAborted {
+	if errors.Is(err, follow.ErrResume) {
 		return nil
 	}
 	return err
@@ -142,7 +144,7 @@ func TestCursorKeepsItsPlaceOnAHostThatLacksTheManifest(t *testing.T) {
 	r.save(1, "first")
 	r.want("d")
 	r.interest.Authorities = []string{"south"}
-	if err := r.poll("d"); connect.CodeOf(err) != connect.CodeUnavailable {
+	if err := r.poll("d"); !refused(err, follow.Behind) {
 		t.Errorf("a host that is behind the cursor says %v", err)
 	}
 	r.want("b", "first")
@@ -161,7 +163,7 @@ func TestCursorKeepsThePlacesThatAFollowLeavesOut(t *testing.T) {
 
 func TestAgentThatWasAwayGetsTheRoundsOfTheTermsInWhichItVoted(t *testing.T) {
 	r := newRoamer(t, nil)
-	r.who = caller{role: agentRole, agent: 4}
+	r.interest.IsAgent, r.interest.Agent = true, 4
 	r.save(0, "before")
 	r.want("e")
 	r.amend(func(b *manifest.Body) { b.Authorities[0].Voters = []manifest.AgentID{0, 1, 2, 3, 4} })
@@ -178,7 +180,7 @@ func TestCursorGetsEachOutcomeOnceOnAHostThatIsNoVoter(t *testing.T) {
 	r := newRoamer(t, nil)
 	r.want("b")
 	var ids []string
-	for i := range 3 * fewSpans {
+	for i := range 3 * follow.FewSpans {
 		ids = append(ids, fmt.Sprint(i))
 		r.save(0, ids[i])
 		if err := r.poll([]string{"e", "e", "e", "c"}[i%4]); err != nil {
@@ -187,8 +189,8 @@ func TestCursorGetsEachOutcomeOnceOnAHostThatIsNoVoter(t *testing.T) {
 	}
 	r.save(0, "last")
 	r.want("e", append(ids, "last")...)
-	if c, _ := parseCursor(r.interest.GetCursor()); len(c.places[0].done) > fewSpans {
-		t.Errorf("the cursor has %d runs", len(c.places[0].done))
+	if runs, _ := follow.FirstPlace(r.interest.Cursor); runs > follow.FewSpans {
+		t.Errorf("the cursor has %d runs", runs)
 	}
 	r.want("b", append(ids, "last")...)
 }
@@ -236,7 +238,7 @@ func TestSlowClockWindsNoCursorBack(t *testing.T) {
 
 func TestCursorGivesNoticesOnceUnderALongPeriod(t *testing.T) {
 	r := newRoamer(t, func(a *manifest.Authority) { a.Period, a.Deadline = 5*time.Minute, 4*time.Second })
-	r.who, r.interest.Motions = caller{role: agentRole}, true
+	r.interest.IsAgent, r.interest.Motions = true, true
 	a := &r.Hosts[0].Chain.Latest().Authorities[0]
 	r.Run(a.SlotStart(a.SlotAt(sim.Epoch.Add(r.Now()))+1).Sub(sim.Epoch) - r.Now() + time.Millisecond)
 	if err := r.poll("a"); err != nil {
@@ -255,16 +257,14 @@ func TestCursorGivesNoticesOnceUnderALongPeriod(t *testing.T) {
 // A host that was away can hear of an open round after a newer one.
 func TestCursorIsShownAMotionThatComesAfterANewerOne(t *testing.T) {
 	r := newRoamer(t, func(a *manifest.Authority) { a.Period, a.Deadline = time.Second, 80*time.Second })
-	r.who, r.interest = caller{role: agentRole, agent: 3}, &qmeshv1.FollowRequest{Motions: true}
+	r.interest = follow.Request{IsAgent: true, Agent: 3, Motions: true}
 	r.want("d")
 	opened, err := r.Hosts[0].Propose(0, tally.Question{ID: "older", Options: []string{"yes", "no"}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	r.Run(5 * time.Second)
-	c, _ := parseCursor(r.interest.GetCursor())
-	r.Host("d").Do(func(n *node.Node) { r.feeds[n].takeMotion(c.place(0), opened.Motion.Slot.Number+2) })
-	r.interest.Cursor = c.String()
+	r.interest.Cursor = r.Host("d").Node.Feed.ShowMotion(r.interest.Cursor, opened.Motion.Slot.Number+2)
 	if r.want("d"); r.notices != 1 {
 		t.Errorf("the older motion came %d times", r.notices)
 	}
@@ -288,10 +288,10 @@ func TestFollowerIsToldOfRoundsThatWerePrunedWhileItWasAway(t *testing.T) {
 			r.Run(time.Second)
 			err = r.poll(host)
 		}
-		if connect.CodeOf(err) != connect.CodeDataLoss || !strings.Contains(err.Error(), fmt.Sprint(" to ", lost, " ")) {
+		if gapOf(err) == nil || !strings.Contains(err.Error(), fmt.Sprint(" to ", lost, " ")) {
 			t.Fatalf("slot %d was pruned, and %s says %v", lost, host, err)
 		}
-		r.interest.Cursor = cursorPast(err)
+		r.interest.Cursor = gapOf(err).Past
 		r.want(host, "heard", "kept")
 
 		r.interest.Cursor, r.got = "", nil
@@ -302,8 +302,8 @@ func TestFollowerIsToldOfRoundsThatWerePrunedWhileItWasAway(t *testing.T) {
 func TestCursorOfAnotherNetworkIsRefused(t *testing.T) {
 	trial, r := newRoamer(t, func(a *manifest.Authority) { a.Period = time.Second }), newRoamer(t, nil)
 	trial.want("b")
-	r.interest.Cursor = trial.interest.GetCursor()
-	if err := r.poll("b"); connect.CodeOf(err) != connect.CodeInvalidArgument {
+	r.interest.Cursor = trial.interest.Cursor
+	if err := r.poll("b"); !refused(err, follow.Invalid) {
 		t.Errorf("the host says %v", err)
 	}
 }

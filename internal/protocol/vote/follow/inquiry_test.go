@@ -1,10 +1,11 @@
-package api
+package follow_test
 
 import (
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -55,7 +56,7 @@ func TestNewFollowerThatChangesHostsGetsARoundOnlyIfThatWasOverdueWhenItBegan(t 
 		if got := slices.Equal(r.outcomes, []uint64{open}); got == c.endsFirst || len(r.outcomes) > 1 {
 			t.Errorf("%+v: the follower has %v", c, r.outcomes)
 		}
-		if kept, _ := parseCursor(r.interest.GetCursor()); kept.places[0].dated != 0 {
+		if _, dated := follow.FirstPlace(r.interest.Cursor); dated != 0 {
 			t.Errorf("%+v: each further host would ask again", c)
 		}
 	}

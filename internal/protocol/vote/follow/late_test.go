@@ -1,4 +1,4 @@
-package api
+package follow_test
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -19,7 +20,7 @@ func TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
 	r.Run(10 * time.Second)
 	r.Partition(3)
 	unheard, ids := r.open("d", "unheard", 0), []string{"first"}
-	for i := range 2 * fewSpans {
+	for i := range 2 * follow.FewSpans {
 		ids = append(ids, fmt.Sprint(i))
 		r.Run(4 * time.Second)
 		r.open("a", fmt.Sprint(i), 0)

@@ -1,0 +1,30 @@
+package follow
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+)
+
+const FewSpans, MaxSpans = fewSpans, maxSpans
+
+// FirstPlace returns how many runs a cursor's first place has, and the date of its beginning.
+func FirstPlace(text string) (runs int, dated int64) {
+	c, _ := parseCursor(text)
+	return len(c.places[0].done), c.places[0].dated
+}
+
+// PresentCursor returns one of the first release's kind that begins now.
+func (f *Feed) PresentCursor(id manifest.AuthorityID) string {
+	return (&cursor{places: []place{f.present(id)}}).String()
+}
+
+// ShowMotion returns a cursor that has been shown the motion of a slot.
+func (f *Feed) ShowMotion(text string, slot uint64) string {
+	c, _ := parseCursor(text)
+	f.takeMotion(&c.places[0], slot)
+	return c.String()
+}
+
+func (f *Feed) ReadEmpty(id manifest.AuthorityID, slot uint64) bool {
+	return f.fetcher.empty(id, history.Span{From: slot, Below: slot + 1})
+}

@@ -1,0 +1,257 @@
+package follow
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+// replayPage is how many stored results a follower gets before the loop turns to other work.
+const replayPage = 32
+
+// Feed hands a host's events to followers. One that is behind reads the store from its cursor.
+type Feed struct {
+	env      *core.Env
+	rounds   *round.Service
+	fetcher  fetcher
+	inquirer inquirer
+	// followers is in the order in which they came, and its owner bounds it. Detaching replaces the slice, so a loop over it may do that.
+	followers []*Follower
+	alarms    []Alarm
+	lastAlarm uint64
+}
+
+// New returns a feed with no followers.
+func New(env *core.Env, rounds *round.Service, proofs *quarantine.Keeper, twins *presence.Presence) *Feed {
+	f := &Feed{env: env, rounds: rounds}
+	f.fetcher = fetcher{env: env, rounds: rounds, found: f.onResult, idle: f.fetchMore, authorities: map[manifest.AuthorityID]*fetched{}}
+	f.watchAlarms(proofs, twins)
+	rounds.Motions.Watch(f.onMotion)
+	rounds.Results.Watch(f.onResult)
+	rounds.Settling.Watch(f.resumeHeldBack)
+	// Following again checks each credential, and each agent's authorities, against the new manifest.
+	env.ManifestChanged.Watch(func() {
+		for who := range f.each {
+			f.drop(who, ErrResume)
+		}
+	})
+	return f
+}
+
+// each yields the followers, but for those that detach meanwhile.
+func (f *Feed) each(yield func(*Follower) bool) {
+	for _, who := range f.followers {
+		if who.attached && !yield(who) {
+			return
+		}
+	}
+}
+
+// Attach sends a follower what it has missed, and then what happens.
+func (f *Feed) Attach(who *Follower) {
+	err := f.position(who)
+	if err == nil {
+		err = f.gapError(who)
+	}
+	events := &Events{}
+	if err == nil && who.Results {
+		if events.Results = f.missedResults(who); len(events.Results) == 0 {
+			err = f.gapError(who) // The cursor may have turned out to be full.
+		}
+	}
+	if err != nil {
+		who.End(err)
+		return
+	}
+	f.followers, who.attached = append(f.followers, who), true
+	f.inquire(who)
+	if who.Motions && who.IsAgent {
+		for _, open := range f.rounds.OpenMotions(who.Agent) {
+			p := who.cursor.place(open.Motion.Slot.Authority)
+			if p != nil && p.use != carried && f.takeMotion(p, open.Motion.Slot.Number) {
+				events.Motions = append(events.Motions, open.Motion)
+			}
+		}
+	}
+	events.Alarms = f.missedAlarms(who)
+	f.send(who, events)
+	heldBack := slices.ContainsFunc(who.cursor.places, func(p place) bool { return p.heldBack })
+	if len(events.Results) >= replayPage || (len(events.Results) > 0 && (heldBack || f.gapError(who) != nil)) {
+		f.drop(who, ErrResume)
+	}
+}
+
+// missedResults takes a page of the results that this host has and a follower lacks, and has more fetched once there are none.
+func (f *Feed) missedResults(who *Follower) (results []*round.Result) {
+	for i := range who.cursor.places {
+		p := &who.cursor.places[i]
+		if p.use == carried {
+			continue
+		}
+		f.replay(p, func(r *round.Result) bool {
+			if !who.owed(p, r) {
+				return false
+			}
+			if f.take(p, r, false) {
+				kept := *r // The fetcher reorders its own.
+				results = append(results, &kept)
+			}
+			return len(results) < replayPage
+		})
+		if len(results) < replayPage {
+			f.fetchFor(p)
+		}
+	}
+	return results
+}
+
+// replay visits each result that this host has beyond a place, until visit returns false.
+func (f *Feed) replay(p *place, visit func(*round.Result) bool) {
+	for slot := p.searchFrom(); ; slot++ {
+		slot, _ = p.delivered(slot)
+		known := f.rounds.Known(p.authority, slot, 1)
+		if read := f.fetcher.from(p.authority, slot); len(read) > 0 && (len(known) == 0 || read[0].Slot <= known[0].Slot) {
+			known = read
+		}
+		if len(known) == 0 || !visit(&known[0]) {
+			return
+		}
+		slot = known[0].Slot
+		if p.heldBack && slot > p.done[len(p.done)-1].end { // There is no room for a later one either.
+			return
+		}
+	}
+}
+
+func (f *Feed) take(p *place, r *round.Result, news bool) bool {
+	empty := f.barren(p.authority)
+	taken := p.take(r, news, empty)
+	if taken { // The marks list the unnamed rounds exactly only for a while.
+		p.closeBelow(f.rounds.Log(p.authority).ArchivedBelow(), empty)
+	}
+	return taken
+}
+
+func (f *Feed) takeMotion(p *place, slot uint64) bool {
+	running := f.oldestRunning(p.authority, 0)
+	return p.takeMotion(slot, func(old uint64) bool {
+		if old >= running {
+			return false
+		}
+		result, _ := f.rounds.Log(p.authority).Held(old) // An earlier term may have had a longer deadline.
+		return result.State != round.InProgress
+	})
+}
+
+// holds reports whether all of an authority's outcomes come to this host unasked.
+func (f *Feed) holds(id manifest.AuthorityID) bool {
+	m, self := f.env.Manifest(), f.env.Self
+	return f.rounds.Follows(id) && (m.Authorities[id].Retired || m.VotesIn(self, id) || slices.Contains(m.Authorities[id].Openers, self))
+}
+
+func (f *Feed) fetchFor(p *place) {
+	if p.use == followed && !f.holds(p.authority) {
+		f.fetcher.want(p)
+	}
+}
+
+// fetchMore goes on reading an authority, for the follower that has waited longest for its turn.
+func (f *Feed) fetchMore(id manifest.AuthorityID) {
+	var next *Follower
+	for who := range f.each {
+		switch p := who.cursor.place(id); {
+		case p == nil || p.use != followed || !who.Results:
+		case f.awaitOverdue(p):
+			f.drop(who, ErrResume)
+		case next == nil || who.served < next.served:
+			next = who
+		}
+	}
+	if next == nil {
+		return
+	}
+	next.served = f.env.Now()
+	if p := next.cursor.place(id); p.heldBack || f.gapError(next) != nil {
+		f.drop(next, ErrResume)
+	} else {
+		f.fetchFor(p)
+	}
+}
+
+// resumeHeldBack has those followers read the store again whose cursors had no room for an outcome.
+func (f *Feed) resumeHeldBack(id manifest.AuthorityID) {
+	for who := range f.each {
+		if p := who.cursor.place(id); p != nil && p.heldBack {
+			f.drop(who, ErrResume)
+		}
+	}
+}
+
+func (f *Feed) send(who *Follower, events *Events) {
+	who.cursor.used = f.env.Wall().Unix()
+	events.Cursor = who.cursor.String()
+	taken := who.Deliver(events)
+	if !taken {
+		f.drop(who, ErrResume)
+	}
+}
+
+func (f *Feed) drop(who *Follower, why error) {
+	if f.Detach(who) {
+		who.End(why)
+	}
+}
+
+// Detach ends a follow without a word, and returns false if it had ended.
+func (f *Feed) Detach(who *Follower) bool {
+	if !who.attached {
+		return false
+	}
+	at := slices.Index(f.followers, who)
+	f.followers, who.attached = slices.Concat(f.followers[:at], f.followers[at+1:]), false
+	return true
+}
+
+func (f *Feed) onMotion(open round.Open) {
+	slot := open.Motion.Slot
+	for who := range f.each {
+		p := who.cursor.place(slot.Authority)
+		if p != nil && p.use != carried && who.Motions && who.IsAgent && slices.Contains(open.Agents, who.Agent) {
+			f.takeMotion(p, slot.Number)
+			f.send(who, &Events{Motions: []*tally.Motion{open.Motion}})
+		}
+	}
+}
+
+func (f *Feed) onResult(r round.Result) {
+	f.noteBelated(&r)
+	for who := range f.each {
+		p := who.cursor.place(r.Authority)
+		if p == nil || !who.Results || !who.owed(p, &r) {
+			continue
+		}
+		first, wasHeldBack := p.first, p.heldBack
+		if f.rewind(p); p.first < first { // The store may hold outcomes that the follower was wrongly thought to be past.
+			f.drop(who, ErrResume)
+			continue
+		}
+		if r.Record == nil && r.Slot < p.first {
+			f.awaitOverdue(p)
+		}
+		if !f.take(p, &r, true) {
+			if p.heldBack && !wasHeldBack {
+				f.drop(who, ErrResume)
+			}
+			continue
+		}
+		f.send(who, &Events{Results: []*round.Result{&r}})
+		if p.heldBack || f.gapError(who) != nil { // This one may have made room, or shown a gap.
+			f.drop(who, ErrResume)
+		}
+	}
+}
