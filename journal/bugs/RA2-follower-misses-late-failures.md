@@ -1,6 +1,6 @@
 # RA2: a follower on a host that is no voter missed failures in slots that had read empty
 
-State: partly fixed
+State: fixed
 
 **Found by** a model-run test of the core. An opener was cut off for 30 rounds, and the voters failed them all when it came back. The follower got 16, and its host went on reading the rest as `empty`.
 A model-run check of clients' records had seen one such miss before (QJ1). Its record shows that the follower was told, by `data_loss`: its host had waited 10 s to look again, and the slot was pruned by then.
@@ -14,8 +14,7 @@ A reader forgets what over a third of the voters list since it last asked, and r
 
 **Cost.** A report's list has a new form. For 10 s after such a failure, a host with a follower reads the empty slots of that run again each second.
 
-**Still open.** A cursor passes a slot that a quorum has called empty, once 32 later runs of outcomes have followed. If the opener comes back only then, the follower never gets that failure, on any host.
-`TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed` shows it. No tally can be missed so.
+**Behind the cursor.** A cursor passes a slot that a quorum has called empty, once 32 later runs of outcomes have followed. If the opener came back only then, the follower never got that failure. Three attempts failed:
 
 | Attempt | What broke |
 | --- | --- |
@@ -23,5 +22,13 @@ A reader forgets what over a third of the voters list since it last asked, and r
 | Keep in the cursor how far it has passed empty slots, and end the follow with `data_loss` if the voters list a late failure below that | Built, for a host that is no voter. It named the true gap. It also ended the follow of one that had been given that failure, and had passed other slots since |
 | Voters that have pledged a slot refuse to fail it | Not built. None knows whether a quorum has. A slot that half of them pledged would never be empty, and never fail |
 
-Both attempts fail for one reason. Any of the empty slots may yet fail, and a cursor of bounded size cannot say of each whether it was passed or given.
-It would take an order of late failures that all voters agree on, so that one number could stand for those that were given. That was not tried.
+A cursor of bounded size cannot say of each empty slot whether it was passed or given. But only failures can turn up there, and those are few. So the cursor now lists the last 64 that it was given (`follow/failures.go`).
+A host asks the voters where rounds have failed late, and gives a follower each that its list lacks. For one that is older than the list, and failed after the list last dropped an entry, the follow ends with `data_loss`.
+
+**Tests.** `TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed`, and the others in `follow/late_test.go`.
+
+**Cost.** Cursors have a fourth version: 5 bytes more for each authority, and 1 to 3 for each listed failure. A host with such a follower makes one survey after its start, and one after each late failure.
+
+**Limits.** That error rests on wall clocks, to the second. A host asks about the last day, or the time since the cursor was last used.
+
+**Wrong guess.** A host first dated a late failure by when it heard of it. Each host that the follower then came to raised the error again. Only the voters can date it.

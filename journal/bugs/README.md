@@ -409,7 +409,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QZ1](QZ1-former-archivers-are-not-read.md) | A pruned tally read `archived` until new archivers had copied it | fixed |
 | [QZ2](QZ2-only-voter-loses-its-terms-start.md) | An only voter of a later term never voted again after it lost its disk | fixed |
 | [RA1](RA1-older-export-hides-a-lowered-cap.md) | `verify --allows` took an order that a lowered cap had ended, if the file lacked that manifest | fixed |
-| [RA2](RA2-follower-misses-late-failures.md) | A follower on a host that is no voter missed failures in slots that had read empty | **partly fixed** |
+| [RA2](RA2-follower-misses-late-failures.md) | A follower on a host that is no voter missed failures in slots that had read empty | fixed |
 | [RA3](RA3-restored-voter-hides-a-passed-term.md) | A restored voter and one that had missed a move hid a term, and `publish` retired its only copies | fixed |
 | [RA4](RA4-gap-forgets-earlier-rounds.md) | After a `data_loss`, a follower could miss earlier tallies in silence | fixed |
 | [RA5](RA5-follower-on-a-joining-host.md) | While a handover waited, a follower on a joining host got none of its orders in time | fixed |
@@ -447,7 +447,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [RM1](RM1-copy-hides-a-later-life.md) | A restored "open" followed "close", if a copy of "close" waited behind it | fixed |
 | [RM2](RM2-raised-life-in-a-backup.md) | A backup from a start among fast clocks overtook later messages | **partly fixed** |
 | [RW1](RW1-order-expires-while-it-is-logged.md) | An actuator could hand over an order that had just expired | fixed |
-| [RW2](RW2-new-follower-on-a-host-that-is-cut-off.md) | A follower that began while its host was cut off missed a round that was then overdue | **partly fixed** |
+| [RW2](RW2-new-follower-on-a-host-that-is-cut-off.md) | A follower that began while its host was cut off missed a round that was then overdue | fixed |
 | [SA1](SA1-refused-manifest-holds-up-a-revocation.md) | A manifest that `publish` refused held up a later revocation, and nothing named the way out | **partly fixed** |
 | [SA2](SA2-host-with-a-manifest-by-hand-is-stranded.md) | A host that got a manifest by hand stays unlinked, if the check needs that very host | **open** |
 | [SB1](SB1-second-row-frees-a-close.md) | Gateways closed an operator's shed by its close coil, if the trip coil had a second row | fixed |

@@ -8,10 +8,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
-// cursorVersion 1 holds only the places' slots, and the count of alarms. Version 2 lacks the date of each place's beginning.
-const cursorVersion = 3
+// cursorVersion 1 holds only the places' slots, and the count of alarms. Version 2 lacks the date of each place's beginning, and 3 its failures.
+const cursorVersion = 4
 
 // cursor is all that is known of a follower. It names slots, and nothing on this host's disk, so
 // it means the same after a restart or a lost disk.
@@ -74,6 +75,7 @@ func putPlace(w *wire.Writer, p place) {
 		w.Uint(max(s.awaits+1, end) - end)
 		end = s.end
 	})
+	p.failures.put(w, p.first)
 }
 
 func parseCursor(text string) (c cursor, err error) {
@@ -104,7 +106,7 @@ func readFeedCursor(r *wire.Reader) cursor {
 	}
 	seen := map[manifest.AuthorityID]bool{}
 	c.places = wire.List(r, manifest.MaxAuthorities, func(r *wire.Reader) place {
-		p := readPlace(r, version)
+		p := readPlace(r, version, c.used)
 		if seen[p.authority] || p.authority >= manifest.MaxAuthorities {
 			r.Fail("a place for authority %d", p.authority)
 		}
@@ -114,7 +116,7 @@ func readFeedCursor(r *wire.Reader) cursor {
 	return c
 }
 
-func readPlace(r *wire.Reader, version byte) place {
+func readPlace(r *wire.Reader, version byte, used int64) place {
 	p := place{authority: wire.ID[manifest.AuthorityID](r)}
 	for _, slot := range p.marks() {
 		if version == 1 && slot == &p.nextOverdue {
@@ -156,5 +158,8 @@ func readPlace(r *wire.Reader, version byte) place {
 		end = s.end
 		return s
 	})
+	if p.failures = (failures{passed: history.Span{From: p.first, Below: end}, forgottenBelow: end, toldUntil: used}); version > 3 {
+		p.failures = readFailures(r, p.first)
+	}
 	return p
 }

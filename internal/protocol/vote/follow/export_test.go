@@ -1,11 +1,22 @@
 package follow
 
 import (
+	"time"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
-const FewSpans, MaxSpans = fewSpans, maxSpans
+const FewSpans, MaxSpans, MaxFailures = fewSpans, maxSpans, maxFailures
+
+// WithFailures returns a cursor that has been given so many more failures, from a slot on.
+func WithFailures(text string, from uint64, count int, now time.Time) string {
+	c, _ := parseCursor(text)
+	for i := range uint64(count) {
+		c.places[0].failures.give(from+i, now.Unix())
+	}
+	return c.String()
+}
 
 // FirstPlace returns how many runs a cursor's first place has, and the date of its beginning.
 func FirstPlace(text string) (runs int, dated int64) {

@@ -20,6 +20,7 @@ type Feed struct {
 	rounds   *round.Service
 	fetcher  fetcher
 	inquirer inquirer
+	late     map[manifest.AuthorityID]*lateFailures
 	// followers is in the order in which they came, and its owner bounds it. Detaching replaces the slice, so a loop over it may do that.
 	followers []*Follower
 	alarms    []Alarm
@@ -28,10 +29,11 @@ type Feed struct {
 
 // New returns a feed with no followers.
 func New(env *core.Env, rounds *round.Service, proofs *quarantine.Keeper, twins *presence.Presence) *Feed {
-	f := &Feed{env: env, rounds: rounds}
+	f := &Feed{env: env, rounds: rounds, late: map[manifest.AuthorityID]*lateFailures{}}
 	f.fetcher = fetcher{env: env, rounds: rounds, found: f.onResult, idle: f.fetchMore, authorities: map[manifest.AuthorityID]*fetched{}}
 	f.watchAlarms(proofs, twins)
 	rounds.Motions.Watch(f.onMotion)
+	rounds.Results.Watch(f.noteLate)
 	rounds.Results.Watch(f.onResult)
 	rounds.Settling.Watch(f.resumeHeldBack)
 	// Following again checks each credential, and each agent's authorities, against the new manifest.
@@ -93,6 +95,14 @@ func (f *Feed) missedResults(who *Follower) (results []*round.Result) {
 		if p.use == carried {
 			continue
 		}
+		for late := f.lateOwed(p); late != nil && p.use == followed; late = f.lateOwed(p) {
+			if len(results) >= replayPage {
+				return results
+			}
+			p.failures.give(late.Slot, f.env.Wall().Unix())
+			results = append(results, late)
+		}
+		f.seekLate(p, who.cursor.used)
 		f.replay(p, func(r *round.Result) bool {
 			if !who.owed(p, r) {
 				return false
@@ -131,6 +141,9 @@ func (f *Feed) replay(p *place, visit func(*round.Result) bool) {
 func (f *Feed) take(p *place, r *round.Result, news bool) bool {
 	empty := f.barren(p.authority)
 	taken := p.take(r, news, empty)
+	if taken && isFailure(r) {
+		p.failures.give(r.Slot, f.env.Wall().Unix())
+	}
 	if taken { // The marks list the unnamed rounds exactly only for a while.
 		p.closeBelow(f.rounds.Log(p.authority).ArchivedBelow(), empty)
 	}

@@ -21,6 +21,9 @@ func (f *Feed) gapError(who *Follower) error {
 			missed, why = f.passUnsettled(&p), "too few voters are up to say which of them held rounds, and the cursor is full"
 		}
 		if len(missed) == 0 {
+			missed, why = f.passLate(&p), "rounds have failed there after the cursor had passed the slots as empty, so list them. None has a tally"
+		}
+		if len(missed) == 0 {
 			continue
 		}
 		past := who.cursor

@@ -101,14 +101,7 @@ func TestStreamGetsTheOutcomeOfARoundOfWhichItsHostHearsLate(t *testing.T) {
 		open := r.open("a", "stuck", 15*time.Minute)
 		r.Run(20 * time.Second)
 		r.Host(host).Start()
-		var attach func()
-		r.Host(host).Do(func(n *node.Node) {
-			f := n.Feed
-			attach = func() {
-				f.Attach(&follow.Follower{Request: r.interest, Deliver: r.take, End: func(error) { n.Env.After(0, attach) }})
-			}
-			attach()
-		})
+		r.stream(host)
 		r.Run(20 * time.Second)
 		r.Host("c").Start()
 		r.Host("d").Start()

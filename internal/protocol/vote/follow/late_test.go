@@ -8,38 +8,87 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
-	tooltest.ExpectFailure(t, "RA2", "bug: ")
-	r := newRoamer(t, func(a *manifest.Authority) { a.Openers, a.Proposers = []manifest.HostID{0, 3}, nil })
+// passUnheardRound returns the slot of a round that only d, which is cut off, knows of. The follower's cursor has passed it as empty.
+func passUnheardRound(t *testing.T, laterFailures int) (r *roamer, unheard uint64, ids []string) {
+	r = newRoamer(t, func(a *manifest.Authority) { a.Openers, a.Proposers = []manifest.HostID{0, 3}, nil })
 	r.want("e")
 	r.open("a", "first", 0)
 	r.Run(10 * time.Second)
 	r.Partition(3)
-	unheard, ids := r.open("d", "unheard", 0), []string{"first"}
+	unheard, ids = r.open("d", "unheard", 0), []string{"first"}
 	for i := range 2 * follow.FewSpans {
 		ids = append(ids, fmt.Sprint(i))
 		r.Run(4 * time.Second)
 		r.open("a", fmt.Sprint(i), 0)
 	}
 	r.want("e", ids...)
-	r.Heal()
-	r.want("e", ids...)
-	r.want("e", ids...)
-	if !r.Host("b").Node.Rounds.Log(0).Decided(unheard) {
-		t.Fatal("the round has not failed")
+	r.interest.Cursor = follow.WithFailures(r.interest.Cursor, unheard+1, laterFailures, sim.Epoch.Add(r.Now()))
+	if runs, _ := follow.FirstPlace(r.interest.Cursor); runs > follow.FewSpans {
+		t.Fatal("the cursor has passed no slot")
 	}
-	if !slices.Contains(r.outcomes, unheard) {
-		t.Error("bug: the follower never got the failure")
+	r.Run(5 * time.Second)
+	return r, unheard, ids
+}
+
+// lateCases has the follower stay on a host, or come to one that has restarted since the failure.
+func lateCases(t *testing.T, laterFailures int, check func(r *roamer, host string, unheard uint64, ids []string)) {
+	for _, host := range []string{"b", "e"} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(host, " restarts ", restarts), func(t *testing.T) {
+				r, unheard, ids := passUnheardRound(t, laterFailures)
+				r.want(host, ids...)
+				r.Heal()
+				if r.Run(time.Minute); !r.Host("b").Node.Rounds.Log(0).Decided(unheard) {
+					t.Fatal("the round has not failed")
+				}
+				if restarts {
+					r.Host(host).Crash()
+					r.Run(time.Minute)
+					r.Host(host).Start()
+				}
+				check(r, host, unheard, ids)
+			})
+		}
+	}
+}
+
+func TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
+	lateCases(t, 0, func(r *roamer, host string, unheard uint64, ids []string) {
+		r.want(host, ids...)
+		r.wantOutcomeOnce(unheard)
+		for _, other := range []string{"a", "d", "e"} {
+			r.want(other, ids...)
+		}
+		r.wantOutcomeOnce(unheard)
+	})
+}
+
+func TestFollowerThatCannotTellALateFailureFromARepeatIsToldItsSlotOnce(t *testing.T) {
+	lateCases(t, follow.MaxFailures+1, func(r *roamer, host string, unheard uint64, ids []string) {
+		if named := r.pollPastGaps(host); !slices.Equal(named, history.Spans{{From: unheard, Below: unheard + 1}}) {
+			r.t.Errorf("errors named %v, and slot %d failed", named, unheard)
+		}
+		r.want("c", ids...)
+	})
+}
+
+func TestStreamGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
+	for _, host := range []string{"b", "e"} {
+		r, unheard, _ := passUnheardRound(t, 0)
+		r.stream(host)
+		r.Run(time.Minute)
+		r.Heal()
+		r.Run(time.Minute)
+		r.wantOutcomeOnce(unheard)
 	}
 }
 
 func TestNewFollowerGetsARoundThatWasOverdueThoughTheVotersLoseTheirDisksBeforeItsHostHearsOfIt(t *testing.T) {
-	tooltest.ExpectFailure(t, "RW2", "bug: ")
 	if !getsOverdueRoundAfterTheVotersRestart(t, func(voter *sim.Host) { voter.Disk = sim.NewDisk() }) {
-		t.Error("bug: the follower never got the outcome")
+		t.Error("the follower never got the outcome")
 	}
 }

@@ -31,7 +31,8 @@ type place struct {
 	earliest uint64
 	begun    time.Duration
 	// dated is when it began in Unix milliseconds, for all other incarnations, or 0 once the voters have said what was overdue then.
-	dated int64
+	dated    int64
+	failures failures
 
 	// The rest is not stored. heldBack is set once there was no room for an outcome.
 	heldBack bool
@@ -147,7 +148,8 @@ func (p *place) merge(at int) {
 // closeGaps closes the oldest of the barren gaps, until so many spans are left.
 func (p *place) closeGaps(spans int, empty barren) {
 	for at := 1; at < len(p.done) && len(p.done) > spans; {
-		if empty(p.gap(at)) {
+		if gap := p.gap(at); empty(gap) {
+			p.failures.passed = hull(p.failures.passed, slotsOf(gap))
 			p.merge(at)
 		} else {
 			at++
@@ -158,11 +160,13 @@ func (p *place) closeGaps(spans int, empty barren) {
 // closeBelow closes the barren gaps that end by a slot.
 func (p *place) closeBelow(slot uint64, empty barren) {
 	for at := 0; at < len(p.done) && p.done[at].start <= slot; at++ {
-		switch gap := p.gap(at); {
-		case gap.start >= gap.end || !empty(gap):
-		case at == 0:
+		gap := p.gap(at)
+		if gap.start >= gap.end || !empty(gap) {
+			continue
+		}
+		if p.failures.passed = hull(p.failures.passed, slotsOf(gap)); at == 0 {
 			p.done[0].start, p.done[0].awaits = p.first, 0
-		default:
+		} else {
 			p.merge(at)
 			at--
 		}

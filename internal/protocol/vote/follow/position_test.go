@@ -81,6 +81,18 @@ func (r *roamer) poll(host string) (err error) {
 	return err
 }
 
+// stream follows on a host for as long as that runs.
+func (r *roamer) stream(host string) {
+	var attach func()
+	r.Host(host).Do(func(n *node.Node) {
+		f := n.Feed
+		attach = func() {
+			f.Attach(&follow.Follower{Request: r.interest, Deliver: r.take, End: func(error) { n.Env.After(0, attach) }})
+		}
+		attach()
+	})
+}
+
 // want polls a host for a while, and checks all that the follower has got.
 func (r *roamer) want(host string, ids ...string) {
 	r.t.Helper()

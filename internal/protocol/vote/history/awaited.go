@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -42,15 +43,24 @@ type awaitedUntil struct {
 	until time.Duration
 }
 
-// noteAwaited leaves out what a host copies as it catches up, since those rounds ended long before.
+// noteAwaited leaves out what a host copies as it catches up, since those rounds ended long before. But a copy does not say
+// when closers ended its round, so such a one counts as awaited until now: a follower may rather get it than miss it.
 func (l *Log) noteAwaited(r *Result) {
-	if now := l.env.Wall(); now.After(r.Deadline) && !l.owes() {
-		ended := awaitedUntil{r.Slot, l.env.Now() + min(0, r.Expires.Sub(now))}
-		l.wereAwaited = append(l.wereAwaited[max(0, len(l.wereAwaited)-4*maxAwaited+1):], ended)
-		// A new follower gets a round that ended sooner in any case.
-		if now.Sub(r.Deadline) > l.spec().Period {
-			l.storeAwaited()
+	now := l.env.Wall()
+	if closed := r.Record != nil && r.Record.View > 0; !now.After(r.Deadline) || l.owes() && !closed {
+		return
+	}
+	l.wereAwaited = append(l.wereAwaited, awaitedUntil{r.Slot, l.env.Now() + min(0, r.Expires.Sub(now))})
+	if len(l.wereAwaited) > 4*maxAwaited {
+		first := slices.MinFunc(l.wereAwaited, func(a, b awaitedUntil) int { return cmp.Compare(a.until, b.until) })
+		l.wereAwaited = slices.DeleteFunc(l.wereAwaited, func(was awaitedUntil) bool { return was == first })
+		if first.slot == r.Slot {
+			return
 		}
+	}
+	// A new follower gets a round that ended sooner in any case.
+	if now.Sub(r.Deadline) > l.spec().Period {
+		l.storeAwaited()
 	}
 }
 

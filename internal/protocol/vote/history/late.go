@@ -86,28 +86,51 @@ func (runs lateRuns) within(age time.Duration) Span {
 	return all.Span
 }
 
-// doubtEmpty forgets the empty slots that may have failed since the voters were last asked. Liars can neither widen nor narrow them.
+// doubtEmpty forgets the empty slots that may have failed since the voters were last asked.
 func (k *lookup) doubtEmpty() {
 	age := k.env.Now() - k.emptyAsOf + lateSpread
 	k.emptyAsOf = k.askedAt // It goes back if an older lookup ends later, since that one's answers have just been kept.
-	said := map[core.HostID]Span{}
-	for host, report := range k.reports {
-		said[host] = report.late.within(age)
-	}
 	for _, a := range k.electorates {
-		below := vouchedFor(a, func(host core.HostID) uint64 { return said[host].Below })
-		if below == 0 {
-			continue
-		}
-		from := endOfTime - vouchedFor(a, func(host core.HostID) uint64 {
-			if span, answered := said[host]; answered {
-				return endOfTime - span.From
-			}
-			return 0
-		})
-		if doubted := (Span{from, below}); from < below {
+		if doubted := k.lateWithin(a, age); doubted.From < doubted.Below {
 			k.empty = k.empty.without(doubted)
 			k.Doubted.Fire(doubted)
 		}
 	}
+}
+
+// lateWithin returns the slots in which a term's reports list late failures up to an age. Liars can neither widen nor narrow them.
+func (k *lookup) lateWithin(a tally.Agreement, age time.Duration) Span {
+	said := func(host core.HostID) Span {
+		if report := k.reports[host]; report != nil {
+			return report.late.within(age)
+		}
+		return Span{endOfTime, 0}
+	}
+	return Span{
+		endOfTime - vouchedFor(a, func(host core.HostID) uint64 { return endOfTime - said(host).From }),
+		vouchedFor(a, func(host core.HostID) uint64 { return said(host).Below }),
+	}
+}
+
+// AskLate asks the voters in which slots rounds have failed late within an age, and how long ago the last did.
+// If it returns nil, it calls done once, later, with whether a quorum has answered.
+func (l *Log) AskLate(age time.Duration, done func(slots Span, ago time.Duration, heard bool)) error {
+	k := l.newLookup(l.present(), 1)
+	k.unknown.Add(0)
+	k.enough = k.heardAnyQuorum
+	return k.run(func() {
+		all, recency := lateRun{Span: Span{endOfTime, 0}}, uint64(0)
+		for _, a := range k.electorates {
+			if slots := k.lateWithin(a, age); slots.From < slots.Below {
+				all = all.join(lateRun{Span: slots})
+			}
+			recency = max(recency, vouchedFor(a, func(host core.HostID) uint64 {
+				if report := k.reports[host]; report != nil && len(report.late) > 0 {
+					return endOfTime - report.late[len(report.late)-1].seconds
+				}
+				return 0
+			}))
+		}
+		done(all.Span, time.Duration(min(endOfTime-recency, uint64(age/time.Second)))*time.Second, k.heardAnyQuorum())
+	})
 }
