@@ -107,6 +107,7 @@ func (w *world) repair() {
 	dead, silent := w.anyHost(), w.oneIn(2)
 	for _, h := range w.originals() {
 		h.ClockError, h.Disk.Full, h.SyncTime, h.WorkTime = w.rightClock(), false, time.Millisecond, time.Millisecond
+		h.Overload, h.Saturated = 0, false
 		h.Resume()
 		if w.faulty(h.ID) && !w.colludes(h.ID) {
 			h.Crash() // It may be about to give way to its twin.

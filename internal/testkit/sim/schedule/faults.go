@@ -60,7 +60,7 @@ func (w *world) anyHost() *sim.Host { return pick(w.Rand, w.originals()...) }
 func (w *world) someFaults() []func(*world) {
 	return slices.DeleteFunc([]func(*world){
 		(*world).crash, (*world).blackout, (*world).rollBack, (*world).clone, (*world).pause, (*world).jumpClock, (*world).rewind,
-		(*world).fillDisk, (*world).slowDown, (*world).partition, (*world).resetLink, (*world).changeWeather, (*world).changeWeather,
+		(*world).fillDisk, (*world).slowDown, (*world).starve, (*world).partition, (*world).resetLink, (*world).changeWeather, (*world).changeWeather,
 	}, func(func(*world)) bool { return w.Rand.IntN(5) < 3 })
 }
 
@@ -189,8 +189,11 @@ func (w *world) pause() {
 	w.undo(h.Resume)
 }
 
+// rightClocksDiffer is the most that two draws of rightClock do.
+const rightClocksDiffer = 10 * time.Millisecond
+
 // rightClock is the error of a clock that is kept in step.
-func (w *world) rightClock() time.Duration { return w.upTo(10*time.Millisecond) - 5*time.Millisecond }
+func (w *world) rightClock() time.Duration { return w.upTo(rightClocksDiffer) - rightClocksDiffer/2 }
 
 // jumpClock moves one clock, or all that may move, by seconds or by hours.
 func (w *world) jumpClock() {
