@@ -205,7 +205,7 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 	}
 	a := &env.Manifest().Authorities[q.authority]
 	now := env.Wall()
-	opened, err := q.node.Rounds.ProposeIn(q.authority, slot, p.question())
+	opened, err := q.node.Rounds.Submit(&round.Proposal{Authority: q.authority, Slot: slot, Question: p.question(), Urgent: p.request.GetUrgent()})
 	busy, isBusy := errors.AsType[*round.BusyError](err)
 	switch {
 	case isBusy && slot == 0 && q.givesUpOn(p):

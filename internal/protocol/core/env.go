@@ -52,6 +52,8 @@ type Env struct {
 	ReceiveFrame func(from HostID, frame []byte, bulk bool)
 	// CatchUp lists what this host must still learn before it votes or answers.
 	CatchUp CatchUp
+	// ShortUntil is for rounds to set. See ShortOfCPU.
+	ShortUntil time.Duration
 
 	// Started fires once, when all cores exist.
 	Started Signal
@@ -92,6 +94,9 @@ type Env struct {
 // Manifest returns the newest manifest.
 func (e *Env) Manifest() *manifest.Manifest { return e.Chain.Latest() }
 
+// ShortOfCPU reports whether this host leaves rounds out for lack of processor time, or has done so of late. Work that can wait should then wait.
+func (e *Env) ShortOfCPU() bool { return e.Now() < e.ShortUntil }
+
 // Author returns who signs for this host at present.
 func (e *Env) Author() signing.Author {
 	return signing.Author{Host: e.Self, Incarnation: e.Incarnation, Signer: e.Signer, Manifest: e.Manifest()}
@@ -110,11 +115,11 @@ type Loop interface {
 	Wall() time.Time
 	// After calls f once d has passed on Now's clock.
 	After(d time.Duration, f func()) Timer
-	// Overload is the one signal that this host is short of processor time. It is 0 unless timers keep
+	// Overload says that work queues for the processor. It is 0 unless timers keep
 	// ringing late, and then rises to at most half a second: how much longer all but rounds should wait.
 	Overload() time.Duration
-	// Saturated reports whether the host has no time left, in spite of that.
-	Saturated() bool
+	// Busy is for how long in all this host's processors have had no time to spare: see pace.Busy. Only differences mean anything. A call reads the kernel's files.
+	Busy() time.Duration
 	// Work runs compute beside the loop, so that pairings do not hold up relaying,
 	// and then calls done. compute may touch only what nothing else changes meanwhile.
 	// Jobs of one urgency begin in order. Each caller bounds how many it has waiting.

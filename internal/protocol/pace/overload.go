@@ -5,8 +5,6 @@ import "time"
 const (
 	// lateTimer is a delay that only a queue for the processor explains.
 	lateTimer = 2 * time.Millisecond
-	// veryLateTimer is one that a busy host seldom has, and a host with no time left often.
-	veryLateTimer = 10 * time.Millisecond
 	// The level gains two thirds of the time in which timers ring late, and loses a sixth of the rest.
 	// So it settles where a fifth of them do, and messages stop waiting 3 s after the last.
 	riseSixths, fallSixths = 4, 1
@@ -21,36 +19,25 @@ const (
 // Overload works out how much longer a host that is short of processor time should gather messages
 // into batches. A frame costs as much as a hundred packets, so waiting frees time for rounds.
 // The zero value is that of a host with time to spare.
-type Overload struct{ late, veryLate lateness }
+type Overload struct {
+	level, at time.Duration
+	late      bool // The last timer rang late.
+}
 
 // Note takes how late a timer rang.
 func (e *Overload) Note(now, late time.Duration) {
-	e.late.note(now, late, lateTimer)
-	e.veryLate.note(now, late, veryLateTimer)
+	spell := now - e.at
+	if !e.late {
+		spell = min(spell, longestSpell)
+	}
+	e.late = late > lateTimer
+	if e.late {
+		e.level = min(e.level+min(spell, max(late, longestSpell))*riseSixths/6, burstLevel+MaxOverload)
+	} else {
+		e.level = max(e.level-(now-e.at)*fallSixths/6, 0)
+	}
+	e.at = now
 }
 
 // Wait returns the time to add between batches.
-func (e *Overload) Wait() time.Duration { return max(0, e.late.level-burstLevel) }
-
-// Saturated reports whether longer waits have not been enough.
-func (e *Overload) Saturated() bool { return e.veryLate.level > burstLevel+MaxOverload/2 }
-
-// lateness follows the share of the time in which timers ring later than some limit.
-type lateness struct {
-	level, at time.Duration
-	late      bool // The last timer did.
-}
-
-func (l *lateness) note(now, late, limit time.Duration) {
-	spell := now - l.at
-	if !l.late {
-		spell = min(spell, longestSpell)
-	}
-	l.late = late > limit
-	if l.late {
-		l.level = min(l.level+min(spell, max(late, longestSpell))*riseSixths/6, burstLevel+MaxOverload)
-	} else {
-		l.level = max(l.level-(now-l.at)*fallSixths/6, 0)
-	}
-	l.at = now
-}
+func (e *Overload) Wait() time.Duration { return max(0, e.level-burstLevel) }

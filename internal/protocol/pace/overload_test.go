@@ -45,15 +45,3 @@ func TestLastingLatenessSlowsMessagesUntilItEnds(t *testing.T) {
 		t.Errorf("3 s after the overload, messages still wait %v more", e.Wait())
 	}
 }
-
-func TestOnlyTimersThatKeepRingingVeryLateAreSaturation(t *testing.T) {
-	var e Overload
-	ring(&e, 0, time.Minute, 5*time.Millisecond)
-	if e.Saturated() {
-		t.Error("a busy host is saturated")
-	}
-	ring(&e, time.Minute, time.Minute+time.Second, 15*time.Millisecond)
-	if !e.Saturated() {
-		t.Error("a host with no time left is not saturated")
-	}
-}

@@ -52,15 +52,16 @@ type Host struct {
 // life is one incarnation's view of the world: its core.Loop, core.Disk and core.Links.
 type life struct {
 	*Disk
-	host     *Host
-	env      *core.Env
-	began    time.Duration
-	settling bool
-	paused   bool
-	held     []func() // Events that came during a pause.
-	workEnds [core.NumUrgencies]time.Duration
-	syncEnds time.Duration
-	ends     map[core.HostID]*end
+	host         *Host
+	env          *core.Env
+	began        time.Duration
+	busy, busyAt time.Duration
+	settling     bool
+	paused       bool
+	held         []func() // Events that came during a pause.
+	workEnds     [core.NumUrgencies]time.Duration
+	syncEnds     time.Duration
+	ends         map[core.HostID]*end
 	// unreadable is the Host's at this start.
 	unreadable uint64
 }
@@ -192,7 +193,15 @@ func (l *life) endBatch() {
 func (l *life) Now() time.Duration      { return l.host.mesh.now - l.began }
 func (l *life) Overload() time.Duration { return l.host.Overload }
 
-func (l *life) Saturated() bool { return l.host.Saturated }
+// Busy counts all the time since the last call, if the host is saturated now.
+func (l *life) Busy() time.Duration {
+	if l.host.Saturated {
+		l.busy += l.Now() - l.busyAt
+	}
+	l.busyAt = l.Now()
+	return l.busy
+}
+
 func (l *life) Wall() time.Time { return Epoch.Add(l.host.mesh.now + l.host.ClockError) }
 
 // timer stays stopped even if it came due during a pause.

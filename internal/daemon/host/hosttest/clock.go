@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 // boot is when the machine of every test on the fake clock starts. The test begins a day later.
@@ -36,8 +37,9 @@ func Test(t *testing.T, body func(*testing.T)) {
 
 // fakeClock is a machine that has only Go's own clock.
 var fakeClock = loop.Machine{
-	Uptime:   func() time.Duration { return time.Since(boot) },
-	NewAlarm: func() (loop.Alarm, error) { return &alarm{time.NewTimer(0), make(chan struct{})}, nil },
+	Uptime:     func() time.Duration { return time.Since(boot) },
+	Processors: func() func() pace.ProcessorTimes { return func() pace.ProcessorTimes { return pace.ProcessorTimes{} } },
+	NewAlarm:   func() (loop.Alarm, error) { return &alarm{time.NewTimer(0), make(chan struct{})}, nil },
 }
 
 type alarm struct {

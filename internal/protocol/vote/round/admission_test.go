@@ -1,13 +1,14 @@
 package round_test
 
 import (
+	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
@@ -17,83 +18,108 @@ func (w *world) leftOut(slots int) (count int) {
 	for range slots {
 		w.nextSlot()
 		_, err := w.try(0, question(fmt.Sprint("in ", w.slot())))
-		if err != nil && strings.Contains(err.Error(), "short of processor time") {
+		if errors.Is(err, round.ErrLeftOut) {
 			count++
 		}
 	}
 	return count
 }
 
-// starve has every round miss its deadline, on overloaded hosts.
+// starve has every round miss its deadline and stay overdue, on overloaded hosts.
 func starve(t *testing.T, saturated bool) *world {
 	w := newWorld(t, 4)
-	w.swallow(round.CallEndorse, 1, 2, 3)
+	w.tap = func(host core.HostID, call *round.Call) bool { return host == 0 || call.Kind == round.CallMotion }
 	for _, host := range w.Hosts {
 		host.Overload, host.Saturated = pace.MaxOverload, saturated
 	}
 	return w
 }
 
-func TestSaturatedMeshLeavesSlotsOutUntilItsOverloadHasGone(t *testing.T) {
+func TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver(t *testing.T) {
 	w := starve(t, true)
-	if left := w.leftOut(3); left > 0 {
-		t.Errorf("%d slots were left out after no more failures than a stall causes", left)
+	w.leftOut(1)
+	if left := w.leftOut(4); left < 4 {
+		t.Errorf("%d of 4 slots were left out behind an overdue one", left)
 	}
-	w.leftOut(30)
-	if left := w.leftOut(60); left < 40 || left > 57 {
-		t.Errorf("%d of 60 slots were left out, want about five in six", left)
-	}
-	w.Hosts[0].Overload = 0
-	if left := w.leftOut(20); left > 0 {
-		t.Errorf("%d slots were left out with time to spare", left)
+	if left := w.leftOut(3); left == 3 {
+		t.Error("a slot that cannot close goes on holding new rounds back")
 	}
 }
 
-func TestMeshThatIsOnlyBusyLeavesNoSlotOutWhenRoundsFail(t *testing.T) {
+func TestMeshWithIdleTimeLeavesNoSlotOutWhenRoundsFail(t *testing.T) {
 	if left := starve(t, false).leftOut(40); left > 0 {
 		t.Errorf("%d slots were left out", left)
 	}
 }
 
-func TestOneQuickRoundEndsAllCuts(t *testing.T) {
+func TestSlotsAreLeftOutOnlyUntilTheOverloadHasGone(t *testing.T) {
+	for name, relieve := range map[string]func(*world){
+		"idle time":    func(w *world) { w.Hosts[0].Saturated = false },
+		"no queue":     func(w *world) { w.Hosts[0].Overload, w.tap = 0, nil },
+		"quick rounds": func(w *world) { w.tap = nil },
+		"slow rounds that are in time": func(w *world) {
+			w.tap, w.choose = nil, func(agent manifest.AgentID) int { return []int{yes, yes, no, silent}[agent] }
+			w.delayLinks(75 * time.Millisecond)
+		},
+	} {
+		w := starve(t, true)
+		if left := w.leftOut(60); left < 40 || left > 57 {
+			t.Errorf("%d of 60 slots were left out, want about five in six", left)
+		}
+		relieve(w)
+		w.leftOut(8)
+		if left := w.leftOut(40); left > 0 {
+			t.Errorf("with %s, %d slots were left out", name, left)
+		}
+	}
+}
+
+func TestUrgentProposalOpensASlotThatWouldBeLeftOut(t *testing.T) {
 	w := starve(t, true)
-	w.leftOut(30)
-	w.tap = nil
-	w.leftOut(20)
-	if left := w.leftOut(20); left > 0 {
-		t.Errorf("%d slots were left out while rounds were quick", left)
+	if w.leftOut(2) != 1 {
+		t.Fatal("the second slot was not left out")
+	}
+	w.Hosts[0].Do(func(n *node.Node) {
+		if _, err := n.Rounds.Submit(&round.Proposal{Question: question("trip"), Urgent: true}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// standbyOfAStarvedMesh has a standby step in for the next slot, and read the present one, as a proposer does that sees no round.
+func standbyOfAStarvedMesh(t *testing.T) (stepIn func(), claims, requests *int) {
+	w, claims, requests := starve(t, true), new(int), new(int)
+	w.leftOut(1)
+	for port, count := range map[core.Port]*int{core.PortClaim: claims, core.PortHistory: requests} {
+		env := w.Hosts[3].Node.Env
+		deliver := env.Ports[port]
+		env.Ports[port] = func(p core.Packet) { *count++; deliver(p) }
+	}
+	return func() {
+		w.leftOut(1)
+		w.Hosts[1].Do(func(n *node.Node) { _, _ = n.Rounds.ProposeIn(0, w.slot()+1, question("standby")) })
+		w.Hosts[0].Do(func(n *node.Node) { _, _ = n.Rounds.ProposeIn(0, w.slot()+1, question("ahead")) })
+		w.slots(1, w.slot(), 1)
+	}, claims, requests
+}
+
+func TestSlotThatIsLeftOutCostsNoClaimAndNoSurvey(t *testing.T) {
+	stepIn, claims, requests := standbyOfAStarvedMesh(t)
+	for range 3 {
+		stepIn()
+	}
+	if *claims > 0 || *requests > 0 {
+		t.Errorf("a voter heard %d claims and %d requests for history", *claims, *requests)
 	}
 }
 
-// The mesh is no longer saturated, only busy. One agent is silent and votes are close, so each round is slow, but in time.
-func TestCutsEndOnceRoundsAreSavedInTime(t *testing.T) {
-	w := newWorld(t, 7)
-	for _, h := range w.Hosts {
-		h.Overload, h.Saturated = 50*time.Millisecond, true
+func TestStandbyOfAStarvedMeshGetsToClaimInTheEnd(t *testing.T) {
+	stepIn, claims, _ := standbyOfAStarvedMesh(t)
+	for range 20 {
+		stepIn()
 	}
-	w.swallow(round.CallEndorse)
-	w.leftOut(40)
-	w.tap = nil
-	for _, h := range w.Hosts {
-		h.Saturated = false
-	}
-	w.choose = func(agent manifest.AgentID) int { return []int{yes, yes, yes, no, no, no, silent}[agent] }
-	w.delayLinks(75 * time.Millisecond)
-	if left := w.leftOut(150); left > 30 {
-		t.Errorf("%d of 150 slots were left out", left)
-	}
-}
-
-func TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver(t *testing.T) {
-	w := newWorld(t, 4)
-	w.tap = func(host core.HostID, call *round.Call) bool { return host == 0 || call.Kind == round.CallMotion }
-	w.leftOut(3)
-	w.Hosts[0].Overload, w.Hosts[0].Saturated = pace.MaxOverload, true
-	if left := w.leftOut(3); left < 3 {
-		t.Errorf("%d of 3 slots were left out behind two overdue ones", left)
-	}
-	if left := w.leftOut(3); left == 3 {
-		t.Error("slots that cannot close go on holding new rounds back")
+	if *claims == 0 {
+		t.Error("the standby has claimed nothing in 20 slots")
 	}
 }
 

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -75,4 +76,11 @@ func (sl *slot) attend(member int, stage uint64) bool {
 func (sl *slot) attended() bool {
 	until := sl.closing.attendance.until
 	return sl.busy > 0 || sl.offered > 0 || (until > 0 && sl.env.Now() < until+closerOverloads*sl.env.Overload())
+}
+
+// sitsOut reports whether this host leaves a turn of closing out. On an overloaded mesh a closer's call takes several turns
+// to be heard, and each would add a rival. Every host draws the same lot.
+func (sl *slot) sitsOut(turn uint64) bool {
+	length, lot := turnLength(sl.Agreement), rand.New(rand.NewPCG(turn, uint64(sl.auth.id))).Float64()
+	return lot >= float64(length)/float64(length+2*sl.env.Overload())
 }

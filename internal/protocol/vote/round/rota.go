@@ -40,6 +40,8 @@ type rota struct {
 	saved *tally.Motion
 	// lostIn, unless 0, is a slot in which a rival cost this host its round, and savedIn the last in which it saved one.
 	lostIn, savedIn uint64
+	// stillSince, unless 0, is the slot since which this standby has claimed nothing for lack of processor time.
+	stillSince uint64
 }
 
 func (s *Service) watchTurns() {
@@ -50,7 +52,6 @@ func (s *Service) watchTurns() {
 	s.Results.Watch(func(r Result) {
 		if a := s.authorities[r.Authority]; a != nil {
 			a.noteResult(&r)
-			s.noteSaved(&r, a.spec())
 			a.noteOmission(&r)
 			a.lately.silent = a.lately.silent || r.State == Saved && r.Count.Silent > 0
 		}

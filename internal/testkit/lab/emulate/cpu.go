@@ -38,6 +38,11 @@ func NewCPU(slowdown float64) *CPU {
 	return &CPU{extra: slowdown - 1, busy: make(chan struct{}, cores), jobs: map[int32]time.Duration{}, paid: readClock(unix.CLOCK_PROCESS_CPUTIME_ID)}
 }
 
+// Takes returns how long some work takes on it.
+func (c *CPU) Takes(used time.Duration) time.Duration {
+	return used + time.Duration(c.extra*float64(used))
+}
+
 func readClock(id int32) time.Duration {
 	var now unix.Timespec
 	_ = unix.ClockGettime(id, &now) // It fails only for a thread that has ended.

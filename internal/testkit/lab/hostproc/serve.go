@@ -13,9 +13,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/emulate"
 )
 
@@ -91,7 +93,16 @@ func (s *server) options(c Config) host.Options {
 }
 
 func slowDown(options *host.Options, cpu *emulate.CPU) {
-	build := options.Build
+	build, machine := options.Build, loop.Linux
+	machine.Processors = func() func() pace.ProcessorTimes {
+		read := loop.Linux.Processors()
+		return func() pace.ProcessorTimes {
+			times := read()
+			times.Wanted = cpu.Takes(times.Wanted)
+			return times
+		}
+	}
+	options.Machine = &machine
 	options.Build = func(env *core.Env, post func(func())) *node.Node {
 		env.Loop = slowLoop{env.Loop, cpu}
 		env.Flush.Watch(cpu.Pay) // The first watcher, so that the wait comes before the batch's frames leave.

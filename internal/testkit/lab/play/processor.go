@@ -22,8 +22,11 @@ type processor struct {
 	// paid is the price of the work that it has waited for. busy is set while it waits.
 	paid time.Duration
 	busy bool
+	// waited is how long all that took.
+	waited time.Duration
 
 	overload pace.Overload
+	use      pace.Busy
 	rangAt   time.Duration
 }
 
@@ -60,7 +63,7 @@ func (c *processor) pay() {
 	c.paid, c.busy, p.BusyUntil = total, true, m.mesh.Now()+wait
 	p.Pause()
 	m.mesh.After(wait, func() {
-		c.busy = false
+		c.busy, c.waited = false, c.waited+wait
 		m.pauseOrResume(p)
 	})
 }
@@ -80,5 +83,7 @@ func (c *processor) After(d time.Duration, f func()) core.Timer {
 // Overload implements core.Loop.
 func (c *processor) Overload() time.Duration { return c.overload.Wait() }
 
-// Saturated implements core.Loop.
-func (c *processor) Saturated() bool { return c.overload.Saturated() }
+// Busy implements core.Loop.
+func (c *processor) Busy() time.Duration {
+	return c.use.Total(c.Now(), pace.ProcessorTimes{Wanted: c.waited})
+}
