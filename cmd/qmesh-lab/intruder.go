@@ -48,7 +48,7 @@ Most attacks end in a proof, which quarantines the host's key for good.`,
 			if err != nil {
 				return err
 			}
-			attacker.Arm(&options)
+			options.Build = attacker.Build
 			defer time.AfterFunc(after, func() {
 				log.Warn("attacking", "do", kinds)
 				_ = startAll(attacker) // The trial has passed.

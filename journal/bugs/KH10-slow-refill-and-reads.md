@@ -34,4 +34,4 @@ Other changes lie between those runs too, so neither figure is proof.
 
 **Left.** With archivers, the outside check's last step has 48 hosts list all pruned rounds from two archivers at once. Some listings take over its 20 s, which breaks `kept` and `all-rounds-end`, though no answer is wrong.
 Seed 206 was run before these fixes on an overloaded machine, where 15 of 1,920 reads broke `readable` and most rounds failed too. That shows nothing, and it has not been run on a quiet one.
-A read that hears no quorum still takes 6 s to say `catching up`. The wide run with seed 2 in [the list of open bugs](../../e2e/open-bugs/list.toml) has archivers, and judges `readable`.
+A read that hears no quorum still takes 6 s to say `catching up`. The wide run with seed 2 in the list of open bugs (since replaced by `ExpectFailure`) has archivers, and judges `readable`.

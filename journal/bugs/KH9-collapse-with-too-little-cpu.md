@@ -11,6 +11,6 @@ On 8 real cores `too-few-cores` saved 74 of 300 rounds, in one run before the la
 **Still open.** Owed rounds are missed there, and slots stay open for over 5 s. Messages are still refused only when their credit runs out.
 With far too little, as for the 300 hosts of `silent-relays` on 8 cores, no round was opened at all. Only more CPU cures that.
 
-**Tests.** `TestMeshWithLittleTimeToSpareComesBackAfterAStall` and `TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver` hold the rules. The expected failure is in [the list of open bugs](../../e2e/open-bugs/list.toml).
+**Tests.** `TestMeshWithLittleTimeToSpareComesBackAfterAStall` and `TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver` hold the rules. The expected failure is in the list of open bugs (since replaced by `ExpectFailure`).
 
 **Cost.** That of FR2's rules. A saturated host also leaves slots unopened while two recent ones are overdue, so their proposals wait.

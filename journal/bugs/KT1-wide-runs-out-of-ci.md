@@ -4,7 +4,7 @@ State: partly fixed
 
 Found by a model's reading of CI's history. Only 3 of 10 wide runs passed, so they were dropped, and nothing checked pruning, manifests, actuators or plain JSON from outside.
 
-**Fix.** Seeds 1 and 2 run again, as races in [the list of open bugs](../../e2e/open-bugs/list.toml). CI prints the checks that they break.
+**Fix.** Seeds 1 and 2 run again, as races in the list of open bugs (since replaced by `ExpectFailure`). CI prints the checks that they break.
 
 **What is left.** A wrong outcome, quarantine, message or order fails CI. Any other breach is printed and blocks nothing. They belong in `.ci/check-blackbox` once they pass every time.
 

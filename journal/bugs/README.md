@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 464, 371 are fixed, 74 partly fixed and 19 open.
-The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and [the list of open bugs](../../e2e/open-bugs/list.toml) has their tests.
+The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and their tests are [expected to fail](../../docs/testing.md#open-bugs).
 
 ## Saved tallies that were lost, denied or saved twice
 

@@ -34,7 +34,7 @@ func NewAttacker(report func(Report)) *Attacker {
 
 // Arm puts the intruder into a host that is about to start in this state.
 func (a *Attacker) Arm(options *host.Options, first State) {
-	a.intruder.Arm(options)
+	options.Build = a.intruder.Build
 	if build := options.Build; first.TwoFaced() {
 		options.Build = func(env *core.Env, post func(func())) *node.Node {
 			env.Loop = stubborn{env.Loop}

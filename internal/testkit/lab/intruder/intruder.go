@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 )
@@ -47,21 +46,19 @@ type Intruder struct {
 // New returns an intruder that behaves honestly until Start. It calls report on the host's loop.
 func New(report func(Act)) *Intruder { return &Intruder{report: report} }
 
-// Arm puts the intruder into a host that is about to run.
-func (i *Intruder) Arm(options *host.Options) {
-	options.Build = func(env *core.Env, post func(func())) *node.Node {
-		foothold := Enter(env, func(act Act) {
-			act.At = time.Now()
-			i.report(act)
-		})
-		i.mu.Lock()
-		defer i.mu.Unlock()
-		i.do = func(f func(*Foothold)) { post(func() { f(foothold) }) }
-		for _, attack := range i.attacks {
-			i.start(attack)
-		}
-		return foothold.Node
+// Build is the host.Options.Build of a host that has the intruder in it.
+func (i *Intruder) Build(env *core.Env, post func(func())) *node.Node {
+	foothold := Enter(env, func(act Act) {
+		act.At = time.Now()
+		i.report(act)
+	})
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.do = func(f func(*Foothold)) { post(func() { f(foothold) }) }
+	for _, attack := range i.attacks {
+		i.start(attack)
 	}
+	return foothold.Node
 }
 
 // Start begins an attack, in place of any other of its kind.

@@ -1,0 +1,48 @@
+package schedule
+
+import (
+	"fmt"
+	"slices"
+)
+
+// excuse is a reason for which the checkers do not demand some progress. Each is decided from the true state.
+type excuse string
+
+const (
+	noQuorum      excuse = "excused: the healthy hosts are no quorum of each term"
+	noOpener      excuse = "excused: no opener is healthy"
+	slotContested excuse = "excused: another opener has the better claim"
+	termStopped   excuse = "excused: the term has stopped, and the next cannot begin"
+	startFarAhead excuse = "excused: the term's start is hours ahead"
+	termUnknown   excuse = "excused: restarted voters cannot know that their term goes on"
+	notClosable   excuse = "excused: nobody can speak for a voter that restarted in a slot"
+	broughtBack   excuse = "excused: absent hosts had to be brought back"
+	clockSetBack  excuse = "excused: a clock that was set back lengthened an expiry"
+)
+
+// ceilings give the schedules in a thousand that may use an excuse.
+var ceilings = map[excuse]int{
+	noQuorum: 1000, noOpener: 1000, slotContested: 1000, termStopped: 1000, startFarAhead: 1000, termUnknown: 1000, notClosable: 1000, broughtBack: 1000, clockSetBack: 1000,
+}
+
+// freeExcuses are allowed besides, since a share of a few schedules says little.
+const freeExcuses = 10
+
+// excuses notes that this schedule has used an excuse if it applies, and reports whether it does.
+func (w *world) excuses(e excuse, applies bool) bool {
+	if applies {
+		w.report.Counts[string(e)] = 1
+	}
+	return applies
+}
+
+// OverusedExcuses takes the sum of the Counts of so many schedules, and names each excuse that is above its ceiling.
+func OverusedExcuses(counts map[string]int, schedules int) (complaints []string) {
+	for e, ceiling := range ceilings {
+		if used := counts[string(e)]; 1000*(used-freeExcuses) > ceiling*schedules {
+			complaints = append(complaints, fmt.Sprintf("%d of %d schedules, which is over %d in a thousand, were %s", used, schedules, ceiling, e))
+		}
+	}
+	slices.Sort(complaints)
+	return complaints
+}
