@@ -25,7 +25,7 @@ func newSimulateCommand(status *int) *cobra.Command {
 		Short: "Run the hosts' code through random faults and attacks, in simulated time",
 		Long: `Run one schedule for each seed, on all cores, and print each seed that breaks a promise.
 With one build, a seed always gives the same run: --from SEED --count 1 --trace tells its story.
-Exit status: 0 if every promise held, 1 if one was broken, 2 for bad input or an interrupted batch.`,
+Exit status: 0 if every promise held, 1 if one was broken or too often excused, 2 for bad input or an interrupted batch.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			out := cmd.OutOrStdout()
@@ -53,6 +53,10 @@ Exit status: 0 if every promise held, 1 if one was broken, 2 for bad input or an
 			})
 			for _, what := range slices.Sorted(maps.Keys(counts)) {
 				fmt.Fprintf(out, "%12d %s\n", counts[what], what)
+			}
+			for _, complaint := range schedule.OverusedExcuses(counts, ran) {
+				fmt.Fprintln(out, complaint)
+				*status = 1
 			}
 			fmt.Fprintf(out, "%d schedules from seed %d in %v; %d broke a promise\n", ran, from, time.Since(began).Round(time.Millisecond), broken)
 			return cmd.Context().Err()

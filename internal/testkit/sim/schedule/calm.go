@@ -211,7 +211,7 @@ func (a authority) open(opener *sim.Host) *tally.Motion {
 // hosts, and saves its round by the deadline in any slot that no other host has claimed. It returns the motion, or nil.
 func (a authority) demandRound(healthy []core.HostID) *tally.Motion {
 	opener := a.firstOpener(healthy)
-	if opener == nil {
+	if a.excuses(noOpener, opener == nil) {
 		return nil
 	}
 	a.count("rounds owed")
@@ -227,7 +227,7 @@ func (a authority) demandRound(healthy []core.HostID) *tally.Motion {
 			a.broke("T3", "host %d has no word on its round at the deadline", opener.ID)
 		case known[0].State == round.Saved && !known[0].Late && known[0].Motion.Hash == m.Hash:
 			return m
-		case !a.contested(m) && !a.stopping():
+		case !a.excuses(slotContested, a.contested(m)) && !a.stopping():
 			a.broke("L1", "hosts %v are a healthy quorum, but host %d's round in slot %v is %v: %s", healthy, opener.ID, m.Slot, known[0].State, known[0].Reason)
 		}
 	}
@@ -287,7 +287,7 @@ func (a authority) demandOutcomes(healthy []core.HostID, last uint64) {
 	if !a.within(closingTime, func() bool {
 		for _, host = range healthy {
 			for _, open = range a.Hosts[host].Node.Rounds.Known(a.id, 0, listedSlots) {
-				if open.Record == nil && open.Slot <= last && open.Motion.Slot.Term >= a.since && a.closable(healthy, open.Slot) {
+				if open.Record == nil && open.Slot <= last && open.Motion.Slot.Term >= a.since && !a.excuses(notClosable, !a.closable(healthy, open.Slot)) {
 					return false
 				}
 			}

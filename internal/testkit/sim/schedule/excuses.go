@@ -9,7 +9,7 @@ import (
 type excuse string
 
 const (
-	noQuorum      excuse = "excused: the healthy hosts are no quorum of each term"
+	noQuorum      excuse = "excused: the healthy hosts are no quorum"
 	noOpener      excuse = "excused: no opener is healthy"
 	slotContested excuse = "excused: another opener has the better claim"
 	termStopped   excuse = "excused: the term has stopped, and the next cannot begin"
@@ -22,7 +22,7 @@ const (
 
 // ceilings give the schedules in a thousand that may use an excuse.
 var ceilings = map[excuse]int{
-	noQuorum: 1000, noOpener: 1000, slotContested: 1000, termStopped: 1000, startFarAhead: 1000, termUnknown: 1000, notClosable: 1000, broughtBack: 1000, clockSetBack: 1000,
+	noQuorum: 220, noOpener: 220, slotContested: 5, termStopped: 2, startFarAhead: 2, termUnknown: 5, notClosable: 55, broughtBack: 20, clockSetBack: 2,
 }
 
 // freeExcuses are allowed besides, since a share of a few schedules says little.

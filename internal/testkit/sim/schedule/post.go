@@ -339,8 +339,8 @@ func (p *post) arrive(id int, marked bool) {
 	if l.acknowledged && !slices.Contains(w.past.lostDisks[l.disks:], l.to) {
 		place = l.place
 	}
-	switch late := w.Now() - l.deadline - p.setBack[l.from] - p.setBack[l.to]; {
-	case late > lateAllowance:
+	switch late := w.Now() - l.deadline - l.setBack; {
+	case late > lateAllowance && !w.excuses(clockSetBack, late <= lateAllowance+p.setBack[l.from]+p.setBack[l.to]-l.setBack):
 		w.broke("M1", "host %d delivered message %d %v after its expiry", l.to, id, late)
 	case l.never:
 		w.broke("M2", "host %d delivered message %d, whose sender was told that it never arrives", l.to, id)

@@ -35,6 +35,13 @@ func TestNoScheduleBreaksAPromise(t *testing.T) {
 	}
 }
 
+func TestAnExcuseThatIsUsedTooOftenIsNamed(t *testing.T) {
+	counts := map[string]int{"excused: no opener is healthy": 500}
+	if few, many := schedule.OverusedExcuses(counts, 1000), schedule.OverusedExcuses(counts, 10_000); len(few) != 1 || len(many) != 0 {
+		t.Errorf("500 uses give %q in 1,000 schedules, and %q in 10,000", few, many)
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	tooltest.Heavy(t)
 	for n := range tooltest.Sweep(10, 40) {

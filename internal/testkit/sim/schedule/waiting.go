@@ -50,7 +50,7 @@ func (a authority) quorumInTerm(hosts []core.HostID) bool {
 // stopping reports whether a term that was to vote on has lost its opener or its quorum to a stop. It owes no round then.
 func (a authority) stopping() bool {
 	going := slices.DeleteFunc(slices.Clone(a.votingOn), a.hasStopped)
-	return a.votingOn != nil && (a.firstOpener(going) != a.firstOpener(a.votingOn) || !a.quorumInTerm(going))
+	return a.excuses(termStopped, a.votingOn != nil && (a.firstOpener(going) != a.firstOpener(a.votingOn) || !a.quorumInTerm(going)))
 }
 
 // hasStopped counts a driver's call too, since its own signature never leaves it.
@@ -67,13 +67,11 @@ func (a authority) demandRoundWhileWaiting(healthy, voting []core.HostID) {
 	a.votingOn = voting
 	b, opener := a.ledger.book(tally.Slot{Authority: a.id, Term: a.since}), a.firstOpener(healthy)
 	switch {
-	case opener == nil || !slices.Contains(b.Openers, opener.ID) || !a.quorumInTerm(healthy):
-	case !slices.Contains(voting, opener.ID) || !a.quorumInTerm(voting):
-		a.count("rounds excused: restarted voters cannot know that their term goes on")
+	case a.excuses(noOpener, opener == nil || !slices.Contains(b.Openers, opener.ID)):
+	case a.excuses(noQuorum, !a.quorumInTerm(healthy)):
+	case a.excuses(termUnknown, !slices.Contains(voting, opener.ID) || !a.quorumInTerm(voting)):
 	case a.stopping():
-		a.count("rounds excused: the term has stopped, and the next cannot begin")
-	case a.startsFarAhead(a.since):
-		a.count("rounds excused: the term's start is hours ahead")
+	case a.excuses(startFarAhead, a.startsFarAhead(a.since)):
 	default:
 		a.count("rounds owed while a handover waits")
 		a.Run(backlogTime)
