@@ -24,7 +24,8 @@ type Heading struct {
 	Text, Name, Unit string
 }
 
-func readHeading(cell string) Heading {
+// ReadHeading reads the title of a column, or the name of an attribute.
+func ReadHeading(cell string) Heading {
 	h := Heading{Text: strings.TrimSpace(cell)}
 	name := norm.NFKC.String(h.Text)
 	if open := strings.IndexAny(name, "(["); open > 0 {

@@ -143,13 +143,13 @@ func newReader(text string, separator rune) *csv.Reader {
 }
 
 func (t Table) isHeader(cells []string) bool {
-	return slices.EqualFunc(cells, t.Headings, func(cell string, h Heading) bool { return readHeading(cell).Name == h.Name })
+	return slices.EqualFunc(cells, t.Headings, func(cell string, h Heading) bool { return ReadHeading(cell).Name == h.Name })
 }
 
 func readHeadings(row []string) []Heading {
 	headings := make([]Heading, len(row))
 	for i, cell := range row {
-		headings[i] = readHeading(cell)
+		headings[i] = ReadHeading(cell)
 	}
 	return headings
 }

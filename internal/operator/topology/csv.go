@@ -13,14 +13,22 @@ import (
 
 // The headings that people give to a link's two ends, its one-way delay and its rate.
 var (
-	endHeadings = [][2]string{
-		{"a", "b"}, {"from", "to"}, {"source", "target"}, {"src", "dst"}, {"source", "destination"},
-		{"node1", "node2"}, {"nodea", "nodeb"}, {"host1", "host2"}, {"hosta", "hostb"},
-		{"frombus", "tobus"}, {"fbus", "tbus"}, {"bus0", "bus1"},
-	}
+	endHeadings = withNouns([][2]string{
+		{"a", "b"}, {"from", "to"}, {"source", "target"}, {"src", "dst"}, {"source", "destination"}, {"fbus", "tbus"}, {"bus0", "bus1"},
+	})
 	delayHeadings = []string{"delay", "latency", "onewaydelay"}
 	rateHeadings  = []string{"rate", "bandwidth", "bitrate", "linkrate", "linkspeed"}
 )
+
+// withNouns adds headings such as "Site A" and "Site B", or "From bus" and "To bus".
+func withNouns(headings [][2]string) [][2]string {
+	for _, noun := range []string{"node", "host", "bus", "site", "station", "substation", "location", "end"} {
+		for _, end := range [][2]string{{"a", "b"}, {"a", "z"}, {"1", "2"}, {"from", "to"}, {"source", "target"}} {
+			headings = append(headings, [2]string{noun + end[0], noun + end[1]}, [2]string{end[0] + noun, end[1] + noun})
+		}
+	}
+	return headings
+}
 
 // columns says where an edge list keeps what.
 type columns struct{ a, b, delay, rate sheet.Column }
@@ -46,15 +54,7 @@ func readCSV(text string, d *draft) error {
 		return found
 	})
 	if !found {
-		var first string
-		var line int
-		table, first, line, found = sheet.Bare(text, 2)
-		if line == 0 {
-			return errors.New("no links found")
-		} else if !found {
-			return fmt.Errorf(`line %d: no header names the two ends of a link in %.60q: head those columns "a" and "b"`, line, first)
-		}
-		c.b.At = 1
+		return readBare(text, d)
 	}
 	c.delay, errDelay = table.Column(delayHeadings...)
 	c.rate, errRate = table.Column(rateHeadings...)
@@ -62,21 +62,66 @@ func readCSV(text string, d *draft) error {
 		return err
 	}
 	d.notes = sheet.Unread(table.Others(c.a, c.b, c.delay, c.rate))
-	names := sheet.Spellings{}
-	err := table.Each(func(row sheet.Row) error {
-		return cmp.Or(c.addRow(row, d), names.Add(row.Cell(c.a)), names.Add(row.Cell(c.b)))
-	})
-	if err != nil {
+	if err := c.addRows(table, d); err != nil {
 		return err
 	}
 	// Under the header "a,b", the row "a,b" is a link if other rows show that a host has one of those names.
-	return table.EachRepeat(func(row sheet.Row) error {
-		_, hasA := d.labels[row.Cell(c.a)]
-		_, hasB := d.labels[row.Cell(c.b)]
-		if hasA || hasB {
+	err := table.EachRepeat(func(row sheet.Row) error {
+		if d.hasNode(row.Cell(c.a)) || d.hasNode(row.Cell(c.b)) {
 			return c.addRow(row, d)
 		}
 		return nil
+	})
+	if err != nil || len(table.Headings) > 2 {
+		return err
+	}
+	// What looks like the header may be a link of a file that has none. Only the header that the manual names stays one then.
+	bare, header := newDraft(), c.a.Text+","+c.b.Text
+	if readBare(text, bare) == nil && header != "a,b" && bare.joinsOthers(c.a.Text, c.b.Text) {
+		*d = *bare
+		d.notes = append(d.notes, fmt.Sprintf("%q was read as a link and not as the header, since other rows name those hosts", header))
+	} else if _, listed := d.links[pair(c.a.Text, c.b.Text)]; d.joinsOthers(c.a.Text, c.b.Text) && !listed {
+		d.notes = append(d.notes, fmt.Sprintf("%q was read as the header, though a host has such a name: if it is a link too, write it twice", header))
+	}
+	return nil
+}
+
+func readBare(text string, d *draft) error {
+	table, first, line, found := sheet.Bare(text, 2)
+	if line == 0 {
+		return errors.New("no links found")
+	}
+	noHeader := fmt.Sprintf(`line %d: no header names the two ends of a link in %.60q: head those columns "a" and "b"`, line, first)
+	if !found {
+		return errors.New(noHeader)
+	}
+	none := sheet.Column{At: -1}
+	c := columns{b: sheet.Column{At: 1}, delay: none, rate: none}
+	if err := c.addRows(table, d); err != nil {
+		return err
+	}
+	var top sheet.Row
+	further := false
+	_ = table.Each(func(row sheet.Row) error { // Each row has been read once.
+		if top == nil {
+			top = row
+		}
+		further = further || strings.Join(row[2:], "") != ""
+		return nil
+	})
+	if further {
+		d.notes = append(d.notes, "only the first two columns were read, since the file has no header")
+	}
+	if top != nil && len(d.links) > 1 && !d.joinsOthers(top[0], top[1]) {
+		return errors.New(noHeader + ". If that row is a link, no other joins it to the rest")
+	}
+	return nil
+}
+
+func (c columns) addRows(table sheet.Table, d *draft) error {
+	names := sheet.Spellings{}
+	return table.Each(func(row sheet.Row) error {
+		return cmp.Or(c.addRow(row, d), names.Add(row.Cell(c.a)), names.Add(row.Cell(c.b)))
 	})
 }
 

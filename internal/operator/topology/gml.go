@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"cmp"
 	"fmt"
 	"html"
 	"strings"
@@ -77,7 +76,7 @@ func readGML(text string, d *draft) error {
 				closed := open[1].element
 				found[open[1].key] = append(found[open[1].key], &closed)
 			} else if len(open) == 3 && open[2].key == "labelgraphics" {
-				open[1].text = cmp.Or(open[1].text, open[2].text)
+				open[1].give("text", open[2].label())
 			}
 			open = open[:len(open)-1]
 			continue
@@ -112,7 +111,5 @@ func (l *gmlList) set(key, value string) {
 	case "target":
 		l.target = value
 	}
-	if field := l.field(key); field != nil {
-		*field = value
-	}
+	l.give(key, value)
 }

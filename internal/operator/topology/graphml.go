@@ -6,24 +6,29 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 )
 
 // graphML is what has been read of a file.
 type graphML struct {
 	*xml.Decoder
-	keys         map[string]string // What each key's data means.
+	keys map[string]string // What each key's data means.
+	// defaults has what an edge takes for a key whose data it lacks. edgeKey is the last key, if it is for edges.
+	defaults     map[string]string
+	edgeKey      string
 	nodes, edges []*element
 	open         []*element // The nodes and edges whose end is still to come.
 }
 
 func readGraphML(text string, d *draft) error {
-	g := graphML{Decoder: xml.NewDecoder(strings.NewReader(text)), keys: map[string]string{}}
+	g := graphML{Decoder: xml.NewDecoder(strings.NewReader(text)), keys: map[string]string{}, defaults: map[string]string{}}
 	// The text is UTF-8 by now, whatever its declaration says.
 	g.CharsetReader = func(_ string, r io.Reader) (io.Reader, error) { return r, nil }
 	for {
 		token, err := g.Token()
 		if errors.Is(err, io.EOF) {
+			g.applyDefaults()
 			return d.addDeclared(g.nodes, g.edges)
 		}
 		switch token := token.(type) {
@@ -49,7 +54,16 @@ func (g *graphML) begin(start xml.StartElement) error {
 	meaning := ""
 	switch start.Name.Local {
 	case "key":
-		g.keys[attribute(start, "id")] = attribute(start, "attr.name")
+		id := attribute(start, "id")
+		g.keys[id], g.edgeKey = attribute(start, "attr.name"), ""
+		if slices.Contains([]string{"", "all", "edge"}, attribute(start, "for")) {
+			g.edgeKey = cmp.Or(g.keys[id], id)
+		}
+	case "default":
+		var text string
+		err := g.DecodeElement(&text, &start)
+		g.defaults[g.edgeKey] = oneLine(text)
+		return err
 	case "node":
 		node := &element{line: line, id: attribute(start, "id"), isGroup: attribute(start, "yfiles.foldertype") != ""}
 		g.nodes, g.open = append(g.nodes, node), append(g.open, node)
@@ -66,14 +80,24 @@ func (g *graphML) begin(start xml.StartElement) error {
 		key := attribute(start, "key")
 		meaning = cmp.Or(g.keys[key], key)
 	}
-	if field := inside.field(meaning); field != nil {
+	if isRead(meaning) {
 		var text string
 		if err := g.DecodeElement(&text, &start); err != nil {
 			return err
 		}
-		*field = cmp.Or(*field, oneLine(text))
+		inside.give(meaning, oneLine(text))
 	}
 	return nil
+}
+
+func (g *graphML) applyDefaults() {
+	for _, edge := range g.edges {
+		for key, value := range g.defaults {
+			if !slices.ContainsFunc(edge.figures, func(f figure) bool { return f.Text == key }) {
+				edge.give(key, value)
+			}
+		}
+	}
 }
 
 func attribute(e xml.StartElement, name string) string {

@@ -17,7 +17,8 @@ func (t *Topology) AsDrawn(known ...string) (*Topology, error) {
 		}
 		uses[label]++
 	}
-	names, d := slices.Clone(t.Names), draft{labels: map[string]string{}, links: map[[2]string]Link{}, notes: t.Notes}
+	names, d := slices.Clone(t.Names), newDraft()
+	d.notes = t.Notes
 	var shared []string
 	for id, label := range t.Labels {
 		if uses[label] > 1 {

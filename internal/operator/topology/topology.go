@@ -77,8 +77,8 @@ func Read(path string) (*Topology, error) {
 // Parse reads a topology from r. The name gives the format (.graphml or .xml,
 // .gml, and CSV otherwise), and starts every error.
 //
-// Repeated and reversed links are merged, keeping the lowest delay and the
-// highest rate, and links from a node to itself are dropped. A mesh in several
+// Repeated and reversed links are merged, keeping the highest delay and the
+// lowest rate, and links from a node to itself are dropped. A mesh in several
 // pieces is an error that lists them.
 func Parse(name string, r io.Reader) (*Topology, error) {
 	t, err := parse(strings.ToLower(filepath.Ext(name)), r)
@@ -95,14 +95,14 @@ func parse(extension string, r io.Reader) (*Topology, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	d := draft{labels: map[string]string{}, links: map[[2]string]Link{}}
+	d := newDraft()
 	switch extension {
 	case ".graphml", ".xml":
-		err = readGraphML(text, &d)
+		err = readGraphML(text, d)
 	case ".gml":
-		err = readGML(text, &d)
+		err = readGML(text, d)
 	default:
-		err = readCSV(text, &d)
+		err = readCSV(text, d)
 	}
 	if err != nil {
 		return nil, err
@@ -114,7 +114,30 @@ func parse(extension string, r io.Reader) (*Topology, error) {
 type draft struct {
 	labels map[string]string
 	links  map[[2]string]Link
+	// uneven has the links that were given with more than one delay or rate.
+	uneven map[[2]string]bool
 	notes  []string
+}
+
+func newDraft() *draft {
+	return &draft{labels: map[string]string{}, links: map[[2]string]Link{}, uneven: map[[2]string]bool{}}
+}
+
+func pair(a, b string) [2]string { return [2]string{min(a, b), max(a, b)} }
+
+func (d *draft) hasNode(name string) bool {
+	_, has := d.labels[name]
+	return has
+}
+
+// joinsOthers reports whether either of two nodes has a link to a third.
+func (d *draft) joinsOthers(a, b string) bool {
+	for ends := range d.links {
+		if ends != pair(a, b) && (slices.Contains(ends[:], a) || slices.Contains(ends[:], b)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *draft) addNode(name, label string) error {
@@ -135,91 +158,29 @@ func (d *draft) addNode(name, label string) error {
 	return nil
 }
 
+// addLink keeps the worst of what it is given for a link: a round crosses it both ways, and may have to use its backup line.
 func (d *draft) addLink(a, b string, l Link) {
 	if a == b {
 		return
 	}
-	key := [2]string{min(a, b), max(a, b)}
-	old := d.links[key]
-	if old.HasDelay && (!l.HasDelay || old.Delay < l.Delay) {
-		l.Delay, l.HasDelay = old.Delay, true
+	old := d.links[pair(a, b)]
+	delaysDiffer, ratesDiffer := old.HasDelay && l.HasDelay && old.Delay != l.Delay, old.Rate != 0 && l.Rate != 0 && old.Rate != l.Rate
+	if delaysDiffer || ratesDiffer {
+		d.uneven[pair(a, b)] = true
 	}
-	l.Rate = max(l.Rate, old.Rate)
-	d.links[key] = l
-}
-
-// element is a node or an edge of a format that declares its nodes.
-type element struct {
-	line               int
-	id, source, target string
-	label, text, name  string // What it is called, in order of preference.
-	delay, rate        string
-	isGroup            bool // A box drawn round other nodes.
-}
-
-// field returns where an attribute that matters is kept, or nil.
-func (e *element) field(attribute string) *string {
-	attribute = strings.ToLower(attribute)
-	switch {
-	case attribute == "label":
-		return &e.label
-	case attribute == "text":
-		return &e.text
-	case attribute == "name":
-		return &e.name
-	case slices.Contains(delayHeadings, attribute):
-		return &e.delay
-	case slices.Contains(rateHeadings, attribute):
-		return &e.rate
+	d.links[pair(a, b)] = Link{
+		Delay: max(old.Delay, l.Delay), HasDelay: old.HasDelay || l.HasDelay, Rate: min(cmp.Or(old.Rate, l.Rate), cmp.Or(l.Rate, old.Rate)),
 	}
-	return nil
-}
-
-func oneLine(text string) string { return strings.Join(strings.Fields(text), " ") }
-
-// addDeclared adds nodes, and then edges, which may only name those nodes.
-func (d *draft) addDeclared(nodes, edges []*element) error {
-	linked, unread := map[string]bool{}, 0
-	for _, e := range edges {
-		linked[e.source], linked[e.target] = true, true
-	}
-	for _, n := range nodes {
-		if n.isGroup && linked[n.id] {
-			return fmt.Errorf("line %d: an edge ends at the group %q: draw it to a node inside", n.line, cmp.Or(n.label, n.text, n.name, n.id))
-		} else if n.isGroup {
-			continue
-		}
-		if _, seen := d.labels[n.id]; seen {
-			return fmt.Errorf("line %d: node id %q is used twice", n.line, n.id)
-		}
-		if err := d.addNode(n.id, cmp.Or(n.label, n.text, n.name)); err != nil {
-			return fmt.Errorf("line %d: %w", n.line, err)
-		}
-	}
-	for _, e := range edges {
-		for _, end := range []string{e.source, e.target} {
-			if end == "" {
-				return fmt.Errorf("line %d: an edge needs a source and a target", e.line)
-			}
-			if _, known := d.labels[end]; !known {
-				return fmt.Errorf("line %d: edge names node %q, which the file does not declare", e.line, end)
-			}
-		}
-		var link Link
-		if errors.Join(link.setDelay(e.delay, ""), link.setRate(e.rate, "")) != nil {
-			unread++
-		}
-		d.addLink(e.source, e.target, link)
-	}
-	if unread > 0 {
-		d.notes = append(d.notes, fmt.Sprintf(`the delay or rate of %d edges was not read: write them with a unit, such as "2ms" and "100Mbit"`, unread))
-	}
-	return nil
 }
 
 func (d *draft) finish() (*Topology, error) {
 	if len(d.links) == 0 {
 		return nil, errors.New("no links found")
+	}
+	if len(d.uneven) > 0 {
+		first := slices.MinFunc(slices.Collect(maps.Keys(d.uneven)), func(x, y [2]string) int { return slices.Compare(x[:], y[:]) })
+		d.notes = append(d.notes, fmt.Sprintf("%d links, such as %s - %s, have more than one delay or rate: the longest delay and the lowest rate count",
+			len(d.uneven), cmp.Or(d.labels[first[0]], first[0]), cmp.Or(d.labels[first[1]], first[1])))
 	}
 	t := &Topology{Names: slices.SortedFunc(maps.Keys(d.labels), compareNames), Notes: d.notes}
 	for _, name := range t.Names {

@@ -52,7 +52,7 @@ func TestDelayAndRateColumnsSetTheirLinks(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := []Link{
-		{A: 0, B: 1, Delay: 2500 * time.Microsecond, HasDelay: true, Rate: 1_500_000},
+		{A: 0, B: 1, Delay: 9 * time.Millisecond, HasDelay: true, Rate: 64_000},
 		{A: 1, B: 2, HasDelay: true}, {A: 2, B: 3},
 	}
 	if !reflect.DeepEqual(topo.Links, want) {
@@ -136,5 +136,52 @@ func TestDelaysAndRatesTakeTheUnitsOfTheirHeadings(t *testing.T) {
 func TestALinkThatReadsLikeTheHeaderIsKept(t *testing.T) {
 	if mesh, err := Parse("m.csv", strings.NewReader("a,b\nA,B\nB,C\nC,A\n")); err != nil || len(mesh.Links) != 3 {
 		t.Fatalf("got %+v, %v", mesh, err)
+	}
+}
+
+func TestLinkCountsWithTheWorstFiguresThatAFileGivesIt(t *testing.T) {
+	const nodes = `<graph><node id="1"/><node id="2"/>`
+	for name, c := range map[string]struct{ text, note string }{
+		"directions.csv": {"from,to,rate,delay\n1,2,4Mbit,300ms\n2,1,9.6kbit,10ms\n1,2,,\n", "lowest rate"},
+		"directions.gml": {`graph [ directed 1 node [ id 1 ] node [ id 2 ] edge [ source 1 target 2 delay "300ms" rate "9.6kbit" ]
+			edge [ source 2 target 1 delay "1ms" rate "1Gbit" ] ]`, "lowest rate"},
+		"twice.gml": {`graph [ node [ id 1 ] node [ id 2 ] edge [ source 1 target 2 delay "300ms" latency "1ms" rate "9.6kbit" ] ]`, "longest delay"},
+		"units.gml": {`graph [ node [ id 1 ] node [ id 2 ] edge [ source 1 target 2 delay_ms 300 bandwidth_kbps 9.6 ] ]`, ""},
+		"default.graphml": {`<graphml><key id="d" for="edge" attr.name="Delay (ms)"><default>300</default></key><key id="rate"><default>1bit</default></key>
+			<key id="n" for="node" attr.name="latency"><default>9s</default></key>` + nodes + `<edge source="1" target="2"><data key="rate">9.6kbit</data></edge></graph></graphml>`, ""},
+	} {
+		mesh, err := Parse(name, strings.NewReader(c.text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		notes := strings.Join(mesh.Notes, "\n")
+		if want := []Link{{B: 1, Delay: 300 * time.Millisecond, HasDelay: true, Rate: 9600}}; !slices.Equal(mesh.Links, want) || !strings.Contains(notes, c.note) || (notes == "") != (c.note == "") {
+			t.Errorf("%s: got %+v", name, mesh)
+		}
+	}
+}
+
+func TestHeaderAndLinkAreToldApart(t *testing.T) {
+	const ring = "x,y\ny,z\nz,x\n"
+	for text, c := range map[string]struct {
+		links int
+		says  string
+	}{
+		"Site A,Site B\n" + ring:                                {3, ""},
+		"Rate,From Station,To Station\n1Mbit,x,y\n":             {1, ""},
+		"Anfang,Ende\n" + ring:                                  {0, `line 1: no header names the two ends of a link in "Anfang,Ende"`},
+		"Site A,Site B\nSite B,Site C\nSite C,Site A\n":         {3, "read as a link"},
+		"Host 3,Host 1\nHost 1,Host 2\nHost 2,Host 3\n":         {3, "read as a link"},
+		"Our mesh\nHost 1,Host 2\nHost 2,Host 3\nHost 3,Host 1": {2, "read as the header"},
+		"a,b\nb,c\nc,a\n":                                       {2, "read as the header"},
+		"x,y\ny,z,9.6kbit\n":                                    {2, "only the first two columns"},
+	} {
+		mesh, err := Parse("m.csv", strings.NewReader(text))
+		if err != nil {
+			mesh = &Topology{Notes: []string{err.Error()}}
+		}
+		if said := strings.Join(mesh.Notes, "\n"); len(mesh.Links) != c.links || !strings.Contains(said, c.says) || (said == "") != (c.says == "") {
+			t.Errorf("%q: %d links, and %q", text, len(mesh.Links), said)
+		}
 	}
 }
