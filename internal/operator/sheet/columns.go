@@ -3,6 +3,7 @@ package sheet
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -122,6 +123,29 @@ func ReadQuantity(text, unit string) (Quantity, error) {
 		rest = strings.ReplaceAll(unit, " ", "")
 	}
 	return Quantity{number, rest}, nil
+}
+
+var (
+	decimalComma   = regexp.MustCompile(`\d,\d`)
+	thousandsPoint = regexp.MustCompile(`^[1-9]\d{0,2}\.\d{3}(\D|$)`)
+)
+
+// CheckDecimalMarks refuses a number such as 1.500 in columns of which another has a decimal comma.
+func (t Table) CheckDecimalMarks(columns ...Column) error {
+	var comma, point string
+	return t.Each(func(row Row) error {
+		for _, column := range columns {
+			if cell := row.Cell(column); decimalComma.MatchString(cell) {
+				comma = cell
+			} else if thousandsPoint.MatchString(cell) {
+				point = cell
+			}
+		}
+		if comma != "" && point != "" {
+			return fmt.Errorf("%q has a decimal comma, so the point in %q could separate thousands: write it without", comma, point)
+		}
+		return nil
+	})
 }
 
 var timeUnits = map[string]time.Duration{

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/settings"
 )
 
 const (
@@ -89,13 +90,16 @@ func mean(values []float64) (sum float64) {
 
 // ReadMachine reads a Machine as JSON.
 func ReadMachine(path string) (*Machine, error) {
-	data, err := os.ReadFile(path)
+	data, err := settings.ReadText(path)
 	if err != nil {
 		return nil, err
 	}
 	m := &Machine{}
-	if err := json.Unmarshal(data, m); err != nil || min(m.Signature, m.Pairing, m.SlowSync, m.WriteBytesS) <= 0 {
-		return nil, fmt.Errorf("%s: not a file that `qmesh measure` wrote", path)
+	if err = json.Unmarshal(data, m); err == nil && min(m.Signature, m.Pairing, m.SlowSync, m.WriteBytesS) <= 0 {
+		err = errors.New("a figure is missing, or not positive")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: not a file that `qmesh measure` wrote: %w", path, err)
 	}
 	return m, nil
 }

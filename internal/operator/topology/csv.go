@@ -65,6 +65,9 @@ func readCSV(text string, d *draft) error {
 	if err := c.addRows(table, d); err != nil {
 		return err
 	}
+	if err := table.CheckDecimalMarks(c.delay, c.rate); err != nil {
+		return err
+	}
 	// Under the header "a,b", the row "a,b" is a link if other rows show that a host has one of those names.
 	err := table.EachRepeat(func(row sheet.Row) error {
 		if d.hasNode(row.Cell(c.a)) || d.hasNode(row.Cell(c.b)) {
