@@ -89,7 +89,8 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | What does a spreadsheet make of the list of decisions? | [spreadsheets](spreadsheets.md) | |
 | How can any host tell of the whole mesh? | [watching](watching.md), [partial-views](partial-views.md) | |
 | When is a host ready? | [readiness](readiness.md) | |
-| What may `plan` claim? | [planning](planning.md), [sizing](sizing.md) | |
+| What may `plan` claim? | [planning](planning.md), [sizing](sizing.md), [sizing-background](sizing-background.md) | |
+| How does the gateway live with slow and faulty devices? | [devices](devices.md) | |
 
 ## Testing
 

@@ -5,14 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/operator/sizing"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
+
+const month = 30 * 24 * time.Hour
 
 // sizingFlags returns a function that reads what the flags and a topology say of links, load and machines.
 func sizingFlags(command *cobra.Command) func(*topology.Topology) (sizing.Given, error) {
@@ -60,7 +64,7 @@ func printSizing(w io.Writer, r *sizing.Report) {
 		fmt.Fprintf(w, "%s\t%s\t%s\t\n", title, sizing.Rate(l.Needs), sizing.Rate(l.NeedsWithMessages))
 	}
 	host := func(title string, h sizing.Host) {
-		fmt.Fprintf(w, "%s\t%.2f server cores\t%.2f server cores\t%.1f TB\n", title, h.Needs, h.NeedsWithMessages, h.WritesAYear/1e12)
+		fmt.Fprintf(w, "%s\t%.2f server cores\t%.2f server cores\t%.2f TB\n", title, h.Needs, h.NeedsWithMessages, h.WritesAYear/1e12)
 	}
 	busiestLink := links[len(links)-1]
 	link("the median link", links[len(links)/2])
@@ -84,6 +88,18 @@ func printSizing(w io.Writer, r *sizing.Report) {
 	fmt.Fprintf(w, "\nAuthority %s has least time. Of its %d ms, paths take %d, disks %d and agents %d, which leaves links and cores %d.\n",
 		a.Name, a.Deadline, a.Paths, a.Syncs, a.Thinking, max(0, a.Left))
 
+	idle := slices.MaxFunc(links, func(x, y sizing.Link) int { return cmp.Compare(x.Idle, y.Idle) })
+	fmt.Fprintf(w, "With no rounds and no messages, link %s - %s carries most: up to %s each way, or %.1f GB a month.\n",
+		idle.A, idle.B, sizing.Rate(idle.Idle), float64(idle.Idle)/8*month.Seconds()/1e9)
+	slowest := slices.MaxFunc(hosts, func(x, y sizing.Host) int {
+		return cmp.Or(cmp.Compare(x.CopySeconds, y.CopySeconds), cmp.Compare(x.HistoryADay, y.HistoryADay))
+	})
+	fmt.Fprintf(w, "With a new disk, host %s copies up to %.1f MB for each day of history", slowest.Name, slowest.HistoryADay/1e6)
+	if slowest.CopySeconds > 0 {
+		fmt.Fprintf(w, ", which takes its fastest link at least %.0f minutes", math.Ceil(slowest.CopySeconds/60))
+	}
+	fmt.Fprintln(w, ".")
+
 	printSome(w, "CANNOT CARRY THE LOAD, so rounds could be lost under attack, or messages at any time:", r.Problems)
 	printSome(w, "Messages would be slowed during floods:", r.Warnings)
 	unknownLinks := len(slices.DeleteFunc(links, func(l sizing.Link) bool { return l.Rate != 0 }))
@@ -91,6 +107,9 @@ func printSizing(w io.Writer, r *sizing.Report) {
 	fmt.Fprintln(w)
 	if len(r.Problems) == 0 {
 		fmt.Fprintf(w, "%d links and %d hosts were checked, and can carry a period of floods, and the messages in a calm one.\n", len(r.Links)-unknownLinks, len(r.Hosts)-unknownHosts)
+	}
+	if r.UnknownDelays > 0 {
+		fmt.Fprintf(w, "Taken to have no delay: %d links for which none is given (--delay).\n", r.UnknownDelays)
 	}
 	if unknownLinks+unknownHosts > 0 {
 		fmt.Fprintf(w, "Not checked: %d links without a rate (--rate), and %d hosts without a --machine.\n", unknownLinks, unknownHosts)

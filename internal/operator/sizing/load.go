@@ -67,11 +67,14 @@ type load struct {
 	// cpu is each host's time on the reference core, and votes the rounds that it votes in.
 	cpu   []time.Duration
 	votes []float64
+	// opens has the rounds that each host may open, and sees those whose calls cross it.
+	opens, sees []float64
 }
 
 // load counts the work of so many rounds of each authority, which all fall within span.
 func (n *network) load(span time.Duration, rounds func(*manifest.Authority) float64) *load {
 	l := &load{linkBytes: make([]float64, n.graph.EdgeIndexes()), cpu: make([]time.Duration, len(n.Hosts)), votes: make([]float64, len(n.Hosts))}
+	l.opens, l.sees = make([]float64, len(n.Hosts)), make([]float64, len(n.Hosts))
 	work, edges := make([]Work, len(n.Hosts)), n.graph.Edges()
 	calls := make([]flow, len(edges))
 	for id := range n.Authorities {
@@ -81,11 +84,13 @@ func (n *network) load(span time.Duration, rounds func(*manifest.Authority) floa
 			l.votes[host] += rounds(a)
 		}
 		for _, host := range a.Openers {
+			l.opens[host] += rounds(a)
 			l.cpu[host] += times(rounds(a)*repliesPerRound*float64(len(n.voters[id])), perReplyTaken)
 		}
 		for host, inside := range scope {
 			if inside {
 				work[host].Signatures += count
+				l.sees[host] += rounds(a)
 			}
 		}
 		for i, e := range edges {

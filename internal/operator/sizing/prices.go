@@ -31,9 +31,22 @@ const (
 	callBytesPerHost = 0.5
 	messageBytes     = 60 // Beside its payload.
 
-	// Bytes written to disk.
-	diskPerRoundVoted = 10 << 10
-	diskPerMessage    = 30
+	// Bytes a second on an idle link, with TLS and TCP. The log's part grows with the root of a host's links, and the heads' frames with the root of their number.
+	idleLinkBytes, idleLogBytes = 300, 600
+	headFrameBytes, headBytes   = 700, 60
+
+	// Bytes of history for a round, with a short motion.
+	outcomeBytes, outcomeBytesPerAgent = 450, 0.5
+
+	// Bytes that reach the disk under ext4, with its journal and its whole blocks.
+	diskIdleASecond     = 7 << 10
+	diskPerRoundVoted   = 40 << 10
+	diskPerRoundOpened  = 12 << 10 // Beside that.
+	diskPerRoundRelayed = 8 << 10
+	diskPerMessageSync  = 23 << 10
+	diskPerMessage      = 80 // Beside its payload.
+	// messageSyncsASecond is the most that a host makes, since messages that come during one share the next.
+	messageSyncsASecond = 24
 )
 
 // What the protocol does in a round that is flooded.

@@ -6,6 +6,7 @@ package sizing
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 )
 
-const secondsAYear = 365 * 24 * 3600
+const secondsADay, secondsAYear = 24 * 3600, 365 * 24 * 3600
 
 // Given is what the operator knows beyond the manifest.
 type Given struct {
@@ -47,6 +48,8 @@ type Report struct {
 	Links       []Link      `json:"links"`
 	Hosts       []Host      `json:"hosts"`
 	Authorities []Authority `json:"authorities"`
+	// UnknownDelays counts the links that are taken to have no delay, since none is given.
+	UnknownDelays int `json:"unknown_delays"`
 	// Problems says what cannot carry a period of floods, or the messages in a calm one. Warnings says where messages would have to give way.
 	Problems []string `json:"problems"`
 	Warnings []string `json:"warnings"`
@@ -59,7 +62,9 @@ type Link struct {
 	// Rate is 0 if it is unknown. Carries is the part of it that the socket's window lets hosts use.
 	Rate    int64 `json:"rate"`
 	Carries int64 `json:"carries"`
-	// Needs is the least rate that carries the floods in time.
+	// Idle is what it carries with no rounds and no messages.
+	Idle int64 `json:"idle"`
+	// Needs is the least rate that carries the floods in time, beside that and a host that catches up.
 	Needs             int64 `json:"needs"`
 	NeedsWithMessages int64 `json:"needs_with_messages"`
 }
@@ -76,12 +81,17 @@ type Host struct {
 	NeedsWithMessages float64 `json:"needs_with_messages"`
 	// WritesAYear is in bytes.
 	WritesAYear float64 `json:"writes_a_year"`
+	// HistoryADay is the bytes that it copies for each day that it lacks. CopySeconds is how long its fastest link takes over them, or 0 if a rate is unknown.
+	HistoryADay float64 `json:"history_a_day"`
+	CopySeconds float64 `json:"copy_seconds"`
 }
 
 // demand is what the links and hosts are asked for.
 type demand struct {
 	// second is the load of an average second, and burst that of one round of every authority.
 	second, burst *load
+	// idle is in bytes a second for each link, and kept for each host.
+	idle, kept []float64
 	budgets
 }
 
@@ -93,8 +103,9 @@ func New(body *manifest.Body, given Given) Report {
 		longest = max(longest, body.Authorities[i].Deadline)
 	}
 	d := demand{
-		second:  n.load(time.Second, func(a *manifest.Authority) float64 { return 1 / a.Period.Seconds() }),
-		burst:   n.load(longest, func(*manifest.Authority) float64 { return 1 }),
+		second: n.load(time.Second, func(a *manifest.Authority) float64 { return 1 / a.Period.Seconds() }),
+		burst:  n.load(longest, func(*manifest.Authority) float64 { return 1 }),
+		idle:   n.idleBytes(), kept: n.keptBytes(),
 		budgets: r.splitDeadlines(n, given),
 	}
 	r.sizeLinks(n, d, given)
@@ -108,15 +119,19 @@ func pace(aSecond, burst float64, within time.Duration) float64 {
 }
 
 func (r *Report) sizeLinks(n *network, d demand, given Given) {
+	catchUp := n.catchUpBytes(d.kept)
 	for _, link := range given.Links {
 		at := n.graph.EdgeIndex(link.A, link.B)
-		floods := pace(d.second.linkBytes[at], d.burst.linkBytes[at], d.links[at])
+		floods := pace(d.second.linkBytes[at], d.burst.linkBytes[at], d.links[at]) + (d.idle[at]+catchUp[at])/usable
 		// At best a host's messages spread evenly over its links, so the end with fewer links sets the load.
 		messages := given.messageBytes() / float64(min(len(n.graph.Neighbours(link.A)), len(n.graph.Neighbours(link.B)))) / usable
 		rate, delay := given.shape(link)
+		if !link.HasDelay && delay == 0 {
+			r.UnknownDelays++
+		}
 		r.Links = append(r.Links, Link{
 			A: n.Hosts[link.A].Name, B: n.Hosts[link.B].Name, Rate: rate, Carries: Carries(rate, delay),
-			Needs: int64(8 * floods), NeedsWithMessages: int64(min(8*(floods+messages), 1<<62)),
+			Idle: int64(8 * d.idle[at]), Needs: int64(8 * floods), NeedsWithMessages: int64(min(8*(floods+messages), 1<<62)),
 		})
 	}
 	slices.SortStableFunc(r.Links, func(x, y Link) int {
@@ -127,9 +142,12 @@ func (r *Report) sizeLinks(n *network, d demand, given Given) {
 		if link.Carries < link.Rate {
 			what += ", of which its delay lets hosts use " + Rate(link.Carries)
 		}
-		if share(link.Needs, link.Carries) > 1 {
+		idle := int64(float64(link.Idle) / usable)
+		if share(idle, link.Carries) > 1 {
+			r.Problems = append(r.Problems, what+", and an idle mesh needs "+Rate(idle))
+		} else if share(link.Needs, link.Carries) > 1 {
 			r.Problems = append(r.Problems, what+", and floods need "+Rate(link.Needs))
-		} else if calm := link.NeedsWithMessages - link.Needs; share(calm, link.Carries) > 1 {
+		} else if calm := link.NeedsWithMessages - link.Needs + idle; share(calm, link.Carries) > 1 {
 			r.Problems = append(r.Problems, what+", and the messages alone need "+Rate(calm))
 		} else if share(link.NeedsWithMessages, link.Carries) > 1 {
 			r.Warnings = append(r.Warnings, what+", and floods and messages together need "+Rate(link.NeedsWithMessages))
@@ -141,13 +159,15 @@ func (r *Report) sizeLinks(n *network, d demand, given Given) {
 func (r *Report) sizeHosts(n *network, d demand, given Given) {
 	messages := float64(given.Messages)
 	messageCores := min(1, messages/framesASecond)*messagingCores + 2*given.messageBytes()/1024*perKiB.Seconds()
+	spare := d.spareBytes(n, given)
 	var disks []string
 	for id, entry := range n.Hosts {
 		cores := pace(d.second.cpu[id].Seconds(), d.burst.cpu[id].Seconds(), d.hosts[id])
-		written := d.second.votes[id]*diskPerRoundVoted + messages*diskPerMessage
+		written := d.diskBytes(id, given)
 		host := Host{
 			Name: entry.Name, Links: len(n.graph.Neighbours(id)), Junction: n.junctions.Has(id),
 			Needs: cores, NeedsWithMessages: cores + messageCores/usable, WritesAYear: written * secondsAYear,
+			HistoryADay: d.kept[id] * secondsADay, CopySeconds: d.kept[id] * secondsADay / spare[id],
 		}
 		if m := given.machine(entry.Name); m != nil {
 			host.Has = m.Speed()
@@ -169,6 +189,26 @@ func (r *Report) sizeHosts(n *network, d demand, given Given) {
 		}
 	}
 	r.Problems = append(r.Problems, disks...)
+}
+
+// diskBytes returns what a host writes in a second. Any of its messages may be one that it sends, and so syncs.
+func (d demand) diskBytes(host int, given Given) float64 {
+	l, messages := d.second, float64(given.Messages)
+	rounds := l.votes[host]*diskPerRoundVoted + l.opens[host]*diskPerRoundOpened + batched(max(0, l.sees[host]-l.votes[host]), 1)*diskPerRoundRelayed
+	return diskIdleASecond + rounds + batched(messages, messageSyncsASecond)*diskPerMessageSync + messages*(diskPerMessage+float64(given.PayloadBytes))
+}
+
+// spareBytes returns what each host's fastest link has left in a second beside its idle traffic. A link of unknown rate has no limit.
+func (d demand) spareBytes(n *network, given Given) []float64 {
+	spare := slices.Repeat([]float64{1}, len(n.Hosts))
+	for _, link := range given.Links {
+		left := math.Inf(1)
+		if carries := Carries(given.shape(link)); carries > 0 {
+			left = usable*float64(carries)/8 - d.idle[n.graph.EdgeIndex(link.A, link.B)]
+		}
+		spare[link.A], spare[link.B] = max(spare[link.A], left), max(spare[link.B], left)
+	}
+	return spare
 }
 
 // share is 0 for a capacity that is unknown.

@@ -42,8 +42,9 @@ func TestWhatCannotCarryAPeriodOfFloodsIsNamed(t *testing.T) {
 		machines map[string]*Machine
 		want     []string
 	}{
-		{"a,b\nb,c\nc,a\nc,spur,1kbit,2s", map[string]*Machine{"": &server, "spur": &slow}, nil}, // No flood enters a dead end.
-		{"a,b,10kbit\nb,c\nc,a", nil, []string{"link a - b has 10 kbit/s, and floods need 3"}},
+		{"a,b\nb,c\nc,a\nc,spur,14kbit,2s", map[string]*Machine{"": &server, "spur": &slow}, nil}, // No flood enters a dead end.
+		{"a,b,10kbit\nb,c\nc,a", nil, []string{"link a - b has 10 kbit/s, and an idle mesh needs 19"}},
+		{"a,b,30kbit\nb,c\nc,a", nil, []string{"link a - b has 30 kbit/s, and floods need 6"}},
 		{"a,b\nb,c\nc,a", map[string]*Machine{"": &server, "b": &slow}, []string{"host b, with 2 links, has 0.00"}},
 		{"a,b\nb,c\nc,a", map[string]*Machine{"c": &flash}, []string{"authority r0 has a deadline of 2s, and needs at least 2."}},
 		{"a,b\nb,c,,300ms", nil, []string{"authority r0 has a deadline of 2s, and needs at least 5.8"}},
