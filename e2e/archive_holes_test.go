@@ -449,7 +449,7 @@ func TestVoterThatMissedTheLastRoundOfARetiredAuthorityNamesNoOther(t *testing.T
 	}
 	retirement := s.signNext(t, time.Now(), func(b *manifest.Body) {
 		b.Authorities[0].Retired = true
-		b.Drop(0, 1)
+		revoke(0, 1)(b)
 	})
 	for _, host := range []string{"c", "d"} {
 		s.qmesh(t, host, "manifest", "install", retirement).Want(0)
@@ -480,7 +480,7 @@ func TestArchiveGoesOnPastARetiredAuthorityWhoseLastRoundNobodyCanName(t *testin
 	}
 	s.qmesh(t, "d", "manifest", "install", s.signNext(t, time.Now(), func(b *manifest.Body) {
 		b.Authorities[0].Retired = true
-		b.Drop(0, 1)
+		revoke(0, 1)(b)
 	})).Want(0)
 	s.Start("d")
 	hosttest.Eventually(t, "a run to name main, and go on to its end", func() bool {

@@ -72,7 +72,7 @@ func newOffice(b *testing.B, grid string) string {
 			role = "both"
 		}
 		inventory = fmt.Appendf(inventory, "%s.1,%s,region-%d,%s\n", name, name, i/300, role)
-		_, file, err := enrol.Request(name, fmt.Sprint("127.0.0.1:", 7400+i), keys.Standard.NewSigner(keys.NewSecret().Signing), 1)
+		_, file, err := enrol.Request(name, fmt.Sprint("127.0.0.1:", 7400+i), keys.Standard.NewSigner(keys.NewSecret().Signing), nil, 1)
 		must(b, err)
 		must(b, os.WriteFile(filepath.Join(office, "enrolments", name+enrol.Extension), file, 0o600))
 	}

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -19,18 +18,24 @@ func (a *archived) decideAndPrune(t *testing.T) {
 	})
 }
 
-func (a *archived) installByHand(t *testing.T, host string, change func(*manifest.Body)) {
-	a.Stop(host)
-	a.installUnseen(t, host, a.signNext(t, time.Now(), change))
+// installByHand gives a stopped host the office's manifests, starts it, and returns the newest that it runs on.
+func (a *archived) installByHand(t *testing.T, host string) uint64 {
+	args := []string{"manifest", "install"}
+	for _, file := range a.Chain.Files() {
+		args = append(args, writeFile(t, "given.manifest", string(file)))
+	}
+	a.qmesh(t, host, args...).Want(0)
 	a.Start(host)
+	return a.manifestOn(host)
 }
 
-// installUnseen keeps the command from seeing what the host knows, so that only the neighbours can refuse.
-func (a *archived) installUnseen(t *testing.T, host, file string) {
-	folder := a.Folder(host)
-	must(t, os.Rename(folder.Data(), folder.Path("aside")))
-	a.qmesh(t, host, "manifest", "install", file).Want(0)
-	must(t, os.Rename(folder.Path("aside"), folder.Data()))
+func revoke(hosts ...manifest.HostID) func(*manifest.Body) {
+	return func(b *manifest.Body) {
+		b.Drop(hosts...)
+		for _, host := range hosts {
+			b.Hosts[host].Revoked = true
+		}
+	}
 }
 
 func (a *archived) manifestOn(host string) (number uint64) {
@@ -38,37 +43,22 @@ func (a *archived) manifestOn(host string) (number uint64) {
 	return number
 }
 
-func TestManifestThatRetiresAllArchiversIsNotInstalledOnAStoppedHostThatHasPruned(t *testing.T) {
+func TestManifestThatRetiresTheLastHoldersIsNotInstalledOnEveryStoppedHost(t *testing.T) {
 	t.Parallel()
 	a := startArchived(t)
 	a.decideAndPrune(t)
-	a.decide(t, "east", "second") // Its sync puts the mark on disk.
-	a.Stop("a")
-	before := a.Chain
-	a.qmesh(t, "a", "manifest", "install", a.signNext(t, time.Now(), func(b *manifest.Body) { b.Drop(4, 5) })).Want(2, "retires all the archivers")
-	a.Chain = before
-	a.qmesh(t, "a", "manifest", "install", a.signNext(t, time.Now(), func(b *manifest.Body) {
-		b.Drop(4, 5)
-		b.Hosts[4].Revoked, b.Hosts[5].Revoked = true, true
-	})).Want(0)
-}
-
-func TestHarmlessManifestByHandSpreadsNoRefusedOneBeforeIt(t *testing.T) {
-	t.Parallel()
-	a := startArchived(t)
-	a.decideAndPrune(t)
-	a.Stop("b")
-	a.Stop("c")
-	refused := a.signNext(t, time.Now(), func(b *manifest.Body) { b.Drop(4, 5) })
-	a.installUnseen(t, "b", refused)
-	a.installUnseen(t, "c", refused)
-	a.qmesh(t, "c", "manifest", "install", a.signNext(t, time.Now(), func(b *manifest.Body) { b.Authorities[2].Deadline += time.Second })).Want(0)
-	a.Start("b")
-	a.Start("c")
-	hosttest.Eventually(t, "c to learn that b has taken the harmless one", func() bool { return a.Folder("c").ByHand() < 3 })
-	if noted := a.Folder("c").ByHand(); noted != 2 {
-		t.Errorf("c no longer says that manifest 2 was installed by hand, but %d", noted)
+	a.signNext(t, time.Now(), func(b *manifest.Body) { b.Archivers = []manifest.HostID{1, 2} })
+	file := a.signNext(t, time.Now(), func(b *manifest.Body) { b.Drop(4, 5) })
+	a.signNext(t, time.Now(), func(b *manifest.Body) { b.Authorities[2].Deadline += time.Second })
+	for _, host := range []string{"a", "b", "c", "d", "e", "f"} {
+		a.Stop(host)
 	}
+	for _, host := range []string{"a", "b", "c"} {
+		if held := a.installByHand(t, host); held != 2 {
+			t.Errorf("%s runs on manifest %d", host, held)
+		}
+	}
+	a.qmesh(t, "a", "manifest", "publish", file).Want(2, "last copies", "draft that change alone")
 }
 
 func TestHostThatMissedAManifestWhichAllOthersGotByHandCatchesUp(t *testing.T) {
@@ -78,34 +68,17 @@ func TestHostThatMissedAManifestWhichAllOthersGotByHandCatchesUp(t *testing.T) {
 	for _, host := range []string{"a", "b", "c", "d", "e"} {
 		a.Stop(host)
 	}
-	retirement := a.signNext(t, time.Now(), func(b *manifest.Body) { b.Drop(4) })
+	a.signNext(t, time.Now(), revoke(4))
 	for _, host := range []string{"a", "b", "c"} {
-		a.qmesh(t, host, "manifest", "install", retirement).Want(0)
-		a.Start(host)
+		a.installByHand(t, host)
 	}
 	a.Start("d")
 	hosttest.Eventually(t, "d to take the manifest", func() bool { return a.manifestOn("d") == 2 })
 }
 
-func TestManifestThatWasInstalledByHandSpreadsOnlyIfItLosesNothing(t *testing.T) {
-	t.Parallel()
-	a := startArchived(t)
-	a.decideAndPrune(t)
-	a.installByHand(t, "b", func(b *manifest.Body) { b.Authorities[2].Deadline += time.Second })
-	hosttest.Eventually(t, "a harmless manifest to spread, and its note to go", func() bool {
-		return a.manifestOn("a") == 2 && a.manifestOn("c") == 2 && a.Folder("b").ByHand() == 0
-	})
-
-	a.installByHand(t, "b", func(b *manifest.Body) { b.Drop(4, 5) })
-	time.Sleep(10 * time.Second) // A check ends in 6 s.
-	if held := a.manifestOn("a"); held != 2 {
-		t.Errorf("a has taken manifest %d, which retires both archivers", held)
-	}
-}
-
-// startWithALoneHolder starts hosts a, c, d and e. Only g, which is down, has voted for east. b has by hand a manifest that retires g, and that publish refuses.
-func startWithALoneHolder(t *testing.T, links string, change func(*manifest.Body)) *archived {
-	body := sim.Layout("a-b " + links)
+// startWithALoneHolder starts hosts a, c, d and e. Only g, which is down, has voted for east. An earlier release has signed a manifest that retires g, and publish refuses that.
+func startWithALoneHolder(t *testing.T, change func(*manifest.Body)) *archived {
+	body := sim.Layout("a-b a-c a-d a-e a-f a-g")
 	east := body.Authorities[0]
 	east.Name, east.Voters = "east", east.Voters[6:7]
 	body.Authorities[0].Voters = body.Authorities[0].Voters[:5]
@@ -120,43 +93,27 @@ func startWithALoneHolder(t *testing.T, links string, change func(*manifest.Body
 		b.Drop(6)
 		change(b)
 	})
-	a.qmesh(t, "a", "manifest", "publish", refused).Want(2, "last copies", "draft that change alone")
-	a.qmesh(t, "b", "manifest", "install", refused).Want(0)
+	a.qmesh(t, "a", "manifest", "publish", refused).Want(2, "last copies")
+	a.qmesh(t, "b", "manifest", "install", refused).Want(0, "manifest 2 is left out", "holds manifests 1 to 1")
 	return a
 }
 
-const star = "a-c a-d a-e a-f a-g"
-
 func TestNoRefusedManifestHoldsUpALaterOverride(t *testing.T) {
 	t.Parallel()
-	a := startWithALoneHolder(t, star, func(*manifest.Body) {})
-	a.qmesh(t, "b", "manifest", "install", a.signNext(t, time.Now(), func(b *manifest.Body) {
+	a := startWithALoneHolder(t, func(*manifest.Body) {})
+	a.signNext(t, time.Now(), func(b *manifest.Body) {
 		b.Authorities[0].ForcedFrom = b.Authorities[0].SlotAt(time.Now().Add(time.Hour))
-	})).Want(0)
-	a.Start("b")
+	})
+	a.installByHand(t, "b")
 	hosttest.Eventually(t, "the mesh to take both", func() bool { return a.manifestOn("c") == 3 })
 }
 
-func TestRevocationCarriesNoRefusedRetirement(t *testing.T) {
+func TestRevocationCarriesNoRefusedRetirementAndLeavesNoHostUnlinked(t *testing.T) {
 	t.Parallel()
-	a := startWithALoneHolder(t, star, func(b *manifest.Body) {
-		b.Drop(5)
-		b.Hosts[5].Revoked = true
-	})
+	a := startWithALoneHolder(t, revoke(5))
 	a.Start("b")
-	time.Sleep(10 * time.Second) // A check ends in 6 s.
+	a.AwaitCaughtUp("b")
 	if held := a.manifestOn("a"); held != 1 {
 		t.Errorf("a has taken manifest %d", held)
-	}
-}
-
-// The four that run are not most of the nine. Each must get the note with the manifest, or the last would give it to the holder unchecked.
-func TestHostThatIsLeftBehindPassesNoManifestOnWithoutItsNote(t *testing.T) {
-	t.Parallel()
-	a := startWithALoneHolder(t, star+" b-h b-i", func(*manifest.Body) {})
-	a.Start("b")
-	hosttest.Eventually(t, "c to take the manifest", func() bool { return a.manifestOn("c") == 2 })
-	if noted := a.Folder("c").ByHand(); noted != 2 {
-		t.Errorf("c notes %d", noted)
 	}
 }

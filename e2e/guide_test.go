@@ -55,7 +55,7 @@ func TestTheOperatorsGuideWorksAsWrittenAndMissesNoRound(t *testing.T) {
 			openings = r.keepProposing(ctx)
 		}
 	}
-	for _, want := range []string{"s7 halted with status 3", `+ host "s11"`, "manifests 1 to 6 of network"} {
+	for _, want := range []string{"s7 halted with status 3", `+ host "s11"`, "s11 halted with status 3", "manifests 1 to 7 of network"} {
 		if !strings.Contains(printed.String(), want) {
 			t.Errorf("the guide never printed %q", want)
 		}

@@ -72,15 +72,12 @@ func (a *archived) awaitStatus(t *testing.T, host, words string) {
 	})
 }
 
-// replaceDeadVoter starts a new machine in the place of c, under a manifest that readmits it or calls that a rotation.
-func replaceDeadVoter(t *testing.T, readmitted bool) *archived {
+// replaceDeadVoter starts a new machine in the place of c, under a manifest that readmits it.
+func replaceDeadVoter(t *testing.T) *archived {
 	a := startWithAVoterDead(t)
-	secret, folder, last := keys.NewSecret(), a.Folder("c"), a.Chain.Latest()
+	secret, folder := keys.NewSecret(), a.Folder("c")
 	a.publish(t, time.Now(), func(b *manifest.Body) {
 		b.Hosts[2] = setup.Enrol("c", b.Hosts[2].Address, keys.Standard.NewSigner(secret.Signing), len(b.Hosts[2].Seats))
-		if !readmitted {
-			b.SetRotations(last)
-		}
 	})
 	a.Wipe("c")
 	must(t, os.Remove(folder.KeyFile()))
@@ -93,7 +90,7 @@ func replaceDeadVoter(t *testing.T, readmitted bool) *archived {
 
 func TestStatusCountsNoNewMachineAsAnOldVoter(t *testing.T) {
 	t.Parallel()
-	a := replaceDeadVoter(t, true)
+	a := replaceDeadVoter(t)
 	for _, host := range []string{"a", "e"} {
 		a.awaitStatus(t, host, "too few of its 3 old")
 		hosttest.Eventually(t, host+" to hear of c", func() bool { return a.qmesh(t, host, "hosts", "c").Wait() == 0 })

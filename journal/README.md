@@ -77,6 +77,8 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | When may a tally be deleted? | [pruning](pruning.md) |
 | How is an archive shown to be whole? | [archives](archives.md) |
 | When is a slot empty for good? | [empty-slots](empty-slots.md) |
+| What does a manifest hold, so that its format need not change again? | [format-3](format-3.md) |
+| Who judges a manifest, and when? | [one-door](one-door.md) |
 | How do manifests travel, and stay cheap with age? | [manifests-on-links](manifests-on-links.md), [manifest-history](manifest-history.md) |
 
 ## Agents and operators

@@ -39,11 +39,11 @@ While a next key waits for its manifest, that is the key which is enrolled.`,
 			addresses[i] = strings.TrimSpace(addresses[i])
 		}
 		address := strings.Join(addresses, ",")
-		secret, err := secretToEnrol(*folder, rotate)
+		secret, present, err := secretToEnrol(*folder, rotate)
 		if err != nil {
 			return err
 		}
-		host, request, err := enrol.Request(args[0], address, keys.Standard.NewSigner(secret.Signing), seats)
+		host, request, err := enrol.Request(args[0], address, keys.Standard.NewSigner(secret.Signing), present, seats)
 		if err != nil {
 			return err
 		}
@@ -56,19 +56,19 @@ While a next key waits for its manifest, that is the key which is enrolled.`,
 	return command
 }
 
-// secretToEnrol returns the folder's key or its next key, and makes it first if there is none.
-func secretToEnrol(folder config.Folder, rotate bool) (keys.Secret, error) {
+// secretToEnrol returns the folder's key, or its next key and the present one. It makes the key first if there is none.
+func secretToEnrol(folder config.Folder, rotate bool) (secret keys.Secret, present keys.Signer, err error) {
 	path, fresh := folder.KeyFile(), keys.NewSecret()
 	// Enrolling the present key during a rotation would call the rotation off without a word.
 	if _, err := os.Stat(folder.NextKeyFile()); rotate || err == nil {
-		present, err := keys.LoadSecret(path)
+		held, err := keys.LoadSecret(path)
 		if err != nil {
-			return keys.Secret{}, err
+			return secret, nil, err
 		}
-		path, fresh.Credentials = folder.NextKeyFile(), present.Credentials
+		path, fresh.Credentials, present = folder.NextKeyFile(), held.Credentials, keys.Standard.NewSigner(held.Signing)
 	}
 	if err := os.MkdirAll(string(folder), 0o750); err != nil {
-		return keys.Secret{}, err
+		return secret, nil, err
 	}
 	saved := config.SaveKey(path, fresh)
 	if saved == nil && path == folder.KeyFile() {
@@ -76,11 +76,12 @@ func secretToEnrol(folder config.Folder, rotate bool) (keys.Secret, error) {
 	}
 	for _, err := range []error{saved, disk.WriteNew(folder.ConfigFile(), config.Example, 0o640)} {
 		if err != nil && !errors.Is(err, fs.ErrExist) {
-			return keys.Secret{}, err
+			return secret, nil, err
 		}
 	}
 	if err := folder.GiveToOwner(path, folder.ConfigFile()); err != nil {
-		return keys.Secret{}, err
+		return secret, nil, err
 	}
-	return keys.LoadSecret(path)
+	secret, err = keys.LoadSecret(path)
+	return secret, present, err
 }

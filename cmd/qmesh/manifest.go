@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
@@ -22,8 +21,8 @@ import (
 )
 
 func newManifestCommand() *cobra.Command {
-	command := &cobra.Command{Use: "manifest", Short: "Draft, review, sign, install, print, compare and verify manifests"}
-	command.AddCommand(newManifestDraftCommand(), newManifestReviewCommand(), newManifestSignCommand(), newManifestInstallCommand(), newManifestPublishCommand(),
+	command := &cobra.Command{Use: "manifest", Short: "Draft, clear, review, sign, install, print, compare and verify manifests"}
+	command.AddCommand(newManifestDraftCommand(), newManifestClearCommand(), newManifestReviewCommand(), newManifestSignCommand(), newManifestInstallCommand(), newManifestPublishCommand(),
 		newManifestShowCommand(), newManifestDiffCommand(), newManifestVerifyCommand())
 	return command
 }
@@ -131,50 +130,6 @@ func newManifestReviewCommand() *cobra.Command {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
 		return printReview(command.OutOrStdout(), chain, draft, *all)
-	}
-	return command
-}
-
-func newManifestSignCommand() *cobra.Command {
-	var keyFile string
-	command := &cobra.Command{
-		Use:   "sign FILE --key KEY",
-		Short: "Check a draft against the folder's manifests, print what it changes, and add an operator's signature",
-		Args:  cobra.ExactArgs(1),
-	}
-	folder, all := folderFlag(command), allFlag(command)
-	source := passphraseFlag(command)
-	command.Flags().StringVar(&keyFile, "key", "", "the operator's key file")
-	cobra.CheckErr(command.MarkFlagRequired("key"))
-	command.RunE = func(command *cobra.Command, args []string) error {
-		chain, err := officeChain(*folder)
-		if err != nil {
-			return err
-		}
-		draft, err := readManifest(args[0])
-		if err != nil {
-			return err
-		}
-		secret, err := source.load(keyFile)
-		if err != nil {
-			return err
-		}
-		complete, err := enrol.Approve(chain, draft, keys.Standard.NewSigner(secret.Signing))
-		if err == nil {
-			err = enrol.CheckProofs(chain, &draft.Body, folder.Proofs(), remarker(command))
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", args[0], err)
-		}
-		if err := errors.Join(disk.Replace(args[0], draft.Encode(), 0o644), printReview(command.OutOrStdout(), chain, draft, *all)); err != nil {
-			return err
-		}
-		verdict := "more operators must sign"
-		if complete {
-			verdict = "it can be installed"
-		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "signed; %s\n", verdict)
-		return err
 	}
 	return command
 }

@@ -36,7 +36,7 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 	flags.StringVar(&enrolments, "enrolments", "enrolments", "the folder of hosts' enrolments; relative to --dir")
 	flags.StringVar(&wanted.Note, "note", "", "why, for the record")
 	flags.StringArrayVar(&operators, "operator", nil, "an operator's public key, or NAME=KEY; give all of them to set or change the list")
-	flags.IntVar(&wanted.Threshold, "threshold", 0, "how many operators must sign (at first, a majority)")
+	flags.IntVar(&wanted.Threshold, "threshold", 0, "how many operators must sign: over half of them")
 	flags.StringArrayVar(&wanted.Archivers, "archiver", nil, "a host that keeps all outcomes; give all of them, two or more, to set or change the list")
 	wanted.Caps = capsFlags(command)
 	flags.StringArrayVar(&wanted.Revoke, "revoke", nil, "a host whose key must never be trusted again")
@@ -45,7 +45,11 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 	flags.IntVar(&wanted.Settings.AuditOneIn, "audit-one-in", 0, "witnesses replay one block in this many, from 1 to 100 (at first, 100)")
 	flags.StringArrayVar(&wanted.Force, "force-handover", nil, "an authority whose old electorate is lost for good; if it still works, one slot can get two tallies")
 	flags.DurationVar(&forceIn, "force-in", 10*time.Minute, "how long from now a forced handover takes effect")
+	trial := flags.Bool("trial", false, "the network switches nothing real, and may have an authority with one voter; it stays until it is changed")
 	command.RunE = func(command *cobra.Command, args []string) error {
+		if flags.Changed("trial") {
+			wanted.Trial = trial
+		}
 		chain, err := officeChain(*folder)
 		if err != nil {
 			return err
@@ -61,7 +65,7 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 		if err != nil {
 			return err
 		}
-		wanted.Enrolments, err = enrol.ReadAll(folder.Path(enrolments))
+		wanted.Enrolments, wanted.Vouchers, err = enrol.ReadAll(folder.Path(enrolments))
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
 	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -22,7 +22,7 @@ import (
 func newManifestInstallCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "install FILE...",
-		Short: "Check signed manifests and keep them in a folder: the operator's, or a stopped host's",
+		Short: "Check signed manifests and keep them in a folder: the operator's, or that of a host which joins or catches up",
 		Args:  cobra.MinimumNArgs(1),
 	}
 	folder := folderFlag(command)
@@ -45,11 +45,8 @@ func newManifestInstallCommand() *cobra.Command {
 		}
 		if common != held {
 			err = leaveBranch(command, *folder, enrol.Fork{Common: common.Latest(), Left: held, Kept: chain}, consent)
-		} else {
-			err = cmp.Or(checkLater(*folder, held, chain), checkArchivers(*folder, held, chain))
-		}
-		if err == nil && chain != held {
-			err = folder.NoteByHand(chain.Latest().Number)
+		} else if err = checkLater(*folder, held, chain); err == nil {
+			chain, err = installable(*folder, held, chain, remarker(command))
 		}
 		if err != nil {
 			return err
@@ -61,6 +58,25 @@ func newManifestInstallCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// installable returns as much of a longer chain as a folder may be given. Only a member of the mesh could spread a change that nobody has judged.
+func installable(folder config.Folder, held, chain *manifest.Chain, remark func(string)) (*manifest.Chain, error) {
+	if held == nil || held == chain {
+		return chain, nil
+	}
+	member, err := folder.Identity(held.Latest())
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, config.ErrNotEnrolled) { // It is an office, or a host that joins.
+		return chain, nil
+	} else if err != nil {
+		return nil, err
+	}
+	through, err := change.Installable(chain, held.Latest().Number, member.Host)
+	if err != nil || through == chain.Latest().Number {
+		return chain, err
+	}
+	remark(fmt.Sprintf("manifest %d is left out, since only the running mesh can judge it. Start this host: it gets that from its neighbours, or by `qmesh manifest publish`", through+1))
+	return chain.UpTo(through)
 }
 
 // adoptAll returns the chain with the manifests in some files, and as much of the held one as that has kept.
@@ -149,21 +165,6 @@ func archivedIDs(folder config.Folder, fork enrol.Fork, dir string) (config.Arch
 		return nil, errors.Join(config.ErrUnarchivedBranch, err)
 	}
 	return ids, nil
-}
-
-// checkArchivers makes the one check of publish that needs no mesh, for each manifest that a host's folder gains.
-func checkArchivers(folder config.Folder, held, chain *manifest.Chain) error {
-	for number := numberOf(held); held != nil && number < chain.Latest().Number; number++ {
-		last, err := chain.At(number)
-		next, errNext := chain.At(number + 1)
-		if err := cmp.Or(err, errNext); err != nil {
-			return err
-		}
-		if err := host.CheckArchivers(folder, last, next); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // checkLater refuses to fill a gap in a folder with other manifests than those that the files behind the gap follow.

@@ -203,7 +203,8 @@ func TestNoBranchIsLeftThatAloneKnowsWhereRoundsOrMessagesAre(t *testing.T) {
 			body.Authorities[0].Voters, body.Authorities[0].Proposers, body.Authorities[0].Openers = []manifest.AgentID{0}, nil, []manifest.HostID{0}
 			mesh := hosttest.New(t, body)
 			folder, right := mesh.Folder("a"), signedAfter(t, mesh, "right", noChange, change)
-			tooltest.Must(0, manifestCommand(folder, "install", signedAfter(t, mesh, "left", change)...))
+			left := tooltest.Must(os.ReadFile(signedAfter(t, mesh, "left", change)[0]))
+			tooltest.Must(0, folder.SaveChain(tooltest.Must(mesh.Chain.Extend(left))))
 			mesh.Start("a")
 			mesh.Stop("a")
 			wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right[0]), want)

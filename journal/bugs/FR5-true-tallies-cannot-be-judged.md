@@ -1,6 +1,6 @@
 # FR5: true tallies and archives were "cannot judge"
 
-State: partly fixed
+State: fixed
 
 Found by model-run tests of rounds, the record and the operator's tools.
 
@@ -11,10 +11,15 @@ Found by model-run tests of rounds, the record and the operator's tools.
 | later terms | The excerpt lacked the sheet of the boundaries' signers | `Evidence.Terms` names it | the same |
 | any later manifest, for a whole archive | Each file was judged alone | [NO4](NO4-archive-during-a-draft-cannot-be-judged.md): the indexes carry the manifests and boundaries | `TestArchiveThatWasWrittenWhileDraftsWaitedIsJudgedByLaterManifests` |
 
-**What is left.** If over a third of a retired authority's keys are then replaced or revoked, its rounds from after the retirement's date cannot be told from a thief's. Only the operator
+**What that left.** If over a third of a retired authority's keys are then replaced or revoked, its rounds from after the retirement's date cannot be told from a thief's. Only the operator
 could sign the last slot, and manifests have no field for that. Such a field was not tried.
 
 **Tried.** A verifier took those rounds whatever had become of their keys, since they are never in force. The true tally then verified. So did one that revoked keys made after the retirement, as genuine and expired
 (`TestLaterManifestGivesARetiredAuthoritysKeysNoMoreSlots`). That is a wrong answer in place of "cannot judge", and was not kept.
 
 **Cost.** Archive indexes carry manifests and boundaries.
+
+**Second fix.** Format 3 has that field: an end. `qmesh manifest clear` asks the term's hosts for its last round, and `sign` wants the end before a manifest replaces or retires one of those keys. A thief gains no slot past it.
+A revocation waits for nothing, so after one the verdict is "cannot judge" until any later draft has been cleared. The review says so. See [one-door](../one-door.md).
+
+**Tests.** `TestLastTallyOfARetiredAuthorityVerifiesAfterItsKeysAreRotated`, `TestRevocationWaitsForNoEndAndALaterOneMendsIt`, `TestNoEndIsNamedThatMayLeaveATallyOut`.

@@ -1,6 +1,6 @@
 # PB1: a new host spread a manifest that every running host had refused
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of the operator's tools, on real hosts. One manifest replaced both archivers' machines. The voters refused it, `deploy.yml` started the new archivers with it, the old ones halted, and pruned tallies could not be read.
 
@@ -16,6 +16,10 @@ What a neighbour has checked, or an operator has published, spreads unchecked as
 
 **Failed attempt.** At first one running host that took the manifest was enough, and stopped hosts got it by `manifest install`. A host that was cut off took it, and `--limit` left out all that could refuse (PE2).
 
-**What is left.** An operator can stop every host and install the manifests on each, and then nobody is left to ask. `manifest install` refuses the one case that a stopped host can be sure of: all archivers go at once, and its store shows pruning
+**What that left.** An operator can stop every host and install the manifests on each, and then nobody is left to ask. `manifest install` refuses the one case that a stopped host can be sure of: all archivers go at once, and its store shows pruning
 (`TestManifestThatRetiresAllArchiversIsNotInstalledOnAStoppedHostThatHasPruned`). If heirs were named first, its disk is the same whether they have copied while it was down or have never run.
-To refuse then too would stop the manual's way of starting a host that lags. The retired hosts keep their disks, and can be readmitted. `TestManifestThatRetiresTheLastHoldersIsNotInstalledOnEveryStoppedHost` is the expected failure.
+To refuse then too would stop the manual's way of starting a host that lags. The retired hosts keep their disks, and can be readmitted.
+
+**Second fix.** The question comes before the signatures: `sign` wants a running host's clearance in any manifest that retires a host, so a signed one is safe wherever it is installed. The note `by-hand` is gone, and so are its tests. One that an earlier release has signed is left out by `install`, and judged by `publish`. See [one-door](../one-door.md).
+
+**Tests.** `TestLastHoldersAreNotRetiredByAnythingThatCanBeSigned`, `TestManifestThatRetiresTheLastHoldersIsNotInstalledOnEveryStoppedHost`, `TestNewcomerBringsNothingPastPublishUnlessThisHostIsCutOff`.

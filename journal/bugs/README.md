@@ -90,7 +90,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [FR2](FR2-no-recovery-after-a-stall.md) | After a pause of 3 s the mesh never recovered | **partly fixed** |
 | [FR3](FR3-rounds-of-a-wait-unreadable.md) | Hosts that missed a round of a waiting handover could not read it | **partly fixed** |
 | [FR4](FR4-new-opener-stops-rounds.md) | A manifest that moved the proposer stopped all rounds while its handover waited | fixed |
-| [FR5](FR5-true-tallies-cannot-be-judged.md) | True tallies and archives were "cannot judge" | **partly fixed** |
+| [FR5](FR5-true-tallies-cannot-be-judged.md) | True tallies and archives were "cannot judge" | fixed |
 | [FR6](FR6-late-failure-stops-pruning.md) | A slot that was archived as empty failed later, and pruning stopped there for good | fixed |
 | [FR7](FR7-restart-of-a-large-host.md) | A clean restart of a host with over a third of the agents stops archiving | fixed |
 | [FR8](FR8-open-slots-crowd-out-others.md) | Past 64 stranded slots, or 128 running rounds, rounds stayed overdue | fixed |
@@ -299,7 +299,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [PA2](PA2-order-loses-force-in-a-queue.md) | An order lost its force when a queued term began and another still waited | **partly fixed** |
 | [PA3](PA3-steady-follower-misses-a-pruned-failure.md) | A follower that never stopped polling missed a pruned failure, with no `data_loss` | fixed |
 | [PA4](PA4-pruned-tally-reads-archived.md) | A pruned tally read `archived`, though an archiver had said that it held it | fixed |
-| [PB1](PB1-new-host-spreads-a-refused-manifest.md) | A new host spread a manifest that every running host had refused | **partly fixed** |
+| [PB1](PB1-new-host-spreads-a-refused-manifest.md) | A new host spread a manifest that every running host had refused | fixed |
 | [PB2](PB2-archive-stops-at-a-middle-term.md) | After old voters were retired, `archive` stopped for good at an empty slot of a later term | fixed |
 | [PB3](PB3-rollback-forgets.md) | Rolling an upgrade back forgets the tallies that were saved since | **open** |
 | [PB4](PB4-former-archivers-are-retired-too-soon.md) | `publish` retired former archivers that held the only copies | fixed |
@@ -449,7 +449,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [RW1](RW1-order-expires-while-it-is-logged.md) | An actuator could hand over an order that had just expired | fixed |
 | [RW2](RW2-new-follower-on-a-host-that-is-cut-off.md) | A follower that began while its host was cut off missed a round that was then overdue | fixed |
 | [SA1](SA1-refused-manifest-holds-up-a-revocation.md) | A manifest that `publish` refused held up a later revocation, and nothing named the way out | **partly fixed** |
-| [SA2](SA2-host-with-a-manifest-by-hand-is-stranded.md) | A host that got a manifest by hand stays unlinked, if the check needs that very host | **open** |
+| [SA2](SA2-host-with-a-manifest-by-hand-is-stranded.md) | A host that got a manifest by hand stays unlinked, if the check needs that very host | fixed |
 | [SB1](SB1-second-row-frees-a-close.md) | Gateways closed an operator's shed by its close coil, if the trip coil had a second row | fixed |
 | [SB2](SB2-repeat-is-confirmed-unsent.md) | A repeated order was still confirmed with no command, in three more cases | fixed |
 | [SB3](SB3-pruned-shed-is-closed.md) | An operator's shed in a pruned round was still closed in three ways | fixed |
@@ -490,7 +490,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [TC3](TC3-readmitted-hosts-pass-for-holders.md) | `publish` retired the last holders of saved tallies, taking a new machine for the old one | fixed |
 | [TC4](TC4-prune-after-an-override.md) | `prune` after a forced handover called tallies archived that no archive had | fixed |
 | [TC5](TC5-archive-never-gets-its-first-rounds.md) | An archive never got the rounds from before its first file | fixed |
-| [TC6](TC6-readmitted-host-loses-its-messages.md) | A running host that got a new machine lost its queued messages, with no gap | **partly fixed** |
+| [TC6](TC6-readmitted-host-loses-its-messages.md) | A running host that got a new machine lost its queued messages, with no gap | fixed |
 | [TG1](TG1-new-state-pages-for-an-undone-order.md) | A gateway with a new state paged for an operator's close that a later shed had undone | fixed |
 | [TM1](TM1-simulated-crash-takes-back-old-writes.md) | A crash took back writes that were minutes old, and a consumed message got a gap | **partly fixed** |
 | [TO1](TO1-rotation-by-hand-frees-a-culprit.md) | A rotation that one host had got by hand freed a proved cheat | **partly fixed** |
@@ -509,7 +509,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [UB6](UB6-standby-repeats-a-pulse-of-a-deeper-sag.md) | A standby paged for the pulse of a sag that deepened, and could repeat it | fixed |
 | [UB7](UB7-standby-holds-back-for-an-unsent-amount.md) | A standby held back a shed because of an amount that nobody had sent | fixed |
 | [UB8](UB8-frozen-meter-repeats-a-pulse.md) | A writer whose meter is frozen at a healthy value repeats the first stage's pulse when a sag deepens | **open** |
-| [UC1](UC1-new-machine-passes-for-a-rotation.md) | A new machine that was enrolled without `--readmit` passed for a rotation | **partly fixed** |
+| [UC1](UC1-new-machine-passes-for-a-rotation.md) | A new machine that was enrolled without `--readmit` passed for a rotation | fixed |
 | [UC3](UC3-archive-calls-unread-slots-stranded.md) | An archive that reached back called saved slots stranded, and pruned empty ones for good | fixed |
 | [UC5](UC5-status-counts-new-machines-as-old-voters.md) | `status` counted new machines as the old voters, and exited with 0 for an authority that had stopped | fixed |
 | [UC6](UC6-new-neighbour-stops-an-only-voter.md) | A new neighbour stopped an only voter whose standby was dead | fixed |

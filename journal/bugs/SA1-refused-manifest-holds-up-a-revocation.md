@@ -10,7 +10,10 @@ Found by a model-run test of the fixes to manifests, on real hosts. The check of
 
 **Test.** `startWithALoneHolder` in `e2e/by_hand_test.go` wants that advice. The first script shuts the host out once it follows it, and still fails as it was written.
 
-**What is left.** The revocation as it was signed cannot be published, and the stolen host stays until it has been signed again. That would take a revocation that stands outside the chain of manifests, which was not built.
-`TestRevocationIsPublishedAfterAManifestThatWasRefused` is the expected failure.
+**What that left.** The revocation as it was signed cannot be published, and the stolen host stays until it has been signed again. That would take a revocation that stands outside the chain of manifests, which was not built.
+
 
 **Cost.** The operator signs the revocation a second time.
+
+**Second fix.** A retirement is judged before it is signed, and never again, so it holds up nothing. See [one-door](../one-door.md).
+`publish` can still refuse a rotation, a readmission, a move or a forced handover, and the way past those is to withdraw them. `TestSignedRetirementIsNeverRefusedAndHoldsUpNoRevocation` replaces the expected failure, whose manifest can no longer be signed.

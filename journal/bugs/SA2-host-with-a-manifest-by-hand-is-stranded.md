@@ -1,6 +1,6 @@
 # SA2: a host that got a manifest by hand stays unlinked, if the check needs that very host
 
-State: open
+State: fixed
 
 Found by a model-run test of the fixes to manifests, on real hosts. The fix of [PB1](PB1-new-host-spreads-a-refused-manifest.md) caused it: in version 3 the host linked at once, and the message was lost.
 
@@ -19,4 +19,6 @@ It casts no vote until the message expires. If it is an archiver whose word the 
 That made the script below pass. But the way out of a refusal is to publish another manifest under that number. The host took that one and voted under it, while its folder kept the withdrawn file, and after a restart it ran on the withdrawn one.
 That is a split which nobody asked for, and worse than the wait. `TestArchiveOfALeftBranchTakesNoMoreRunsAndStaysGenuine` failed too. A sound form needs `manifest install` to keep such files apart from the chain, and every command that reads the folder to know of them. That was not built.
 
-**Test.** `receiver-by-hand-is-stranded.py`, which is expected to fail.
+**Fix.** No member is refused a link for its manifests any more. The retirement cannot be signed until the message has left, and `install` leaves out what nobody has judged. See [one-door](../one-door.md).
+
+**Tests.** `TestHostIsClearedOnlyOnceItsMessagesHaveLeft`, `TestRevocationCarriesNoRefusedRetirementAndLeavesNoHostUnlinked`.

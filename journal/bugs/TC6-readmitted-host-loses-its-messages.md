@@ -1,6 +1,6 @@
 # TC6: a running host that got a new machine lost its queued messages, with no gap
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of the operator's tools, on real hosts. The receiver's host was down, and `publish` took the manifest with `--readmit`.
 
@@ -12,5 +12,8 @@ Found by a model-run test of the operator's tools, on real hosts. The receiver's
 
 **Cost.** A stolen host that still runs can hold its readmission up, and must be revoked first.
 
-**What is left.** An old machine that gives no answer counts as a lost disk ([KW8](KW8-queued-on-a-lost-disk.md)), even if the publishing host is the one that is cut off. A dead relay can cut off every host, and a refusal would then bar its replacement.
-`TestHostThatIsCutOffReadmitsNoSilentHost` is the expected failure.
+**What that left.** An old machine that gives no answer counts as a lost disk ([KW8](KW8-queued-on-a-lost-disk.md)), even if the publishing host is the one that is cut off. A dead relay can cut off every host, and a refusal would then bar its replacement.
+
+**Second fix.** `publish` refuses at a host that reaches neither the old machine nor most of the others. The hosts behind a dead relay get the manifest from its new machine.
+
+**Tests.** `TestHostThatIsCutOffReadmitsNoSilentHost`, `TestHostThatIsCutOffGivesNoSilentHostANewMachine`, and `.ci/check-fleet`.

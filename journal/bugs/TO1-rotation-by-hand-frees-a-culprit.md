@@ -12,6 +12,9 @@ Found by a model's reading of the check of manifests, and shown on hosts in one 
 
 **Cost.** The host that holds such a manifest stays unlinked, as with any that is refused.
 
-**What is left.** The rotation still spreads from a neighbour that lacks the proof, or together with a forced handover. `QmeshCulpritUnsettled` then pages, as in [KS2](KS2-rotated-cheat-votes.md).
+**What that left.** The rotation still spreads from a neighbour that lacks the proof, or together with a forced handover. `QmeshCulpritUnsettled` then pages, as in [KS2](KS2-rotated-cheat-votes.md).
 
 **Wrong guess.** `publish` also refuses an override that would undo a tally, and a neighbour does not. That must stay: the new voters may have begun, and old ones that refused would give each slot two tallies ([RC7](RC7-old-voters-refuse-an-override.md)).
+
+**Second fix.** `install` leaves another host's rotation out, and a host with a new key brings no unpublished manifest past a neighbour that reaches most hosts, or that holds the proof. See [one-door](../one-door.md).
+A host that was the culprit's neighbour is still given the rotation by hand, since it needs that key. So is any host if a forced handover follows. Hosts page, as in KS2.

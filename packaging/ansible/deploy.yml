@@ -23,7 +23,7 @@
         name: qmesh
         tasks_from: distribute
 
-# Only a running host can check that a manifest loses no history. One that starts with a refused manifest gets no links.
+# Only a running host can judge a new key or a move. A new host that starts with a refused manifest gets no links.
 - name: Give them to those that do not answer, and start them
   hosts: all:!qmesh_accused:!qmesh_answering
   become: true

@@ -6,12 +6,14 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
+
+// withdrawal is the way past a refused manifest, since none can be published before it.
+const withdrawal = ". If another change cannot wait, such as a revocation, delete this manifest and any later ones, also in office/manifests, and draft that change alone"
 
 type adminService struct{ *Server }
 
@@ -22,11 +24,11 @@ func (s adminService) InstallManifest(
 	chain := s.loop.Chain()
 	longer, err := chain.Extend(r.Msg.GetFile())
 	if err == nil {
-		if err := s.CheckManifest(ctx, chain, longer.Latest()); err != nil {
-			return nil, adviseWithdrawal(err)
-		}
-		stays, err = onLoop(ctx, s.Server, func(n *node.Node) (bool, error) {
-			return longer.Latest().Trusts(n.Env.Self, n.Env.Signer.Public()), overridesTally(n, longer.Latest())
+		next := longer.Latest()
+		stays, err = await(ctx, s.Server, func(n *node.Node, done func(bool, error)) {
+			n.Changes.Publish(chain, next, func(verdict error) {
+				done(next.Trusts(n.Env.Self, n.Env.Signer.Public()), codedVerdict(verdict, withdrawal))
+			})
 		})
 		if err != nil {
 			return nil, err
@@ -44,30 +46,31 @@ func (s adminService) InstallManifest(
 	}))
 }
 
-// freesCulprit refuses a manifest that rotates a key against which this host holds a proof.
-func freesCulprit(n *node.Node, m *manifest.Manifest) error {
-	var guilty []blame.Finding
-	for _, record := range n.Quarantine.Records() {
-		guilty = append(guilty, record.Finding)
+func (s adminService) ClearManifest(
+	ctx context.Context, r *connect.Request[qmeshv1.ClearManifestRequest],
+) (*connect.Response[qmeshv1.ClearManifestResponse], error) {
+	chain := s.loop.Chain()
+	draft, err := manifest.Decode(r.Msg.GetDraft())
+	if err == nil {
+		err = draft.Check(chain.Latest())
 	}
-	if err := proof.CheckRotations(n.Env.Chain, &m.Body, guilty); err != nil {
-		return refuse(connect.CodeFailedPrecondition, "%s", validText(err.Error()))
+	if err != nil {
+		return nil, refuse(connect.CodeInvalidArgument, "%s", validText(err.Error()))
 	}
-	return nil
+	_, err = await(ctx, s.Server, func(n *node.Node, done func(struct{}, error)) {
+		n.Changes.Clear(chain, draft, func(verdict error) { done(struct{}{}, codedVerdict(verdict, "")) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&qmeshv1.ClearManifestResponse{Draft: draft.Encode()}), nil
 }
 
-// overridesTally refuses a manifest that forces a handover at or before a tally which this host holds. The old quorum was alive after the draft.
-// Only publish refuses so. Once any host has the manifest its new voters may begin, and the old ones must stop.
-func overridesTally(n *node.Node, m *manifest.Manifest) error {
-	for id := range n.Env.Manifest().Authorities {
-		a := &m.Authorities[id]
-		if a.ForcedFrom == 0 || a.Term != m.Number {
-			continue
-		}
-		if slot := n.Rounds.SavedSince(manifest.AuthorityID(id), a.ForcedFrom); slot != 0 {
-			return refuse(connect.CodeFailedPrecondition, "the manifest forces a handover of %q from slot %d, but the old electorate has saved a tally in slot %d; "+
-				"draft it again, without --force-handover or with a later --force-in", a.Name, a.ForcedFrom, slot)
-		}
+func codedVerdict(verdict error, advice string) error {
+	if refusal, refused := errors.AsType[change.Refusal](verdict); refused {
+		return refuse(connect.CodeFailedPrecondition, "%s%s", validText(refusal.Error()), advice)
+	} else if verdict != nil {
+		return connect.NewError(connect.CodeUnavailable, verdict)
 	}
 	return nil
 }

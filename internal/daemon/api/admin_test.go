@@ -107,6 +107,15 @@ func TestHostThatIsCutOffMovesNoAgentFromASilentHost(t *testing.T) {
 	})
 }
 
+func TestHostThatIsCutOffReadmitsNoSilentHost(t *testing.T) {
+	t.Parallel()
+	hosttest.Test(t, func(t *testing.T) {
+		publishWhileCutOff(t, func(draft *manifest.Draft) {
+			draft.Hosts[0] = setup.Enrol("a", draft.Hosts[0].Address, keys.Standard.NewSigner(keys.NewSecret().Signing), len(draft.Hosts[0].Seats))
+		})
+	})
+}
+
 // publishWhileCutOff has d refuse a change to a, which stays down, until it reaches the others.
 func publishWhileCutOff(t *testing.T, change func(*manifest.Draft)) {
 	t.Helper()

@@ -100,11 +100,9 @@ func Run(ctx context.Context, options Options) error {
 	}
 	keeper := store.NewKeeper(storeOptions(options.Folder, options.FS, settings, options.Log))
 	defer keeper.Close()
-	byHand := loadByHand(options.Folder)
 	for last := (legacy{newestManifest: newest, proofs: options.copiedProofs()}); ; {
 		life := &incarnation{Options: options, settings: settings, loop: options.Machine.NewLoop(options.Wall), legacy: last}
 		life.chain.Store(chain)
-		life.byHand = byHand
 		err := life.run(ctx, keeper)
 		switch {
 		case ctx.Err() != nil:
@@ -142,7 +140,6 @@ type incarnation struct {
 	Options
 	legacy
 	manifests
-	unpublished
 	troubles
 	settings config.Config
 	loop     *loop.Loop
@@ -236,7 +233,7 @@ func (h *incarnation) connect(kept core.Disk) (closeLinks func() error, err erro
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for neighbours: %w", err)
 	}
-	h.links, err = link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Unpublished: h, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post})
+	h.links, err = link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Vet: h.vet, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"runtime"
@@ -10,7 +11,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/longlock"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 )
 
 const (
@@ -60,6 +63,27 @@ func (h *incarnation) Install(file []byte) error {
 	h.chain.Store(chain)
 	runtime.GC() // Rebuilding leaves many times a manifest's size behind, and the next may follow at once.
 	return nil
+}
+
+// vet asks the judge about a newcomer's manifests. A host that runs only its links has none, and needs them to find its own key.
+func (h *incarnation) vet(ctx context.Context, longer *manifest.Chain, held uint64) error {
+	offer, err := change.NewOffer(longer, held)
+	if err != nil {
+		return err
+	}
+	verdict := make(chan error, 1)
+	h.Do(func(n *node.Node) {
+		if n != nil {
+			verdict <- n.Changes.FromNewcomer(offer)
+		}
+		close(verdict)
+	})
+	select {
+	case err := <-verdict:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // save writes the files that the folder lacks, and waits for that only briefly.

@@ -2,17 +2,14 @@ package host
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"path/filepath"
-	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 // What the operator's commands ask of a stopped host's store.
@@ -52,22 +49,4 @@ func TalliesOfBranch(folder config.Folder, left *manifest.Chain, common *manifes
 		return nil
 	})
 	return tallies, needsArchive, err
-}
-
-// CheckArchivers refuses a manifest that retires all archivers at once, if the host knows of pruned rounds. A running mesh never takes such a one,
-// so this holds up no host that only lags.
-func CheckArchivers(folder config.Folder, last, next *manifest.Manifest) error {
-	if !slices.ContainsFunc(last.Archivers, func(host core.HostID) bool { return !next.Active(host) }) ||
-		slices.ContainsFunc(last.Archivers, func(host core.HostID) bool { return next.Keeps(last, host) || next.Hosts[host].Revoked }) {
-		return nil
-	}
-	return readStore(folder, func(kept core.Disk) error {
-		for id, a := range last.Authorities {
-			if kept.Get(manifestTable, manifestKey(next.Number)) == nil && history.PrunedOn(kept, manifest.AuthorityID(id)) {
-				return fmt.Errorf("manifest %d retires all the archivers, which hold the last copies of the pruned rounds of %q: name new ones first, "+
-					"or draft it with --revoke if they are stolen or lost. If the mesh has it already, start this host, and it gets it from its neighbours", next.Number, a.Name)
-			}
-		}
-		return nil
-	})
 }

@@ -69,7 +69,6 @@ func (h *incarnation) serveAll(ctx context.Context, noData bool, opened chan<- e
 		return
 	}
 	h.showOn(server)
-	h.checker.Store(server)
 	agents := port{"api", h.settings.API, server.Serve}
 	listener, err := h.open(agents)
 	if errors.Is(err, api.ErrBadAddress) {

@@ -62,8 +62,6 @@ type connection struct {
 	peerKey        keys.Public
 	peerNonce      uint64
 	dialledByLower bool
-	// byHand and peerByHand are what the greetings said of manifests that were installed by hand.
-	byHand, peerByHand uint64
 
 	// The reader's.
 	opened        time.Time

@@ -174,33 +174,72 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer, 
 		return fmt.Errorf("key %v is not a neighbour's in manifest %d", c.peerKey, m.Number)
 	}
 	c.manifestLimit = manifest.MaxBytes
-	l.notePublished(c)
-	err = l.bringUpToDate(c, timeout, func(uint64) bool { return true })
-	if err == nil && claimed.number < c.byHand {
-		return awaitVerdict(c, timeout)
-	}
-	return err
+	return l.bringUpToDate(c, timeout, func(uint64) bool { return true })
 }
 
 // catchUp takes the manifests that a peer claims, and makes sure that both ends then agree on them.
 func (l *Links) catchUp(c *connection, timeout *time.Timer, claimed edition) error {
+	chain := l.Manifests.Chain()
+	if peer, named := chain.Latest().HostByKey(c.peerKey); l.Vet != nil && (!named || !chain.Latest().Active(peer)) {
+		if err := l.catchUpFromNewcomer(c, timeout, chain, claimed); err != nil {
+			return err
+		}
+	}
 	for l.Manifests.Chain().Latest().Number < claimed.number {
-		timeout.Reset(manifestTimeout)
-		k, body, err := c.readMessage()
-		switch {
-		case err != nil:
-		case k == kindManifest:
-			err = l.installChecked(c, timeout, body, claimed.number)
-		case k == kindHolds:
-			err = cmp.Or(l.compareMessage(body), errNoManifests)
-		default:
-			err = errNoManifests
+		file, err := l.readManifest(c, timeout)
+		if err == nil {
+			err = l.install(c, file)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return l.compare(claimed)
+}
+
+// catchUpFromNewcomer takes all of a peer's manifests or none, since the first may make it a member.
+func (l *Links) catchUpFromNewcomer(c *connection, timeout *time.Timer, held *manifest.Chain, claimed edition) error {
+	longer := held
+	for longer.Latest().Number < claimed.number {
+		file, err := l.readManifest(c, timeout)
+		if err != nil {
+			return err
+		}
+		if err := c.noteManifest(file); err != nil {
+			return l.refuse(c, err)
+		}
+		switch next, err := longer.Extend(file); {
+		case err == nil:
+			longer = next
+		case !errors.Is(err, manifest.ErrHeld):
+			return l.refuse(c, err)
+		}
+	}
+	if longer == held {
+		return nil
+	}
+	err := l.Vet(c.ctx, longer, held.Latest().Number)
+	for number := held.Latest().Number + 1; err == nil && number <= claimed.number; number++ {
+		var file []byte
+		if file, err = longer.Kept(number); err == nil {
+			err = l.Manifests.Install(file)
+		}
+	}
+	if err != nil {
+		return l.refuse(c, err)
+	}
+	return nil
+}
+
+func (l *Links) readManifest(c *connection, timeout *time.Timer) ([]byte, error) {
+	timeout.Reset(manifestTimeout)
+	switch k, body, err := c.readMessage(); {
+	case err != nil || k == kindManifest:
+		return body, err
+	case k == kindHolds:
+		return nil, cmp.Or(l.compareMessage(body), errNoManifests)
+	}
+	return nil, errNoManifests
 }
 
 // exchangeHellos returns the peer's newest manifest.
@@ -211,9 +250,6 @@ func (l *Links) exchangeHellos(c *connection) (edition, error) {
 	hello.Raw(network[:])
 	hello.Raw(edition{m.Number, m.Hash}.encode())
 	hello.Fixed64(l.nonce)
-	if c.byHand = min(l.byHand(), m.Number); c.byHand != 0 {
-		hello.Uint(c.byHand)
-	}
 	if _, err := c.Write(appendMessage(nil, kindHello, hello)); err != nil {
 		return edition{}, err
 	}
@@ -225,9 +261,7 @@ func (l *Links) exchangeHellos(c *connection) (edition, error) {
 	r := wire.NewReader(body) // Later versions may add fields.
 	r.Fill(theirs[:])
 	claimed := readEdition(r)
-	if c.peerNonce = r.Fixed64(); r.Left() > 0 {
-		c.peerByHand = r.Uint()
-	}
+	c.peerNonce = r.Fixed64()
 	if k != kindHello || r.Err() != nil || claimed.number == 0 {
 		return edition{}, errors.New("the peer's greeting is malformed")
 	}

@@ -37,11 +37,11 @@ type Manifests interface {
 type Options struct {
 	Seed      keys.Seed
 	Manifests Manifests
-	// Unpublished may be nil, if no manifest needs a check.
-	Unpublished Unpublished
-	Listener    net.Listener
-	Dial        func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
-	Post        func(func())
+	// Vet, unless nil, may refuse the manifests past held of a peer whose key is not in the mesh. Any goroutine may call it.
+	Vet      func(ctx context.Context, longer *manifest.Chain, held uint64) error
+	Listener net.Listener
+	Dial     func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
+	Post     func(func())
 	// LookUp gives a name's addresses. It defaults to the system's resolver.
 	LookUp func(ctx context.Context, name string) ([]string, error)
 }

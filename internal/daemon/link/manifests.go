@@ -23,9 +23,6 @@ func (l *Links) offer(c *connection) {
 		c.enqueue(kindHolds, edition{held, hash}.encode())
 		c.offered = held
 	}
-	if l.greetsAgain(c) {
-		return
-	}
 	for ; c.offered < l.env.Manifest().Number; c.offered++ {
 		if l.lastChangeFrom != c.offered {
 			change, err := l.env.Chain.Change(c.offered + 1)
@@ -72,15 +69,24 @@ func (l *Links) tellWhy(c *connection, timeout *time.Timer) {
 	}
 }
 
-// install adopts a manifest that the peer sent. Each must be newer than the last, so that repeats cost nothing.
-func (l *Links) install(c *connection, file []byte) error {
+// noteManifest wants each of a peer's manifests to be newer than its last, so that repeats cost nothing.
+func (c *connection) noteManifest(file []byte) error {
 	number, err := manifest.NumberOf(file)
-	if err == nil && number <= c.received {
+	if err != nil {
+		return err
+	}
+	if number <= c.received {
 		return fmt.Errorf("the peer sent manifest %d after %d", number, c.received)
 	}
+	c.received = number
+	c.peerHolds.Store(max(c.peerHolds.Load(), number))
+	return nil
+}
+
+// install adopts a manifest that the peer sent.
+func (l *Links) install(c *connection, file []byte) error {
+	err := c.noteManifest(file)
 	if err == nil {
-		c.received = number
-		c.peerHolds.Store(max(c.peerHolds.Load(), number))
 		err = l.Manifests.Install(file)
 	}
 	if err != nil {

@@ -35,22 +35,30 @@ type Member struct {
 	FirstSeat int       // The electorate's number for this member's seat 0.
 }
 
-func newElectorate(m *Manifest, id AuthorityID) *Electorate {
-	m.judges.Store(true)
-	e := &Electorate{Authority: &m.Authorities[id], ID: id}
+// Outline returns an authority's electorate without its keys, for counting.
+func (b *Body) Outline(id AuthorityID) *Electorate {
+	e := &Electorate{Authority: &b.Authorities[id], ID: id}
 	voters := slices.Clone(e.Voters)
-	slices.SortStableFunc(voters, func(a, b AgentID) int { return cmp.Compare(m.Agents[a].Host, m.Agents[b].Host) })
-	seats := make([]keys.SeatKey, len(voters))
-	var hosts []keys.SeatKey
+	slices.SortStableFunc(voters, func(x, y AgentID) int { return cmp.Compare(b.Agents[x].Host, b.Agents[y].Host) })
 	for seat, agent := range voters {
-		host := m.Agents[agent].Host
-		if seat == 0 || host != e.Members[len(e.Members)-1].Host {
+		if host := b.Agents[agent].Host; seat == 0 || host != e.Members[len(e.Members)-1].Host {
 			e.Members = append(e.Members, Member{Host: host, FirstSeat: seat})
-			hosts = append(hosts, m.Hosts[host].Seats[0].Key)
 		}
 		member := &e.Members[len(e.Members)-1]
 		member.Agents = voters[member.FirstSeat : seat+1 : seat+1]
-		seats[seat] = m.Hosts[host].Seats[seat-member.FirstSeat].Key
+	}
+	return e
+}
+
+func newElectorate(m *Manifest, id AuthorityID) *Electorate {
+	m.judges.Store(true)
+	e := m.Outline(id)
+	seats, hosts := make([]keys.SeatKey, 0, len(e.Voters)), make([]keys.SeatKey, 0, len(e.Members))
+	for _, member := range e.Members {
+		hosts = append(hosts, m.Hosts[member.Host].Seats[0].Key)
+		for _, seat := range m.Hosts[member.Host].Seats[:len(member.Agents)] {
+			seats = append(seats, seat.Key)
+		}
 	}
 	e.Seats = m.Suite.NewRoster(seats)
 	e.Hosts = e.Seats

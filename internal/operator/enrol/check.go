@@ -18,6 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 )
 
 // hostNames allows the underscores that many private zones have.
@@ -57,10 +58,18 @@ func Check(chain *manifest.Chain, draft *manifest.Draft) error {
 
 // CheckNew is Check for a draft that is yet to be signed. It also refuses slips that earlier releases let through.
 func CheckNew(chain *manifest.Chain, draft *manifest.Draft) error {
-	if err := Check(chain, draft); err != nil || chain == nil {
+	if err := Check(chain, draft); err != nil {
 		return err
 	}
-	last := chain.Latest()
+	if chain != nil {
+		if err := checkSlips(chain.Latest(), draft); err != nil {
+			return err
+		}
+	}
+	return change.CheckDraft(chain, &draft.Body)
+}
+
+func checkSlips(last *manifest.Manifest, draft *manifest.Draft) error {
 	for at, host := range draft.Hosts {
 		id := manifest.HostID(at)
 		if holder, ok := last.HostByKey(host.Key); ok && holder != id {

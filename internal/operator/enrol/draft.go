@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 )
 
 // clockAllowance is how far ahead of the signer's clock a draft may be dated.
@@ -20,7 +21,9 @@ type Wanted struct {
 	Mesh       *topology.Topology
 	Inventory  *inventory.Inventory
 	Enrolments map[string]manifest.Host
-	Operators  []keys.Public
+	// Vouchers holds, for each host that has enrolled a next key, the word of its present one.
+	Vouchers  map[string]keys.Signature
+	Operators []keys.Public
 	// OperatorNames is empty, or has an entry for each of Operators.
 	OperatorNames []string
 	// Archivers names hosts, in place of those that the inventory or the last manifest names.
@@ -29,6 +32,7 @@ type Wanted struct {
 	Caps      func(*manifest.Caps)
 	Threshold int
 	Settings  manifest.Settings
+	Trial     *bool
 	// Revoke names hosts whose present keys must never be used again.
 	Revoke []string
 	// Readmit names hosts that have been cleaned. No other comes back once it has been revoked or retired.
@@ -52,8 +56,12 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 	}
 	if len(wanted.Operators) > 0 {
 		draft.Operators, draft.OperatorNames = wanted.Operators, operatorNames(wanted, &draft.Body)
+		draft.Threshold = max(draft.Threshold, len(draft.Operators)/2+1)
 	}
-	draft.Threshold = cmp.Or(wanted.Threshold, draft.Threshold, len(draft.Operators)/2+1)
+	draft.Threshold = cmp.Or(wanted.Threshold, draft.Threshold)
+	if wanted.Trial != nil {
+		draft.Trial = *wanted.Trial
+	}
 	draft.Settings = manifest.Settings{
 		Version:    manifest.Version,
 		Witnesses:  cmp.Or(wanted.Settings.Witnesses, draft.Settings.Witnesses),
@@ -86,7 +94,7 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 	if err := CheckNew(chain, draft); err != nil {
 		return nil, err
 	}
-	return draft, checkHolders(chain, &draft.Body)
+	return draft, checkRotations(chain, &draft.Body, wanted)
 }
 
 // readmit also takes a host that was given its new key by an earlier manifest.
@@ -129,6 +137,9 @@ func Adopt(chain *manifest.Chain, file []byte) (*manifest.Chain, error) {
 // Approve checks a draft, adds an operator's signature, and reports whether it needs no more.
 func Approve(chain *manifest.Chain, draft *manifest.Draft, operator keys.Signer) (complete bool, err error) {
 	if err := CheckNew(chain, draft); err != nil {
+		return false, err
+	}
+	if err := change.CheckClearance(chain, &draft.Body); err != nil {
 		return false, err
 	}
 	if now := time.Now(); draft.Issued.After(now.Add(clockAllowance)) {

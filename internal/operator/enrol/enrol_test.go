@@ -22,6 +22,12 @@ func entry(name string, seed byte) manifest.Host {
 	return setup.Enrol(name, name+":7400", keys.Standard.NewSigner(keys.Seed{seed}), 2)
 }
 
+// rotate enrols a host's next key, for which its present one vouches.
+func (w Wanted) rotate(name string, present, next byte) {
+	w.Enrolments[name] = entry(name, next)
+	w.Vouchers[name] = keys.Standard.NewSigner(keys.Seed{present}).Sign(digest(purposeVoucher, w.Enrolments[name]))
+}
+
 func triangle(t *testing.T) Wanted {
 	mesh, err := topology.Parse("mesh.csv", strings.NewReader("a,b\nx,y\ny,z\nz,x\n"))
 	if err != nil {
@@ -29,7 +35,7 @@ func triangle(t *testing.T) Wanted {
 	}
 	agents := []inventory.Agent{{Name: "ax", Host: "x"}, {Name: "ay", Host: "y"}, {Name: "az", Host: "z"}}
 	return Wanted{
-		Mesh: mesh, Operators: []keys.Public{operator.Public()},
+		Vouchers: map[string]keys.Signature{}, Mesh: mesh, Operators: []keys.Public{operator.Public()},
 		Inventory:  &inventory.Inventory{Agents: agents, Authorities: []*inventory.Authority{{Name: "main", Voters: agents, Proposers: agents}}},
 		Enrolments: map[string]manifest.Host{"x": entry("x", 1), "y": entry("y", 2), "z": entry("z", 3)},
 	}
@@ -82,9 +88,11 @@ func TestOnlyAHostThatTheOperatorNamesIsReadmitted(t *testing.T) {
 			t.Errorf("readmitting %s: %v", name, err)
 		}
 	}
-	wanted.Enrolments["y"], wanted.Enrolments["z"], wanted.Readmit = entry("y", 4), entry("z", 5), []string{"y"}
+	wanted.Enrolments["y"], wanted.Readmit = entry("y", 4), []string{"y"}
+	wanted.rotate("z", 3, 5)
 	chain = extend(t, chain, wanted)
-	wanted.Enrolments["z"], wanted.Readmit = entry("z", 6), nil
+	wanted.Readmit = nil
+	wanted.rotate("z", 5, 6)
 	chain = extend(t, chain, wanted)
 	if m := chain.Latest(); m.RotatedSince(1) != 0 || m.RotatedSince(2) != 1 {
 		t.Errorf("after y's readmission and two rotations of z: %v", m.Rotations)
@@ -138,7 +146,7 @@ func TestABadSealingKeyIsRefused(t *testing.T) {
 }
 
 func TestAnEnrolmentChangedOnItsWayIsRefused(t *testing.T) {
-	host, file, err := Request("x", "x:7400", operator, 1)
+	host, file, err := Request("x", "x:7400", operator, nil, 1)
 	if got, errParse := parse(file); err != nil || errParse != nil || got.Fingerprint() != host.Fingerprint() {
 		t.Fatal(err, errParse)
 	}

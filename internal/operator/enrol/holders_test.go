@@ -28,19 +28,20 @@ func TestNoNewHostIsGivenAManifestThatRetiresTheLastHolders(t *testing.T) {
 	lost.Revoke = []string{"p", "q"}
 	for name, wanted := range map[string]Wanted{
 		"the old archivers stay": withLinks(t, voters+"x,p x,q x,r x,s", "r", "s"),
-		"one is replaced":        withLinks(t, voters+"x,p x,r", "p", "r"),
 		"both are revoked":       lost,
 	} {
 		if _, err := Draft(archived, wanted, time.Now()); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	if _, err := Draft(archived, withLinks(t, voters+"x,r x,s", "r", "s"), time.Now()); err == nil || !strings.Contains(err.Error(), "last copies") {
-		t.Errorf("both archivers are replaced: %v", err)
-	}
-	moved, agents := withLinks(t, "p,q"), []inventory.Agent{{Name: "ap", Host: "p"}}
+	_, err := Draft(archived, withLinks(t, voters+"x,r x,s", "r", "s"), time.Now())
+	wantRefusal(t, err, "last copies")
+	moved, agents := withLinks(t, "p,q"), []inventory.Agent{{Name: "ap", Host: "p"}, {Name: "aq", Host: "q"}}
 	moved.Inventory = &inventory.Inventory{Agents: agents, Authorities: []*inventory.Authority{{Name: "main", Voters: agents, Proposers: agents}}}
-	if _, err := Draft(plain, moved, time.Now()); err == nil || !strings.Contains(err.Error(), "last copies") {
-		t.Errorf("all voters are replaced: %v", err)
-	}
+	_, err = Draft(plain, moved, time.Now())
+	wantRefusal(t, err, `still has the agent "ax"`)
+
+	steppedDown := extend(t, archived, withLinks(t, voters+"x,p x,q x,r x,s", "r", "s"))
+	_, err = Approve(steppedDown, tooltest.Must(Draft(steppedDown, withLinks(t, voters+"x,r x,s", "r", "s"), time.Now())), operator)
+	wantRefusal(t, err, "qmesh manifest clear")
 }

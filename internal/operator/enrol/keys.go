@@ -60,6 +60,22 @@ func giveKeys(body *manifest.Body, chain *manifest.Chain, wanted Wanted) error {
 	return nil
 }
 
+// checkRotations refuses a new key that the present one has not vouched for. Hosts would take a new machine for one that still has its disk.
+func checkRotations(chain *manifest.Chain, body *manifest.Body, wanted Wanted) error {
+	if chain == nil {
+		return nil
+	}
+	last := chain.Latest()
+	for id, was := range last.Hosts {
+		rotated := !was.Retired && body.RotatesOut(last, manifest.HostID(id), was.Key)
+		if rotated && !keys.Standard.Verify(was.Key, digest(purposeVoucher, wanted.Enrolments[was.Name]), wanted.Vouchers[was.Name]) {
+			return fmt.Errorf("host %q has enrolled a new key, and its present one has not vouched for that: if it is a new machine, or has lost its key, "+
+				"draft with --readmit %[1]q; otherwise run `qmesh enrol --rotate` there, with this release", was.Name)
+		}
+	}
+	return nil
+}
+
 // named reports whether any manifest has had a key.
 func named(chain *manifest.Chain, key keys.Public) bool {
 	if chain == nil {

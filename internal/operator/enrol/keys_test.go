@@ -92,11 +92,11 @@ func TestConvictedKeyIsNotRotatedWhateverTheOfficesClock(t *testing.T) {
 		draft := tooltest.Must(Draft(chain, wanted, time.Now().Add(-time.Hour)))
 		return CheckProofs(chain, &draft.Body, dir, func(words string) { remarks += words })
 	}
-	wanted.Enrolments["y"] = entry("y", 4)
+	wanted.rotate("y", 2, 4)
 	if err := check(); err != nil || !strings.Contains(remarks, "a-junk is passed over") {
 		t.Errorf("rotating another host: %v, and the remarks are %q", err, remarks)
 	}
-	wanted.Enrolments["z"] = entry("z", 5)
+	wanted.rotate("z", 3, 5)
 	wantRefusal(t, check(), "--readmit z")
 	for _, settled := range [][2][]string{{{"z"}, nil}, {nil, {"z"}}} {
 		wanted.Readmit, wanted.Revoke = settled[0], settled[1]

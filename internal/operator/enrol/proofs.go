@@ -16,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -29,7 +30,7 @@ func CheckProofs(chain *manifest.Chain, later *manifest.Body, dir string, remark
 	if err != nil {
 		return err
 	}
-	return proof.CheckRotations(chain, later, guilty)
+	return change.CheckCulprits(chain, later, guilty)
 }
 
 // convictions judges the exports in a folder. A stolen host may have written a file, so one that proves nothing only gets a remark.

@@ -1,6 +1,7 @@
 package review
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net"
@@ -9,11 +10,12 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/survey"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 )
 
 // risks are in order of harm: who controls the network, what stops working, and who can sway a vote.
 func (c comparison) risks() []string {
-	return slices.Concat(c.control(), c.releaseRisks(), c.outages(), c.dispatchRisks(), c.hostRisks(), c.endRisks(), c.authorityRisks(), c.settingRisks())
+	return slices.Concat(c.control(), c.releaseRisks(), c.outages(), c.losses(), c.dispatchRisks(), c.hostRisks(), c.endRisks(), c.authorityRisks(), c.settingRisks())
 }
 
 func (c comparison) control() (lines []string) {
@@ -83,6 +85,26 @@ func (c comparison) cannotHandOver(id manifest.AuthorityID, stranded []int) bool
 	return manifest.Spare(held, len(members), len(last.Authorities[id].Voters)) < 0
 }
 
+// losses tells what revocations may cost, since nothing refuses those, and of the clearance that a draft lacks.
+func (c comparison) losses() []string {
+	if c.chain == nil {
+		return nil
+	}
+	var f findings
+	lost, unended, err := change.CostOfRevocations(c.chain, c.now)
+	for _, name := range lost {
+		f.note(true, "AUTHORITIES WHOSE TALLIES MAY BE LOST with the revoked hosts, unless others or an archive hold them", "%q", name)
+	}
+	for _, name := range unended {
+		f.note(true, "retired authorities whose last tallies may not verify until this or a later draft has been through `qmesh manifest clear`", "%q", name)
+	}
+	why, errClearance := change.NeedsClearance(c.chain, c.now)
+	f.note(why != "", "NOT CLEARED, so run `qmesh manifest clear` on it before it is signed", "%s", why)
+	err = cmp.Or(err, errClearance)
+	f.note(err != nil, "what it may lose cannot be told", "%v", err)
+	return f.lines()
+}
+
 func (c comparison) hostRisks() []string {
 	var f findings
 	for id, was := range c.was.Hosts {
@@ -138,6 +160,9 @@ func (c comparison) authorityRisks() []string {
 			f.note(!slices.Contains(a.Proposers, agent), "proposers removed", "%q of %q", c.now.Agents[agent].Name, a.Name)
 		}
 		f.note(!was.Retired && !slices.Equal(a.Openers, was.Openers), "authorities whose rounds other hosts open", "%q (%s)", a.Name, c.now.HostNames(a.Openers))
+	}
+	for _, id := range change.NewElectorates(c.was, c.now) {
+		f.note(len(c.now.AgentsByHost(id)) == 4, "authorities with four voting hosts; choose five, so that the others need not wait for a dead one after a restart", "%q", c.now.Authorities[id].Name)
 	}
 	lines := f.lines()
 	for i, rule := range slices.Sorted(maps.Keys(rules)) {

@@ -6,6 +6,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/witness"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/escrow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
@@ -31,7 +32,8 @@ type Node struct {
 	Witness    *witness.Witness
 	Escrow     *escrow.Escrow
 	// Watch does nothing until its Start is called.
-	Watch *watch.Watch
+	Watch   *watch.Watch
+	Changes *change.Judge
 }
 
 // New builds the cores on an Env that has its identity, Loop, Disk and Links.
@@ -49,6 +51,7 @@ func New(env *core.Env) *Node {
 	n.Witness = witness.New(env, n.Relay)
 	n.Escrow = escrow.New(env)
 	n.Watch = watch.New(env, n.Relay, n.Rounds)
+	n.Changes = change.New(env, n.Quarantine, n.Rounds, n.Mailbox, n.Watch)
 	return n
 }
 

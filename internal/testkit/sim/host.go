@@ -18,8 +18,10 @@ type Host struct {
 	Signer keys.Signer
 	// OldSigners are the keys that it has rotated out and kept.
 	OldSigners []keys.Signer
-	Chain      *manifest.Chain
-	Disk       *Disk
+	// NextKey is the one that waits on its machine for a manifest, if any.
+	NextKey keys.Public
+	Chain   *manifest.Chain
+	Disk    *Disk
 	// Unreadable, unless 0, is an old manifest whose file the next incarnation cannot read. Once that has
 	// tried to, it restarts with the file mended, as a real host does.
 	Unreadable uint64
@@ -86,6 +88,9 @@ func (h *Host) start(lastStart []byte, replaces uint64, proofs [][]byte) {
 	l.env.FirstStart, h.hasRun = !h.hasRun, true
 	h.life, h.Halted = l, nil
 	h.Node = h.Build(l.env)
+	if h.Node.Rounds != nil {
+		h.Node.Rounds.NextKey = func(tell func(keys.Public)) { tell(h.NextKey) }
+	}
 	if len(proofs) > 0 {
 		h.Node.Quarantine.Recall(proofs)
 	}
@@ -135,7 +140,7 @@ func (h *Host) Do(f func(*node.Node)) {
 	}
 }
 
-// Install gives the host a longer chain of manifests, which then spreads over its links.
+// Install gives the host a longer chain of manifests, as a neighbour would. It then spreads over its links. The operator uses Publish.
 func (h *Host) Install(chain *manifest.Chain) {
 	if chain.Latest().Number <= h.Chain.Latest().Number {
 		return

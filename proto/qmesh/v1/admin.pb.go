@@ -110,6 +110,94 @@ func (x *InstallManifestResponse) GetManifest() uint64 {
 	return 0
 }
 
+type ClearManifestRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Draft         []byte                 `protobuf:"bytes,1,opt,name=draft,proto3" json:"draft,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearManifestRequest) Reset() {
+	*x = ClearManifestRequest{}
+	mi := &file_qmesh_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearManifestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearManifestRequest) ProtoMessage() {}
+
+func (x *ClearManifestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearManifestRequest.ProtoReflect.Descriptor instead.
+func (*ClearManifestRequest) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClearManifestRequest) GetDraft() []byte {
+	if x != nil {
+		return x.Draft
+	}
+	return nil
+}
+
+type ClearManifestResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Draft         []byte                 `protobuf:"bytes,1,opt,name=draft,proto3" json:"draft,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearManifestResponse) Reset() {
+	*x = ClearManifestResponse{}
+	mi := &file_qmesh_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearManifestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearManifestResponse) ProtoMessage() {}
+
+func (x *ClearManifestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearManifestResponse.ProtoReflect.Descriptor instead.
+func (*ClearManifestResponse) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClearManifestResponse) GetDraft() []byte {
+	if x != nil {
+		return x.Draft
+	}
+	return nil
+}
+
 type PruneRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
@@ -125,7 +213,7 @@ type PruneRequest struct {
 
 func (x *PruneRequest) Reset() {
 	*x = PruneRequest{}
-	mi := &file_qmesh_v1_admin_proto_msgTypes[2]
+	mi := &file_qmesh_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -137,7 +225,7 @@ func (x *PruneRequest) String() string {
 func (*PruneRequest) ProtoMessage() {}
 
 func (x *PruneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_admin_proto_msgTypes[2]
+	mi := &file_qmesh_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -150,7 +238,7 @@ func (x *PruneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneRequest.ProtoReflect.Descriptor instead.
 func (*PruneRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PruneRequest) GetAuthority() string {
@@ -196,7 +284,7 @@ type PruneResponse struct {
 
 func (x *PruneResponse) Reset() {
 	*x = PruneResponse{}
-	mi := &file_qmesh_v1_admin_proto_msgTypes[3]
+	mi := &file_qmesh_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +296,7 @@ func (x *PruneResponse) String() string {
 func (*PruneResponse) ProtoMessage() {}
 
 func (x *PruneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_admin_proto_msgTypes[3]
+	mi := &file_qmesh_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +309,7 @@ func (x *PruneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneResponse.ProtoReflect.Descriptor instead.
 func (*PruneResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PruneResponse) GetDeleted() uint64 {
@@ -262,7 +350,7 @@ type SignArchiveIndexRequest struct {
 
 func (x *SignArchiveIndexRequest) Reset() {
 	*x = SignArchiveIndexRequest{}
-	mi := &file_qmesh_v1_admin_proto_msgTypes[4]
+	mi := &file_qmesh_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +362,7 @@ func (x *SignArchiveIndexRequest) String() string {
 func (*SignArchiveIndexRequest) ProtoMessage() {}
 
 func (x *SignArchiveIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_admin_proto_msgTypes[4]
+	mi := &file_qmesh_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +375,7 @@ func (x *SignArchiveIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignArchiveIndexRequest.ProtoReflect.Descriptor instead.
 func (*SignArchiveIndexRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SignArchiveIndexRequest) GetDigest() []byte {
@@ -307,7 +395,7 @@ type SignArchiveIndexResponse struct {
 
 func (x *SignArchiveIndexResponse) Reset() {
 	*x = SignArchiveIndexResponse{}
-	mi := &file_qmesh_v1_admin_proto_msgTypes[5]
+	mi := &file_qmesh_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +407,7 @@ func (x *SignArchiveIndexResponse) String() string {
 func (*SignArchiveIndexResponse) ProtoMessage() {}
 
 func (x *SignArchiveIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_admin_proto_msgTypes[5]
+	mi := &file_qmesh_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +420,7 @@ func (x *SignArchiveIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignArchiveIndexResponse.ProtoReflect.Descriptor instead.
 func (*SignArchiveIndexResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_qmesh_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SignArchiveIndexResponse) GetSignature() []byte {
@@ -350,7 +438,11 @@ const file_qmesh_v1_admin_proto_rawDesc = "" +
 	"\x16InstallManifestRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\"5\n" +
 	"\x17InstallManifestResponse\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\x04R\bmanifest\"u\n" +
+	"\bmanifest\x18\x01 \x01(\x04R\bmanifest\",\n" +
+	"\x14ClearManifestRequest\x12\x14\n" +
+	"\x05draft\x18\x01 \x01(\fR\x05draft\"-\n" +
+	"\x15ClearManifestResponse\x12\x14\n" +
+	"\x05draft\x18\x01 \x01(\fR\x05draft\"u\n" +
 	"\fPruneRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\fR\boutcomes\x12\x12\n" +
@@ -365,9 +457,10 @@ const file_qmesh_v1_admin_proto_rawDesc = "" +
 	"\x17SignArchiveIndexRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\"8\n" +
 	"\x18SignArchiveIndexResponse\x12\x1c\n" +
-	"\tsignature\x18\x01 \x01(\fR\tsignature2\xfb\x01\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature2\xcd\x02\n" +
 	"\fAdminService\x12V\n" +
-	"\x0fInstallManifest\x12 .qmesh.v1.InstallManifestRequest\x1a!.qmesh.v1.InstallManifestResponse\x128\n" +
+	"\x0fInstallManifest\x12 .qmesh.v1.InstallManifestRequest\x1a!.qmesh.v1.InstallManifestResponse\x12P\n" +
+	"\rClearManifest\x12\x1e.qmesh.v1.ClearManifestRequest\x1a\x1f.qmesh.v1.ClearManifestResponse\x128\n" +
 	"\x05Prune\x12\x16.qmesh.v1.PruneRequest\x1a\x17.qmesh.v1.PruneResponse\x12Y\n" +
 	"\x10SignArchiveIndex\x12!.qmesh.v1.SignArchiveIndexRequest\x1a\".qmesh.v1.SignArchiveIndexResponseB9Z7github.com/quarantine-mesh/qmesh/proto/qmesh/v1;qmeshv1b\x06proto3"
 
@@ -383,24 +476,28 @@ func file_qmesh_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qmesh_v1_admin_proto_rawDescData
 }
 
-var file_qmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_qmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_qmesh_v1_admin_proto_goTypes = []any{
 	(*InstallManifestRequest)(nil),   // 0: qmesh.v1.InstallManifestRequest
 	(*InstallManifestResponse)(nil),  // 1: qmesh.v1.InstallManifestResponse
-	(*PruneRequest)(nil),             // 2: qmesh.v1.PruneRequest
-	(*PruneResponse)(nil),            // 3: qmesh.v1.PruneResponse
-	(*SignArchiveIndexRequest)(nil),  // 4: qmesh.v1.SignArchiveIndexRequest
-	(*SignArchiveIndexResponse)(nil), // 5: qmesh.v1.SignArchiveIndexResponse
+	(*ClearManifestRequest)(nil),     // 2: qmesh.v1.ClearManifestRequest
+	(*ClearManifestResponse)(nil),    // 3: qmesh.v1.ClearManifestResponse
+	(*PruneRequest)(nil),             // 4: qmesh.v1.PruneRequest
+	(*PruneResponse)(nil),            // 5: qmesh.v1.PruneResponse
+	(*SignArchiveIndexRequest)(nil),  // 6: qmesh.v1.SignArchiveIndexRequest
+	(*SignArchiveIndexResponse)(nil), // 7: qmesh.v1.SignArchiveIndexResponse
 }
 var file_qmesh_v1_admin_proto_depIdxs = []int32{
 	0, // 0: qmesh.v1.AdminService.InstallManifest:input_type -> qmesh.v1.InstallManifestRequest
-	2, // 1: qmesh.v1.AdminService.Prune:input_type -> qmesh.v1.PruneRequest
-	4, // 2: qmesh.v1.AdminService.SignArchiveIndex:input_type -> qmesh.v1.SignArchiveIndexRequest
-	1, // 3: qmesh.v1.AdminService.InstallManifest:output_type -> qmesh.v1.InstallManifestResponse
-	3, // 4: qmesh.v1.AdminService.Prune:output_type -> qmesh.v1.PruneResponse
-	5, // 5: qmesh.v1.AdminService.SignArchiveIndex:output_type -> qmesh.v1.SignArchiveIndexResponse
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
+	2, // 1: qmesh.v1.AdminService.ClearManifest:input_type -> qmesh.v1.ClearManifestRequest
+	4, // 2: qmesh.v1.AdminService.Prune:input_type -> qmesh.v1.PruneRequest
+	6, // 3: qmesh.v1.AdminService.SignArchiveIndex:input_type -> qmesh.v1.SignArchiveIndexRequest
+	1, // 4: qmesh.v1.AdminService.InstallManifest:output_type -> qmesh.v1.InstallManifestResponse
+	3, // 5: qmesh.v1.AdminService.ClearManifest:output_type -> qmesh.v1.ClearManifestResponse
+	5, // 6: qmesh.v1.AdminService.Prune:output_type -> qmesh.v1.PruneResponse
+	7, // 7: qmesh.v1.AdminService.SignArchiveIndex:output_type -> qmesh.v1.SignArchiveIndexResponse
+	4, // [4:8] is the sub-list for method output_type
+	0, // [0:4] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -417,7 +514,7 @@ func file_qmesh_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_admin_proto_rawDesc), len(file_qmesh_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

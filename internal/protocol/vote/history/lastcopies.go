@@ -91,13 +91,6 @@ func lessTolerated(a tally.Agreement, members wire.Bits) (rest wire.Bits) {
 	return rest
 }
 
-// PrunedOn reports whether a stopped host's disk shows that some of an authority's rounds have been pruned.
-func PrunedOn(disk core.Disk, id manifest.AuthorityID) bool {
-	l := &Log{History: &History{env: &core.Env{Disk: disk}}, id: id}
-	l.loadMarks()
-	return max(l.marks.deletable, l.marks.dropped) > 0
-}
-
 // holdings is a host's word on how much of an authority's history it holds.
 type holdings struct {
 	standing
@@ -131,12 +124,51 @@ func (l *Log) holdings() holdings {
 
 // Outlives asks the mesh whether hosts that stay under the next manifest hold what is at risk. It calls done once, later, with false if nobody says so.
 func (h *History) Outlives(risk Risk, next *manifest.Manifest, done func(bool)) {
-	l, answers := h.Log(risk.Authority), map[core.HostID]holdings{}
-	c := &canvass{History: h, query: query{kind: kindHoldings, authority: l.id}, gap: readGap}
-	finish := func(outlives bool) {
+	l := h.Log(risk.Authority)
+	newest, _ := l.Newest() // One that cannot be read vouches for nothing.
+	held, _ := l.term(risk.Term)
+	var hosts []core.HostID
+	for _, a := range []tally.Agreement{newest, held} {
+		if a.Electorate != nil {
+			hosts = append(hosts, h.hostsLeft(a)...)
+		}
+	}
+	outlives := func(answers map[core.HostID]holdings) bool { return l.outlives(risk, next, answers) }
+	l.askHoldings(slices.Concat(hosts, h.env.Manifest().Archivers, risk.keepers), outlives, func(_ map[core.HostID]holdings, enough bool) { done(enough) })
+}
+
+// End is the mesh's word on the slot below which all of a retired authority's rounds lie.
+type End struct {
+	// Below is the highest that any host has given, and Surely one that an honest host has.
+	Below, Surely uint64
+	// Known is set if so many have answered that no round can lie past Below.
+	Known bool
+}
+
+// EndOfRetired asks about the last term of a retired authority. It calls done once, later.
+func (h *History) EndOfRetired(a tally.Agreement, done func(End)) {
+	l, hosts := h.Log(a.ID), slices.Concat(h.hostsLeft(a), h.env.Manifest().Archivers)
+	all := func(answers map[core.HostID]holdings) bool {
+		return !slices.ContainsFunc(hosts, func(host core.HostID) bool { _, answered := answers[host]; return !answered })
+	}
+	l.askHoldings(hosts, all, func(answers map[core.HostID]holdings, _ bool) {
+		end := End{Below: l.archivedBelow(), Surely: vouchedFor(a, func(host core.HostID) uint64 { return answers[host].lastUsed + 1 })}
+		for _, said := range answers {
+			end.Below = max(end.Below, said.lastUsed+1)
+		}
+		_, end.Known = l.lastUsedBy(a, answers)
+		done(end)
+	})
+}
+
+// askHoldings calls done once, later: when the answers are enough, or the time is up.
+func (l *Log) askHoldings(hosts []core.HostID, enough func(map[core.HostID]holdings) bool, done func(answers map[core.HostID]holdings, enough bool)) {
+	answers := map[core.HostID]holdings{}
+	c := &canvass{History: l.History, query: query{kind: kindHoldings, authority: l.id}, gap: readGap}
+	finish := func(enough bool) {
 		if !c.stopped {
 			c.stop()
-			done(outlives)
+			done(answers, enough)
 		}
 	}
 	c.onAnswer = func(host core.HostID, r *wire.Reader) bool {
@@ -144,20 +176,13 @@ func (h *History) Outlives(risk Risk, next *manifest.Manifest, done func(bool)) 
 		if r.Finish() != nil {
 			return false
 		}
-		if answers[host] = said; l.outlives(risk, next, answers) {
+		if answers[host] = said; enough(answers) {
 			finish(true)
 		}
 		return true
 	}
-	newest, _ := l.Newest() // One that cannot be read vouches for nothing.
-	held, _ := l.term(risk.Term)
-	for _, a := range []tally.Agreement{newest, held} {
-		if a.Electorate != nil {
-			c.add(h.hostsLeft(a))
-		}
-	}
-	c.add(slices.Concat(h.env.Manifest().Archivers, risk.keepers))
-	h.env.After(lookupWait, func() { finish(false) })
+	c.add(hosts)
+	l.env.After(lookupWait, func() { finish(false) })
 }
 
 // hostsLeft returns the voters and openers of a term that are in the mesh.

@@ -41,20 +41,6 @@ func TestOrderStaysInForceThoughTheLastQueuedTermKeepsNoVoter(t *testing.T) {
 	}
 }
 
-func TestLastTallyOfARetiredAuthorityVerifiesAfterItsKeysAreRotated(t *testing.T) {
-	tooltest.ExpectFailure(t, "FR5", "bug: ")
-	w := realPilot(t)
-	w.Partition(7)
-	w.publish(7, retire)
-	last := w.want(round.Saved, w.propose(0), period, 0).Record
-	w.Heal()
-	w.rekey(7, true, 0, 1)
-	w.Run(3 * period)
-	if _, err := w.verifier(7).Outcome(last.Encode()); err != nil {
-		t.Errorf("bug: %v", err)
-	}
-}
-
 // farTallyOfASilentHolder has hosts 0 to 2 save a tally under clocks that are ahead. Host 2 then goes down, host 0 hides the tally, and host 1 loses it.
 func farTallyOfASilentHolder(t *testing.T) *world {
 	w := newWorld(t, 4)

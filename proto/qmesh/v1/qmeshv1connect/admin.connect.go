@@ -5,12 +5,14 @@
 package qmeshv1connect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
-	v1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+
+	v1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -36,6 +38,9 @@ const (
 	// AdminServiceInstallManifestProcedure is the fully-qualified name of the AdminService's
 	// InstallManifest RPC.
 	AdminServiceInstallManifestProcedure = "/qmesh.v1.AdminService/InstallManifest"
+	// AdminServiceClearManifestProcedure is the fully-qualified name of the AdminService's
+	// ClearManifest RPC.
+	AdminServiceClearManifestProcedure = "/qmesh.v1.AdminService/ClearManifest"
 	// AdminServicePruneProcedure is the fully-qualified name of the AdminService's Prune RPC.
 	AdminServicePruneProcedure = "/qmesh.v1.AdminService/Prune"
 	// AdminServiceSignArchiveIndexProcedure is the fully-qualified name of the AdminService's
@@ -48,6 +53,9 @@ type AdminServiceClient interface {
 	// InstallManifest gives the host the next signed manifest, which it passes on to the mesh.
 	// Installing one that it holds already does nothing.
 	InstallManifest(context.Context, *connect.Request[v1.InstallManifestRequest]) (*connect.Response[v1.InstallManifestResponse], error)
+	// ClearManifest has the host ask the mesh whether a draft of the next manifest would lose tallies or messages.
+	// If not, it returns the draft with its clearance, and with the ends of retired authorities. It changes nothing.
+	ClearManifest(context.Context, *connect.Request[v1.ClearManifestRequest]) (*connect.Response[v1.ClearManifestResponse], error)
 	// Prune shows the host archived outcomes. It deletes its own copies, from its oldest up to the
 	// first that it has not been shown or that is still in force,
 	// so nothing that is missing from an archive is ever deleted.
@@ -74,6 +82,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("InstallManifest")),
 			connect.WithClientOptions(opts...),
 		),
+		clearManifest: connect.NewClient[v1.ClearManifestRequest, v1.ClearManifestResponse](
+			httpClient,
+			baseURL+AdminServiceClearManifestProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ClearManifest")),
+			connect.WithClientOptions(opts...),
+		),
 		prune: connect.NewClient[v1.PruneRequest, v1.PruneResponse](
 			httpClient,
 			baseURL+AdminServicePruneProcedure,
@@ -92,6 +106,7 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
 	installManifest  *connect.Client[v1.InstallManifestRequest, v1.InstallManifestResponse]
+	clearManifest    *connect.Client[v1.ClearManifestRequest, v1.ClearManifestResponse]
 	prune            *connect.Client[v1.PruneRequest, v1.PruneResponse]
 	signArchiveIndex *connect.Client[v1.SignArchiveIndexRequest, v1.SignArchiveIndexResponse]
 }
@@ -99,6 +114,11 @@ type adminServiceClient struct {
 // InstallManifest calls qmesh.v1.AdminService.InstallManifest.
 func (c *adminServiceClient) InstallManifest(ctx context.Context, req *connect.Request[v1.InstallManifestRequest]) (*connect.Response[v1.InstallManifestResponse], error) {
 	return c.installManifest.CallUnary(ctx, req)
+}
+
+// ClearManifest calls qmesh.v1.AdminService.ClearManifest.
+func (c *adminServiceClient) ClearManifest(ctx context.Context, req *connect.Request[v1.ClearManifestRequest]) (*connect.Response[v1.ClearManifestResponse], error) {
+	return c.clearManifest.CallUnary(ctx, req)
 }
 
 // Prune calls qmesh.v1.AdminService.Prune.
@@ -116,6 +136,9 @@ type AdminServiceHandler interface {
 	// InstallManifest gives the host the next signed manifest, which it passes on to the mesh.
 	// Installing one that it holds already does nothing.
 	InstallManifest(context.Context, *connect.Request[v1.InstallManifestRequest]) (*connect.Response[v1.InstallManifestResponse], error)
+	// ClearManifest has the host ask the mesh whether a draft of the next manifest would lose tallies or messages.
+	// If not, it returns the draft with its clearance, and with the ends of retired authorities. It changes nothing.
+	ClearManifest(context.Context, *connect.Request[v1.ClearManifestRequest]) (*connect.Response[v1.ClearManifestResponse], error)
 	// Prune shows the host archived outcomes. It deletes its own copies, from its oldest up to the
 	// first that it has not been shown or that is still in force,
 	// so nothing that is missing from an archive is ever deleted.
@@ -138,6 +161,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("InstallManifest")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceClearManifestHandler := connect.NewUnaryHandler(
+		AdminServiceClearManifestProcedure,
+		svc.ClearManifest,
+		connect.WithSchema(adminServiceMethods.ByName("ClearManifest")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServicePruneHandler := connect.NewUnaryHandler(
 		AdminServicePruneProcedure,
 		svc.Prune,
@@ -154,6 +183,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		switch r.URL.Path {
 		case AdminServiceInstallManifestProcedure:
 			adminServiceInstallManifestHandler.ServeHTTP(w, r)
+		case AdminServiceClearManifestProcedure:
+			adminServiceClearManifestHandler.ServeHTTP(w, r)
 		case AdminServicePruneProcedure:
 			adminServicePruneHandler.ServeHTTP(w, r)
 		case AdminServiceSignArchiveIndexProcedure:
@@ -169,6 +200,10 @@ type UnimplementedAdminServiceHandler struct{}
 
 func (UnimplementedAdminServiceHandler) InstallManifest(context.Context, *connect.Request[v1.InstallManifestRequest]) (*connect.Response[v1.InstallManifestResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.AdminService.InstallManifest is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ClearManifest(context.Context, *connect.Request[v1.ClearManifestRequest]) (*connect.Response[v1.ClearManifestResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qmesh.v1.AdminService.ClearManifest is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Prune(context.Context, *connect.Request[v1.PruneRequest]) (*connect.Response[v1.PruneResponse], error) {

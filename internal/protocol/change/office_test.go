@@ -1,0 +1,91 @@
+package change_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func voters(agents ...manifest.AgentID) func(*manifest.Body) {
+	return func(b *manifest.Body) { b.Authorities[0].Voters = agents }
+}
+
+func operators(count, threshold int) func(*manifest.Body) {
+	return func(b *manifest.Body) {
+		for len(b.Operators) < count {
+			b.Operators = append(b.Operators, keys.Public{byte(len(b.Operators))})
+		}
+		b.Threshold = threshold
+	}
+}
+
+func TestOfficeRefusesWhatNoClearanceCouldMakeSafe(t *testing.T) {
+	w := newWorld(t, retireAgents(5, 6), func(b *manifest.Body) {
+		b.Archivers, b.Authorities[0].Openers = []manifest.HostID{5, 7}, []manifest.HostID{0, 1, 2, 6}
+	})
+	heavy := func(b *manifest.Body) { b.Agents[1].Host, b.Agents[2].Host, b.Agents[3].Host = 0, 0, 0 }
+	trial := func(b *manifest.Body) { b.Trial = true }
+	for _, c := range []struct {
+		each changes
+		want string
+	}{
+		{changes{voters(0)}, "one voting host"},
+		{changes{heavy}, `host "h0" would have so many of the votes`},
+		{changes{voters(0), trial}, ""},
+		{changes{voters(0, 1, 2, 3)}, ""},
+		{changes{revoke(1, 2, 3, 4)}, ""},
+		{changes{operators(4, 2)}, "make it 3 or more"},
+		{changes{operators(4, 3)}, ""},
+		{changes{drop(8)}, `still has the agent "h8"`},
+		{changes{drop(5), force}, "forces a handover, and retires"},
+		{changes{drop(5)}, "still an archiver"},
+		{changes{drop(6)}, "still opens the rounds"},
+		{changes{func(b *manifest.Body) { b.ArchiveKeep = time.Hour }}, "acts on none of those"},
+	} {
+		w.want(c.want, change.CheckDraft(w.Chain, &w.draft(c.each...).Body))
+	}
+}
+
+func TestPresentElectoratesAndThresholdsGoOn(t *testing.T) {
+	w := newWorld(t, voters(0))
+	w.Chain = w.signUnchecked(w.draft(operators(3, 1)))
+	w.want("", change.CheckDraft(w.Chain, &w.draft(harmless, w.rotate(0)).Body))
+	w.want("one voting host", change.CheckDraft(w.Chain, &w.draft(voters(1)).Body))
+	w.want("one voting host", change.CheckDraft(nil, &tooltest.Must(w.Chain.At(1)).Body))
+}
+
+func TestSignersAreToldOfTheLastCopiesThatARevocationTakes(t *testing.T) {
+	w := newWorld(t)
+	for want, revocation := range map[int]func(*manifest.Body){0: revoke(0), 1: revoke(0, 1, 2, 3)} {
+		if lost, _, err := change.CostOfRevocations(w.Chain, &w.draft(revocation).Body); err != nil || len(lost) != want {
+			t.Errorf("they are told of %v, want %d: %v", lost, want, err)
+		}
+	}
+}
+
+func TestKeySignsOneManifestOfEachNumber(t *testing.T) {
+	w := newWorld(t)
+	second, rival := &w.draft().Body, &w.draft(harmless).Body
+	third := &w.unpublished(changes{func(*manifest.Body) {}, harmless}).Latest().Body
+	record := tooltest.Must(tooltest.Must(change.Signings{}.With(second, "")).With(third, ""))
+	if again := tooltest.Must(record.With(second, "")); !slices.Equal(again, record) {
+		t.Errorf("after the same one again: %v", again)
+	}
+	for _, withdrawn := range []string{"", second.Hash().String()[:4], third.Hash().String()} {
+		_, err := record.With(rival, withdrawn)
+		w.want("--withdrawn "+second.Hash().String()[:16], err)
+	}
+	_, err := record[1:].With(rival, "") // Other keys signed the second, and this office has lost it.
+	w.want("already signed manifest 3", err)
+
+	record = tooltest.Must(record.With(rival, second.Hash().String()[:16]))
+	_, err = record.With(second, "")
+	if w.want("already signed manifest 2", err); len(record) != 1 {
+		t.Errorf("it still has %v", record)
+	}
+}
