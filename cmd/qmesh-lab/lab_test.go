@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,6 +20,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/dilation"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -48,10 +51,46 @@ func wantStatus(t *testing.T, cmd *exec.Cmd, want int) string {
 	return string(output)
 }
 
+// wantVerdict runs a command that judges a run into dir. Only an idle machine must keep the promises that have
+// time limits. TestTheDemoAndTheFaultsKeepEveryTimeLimit holds the same scenarios to those on a simulated clock.
+func wantVerdict(t *testing.T, cmd *exec.Cmd, dir string) string {
+	t.Helper()
+	if tooltest.Idle() {
+		return wantStatus(t, cmd, 0)
+	}
+	output, _ := cmd.CombinedOutput() // The result says what its status does.
+	var result struct{ Violations []check.Violation }
+	text, err := os.ReadFile(filepath.Join(dir, "result.json"))
+	if errors.Join(err, json.Unmarshal(text, &result)) != nil || slices.ContainsFunc(result.Violations, func(v check.Violation) bool { return !v.Timed }) {
+		t.Errorf("%v:\n%s", cmd.Args[1:], output)
+	}
+	return string(output)
+}
+
+func TestTheDemoAndTheFaultsKeepEveryTimeLimit(t *testing.T) {
+	t.Parallel()
+	wantStatus(t, lab(t, "play", "../../internal/testkit/lab/demo/demo.toml", "--set", "duration=10s", "--out", t.TempDir()), 0)
+	wantStatus(t, lab(t, "play", "testdata/faults.toml", "--messages", "--out", t.TempDir()), 0)
+}
+
+func TestSlowTimeSavesRoundsAndSaysWhereTheirTimeWent(t *testing.T) {
+	if !dilation.Possible {
+		t.Skip("slow time needs cgo")
+	}
+	tooltest.Alone(t)
+	out, began := t.TempDir(), time.Now()
+	wantVerdict(t, lab(t, "run", "testdata/calm.toml", "--dilate", "2", "--trace", "--profile", "--out", out), out)
+	wantFigures(t, out, 7, 0)
+	busiest, _ := filepath.Glob(filepath.Join(out, "profiles", "busiest", "*.cpu"))
+	trace := string(tooltest.Must(os.ReadFile(filepath.Join(out, "trace.txt"))))
+	if took := time.Since(began); took < 2*6*time.Second || len(busiest) != 1 || !strings.Contains(trace, "One of the slowest") {
+		t.Errorf("the run took %v, and left %v and this trace:\n%s", took, busiest, trace)
+	}
+}
+
 func wantFigures(t *testing.T, dir string, hosts, guilty int) {
 	t.Helper()
 	var result struct {
-		OK         bool
 		Hosts      int
 		Rounds     struct{ Saved int }
 		Quarantine struct{ Guilty int }
@@ -60,7 +99,7 @@ func wantFigures(t *testing.T, dir string, hosts, guilty int) {
 	if err := errors.Join(err, json.Unmarshal(text, &result)); err != nil {
 		t.Fatal(err)
 	}
-	if !result.OK || result.Hosts != hosts || result.Rounds.Saved == 0 || result.Quarantine.Guilty != guilty {
+	if result.Hosts != hosts || result.Rounds.Saved == 0 || result.Quarantine.Guilty != guilty {
 		t.Errorf("got %s", text)
 	}
 }
@@ -68,7 +107,7 @@ func wantFigures(t *testing.T, dir string, hosts, guilty int) {
 func TestTheDemoCatchesItsCheat(t *testing.T) {
 	tooltest.Alone(t)
 	out := t.TempDir()
-	output := wantStatus(t, lab(t, "demo", "--duration", "10s", "--out", out), 0)
+	output := wantVerdict(t, lab(t, "demo", "--duration", "10s", "--out", out), out)
 	for _, want := range []string{"Live console: http://127.0.0.1:", "its tally verifies", "against ridge verifies offline", "have contained ridge"} {
 		if !strings.Contains(output, want) {
 			t.Errorf("the demo never said %q:\n%s", want, output)
@@ -106,7 +145,7 @@ func TestTheDemoKeepsItsConsoleInATerminal(t *testing.T) {
 		return answer.Body.Close() == nil && strings.Contains(status, "encore-") && strings.Contains(status, `"winner":"yes"`)
 	})
 	// Two seconds are too few for the cheat, so the run misses its goal.
-	if err := cmd.Process.Signal(os.Interrupt); err != nil || cmd.Wait() == nil || cmd.ProcessState.ExitCode() != 3 {
+	if err := cmd.Process.Signal(os.Interrupt); err != nil || cmd.Wait() == nil || cmd.ProcessState.ExitCode() != 3 && tooltest.Idle() {
 		t.Errorf("%v; the demo ended with %v", err, cmd.ProcessState)
 	}
 }
@@ -147,7 +186,7 @@ func TestTwoLabsShareOneRunThroughFaults(t *testing.T) {
 	}
 	<-done
 	<-done
-	wantStatus(t, lab(t, "check", dirs[0], dirs[1]), 0)
+	wantVerdict(t, lab(t, "check", dirs[0], dirs[1]), dirs[0])
 	wantFigures(t, dirs[0], 7, 0)
 }
 
@@ -196,7 +235,8 @@ func hostsIn(dir string) (count int) {
 func TestBadInputIsNamed(t *testing.T) {
 	spread := "--machines 127.0.0.1,127.0.0.2 "
 	for flags, want := range map[string]string{
-		"--set voting.quorum=3":                          "quorum",
+		"--set voting.quorum=3": "quorum",
+		"--dilate 0":            "--dilate",
 		spread + "--index 2 --ports 9000-9100 --start 1": "--index 2",
 		spread + "--index 0 --ports 9000 --start 1":      "--ports",
 		spread + "--index 0 --ports 9000-9001 --start 1": "too few",

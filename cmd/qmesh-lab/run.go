@@ -14,17 +14,22 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/dilation"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/fleet"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/report"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/run"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
+const maxDilation = 1000
+
 func newRunCommand(status *int) *cobra.Command {
 	var (
 		options      run.Options
 		sets         []string
 		keepLogs     bool
+		dilate       int
 		ports, start string
 	)
 	cmd := &cobra.Command{
@@ -33,7 +38,7 @@ func newRunCommand(status *int) *cobra.Command {
 		Long: `Run a scenario with one process for each host, and check the promises.
 
 Exit status: 0 when all is well, 1 when a promise was broken, 2 for bad input or a
-run that could not be made, 3 when only an [expect] line was missed.
+run that could not be made or that filled its machine, 3 when only an [expect] line was missed.
 
 With --machines, give the same command on each machine, with its own --index. Each
 writes only its record: gather the folders and pass them to "qmesh-lab check".`,
@@ -44,6 +49,12 @@ writes only its record: gather the folders and pass them to "qmesh-lab check".`,
 				return err
 			}
 			if err := completeSpread(&options.Spread, ports, start); err != nil {
+				return err
+			}
+			if dilate < 1 || dilate > maxDilation {
+				return fmt.Errorf("--dilate %d: want 1 to %d", dilate, maxDilation)
+			}
+			if err := dilation.Enter(dilate); err != nil {
 				return err
 			}
 			options.Progress = cmd.ErrOrStderr()
@@ -59,11 +70,15 @@ writes only its record: gather the folders and pass them to "qmesh-lab check".`,
 	flags.TextVar(&options.LogLevel, "log-level", slog.LevelInfo, "the hosts' log `level`: debug, info, warn or error")
 	flags.Int64Var(&options.LogBudgetMiB, "log-budget", 0, "the `MiB` that each host may keep of its message log (default: as for qmesh run)")
 	flags.BoolVar(&options.Profile, "profile", false, "write CPU and heap profiles of each host to DIR/profiles, and of the lab to DIR")
+	flags.BoolVar(&options.Trace, "trace", false, "write DIR/trace.txt, which says where the rounds' time went, hop by hop")
+	flags.IntVar(&dilate, "dilate", 1, "slow clocks, links, disks and processors `N` times, so that N times as many hosts fit")
 	flags.StringSliceVar(&options.Spread.Machines, "machines", nil, "the `addresses` of all machines of the run, with commas")
 	flags.IntVar(&options.Spread.Index, "index", 0, "this machine's place in --machines, from 0")
 	flags.StringVar(&ports, "ports", "", "the `FIRST-LAST` TCP ports that each machine may use")
 	flags.StringVar(&start, "start", "", "the earliest `time` for the warm-up to begin, in Unix seconds or RFC 3339")
 	cmd.MarkFlagsRequiredTogether("machines", "index", "ports", "start")
+	cmd.MarkFlagsMutuallyExclusive("machines", "dilate")
+	cmd.MarkFlagsMutuallyExclusive("machines", "trace")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }
@@ -129,7 +144,7 @@ func runAndJudge(cmd *cobra.Command, s *scenario.Scenario, options run.Options, 
 
 // removeLastRun keeps an earlier run's results from passing for this one's.
 func removeLastRun(out string) error {
-	return removeMatches(out, history.FileName, "result.json", "report.html", run.LogsFolder+"/*.log",
+	return removeMatches(out, history.FileName, "result.json", "report.html", run.TraceFile, run.LogsFolder+"/*.log", run.ProfilesFolder+"/"+fleet.BusiestFolder+"/*.cpu",
 		run.ProfilesFolder+"/*.cpu", run.ProfilesFolder+"/*.heap", run.ProfilesFolder+"/*.unfinished")
 }
 

@@ -20,4 +20,4 @@ These are single runs, and any change of timing draws them anew.
 **Cost.** A flow stops searching once a slow path answers, and looks for a better one only by trials.
 
 **What is left.** In the flow that we traced, both ways round the ring drop packets or hold them for 2 s, and each repeat takes a round trip of over 1.5 s. The lab does not count the exhausters' load, and calls that room.
-[mail-credit.md](../mail-credit.md) and [mail-queues.md](../mail-queues.md) have the rules that were tried before, and what each gained. The case is in the list of open bugs (since replaced by `ExpectFailure`).
+[mail-credit.md](../mail-credit.md) and [mail-queues.md](../mail-queues.md) have the rules that were tried before, and what each gained. `TestMessagesWithRoomArriveBehindAFlooderOnThinChains` still fails.

@@ -237,7 +237,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [KT1](KT1-wide-runs-out-of-ci.md) | The wide outside runs had been taken out of CI | **partly fixed** |
 | [KT2](KT2-failing-runs-ran-nowhere.md) | Failing seeds and unsolved scenarios ran nowhere | fixed |
 | [KT3](KT3-excuses-of-the-simulator.md) | The simulator excuses what the brief does not | fixed |
-| [KT4](KT4-excuses-of-the-lab.md) | The lab excused what the brief does not | **partly fixed** |
+| [KT4](KT4-excuses-of-the-lab.md) | The lab excused what the brief does not | fixed |
 | [KT5](KT5-excuses-of-the-outside-check.md) | The outside check excused what the brief does not | fixed |
 | [KT6](KT6-tests-that-were-dropped.md) | Tests of overload were deleted, and two tests were changed to avoid a real sequence | fixed |
 | [KT7](KT7-tests-that-fail-by-chance.md) | Tests failed now and then | **partly fixed** |

@@ -74,6 +74,9 @@ func (j *judge) measureCost() {
 	for _, m := range j.record.Machines {
 		r.count("hosts", len(m.Hosts))
 		r.count("cores", m.Cores)
+		if m.Dilation > 1 {
+			r.Figures["dilation"] = float64(m.Dilation)
+		}
 	}
 	if j.record.LabCPU > 0 {
 		r.ratio("cost.lab_cpu", float64(j.record.LabCPU), float64(duration))
@@ -102,6 +105,15 @@ func (j *judge) measureCost() {
 	// No host runs without writing or sending, so all zeros mean that the system does not count them.
 	if total(written) > 0 {
 		r.distribution("cost.disk_bytes_per_s", scaled(written, 1/duration.Seconds()))
+	}
+	if byKernel := used(func(u history.Usage) int64 { return u.KernelDiskBytes }); total(byKernel) > 0 {
+		r.distribution("cost.kernel_disk_bytes_per_s", scaled(byKernel, 1/duration.Seconds()))
+	}
+	if emulation := total(used(func(u history.Usage) int64 { return int64(u.Emulation) })); emulation > 0 {
+		r.ratio("cost.emulation_share", emulation, total(cpu))
+	}
+	if queued := total(used(func(u history.Usage) int64 { return int64(u.Queued) })); queued > 0 {
+		r.ratio("cost.queued_share", queued/max(1, r.Figures["dilation"]), total(cpu)*j.plan.Scenario.Hosts.CPUSlowdown)
 	}
 	if total(sent) > 0 {
 		r.distribution("cost.link_bytes_per_s", scaled(sent, 1/duration.Seconds()))
@@ -137,8 +149,9 @@ func (j *judge) measurePeriods(cpuIn func(span) map[int]float64) {
 			for _, host := range m.Hosts {
 				cores += cpu[host] / float64(period)
 			}
-			busiest = max(busiest, cores/float64(m.Cores))
-			if cores/float64(m.Cores) >= fullMachine {
+			share := cores / float64(m.Cores*max(1, m.Dilation))
+			busiest = max(busiest, share)
+			if share >= fullMachine {
 				exhausted = append(exhausted, m)
 			}
 		}
@@ -154,7 +167,7 @@ func (j *judge) measurePeriods(cpuIn func(span) map[int]float64) {
 	}
 	finding := fmt.Sprintf("The CPU was full: hosts and agents used over %.0f%% of a machine's cores in %d of %d periods.", 100*fullMachine, full, len(r.Busy))
 	if j.plan.Scenario.Overload == scenario.OverloadNone && len(j.stallEnds()) == 0 {
-		r.Invalid = finding + ` Times and missed rounds then tell of the machine, not of the mesh. Use more cores, or set overload = "passing" if that is the subject.`
+		r.Invalid = finding + ` Times and missed rounds then tell of the machine, not of the mesh. Use more cores or --dilate, or set overload = "passing" if that is the subject.`
 	} else {
 		r.note("%s", finding)
 	}

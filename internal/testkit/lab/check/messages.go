@@ -95,17 +95,17 @@ func (j *judge) checkFlow(i int, taken, givenUp history.Ranges) {
 		promised[0].To = j.plan.DueBefore(i, firstAttack-j.plan.Scenario.Traffic.Expiry-settleTime)
 		j.excuse(intrudersMessages, f.Told[history.Offered].Minus(promised).Minus(f.Delivered).Count())
 	}
-	violate := func(promise, figure string, numbers history.Ranges, what string) {
+	violate := func(kind violationKind, numbers history.Ranges, what string) {
 		numbers = numbers.Intersect(promised)
 		if len(numbers) > 0 {
-			r.violate(promise, figure, numbers.Count(), "%d messages %s %s; the first is number %d, due at %s",
-				numbers.Count(), name, what, numbers[0].From, clock(j.plan.Due(i, numbers[0].From)))
+			r.add(kind, numbers.Count(), fmt.Sprintf("%d messages %s %s; the first is number %d, due at %s",
+				numbers.Count(), name, what, numbers[0].From, clock(j.plan.Due(i, numbers[0].From))))
 		}
 	}
-	violate("M1", "messages.altered", f.Delivered.Minus(f.Told[history.Offered]), "were delivered, but never sent")
-	violate("M2", "messages.lost", taken.Minus(f.Delivered).Minus(givenUp), "were queued, and then neither delivered nor reported")
+	violate(violationKind{promise: "M1", figure: "messages.altered"}, f.Delivered.Minus(f.Told[history.Offered]), "were delivered, but never sent")
+	violate(violationKind{promise: "M2", figure: "messages.lost"}, taken.Minus(f.Delivered).Minus(givenUp), "were queued, and then neither delivered nor reported")
 	denied := f.Told[history.Refused].Minus(taken).Union(f.Told[history.NeverArrived])
-	violate("M2", "", denied.Intersect(f.Delivered), "were delivered, although the sender was told that they were not")
+	violate(violationKind{promise: "M2"}, denied.Intersect(f.Delivered), "were delivered, although the sender was told that they were not")
 
 	var owed, byVersion2 history.Ranges
 	for _, report := range f.GivenUp {
@@ -119,8 +119,9 @@ func (j *judge) checkFlow(i int, taken, givenUp history.Ranges) {
 		}
 	}
 	r.count("messages.expired_with_room", byVersion2.Intersect(promised).Count())
-	violate("M2", "messages.owed_missed", owed, "were reported undeliverable after 5 s with a healthy path that had room")
-	violate("M2", "messages.owed_missed", j.refusedWithRoom(i, promised.Minus(taken)), "were refused after 5 s with a healthy path that had room")
+	missed := violationKind{promise: "M2", figure: "messages.owed_missed", timed: true}
+	violate(missed, owed, "were reported undeliverable after 5 s with a healthy path that had room")
+	violate(missed, j.refusedWithRoom(i, promised.Minus(taken)), "were refused after 5 s with a healthy path that had room")
 }
 
 // measureFlowRecovery finds the longest time, after the first event, in which a flow had

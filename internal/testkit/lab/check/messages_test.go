@@ -98,7 +98,8 @@ func TestCostsCoverTheMeasuredRunAcrossRestarts(t *testing.T) {
 		r.LabCPU = 10 * second
 		for at := -2 * second; at <= 22*second; at += 2 * second {
 			n := int64(at/second) + 100 // The counts were already high when the run began.
-			r.Usage = append(r.Usage, history.Usage{At: at, CPU: time.Duration(n) * 100 * milli, RSS: 30 << 20, DiskBytes: 50 * n, LinkBytes: 1000 * n})
+			r.Usage = append(r.Usage, history.Usage{At: at, CPU: time.Duration(n) * 100 * milli, RSS: 30 << 20, DiskBytes: 50 * n, LinkBytes: 1000 * n,
+				KernelDiskBytes: 70 * n, Emulation: time.Duration(n) * 20 * milli, Queued: time.Duration(n) * 40 * milli})
 			votes := 10*n + 20*max(0, n-114)
 			r.Counters = append(r.Counters, history.Counters{At: at, VoteBytes: votes, Ballots: n, LinkBytes: 1000 * n, AuditBytes: 50 * n, AuditCPU: time.Duration(n) * 8 * milli})
 		}
@@ -109,6 +110,7 @@ func TestCostsCoverTheMeasuredRunAcrossRestarts(t *testing.T) {
 	s.want(r, nil, figures{
 		"cost.cpu_per_host": 0.2, "cost.cpu_busiest_host": 0.3, "cost.cpu_worst_period": 0.8, "cost.machine_worst_period": 1.05, "cost.cpu_ms_per_round": 800, "cost.bytes_per_round": 2000,
 		"cost.rss_mib.p50": 30, "cost.rss_mib.max": 50, "cost.disk_bytes_per_s.max": 50, "cost.lab_cpu": 0.5,
+		"cost.kernel_disk_bytes_per_s.max": 70, "cost.emulation_share": 0.05, "cost.queued_share": 0.1,
 		"cost.audit_cpu_share": 0.02, "cost.audit_byte_share": 0.05,
 		"routing.busiest_before": 20, "routing.busiest_after": 60, "routing.pile_up": 3,
 	})

@@ -88,15 +88,30 @@ func TestAnExcuseOverItsCeilingMissesAGoal(t *testing.T) {
 
 func TestARunOnAFullMachineIsInvalidUnlessOverloadIsItsSubject(t *testing.T) {
 	for _, c := range []struct {
-		overload string
-		cpu      history.Time // of the two cores' 40 s
-		status   int
-	}{{"none", 30 * second, StatusOK}, {"none", 36 * second, StatusInvalid}, {"passing", 36 * second, StatusOK}} {
+		overload         string
+		cpu              history.Time // of the two cores' 40 s
+		dilation, status int
+	}{{"none", 30 * second, 1, StatusOK}, {"none", 36 * second, 1, StatusInvalid}, {"passing", 36 * second, 1, StatusOK}, {"none", 36 * second, 2, StatusOK}} {
 		r := newStory(t, smallMesh, "overload="+c.overload).judge(func(r *history.Record) {
+			r.Machines[0].Dilation = c.dilation
 			r.Usage = []history.Usage{{}, {At: 20 * second, CPU: c.cpu}}
 		})
 		if r.Status() != c.status {
 			t.Errorf("%+v: status %d, %q", c, r.Status(), r.Invalid)
+		}
+	}
+}
+
+func TestAFullMachineExplainsLatenessAndNoWrongAnswer(t *testing.T) {
+	for status, change := range map[int]func(*told){
+		StatusInvalid:   func(r *told) { r.took = 3 * second },
+		StatusViolation: func(r *told) { keepFirst(r, 20) },
+	} {
+		s := newStory(t, smallMesh)
+		s.onRound(3, change)
+		r := s.judge(func(r *history.Record) { r.Usage = []history.Usage{{}, {At: 20 * second, CPU: 40 * second}} })
+		if r.Status() != status || len(r.Violations) == 0 {
+			t.Errorf("want status %d, got %d with %+v", status, r.Status(), r.Violations)
 		}
 	}
 }

@@ -58,9 +58,14 @@ type MessageStep struct {
 type Violation struct {
 	Promise string `json:"promise"`
 	Detail  string `json:"detail"`
+	// Timed says that the promise has a time limit, so a machine that is short of CPU can break it.
+	Timed bool `json:"timed,omitempty"`
 }
 
-type violationKind struct{ promise, figure string }
+type violationKind struct {
+	promise, figure string
+	timed           bool
+}
 
 // GoalResult is an [expect] line and how it went.
 type GoalResult struct {
@@ -78,10 +83,10 @@ func newResult() *Result {
 // Status returns the lab's exit status.
 func (r *Result) Status() int {
 	switch {
+	case r.Invalid != "" && !slices.ContainsFunc(r.Violations, func(v Violation) bool { return !v.Timed }):
+		return StatusInvalid
 	case len(r.Violations) > 0:
 		return StatusViolation
-	case r.Invalid != "":
-		return StatusInvalid
 	case slices.ContainsFunc(r.Goals, func(g GoalResult) bool { return !g.Met }):
 		return StatusGoalMissed
 	default:
@@ -119,18 +124,25 @@ func (r *Result) MarshalJSON() ([]byte, error) {
 
 // violate records a broken promise, and adds count to the figure that must be zero, if there is one.
 func (r *Result) violate(promise, figure string, count int, format string, args ...any) {
+	r.add(violationKind{promise, figure, false}, count, fmt.Sprintf(format, args...))
+}
+
+// overrun is violate for a promise that something happens in time.
+func (r *Result) overrun(promise, figure string, count int, format string, args ...any) {
+	r.add(violationKind{promise, figure, true}, count, fmt.Sprintf(format, args...))
+}
+
+func (r *Result) add(kind violationKind, count int, detail string) {
 	if count == 0 {
 		return
 	}
-	detail := fmt.Sprintf(format, args...)
-	if figure != "" {
-		r.count(figure, count)
-		detail = figure + ": " + detail
+	if kind.figure != "" {
+		r.count(kind.figure, count)
+		detail = kind.figure + ": " + detail
 	}
-	kind := violationKind{promise, figure}
 	r.violationsOf[kind]++
 	if r.violationsOf[kind] <= maxDetails {
-		r.Violations = append(r.Violations, Violation{promise, detail})
+		r.Violations = append(r.Violations, Violation{kind.promise, detail, kind.timed})
 	}
 }
 
@@ -173,7 +185,7 @@ func (r *Result) finish(goals []scenario.Goal) {
 	for kind, count := range r.violationsOf {
 		if count > maxDetails {
 			detail := strings.TrimPrefix(fmt.Sprintf("%s: %d more are not listed", kind.figure, count-maxDetails), ": ")
-			r.Violations = append(r.Violations, Violation{kind.promise, detail})
+			r.Violations = append(r.Violations, Violation{kind.promise, detail, kind.timed})
 		}
 	}
 	slices.SortStableFunc(r.Violations, func(a, b Violation) int { return strings.Compare(a.Promise, b.Promise) })

@@ -46,7 +46,7 @@ type attempt struct {
 }
 
 // roundSamples holds the measured rounds' times, in milliseconds.
-type roundSamples struct{ latency, closeLatency, saved, floor, learned []float64 }
+type roundSamples struct{ latency, closeLatency, saved, floor, learned, tallySpread, failureLearned []float64 }
 
 func (j *judge) checkRounds() {
 	if len(j.slots) == 0 {
@@ -75,6 +75,8 @@ func (j *judge) checkRounds() {
 	r.distribution("rounds.saved_latency_ms", samples.saved)
 	r.distribution("rounds.floor_ms", samples.floor)
 	r.distribution("rounds.learned_ms", samples.learned)
+	r.distribution("rounds.tally_spread_ms", samples.tallySpread)
+	r.distribution("rounds.failure_learned_ms", samples.failureLearned)
 }
 
 // attempts sorts an authority's slots by the number of the round that was put in them.
@@ -125,7 +127,7 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 	}
 	judged.Owed, judged.Acting = owed, debt.acting
 	if owed && ending != Saved {
-		j.result.violate("L1", missedFigure(judged.Opens), 1, "%s, which was to open at %s, %s. It was owed: %s",
+		j.result.overrun("L1", missedFigure(judged.Opens), 1, "%s, which was to open at %s, %s. It was owed: %s",
 			j.roundName(round), clock(judged.Opens), j.whatHappened(judged, decided), j.whyOwed(debt))
 	}
 	if owed && ending == Saved && decided.saved.Verdict.Inconclusive {
@@ -148,6 +150,11 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 	if decided != nil {
 		if last, ok := j.lastLearned(decided, judged.Opens); ok {
 			samples.learned = append(samples.learned, ms(last-judged.Opens))
+			if judged.savedIn != nil {
+				samples.tallySpread = append(samples.tallySpread, ms(last-decided.saved.known))
+			} else {
+				samples.failureLearned = append(samples.failureLearned, ms(last-judged.Opens))
+			}
 		}
 	}
 	if owed {
@@ -243,7 +250,7 @@ func (j *judge) withoutOutcome(s *slot) Ending {
 				return v.reachesQuorum(int(host), s.ID.Authority) && j.truth.remembers(int(host), h.First, from)
 			}
 			if i := slices.IndexFunc(h.Hosts, asks); i >= 0 {
-				j.result.violate("T3", "rounds.unresolved", 1,
+				j.result.overrun("T3", "rounds.unresolved", 1,
 					"%s (%s) has no outcome, although host %s heard of it and was joined to a healthy quorum from %s to %s",
 					j.slotName(s), h.Motion.ID, j.plan.Hosts[h.Hosts[i]], clock(from), clock(from+settleTime))
 				return Unresolved

@@ -45,6 +45,30 @@ func TestUnmeasuredFiguresAreLeftOutAndMissTheirGoals(t *testing.T) {
 	}
 }
 
+func TestTalliesWithEqualCountsAreToldApartByTheirHashes(t *testing.T) {
+	for host, broken := range map[string][]string{"26": nil, "29": {"T2"}} {
+		s := newStory(t, smallMesh+event("0s", "slander", `hosts = ["26"]`))
+		s.want(s.judge(func(r *history.Record) {
+			r.Slots[3].Digests = []history.Digest{
+				{Tally: [32]byte{1}, Moment: history.Moment{Host: s.home(), At: 5 * second}},
+				{Tally: [32]byte{2}, Moment: history.Moment{Host: s.host(host), At: 5 * second}},
+			}
+		}), broken, nil)
+	}
+}
+
+func TestSavedTalliesAreTimedApartFromFailures(t *testing.T) {
+	s := newStory(t, smallMesh)
+	s.onRound(3, func(r *told) { r.tally.Verdict.State, r.took = history.Failed, 7*second })
+	s.onRound(4, func(r *told) { r.learners = r.learners[:len(r.learners)-1] })
+	r := s.judge(func(r *history.Record) {
+		got := &r.Slots[4].Results[0].Got
+		voters := s.plan.Authorities[0].Voters
+		*got = append(*got, history.Receipt{Agent: int32(voters[len(voters)-1]), At: (*got)[0].At + 60*milli})
+	})
+	s.want(r, []string{"L1"}, figures{"rounds.tally_spread_ms.max": 60, "rounds.failure_learned_ms.p50": 7000, "rounds.learned_ms.max": 7000})
+}
+
 // keep leaves in a tally the ballots for which it returns true, which it is asked in order of agent.
 func keep(r *told, keep func(plan.Choice) bool) {
 	for _, agent := range slices.Sorted(maps.Keys(r.tally.Ballots)) {

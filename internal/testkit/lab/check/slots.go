@@ -249,6 +249,12 @@ func (j *judge) checkOneOutcome(s *slot) {
 		j.result.violate("T2", "rounds.lost", 1, "%s has %d different saved tallies with valid signatures", j.slotName(s), len(s.tallies))
 		return
 	}
+	digests := slices.DeleteFunc(slices.Clone(s.Digests), func(d history.Digest) bool { return !j.truth.honest(d.Host, d.At) })
+	if i := slices.IndexFunc(digests, func(d history.Digest) bool { return d.Tally != digests[0].Tally }); i >= 0 {
+		j.result.violate("T2", "rounds.lost", 1, "%s: hosts %s and %s gave saved tallies with different hashes",
+			j.slotName(s), j.plan.Hosts[digests[0].Host], j.plan.Hosts[digests[i].Host])
+		return
+	}
 	var saved history.Verdict
 	switch {
 	case s.saved != nil:

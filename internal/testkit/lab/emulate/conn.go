@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/dilation"
 )
 
 // Each write crosses the socket at once, behind a timestamp: its length (4 bytes),
@@ -34,7 +35,7 @@ type conn struct {
 	net.Conn
 	links     *Links
 	link      atomic.Pointer[link] // nil until the dialler has named itself
-	alarm     *socket.Alarm
+	alarm     dilation.Alarm
 	closed    chan struct{}
 	closeOnce sync.Once
 	wasReset  atomic.Bool
@@ -52,7 +53,7 @@ type conn struct {
 }
 
 func newConn(links *Links, plain net.Conn) (*conn, error) {
-	alarm, err := socket.NewAlarm()
+	alarm, err := dilation.NewAlarm()
 	if err != nil {
 		return nil, errors.Join(err, plain.Close())
 	}
@@ -110,6 +111,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		}
 	}
 	if c.timeLeft() > 0 {
+		countOverhead(overhead.wakeUp)
 		if err := c.alarm.Wait(c.timeLeft); err != nil {
 			return 0, c.explain(err)
 		}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/dilation"
 )
 
 const (
@@ -33,17 +35,18 @@ type CPU struct {
 	loopDebt, jobDebt time.Duration
 }
 
-// NewCPU returns a processor on which work takes slowdown times as long.
+// NewCPU returns a processor on which work takes slowdown times as long as it truly does, by this process's clock.
 func NewCPU(slowdown float64) *CPU {
-	return &CPU{extra: slowdown - 1, busy: make(chan struct{}, cores), jobs: map[int32]time.Duration{}, paid: readClock(unix.CLOCK_PROCESS_CPUTIME_ID)}
+	return &CPU{extra: slowdown - 1/float64(dilation.Factor()), busy: make(chan struct{}, cores), jobs: map[int32]time.Duration{}, paid: readClock(unix.CLOCK_PROCESS_CPUTIME_ID)}
 }
 
 // Takes returns how long some work takes on it.
 func (c *CPU) Takes(used time.Duration) time.Duration {
-	return used + time.Duration(c.extra*float64(used))
+	return used/time.Duration(dilation.Factor()) + time.Duration(c.extra*float64(used))
 }
 
 func readClock(id int32) time.Duration {
+	countOverhead(overhead.reading)
 	var now unix.Timespec
 	_ = unix.ClockGettime(id, &now) // It fails only for a thread that has ended.
 	return time.Duration(now.Nano())
@@ -88,7 +91,7 @@ func (c *CPU) wait(debt *time.Duration, used time.Duration) {
 	for left >= shortestWait {
 		c.busy <- struct{}{}
 		began := time.Now()
-		time.Sleep(min(left, timeSlice))
+		sleep(min(left, timeSlice))
 		left -= time.Since(began)
 		<-c.busy
 	}

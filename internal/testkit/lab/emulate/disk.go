@@ -48,7 +48,7 @@ func (d *Disk) room(op, path string) error {
 	return nil
 }
 
-func (d *Disk) stall() { time.Sleep(time.Duration(d.syncDelay.Load())) }
+func (d *Disk) stall() { sleep(time.Duration(d.syncDelay.Load())) }
 
 // Open implements disk.FS.
 func (d *Disk) Open(path string) (disk.File, error) {

@@ -47,6 +47,8 @@ type Config struct {
 	LogLevel slog.Level
 	// LogBudgetMiB, unless 0, replaces the default size of each host's ring.
 	LogBudgetMiB int64
+	// Trace has each host note the ways of its rounds' packets, in the file at TracePath.
+	Trace bool
 	// Offended is told of each act by an intruder here that owes a proof.
 	Offended func()
 	// SecondFace attaches agents to the second process of a two-faced host, until ctx ends.
@@ -63,6 +65,8 @@ type Fleet struct {
 	root    string
 	sockets string // apart from root, because a socket's path has room for only 107 bytes
 	meter   *hostproc.Meter
+	// syncTime makes up for what slow time takes off each sync.
+	syncTime time.Duration
 }
 
 // New makes the hosts' folders, and starts nothing. Call Close even after an error.
@@ -73,6 +77,10 @@ func New(c Config) (f *Fleet, err error) {
 		return f, err
 	}
 	f.root, err = os.MkdirTemp(c.Work, "hosts-")
+	if err != nil {
+		return f, err
+	}
+	f.syncTime, err = lostSyncTime(f.root)
 	if err != nil {
 		return f, err
 	}
@@ -98,6 +106,14 @@ func New(c Config) (f *Fleet, err error) {
 		return f, err
 	}
 	return f, f.Each(func(m *Member) error { return c.Network.WriteHost(m.folder, manifest.HostID(m.Host), manifestPath) })
+}
+
+// TracePath is empty unless the hosts trace.
+func (f *Fleet) TracePath(host int) string {
+	if !f.Trace {
+		return ""
+	}
+	return filepath.Join(f.root, strconv.Itoa(host)+".trace")
 }
 
 // Each calls do for all this machine's hosts, many at a time, and returns the first error.

@@ -70,13 +70,12 @@ type Member struct {
 
 type process struct {
 	*hostproc.Process
-	number        int
-	sentBefore    int64          // the host's link bytes when it started
-	writtenBefore int64          // and its disk bytes
-	told          hostproc.State // the last state sent
-	profiled      atomic.Bool
-	halted        atomic.Bool
-	detach        func() // ends the agents of a second face
+	number   int
+	before   hostproc.Reading // the host's meter when it started
+	told     hostproc.State   // the last state sent
+	profiled atomic.Bool
+	halted   atomic.Bool
+	detach   func() // ends the agents of a second face
 }
 
 // Become starts, stops, signals and tells the host's processes whatever it takes to reach a condition.
@@ -130,7 +129,7 @@ func (m *Member) revive() (err error) {
 	}
 	m.main, err = m.start(hostproc.Config{
 		Dir: string(m.folder), Listen: m.fleet.Listen[m.Host], Socket: m.socket, Console: m.fleet.Consoles[m.Host],
-		State: m.condition.StateOf(false),
+		State: m.condition.StateOf(false), Trace: m.fleet.TracePath(m.Host),
 	})
 	return err
 }
@@ -157,9 +156,9 @@ func (m *Member) startTwin() (err error) {
 
 func (m *Member) start(c hostproc.Config) (*process, error) {
 	c.Host, c.LogLevel, c.LogBudgetMiB = m.Host, m.fleet.LogLevel, m.fleet.LogBudgetMiB
-	c.CPUSlowdown = m.fleet.Plan.Scenario.Hosts.CPUSlowdown
+	c.CPUSlowdown, c.SyncTime = m.fleet.Plan.Scenario.Hosts.CPUSlowdown, m.fleet.syncTime
 	c.Corruptible = slices.ContainsFunc(m.fleet.Plan.Scenario.Events, func(e scenario.Event) bool { return e.Do.IsAttack() })
-	p := &process{number: m.processes, told: c.State, sentBefore: m.fleet.meter.Sent(m.Host), writtenBefore: m.fleet.meter.Written(m.Host), detach: func() {}}
+	p := &process{number: m.processes, told: c.State, before: m.fleet.meter.Read(m.Host), detach: func() {}}
 	var err error
 	p.Process, err = hostproc.Start(c, m.fleet.meter, m.logPath(), func(r hostproc.Report) { m.reported(p, r) })
 	if err != nil {

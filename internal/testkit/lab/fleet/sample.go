@@ -49,10 +49,10 @@ func (m *Member) sample(ctx context.Context, lead time.Duration) {
 // sampleUsage needs m.mu. A twin's link and disk bytes count as the main process's, since they share a meter.
 func (m *Member) sampleUsage(p *process, lead time.Duration) {
 	used := p.Usage()
-	sample := history.Usage{Host: m.Host, Process: p.number, CPU: used.CPU, RSS: used.PeakRSS}
+	sample := history.Usage{Host: m.Host, Process: p.number, CPU: used.CPU, RSS: used.PeakRSS, KernelDiskBytes: used.Written, Queued: used.Queued}
 	if p == m.main {
-		sample.LinkBytes = m.fleet.meter.Sent(m.Host) - p.sentBefore
-		sample.DiskBytes = m.fleet.meter.Written(m.Host) - p.writtenBefore
+		now := m.fleet.meter.Read(m.Host)
+		sample.LinkBytes, sample.DiskBytes, sample.Emulation = now.Sent-p.before.Sent, now.Written-p.before.Written, now.Emulation-p.before.Emulation
 	}
 	m.record(func(r *history.Record, now history.Time) {
 		sample.At = now + lead

@@ -10,8 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func planOf(t testing.TB, name string) *plan.Plan {
@@ -202,10 +206,36 @@ func recordFullRun(p *plan.Plan, machines int) []*Recorder {
 		for at := Time(0); at <= p.Scenario.Duration; at += p.Scenario.Voting.Period {
 			count := func() int64 { return random.Int64N(1e9) }
 			on(host).Update(func(r *Record) {
-				r.Usage = append(r.Usage, Usage{host, host, at + delay(), Time(count()), count(), count(), count()})
+				r.Usage = append(r.Usage, Usage{host, host, at + delay(), Time(count()), count(), count(), count(), count(), Time(count()), Time(count())})
 				r.Counters = append(r.Counters, Counters{host, host, at + delay(), count(), count(), count(), count(), Time(count())})
 			})
 		}
 	}
 	return recorders
+}
+
+func TestEveryMachineKeepsTheHashOfItsTallies(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b b-c c-d d-a"), Seed: 1})
+	for _, h := range mesh.Hosts {
+		h.Node.Rounds.Motions.Watch(func(open round.Open) {
+			h.Node.Env.After(0, func() { h.Node.Rounds.Vote(open.Agents[0], 0, open.Motion.Slot.Number, 0) })
+		})
+	}
+	mesh.Run(6 * time.Second)
+	tooltest.Must(mesh.Host("a").Propose(0, tally.Question{ID: "shed", Options: []string{"yes", "no"}}))
+	mesh.Run(2 * time.Second)
+	signed := mesh.Host("b").Node.Rounds.Known(0, 0, 1)[0].Record
+
+	const machines = 8
+	p := planOf(t, "first-rounds")
+	var records []*Record
+	for index := range machines {
+		recorder := NewRecorder(p, Machine{Index: index, Count: machines})
+		recorder.Learned(SlotID{}, Verdict{State: Saved}, "", signed.Encode(), p.Authorities[0].Voters[index], 0)
+		records = append(records, recorder.Finish(0))
+	}
+	digests := tooltest.Must(Merge(p, records)).Slots[0].Digests
+	if len(digests) != machines || digests[machines-1].Tally != signed.Hash() {
+		t.Errorf("got %v", digests)
+	}
 }

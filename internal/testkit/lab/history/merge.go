@@ -104,6 +104,7 @@ func (r *Record) sortSlots() {
 
 func (s *Slot) merge(other *Slot) {
 	s.Votes = append(s.Votes, other.Votes...)
+	s.Digests = append(s.Digests, other.Digests...)
 	s.Counted = append(s.Counted, other.Counted...)
 	for _, hearing := range other.Heard {
 		s.hear(hearing)
@@ -157,6 +158,7 @@ func (r *Record) shift(by time.Duration) {
 	}
 	for _, slot := range r.Slots {
 		each(slot.Heard, func(h *Hearing) { h.First += by })
+		each(slot.Digests, func(d *Digest) { d.At += by })
 		each(slot.Votes, func(v *Vote) { v.At += by })
 		for _, result := range slot.Results {
 			each(result.Got, func(g *Receipt) { g.At += by })

@@ -9,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 )
 
@@ -22,6 +23,8 @@ const Never Time = math.MaxInt64 / 4
 type Machine struct {
 	Index, Count int
 	Cores        int
+	// Dilation is how many true seconds each of the record's took, or 0 for one.
+	Dilation int
 	// Hosts are those whose processes and agents ran here.
 	Hosts []int
 	// Offset is added to this machine's times to get machine 0's.
@@ -132,6 +135,14 @@ type Slot struct {
 	Results []*Result
 	// Evidence holds signed outcomes as hosts gave them to agents, each kept once.
 	Evidence []Evidence
+	// Digests holds the hash of each tally that an agent was given with its evidence, kept or not.
+	Digests []Digest
+}
+
+// Digest is the hash of a saved tally, and a host that gave it.
+type Digest struct {
+	Tally keys.Hash
+	Moment
 }
 
 // Hearing is a motion, and the hosts whose agents got it.
@@ -244,6 +255,10 @@ type Usage struct {
 	RSS int64
 	// DiskBytes were written, and LinkBytes sent.
 	DiskBytes, LinkBytes int64
+	// KernelDiskBytes is the kernel's count of the bytes written.
+	KernelDiskBytes int64
+	// Emulation is the part of CPU that the lab's emulation took. Queued is how long the process truly waited for a core.
+	Emulation, Queued time.Duration
 }
 
 // Counters is what a host's process had counted of its own work by some time.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 )
 
@@ -76,9 +77,16 @@ func (r *Recorder) Counted(id SlotID, agent int) {
 // it should be given for proposers, and for at least one voter on each machine.
 func (r *Recorder) Learned(id SlotID, verdict Verdict, reason string, evidence []byte, agent int, at Time) {
 	who := r.plan.Agents[agent]
+	var record *tally.Record
+	if len(evidence) > 0 {
+		record, _ = tally.DecodeRecord(evidence) // The checker reports a kept copy that is malformed.
+	}
 	r.inSlot(id, func(slot *Slot) {
 		result := slot.result(verdict, reason)
 		result.Got = append(result.Got, Receipt{Agent: int32(agent), At: at})
+		if record != nil && record.Saved() {
+			slot.Digests = append(slot.Digests, Digest{record.Hash(), Moment{who.Host, at}})
+		}
 		if len(evidence) > 0 && (who.Role == plan.Proposer || r.keepsEvidence(id)) {
 			slot.keep(Evidence{Verdict: verdict, Host: who.Host, Bytes: evidence})
 		}
@@ -87,7 +95,7 @@ func (r *Recorder) Learned(id SlotID, verdict Verdict, reason string, evidence [
 
 // keepsEvidence shares out the voters' copies of an outcome, which would be most of the records if
 // every machine kept them. In a calm run one machine keeps them besides the proposer's. Events can
-// take the proposer's copy or make outcomes differ, so with any, up to five machines do.
+// take the proposer's copy or make outcomes differ, so with any, up to five machines do. All keep the hash.
 func (r *Recorder) keepsEvidence(id SlotID) bool {
 	keepers := 1
 	if len(r.plan.Scenario.Events) > 0 {

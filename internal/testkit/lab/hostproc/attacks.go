@@ -37,17 +37,11 @@ func (a *Attacker) Arm(options *host.Options, first State) {
 	options.Build = a.intruder.Build
 	if build := options.Build; first.TwoFaced() {
 		options.Build = func(env *core.Env, post func(func())) *node.Node {
-			env.Loop = stubborn{env.Loop}
+			intruder.Persist(env)
 			return build(env, post)
 		}
 	}
 }
-
-// stubborn is the loop of a two-faced host, which does not give way to its twin.
-type stubborn struct{ core.Loop }
-
-func (stubborn) Restart(string) {}
-func (stubborn) Halt(error)     {}
 
 // Enter starts and stops attacks to match a state.
 func (a *Attacker) Enter(state State) error {

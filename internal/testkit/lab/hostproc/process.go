@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/dilation"
 )
 
 // A host that reads no command for this long is stuck, and must not hang the lab.
@@ -72,7 +74,7 @@ func Start(config Config, meter *Meter, logPath string, reported func(Report)) (
 func startWithSlack(cmd *exec.Cmd) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0); err != nil {
+	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(dilation.True(timerSlack)), 0, 0, 0); err != nil {
 		return os.NewSyscallError("set the timer slack", err)
 	}
 	err := cmd.Start()
@@ -90,7 +92,7 @@ func (p *Process) watch(reports io.Reader, reported func(Report)) {
 	err := p.cmd.Wait()
 	_ = p.commands.Close()
 	p.mu.Lock()
-	p.err, p.usage = err, finalUsage(p.cmd.ProcessState)
+	p.err, p.usage = err, finalUsage(p.usage, p.cmd.ProcessState)
 	p.mu.Unlock()
 	close(p.exited)
 }

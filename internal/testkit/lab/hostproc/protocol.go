@@ -30,6 +30,10 @@ type Config struct {
 	LogBudgetMiB int64
 	// CPUSlowdown is how many times as long the host's work is to take.
 	CPUSlowdown float64
+	// SyncTime is added to each sync, whatever State says.
+	SyncTime time.Duration
+	// Trace, unless empty, is the file to which the host adds the ways of its rounds' packets.
+	Trace string
 	// Corruptible installs the intruder, which does nothing until State names an attack.
 	Corruptible bool
 	State       State

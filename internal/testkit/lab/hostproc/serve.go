@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
@@ -18,7 +19,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/dilation"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/emulate"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/trace"
 )
 
 // meterFD is where the first of a child's extra files lands.
@@ -29,6 +32,7 @@ type server struct {
 	links    *emulate.Links
 	clock    emulate.Clock
 	disk     emulate.Disk
+	syncTime time.Duration
 	profiler Profiler
 	attacker *Attacker
 
@@ -50,15 +54,23 @@ func Serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s := &server{links: emulate.NewLinks(c.Host, c.State.Peers, meter.counter(c.Host))}
-	s.disk.Written = meter.diskCounter(c.Host)
+	s := &server{links: emulate.NewLinks(c.Host, c.State.Peers, meter.counter(c.Host, sentBytes)), syncTime: c.SyncTime}
+	s.disk.Written = meter.counter(c.Host, writtenBytes)
+	if err := emulate.CountOverhead(meter.counter(c.Host, emulationTime)); err != nil {
+		return err
+	}
 	s.attacker = NewAttacker(s.report)
 	options := s.options(c)
 	if c.Corruptible {
 		s.attacker.Arm(&options, c.State)
 	}
-	if c.CPUSlowdown > 1 {
-		slowDown(&options, emulate.NewCPU(c.CPUSlowdown))
+	if c.Trace != "" { // Before the slowing, whose waits it must count as work.
+		if err := trace.Install(&options, c.Trace); err != nil {
+			return err
+		}
+	}
+	if c.CPUSlowdown > 1 || dilation.Factor() > 1 {
+		slowDown(&options, emulate.NewCPU(max(c.CPUSlowdown, 1)))
 	}
 	if err := s.enter(c.State); err != nil {
 		return err
@@ -93,7 +105,7 @@ func (s *server) options(c Config) host.Options {
 }
 
 func slowDown(options *host.Options, cpu *emulate.CPU) {
-	build, machine := options.Build, loop.Linux
+	build, machine := options.Build, dilation.Machine
 	machine.Processors = func() func() pace.ProcessorTimes {
 		read := loop.Linux.Processors()
 		return func() pace.ProcessorTimes {
@@ -139,7 +151,7 @@ func (s *server) obey(input *json.Decoder) error {
 func (s *server) enter(state State) error {
 	s.links.Set(state.Peers)
 	s.clock.Shift(state.ClockShift)
-	s.disk.Set(state.SyncDelay, state.DiskFull)
+	s.disk.Set(s.syncTime+state.SyncDelay, state.DiskFull)
 	if s.profiler.prefix != "" && state.Profile == "" {
 		defer s.report(Report{Profiled: true})
 	}

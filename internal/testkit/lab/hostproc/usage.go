@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -16,6 +17,10 @@ import (
 type Usage struct {
 	CPU     time.Duration
 	PeakRSS int64 // bytes; 0 once the process has exited
+	// Written is the kernel's count of the bytes that it has caused to go to a disk.
+	Written int64
+	// Queued is how long its present threads have truly waited for a core.
+	Queued time.Duration
 }
 
 // OwnUsage returns the usage of the lab itself, without its hosts.
@@ -28,7 +33,20 @@ func readUsage(pid int) (Usage, error) {
 		return Usage{}, err
 	}
 	peakKiB, err := procField(pid, "status", "\nVmHWM:")
-	return Usage{CPU: time.Duration(cpu.Nano()), PeakRSS: peakKiB << 10}, err
+	written, _ := procField(pid, "io", "\nwrite_bytes:") // Some kernels do not count that.
+	return Usage{CPU: time.Duration(cpu.Nano()), PeakRSS: peakKiB << 10, Written: written, Queued: queued(pid)}, err
+}
+
+// queued is 0 where the kernel does not count it.
+func queued(pid int) (total time.Duration) {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
+	for _, thread := range threads {
+		var waited time.Duration
+		text, _ := os.ReadFile(thread)
+		_, _ = fmt.Sscan(string(text), new(int64), &waited)
+		total += waited
+	}
+	return total
 }
 
 func procField(pid int, file, label string) (value int64, err error) {
@@ -42,8 +60,9 @@ func procField(pid int, file, label string) (value int64, err error) {
 }
 
 // finalUsage leaves out the peak RSS, which the kernel carries over from the lab across exec.
-func finalUsage(state *os.ProcessState) Usage {
-	return Usage{CPU: state.UserTime() + state.SystemTime()}
+func finalUsage(last Usage, state *os.ProcessState) Usage {
+	last.CPU, last.PeakRSS = state.UserTime()+state.SystemTime(), 0
+	return last
 }
 
 // meterStride keeps each host's count on its own cache line.
@@ -74,20 +93,29 @@ func mapMeter(file *os.File, hosts int) (*Meter, error) {
 	return &Meter{file: file, counts: counts}, os.NewSyscallError("map the link meter", err)
 }
 
-func (m *Meter) counter(host int) *atomic.Int64 {
-	return (*atomic.Int64)(unsafe.Pointer(&m.counts[host*meterStride]))
+// The counters of each host.
+const (
+	sentBytes = iota
+	writtenBytes
+	emulationTime
+)
+
+func (m *Meter) counter(host, which int) *atomic.Int64 {
+	return (*atomic.Int64)(unsafe.Pointer(&m.counts[host*meterStride+8*which]))
 }
 
-func (m *Meter) diskCounter(host int) *atomic.Int64 {
-	return (*atomic.Int64)(unsafe.Pointer(&m.counts[host*meterStride+8]))
+// Reading is what all processes that have run as one host have counted.
+type Reading struct {
+	// Written counts blocks of 4 KiB. The kernel charges a small write with a whole cached folio, which may be 64 KiB or more.
+	Sent, Written int64
+	// Emulation is the processor time that went on emulated links, disks and processors.
+	Emulation time.Duration
 }
 
-// Written returns the bytes that all processes that have run as this host have written to disk.
-// The kernel's own count is no use: it charges each small write with the whole of a cached folio, which may be 64 KiB or more.
-func (m *Meter) Written(host int) int64 { return m.diskCounter(host).Load() }
-
-// Sent returns the bytes sent by all processes that have run as this host.
-func (m *Meter) Sent(host int) int64 { return m.counter(host).Load() }
+// Read returns a host's counts.
+func (m *Meter) Read(host int) Reading {
+	return Reading{m.counter(host, sentBytes).Load(), m.counter(host, writtenBytes).Load(), time.Duration(m.counter(host, emulationTime).Load())}
+}
 
 // Close releases the meter.
 func (m *Meter) Close() error { return errors.Join(unix.Munmap(m.counts), m.file.Close()) }

@@ -162,6 +162,7 @@ func (e *exhauster) announce() {
 	if !e.env.Standing.Quarantined(e.env.Self) {
 		return
 	}
+	Persist(e.env) // Its neighbours will tell it of these restarts.
 	e.restarts++
 	later := &core.Env{Self: e.env.Self, Incarnation: core.Incarnation{Number: e.env.Incarnation.Number + e.restarts}, Signer: e.env.Signer, Chain: e.env.Chain}
 	large := later.Sign("anything", e.noise(core.MaxPayload-1024))

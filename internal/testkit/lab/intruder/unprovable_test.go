@@ -188,3 +188,13 @@ func TestExhaustGoesOnOnceQuarantined(t *testing.T) {
 		t.Errorf("once quarantined it sent %d bytes", sent)
 	}
 }
+
+func TestAnExhausterDoesNotHaltAsTheTwinOfItsMadeUpRestarts(t *testing.T) {
+	p := newPlot(t, "a-b b-x x-a b-c c-a x-z")
+	p.start("exhaust", "x")
+	p.start("break-chain", "x")
+	p.Run(8 * period)
+	if x := p.Host("x"); x.Halted != nil || !p.Host("a").Node.Env.Standing.Quarantined(x.ID) {
+		t.Errorf("it halted, or was never quarantined: %v", x.Halted)
+	}
+}

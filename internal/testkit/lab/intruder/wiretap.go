@@ -138,6 +138,19 @@ func ReportNobody(env *core.Env) {
 	}
 }
 
+// stubborn is the loop of a host that gives way to no twin.
+type stubborn struct{ core.Loop }
+
+func (stubborn) Restart(string) {}
+func (stubborn) Halt(error)     {}
+
+// Persist keeps env's cores from ending their incarnation.
+func Persist(env *core.Env) {
+	if _, already := env.Loop.(stubborn); !already {
+		env.Loop = stubborn{env.Loop}
+	}
+}
+
 // firstHonest returns the first of some hosts that is not compromised, or none.
 func (c *campaign) firstHonest(hosts []core.HostID) []core.HostID {
 	honest := slices.DeleteFunc(hosts, c.colludes)

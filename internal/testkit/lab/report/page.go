@@ -93,7 +93,7 @@ func renderPage(p *plan.Plan, r *check.Result) ([]byte, error) {
 		"Heading": heading(p), "Verdict": verdict(r), "Result": r, "Figures": figures(r),
 		"Moment":   firstTrouble(p, r).Seconds(),
 		"Seconds":  p.Scenario.Duration.Seconds(),
-		"Timeline": timeline(p, r), "Rounds": roundPlot(p, r), "Tails": tailPlot(r),
+		"Timeline": timeline(p, r), "Rounds": roundPlot(p, r), "Tails": tailPlot(p, r),
 		"Messages": messagePlot(p, r), "CPU": cpuPlot(p, r), "Promises": promises, "Deadline": p.Scenario.Voting.Deadline,
 		"Mesh":  mesh(p, r),
 		"Style": template.CSS(meshmap.Style + pageStyle), "Script": template.JS(meshmap.Script + pageScript),

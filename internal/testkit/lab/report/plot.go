@@ -116,7 +116,12 @@ func timeline(p *plan.Plan, r *check.Result) *plot {
 	return drawing
 }
 
-// roundPlot shows each round's time to its tally. Rounds without one sit on the top edge.
+// mostShown is the top of a scale of times, so that a few very slow ones do not flatten the rest.
+func mostShown(p *plan.Plan, slowest time.Duration) float64 {
+	return 1.1 * millis(min(slowest, p.Scenario.Voting.Deadline*5/4))
+}
+
+// roundPlot shows each round's time to its tally. Rounds without one, or far past the deadline, sit on the top edge.
 func roundPlot(p *plan.Plan, r *check.Result) *plot {
 	if len(r.Rounds) == 0 {
 		return nil
@@ -129,7 +134,7 @@ func roundPlot(p *plan.Plan, r *check.Result) *plot {
 		}
 	}
 	drawing, x := newPlot(plotHeight), runScale(p)
-	y := scale{0, 1.1 * millis(slowest), drawing.Bottom, plotTop}
+	y := scale{0, mostShown(p, slowest), drawing.Bottom, plotTop}
 	drawing.XTicks, drawing.YTicks = x.ticks(" s"), y.ticks(" ms")
 	if millis(deadline) <= y.high {
 		drawing.Limits = []tick{{y.at(millis(deadline)), "deadline"}}
@@ -197,7 +202,7 @@ func cpuPlot(p *plan.Plan, r *check.Result) *plot {
 }
 
 // tailPlot shows latency against percentile, with each further nine as wide as the last.
-func tailPlot(r *check.Result) *plot {
+func tailPlot(p *plan.Plan, r *check.Result) *plot {
 	const nines = 4
 	var rounds history.Histogram
 	for _, round := range r.Rounds {
@@ -210,7 +215,7 @@ func tailPlot(r *check.Result) *plot {
 		return nil
 	}
 	drawing, x := newPlot(plotHeight), scale{0, nines, plotLeft, plotRight}
-	y := scale{0, 1.1 * millis(max(time.Millisecond, rounds.Max, r.MessageLatency.Max)), drawing.Bottom, plotTop}
+	y := scale{0, mostShown(p, max(time.Millisecond, rounds.Max, r.MessageLatency.Max)), drawing.Bottom, plotTop}
 	drawing.YTicks = y.ticks(" ms")
 	for _, percent := range []float64{0, 50, 90, 99, 99.9, 99.99} {
 		drawing.XTicks = append(drawing.XTicks, tick{x.at(-math.Log10(1 - percent/100)), fmt.Sprint("p", percent)})

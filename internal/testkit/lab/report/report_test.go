@@ -114,6 +114,19 @@ func TestMissedRoundsArePartOfTheOwedAndTheChartsHaveAFigure(t *testing.T) {
 	}
 }
 
+func TestAFewVerySlowRoundsDoNotFlattenTheRest(t *testing.T) {
+	p, _, err := load([]string{record(t, saved)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &check.Result{Rounds: []check.Round{
+		{Ending: check.Saved, Took: 100 * time.Millisecond}, {Ending: check.Saved, Took: 1900 * time.Millisecond}, {Ending: check.Late, Took: 30 * time.Second},
+	}}
+	if dots := roundPlot(p, r).Dots; dots[0].Y-dots[1].Y < plotHeight/2 || dots[2].Y != plotTop {
+		t.Errorf("the rounds are drawn at %+v", dots)
+	}
+}
+
 func TestNamesAndReasonsStayText(t *testing.T) {
 	dir := record(t, failed)
 	var summary strings.Builder

@@ -39,6 +39,7 @@ var summaryLines = []struct {
 		{"rounds.floor_ms.p99", "p99 of one bare round trip %s ms", true},
 		{"rounds.close_latency_ms.p99", "p99 of owed, close votes %s ms", false},
 		{"rounds.saved_latency_ms.max", "slowest of all saved %s ms", false},
+		{"rounds.tally_spread_ms.p99", "p99 from there to the last voter %s ms", false},
 		{"rounds.takeover_ms.max", "slowest takeover %s ms", false}, {"rounds.rejoin_ms.max", "slowest rejoin %s ms", false},
 	}},
 	{"Messages", []phrase{
@@ -53,7 +54,11 @@ var summaryLines = []struct {
 	}},
 	{"Cost", []phrase{
 		{"cost.cpu_per_host", "%s core a host", false}, {"cost.cpu_busiest_host", "%s on the busiest", false},
-		{"cost.rss_mib.p50", "%s MiB a host", false}, {"cost.lab_cpu", "%s core for the lab", false},
+		{"cost.rss_mib.p50", "%s MiB a host", false}, {"cost.kernel_disk_bytes_per_s.p50", "%s bytes a second to disk", false},
+	}},
+	{"The lab", []phrase{
+		{"dilation", "time slowed %s times", false}, {"cost.lab_cpu", "%s core for agents", false},
+		{"cost.emulation_share", "emulation %s of the hosts' CPU", false}, {"cost.queued_share", "waits for a core added %s to their work", false},
 	}},
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/trace"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/traffic"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/voting"
 )
@@ -60,12 +61,18 @@ func (r *run) drive(ctx context.Context) (end history.Time, err error) {
 		err = r.endProfiles(ctx)
 		r.recordContainment(ctx)
 		r.recordBoundaries(ctx)
+		if r.Trace {
+			r.time.Reach(ctx, end+2*trace.WriteEvery)
+		}
 	}
 	if r.Linger == nil {
 		if ctx.Err() == nil {
 			err = errors.Join(err, r.lastKill(ctx, saved))
 		}
 		r.fleet.Stop()
+		if r.Trace && ctx.Err() == nil {
+			err = errors.Join(err, r.explainTraces())
+		}
 	}
 	r.voting.Wait()
 	r.traffic.Wait()
@@ -121,5 +128,14 @@ func (r *run) endProfiles(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, meetLimit)
 	defer cancel()
 	r.fleet.AwaitProfiles(ctx)
-	return err
+	return errors.Join(err, r.fleet.SetBusiestApart(filepath.Join(r.Out, ProfilesFolder)))
+}
+
+// explainTraces needs the hosts to have stopped.
+func (r *run) explainTraces() error {
+	explanation, err := trace.Explain(r.plan, r.time.Wall(0), r.fleet.TracePath)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(r.Out, TraceFile), []byte(explanation), 0o644)
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/dilation"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/director"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/fleet"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
@@ -40,10 +41,11 @@ const (
 	attachTime = time.Second
 )
 
-// LogsFolder and ProfilesFolder are made in Options.Out.
+// These are made in Options.Out.
 const (
 	LogsFolder     = "logs"
 	ProfilesFolder = "profiles"
+	TraceFile      = "trace.txt"
 )
 
 // Options are the choices that a scenario leaves open.
@@ -58,7 +60,9 @@ type Options struct {
 	LogBudgetMiB int64
 	// Profile takes CPU and heap profiles of the hosts and the lab.
 	Profile bool
-	Spread  Spread
+	// Trace writes TraceFile, which says where the rounds' time went.
+	Trace  bool
+	Spread Spread
 	// Progress is told how the run is going.
 	Progress io.Writer
 	// Consoles holds the address of each host that is to serve its console.
@@ -116,12 +120,12 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 		return fmt.Errorf("make the network: %w", err)
 	}
 	r.recorder = history.NewRecorder(r.plan, history.Machine{
-		Index: o.Spread.Index, Count: max(1, len(o.Spread.Machines)), Cores: runtime.NumCPU(), Hosts: where.hostsOn(o.Spread.Index),
+		Index: o.Spread.Index, Count: max(1, len(o.Spread.Machines)), Cores: runtime.NumCPU(), Dilation: dilation.Factor(), Hosts: where.hostsOn(o.Spread.Index),
 	})
 	r.fleet, err = fleet.New(fleet.Config{
 		Plan: r.plan, Network: r.network, Time: r.time, Recorder: r.recorder, Listen: where.listen, Consoles: o.Consoles, Work: o.Work, LogLevel: o.LogLevel,
-		LogBudgetMiB: o.LogBudgetMiB,
-		Offended:     r.alarmed,
+		LogBudgetMiB: o.LogBudgetMiB, Trace: o.Trace,
+		Offended: r.alarmed,
 		SecondFace: func(ctx context.Context, host int, agent func(int) *client.Agent) {
 			r.voting.VoteOtherwise(ctx, host, agent)
 		},

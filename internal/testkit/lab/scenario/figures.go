@@ -5,10 +5,11 @@ import "strings"
 // Figures lists every number that result.json can hold, in the order in which reports show them.
 // It lives here so that a misspelt [expect] line is refused before the run, not after it.
 var Figures = expandFigures(`
-	hosts cores
+	hosts cores dilation
 	rounds.due rounds.saved rounds.late rounds.failed rounds.unopened rounds.cut_off rounds.unresolved
 	rounds.saved_per_period rounds.refused rounds.periods_to_resume rounds.saved_share rounds.owed_share rounds.wrong rounds.lost rounds.owed rounds.owed_missed rounds.warmup_missed rounds.starved
 	rounds.latency_ms.* rounds.close_latency_ms.* rounds.saved_latency_ms.* rounds.floor_ms.* rounds.learned_ms.*
+	rounds.tally_spread_ms.* rounds.failure_learned_ms.*
 	rounds.takeover_ms.* rounds.rejoin_ms.* rounds.verified rounds.voters_ignored
 	twins.alarms twins.missed twins.false
 	messages.offered messages.acknowledged messages.delivered messages.undeliverable messages.refused
@@ -18,8 +19,8 @@ var Figures = expandFigures(`
 	quarantine.detect_ms.* quarantine.spread_ms.* quarantine.stranded
 	routing.busiest_before routing.busiest_after routing.pile_up routing.vs_shortest routing.recover_ms
 	cost.cpu_per_host cost.cpu_busiest_host cost.cpu_worst_period cost.cpu_ms_per_round cost.bytes_per_round cost.lab_cpu
-	cost.machine_worst_period
-	cost.rss_mib.* cost.disk_bytes_per_s.* cost.link_bytes_per_s.* cost.audit_cpu_share cost.audit_byte_share
+	cost.machine_worst_period cost.emulation_share cost.queued_share
+	cost.rss_mib.* cost.disk_bytes_per_s.* cost.kernel_disk_bytes_per_s.* cost.link_bytes_per_s.* cost.audit_cpu_share cost.audit_byte_share
 	excuses.opener_unhealthy excuses.no_quorum excuses.too_far excuses.others_turn excuses.winner_out_of_reach
 	excuses.refused_in_overload excuses.refused_after_stall excuses.no_outcome excuses.unsigned_tally
 	excuses.no_room excuses.mailbox_full excuses.cpu_full excuses.intruders_messages

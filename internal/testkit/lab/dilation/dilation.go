@@ -1,0 +1,80 @@
+// Package dilation makes time pass more slowly in the lab's processes, so that many hosts fit on few cores.
+//
+// Go's clock itself is slowed, before the runtime starts: see clock.c. So the daemon, the client library and
+// every timer and deadline in them need no change. This package scales the two waits that only the kernel times.
+// Work must be slowed by as much, which is for emulate.CPU and emulate.Disk to do.
+package dilation
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
+)
+
+// variable holds the factor, and the Unix second at which slow time and true time agree. Child processes inherit it.
+const variable = "QMESH_LAB_DILATION"
+
+// Enter returns nil if this process's time has the factor. Otherwise it starts the process again with that, and returns only an error.
+func Enter(factor int) error {
+	switch {
+	case factor == Factor():
+		return nil
+	case !Possible || os.Getenv(variable) != "":
+		return errors.New("cannot slow this program's clock: that needs a build with cgo, and a kernel with a vDSO")
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(self, os.Args, append(os.Environ(), fmt.Sprintf("%s=%d %d", variable, factor, time.Now().Unix())))
+}
+
+// True returns how long a time of this process really takes.
+func True(d time.Duration) time.Duration { return d * time.Duration(Factor()) }
+
+// Machine gives a host's loop this process's time.
+var Machine = loop.Machine{
+	Uptime:     func() time.Duration { return loop.Linux.Uptime() / time.Duration(Factor()) },
+	NewAlarm:   func() (loop.Alarm, error) { return NewAlarm() },
+	Processors: loop.Linux.Processors,
+}
+
+// Alarm is a socket.Alarm that goes by this process's time.
+type Alarm struct{ *socket.Alarm }
+
+// NewAlarm returns an alarm, which the caller must close.
+func NewAlarm() (Alarm, error) {
+	alarm, err := socket.NewAlarm()
+	return Alarm{alarm}, err
+}
+
+// Wait implements loop.Alarm.
+func (a Alarm) Wait(left func() time.Duration) error {
+	return a.Alarm.Wait(func() time.Duration { return True(min(left(), time.Hour)) })
+}
+
+// Ring implements loop.Alarm.
+func (a Alarm) Ring(d time.Duration) { a.Alarm.Ring(True(min(d, time.Hour))) }
+
+var spareAlarms sync.Pool
+
+// Sleep is time.Sleep, at the cost of one wake-up. In slow time Go's own timers ring early, and are set again, many times over.
+func Sleep(d time.Duration) {
+	until := time.Now().Add(d)
+	if Factor() > 1 && d > 0 {
+		alarm, ok := spareAlarms.Get().(Alarm)
+		if !ok {
+			alarm, _ = NewAlarm() // Without one, Go's timer is still right.
+		}
+		if alarm.Alarm != nil && alarm.Wait(func() time.Duration { return time.Until(until) }) == nil {
+			spareAlarms.Put(alarm)
+		}
+	}
+	time.Sleep(time.Until(until))
+}

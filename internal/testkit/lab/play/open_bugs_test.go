@@ -1,0 +1,37 @@
+package play
+
+import (
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// wantEveryPromise plays one of the unsolved scenarios with each seed. Which of them breaks a promise changes with the build.
+func wantEveryPromise(t *testing.T, name string, withMessages bool, seeds ...int) {
+	t.Helper()
+	for _, seed := range seeds {
+		s := tooltest.Must(scenario.Load("../../../../scenarios/drawn/unsolved/"+name+"/scenario.toml", []string{fmt.Sprint("seed=", seed)}))
+		if !withMessages {
+			s.Traffic = nil
+		}
+		_, result, err := Run(t.Context(), s, io.Discard, nil)
+		if err != nil || len(result.Violations) > 0 {
+			t.Fatalf("seed %d: %v, %+v", seed, err, result.Violations)
+		}
+	}
+}
+
+func TestOwedRoundsAreSavedWhereAStepTakesHalfASecond(t *testing.T) {
+	t.Parallel()
+	tooltest.ExpectFailure(t, "KL1", `rounds\.owed_missed`)
+	wantEveryPromise(t, "late-with-a-bare-quorum", false, 2, 8, 11, 15, 1, 3, 4, 5, 6, 7, 9, 10, 12, 13, 14, 16)
+}
+
+func TestMessagesWithRoomArriveBehindAFlooderOnThinChains(t *testing.T) {
+	t.Parallel()
+	tooltest.ExpectFailure(t, "KL2", `messages\.owed_missed`)
+	wantEveryPromise(t, "round-late-behind-messages", true, 5029, 1, 2)
+}
