@@ -76,7 +76,7 @@ func (j *judge) checkShares(most int) {
 			continue
 		}
 		if refused[round.Authority]++; refused[round.Authority] == most+1 {
-			j.result.overrun("L1", "rounds.starved", 1, "%s was refused %d rounds up to %s and saved none, while the mesh saved %.1f a period",
+			j.result.overrun("L1", "rounds.starved", "%s was refused %d rounds up to %s and saved none, while the mesh saved %.1f a period",
 				j.plan.Authorities[round.Authority].Name, most+1, clock(round.Opens), j.result.Figures["rounds.saved_per_period"])
 		}
 	}

@@ -69,7 +69,7 @@ func (j *judge) checkProofs() {
 		}
 		if due := offence.At + proofTime; due <= j.record.End && provedAt > due {
 			missed[offence.Host] = true
-			r.overrun("Q1", "quarantine.guilty_missed", 1, "host %s did %s at %s, and no honest host held a proof by %s",
+			r.overrun("Q1", "quarantine.guilty_missed", "host %s did %s at %s, and no honest host held a proof by %s",
 				j.plan.Hosts[offence.Host], j.plan.Scenario.Events[offence.Event].Do, clock(offence.At), clock(due))
 		}
 	}
@@ -179,7 +179,7 @@ func (j *judge) checkSpread(culprit int, c *conviction) {
 			checked[piece{v, part}] = true
 			late := slices.DeleteFunc(slices.Clone(v.parts[part]), func(host int) bool { return c.heldAt[host] <= due || j.truth.unrecorded[host] })
 			if len(late) > 0 {
-				j.result.overrun("Q2", "", 1, "%d hosts, such as %s, lacked the proof against host %s at %s, after 5 s joined to host %s, which held it",
+				j.result.overrun("Q2", "", "%d hosts, such as %s, lacked the proof against host %s at %s, after 5 s joined to host %s, which held it",
 					len(late), j.plan.Hosts[late[0]], j.plan.Hosts[culprit], clock(due), j.plan.Hosts[holder.Host])
 				return
 			}
@@ -255,7 +255,7 @@ func (j *judge) checkTwins() {
 			case !hadTime || !j.seenTwice(v, host, do):
 				j.excuse(unseenTwin, 1)
 			default:
-				j.result.overrun("twins", "twins.missed", 1, "host %s ran twice from %s (%s), in sight of a healthy neighbour, and no alarm went off",
+				j.result.overrun("twins", "twins.missed", "host %s ran twice from %s (%s), in sight of a healthy neighbour, and no alarm went off",
 					j.plan.Hosts[host], clock(e.From), do)
 			}
 		}

@@ -128,8 +128,8 @@ func (r *Result) violate(promise, figure string, count int, format string, args 
 }
 
 // overrun is violate for a promise that something happens in time.
-func (r *Result) overrun(promise, figure string, count int, format string, args ...any) {
-	r.add(violationKind{promise, figure, true}, count, fmt.Sprintf(format, args...))
+func (r *Result) overrun(promise, figure, format string, args ...any) {
+	r.add(violationKind{promise, figure, true}, 1, fmt.Sprintf(format, args...))
 }
 
 func (r *Result) add(kind violationKind, count int, detail string) {

@@ -127,7 +127,7 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 	}
 	judged.Owed, judged.Acting = owed, debt.acting
 	if owed && ending != Saved {
-		j.result.overrun("L1", missedFigure(judged.Opens), 1, "%s, which was to open at %s, %s. It was owed: %s",
+		j.result.overrun("L1", missedFigure(judged.Opens), "%s, which was to open at %s, %s. It was owed: %s",
 			j.roundName(round), clock(judged.Opens), j.whatHappened(judged, decided), j.whyOwed(debt))
 	}
 	if owed && ending == Saved && decided.saved.Verdict.Inconclusive {
@@ -250,7 +250,7 @@ func (j *judge) withoutOutcome(s *slot) Ending {
 				return v.reachesQuorum(int(host), s.ID.Authority) && j.truth.remembers(int(host), h.First, from)
 			}
 			if i := slices.IndexFunc(h.Hosts, asks); i >= 0 {
-				j.result.overrun("T3", "rounds.unresolved", 1,
+				j.result.overrun("T3", "rounds.unresolved",
 					"%s (%s) has no outcome, although host %s heard of it and was joined to a healthy quorum from %s to %s",
 					j.slotName(s), h.Motion.ID, j.plan.Hosts[h.Hosts[i]], clock(from), clock(from+settleTime))
 				return Unresolved

@@ -99,7 +99,7 @@ func (j *judge) checkStarvation(authority int, rounds []Round) {
 				since = round.Opens
 			}
 			if waited == 2*len(hosts)+1 {
-				j.result.overrun("L1", "rounds.starved", 1, "%s: host %s was healthy, joined to a quorum and had a proposal waiting, and saved none in the %d slots from %s to %s",
+				j.result.overrun("L1", "rounds.starved", "%s: host %s was healthy, joined to a quorum and had a proposal waiting, and saved none in the %d slots from %s to %s",
 					j.plan.Authorities[authority].Name, j.plan.Hosts[host], waited, clock(since), clock(round.Opens))
 			}
 		}

@@ -33,7 +33,7 @@ func (j *judge) checkVerdict(s *slot, tally Outcome, known history.Time) {
 // checkInconclusive catches an authority that closed an owed round without votes that it had ample time to hear.
 func (j *judge) checkInconclusive(s *slot, d debt, round Round) {
 	if early, winner := j.firstHalf(s, d, round); winner != "" {
-		j.result.overrun("L1", missedFigure(round.Opens), 1, "%s is inconclusive, but the honest, connected votes of its first half were %v, so %q won",
+		j.result.overrun("L1", missedFigure(round.Opens), "%s is inconclusive, but the honest, connected votes of its first half were %v, so %q won",
 			j.roundName(round.Round), early, winner)
 	}
 }

@@ -28,7 +28,7 @@ func (j *judge) checkVoters(authority int, rounds []Round) {
 			}
 			leftOut[host]++
 			if leftOut[host] == ignoredRounds {
-				j.result.overrun("L1", "rounds.voters_ignored", 1, "host %s was healthy and joined to the opener, but had no say in the %d saved rounds up to %s",
+				j.result.overrun("L1", "rounds.voters_ignored", "host %s was healthy and joined to the opener, but had no say in the %d saved rounds up to %s",
 					j.plan.Hosts[host], ignoredRounds, j.roundName(round.Round))
 			}
 		}
@@ -72,7 +72,7 @@ func (j *judge) checkAllTold(round Round) {
 	})
 	if len(untold) > 0 && !slices.ContainsFunc(s.outcomes, func(o *outcome) bool { return o != s.saved && o.Verdict.State == history.Saved }) {
 		who := j.plan.Agents[untold[0]]
-		j.result.overrun("T3", "", 1, "%d voters, such as %s on host %s, were never told that %s was saved, although they were joined to its opener until %s",
+		j.result.overrun("T3", "", "%d voters, such as %s on host %s, were never told that %s was saved, although they were joined to its opener until %s",
 			len(untold), who.Name, j.plan.Hosts[who.Host], j.roundName(round.Round), clock(due))
 	}
 }

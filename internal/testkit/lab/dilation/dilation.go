@@ -68,11 +68,11 @@ var spareAlarms sync.Pool
 func Sleep(d time.Duration) {
 	until := time.Now().Add(d)
 	if Factor() > 1 && d > 0 {
-		alarm, ok := spareAlarms.Get().(Alarm)
+		alarm, ok := spareAlarms.Get().(*socket.Alarm)
 		if !ok {
-			alarm, _ = NewAlarm() // Without one, Go's timer is still right.
+			alarm, _ = socket.NewAlarm() // Without one, Go's timer is still right.
 		}
-		if alarm.Alarm != nil && alarm.Wait(func() time.Duration { return time.Until(until) }) == nil {
+		if alarm != nil && (Alarm{alarm}).Wait(func() time.Duration { return time.Until(until) }) == nil {
 			spareAlarms.Put(alarm)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// BusiestFolder, among the profiles, has a second name for those of the busiest hosts.
+// BusiestFolder has a second name for the profiles of the busiest hosts.
 const BusiestFolder = "busiest"
 
 // busiestOneIn is the part of the hosts that count as the busiest.
