@@ -199,9 +199,11 @@ func (d Duration) Or(otherwise time.Duration) time.Duration {
 
 // Sleep waits for a time, and reports whether ctx is still alive.
 func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
+	if d > 0 { // A timer that is due at once can crash the race detector on the fake clock: go.dev/issue/78156.
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
 	}
 	return ctx.Err() == nil
 }

@@ -371,11 +371,14 @@ func TestUnitsTakeTurnsSoThatASilentOneMakesNoOtherMissItsOrder(t *testing.T) {
 		}
 	})
 	out := tooltest.Must(r.devices[1].Output(field.Address{At: "coil 0"}))
+	var coils []field.Output
+	for address := range 10 {
+		coils = append(coils, r.coil(address))
+	}
 	r.run()
 	var writes sync.WaitGroup
 	t.Cleanup(writes.Wait)
-	for address := range 10 {
-		coil := r.coil(address)
+	for _, coil := range coils {
 		writes.Go(func() {
 			if r.write(coil, 1) == nil {
 				t.Error("an unanswered write counts as done")
