@@ -92,6 +92,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How can any host tell of the whole mesh? | [watching](watching.md), [partial-views](partial-views.md) | |
 | When is a host ready? | [readiness](readiness.md) | |
 | What may `plan` claim? | [planning](planning.md), [sizing](sizing.md), [sizing-background](sizing-background.md) | |
+| What may a restore close? | [switching](switching.md) | |
 | How does the gateway live with slow and faulty devices? | [devices](devices.md) | |
 
 ## Testing

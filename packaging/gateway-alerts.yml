@@ -12,6 +12,40 @@ groups:
           summary: "Order {{ $labels.order }} is {{ $labels.alarm }} at {{ $labels.at }} of {{ $labels.device }}, on {{ $labels.instance }}"
           runbook: docs/gateway.md#alarms
 
+      - alert: QmeshOrderMayBeLostAtABroker
+        # It counts an unconfirmed output only if that is behind a broker, whose answer says nothing of the device.
+        expr: >-
+          max without (point) (qmesh_gateway_health{point="bad_outputs"}) > 0
+          and max without (point) (qmesh_gateway_health{point="unconfirmed"}) > 0
+          unless max without (point) (qmesh_gateway_health{point=~"missed|mismatched|conflicting|held_back|bad_links"}) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A broker has taken a command of {{ $labels.instance }}, and nothing shows that its device has"
+          runbook: docs/gateway.md#alarms
+
+      - alert: QmeshGatewayIsNotFit
+        expr: qmesh_gateway_health{point=~"bad_links|bad_points|bad_disk"} > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} has {{ $labels.point }}, so it may fail the next order. Its log names the cause"
+          runbook: docs/gateway.md#health
+
+      - alert: QmeshGatewaysDisagree
+        expr: count by (network, authority, question) (count by (network, authority, question, terms) (qmesh_gateway_question)) > 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The gateways of {{ $labels.authority }} differ in the options or validity of {{ $labels.question }}. The metric qmesh_gateway_question shows which"
+          runbook: docs/gateway.md#health
+
+      - alert: QmeshGatewayNeedsSettings
+        expr: max without (point) (qmesh_gateway_health{point="needs_settings"}) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The file of {{ $labels.instance }} does not declare all its equipment, so no restore closes that. Run `qmesh-gateway check`"
+          runbook: docs/gateway.md#files-of-earlier-versions
+
       - alert: QmeshGatewayGetsNoOrders
         expr: up{job="qmesh-gateway"} == 0 or max without (point) (qmesh_gateway_health{point="host_up"}) == 0
         for: 30s

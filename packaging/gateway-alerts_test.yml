@@ -40,3 +40,37 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 6m
         exp_samples: [{labels: '{instance="waits"}', value: 1}]
+
+  - name: what would fail the next order shows before it
+    interval: 10s
+    input_series:
+      - {series: 'qmesh_gateway_health{point="bad_links",instance="link"}', values: 1x6}
+      - {series: 'qmesh_gateway_health{point="bad_points",instance="meter"}', values: 1x6}
+      - {series: 'qmesh_gateway_health{point="bad_disk",instance="disk"}', values: 1x6}
+      - {series: 'qmesh_gateway_health{point="bad_links",instance="blip"}', values: 0 0 0 0 0 1 1}
+      - {series: 'qmesh_gateway_health{point="needs_settings",instance="old"}', values: 1x6}
+      - {series: 'qmesh_gateway_question{question="shed",terms="a",instance="one"}', values: 1x6}
+      - {series: 'qmesh_gateway_question{question="shed",terms="b",instance="two"}', values: 1x6}
+      - {series: 'qmesh_gateway_question{question="restore",terms="c",instance="one"}', values: 1x6}
+      - {series: 'qmesh_gateway_question{question="restore",terms="c",instance="two"}', values: 1x6}
+    promql_expr_test:
+      - expr: count by (instance, question) (ALERTS{alertstate="firing"})
+        eval_time: 60s
+        exp_samples:
+          - {labels: '{instance="link"}', value: 1}
+          - {labels: '{instance="meter"}', value: 1}
+          - {labels: '{instance="disk"}', value: 1}
+          - {labels: '{instance="old"}', value: 1}
+          - {labels: '{question="shed"}', value: 1}
+
+  - name: a command with no read-back pages only if it went to a broker
+    interval: 10s
+    input_series:
+      - {series: 'qmesh_gateway_health{point="unconfirmed",instance="broker"}', values: 1}
+      - {series: 'qmesh_gateway_health{point="bad_outputs",instance="broker"}', values: 1}
+      - {series: 'qmesh_gateway_health{point="unconfirmed",instance="rtu"}', values: 1}
+      - {series: 'qmesh_gateway_health{point="bad_outputs",instance="rtu"}', values: 0}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 0s
+        exp_samples: [{labels: '{instance="broker"}', value: 1}]

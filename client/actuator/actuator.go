@@ -84,6 +84,12 @@ type Config struct {
 	Earlier func([]*verify.Outcome)
 	// LostSeen has Earlier given all orders again, for a program that has lost its own record of them.
 	LostSeen bool
+	// Stray, if set, is given each verified tally with a winner or a lower bound that is no order for this program, such as an amount with other steps.
+	// It must be safe for concurrent use.
+	Stray func(*verify.Outcome)
+	// Saved, if set, has the state file written in the background, and is given the result of each write. Nothing then waits for the disk, or fails with it.
+	// So a crash may lose the record of any order, which then comes again as interrupted. It is for a program that goes by its equipment's position.
+	Saved func(error)
 	// CaughtUp, if set, is called once: when the orders found at the start have been handed over, or after 2 s if the host is down.
 	CaughtUp func()
 	// Log defaults to slog.Default, and Now to time.Now.
@@ -197,7 +203,7 @@ func Open(config Config) (*Actuator, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	s, err := openState(config.State, config.Network, config.Authority)
+	s, err := openState(config.State, config.Network, config.Authority, config.Saved)
 	if err != nil {
 		return nil, err
 	}
@@ -228,7 +234,10 @@ func Open(config Config) (*Actuator, error) {
 }
 
 // Close releases the state file. Run must have returned.
-func (a *Actuator) Close() error { return a.state.lock.Unlock() }
+func (a *Actuator) Close() error {
+	a.state.background.Wait()
+	return a.state.lock.Unlock()
+}
 
 // Run hands each order to act, one at a time. It outlasts anything that the host does, and returns when ctx ends or the
 // state file cannot be written. On a first start it also returns if the host refuses it, or is not of the network or the authority.

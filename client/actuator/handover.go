@@ -206,7 +206,9 @@ func (a *Actuator) unbookAll() error {
 }
 
 // saveOver records the orders that have gone by unhandled. A start may find thousands, so they are saved together.
-func (a *Actuator) saveOver() error { return a.record(func() bool { return a.unsaved }) }
+func (a *Actuator) saveOver() error {
+	return a.record(func() bool { return a.unsaved || a.state.owesRetry() })
+}
 
 // finish records the next order as begun with the same save, so that orders in line take one each and not two.
 func (a *Actuator) finish(w *waiting, carriedOut bool) error {

@@ -184,6 +184,8 @@ func (a *Actuator) queue(outcomes []*verify.Outcome) {
 	for _, o := range outcomes {
 		if subject, isOrder := a.subject(o); isOrder {
 			orders, subjects[o] = append(orders, o), subject
+		} else if a.config.Stray != nil && (o.Winner != "" || (o.Amount != nil && o.Amount.AtLeast != "")) {
+			a.config.Stray(o)
 		}
 	}
 	if len(orders) > 0 && a.config.Seen != nil {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -59,6 +60,13 @@ type state struct {
 	// drafts counts the copies that have been taken for the file. writing guards written, the number of the one that it holds.
 	drafts, written uint64
 	writing         sync.Mutex
+	// saved, if set, is told of each write, which then runs in background. owed is the newest that has not begun, or nil.
+	saved      func(error)
+	owed       atomic.Pointer[func() error]
+	background sync.WaitGroup
+	busy       atomic.Bool
+	// failed is when the last of them failed, or nil if it did not.
+	failed atomic.Pointer[time.Time]
 }
 
 // record is one order, or a range of expired ones from Slot to Through.
@@ -86,7 +94,7 @@ type record struct {
 	end time.Time
 }
 
-func openState(path, network, authority string) (*state, error) {
+func openState(path, network, authority string, saved func(error)) (*state, error) {
 	var identity keys.Hash
 	if err := identity.UnmarshalText([]byte(strings.TrimSpace(network))); err != nil {
 		return nil, fmt.Errorf("network identity %q: %w", network, err)
@@ -96,7 +104,7 @@ func openState(path, network, authority string) (*state, error) {
 	if err != nil {
 		target = path
 	}
-	s := &state{Network: identity.String(), Authority: authority, path: target, lock: flock.New(target + ".lock")}
+	s := &state{Network: identity.String(), Authority: authority, path: target, lock: flock.New(target + ".lock"), saved: saved}
 	locked, err := s.lock.TryLock()
 	if locked {
 		err = s.load()
@@ -135,7 +143,7 @@ func (s *state) draft() (save func() error) {
 	body, err := json.Marshal(s)
 	s.drafts++
 	number := s.drafts
-	return func() error {
+	save = func() error {
 		s.writing.Lock()
 		defer s.writing.Unlock()
 		if err != nil || s.written > number {
@@ -147,6 +155,37 @@ func (s *state) draft() (save func() error) {
 		s.written = number
 		return nil
 	}
+	if s.saved == nil {
+		return save
+	}
+	s.writeLater(save)
+	return func() error { return nil }
+}
+
+// writeLater has one goroutine at a time write the newest draft.
+func (s *state) writeLater(save func() error) {
+	s.owed.Store(&save)
+	if s.busy.Swap(true) {
+		return
+	}
+	s.background.Go(func() {
+		for again := true; again; again = s.owed.Load() != nil && !s.busy.Swap(true) {
+			if newest := s.owed.Swap(nil); newest != nil {
+				err := (*newest)()
+				if s.failed.Store(nil); err != nil {
+					s.failed.Store(new(time.Now()))
+				}
+				s.saved(err)
+			}
+			s.busy.Store(false)
+		}
+	})
+}
+
+// owesRetry reports whether a write in the background has failed, and should be tried again.
+func (s *state) owesRetry() bool {
+	failed := s.failed.Load()
+	return failed != nil && time.Since(*failed) > retryAfter && !s.busy.Load()
 }
 
 func digest(subject string) string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(subject))) }

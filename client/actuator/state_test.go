@@ -19,11 +19,11 @@ func TestStateFileIsRefusedWithItsCause(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "orders")
 	refused := func(path, network, authority string, want error) {
 		t.Helper()
-		if _, err := openState(path, network, authority); !errors.Is(err, want) || !strings.Contains(err.Error(), path) {
+		if _, err := openState(path, network, authority, nil); !errors.Is(err, want) || !strings.Contains(err.Error(), path) {
 			t.Errorf("got %v, want %v", err, want)
 		}
 	}
-	first, err := openState(path, identity, "main")
+	first, err := openState(path, identity, "main", nil)
 	if err := errors.Join(err, os.Symlink(path, path+"-alias")); err != nil {
 		t.Fatal(err)
 	}

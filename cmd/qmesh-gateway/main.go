@@ -3,10 +3,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -19,7 +21,7 @@ import (
 func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "qmesh-gateway",
-		Short:         "Vote by measurements and write verified orders, over Modbus TCP and MQTT",
+		Short:         "Vote by measurements and switch on verified orders, over Modbus TCP and MQTT",
 		Version:       release.Name(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
@@ -41,7 +43,21 @@ func newRoot() *cobra.Command {
 			return err
 		}},
 		withFile("check", "Check a configuration, without connecting to a host or a device", func(cmd *cobra.Command, g *gateway.Gateway) error {
-			_, err := fmt.Fprintln(cmd.OutOrStdout(), "The file is sound.", g.Summary())
+			needs := strings.Join(g.Needs(), "\n")
+			if needs != "" && !g.Converted() {
+				return errors.New(needs)
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), "The file is sound.", g.Summary())
+			if g.Converted() {
+				fmt.Fprintln(cmd.OutOrStdout(), strings.TrimSpace("It has rows of an earlier release. `qmesh-gateway convert` prints it with breakers and levels.\n"+needs))
+			}
+			return nil
+		}),
+		withFile("convert", "Print a configuration of an earlier release with declared breakers and levels", func(cmd *cobra.Command, g *gateway.Gateway) error {
+			text, err := g.Print(cmd.Flags().Arg(0))
+			if err == nil {
+				_, err = cmd.OutOrStdout().Write(text)
+			}
 			return err
 		}),
 		withFile("run", "Run the gateway until it is stopped", func(cmd *cobra.Command, g *gateway.Gateway) error { return g.Run(cmd.Context()) }),

@@ -31,6 +31,12 @@ func (a *alone) order(question string, validFor time.Duration) *client.Result {
 	})
 }
 
+// opens returns a question that opens a station's breaker.
+func opens(question string, coil int) string {
+	return breaker(coil) + fmt.Sprintf(`question.%s = { options = ["shed", "hold"], otherwise = "hold", open = [{ breaker = "%d", when = "shed" }] }`+"\n", question, coil)
+}
+
+// obeys returns a question with a row of version 4.
 func obeys(question, place string) string {
 	return fmt.Sprintf(`question.%s = { options = ["shed", "hold"], otherwise = "hold", write = [{ %s, when = "shed", value = 1 }] }`+"\n", question, place)
 }
@@ -161,7 +167,7 @@ func TestGatewaySwitchesThoughItsLogIsNotReadOrItsReaderHasGone(t *testing.T) {
 		} else {
 			tooltest.Must(0, reader.Close())
 		}
-		gateway := exec.CommandContext(t.Context(), harness.Build(t, "cmd/qmesh-gateway"), "run", writeSettings(t, g.mesh, "a", s.tables()+obeys(question, `device = "rtu", at = "coil 0"`)))
+		gateway := exec.CommandContext(t.Context(), harness.Build(t, "cmd/qmesh-gateway"), "run", writeSettings(t, g.mesh, "a", s.tables()+opens(question, 0)))
 		gateway.Stderr = writer
 		tooltest.Must(0, errors.Join(gateway.Start(), writer.Close()))
 		g.order(question, 10*time.Minute)
@@ -229,10 +235,10 @@ func TestTwoGatewaysOnOneMachineGiveAnOutputOneCommandAndStandInForEachOther(t *
 	t.Parallel()
 	g := newAlone(t)
 	s := newStation(t, g.mesh, 50_000, 0)
-	tables := s.tables() + obeys("first", `device = "rtu", at = "coil 0"`) + obeys("second", `device = "rtu", at = "coil 1"`)
+	tables := s.tables() + opens("first", 0) + opens("second", 1)
 	g.start(tables)
 	standby := configure(t, g.mesh, "a", tables)()
-	standby.Await("output is only read back")
+	standby.Await("output is only tripped")
 	g.order("first", time.Minute)
 	g.Await("output confirmed")
 	standby.Await("output confirmed")

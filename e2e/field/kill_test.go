@@ -32,6 +32,7 @@ var (
 var (
 	fiveHosts = []string{"a", "b", "c", "d", "e"}
 	step      = regexp.MustCompile(`(order begun|order finished|moved).*? slot=(\d+)(.*)`)
+	switched  = regexp.MustCompile(`output (written|confirmed).*? slot=(\d+)`)
 )
 
 // victim is a gateway or an actuator, through all its processes.
@@ -100,7 +101,7 @@ func startVictims(t *testing.T, mesh *harness.Mesh) (victims []*victim) {
 	var questions strings.Builder
 	for coil := range *killOrders {
 		fmt.Fprintf(&questions, `question.%d = { point = "frequency", options = ["shed", "hold"], vote = [{ below = 49.5, choose = "shed" }], otherwise = "hold", valid_for = "1h",`+
-			` write = [{ device = "rtu", at = "coil %[1]d", when = "shed", value = 1 }] }`+"\n", coil)
+			` open = [{ breaker = "%[1]d", when = "shed" }] }`+"%s\n", coil, breaker(coil))
 	}
 	for _, host := range fiveHosts {
 		s := newStation(t, mesh, 49_000, actionTime)
@@ -243,6 +244,10 @@ func (v *victim) judge(t *testing.T, orders map[uint64]uint16) (resumed int) {
 	})
 	v.toggle(t)
 	moves := v.moves(orders)
+	if v.station != nil {
+		v.judgeTrips(t, orders, moves)
+		return 0
+	}
 	for slot, f := range v.fates() {
 		_, ordered := orders[slot]
 		switch {
@@ -256,4 +261,24 @@ func (v *victim) judge(t *testing.T, orders map[uint64]uint16) (resumed int) {
 		resumed += f.resumed
 	}
 	return resumed
+}
+
+// judgeTrips wants one command for each breaker. A gateway that is killed before it has seen the breaker open may leave one more on its way.
+func (v *victim) judgeTrips(t *testing.T, orders map[uint64]uint16, moves map[uint64]int) {
+	confirmed := map[uint64]bool{}
+	for _, life := range v.lives {
+		written := map[uint64]bool{}
+		for _, line := range switched.FindAllStringSubmatch(life.Output(), -1) {
+			slot := tooltest.Must(strconv.ParseUint(line[2], 10, 64))
+			if _, ordered := orders[slot]; !ordered || (line[1] == "written" && (confirmed[slot] || written[slot])) {
+				t.Errorf("%s tripped for slot %d, which holds no order or had been carried out", v.name, slot)
+			}
+			written[slot], confirmed[slot] = true, confirmed[slot] || line[1] == "confirmed"
+		}
+	}
+	for slot, n := range moves {
+		if n > 2 {
+			t.Errorf("%s tripped %d times for slot %d", v.name, n, slot)
+		}
+	}
 }

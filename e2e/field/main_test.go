@@ -56,14 +56,14 @@ func configure(t *testing.T, mesh *harness.Mesh, host, tables string) (start fun
 
 func writeSettings(t *testing.T, mesh *harness.Mesh, host, tables string) (path string) {
 	dir, h := t.TempDir(), mesh.Host(host)
-	head := fmt.Sprintf("[mesh]\napi = %q\nnetwork = %q\nauthority = 'main'\nstate = 'state'\ncredential_file = 'agent'\nviewer_credential_file = 'viewer'\n", h.API(), mesh.Network)
+	head := fmt.Sprintf("[mesh]\napi = %q\nnetwork = %q\nauthority = 'main'\noperators = ['a.1']\nstate = 'state'\ncredential_file = 'agent'\nviewer_credential_file = 'viewer'\n", h.API(), mesh.Network)
 	for name, text := range map[string]string{"agent": h.Credential(host + ".1"), "viewer": h.Credential("--viewer"), "gateway.toml": tables + "\n" + head} {
 		tooltest.Must(0, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
 	return filepath.Join(dir, "gateway.toml")
 }
 
-// station is an RTU with a frequency in mHz, which counts the commands to its coils.
+// station is an RTU with a frequency in mHz, which counts the commands to its coils. The inputs after that are the contacts of their breakers.
 type station struct {
 	address    string
 	millihertz atomic.Uint32
@@ -76,8 +76,13 @@ func newStation(t *testing.T, mesh *harness.Mesh, millihertz uint32, slow time.D
 	s := &station{address: tooltest.Must(rtu.FreeAddress(mesh.IP)), commands: map[uint16]int{}}
 	s.millihertz.Store(millihertz)
 	stop := tooltest.Must(rtu.RTU{
-		Input: func(uint16) uint16 { return uint16(s.millihertz.Load()) },
-		Coil:  func(coil uint16) bool { return s.commandsTo(coil) > 0 },
+		Input: func(at uint16) uint16 {
+			if at > 0 {
+				return uint16(min(s.commandsTo(at-1), 1))
+			}
+			return uint16(s.millihertz.Load())
+		},
+		Coil: func(coil uint16) bool { return s.commandsTo(coil) > 0 },
 		SetCoil: func(coil uint16, _ bool) {
 			s.mu.Lock()
 			s.commands[coil]++
@@ -101,6 +106,14 @@ func (s *station) tables() string {
 		device.rtu = { protocol = "modbus", address = %q, poll = "50ms", timeout = "20s" }
 		point.frequency = { device = "rtu", at = "input 0", type = "uint16", scale = 0.001 }
 	`, s.address)
+}
+
+// breaker declares the one that a coil trips, under the coil's number.
+func breaker(coil int) string {
+	return fmt.Sprintf(`
+		point.contact%d = { device = "rtu", at = "input %d", type = "uint16", max_age = "1m" }
+		breaker.%[1]d = { device = "rtu", trip = { at = "coil %[1]d", value = 1 }, position = { point = "contact%[1]d", open = 1 }, confirm_within = "1m" }
+	`, coil, coil+1)
 }
 
 // since returns a function that waits until a process prints a text after this moment.

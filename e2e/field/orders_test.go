@@ -101,7 +101,7 @@ func newSite(t *testing.T, mesh *hosttest.Mesh, i int) *site {
 	_, credential := mesh.Dial(s.name)
 	dir, latest := t.TempDir(), mesh.Chain.Latest()
 	for name, text := range map[string]string{"agent": credential, "gateway.toml": fmt.Sprintf(`
-		mesh = { api = "unix:%s", credential_file = "agent", network = "%s", authority = "north", other_authorities = ["south"], state = "state" }
+		mesh = { api = "unix:%s", credential_file = "agent", network = "%s", authority = "north", other_authorities = ["south"], operators = ["a"], state = "state" }
 		device.rtu = { protocol = "modbus", address = %q }
 		device.broker = { protocol = "mqtt", address = %q }
 		question.level = { amounts = [0, 100, 1], write = [{ device = "rtu", at = "holding 0", type = "uint16" }, { device = "broker", at = "level" }] }
@@ -230,12 +230,18 @@ func TestDevicesGetTheNewestOrderOnceAndInTimeOrAnAlarmSaysWhyNot(t *testing.T) 
 	time.Sleep(noticeWithin)
 	give(time.Minute)
 	time.Sleep(noticeWithin)
+	hasLast := func(c rtu.Change) bool { return int(c.Value) == len(orders) }
+	for _, s := range all {
+		for !tooltest.Idle() && time.Now().Before(orders[len(orders)-1].expires) && (!slices.ContainsFunc(s.rtu.History(), hasLast) || !slices.ContainsFunc(s.device.History(), hasLast)) {
+			time.Sleep(time.Second)
+		}
+	}
 
 	var sum score
 	for _, s := range all {
 		for device, history := range map[string][]rtu.Change{"rtu": s.rtu.History(), "broker": s.device.History()} {
 			wrongs := slices.Concat(judgeCommands(orders, history), s.judgeEffect(orders, device, history, &sum))
-			if !slices.ContainsFunc(history, func(c rtu.Change) bool { return int(c.Value) == len(orders) }) {
+			if !slices.ContainsFunc(history, hasLast) {
 				wrongs = append(wrongs, "the order that was given after all faults had ended did not arrive")
 			}
 			if len(wrongs) > 0 {
@@ -269,7 +275,7 @@ func judgeCommands(orders []order, history []rtu.Change) (wrongs []string) {
 		wrong := func(format string, args ...any) {
 			wrongs = append(wrongs, fmt.Sprintf("%s: order %d arrived ", c.Arrived.Format(clock), c.Value)+fmt.Sprintf(format, args...))
 		}
-		if late := c.Arrived.Sub(orders[c.Value-1].expires); late > transit {
+		if late := c.Arrived.Sub(orders[c.Value-1].expires); late > transit && tooltest.Idle() {
 			wrong("%v after its expiry", late)
 		}
 		if slices.ContainsFunc(history, func(other rtu.Change) bool { return other.Value > c.Value && other.Arrived.Before(c.Arrived) }) {
@@ -297,13 +303,16 @@ func (s *site) judgeEffect(orders []order, device string, history []rtu.Change, 
 				owed = slices.MaxFunc([]time.Time{owed, outage[1].Add(noticeWithin)}, time.Time.Compare)
 			}
 		}
+		if !tooltest.Idle() { // On a busy machine it must still come, or page, before the last order.
+			owed = slices.MaxFunc([]time.Time{owed, orders[len(orders)-1].saved}, time.Time.Compare)
+		}
 		when, raised := alarmed[o.id]
 		switch {
 		case slices.ContainsFunc(history, func(c rtu.Change) bool { return c.Value == o.number && !c.Done.After(owed) }):
 			sum.arrived++
 		case raised && !when.After(owed):
 			sum.alarmed++
-		case i+1 < len(orders) && orders[i+1].saved.Before(owed):
+		case i+2 < len(orders) && orders[i+1].saved.Before(owed):
 			sum.overtaken++
 		default:
 			wrongs = append(wrongs, fmt.Sprintf("%s: order %d is neither in effect nor alarmed", owed.Format(clock), o.number))

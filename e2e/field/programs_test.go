@@ -152,7 +152,6 @@ func TestModbusWithPymodbusAndMbpoll(t *testing.T) {
 	tooltest.Must(mbpoll(device, "-t 4 -r 2", fmt.Sprint(1<<16-212)))
 	g.answers("flow", "option=20", steps...)
 	awaitPolled(t, device, "-t 4:int -B -r 8", "-100000")
-	g.answers("flow", "options are not the question's", "10", "1000")
 
 	awaitPolled(t, scada, "-t 3 -r 0 -c 4", "1 1 1 2")
 	awaitPolled(t, scada, "-t 3:float -B -r 10", "3")
@@ -162,7 +161,7 @@ func TestModbusWithPymodbusAndMbpoll(t *testing.T) {
 
 	server.Kill()
 	g.answers("shed", "frequency is unreadable", shed...)
-	awaitPolled(t, scada, "-t 4 -r 0", "1")
+	awaitPolled(t, scada, "-t 4 -r 0 -c 2", "2 1") // Neither output can be reached, and one has missed its order.
 	serve()
 	awaitPolled(t, device, "-t 0 -r 3", "1") // The order is still in force, and reaches the new server.
 	// The new server has also lost the flow's register, which had taken its order.
@@ -170,6 +169,8 @@ func TestModbusWithPymodbusAndMbpoll(t *testing.T) {
 	tooltest.Must(mbpoll(device, "-t 4 -r 2", fmt.Sprint(1<<16-212)))
 	g.answers("flow", "option=20", steps...)
 	awaitPolled(t, scada, "-t 4 -r 0", "0")
+	g.answers("flow", "options are not the question's", "10", "1000")
+	awaitPolled(t, scada, "-t 4 -r 0 -c 3", "1 1 0") // The others have saved it, so this file differs from theirs.
 
 	g.mesh.Host("a").Kill()
 	awaitPolled(t, scada, "-t 3 -r 0 -c 3", "0 0 0")

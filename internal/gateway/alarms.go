@@ -1,131 +1,113 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 )
 
-// What can be wrong with an output's order. Each is also the name of the health point that counts such outputs.
+// Each alarm is also the name of the health point that counts such outputs.
 const (
-	// missed: the value has not been seen to take, though it should have by now.
-	missed = "missed"
-	// mismatched: it had taken, and the output has changed since.
-	mismatched = "mismatched"
-	// conflicting: another authority asked for something else, and the newer order stands.
-	conflicting = "conflicting"
-	// heldBack: a lockout or an operator's order bars it, it may lower an amount, it may be done or overtaken already, or its time has not come.
-	heldBack = "held_back"
-	// unconfirmed: the command was accepted, and nothing can show whether it took.
-	unconfirmed = "unconfirmed"
+	missed      = switchgear.Missed
+	mismatched  = switchgear.Mismatched
+	conflicting = switchgear.Conflicting
+	heldBack    = switchgear.HeldBack
+	unconfirmed = switchgear.Unconfirmed
 )
 
-// alarm is what is wrong with an output. The zero value is nothing.
-type alarm struct {
-	id string
-	// kind is any but conflicting, which can come on top of the others.
-	kind, why, conflict string
+// strayShown is how long an order that does not match the file is an alarm.
+const strayShown = time.Hour
+
+// logged is what the log last said of an output.
+type logged struct {
+	alarm, conflict switchgear.Alarm
+	// confirmed and lapsed are the last tasks that it gave as done, and as expired unfinished.
+	confirmed, lapsed *switchgear.Task
+	permit, faulty    bool
 }
 
-func (a alarm) kinds() (kinds []string) {
-	if a.kind != "" {
-		kinds = append(kinds, a.kind)
-	}
-	if a.conflict != "" {
-		kinds = append(kinds, conflicting)
-	}
-	return kinds
-}
-
-// alarmOf needs the ledger's lock.
-func (g *Gateway) alarmOf(w *wanted) alarm {
-	a, row := alarm{id: w.ID, why: w.Trouble}, w.row
-	if c := g.planOf(row.subject).conflicts[row.output]; g.clock.Own().Before(c.ends) {
-		a.conflict = c.with
-	}
-	switch {
-	case g.early(w.order):
-		a.kind, a.why = heldBack, "it is dated ahead of this machine's clock"
-	case w.Trouble != "" && (w.Stage == barred || (w.Stage == due && w.waits)):
-		a.kind = heldBack
-	case w.Stage == taken && w.Trouble != "":
-		a.kind = mismatched
-	case w.Stage == taken, w.Stage == barred:
-	// A writer that has told its standby of a command pages if that fails.
-	case (row.readBack == nil || w.writeOnly) && (w.Accepted > 0 || (row.standby && w.standby && (w.Final || g.writerMayHaveSent(w.claim)))):
-		a.kind, a.why = unconfirmed, "it has no read-back"
-	case w.Trouble != "" || time.Since(w.since) > row.within+tryEvery:
-		a.kind, a.why = missed, cmp.Or(w.Trouble, "nothing shows that the command has arrived")
-	}
-	if a.kind == missed && w.standby {
-		a.why += ", and " + errStandby.Error()
-	}
-	return a
-}
-
-// review returns an output's alarm, and logs a change. It needs the ledger's lock.
-func (g *Gateway) review(o *output) alarm {
-	w, last := o.wanted, o.logged
-	var a alarm
-	if w != nil {
-		a = g.alarmOf(w)
-	}
-	if r := o.unjudged; r != nil {
-		a.id, a.kind, a.why = r.GetMotion().GetId(), missed, "its host calls it saved, and that cannot be verified"
-		if o.logged = a; a.id != last.id || a.kind != last.kind {
-			g.log.Error("order is not in effect", "authority", r.GetAuthority(), "slot", r.GetSlot(), "id", a.id, "device", o.place.Device, "at", o.At, "alarm", a.kind, "why", a.why)
+// alarmOf needs the gateway's lock.
+func (o *output) alarmOf(v switchgear.View) switchgear.Alarm {
+	for _, u := range []*unusable{o.unjudged, o.stray} {
+		if u == nil || (u == o.stray && v.Own.Sub(u.Expires) > strayShown) {
+			continue
 		}
-		return a
+		// It is dealt with once a later order has come for the output.
+		if !slices.ContainsFunc(o.Tasks, func(t *switchgear.Task) bool { return t.Opened.After(u.Opened) && t.Outranks() }) {
+			return switchgear.Alarm{Task: &switchgear.Task{Order: &u.Order, To: o.Top}, Kind: missed, Why: u.why}
+		}
 	}
-	switch well := w != nil && (a.kind == unconfirmed || (a.kind == "" && w.Stage == taken)); {
-	case well && w.refusal != nil:
-		a.id, a.kind, a.why = w.refusal.ID, heldBack, cmp.Or(w.refusal.bar, byStranger)
-		w = &wanted{claim: w.refusal, progress: w.progress}
-	case well && w.owed != nil && !w.owed.reached():
-		a.id, a.kind, a.why = w.owed.ID, missed, "it asked for more than the output has, and has expired"
-		w = &wanted{claim: w.owed, progress: w.progress}
-	}
-	if o.logged = a; w == nil {
-		return a
-	}
-	expired := g.left(w.order) <= 0
-	switch changed := a.id != last.id || a.kind != last.kind; {
-	case changed && a.kind == unconfirmed:
-		g.logOutput(slog.LevelWarn, "order is unconfirmed", w, "why", a.why)
-	case changed && a.kind != "":
-		g.logOutput(slog.LevelError, "order is not in effect", w, "alarm", a.kind, "why", a.why)
-	case a.kind == "" && last.kind == missed && w.Stage == taken && expired:
-		g.logOutput(slog.LevelWarn, "order is in effect, and may have been carried out after its expiry", w)
-	case a.kind == "" && last.kind != "" && w.Stage == taken:
-		g.logOutput(slog.LevelInfo, "order is in effect", w)
-	}
-	if a.conflict != "" && a.conflict != last.conflict {
-		g.logOutput(slog.LevelError, "orders conflict, and this one stands", w, "alarm", conflicting, "why", a.conflict)
-	}
-	if (a.kind == missed || (a.kind == heldBack && w.waits)) && !w.lapsed && expired {
-		w.lapsed = true
-		g.logOutput(slog.LevelError, "order expired unfinished", w, "why", a.why)
-	}
-	return a
+	return o.Alarm(v)
 }
 
-func (g *Gateway) logOutput(level slog.Level, what string, w *wanted, more ...any) {
-	about := []any{"authority", w.Authority, "slot", w.Slot, "id", w.ID, "device", w.row.place.Device, "at", w.row.At, "value", w.value()}
+// review logs what has changed about an output. It needs the gateway's lock.
+func (g *Gateway) review(o *output, v switchgear.View) {
+	last, a, conflict := &o.logged, o.alarmOf(v), o.Conflict(v)
+	if t := o.Confirmed(); t != nil && t != last.confirmed {
+		last.confirmed = t
+		g.logOutput(slog.LevelInfo, "output confirmed", o, t)
+	}
+	switch changed := a.Kind != last.alarm.Kind || (a.Kind != "" && a.Task.ID != last.alarm.Task.ID); {
+	case changed && a.Kind == unconfirmed:
+		g.logOutput(slog.LevelWarn, "order is unconfirmed", o, a.Task, "why", a.Why)
+	case changed && a.Kind != "":
+		g.logOutput(slog.LevelError, "order is not in effect", o, a.Task, "alarm", a.Kind, "why", a.Why)
+	case changed && last.alarm.Kind == missed && last.alarm.Task == last.confirmed && v.Left(last.confirmed.Order) == 0:
+		g.logOutput(slog.LevelWarn, "order is in effect, and may have been carried out after its expiry", o, last.confirmed)
+	case changed && last.alarm.Task == last.confirmed:
+		g.logOutput(slog.LevelInfo, "order is in effect", o, last.confirmed)
+	}
+	if conflict.Kind != "" && conflict != last.conflict {
+		g.logOutput(slog.LevelError, "orders conflict, and this one stands", o, conflict.Task, "alarm", conflicting, "why", conflict.Why)
+	}
+	if t := a.Task; (a.Kind == missed || a.Kind == heldBack) && t.Kind != "" && t.Stage != switchgear.Barred && t != last.lapsed && v.Left(t.Order) == 0 {
+		last.lapsed = t
+		g.logOutput(slog.LevelError, "order expired unfinished", o, t, "why", a.Why)
+	}
+	if permit := o.Permit != nil; permit != last.permit {
+		last.permit = permit
+		g.log.Info("the permit to restore has changed", "output", o.name, "permit", permit)
+	}
+	last.alarm, last.conflict = a, conflict
+}
+
+func (g *Gateway) logOutput(level slog.Level, what string, o *output, t *switchgear.Task, more ...any) {
+	c, value := o.commandFor(t)
+	about := []any{"authority", t.Authority, "slot", t.Slot, "id", t.ID, "device", c.device, "at", c.At, "value", value, "output", o.name}
 	g.log.Log(context.Background(), level, what, append(about, more...)...)
+}
+
+// alarms returns an output's alarms as they stand. It needs the gateway's lock.
+func (g *Gateway) alarms(o *output) []switchgear.Alarm {
+	v := g.view(o)
+	g.review(o, v)
+	return slices.DeleteFunc([]switchgear.Alarm{o.logged.alarm, o.logged.conflict}, func(a switchgear.Alarm) bool { return a.Kind == "" })
 }
 
 // countAlarms returns the health points that are about outputs.
 func (g *Gateway) countAlarms() map[string]float64 {
-	counts := map[string]float64{"bad_outputs": 0, missed: 0, mismatched: 0, conflicting: 0, heldBack: 0, unconfirmed: 0}
-	g.ledger.mu.Lock()
-	defer g.ledger.mu.Unlock()
+	counts := map[string]float64{"bad_outputs": 0, "bad_links": 0, "needs_settings": 0, "holds": 0, missed: 0, mismatched: 0, conflicting: 0, heldBack: 0, unconfirmed: 0}
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	for _, o := range g.outputs {
-		a := g.review(o)
-		for _, kind := range a.kinds() {
-			counts[kind]++
+		fault := o.fault()
+		if fault != nil && !o.logged.faulty {
+			g.log.Warn("output cannot be reached", "output", o.name, "error", fault)
 		}
-		counts["bad_outputs"] += flag(a.conflict != "" || (a.kind != "" && a.kind != unconfirmed))
+		bad := fault != nil
+		o.logged.faulty = bad
+		for _, a := range g.alarms(o) {
+			counts[a.Kind]++
+			// A broker's answer says nothing of the device.
+			bad = bad || a.Kind != unconfirmed || (o.Relayed && a.Task.Accepted)
+		}
+		counts["bad_outputs"] += flag(bad)
+		counts["bad_links"] += flag(fault != nil)
+		counts["needs_settings"] += flag(len(o.needs) > 0)
+		counts["holds"] += flag(o.Hold() != nil)
 	}
 	return counts
 }

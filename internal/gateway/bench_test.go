@@ -1,12 +1,13 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,23 +17,65 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 const (
-	meshTable = `mesh = { api = "unix:api.sock", credential_file = "agent.credential", authority = "main", other_authorities = ["south"], state = "state",` +
-		` network = "0000000000000000000000000000000000000000000000000000000000000000" }` + "\n"
-	benchTables = meshTable + `
+	second   = time.Second
+	validFor = 30 * second
+
+	meshKeys = `api = "unix:api.sock", credential_file = "agent.credential", authority = "main", other_authorities = ["south"], state = "state",` +
+		` network = "0000000000000000000000000000000000000000000000000000000000000000"`
+	meshTable     = "mesh = { " + meshKeys + " }\n"
+	stationTables = meshTable + `
 		device.rtu = { protocol = "bench" }
 		point.frequency = { device = "rtu", at = "frequency", valid = [45, 55] }
 		point.lockout = { device = "rtu", at = "lockout", valid = [0, 1] }
 		point.position = { device = "rtu", at = "position" }
+		point.count = { device = "rtu", at = "count" }
+		point.mw = { device = "rtu", at = "mw" }
+		point.a = { device = "rtu", at = "a" }
 	`
-	breakerTables = `
-		[question.breaker]
+	shedHead = `
+		[question.shed]
+		point = "frequency"
+		amounts = [0, 100, 10]
+		vote = [{ below = 49.0, choose = 60 }, { below = 49.5, choose = 30 }]
+		propose = { below = 49.5 }
+	`
+	restoreHead = `
+		[question.restore]
+		restores = "shed"
+		point = "frequency"
+		options = ["restore", "hold"]
+		vote = [{ above = 49.9, choose = "restore" }]
+		otherwise = "hold"
+		propose = { above = 49.9, for = "2s" }
+	`
+	contactKey = `position = { point = "position", open = 1, closed = 0 }`
+	// declared has one breaker, with a trip coil, a close coil and a status contact.
+	declared = `
+		[breaker.feeder]
+		device = "rtu"
+		trip = { at = "trip", value = 1 }
+		close = { at = "shut", value = 1 }
+		lockout = "lockout"
+		` + contactKey + shedHead + `open = [{ breaker = "feeder", at_least = 30 }]` + restoreHead + `close = [{ breaker = "feeder", when = "restore" }]`
+	level = `
+		level.mw = { device = "rtu", at = "mw", read_back = "mw", sheds = "up", lockout = "lockout" }
+	` + shedHead + `set = [{ level = "mw" }]` + restoreHead + `set = [{ level = "mw", when = "restore", value = 0 }]`
+
+	// These are files of version 4.
+	oldContact = shedHead + `write = [{ device = "rtu", at = "trip", at_least = 30, value = 1, confirm = "position" }]` +
+		restoreHead + `write = [{ device = "rtu", at = "shut", when = "restore", value = 1, confirm = "position", confirm_value = 0, lockout = "lockout" }]`
+	oldCoil = shedHead + `write = [{ device = "rtu", at = "a", at_least = 30, value = 1 }]` +
+		restoreHead + `write = [{ device = "rtu", at = "a", when = "restore", value = 0, lockout = "lockout" }]`
+	oldPulse  = shedHead + `write = [{ device = "rtu", at = "trip", at_least = 30, value = 1 }]`
+	oldAmount = shedHead + `write = [{ device = "rtu", at = "topic" }]`
+	oldFeeder = `
+		[question.feeder]
 		point = "frequency"
 		options = ["open", "close", "hold"]
 		vote = [{ below = 49.5, choose = "open" }, { above = 49.9, choose = "close" }]
@@ -40,170 +83,147 @@ const (
 		propose = { below = 49.5 }
 		write = [{ device = "rtu", at = "a", when = "open", value = 1 }, { device = "rtu", at = "a", when = "close", value = 0 }]
 	`
-	shedTables = `
-		[question.shed]
-		point = "frequency"
-		amounts = [0, 100, 10]
-		vote = [{ below = 49.0, choose = 60 }, { below = 49.5, choose = 30 }]
-		propose = { below = 49.5 }
-		write = [{ device = "rtu", at = "a", at_least = 30, value = 1 }, { device = "rtu", at = "b", at_least = 60, value = 1 }, { device = "rtu", at = "topic" }]
-	`
-	restoreTables = shedTables + `
-		[question.restore]
-		restores = "shed"
-		point = "frequency"
-		options = ["restore", "hold"]
-		vote = [{ above = 49.9, choose = "restore" }]
-		otherwise = "hold"
-		propose = { above = 49.9, for = "5s" }
-		write = [{ device = "rtu", at = "a", when = "restore", value = 0, lockout = "lockout" }]
-	`
-	validFor = 30 * time.Second
 )
 
-// bench is a gateway on a made-up clock, with equipment in memory and no mesh. Its output "topic" cannot be read,
-// and "trip" and "shut" are pulses that move "position".
+var (
+	// latched is declared with one latched coil for both commands, and no contact.
+	latched = strings.NewReplacer(`"trip", value = 1`, `"a", value = 1`, `"shut", value = 1`, `"a", value = 0`, contactKey, `position = "coil"`).Replace(declared)
+
+	errSilent = errors.New("no answer")
+	errFull   = errors.New("no space left on device")
+)
+
+// bench is a substation on a made-up clock, with no mesh. Its breaker is "position". The pulses "trip" and "shut" move it, and so does
+// each write of the latched coil "a", which does not follow the breaker. "topic" goes to a broker.
 type bench struct {
-	t    *testing.T
-	path string
-	g    *Gateway
-	stop func()
-	slot uint64
-	// address ends the name of each output.
-	address string
+	t *testing.T
+	*site
+	sites []*site
 
 	mu     sync.Mutex
 	log    strings.Builder
 	values map[string]float64
-	// commands lists those that the equipment has got, and asked the gateway's proposals, since each was last looked at.
+	// commands lists those that the equipment has got, and asked the gateways' proposals, since each was last looked at.
 	commands, asked []string
-	// answer is the equipment's to a command, and deaf makes it ignore one. Reads fail with unreadable.
-	answer, unreadable error
-	deaf               bool
-	// dark is an input that cannot be read.
+	// stuck keeps the breaker from following commands.
+	stuck bool
+	// witness, if set, is called under mu with each command that leaves and is not refused, before anything moves.
+	witness func(s *site, at string, c field.Command)
+	// saved holds every order.
+	saved []*verify.Outcome
+	// locks holds the claims on the first machine.
+	locks map[string]*site
+}
+
+// site is one gateway, with its host, its disk and its link to the equipment. The bench's lock guards its faults.
+type site struct {
+	*bench
+	name, path string
+	g          *Gateway
+	stop       func()
+	booted     time.Time
+	reports    map[string]func(field.Sample)
+
+	// answer is the equipment's to a command. If lost is set it never gets one.
+	answer error
+	lost   bool
+	// dark is an input that cannot be read, or "all".
 	dark string
-	// outOfReach is an output to which no command can be sent.
-	outOfReach string
-	// slow, if set, is called each time that a command is about to get its turn.
-	slow func()
-	// witness, if set, is called under mu with each command that the equipment gets.
-	witness func(at string, c field.Command)
-	// twin is set while another gateway with the same orders holds the outputs.
-	twin bool
-	// twinIsOld is set if it is of version 3.
-	twinIsOld bool
-	// told holds the outputs to which that one has told of a command.
-	told    map[string]bool
-	reports map[string]func(field.Sample)
-	// unseen holds the saved orders that the gateway gets only if it asks. Nothing answers while cutOff is set.
-	unseen   []*verify.Outcome
+	// cutOff is set while the host cannot ask the voters.
 	cutOff   bool
 	unjudged []*client.Result
-	// unknownAt, if set, is the time of a round whose outcome cannot be read.
-	unknownAt time.Time
+	// diskError fails each write of the state, and diskDelay slows it.
+	diskError error
+	diskDelay time.Duration
 	// ownOff and hostOff are the errors of the gateway's clock and its host's.
 	ownOff, hostOff atomic.Int64
-	// readsHistory is set while the orders from before the state folder are not known.
-	readsHistory atomic.Bool
-	// past holds the orders of an absence. They cannot be had while readsPast is set.
-	past      []*verify.Outcome
-	readsPast atomic.Bool
-	// pruned, if set, is the time before which orders were pruned unread.
-	pruned atomic.Pointer[time.Time]
-	// marks is the machine's memory: when each cell's was made, and its newest order.
-	marks sync.Map
 	// loweredCap is how long orders last by the newest manifest, unless it is 0.
 	loweredCap atomic.Int64
+	pruned     time.Time
 }
-
-func (b *bench) Current(ctx context.Context, since time.Time) error {
-	var unseen []*verify.Outcome
-	for cutOff := true; ; {
-		b.with(func() { cutOff, unseen = b.cutOff || (!b.unknownAt.IsZero() && since.Before(b.unknownAt)), b.unseen })
-		if !cutOff {
-			b.g.enter(unseen)
-			return nil
-		}
-		if !field.Sleep(ctx, 100*time.Millisecond) {
-			return ctx.Err()
-		}
-	}
-}
-
-func (b *bench) ReadPast(_ context.Context, since, _ time.Time) error {
-	var past []*verify.Outcome
-	b.with(func() {
-		past = slices.DeleteFunc(slices.Clone(b.past), func(o *verify.Outcome) bool { return o.Opened.Before(since) })
-	})
-	if len(past) > 0 && b.readsPast.Load() {
-		return errSilent
-	}
-	b.g.enter(past)
-	return nil
-}
-
-func (b *bench) Expires(o *verify.Outcome) time.Time {
-	if limit := time.Duration(b.loweredCap.Load()); limit > 0 {
-		return o.Opened.Add(limit)
-	}
-	return o.Expires
-}
-
-func (b *bench) PrunedBefore() time.Time { return *cmp.Or(b.pruned.Load(), new(time.Time)) }
-
-// Proposers has every agent vote whose name begins with "gateway".
-func (b *bench) Proposers(o *verify.Outcome) []verify.Proposer {
-	return []verify.Proposer{{Name: o.Proposer, Votes: strings.HasPrefix(o.Proposer, "gateway")}}
-}
-
-func (b *bench) Trouble() ([]*client.Result, error) { return b.unjudged, nil }
-func (b *bench) KnowsEarlier() bool                 { return !b.readsHistory.Load() }
-func (b *bench) HandoverWaits() time.Duration       { return 0 }
-func (b *bench) HostTime() time.Time                { return time.Now().Add(time.Duration(b.hostOff.Load())) }
 
 func onBench(t *testing.T, tables string, story func(*bench)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		b := &bench{t: t, path: folderWith(t, benchTables+tables), values: map[string]float64{"frequency": 50}, told: map[string]bool{}}
-		b.start()
-		defer func() { b.stop() }()
+		b := &bench{t: t, values: map[string]float64{"frequency": 50}, locks: map[string]*site{}}
+		defer func() {
+			for _, s := range b.sites {
+				s.stop()
+			}
+		}()
+		b.site = b.addSite(stationTables + tables)
+		time.Sleep(3 * second)
 		story(b)
 	})
 }
 
-func (b *bench) protocols() map[string]func(field.Settings) (field.Device, error) {
-	b.reports = map[string]func(field.Sample){}
-	return map[string]func(field.Settings) (field.Device, error){"bench": func(field.Settings) (field.Device, error) { return b, nil }}
+func (b *bench) addSite(file string) *site {
+	s := &site{bench: b, name: fmt.Sprint("g", len(b.sites)+1), path: folderWith(b.t, file), booted: time.Now(), stop: func() {}}
+	b.sites = append(b.sites, s)
+	s.start()
+	return s
 }
 
-func (b *bench) start() {
-	b.g = tooltest.Must(loadWith(b.path, slog.New(slog.NewTextHandler(b, nil)), b.protocols()))
-	b.g.owners.machine = b
-	tooltest.Must(0, os.MkdirAll(b.g.mesh.State, 0o700))
-	b.g.sources, b.g.wall = []source{b, b}, func() time.Time { return time.Now().Add(time.Duration(b.ownOff.Load())) }
-	tooltest.Must(0, b.g.openLedger())
-	tooltest.Must(b.g.excludeOthers())
-	ctx, cancel := context.WithCancel(b.t.Context())
+// addRemote adds a standby on another machine.
+func (b *bench) addRemote(tables string) *site {
+	return b.addSite(strings.Replace(stationTables, meshKeys, meshKeys+", standby = true", 1) + tables)
+}
+
+func (s *site) protocols() map[string]func(field.Settings) (field.Device, error) {
+	s.reports = map[string]func(field.Sample){}
+	return map[string]func(field.Settings) (field.Device, error){"bench": func(field.Settings) (field.Device, error) { return s, nil }}
+}
+
+func (s *site) start() {
+	g := tooltest.Must(loadWith(s.path, slog.New(slog.NewTextHandler(s.bench, nil)).With("gateway", s.name), s.protocols()))
+	tooltest.Must(0, os.MkdirAll(g.mesh.State, 0o700))
+	ctx, cancel := context.WithCancel(s.t.Context())
+	// A kill leaves no time for a last save.
+	write := func(do func() error) error {
+		var err error
+		var delay time.Duration
+		if s.with(func() { err, delay = s.diskError, s.diskDelay }); !field.Sleep(ctx, delay) || err != nil {
+			return errors.Join(err, ctx.Err())
+		}
+		return do()
+	}
+	g.disk.replace = func(data []byte) error {
+		return write(func() error { return os.WriteFile(s.stateFile(), data, 0o600) })
+	}
+	g.disk.probe = func() error { return write(func() error { return nil }) }
+	s.g, g.machine, g.sources = g, s, []source{s, s}
+	g.wall = func() time.Time { return time.Now().Add(time.Duration(s.ownOff.Load())) }
+	tooltest.Must(0, errors.Join(g.start(), g.excludeOthers()))
+	g.noteAgent("site")
 	var tasks sync.WaitGroup
-	b.stop = func() {
+	s.stop = func() {
 		cancel()
 		tasks.Wait()
+		s.release()
 	}
-	tasks.Go(func() { b.g.persist(ctx, "rtu", b.Run) })
+	for _, task := range g.tasks(s.ask) {
+		tasks.Go(func() { task(ctx) })
+	}
 	synctest.Wait()
-	for _, o := range b.g.outputs {
-		tasks.Go(func() { b.g.keep(ctx, o) })
-	}
-	for _, q := range b.g.questions {
-		if q.propose != nil {
-			tasks.Go(func() { b.g.watch(ctx, q, b.ask) })
-		}
-	}
 }
 
-func (b *bench) restart() {
-	b.stop()
-	time.Sleep(time.Millisecond)
-	b.start()
+func (s *site) stateFile() string { return filepath.Join(filepath.Dir(s.path), "state", stateFile) }
+
+// restart is followed by all orders, as an actuator reads them again.
+func (s *site) restart(down time.Duration) {
+	s.stop()
+	time.Sleep(down + time.Millisecond)
+	s.start()
+	s.g.enter(s.saved)
+	synctest.Wait()
+}
+
+// replace restarts on a new disk, after a boot.
+func (s *site) replace() {
+	s.stop()
+	tooltest.Must(0, os.RemoveAll(s.g.mesh.State))
+	s.booted = time.Now()
+	s.restart(second)
 }
 
 func (b *bench) with(do func()) {
@@ -212,56 +232,95 @@ func (b *bench) with(do func()) {
 	do()
 }
 
-func (b *bench) set(at string, value float64) { b.with(func() { b.values[at] = value }) }
+// set changes a point, and lets the gateways read it.
+func (b *bench) set(at string, value float64) {
+	b.with(func() { b.move(at, value) })
+	time.Sleep(300 * time.Millisecond)
+}
+
+func (b *bench) move(at string, value float64) {
+	if at == "position" && b.values[at] != value {
+		b.values["count"]++
+	}
+	b.values[at] = value
+}
 
 func (b *bench) Write(line []byte) (n int, err error) {
 	b.with(func() { n, err = b.log.Write(line) })
 	return n, err
 }
 
-func (b *bench) hold(what ...any) bool { return !b.othersHold(what...) }
-func (b *bench) release()              {}
-func (b *bench) listen(string) bool    { return true }
-func (b *bench) tell(string)           {}
-
-func (b *bench) remember(cell string, opened time.Time) {
-	reach, newest := b.recollect(cell)
-	if opened.After(newest) {
-		b.marks.Store(cell, [2]time.Time{time.Now().Add(-reach), opened})
+func (s *site) Current(ctx context.Context, _ time.Time) error {
+	for {
+		var cutOff bool
+		var saved []*verify.Outcome
+		if s.with(func() { cutOff, saved = s.cutOff, s.saved }); !cutOff {
+			s.g.enter(saved)
+			return nil
+		}
+		if !field.Sleep(ctx, 100*time.Millisecond) {
+			return ctx.Err()
+		}
 	}
 }
 
-func (b *bench) recollect(cell string) (time.Duration, time.Time) {
-	m, _ := b.marks.LoadOrStore(cell, [2]time.Time{time.Now()})
-	return time.Since(m.([2]time.Time)[0]), m.([2]time.Time)[1]
+func (s *site) Expires(o *verify.Outcome) time.Time {
+	if limit := time.Duration(s.loweredCap.Load()); limit > 0 {
+		return o.Opened.Add(limit)
+	}
+	return o.Expires
 }
 
-func (b *bench) heard(cell string) (told bool) {
-	b.with(func() { told, b.told[cell] = b.told[cell], false })
-	return told
+// Proposers has every agent vote but the dispatcher. A motion that names none may be the dispatcher's or another's.
+func (*site) Proposers(o *verify.Outcome) []verify.Proposer {
+	if o.Proposer == "" {
+		return []verify.Proposer{{Name: "dispatcher"}, {Name: "gateway", Votes: true}}
+	}
+	return []verify.Proposer{{Name: o.Proposer, Votes: o.Proposer != "dispatcher"}}
 }
 
-func (b *bench) othersHold(what ...any) (held bool) {
-	b.with(func() { held = b.twin && (!b.twinIsOld || !slices.Contains(what, any(tellsStandbys))) })
+func (s *site) PrunedBefore() (before time.Time) {
+	s.with(func() { before = s.pruned })
+	return before
+}
+
+func (s *site) Trouble() ([]*client.Result, error) { return s.unjudged, nil }
+func (*site) HandoverWaits() time.Duration         { return 0 }
+func (s *site) HostTime() time.Time                { return time.Now().Add(time.Duration(s.hostOff.Load())) }
+func (s *site) boot() string                       { return s.booted.String() }
+func (s *site) uptime() time.Duration              { return time.Since(s.booted) }
+
+func (s *site) hold(what ...any) (held bool) {
+	s.with(func() {
+		if held = s.locks[fmt.Sprint(what...)] == nil || s.locks[fmt.Sprint(what...)] == s; held {
+			s.locks[fmt.Sprint(what...)] = s
+		}
+	})
 	return held
 }
 
-func (b *bench) ask(_ context.Context, q *question) error {
-	b.with(func() { b.asked = append(b.asked, q.name) })
+func (*site) othersHold(...any) bool { return false }
+
+func (s *site) release() {
+	s.with(func() { maps.DeleteFunc(s.locks, func(_ string, holder *site) bool { return holder == s }) })
+}
+
+func (s *site) ask(_ context.Context, q *question) error {
+	s.with(func() { s.asked = append(s.asked, q.name) })
 	return nil
 }
 
-func (b *bench) Input(at field.Address, report func(field.Sample)) error {
-	b.reports[at.At] = report
+func (s *site) Input(at field.Address, report func(field.Sample)) error {
+	s.reports[at.At] = report
 	return nil
 }
 
-func (b *bench) Run(ctx context.Context) error {
+func (s *site) Run(ctx context.Context) error {
 	for alive := true; alive; alive = field.Sleep(ctx, 100*time.Millisecond) {
-		b.with(func() {
-			for at, report := range b.reports {
-				sample := field.Sample{Value: b.values[at], Taken: time.Now()}
-				if at == b.dark {
+		s.with(func() {
+			for at, report := range s.reports {
+				sample := field.Sample{Value: s.values[at], Taken: time.Now()}
+				if s.dark == at || s.dark == "all" {
 					sample.Err = errSilent
 				}
 				report(sample)
@@ -271,91 +330,115 @@ func (b *bench) Run(ctx context.Context) error {
 	return nil
 }
 
-func (b *bench) Output(at field.Address) (field.Output, error) {
-	out := field.Output{At: at.At, Cells: []string{at.At + b.address}, Held: func(value float64) (float64, error) { return value, nil }}
-	out.Write = func(ctx context.Context, c field.Command) (err error) {
-		b.with(func() {
-			if err = b.answer; at.At == b.outOfReach {
-				err = field.ErrNotSent
+func (s *site) Output(at field.Address) (field.Output, error) {
+	out := field.Output{At: at.At, Cells: []string{at.At}, Relayed: at.At == "topic", Held: func(value float64) (float64, error) { return value, nil }}
+	out.Fault = func() (err error) {
+		s.with(func() {
+			if errors.Is(s.answer, field.ErrNotSent) {
+				err = s.answer
 			}
 		})
-		if err == field.ErrNotSent { //nolint:errorlint // The story gives this very value.
+		return err
+	}
+	out.Write = func(ctx context.Context, c field.Command) (err error) {
+		if err := out.Fault(); err != nil {
 			return err
-		}
-		if b.slow != nil {
-			b.slow()
 		}
 		if _, err := c.Begin(ctx, ""); err != nil {
 			return err
 		}
-		b.with(func() {
-			if err != field.ErrRefused { //nolint:errorlint // As above.
-				b.commands = append(b.commands, fmt.Sprint(at.At, "=", c.Value))
-				if b.witness != nil {
-					b.witness(at.At, c)
-				}
+		s.with(func() {
+			if err = s.answer; !errors.Is(err, field.ErrRefused) && s.witness != nil {
+				s.witness(s, at.At, c)
 			}
-			switch {
-			case err == field.ErrRefused || b.deaf: //nolint:errorlint // As above.
-			case at.At == "trip", at.At == "shut":
-				b.values["position"] = flag(at.At == "trip")
-			default:
-				b.values[at.At] = c.Value
+			if !errors.Is(err, field.ErrRefused) && !s.lost {
+				s.carryOut(at.At, c)
 			}
 		})
 		return err
 	}
 	out.Unset = func(value float64) bool { return value == 0xffff }
-	if at.At != "topic" {
+	if !out.Relayed {
 		out.Read = func(context.Context) (value float64, err error) {
-			b.with(func() { value, err = b.values[at.At], b.unreadable })
+			s.with(func() {
+				if value = s.values[at.At]; s.dark == at.At || s.dark == "all" {
+					err = errSilent
+				}
+			})
 			return value, err
 		}
 	}
 	return out, nil
 }
 
-// outcome is a tally that has just been saved. Its motion is an operator's, or else of a gateway with this one's tables.
-func (b *bench) outcome(question, winner string, byHand bool) *verify.Outcome {
-	q := b.g.questions[question]
-	b.slot++
+func (s *site) carryOut(at string, c field.Command) {
+	s.commands = append(s.commands, fmt.Sprint(at, "=", c.Value))
+	if at != "trip" && at != "shut" {
+		s.values[at] = c.Value
+	}
+	if !s.stuck && (at == "trip" || at == "shut" || at == "a") {
+		s.move("position", flag(at != "shut" && c.Value == 1))
+	}
+}
+
+// outcome is a tally that is saved a moment from now. With no proposer, it is a gateway's.
+func (b *bench) outcome(proposer, question, winner string) *verify.Outcome {
+	time.Sleep(10 * time.Millisecond)
+	q, slot := b.g.questionFor(question), uint64(len(b.saved)+1)
 	o := &verify.Outcome{
-		Authority: "main", Slot: b.slot, ID: q.newID(), Body: []byte(question), Options: q.options, Ordered: q.ordered,
+		Authority: "main", Slot: slot, ID: fmt.Sprint("order-", slot), Body: []byte(question), Options: q.options, Ordered: q.ordered, Proposer: proposer,
 		Saved: true, Winner: winner, Opened: time.Now(), Expires: time.Now().Add(validFor),
 	}
-	if byHand {
-		o.ID = fmt.Sprint("order-", b.slot)
+	if proposer == "" {
+		o.ID, o.Proposer = fmt.Sprint(automaticPrefix, slot), "gateway"
+	}
+	if proposer == "" && q.propose != nil {
+		o.ID = q.newID(slot, b.g.calmFor(q))
 	}
 	return o
 }
 
+// save puts an order where the gateways find it if they ask.
+func (b *bench) save(o *verify.Outcome) { b.with(func() { b.saved = append(slices.Clip(b.saved), o) }) }
+
 func (b *bench) give(o *verify.Outcome) {
-	tooltest.Must(0, b.g.obey(b.t.Context(), actuator.Order{Outcome: o}))
+	b.save(o)
+	for _, s := range b.sites {
+		s.g.enter([]*verify.Outcome{o})
+	}
 	synctest.Wait()
 }
 
-func (b *bench) order(question, winner string)     { b.give(b.outcome(question, winner, true)) }
-func (b *bench) automatic(question, winner string) { b.give(b.outcome(question, winner, false)) }
+func (b *bench) order(question, winner string)     { b.give(b.outcome("dispatcher", question, winner)) }
+func (b *bench) automatic(question, winner string) { b.give(b.outcome("", question, winner)) }
+func (b *bench) closeByHand(breaker string)        { b.order("close site/"+breaker, "close") }
 
-// want lets time pass, and compares the commands since the last call, in any order, and the alarms that stand.
-func (b *bench) want(after time.Duration, commands, alarms string) {
+// shed has gateways open the breaker, and lets that order expire.
+func (b *bench) shed(command string) {
 	b.t.Helper()
+	b.automatic("shed", "30")
+	b.want(validFor+second, command, "")
+}
+
+func (s *site) alarms() string {
+	counts := s.g.countAlarms()
+	return strings.Join(slices.DeleteFunc([]string{conflicting, heldBack, mismatched, missed, unconfirmed}, func(kind string) bool { return counts[kind] == 0 }), " ")
+}
+
+// want lets time pass, and compares the commands since the last call, and the alarms that stand at this gateway.
+func (s *site) want(after time.Duration, commands, alarms string) {
+	s.t.Helper()
 	time.Sleep(after)
 	synctest.Wait()
-	counts := b.g.countAlarms()
-	bad := counts["bad_outputs"] > 0
-	maps.DeleteFunc(counts, func(name string, n float64) bool { return n == 0 || name == "bad_outputs" })
-	raised := strings.Join(slices.Sorted(maps.Keys(counts)), " ")
+	raised, pages := s.alarms(), s.g.countAlarms()["bad_outputs"] > 0
 	var got, log string
-	b.with(func() {
-		got, log, b.commands = strings.Join(slices.Sorted(slices.Values(b.commands)), " "), b.log.String(), nil
-	})
-	if got != commands || raised != alarms || bad != (alarms != "" && alarms != unconfirmed) {
-		b.t.Fatalf("commands %q and alarms %q, want %q and %q. The log:\n%s", got, raised, commands, alarms, log)
+	s.with(func() { got, log, s.commands = strings.Join(s.commands, " "), s.log.String(), nil })
+	if got != commands || raised != alarms || (!pages && alarms != "" && alarms != unconfirmed) {
+		s.t.Fatalf("commands %q and alarms %q, want %q and %q. The log:\n%s", got, raised, commands, alarms, log)
 	}
-	for kind := range counts {
+	for kind := range strings.FieldsSeq(raised) {
 		if !strings.Contains(log, "alarm="+kind) && !strings.Contains(log, "order is "+kind) {
-			b.t.Fatalf("%s is not in the log:\n%s", kind, log)
+			s.t.Fatalf("%s is not in the log:\n%s", kind, log)
 		}
 	}
 }

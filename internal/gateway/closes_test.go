@@ -1,152 +1,377 @@
 package gateway
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
-	"github.com/quarantine-mesh/qmesh/verify"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func TestRestoreClosesOnceInWhateverOrderItsTalliesCome(t *testing.T) {
-	for _, byHand := range []bool{false, true} {
-		for _, lockout := range []float64{0, 1} {
-			onBench(t, drawnTables, func(b *bench) {
-				shed := b.outcome("shed", "30", false)
-				shed.ID += "+"
-				b.give(shed)
-				b.set("lockout", lockout)
-				b.want(second, "trip=1", "")
-				older, newer := b.after("restore", "restore", byHand), b.after("restore", "restore", false)
-				older.ID, newer.ID, newer.Authority = older.ID+"0", newer.ID+"0", "south"
-				b.with(func() { b.deaf = true }) // It trips at once.
-				b.give(newer)
-				b.set("lockout", 0)
-				time.Sleep(second)
-				b.give(older)
-				if lockout == 0 {
-					b.want(time.Minute, "shut=1", missed)
-				} else {
-					b.want(time.Minute, "", heldBack)
-				}
+// eachRestore plays a story with a declared and a converted file, and with gateways' restore and an operator's.
+func eachRestore(t *testing.T, story func(b *bench, restore func())) {
+	for file, tables := range map[string]string{"declared": declared, "converted": oldContact} {
+		for who, proposer := range map[string]string{"gateways": "", "operator": "dispatcher"} {
+			t.Run(file+" "+who, func(t *testing.T) {
+				onBench(t, tables, func(b *bench) { story(b, func() { b.give(b.outcome(proposer, "restore", "restore")) }) })
 			})
 		}
 	}
 }
 
-func TestLaterRestoreThatHasSentNothingGivesWayToTheFirst(t *testing.T) {
-	onBench(t, bothTables, func(b *bench) {
-		b.automatic("shed", "30")
-		first, later := b.after("restore", "restore", false), b.after("restore", "restore", false)
-		var closedFor []string
-		b.with(func() {
-			b.unseen, b.witness = []*verify.Outcome{first}, func(_ string, c field.Command) { closedFor = append(closedFor, c.Order) }
-		})
-		b.give(later)
-		b.want(5*second, "a=0 a=1", "")
-		b.with(func() {
-			if closedFor[0] != first.ID {
-				t.Errorf("it was closed for %v", closedFor)
-			}
-		})
+func TestRestoreClosesWhatAShedOpenedOnce(t *testing.T) {
+	eachRestore(t, func(b *bench, restore func()) {
+		b.shed("trip=1")
+		restore()
+		restore()
+		b.want(second, "shut=1", "")
+		b.set("position", 1) // Protection trips it.
+		b.want(5*second, "", mismatched)
+		restore()
+		time.Sleep(time.Minute)
+		if b.alarms() == "" || len(b.commands) > 0 {
+			t.Errorf("commands %q and alarms %q", b.commands, b.alarms())
+		}
 	})
 }
 
-func TestCloseThatGatewaysProposeIsNotRepeatedWithinItsEvent(t *testing.T) {
-	onBench(t, strings.Replace(breakerTables, "propose = { below = 49.5 }", "propose = { above = 49.9 }", 1), func(b *bench) {
-		b.set("a", 1)
-		b.automatic("breaker", "close")
-		b.want(second, "a=0", "")
-		b.set("a", 1)
-		b.wantAsked(time.Minute, "")
-		b.automatic("breaker", "close")
-		b.want(10*second, "", mismatched)
+func TestRestoreLeavesABreakerThatWasOpenBeforeTheShed(t *testing.T) {
+	eachRestore(t, func(b *bench, restore func()) {
+		b.set("position", 1)
+		b.shed("")
+		restore()
+		b.want(time.Minute, "", heldBack)
 	})
 }
 
-func TestCloseThatIsAnsweredWithAFailureIsNotRepeated(t *testing.T) {
-	onBench(t, strings.Replace(breakerTables, `at = "a", when = "close", value = 0`, `at = "shut", when = "close", value = 1`, 1), func(b *bench) {
-		b.with(func() { b.answer = field.ErrFailed })
-		b.order("breaker", "close")
-		b.want(time.Minute, "shut=1", missed)
-	})
-}
-
-func TestAmountIsLoweredOnceThoughItsFeedersTripAgain(t *testing.T) {
-	onBench(t, `question.shed = { amounts = [0, 100, 10], write = [{ device = "rtu", at = "register", confirm = "position" }] }`, func(b *bench) {
-		b.set("position", 60)
-		b.order("shed", "30")
-		b.want(time.Minute, "register=30", missed)
-	})
-}
-
-func TestLockoutThatWasSetAfterAnOrdersOpeningBarsItHoweverLateItComes(t *testing.T) {
-	onBench(t, restoreTables, func(b *bench) {
-		b.with(func() { b.values["a"], b.values["lockout"] = 1, 1 })
-		late := b.after("restore", "restore", true)
-		time.Sleep(6 * second)
-		b.set("lockout", 0)
-		time.Sleep(2 * second)
-		b.give(late)
-		b.want(5*second, "", heldBack)
+func TestRestoreLeavesABreakerThatNoOrderHasShed(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		b.set("position", 1)
+		b.automatic("restore", "restore")
+		b.want(time.Minute, "", "")
 		b.order("restore", "restore")
-		b.want(second, "a=0", "")
+		b.want(time.Minute, "", heldBack)
+		b.order("close elsewhere/feeder", "close")
+		b.want(5*second, "", heldBack)
+		b.closeByHand("feeder")
+		b.want(second, "shut=1", "")
 	})
 }
 
-func TestProposalRestoresNothingUntilTheOrdersFromBeforeTheStateAreKnown(t *testing.T) {
-	for _, operatorHasShed := range []bool{false, true} {
-		onBench(t, bothTables, func(b *bench) {
-			old := b.outcome("shed", "30", operatorHasShed)
-			b.readsHistory.Store(true)
-			time.Sleep(time.Second)
-			old.Opened, old.Expires = old.Opened.Add(-48*time.Hour), old.Expires.Add(-48*time.Hour)
-			b.automatic("shed", "30")
-			b.want(second, "a=1", "")
+func TestPermitEndsWithAnySignOfAnotherHand(t *testing.T) {
+	for name, meanwhile := range map[string]func(*bench){
+		"closed and opened": func(b *bench) { b.set("position", 0); b.set("position", 1) },
+		"in transit":        func(b *bench) { b.set("position", 3); b.set("position", 1) },
+		"unread for 11 s": func(b *bench) {
+			b.with(func() { b.dark = "position" })
+			time.Sleep(11 * second)
+			b.with(func() { b.dark = "" })
+		},
+		"down for 11 s": func(b *bench) { b.restart(11 * second) },
+		"booted":        func(b *bench) { b.stop(); b.booted = b.booted.Add(time.Millisecond); b.restart(0) },
+		"state lost":    func(b *bench) { b.replace() },
+		"state damaged": func(b *bench) {
+			b.stop()
+			tooltest.Must(0, os.WriteFile(b.stateFile(), []byte("{"), 0o600))
+			b.restart(0)
+		},
+		"closed on an order, tripped, and the state put back": func(b *bench) {
+			old := tooltest.Must(os.ReadFile(b.stateFile()))
+			b.order("restore", "restore")
+			b.want(second, "shut=1", "")
+			b.stop()
+			b.set("position", 1)
+			tooltest.Must(0, os.WriteFile(b.stateFile(), old, 0o600))
+			b.restart(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachRestore(t, func(b *bench, restore func()) {
+				b.shed("trip=1")
+				meanwhile(b)
+				time.Sleep(second)
+				restore()
+				b.want(time.Minute, "", heldBack)
+			})
+		})
+	}
+}
+
+func TestPermitOutlastsABriefGapOrRestart(t *testing.T) {
+	eachRestore(t, func(b *bench, restore func()) {
+		b.shed("trip=1")
+		b.with(func() { b.dark = "position" })
+		time.Sleep(5 * second)
+		b.with(func() { b.dark = "" })
+		time.Sleep(5 * second)
+		b.restart(3 * second)
+		restore()
+		b.want(2*second, "shut=1", "")
+	})
+}
+
+func TestCountOfOperationsCarriesAPermitOverALongGap(t *testing.T) {
+	for moved, want := range map[bool][2]string{false: {"shut=1", ""}, true: {"", heldBack}} {
+		onBench(t, strings.Replace(declared, contactKey, contactKey+"\noperations = 'count'", 1), func(b *bench) {
+			b.shed("trip=1")
+			b.with(func() { b.dark = "all" })
+			if time.Sleep(time.Minute); moved {
+				b.set("position", 0)
+				b.set("position", 1)
+			}
+			b.with(func() { b.dark = "" })
 			b.automatic("restore", "restore")
-			b.want(5*second, "", heldBack)
-			b.g.recordEarlier([]*verify.Outcome{old})
-			b.readsHistory.Store(false)
-			if operatorHasShed {
-				b.want(5*second, "", heldBack)
+			b.want(5*second, want[0], want[1])
+		})
+	}
+}
+
+func TestBreakerThatACrewOpensWhileNoTripCanLeaveEarnsNoPermit(t *testing.T) {
+	eachRestore(t, func(b *bench, restore func()) {
+		b.with(func() { b.answer = field.ErrRefused })
+		b.automatic("shed", "30")
+		b.want(5*second, "", missed)
+		b.set("position", 1)
+		b.with(func() { b.answer = nil })
+		restore()
+		b.want(time.Minute, "", heldBack)
+	})
+}
+
+func TestNoCoilEarnsAPermit(t *testing.T) {
+	ownCoilAsContact := strings.Replace(latched, `position = "coil"`, `position = { point = "a", open = 1, closed = 0 }`, 1)
+	for tables, name := range map[string]string{latched: "feeder", ownCoilAsContact: "feeder", oldCoil: "rtu-a"} {
+		onBench(t, tables, func(b *bench) {
+			b.set("position", 1) // The coil does not show it.
+			b.shed("a=1")
+			b.automatic("restore", "restore")
+			b.want(time.Minute, "", heldBack)
+			b.order("restore", "restore")
+			b.want(time.Minute, "", heldBack)
+			b.closeByHand(name)
+			b.want(5*second, "a=0", map[bool]string{true: unconfirmed}[tables == oldCoil])
+		})
+	}
+}
+
+func TestGatewaysCloseWaitsUntilTheShedHasExpiredAndAnOperatorsDoesNot(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		b.automatic("shed", "30")
+		b.want(5*second, "trip=1", "")
+		b.automatic("restore", "restore")
+		b.want(24*second, "", "")
+		b.want(2*second, "shut=1", "")
+		b.automatic("shed", "30")
+		b.want(5*second, "trip=1", "")
+		b.order("restore", "restore")
+		b.want(second, "shut=1", "")
+	})
+}
+
+func TestOnlyAnOperatorRestoresAnOperatorsShedHoweverLateThatIsLearned(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		onBench(t, declared, func(b *bench) {
+			b.shed("trip=1")
+			if o := b.outcome("dispatcher", "shed", "30"); late {
+				b.save(o)
 			} else {
-				b.want(5*second, "a=0", "")
+				b.give(o)
+			}
+			time.Sleep(time.Minute)
+			b.automatic("restore", "restore")
+			b.want(time.Minute, "", heldBack)
+			b.restart(0)
+			for range 2 * keptOrders {
+				b.automatic("shed", "30")
+				b.automatic("restore", "restore")
+				time.Sleep(time.Minute)
+			}
+			if b.want(0, "", heldBack); b.g.countAlarms()["holds"] != 1 || len(b.g.state.Orders) > 2*keptOrders+4 {
+				t.Errorf("%v, with %d orders", b.g.countAlarms(), len(b.g.state.Orders))
+			}
+			b.closeByHand("feeder")
+			b.want(5*second, "shut=1", "")
+			b.shed("trip=1")
+			b.automatic("restore", "restore")
+			b.want(second, "shut=1", "")
+		})
+	}
+}
+
+func TestOnlyAnOperatorClosesByHand(t *testing.T) {
+	for question, winner := range map[string]string{"restore": "restore", "close site/feeder": "close"} {
+		for _, proposer := range []string{"gateway", ""} { // A motion of an earlier release may name only a host that has both.
+			onBench(t, declared, func(b *bench) {
+				b.order("shed", "30")
+				b.want(validFor, "trip=1", "")
+				o := b.outcome("dispatcher", question, winner)
+				o.Proposer = proposer
+				b.give(o)
+				b.want(time.Minute, "", heldBack)
+				b.automatic("restore", "restore")
+				b.want(time.Minute, "", heldBack)
+				b.order("restore", "restore")
+				b.want(second, "shut=1", "")
+			})
+		}
+	}
+}
+
+func TestAnotherAgentsShedSetsNoHold(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		b.give(b.outcome("gateway", "shed", "30"))
+		b.want(validFor, "trip=1", "")
+		b.automatic("restore", "restore")
+		b.want(second, "shut=1", "")
+	})
+}
+
+func TestLockoutBarsARestoreForGoodAndOneThatCannotBeReadDelaysIt(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		b.shed("trip=1")
+		o := b.outcome("", "restore", "restore")
+		b.set("lockout", 1)
+		b.set("lockout", 0)
+		b.give(o)
+		b.want(time.Minute, "", heldBack)
+		b.automatic("restore", "restore")
+		b.want(time.Minute, "", heldBack)
+		b.with(func() { b.dark = "lockout" })
+		time.Sleep(second)
+		b.order("restore", "restore")
+		b.want(5*second, "", heldBack)
+		b.with(func() { b.dark = "" })
+		b.want(second, "shut=1", "")
+	})
+}
+
+func TestCloseThatMayHaveArrivedIsNeverRepeated(t *testing.T) {
+	for _, answer := range []error{nil, errSilent, field.ErrFailed, field.ErrOddAnswer} {
+		eachRestore(t, func(b *bench, restore func()) {
+			b.shed("trip=1")
+			b.with(func() { b.answer, b.stuck = answer, true })
+			restore()
+			b.want(5*second, "shut=1", missed)
+			b.restart(0)
+			restore()
+			if time.Sleep(time.Minute); b.alarms() == "" || len(b.commands) > 0 {
+				t.Errorf("commands %q and alarms %q", b.commands, b.alarms())
 			}
 		})
 	}
 }
 
-func TestRestoreThatWasHeldBackForAllItsLifeIsProposedAgain(t *testing.T) {
-	for _, lockout := range []float64{0, 1} {
-		onBench(t, strings.Replace(bothTables, `, for = "5s"`, "", 1), func(b *bench) {
-			b.automatic("shed", "30")
-			b.want(second/4, "a=1", "")
-			b.with(func() { b.cutOff = true })
-			b.automatic("restore", "restore")
-			b.want(2*validFor, "", heldBack)
-			b.wantAsked(0, "")
-			b.set("lockout", lockout)
-			time.Sleep(second)
-			b.with(func() { b.cutOff, b.values["lockout"] = false, 0 })
-			time.Sleep(2*defaultRetry + second/2)
-			b.with(func() {
-				if (len(b.asked) > 0) != (lockout == 0) {
-					t.Errorf("with a lockout of %v it has proposed %q", lockout, b.asked)
-				}
-				b.asked = nil
+func TestCloseWaitsForItsDeviceItsDiskItsPositionAndTheAuthorities(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(b *bench, on bool)
+		alarm string
+	}{
+		"device":      {func(b *bench, on bool) { b.answer = map[bool]error{true: field.ErrRefused}[on] }, missed},
+		"disk":        {func(b *bench, on bool) { b.diskError = map[bool]error{true: errFull}[on] }, missed},
+		"position":    {func(b *bench, on bool) { b.dark = map[bool]string{true: "position"}[on] }, heldBack},
+		"authorities": {func(b *bench, on bool) { b.cutOff = on }, heldBack},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachRestore(t, func(b *bench, restore func()) {
+				b.shed("trip=1")
+				b.with(func() { c.fault(b, true) })
+				time.Sleep(second)
+				restore()
+				b.want(4*second, "", c.alarm)
+				b.with(func() { c.fault(b, false) })
+				b.want(2*second, "shut=1", "")
 			})
-			b.automatic("restore", "restore")
-			if lockout != 0 {
-				b.want(time.Minute, "", heldBack)
-				return
-			}
-			b.want(second, "a=0", "")
-			b.set("a", 1)
-			b.restart()
-			b.automatic("restore", "restore")
-			b.want(10*second, "", mismatched)
-			b.wantAsked(time.Minute, "")
 		})
 	}
+}
+
+func TestCloseGivesWayToAShedOrALockoutThatComesWhileItIsRecorded(t *testing.T) {
+	for alarm, meanwhile := range map[string]func(*bench){
+		"":       func(b *bench) { b.save(b.outcome("dispatcher", "shed", "30")) },
+		heldBack: func(b *bench) { b.set("lockout", 1); b.set("lockout", 0) },
+	} {
+		eachRestore(t, func(b *bench, restore func()) {
+			b.shed("trip=1")
+			b.with(func() { b.diskDelay = 3 * second })
+			restore()
+			time.Sleep(second)
+			meanwhile(b)
+			b.want(time.Minute, "", alarm)
+		})
+	}
+}
+
+func TestCloseFromBeforeTheStartIsHeldBack(t *testing.T) {
+	for question, winner := range map[string]string{"restore": "restore", "close site/feeder": "close"} {
+		onBench(t, declared, func(b *bench) {
+			b.shed("trip=1")
+			b.stop()
+			b.save(b.outcome("dispatcher", question, winner))
+			b.restart(second)
+			b.want(time.Minute, "", heldBack)
+		})
+	}
+}
+
+func TestGatewaysRestoreNeedsTheRoundsSinceItsShedAndNoOlderOnes(t *testing.T) {
+	for since, want := range map[bool][2]string{false: {"shut=1", ""}, true: {"", heldBack}} {
+		onBench(t, declared, func(b *bench) {
+			b.with(func() { b.pruned = time.Now() })
+			if b.shed("trip=1"); since {
+				b.with(func() { b.pruned = time.Now() })
+			}
+			b.automatic("restore", "restore")
+			b.want(5*second, want[0], want[1])
+		})
+	}
+}
+
+func TestOperatorsOrderForOneBreakerEndsNoHoldOfAnother(t *testing.T) {
+	tie := `breaker.tie = { device = "rtu", trip = { at = "b", value = 1 }, close = { at = "b", value = 0 }, position = "coil", lockout = "lockout" }`
+	onBench(t, tie+strings.Replace(declared, "open = [", `open = [{ breaker = "tie", at_least = 60 }, `, 1), func(b *bench) {
+		b.order("shed", "30")
+		b.want(validFor, "trip=1", "")
+		b.set("b", 1)
+		b.closeByHand("tie")
+		b.want(second, "b=0", "")
+		b.automatic("restore", "restore")
+		b.want(time.Minute, "", heldBack)
+	})
+}
+
+func TestReserveFeederIsClosedOnceInAnEventWithNoPermit(t *testing.T) {
+	tables := strings.NewReplacer("open = [{", "reserve = true\nclose = [{", `close = [{ breaker = "feeder", when`, `open = [{ breaker = "feeder", when`).Replace(declared)
+	onBench(t, tables, func(b *bench) {
+		b.set("position", 1)
+		b.set("frequency", 49.3)
+		b.automatic("shed", "30")
+		b.want(second, "shut=1", "")
+		b.set("position", 1)
+		b.automatic("shed", "60")
+		if time.Sleep(time.Minute); b.alarms() == "" || len(b.commands) > 0 {
+			t.Errorf("commands %q and alarms %q", b.commands, b.alarms())
+		}
+		b.order("restore", "restore")
+		time.Sleep(time.Minute)
+		b.automatic("shed", "30")
+		b.want(second, "shut=1", "")
+	})
+}
+
+func TestQuestionByHandClosesItsBreakerForAnOperatorAlone(t *testing.T) {
+	onBench(t, strings.Replace(oldFeeder, "propose =", "#", 1), func(b *bench) {
+		b.set("a", 1)
+		b.give(b.outcome("gateway", "feeder", "close"))
+		b.automatic("feeder", "close")
+		b.want(time.Minute, "", heldBack)
+		b.order("feeder", "close")
+		b.want(5*second, "a=0", unconfirmed)
+	})
+	onBench(t, oldFeeder, func(b *bench) { // Gateways shed by this one, so its close is a restore.
+		b.set("a", 1)
+		b.order("feeder", "close")
+		b.want(time.Minute, "", heldBack)
+	})
 }

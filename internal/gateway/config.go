@@ -35,6 +35,8 @@ type config struct {
 	Mesh      meshConfig                `toml:"mesh"`
 	Devices   map[string]field.Settings `toml:"device"`
 	Points    map[string]pointConfig    `toml:"point"`
+	Breakers  map[string]breakerConfig  `toml:"breaker"`
+	Levels    map[string]levelConfig    `toml:"level"`
 	Questions map[string]questionConfig `toml:"question"`
 	Health    map[string]place          `toml:"health"`
 	Metrics   struct {
@@ -50,6 +52,7 @@ type meshConfig struct {
 	Authority            string   `toml:"authority"`
 	OtherAuthorities     []string `toml:"other_authorities"`
 	Operators            []string `toml:"operators"`
+	Standby              bool     `toml:"standby"`
 	State                string   `toml:"state"`
 }
 
@@ -77,7 +80,12 @@ type questionConfig struct {
 	LowerBound *bool          `toml:"lower_bound"`
 	Reserve    bool           `toml:"reserve"`
 	Restores   string         `toml:"restores"`
-	Write      []writeConfig  `toml:"write"`
+	ByHand     bool           `toml:"by_hand"`
+	Open       []rowConfig    `toml:"open"`
+	Close      []rowConfig    `toml:"close"`
+	Set        []rowConfig    `toml:"set"`
+	// Write is of earlier releases, and is converted.
+	Write []writeConfig `toml:"write"`
 }
 
 type voteConfig struct {
@@ -92,20 +100,6 @@ type proposeConfig struct {
 	ClearFor    field.Duration `toml:"clear_for"`
 	RepeatAfter field.Duration `toml:"repeat_after"`
 	Urgent      bool           `toml:"urgent"`
-}
-
-type writeConfig struct {
-	place
-	When    any      `toml:"when"`
-	AtLeast *float64 `toml:"at_least"`
-	Value   *float64 `toml:"value"`
-	Scale   *float64 `toml:"scale"`
-
-	Confirm       string         `toml:"confirm"`
-	ConfirmValue  *float64       `toml:"confirm_value"`
-	ConfirmWithin field.Duration `toml:"confirm_within"`
-	Lockout       string         `toml:"lockout"`
-	Closes        *bool          `toml:"closes"`
 }
 
 // readConfig also makes the file's paths start at its folder.

@@ -10,23 +10,17 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
 
-// errStandby leaves an output to a gateway that has the same orders, for as long as that one runs.
-var errStandby = errors.New("another gateway on this machine writes it")
+// errStandby leaves the closing of an output to a gateway that has the same orders, for as long as that one runs.
+var errStandby = errors.New("another gateway on this machine is its closer")
 
-// machine holds claims against the other gateways on it.
+// machine holds claims against the other gateways on it, and knows how long it has run.
 type machine interface {
 	// hold takes a claim, and returns false if another has it.
 	hold(what ...any) bool
 	othersHold(what ...any) bool
-	// listen has the other gateways tell this one of their commands to a cell. It returns false if they cannot.
-	listen(cell string) bool
-	tell(cell string)
-	// heard reports whether one has told of a command since the last call, though it may have ended meanwhile.
-	heard(cell string) bool
-	// remember notes, until the next boot, that a command for an order of some date may have left for a cell.
-	remember(cell string, opened time.Time)
-	// recollect returns the newest such date, and for how long they have been noted, which is 0 if they cannot be.
-	recollect(cell string) (reach time.Duration, newest time.Time)
+	// boot names its present run, or is empty. uptime counts from the start of that, and through a suspension.
+	boot() string
+	uptime() time.Duration
 	release()
 }
 
@@ -34,20 +28,22 @@ type machine interface {
 type owners struct {
 	mu sync.Mutex
 	of map[string]owner
-	// machine holds the cells that orders set against other processes.
-	machine machine
 }
 
 // owner is the table that writes to a cell, and the first cell of its point as that table spells it.
 type owner struct{ table, point string }
 
-// claim prepares a point for one table, which alone may write to any part of it.
-func (g *Gateway) claim(table string, p place) (field.Output, error) {
+func (g *Gateway) outputAt(p place) (field.Output, error) {
 	device, err := lookUp("device", p.Device, g.devices)
 	if err != nil {
 		return field.Output{}, err
 	}
-	out, err := device.Output(p.Address)
+	return device.Output(p.Address)
+}
+
+// claim prepares a point for one table, which alone may write to any part of it.
+func (g *Gateway) claim(table string, p place) (field.Output, error) {
+	out, err := g.outputAt(p)
 	if err != nil {
 		return out, err
 	}
@@ -76,45 +72,61 @@ func (o *owners) reach(out field.Output, peer string) error {
 
 // mayShow reports why a health point must not be written at an address.
 func (g *Gateway) mayShow(out field.Output, peer string) error {
-	if slices.ContainsFunc(out.CellsAt(peer), func(cell string) bool { return g.owners.machine.othersHold(cell) }) {
+	if slices.ContainsFunc(out.CellsAt(peer), func(cell string) bool { return g.machine.othersHold(cell) }) {
 		return errStandby
 	}
 	return g.owners.reach(out, peer)
 }
 
-// mayCommand reports why an output must not be written at an address.
-func (g *Gateway) mayCommand(o *output, peer string) error {
-	if err := g.owners.reach(o.Output, peer); err != nil {
-		return err
-	}
-	return g.becomeWriter(o.CellsAt(peer))
+// mayCommand reports why an output must not be written at an address. It makes a standby of a gateway that finds another there.
+func (g *Gateway) mayCommand(o *output, c *command, peer string) error {
+	err := g.owners.reach(c.Output, peer)
+	g.locked(func() {
+		if err != nil || o.standby {
+			return
+		}
+		if err = g.becomeCloser(c.CellsAt(peer)); errors.Is(err, errStandby) {
+			o.standby, o.reached = true, c.CellsAt(peer)
+		}
+	})
+	return err
 }
 
-// becomeWriter takes cells from the other gateways on this machine. It stops at the first that it cannot have, so that two never each hold a part.
-func (g *Gateway) becomeWriter(cells []string) error {
+// becomeCloser takes cells from the other gateways on this machine. It stops at the first that it cannot have, so that two never each hold a part.
+func (g *Gateway) becomeCloser(cells []string) error {
 	for _, cell := range cells {
-		if !g.owners.machine.hold(cell, slices.Sorted(slices.Values(g.authorities))) {
+		if !g.machine.hold(cell, slices.Sorted(slices.Values(g.authorities))) {
 			return errStandby
 		}
-		if !g.owners.machine.hold(cell) {
+		if !g.machine.hold(cell) {
 			return fmt.Errorf("another gateway writes to %s for other authorities. Let one gateway obey them all, with mesh.other_authorities", cell)
 		}
-		g.owners.machine.hold(cell, tellsStandbys)
 	}
 	return nil
 }
 
 // excludeOthers refuses an output that another gateway on this machine writes for other authorities: neither would know which order is newer.
-func (g *Gateway) excludeOthers() (release func(), err error) {
+func (g *Gateway) excludeOthers() error {
 	for _, o := range g.outputs {
-		if err := g.becomeWriter(o.AllCells()); errors.Is(err, errStandby) {
-			g.standBy(o)
-			g.log.Warn("output is only read back", "device", o.place.Device, "at", o.At, "why", err)
+		if o.standby = g.mesh.Standby; o.standby {
+			continue
+		}
+		if err := g.becomeCloser(o.cells()); errors.Is(err, errStandby) {
+			o.standby = true
+			g.log.Warn("output is only tripped, after a delay", "output", o.name, "why", err)
 		} else if err != nil {
-			return g.owners.machine.release, err
-		} else {
-			g.mark(o, time.Unix(0, 0))
+			return err
 		}
 	}
-	return g.owners.machine.release, nil
+	return nil
+}
+
+// takeOver makes a standby the output's closer if the other on this machine has ended.
+func (g *Gateway) takeOver(o *output) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if o.standby && !g.mesh.Standby && g.becomeCloser(o.cells()) == nil {
+		o.standby, o.since = false, time.Now()
+		g.log.Info("output is taken over", "output", o.name)
+	}
 }

@@ -2,28 +2,22 @@ package gateway
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"net"
 	"os"
-	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// maxStandbys is how many can be told of the commands to one cell.
-const maxStandbys = 8
 
 // sockets holds claims as names of abstract sockets, which end with the process.
 type sockets struct {
 	mu   sync.Mutex
 	held map[string]net.Listener
-	// ears holds a listening socket for each cell of a standby. A connection to it tells of a command, and waits there though its maker has ended.
-	ears map[string]int
 }
 
-func thisMachine() machine { return &sockets{held: map[string]net.Listener{}, ears: map[string]int{}} }
+func thisMachine() machine { return &sockets{held: map[string]net.Listener{}} }
 
 func socketName(what []any) string {
 	return fmt.Sprintf("@qmesh-gateway/%x", sha256.Sum256(fmt.Appendf(nil, "%q", what)))
@@ -57,53 +51,22 @@ func (m *sockets) release() {
 	for _, claim := range m.held {
 		_ = claim.Close() // It ends with the process anyway.
 	}
-	for _, ear := range m.ears {
-		_ = unix.Close(ear) // As above.
-	}
 	clear(m.held)
-	clear(m.ears)
 }
 
-func earName(cell string, place int) string {
-	return socketName([]any{cell, "standby", strconv.Itoa(place)})
-}
-
-func (m *sockets) listen(cell string) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	ear, err := newSocket()
+func (*sockets) boot() string {
+	name, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
-		return false
+		return ""
 	}
-	for place := range maxStandbys {
-		if unix.Bind(ear, &unix.SockaddrUnix{Name: earName(cell, place)}) == nil && unix.Listen(ear, unix.SOMAXCONN) == nil {
-			m.ears[cell] = ear
-			return true
-		}
-	}
-	_ = unix.Close(ear) // Nothing was sent.
-	return false
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // A container may count from elsewhere. Old kernels have no such file.
+	return string(name) + string(offsets)
 }
 
-func (*sockets) tell(cell string) {
-	for place := range maxStandbys {
-		heldByOwnUser(earName(cell, place)) // The connection is the message.
-	}
-}
-
-func (m *sockets) heard(cell string) (told bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	ear, listens := m.ears[cell]
-	for n := 0; listens && n <= unix.SOMAXCONN; n++ {
-		caller, _, err := unix.Accept4(ear, unix.SOCK_CLOEXEC)
-		if err != nil {
-			return told || !errors.Is(err, unix.EAGAIN)
-		}
-		told = told || ofOwnUser(caller)
-		_ = unix.Close(caller) // Nothing was sent.
-	}
-	return told
+func (*sockets) uptime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // Every kernel that Go runs on has this clock.
+	return time.Duration(now.Nano())
 }
 
 // turnAway keeps a claim's queue empty, so that it can always be asked who holds it.

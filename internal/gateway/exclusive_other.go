@@ -5,15 +5,14 @@ package gateway
 import "time"
 
 // blind sees no other process, since that needs Linux.
-type blind struct{}
+type blind struct{ began time.Time }
 
-func thisMachine() machine { return blind{} }
+func thisMachine() machine { return blind{time.Now()} }
 
-func (blind) hold(...any) bool                            { return true }
-func (blind) othersHold(...any) bool                      { return false }
-func (blind) release()                                    {}
-func (blind) listen(string) bool                          { return false }
-func (blind) tell(string)                                 {}
-func (blind) remember(string, time.Time)                  {}
-func (blind) recollect(string) (time.Duration, time.Time) { return 0, time.Time{} }
-func (blind) heard(string) bool                           { return false }
+func (blind) hold(...any) bool       { return true }
+func (blind) othersHold(...any) bool { return false }
+func (blind) release()               {}
+func (blind) boot() string           { return "" }
+
+// uptime takes the wall clock too, since only that counts a suspension.
+func (b blind) uptime() time.Duration { return max(time.Since(b.began), time.Since(b.began.Round(0))) }

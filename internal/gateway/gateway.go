@@ -1,19 +1,20 @@
 // Package gateway is an agent that a file describes: it reads points and votes by thresholds, proposes when
-// a condition holds, writes verified orders to outputs, and shows the mesh's health as points.
+// a condition holds, switches breakers and levels on verified orders, and shows the mesh's health as points.
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +22,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/client/actuator"
-	"github.com/quarantine-mesh/qmesh/internal/durable"
 	"github.com/quarantine-mesh/qmesh/internal/force"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
@@ -52,7 +52,17 @@ type Gateway struct {
 	// authorities are those that it votes in and obeys. It proposes to the first.
 	authorities []string
 
-	ledger ledger
+	// config is the file, with the rows of earlier releases converted. converted is set if it had any.
+	config    config
+	converted bool
+	machine   machine
+	disk      *disk
+
+	// mu guards state, and what the outputs and the questions say it does.
+	mu    sync.Mutex
+	state state
+	// started is when Run began.
+	started time.Time
 	// sources has the actuator of each authority. wall is this machine's clock.
 	sources []source
 	wall    func() time.Time
@@ -62,8 +72,8 @@ type Gateway struct {
 	// metrics is the address for Prometheus, if any, and shown holds the last values of the health points.
 	metrics string
 	shown   atomic.Pointer[map[string]float64]
-	// hostLost belongs to showHealth.
-	hostLost bool
+	// hostLost and diskLost belong to showHealth.
+	hostLost, diskLost bool
 }
 
 // Load reads and checks a configuration. It looks up the host names of outputs, and connects to no device and writes nothing.
@@ -77,8 +87,8 @@ func loadWith(path string, log *slog.Logger, known map[string]func(field.Setting
 	}
 	g := &Gateway{
 		log: log, mesh: c.Mesh, authorities: append([]string{c.Mesh.Authority}, c.Mesh.OtherAuthorities...),
-		ledger: ledger{file: durable.Record{Path: filepath.Join(c.Mesh.State, "events.json")}}, wall: time.Now, metrics: c.Metrics.Address, devices: map[string]field.Device{},
-		points: map[string]*point{}, questions: map[string]*question{}, health: map[string]field.Output{}, owners: owners{of: map[string]owner{}, machine: thisMachine()},
+		config: c, machine: thisMachine(), disk: newDisk(c.Mesh.State), wall: time.Now, metrics: c.Metrics.Address, devices: map[string]field.Device{},
+		points: map[string]*point{}, questions: map[string]*question{}, health: map[string]field.Output{}, owners: owners{of: map[string]owner{}},
 	}
 	// The other tables refer to these, and would only repeat their errors.
 	err = errors.Join(under("mesh.", g.connect()), each("device", c.Devices, func(name string, given field.Settings) error {
@@ -89,9 +99,10 @@ func loadWith(path string, log *slog.Logger, known map[string]func(field.Setting
 		}
 		return err
 	}))
-	if err == nil {
-		err = errors.Join(each("point", c.Points, g.addPoint), each("question", c.Questions, g.addQuestion),
-			each("question", g.questions, g.checkRestores), each("health", c.Health, g.addHealth))
+	for _, step := range []func() error{g.addQuestions, g.convert, g.addOutputs, g.addSwitching} {
+		if err == nil {
+			err = step()
+		}
 	}
 	if _, ok := field.OneSpelling(g.metrics); !ok && g.metrics != "" {
 		err = errors.Join(err, fmt.Errorf(`metrics.address: %q is not a host and a port, such as "127.0.0.1:7390"`, g.metrics))
@@ -100,6 +111,23 @@ func loadWith(path string, log *slog.Logger, known map[string]func(field.Setting
 		return nil, under(path+": ", err)
 	}
 	return g, nil
+}
+
+func (g *Gateway) addQuestions() error {
+	return errors.Join(each("point", g.config.Points, g.addPoint), each("question", g.config.Questions, g.addQuestion), each("question", g.questions, g.checkRestores))
+}
+
+func (g *Gateway) addOutputs() error {
+	return errors.Join(each("breaker", g.config.Breakers, g.addBreaker), each("level", g.config.Levels, g.addLevel), each("health", g.config.Health, g.addHealth))
+}
+
+func (g *Gateway) addSwitching() error {
+	err := each("question", g.config.Questions, g.addRows)
+	if err == nil {
+		g.measureLevels()
+		g.doubtContacts()
+	}
+	return err
 }
 
 func (g *Gateway) connect() (err error) {
@@ -141,14 +169,12 @@ func (g *Gateway) Summary() string {
 		len(g.devices), len(g.points), len(g.questions), len(g.outputs), len(g.health))
 }
 
-// Run returns nil when ctx ends. It outlasts the failures of devices and of its host.
+// Run returns nil when ctx ends. It outlasts the failures of devices, of its disk and of its host.
 func (g *Gateway) Run(ctx context.Context) error {
 	defer g.conn.Close()
 	if err := os.MkdirAll(g.mesh.State, 0o700); err != nil {
 		return err
 	}
-	_, err := os.Stat(g.ledger.file.Path)
-	lost := errors.Is(err, fs.ErrNotExist)
 	var actuators []*actuator.Actuator
 	for i, authority := range g.authorities {
 		file := "orders.state"
@@ -157,8 +183,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 		}
 		orders, err := actuator.Open(actuator.Config{
 			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
-			Subject: g.subject, Steps: g.steps, AtLeast: true,
-			Seen: g.record, Earlier: g.recordEarlier, LostSeen: lost, Missed: func(actuator.Order) {}, CaughtUp: func() { g.unread.Add(-1) }, Log: g.log,
+			Subject: g.subject, Steps: g.steps, AtLeast: true, Seen: g.enter, Stray: g.noteStray, Missed: func(actuator.Order) {},
+			CaughtUp: func() { g.unread.Add(-1) }, Saved: func(err error) { g.disk.note(file, err) }, Log: g.log,
 		})
 		if err != nil {
 			return err
@@ -167,69 +193,60 @@ func (g *Gateway) Run(ctx context.Context) error {
 		actuators, g.sources = append(actuators, orders), append(g.sources, orders)
 	}
 	g.unread.Store(int32(len(actuators)))
-	if err := g.openLedger(); err != nil {
+	defer g.machine.release()
+	if err := cmp.Or(g.start(), g.excludeOthers()); err != nil {
 		return err
 	}
-	release, err := g.excludeOthers()
-	defer release()
-	if err != nil {
-		return err
+	for _, need := range g.Needs() {
+		g.log.Warn("the file needs a setting", "key", need)
+	}
+	tasks := append(g.tasks(func(ctx context.Context, q *question) error { return g.ask(ctx, g.agent, q) }), g.vote, g.showHealth, g.feedWatchdog)
+	if g.metrics != "" {
+		tasks = append(tasks, func(ctx context.Context) { g.persist(ctx, "the metrics server", g.serveMetrics) })
 	}
 	group, running := errgroup.WithContext(ctx)
-	start := func(task func(context.Context)) {
+	for _, task := range tasks {
 		group.Go(func() error {
 			task(running)
 			return nil
 		})
 	}
-	for name, device := range g.devices {
-		start(func(ctx context.Context) { g.persist(ctx, "device "+name, device.Run) })
+	for _, orders := range actuators { // Each order has been entered by the time that it is handed over.
+		group.Go(func() error { return orders.Run(running, func(context.Context, actuator.Order) error { return nil }) })
 	}
-	for _, o := range g.outputs {
-		start(func(ctx context.Context) { g.keep(ctx, o) })
-	}
-	for _, q := range g.questions {
-		if q.propose != nil {
-			ask := func(ctx context.Context, q *question) error { return g.ask(ctx, g.agent, q) }
-			start(func(ctx context.Context) { g.watch(ctx, q, ask) })
-		}
-	}
-	if g.metrics != "" {
-		start(func(ctx context.Context) { g.persist(ctx, "the metrics server", g.serveMetrics) })
-	}
-	start(g.vote)
-	start(g.showHealth)
-	for _, orders := range actuators {
-		group.Go(func() error { return orders.Run(running, g.obey) })
-	}
-	err = group.Wait()
+	err := group.Wait()
 	if errors.Is(context.Cause(running), context.Cause(ctx)) {
 		return nil
 	}
 	return err
 }
 
-// openLedger starts the clock, and takes up what the last process left.
-func (g *Gateway) openLedger() error {
-	g.clock = force.NewClock(g.wall, func() (latest time.Time) {
-		for _, s := range g.sources {
+// tasks returns all that runs without a host.
+func (g *Gateway) tasks(ask func(context.Context, *question) error) []func(context.Context) {
+	tasks := []func(context.Context){g.observe, func(ctx context.Context) { g.disk.keep(ctx, g.snapshot) }}
+	for name, device := range g.devices {
+		tasks = append(tasks, func(ctx context.Context) { g.persist(ctx, "device "+name, device.Run) })
+	}
+	for _, o := range g.outputs {
+		tasks = append(tasks, func(ctx context.Context) { g.keep(ctx, o) })
+	}
+	for _, q := range g.questions {
+		if q.propose != nil {
+			tasks = append(tasks, func(ctx context.Context) { g.watch(ctx, q, ask) })
+		}
+	}
+	return tasks
+}
+
+func newClock(wall func() time.Time, sources []source) *force.Clock {
+	return force.NewClock(wall, func() (latest time.Time) {
+		for _, s := range sources {
 			if said := s.HostTime(); said.After(latest) {
 				latest = said
 			}
 		}
 		return latest
 	})
-	if err := g.ledger.load(g.clock.Own()); err != nil {
-		return err
-	}
-	for _, o := range g.ledger.Orders {
-		o.end = g.clock.End(o.Opened, o.Expires)
-	}
-	for _, q := range g.questions {
-		g.resumeWatch(q)
-	}
-	g.recall()
-	return g.ledger.save() // A copy from before the first order must be known for one too.
 }
 
 // persist outlasts a part that cannot start, such as a server whose port is taken.
@@ -240,41 +257,6 @@ func (g *Gateway) persist(ctx context.Context, part string, run func(context.Con
 			g.complain(ctx, part+" cannot start, and will be tried again", err)
 		}
 	}
-}
-
-// vote answers every motion, since a host waits for all its agents.
-func (g *Gateway) vote(ctx context.Context) {
-	for alive := true; alive; alive = field.Sleep(ctx, refusedPause) {
-		attached := false
-		for events, err := range g.agent.Follow(ctx, &client.Interest{Motions: true}) {
-			g.complain(ctx, "the host shows no motions", err)
-			if err == nil && !attached {
-				attached = true
-				g.log.Info("ready")
-			}
-			for _, m := range events.GetMotions() {
-				g.complain(ctx, "the vote may not have been cast", g.answer(ctx, m))
-			}
-		}
-	}
-}
-
-func (g *Gateway) answer(ctx context.Context, m *client.Motion) error {
-	option, why := g.choose(m)
-	if why != nil {
-		g.log.Info("abstaining", "slot", m.GetSlot(), "id", m.GetId(), "why", why)
-		_, err := g.agent.Abstain(ctx, m)
-		return err
-	}
-	vote := g.agent.Vote
-	if m.GetOrdered() { // choose has seen that the question is an amount with these steps.
-		vote = g.agent.VoteStep
-	}
-	reply, err := vote(ctx, m, option)
-	if err == nil {
-		g.log.Info("voted", "slot", m.GetSlot(), "id", m.GetId(), "option", option, "status", reply.GetStatus())
-	}
-	return err
 }
 
 // complain logs an error, unless there is none or it comes of ctx having ended.

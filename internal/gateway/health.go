@@ -30,7 +30,7 @@ const (
 
 // The names of the health points. The second kind comes from the host's status, which needs the viewer's credential.
 var (
-	ownHealth    = []string{"heartbeat", "host_up", "bad_points", "bad_outputs", "handover_waits", missed, mismatched, conflicting, heldBack, unconfirmed}
+	ownHealth    = []string{"heartbeat", "host_up", "bad_points", "bad_outputs", "bad_links", "bad_disk", "needs_settings", "holds", "handover_waits", missed, mismatched, conflicting, heldBack, unconfirmed}
 	viewerHealth = []string{"ready", "quorum", "links_up", "spare_hosts", "quarantined", "suspect"}
 )
 
@@ -72,6 +72,7 @@ func (g *Gateway) showHealth(ctx context.Context) {
 		for _, p := range g.points {
 			values["bad_points"] += flag(p.review(g.log))
 		}
+		values["bad_disk"] = flag(g.diskFails(ctx))
 		values["handover_waits"] = flag(slices.ContainsFunc(g.sources, func(s source) bool { return s.HandoverWaits() > longHandover }))
 		g.shown.Store(&values)
 		for name, value := range values {
@@ -88,7 +89,8 @@ func (g *Gateway) hostHealth(ctx context.Context) map[string]float64 {
 	defer cancel()
 	// A host that refuses the agent's credential takes no vote and gives no order, however well it is.
 	// Nor does one whose manifests cannot be trusted.
-	_, err := g.agent.Describe(brief)
+	who, err := g.agent.Describe(brief)
+	g.noteAgent(who.GetAgent())
 	err = cmp.Or(g.noteTrouble(), err)
 	var answer *connect.Response[qmeshv1.StatusResponse]
 	if err == nil && g.viewer != nil {
@@ -120,6 +122,16 @@ func (g *Gateway) reached(ctx context.Context, err error) bool {
 	}
 	g.hostLost = err != nil
 	return err == nil
+}
+
+// diskFails logs a change too.
+func (g *Gateway) diskFails(ctx context.Context) bool {
+	err := g.disk.trouble()
+	if !g.diskLost {
+		g.complain(ctx, "the state cannot be saved, so the gateway trips and does not close", err)
+	}
+	g.diskLost = err != nil
+	return g.diskLost
 }
 
 func newViewer(conn *client.Conn, credential string) qmeshv1connect.OperatorServiceClient {

@@ -3,31 +3,53 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"log/slog"
+	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/client/actuator"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
-// keptOrders is how many of each question's newest orders the ledger keeps, whatever they are.
+// keptOrders is how many of each question's newest orders are kept, beside those that an output needs.
 const keptOrders = 16
+
+var errPruned = errors.New("rounds since the shed were pruned before this gateway could read them")
 
 // source is one authority's actuator.
 type source interface {
 	Current(ctx context.Context, since time.Time) error
-	ReadPast(ctx context.Context, since, before time.Time) error
 	Trouble() (unjudged []*client.Result, refusal error)
 	Expires(*verify.Outcome) time.Time
 	Proposers(*verify.Outcome) []verify.Proposer
-	KnowsEarlier() bool
 	PrunedBefore() time.Time
 	HostTime() time.Time
 	HandoverWaits() time.Duration
+}
+
+// order is a saved tally that asks for something.
+type order struct {
+	switchgear.Order
+	// Stranger is set if it is no gateway's proposal, and its proposer may be no operator.
+	Stranger bool `json:"stranger,omitempty"`
+	// Cleared is set if the condition has been false for long enough while this was its subject's newest order.
+	Cleared bool `json:"cleared,omitempty"`
+	// Watched is a recent date at which its event had been seen to go on without a gap, so that a short restart is none.
+	Watched time.Time `json:"watched,omitzero"`
+
+	// watchedFrom is when its event was last known to go on, before this process watched it. It is zero if that is long ago.
+	watchedFrom time.Time
+}
+
+// unusable is a saved order that an output cannot follow.
+type unusable struct {
+	switchgear.Order
+	why string
 }
 
 func (g *Gateway) sourceOf(authority string) source {
@@ -35,21 +57,24 @@ func (g *Gateway) sourceOf(authority string) source {
 }
 
 // orderIn returns the order that a tally holds, if any. One for the option that asks for nothing must not supersede a
-// real order, unless somebody has asked for it on purpose and it has something to write.
-func (g *Gateway) orderIn(o *verify.Outcome) (order orderRef, ok bool) {
-	q := g.questions[string(o.Body)]
+// real order, unless somebody has asked for it on purpose and it has something to switch.
+func (g *Gateway) orderIn(o *verify.Outcome) (given *order, ok bool) {
+	q := g.questionFor(string(o.Body))
 	if q == nil || !q.asks(o.Options, o.Ordered) {
-		return order, false
+		return nil, false
 	}
-	order = orderRef{Authority: o.Authority, Slot: o.Slot, Previous: o.Previous, Term: o.Manifest, ID: o.ID, Question: q.name, Winner: o.Winner, Opened: o.Opened, Expires: o.Expires}
+	given = &order{Order: switchgear.Order{
+		Authority: o.Authority, Slot: o.Slot, Previous: o.Previous, Term: o.Manifest, ID: o.ID, Question: q.name, Winner: o.Winner,
+		Calm: calmIn(o.ID, o.Opened), Opened: o.Opened, Expires: o.Expires,
+	}}
 	if o.Winner == "" && o.Amount != nil && !q.restoring() && q.purpose(o.Amount.AtLeast) == "+" {
-		order.Winner, order.Bound = o.Amount.AtLeast, true
+		given.Winner, given.Bound = o.Amount.AtLeast, true
 	}
-	if q.ordered && !order.Bound && order.Winner != "" && order.Winner != q.otherwise && q.purpose(order.Winner) == "-" {
-		order.Winner = q.fallen(o)
+	if q.ordered && !given.Bound && given.Winner != "" && given.Winner != q.otherwise && q.purpose(given.Winner) == "-" {
+		given.Winner = q.fallen(o)
 	}
-	writes := slices.ContainsFunc(q.writes, func(w *write) bool { return q.writeTo(w.output, order.Winner) != nil })
-	return order, order.Winner != "" && q.mayOrder(o.ID, order.Winner) && (order.Winner != q.otherwise || writes)
+	switches := slices.ContainsFunc(q.switches, func(row *switching) bool { return q.rowFor(row.output, given.Winner) != nil })
+	return given, given.Winner != "" && q.mayOrder(o.ID, given.Winner) && (given.Winner != q.otherwise || switches)
 }
 
 // fallen returns the amount that a tally orders below the one that asks for nothing, if any. A tally counts each vote for all
@@ -72,157 +97,143 @@ func (g *Gateway) steps(body []byte) []string {
 }
 
 func (g *Gateway) subject(o *verify.Outcome) (string, bool) {
-	order, ok := g.orderIn(o)
+	given, ok := g.orderIn(o)
 	if !ok {
 		return "", false
 	}
-	return g.questions[order.Question].subject, true
+	return g.questionFor(given.Question).subject, true
 }
 
-// obey is the actuator's action. The order has been seen, so it only makes sure of the record: each output's writer does the rest.
-func (g *Gateway) obey(_ context.Context, given actuator.Order) error {
-	g.enter([]*verify.Outcome{given.Outcome})
-	return g.ledger.save()
-}
-
-// record is given each order that is verified. One that has expired does not come to obey, and may never come again, so it is saved here.
-func (g *Gateway) record(outcomes []*verify.Outcome) {
-	g.enter(outcomes)
-	if slices.ContainsFunc(outcomes, func(o *verify.Outcome) bool { return o.Expires.Before(g.clock.Latest()) }) {
-		g.complain(context.Background(), "the orders cannot be recorded", g.ledger.save())
-	}
-}
-
-// recordEarlier is given the orders from before the state folder. One that was given by hand may still bar a restore.
-// A proposal matters only while the order that it has undone would raise an alarm.
-func (g *Gateway) recordEarlier(outcomes []*verify.Outcome) {
-	g.record(slices.DeleteFunc(outcomes, func(o *verify.Outcome) bool { return automatic(o.ID) && g.clock.Own().Sub(o.Opened) > 2*watchFor }))
-}
-
-// knowsEarlier reports whether all of those are in the ledger.
-func (g *Gateway) knowsEarlier() bool {
-	return !slices.ContainsFunc(g.sources, func(s source) bool { return !s.KnowsEarlier() })
-}
-
-// enter puts orders in the ledger. It does not matter in which order they come, or how often.
+// enter takes verified orders. It does not matter in which sequence they come, or how often. It waits for no disk.
 func (g *Gateway) enter(outcomes []*verify.Outcome) {
-	l := &g.ledger
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var entered []*order
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	for _, outcome := range outcomes {
-		if ref, ok := g.orderIn(outcome); ok {
-			ref.Opener, ref.Proposer, ref.Stranger = outcome.Opener, g.proposerOf(outcome), !g.fromOperator(outcome)
-			o, isNew := l.add(ref)
-			if o.Opener == "" && ref.Opener != "" { // An earlier release did not keep it.
-				o.Opener, o.Proposer = ref.Opener, ref.Proposer
-				clear(l.plans)
-			}
-			if o.Term = ref.Term; isNew {
-				o.seen, o.watchedFrom, o.end = time.Now(), time.Now().Add(min(0, o.Opened.Sub(g.clock.Own()))), g.clock.End(o.Opened, o.Expires)
-				entered = append(entered, o)
-			}
-		}
-	}
-	if len(entered) == 0 {
-		return
-	}
-	clear(l.plans)
-	g.prune()
-	if !slices.ContainsFunc(entered, func(o *order) bool { return slices.Contains(l.Orders, o) }) {
-		return
-	}
-	for _, o := range entered {
-		if p := g.planOf(g.questions[o.Question].subject); p.newest != o && g.left(o) > 0 {
-			g.log.Info("order is not the newest that stands", "authority", o.Authority, "slot", o.Slot, "id", o.ID)
-		}
-	}
-	for _, o := range g.outputs {
-		c, w := g.chosen(o), o.wanted
-		if w == nil || (c != nil && ((c.order == w.order && c.bar == w.bar && c.overtaken == w.overtaken) || c.repeats(w.claim))) {
+		given, ok := g.orderIn(outcome)
+		if !ok {
 			continue
 		}
-		if o.abort(); w.Stage == due && g.left(w.order) > 0 {
-			g.logOutput(slog.LevelInfo, "order is followed no further, since another stands", w)
+		if !automatic(given.ID) {
+			maybe, surely := g.fromOperator(outcome)
+			given.ByHand, given.Stranger = maybe, !surely
+		}
+		given.watchedFrom = time.Now().Add(min(0, given.Opened.Sub(g.clock.Own())))
+		if g.add(given) {
+			g.voidFarOrders(given)
 		}
 	}
-	g.wakeOutputs()
+	g.prune()
+	g.look()
+	g.disk.ask()
 }
 
-// prune bounds the ledger. It keeps the newest order of each kind, since that outranks the others, and those on which a plan or an output rests.
-func (g *Gateway) prune() {
-	l, needed := &g.ledger, map[*order]bool{}
-	for _, q := range g.questions {
-		p := g.planOf(q.subject)
-		needed[p.standing], needed[p.first], needed[p.level], needed[p.reach] = true, true, true, true
-		for _, s := range p.shed {
-			needed[s.first] = true
-		}
-		for _, h := range p.holds {
-			needed[h.order] = true
-			for _, c := range h.closed {
-				needed[c.order] = true
-			}
-		}
+// add gives each output its part in an order, unless that is known already. It needs the gateway's lock.
+func (g *Gateway) add(given *order) (isNew bool) {
+	q := g.questionFor(given.Question)
+	at, found := slices.BinarySearchFunc(g.state.Orders, given, func(a, b *order) int { return a.Compare(&b.Order) })
+	if found || q == nil {
+		return false
 	}
+	given.Seen, given.End = time.Now(), g.clock.End(given.Opened, given.Expires)
+	ours := !q.namesBreaker
 	for _, o := range g.outputs {
-		if o.wanted != nil {
-			needed[o.wanted.order] = true
-		}
-		if c := g.chosen(o); c != nil {
-			needed[c.order] = true
+		if t := g.closeTask(o, given); t != nil {
+			o.Take(t)
+			ours = true
+		} else if o.subject == q.subject && (q.lowerBound || !given.Bound) {
+			o.Take(q.taskFor(o, given))
 		}
 	}
-	kinds, counts := map[any]bool{}, map[string]int{}
-	for _, o := range slices.Backward(l.Orders) {
-		kind := [...]any{o.Authority, o.Question, o.Winner, o.Bound, automatic(o.ID), o.Manual, o.Cleared, o.Void, len(o.Outputs) > 0, o.Opener, o.Proposer, o.Stranger}
-		needed[o] = needed[o] || !kinds[kind] || counts[o.Question] < keptOrders
+	if ours {
+		g.state.Orders = slices.Insert(g.state.Orders, at, given)
+	} else if strings.HasPrefix(q.name, closePrefix+g.state.Agent+"/") {
+		g.log.Error("order names no breaker that this gateway can close", "authority", given.Authority, "slot", given.Slot, "id", given.ID, "body", q.name)
+	}
+	return ours
+}
+
+// voidFarOrders sets aside the orders that were saved while the voters' clocks ran ahead. Each would outrank every true order until
+// its date. That looks like a true order seen by a slow clock, until one that its opener did not know comes in its own time.
+func (g *Gateway) voidFarOrders(o *order) {
+	now := g.clocks()
+	if !now.InForce(&o.Order) || !o.Opened.After(g.clock.Began()) {
+		return
+	}
+	for _, far := range g.state.Orders {
+		unknownToIt := o.Authority != far.Authority || o.Slot > far.Previous
+		if !far.Void && far.Opened.Sub(now.Latest) > tally.ClockAllowance && unknownToIt && o.Seen.Sub(far.Seen) > justNow {
+			far.Void = true
+			g.log.Warn("order is passed over, since it was saved under clocks that ran ahead", "authority", far.Authority, "slot", far.Slot, "id", far.ID)
+		}
+	}
+}
+
+// prune bounds the orders. It keeps the newest of each kind, since that outranks older ones which may come again.
+func (g *Gateway) prune() {
+	now, kinds, counts := g.clocks(), map[any]bool{}, map[string]int{}
+	var kept []*order
+	for _, o := range slices.Backward(g.state.Orders) {
+		kind := [...]any{o.Authority, o.Question, o.Winner, o.Bound, o.ByHand, o.Stranger, o.Void}
+		needed := !kinds[kind] || counts[o.Question] < keptOrders || now.Left(&o.Order) > 0 ||
+			slices.ContainsFunc(g.outputs, func(out *output) bool { return out.Needs(&o.Order) })
 		kinds[kind] = true
-		counts[o.Question]++
+		if counts[o.Question]++; needed {
+			kept = append(kept, o)
+			continue
+		}
+		for _, out := range g.outputs {
+			out.Forget(&o.Order)
+		}
 	}
-	l.Orders = slices.DeleteFunc(l.Orders, func(o *order) bool { return !needed[o] })
-	clear(l.plans)
+	slices.Reverse(kept)
+	g.state.Orders = kept
 }
 
-// askForNewer returns nil once all orders that any authority has saved since a time are in the ledger.
+// age ends the orders whose time has run out, and brings an expiry forward if a later manifest has. It needs the gateway's lock.
+func (g *Gateway) age() {
+	for _, o := range g.state.Orders {
+		if o.Over = o.Over || time.Now().After(o.End); o.Over || !slices.Contains(g.authorities, o.Authority) {
+			continue
+		}
+		ends := g.sourceOf(o.Authority).Expires(&verify.Outcome{Authority: o.Authority, Slot: o.Slot, Manifest: o.Term, Opened: o.Opened, Expires: o.Expires})
+		if ends.Before(o.Expires) {
+			o.Expires, o.End = ends, o.End.Add(ends.Sub(o.Expires))
+		}
+	}
+}
+
+// askForNewer returns nil once all orders that any authority has saved since a date have been entered.
 func (g *Gateway) askForNewer(ctx context.Context, since time.Time, limit time.Duration) error {
-	return g.askAll(ctx, limit, func(brief context.Context, s source) error { return s.Current(brief, since) })
-}
-
-// askForEarlier returns nil once the ledger has the orders that the gateway has missed, if an operator's shed among them would bar a close.
-func (g *Gateway) askForEarlier(ctx context.Context, w *wanted, limit time.Duration) error {
-	var since time.Time
-	var needed bool
-	g.locked(func() {
-		since, needed = g.closedByOperator(w.claim), !w.pastRead && w.fromNoOperator() && (w.mayUndoAShed() || w.lowers())
-	})
-	if !needed {
-		return nil
-	}
-	err := g.askAll(ctx, limit, func(brief context.Context, s source) error { return s.ReadPast(brief, since, w.Opened) })
-	g.locked(func() { w.pastRead = err == nil })
-	return err
-}
-
-func (g *Gateway) askAll(ctx context.Context, limit time.Duration, ask func(context.Context, source) error) error {
 	brief, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	var all errgroup.Group
 	for _, s := range g.sources {
-		all.Go(func() error { return ask(brief, s) })
+		all.Go(func() error {
+			err := s.Current(brief, since)
+			if err == nil && s.PrunedBefore().After(since) {
+				return errPruned
+			}
+			return err
+		})
 	}
 	return all.Wait()
 }
 
-// shorten brings an order's expiry forward if a later manifest has. It needs the ledger's lock.
-func (g *Gateway) shorten(o *order) {
-	for i, s := range g.sources {
-		if g.authorities[i] != o.Authority {
-			continue
-		}
-		if ends := s.Expires(&verify.Outcome{Authority: o.Authority, Slot: o.Slot, Manifest: o.Term, Opened: o.Opened, Expires: o.Expires}); ends.Before(o.Expires) {
-			o.Expires, o.end = ends, o.end.Add(ends.Sub(o.Expires))
-			clear(g.ledger.plans)
+// noteStray takes a verified tally that is no order here. If it is on a question of the file, the file differs from the fleet's.
+func (g *Gateway) noteStray(outcome *verify.Outcome) {
+	q := g.questions[string(outcome.Body)]
+	if q == nil || q.asks(outcome.Options, outcome.Ordered) {
+		return
+	}
+	stray := &unusable{
+		Order: switchgear.Order{Authority: outcome.Authority, Slot: outcome.Slot, ID: outcome.ID, Opened: outcome.Opened, Expires: outcome.Expires},
+		why:   "its options or steps are not those of question." + q.name + ", so this file differs from the voters'",
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, o := range g.outputs {
+		if o.subject == q.subject && (o.stray == nil || o.stray.Opened.Before(stray.Opened)) {
+			o.stray = stray
 		}
 	}
 }
@@ -234,32 +245,20 @@ func (g *Gateway) noteTrouble() (refusal error) {
 		unjudged, err := s.Trouble()
 		results, refusal = append(results, unjudged...), cmp.Or(refusal, err)
 	}
-	g.ledger.mu.Lock()
-	defer g.ledger.mu.Unlock()
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	for _, o := range g.outputs {
 		o.unjudged = nil
 		for _, r := range results {
-			m, newest := r.GetMotion(), g.planOf(o.subject).newest
+			m := r.GetMotion()
 			q, winner := g.questions[string(m.GetBody())], cmp.Or(r.GetWinner(), r.GetAmount().GetAtLeast())
-			if q == nil || q.writeTo(o, winner) == nil || !q.mayOrder(m.GetId(), winner) {
-				continue
-			}
-			// It is dealt with once a later order that can be verified has come for the output, or has superseded it.
-			later := func(c *claim) bool { return c.Opened.After(m.GetOpened().AsTime()) }
-			superseded := newest != nil && newest.Opened.After(m.GetOpened().AsTime()) && !newest.onlyAdds()
-			if !superseded && !slices.ContainsFunc(g.planOf(o.subject).claims[o], later) {
-				o.unjudged = r
+			if q != nil && q.rowFor(o, winner) != nil && q.mayOrder(m.GetId(), winner) {
+				o.unjudged = &unusable{
+					Order: switchgear.Order{Authority: r.GetAuthority(), Slot: r.GetSlot(), ID: m.GetId(), Opened: m.GetOpened().AsTime()},
+					why:   "its host calls it saved, and that cannot be verified",
+				}
 			}
 		}
 	}
 	return refusal
-}
-
-func (g *Gateway) wakeOutputs() {
-	for _, o := range g.outputs {
-		select {
-		case o.wake <- struct{}{}:
-		default:
-		}
-	}
 }

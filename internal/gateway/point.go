@@ -29,6 +29,7 @@ var errUnread = errors.New("nothing has been read yet")
 // point is a measurement's latest reading.
 type point struct {
 	name               string
+	place              place
 	scale, least, most float64
 	maxAge             time.Duration
 
@@ -40,13 +41,12 @@ type point struct {
 	disputed bool
 	// nonZero is when it may last have had a valid value other than 0, though the message did not count.
 	nonZero time.Time
+	// changed is when a message last gave another value than last, whether or not it counted.
+	changed time.Time
+	last    *float64
 	// dated is the newest sample by its date. retained is the last that had the flag and no date, and the end of a run of so many.
 	dated, retained field.Sample
 	run             int
-
-	// expected is the reading that a shed should bring, and moved is set while it has.
-	expected *float64
-	moved    bool
 
 	// reviewed is what was last logged of it: nothing, unread, good or bad.
 	reviewed string
@@ -54,7 +54,7 @@ type point struct {
 
 func (g *Gateway) addPoint(name string, c pointConfig) error {
 	scale, err := scaleOf(c.Scale)
-	p := &point{name: name, scale: scale, least: -math.MaxFloat64, most: math.MaxFloat64, maxAge: c.MaxAge.Or(defaultMaxAge)}
+	p := &point{name: name, place: c.place, scale: scale, least: -math.MaxFloat64, most: math.MaxFloat64, maxAge: c.MaxAge.Or(defaultMaxAge)}
 	p.latest.Err = errUnread
 	g.points[name] = p
 	switch {
@@ -68,6 +68,9 @@ func (g *Gateway) addPoint(name string, c pointConfig) error {
 	device, err := lookUp("device", c.Device, g.devices)
 	if err != nil {
 		return err
+	}
+	for _, q := range g.config.Questions {
+		c.Votes = c.Votes || q.Point == name
 	}
 	return device.Input(c.Address, p.report)
 }
@@ -103,7 +106,10 @@ func (p *point) report(s field.Sample) {
 		p.ignored = nil
 	}
 	if s.Err == nil {
-		p.noteMove(s.Value)
+		if p.last != nil && *p.last != s.Value {
+			p.changed = time.Now()
+		}
+		p.last = new(s.Value)
 	}
 	if s.Err == nil && s.Value != 0 && p.valid(s.Value) {
 		p.noteSet(s)
@@ -174,15 +180,15 @@ func (p *point) read() (float64, error) {
 	return s.Value, s.Err
 }
 
-// readUndisputed is read for a point that bars a command.
-func (p *point) readUndisputed() (float64, error) {
-	value, err := p.read()
+// undisputed is sample for a point that a command rests on. It also returns when the point last changed.
+func (p *point) undisputed() (s field.Sample, changed time.Time) {
+	s = p.sample()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.disputed {
-		return 0, fmt.Errorf("%s is in doubt: a message whose date does not count gives another value", p.name)
+		s = field.Sample{Err: fmt.Errorf("%s is in doubt: a message whose date does not count gives another value", p.name)}
 	}
-	return value, err
+	return s, p.changed
 }
 
 // setSince reports whether it has read anything but 0 since a moment, however briefly.

@@ -41,8 +41,8 @@ func TestLockoutThatAnUntrustedMessageContradictsCannotBeRead(t *testing.T) {
 		for i, m := range messages {
 			m.Taken = now
 			p.report(m)
-			if _, err := p.readUndisputed(); (err == nil) != (i == 0) {
-				t.Errorf("after %+v it gives %v", m, err)
+			if s, _ := p.undisputed(); (s.Err == nil) != (i == 0) {
+				t.Errorf("after %+v it gives %v", m, s.Err)
 			}
 		}
 	}
@@ -54,12 +54,12 @@ func TestOldValueThatANewConnectionBringsAgainClearsNoLockout(t *testing.T) {
 	for _, m := range []field.Sample{old, {Value: 1, Taken: now, Dated: now.Add(-time.Hour)}, {Err: errSilent}, old} {
 		p.report(m)
 	}
-	if value, err := p.readUndisputed(); err == nil {
-		t.Errorf("it reads %v", value)
+	if s, _ := p.undisputed(); s.Err == nil {
+		t.Errorf("it reads %v", s.Value)
 	}
 	p.report(field.Sample{Taken: now, Dated: now.Add(time.Millisecond)})
-	if _, err := p.readUndisputed(); err != nil {
-		t.Error(err)
+	if s, _ := p.undisputed(); s.Err != nil {
+		t.Error(s.Err)
 	}
 }
 

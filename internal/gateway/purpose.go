@@ -10,46 +10,41 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
 const (
 	// The id of a motion that a gateway proposes begins with automaticPrefix, and ends with purposeMark and what it is for.
 	// The id is signed with the motion, so it binds the gateways that have no propose table too.
 	automaticPrefix, purposeMark = "auto/", "/for:"
-	// Before that, calmMark and a date say that the proposer has seen an event end since the order of that date.
+	// Before that, calmMark and a date say that the proposer takes the orders up to that date for those of earlier events.
 	calmMark = "/calm:"
 	// nameInID is how many bytes of a question's name an id has room for.
-	nameInID = 64
+	nameInID = 40
 )
 
 func automatic(id string) bool { return strings.HasPrefix(id, automaticPrefix) }
 
-func (q *question) newID() string {
-	return automaticPrefix + strings.ToValidUTF8(q.name[:min(len(q.name), nameInID)], "") + "/" + rand.Text()[:10] + purposeMark + q.purposes()
+// newID returns an id for a proposal, dated with the present slot.
+func (q *question) newID(slot uint64, calm time.Time) string {
+	name := strings.ReplaceAll(strings.ToValidUTF8(q.name[:min(len(q.name), nameInID)], ""), ":", "-")
+	return tally.Dated(automaticPrefix+name+"/"+rand.Text()[:10], slot) + calmMark + strconv.FormatInt(calm.UnixMilli(), 36) + purposeMark + q.purposes()
 }
 
-// afterCalm marks an id with the date of an order whose event is over.
-func afterCalm(id string, opened time.Time) string {
-	at := strings.LastIndex(id, purposeMark)
-	return id[:at] + calmMark + strconv.FormatInt(opened.UnixMilli(), 36) + id[at:]
-}
-
-// calmIn returns the date, in Unix milliseconds, of the last order whose event the proposer of a motion had seen end, or 0.
-func calmIn(o orderRef) int64 {
-	at := strings.LastIndex(o.ID, calmMark)
-	if at < 0 || !automatic(o.ID) {
-		return 0
+// calmIn returns the date up to which the proposer of a motion took orders for those of earlier events, or the zero time.
+func calmIn(id string, opened time.Time) time.Time {
+	at := strings.LastIndex(id, calmMark)
+	if at < 0 || !automatic(id) {
+		return time.Time{}
 	}
-	date, _, _ := strings.Cut(o.ID[at+len(calmMark):], "/")
+	date, _, _ := strings.Cut(id[at+len(calmMark):], "/")
 	ended, err := strconv.ParseInt(date, 36, 64)
 	if err != nil {
-		return 0
+		return time.Time{}
 	}
-	return min(ended, o.Opened.UnixMilli()-1)
+	return time.UnixMilli(max(0, min(ended, opened.UnixMilli()-1)))
 }
-
-// calmSince reports whether a proposer had seen an event end between an earlier claim and this one.
-func (c *claim) calmSince(earlier *claim) bool { return earlier.Opened.UnixMilli() <= c.calm }
 
 // purpose is one character: an option's number, or whether an amount is above or below the one that asks for nothing.
 func (q *question) purpose(option string) string {
@@ -77,7 +72,8 @@ func purposesIn(id string) (purposes string, given bool) {
 	if at < 0 || !automatic(id) {
 		return "", false
 	}
-	return id[at+len(purposeMark):], true
+	purposes, _, _ = strings.Cut(id[at+len(purposeMark):], "/")
+	return purposes, true
 }
 
 // mayOrder reports whether a motion can order an option. A gateway's proposal can order only what it was made for.
@@ -89,30 +85,6 @@ func (q *question) mayOrder(id, option string) bool {
 		return false
 	}
 	return option != q.otherwise && (q.propose == nil || q.depth(option) > 0)
-}
-
-// rank is depth. Where this gateway's tables do not tell, it goes by the id of a motion.
-func (q *question) rank(id, option string) int {
-	if q.ordered || q.propose != nil {
-		return q.depth(option)
-	}
-	purposes, _ := purposesIn(id)
-	return 1 + strings.Index(purposes, q.purpose(option))
-}
-
-// stages reports whether two options ask for more or less of one action.
-func (q *question) stages(id, a, b string) bool {
-	return a == b || (q.rank(id, a) > 0 && q.rank(id, b) > 0 && (!q.ordered || q.purpose(a) == q.purpose(b)))
-}
-
-// deeper reports whether option a asks for more of what b asks for.
-func (q *question) deeper(id, a, b string) bool {
-	return q.stages(id, a, b) && q.rank(id, a) > q.rank(id, b)
-}
-
-// adds reports whether an order of this question leaves the one before it standing. Any other supersedes it on every output.
-func (q *question) adds(before, o orderRef) bool {
-	return o.onlyAdds() && before.Question == o.Question && q.stages(o.ID, before.Winner, o.Winner)
 }
 
 // depth is 0 for an option that the question's proposals are not for, and is higher for one that asks for more.
@@ -137,6 +109,11 @@ func (q *question) findPurposes() error {
 	if len(q.depths) == 0 {
 		return errors.New("below: wherever this condition holds, the vote asks for nothing")
 	}
+	return nil
+}
+
+// checkStages refuses a proposal that could order either of two opposites.
+func (q *question) checkStages() error {
 	for _, a := range q.rows {
 		for _, b := range q.rows {
 			if !q.ordered && q.depths[a.option] > 0 && q.depths[b.option] > 0 && q.opposed(a, b) {
@@ -188,9 +165,9 @@ func (q *question) lowerIsWorse(values []float64) bool {
 
 // opposed reports whether two rows of vote are not stages of one action: one clears what the other sets, or they lie at opposite ends of the scale.
 func (q *question) opposed(a, b row) bool {
-	return slices.ContainsFunc(q.writes, func(w *write) bool {
-		value, writes := w.values[a.option]
-		other := q.writeTo(w.output, b.option)
-		return writes && other != nil && other.values[b.option] != value && (value == 0 || (a.Above == nil && b.Below == nil))
+	return slices.ContainsFunc(q.switches, func(mine *switching) bool {
+		level, is := mine.levels[a.option]
+		other := q.rowFor(mine.output, b.option)
+		return is && other != nil && other.levels[b.option] != level && (level == 0 || (a.Above == nil && b.Below == nil))
 	})
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -22,9 +23,11 @@ type question struct {
 	ordered bool
 	// lowerBound is set if a tally that certifies only "at least so much" is an order for that much.
 	lowerBound bool
-	// reserve is set if an opening by hand is no shed, so that gateways' proposals may close again.
-	reserve  bool
-	validFor time.Duration
+	// reserve is set if any order closes its breakers with no permit, and byHand if an operator's does.
+	reserve, byHand bool
+	// namesBreaker is set for the question that closes one breaker, which is in no file.
+	namesBreaker bool
+	validFor     time.Duration
 	// point is nil if the gateway only obeys.
 	point *point
 	rows  []row
@@ -35,16 +38,14 @@ type question struct {
 	depths map[string]int
 	// subject is the question whose orders this one's supersede and are superseded by: itself, or the one that it restores.
 	subject string
-	// restorers counts the ways in which other questions restore it.
-	restorers int
-	// restoredBy holds those questions, and restored is the one that it restores, or nil.
+	// restoredBy holds the questions that restore it.
 	restoredBy []*question
-	restored   *question
-	writes     []*write
+	switches   []*switching
 
-	// The ledger's lock guards the rest. held is when the condition of propose was last seen to hold, and
-	// unbroken since when it has been seen so often that no event can have ended.
-	held, unbroken time.Time
+	// The gateway's lock guards the rest. held is when the condition of propose was last seen to hold, if seenToHold is set, and
+	// unbroken since when it has been seen so often that no event can have ended. holdsSince is zero unless it holds now.
+	held, unbroken, holdsSince time.Time
+	seenToHold                 bool
 }
 
 func (q *question) restoring() bool { return q.subject != q.name }
@@ -55,8 +56,8 @@ type row struct {
 }
 
 func (g *Gateway) addQuestion(name string, c questionConfig) (err error) {
-	q := &question{name: name, options: c.Options, ordered: c.Amounts != nil, validFor: c.ValidFor.Or(defaultValidFor), propose: c.Propose, reserve: c.Reserve, subject: cmp.Or(c.Restores, name)}
-	q.lowerBound = !q.restoring() && (len(c.Write) == 0 || slices.ContainsFunc(c.Write, func(w writeConfig) bool { return w.AtLeast != nil }))
+	q := &question{name: name, options: c.Options, ordered: c.Amounts != nil, validFor: c.ValidFor.Or(defaultValidFor), propose: c.Propose, reserve: c.Reserve, byHand: c.ByHand, subject: cmp.Or(c.Restores, name)}
+	q.lowerBound = !q.restoring() && c.actsInStages()
 	if c.LowerBound != nil {
 		q.lowerBound = *c.LowerBound
 	}
@@ -79,15 +80,12 @@ func (g *Gateway) addQuestion(name string, c questionConfig) (err error) {
 			return under("amounts: ", err)
 		}
 	}
-	motion := tally.Question{ID: q.newID(), Options: q.options, Ordered: q.ordered, Payload: []byte(name), ValidFor: q.validFor}
+	motion := tally.Question{ID: q.newID(math.MaxUint64, time.Now()), Options: q.options, Ordered: q.ordered, Payload: []byte(name), ValidFor: q.validFor}
 	if err := motion.Validate(); err != nil {
 		return under("options: with this name they make no motion: ", err)
 	}
 	g.questions[name] = q
 	err = g.addVotes(q, c)
-	for i, write := range c.Write {
-		err = errors.Join(err, under(fmt.Sprintf("write[%d].", i+1), g.addWrite(q, write)))
-	}
 	if err == nil && q.propose != nil {
 		err = under("propose.", q.findPurposes())
 	}
@@ -100,13 +98,7 @@ func (g *Gateway) checkRestores(_ string, q *question) error {
 		return fmt.Errorf("restores: %q is itself a question that restores", q.subject)
 	}
 	if err == nil && q.restoring() {
-		q.restored, restored.restoredBy = restored, append(restored.restoredBy, q)
-		if restored.restorers++; !q.ordered {
-			restored.restorers += len(q.options) - tally.MinOptions
-		}
-		for _, w := range q.writes {
-			w.findUndone(restored)
-		}
+		restored.restoredBy = append(restored.restoredBy, q)
 	}
 	return err
 }
@@ -163,28 +155,6 @@ func (q *question) asks(options []string, ordered bool) bool {
 	return ordered == q.ordered && slices.Equal(options, q.options)
 }
 
-// choose returns the gateway's vote, or why it abstains.
-func (g *Gateway) choose(m *client.Motion) (string, error) {
-	q := g.questions[string(m.GetBody())]
-	switch validFor := m.GetExpires().AsTime().Sub(m.GetDeadline().AsTime()); {
-	case q == nil || q.point == nil || !slices.Contains(g.authorities, m.GetAuthority()):
-		return "", fmt.Errorf("no point answers the question %.80q of %q", m.GetBody(), m.GetAuthority())
-	case !q.asks(m.GetOptions(), m.GetOrdered()):
-		return "", errors.New("the motion's options are not the question's")
-	case validFor > q.validFor:
-		return "", fmt.Errorf("the motion asks for %v in force, and valid_for is %v", validFor, q.validFor)
-	}
-	value, err := q.point.read()
-	if err != nil {
-		return "", err
-	}
-	option, err := q.vote(value)
-	if err == nil && !q.mayOrder(m.GetId(), option) {
-		return q.otherwise, nil
-	}
-	return option, err
-}
-
 // vote returns what a reading asks for.
 func (q *question) vote(value float64) (string, error) {
 	if len(q.rows) == 0 {
@@ -198,4 +168,16 @@ func (q *question) vote(value float64) (string, error) {
 		}
 	}
 	return q.otherwise, nil
+}
+
+// actsInStages reports whether a question switches nothing here, or has a row for "at least so much".
+func (c questionConfig) actsInStages() bool {
+	rows := slices.Concat(c.Open, c.Close, c.Set)
+	return len(rows)+len(c.Write) == 0 || slices.ContainsFunc(rows, func(r rowConfig) bool { return r.AtLeast != nil }) ||
+		slices.ContainsFunc(c.Write, func(w writeConfig) bool { return w.AtLeast != nil })
+}
+
+// terms sums up what all gateways of an authority must have alike for a question.
+func (q *question) terms() string {
+	return fmt.Sprintf("%.4x", sha256.Sum256(fmt.Appendf(nil, "%q %t %v", q.options, q.ordered, q.validFor)))
 }

@@ -1,6 +1,6 @@
 # KW2: orders ran again after a snapshot was restored or the state was lost
 
-State: partly fixed
+State: fixed
 
 - **Found by** the project's own notes on its limits.
 - **How it showed.** They came unmarked, and could reclose a tripped breaker. A slow clock ran an expired one, and a lost answer repeated a pulse.
@@ -19,3 +19,6 @@ State: partly fixed
 - **What has no fix.** A Modbus pulse with no `confirm`, never yet seen to fall back, gives the same bytes as a plain coil that has not been written: no answer or no record, and a read of 0. The coil must be written, so a first pulse that sheds can
   come again after a lost answer, a kill in mid-command, or a boot with an old or lost folder. Only another pulse could tell them apart. `TestPulseWithNoConfirmIsNotRepeatedAfterALostFolderAndABoot` and `TestFirstPulseWithNoConfirmIsNotRepeatedAfterALostAnswer` are expected to fail.
   Likewise a slow machine that hears no better clock sees just what it would if it had been down for a moment, and then a shed must go without waiting. It is marked, and a close is held back.
+
+**Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. A breaker declares its position, or that a second trip is harmless, and is tripped by that. An undeclared row of an old file is sent at most once in an event, and never for one from before the start. Its direction no longer depends on a boot.
+Tests: `TestUndeclaredPulseIsSentAtMostOnceInAnEvent`, `TestShedInForceIsTrippedAfterAnyLossOfStateUnlessTheBreakerReadsOpen`.

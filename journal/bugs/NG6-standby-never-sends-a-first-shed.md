@@ -1,6 +1,6 @@
 # NG6: A standby that takes over never sends a coil's first shed
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of the gateway, after it was changed to work from the set of saved orders. Version 3 did not have it.
 
@@ -9,3 +9,6 @@ Found by a model-run test of the gateway, after it was changed to work from the 
 - **Test.** `TestStandbyWritesOnlyOnceTheWriterIsGoneAndHasNotDoneIt` is version 3's again. `TestStandbySendsAFirstShedUnlessTheWriterHasToldOfIt` and `TestEachStandbyHearsOnceOfACommandThoughItsWriterHasEnded` are new.
 - **Cost.** Eight local connections before each such command.
 - **What has no fix.** If the writer's first command to a coil is lost and it then dies, the standby sees what it would after a pulse that has gone. It pages and does not send. `TestFirstCommandThatIsLostWithItsWriterIsShedAgain` is expected to fail.
+
+**Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. A standby trips by the position, whatever its writer has sent.
+Tests: `TestStandbyTripsOnlyWhatTheCloserHasNot`.

@@ -1,6 +1,6 @@
 # QH5: a new gateway holds an amount back because of an operator's order of any age
 
-State: open
+State: fixed
 
 Found by a model-run test of the gateway's fixes.
 
@@ -15,3 +15,6 @@ The order's age does not tell, since expiry undoes nothing. Nor does the machine
 `TestProposalLowersNoAmountThatHasStoodForADayWhenTheStateIsLost` now shows that.
 
 **Test.** `TestNewGatewaySendsItsFirstAmountThoughAnOperatorOnceOrderedMore`, an expected failure.
+
+**Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. A level has a read-back, and no history is read for a proposal or from before a permit.
+Tests: `TestProposalOnlyRaisesALevelAboveItsReadBack`.

@@ -168,7 +168,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | | What happened | State |
 | --- | --- | --- |
 | [KW1](KW1-state-without-stamp.md) | A state folder that was restored without its stamp repeated an order | fixed |
-| [KW2](KW2-snapshot-repeats.md) | Orders ran again after a snapshot was restored or the state was lost | **partly fixed** |
+| [KW2](KW2-snapshot-repeats.md) | Orders ran again after a snapshot was restored or the state was lost | fixed |
 | [KW3](KW3-merged-records.md) | Merged records and a lost host gave wrong marks | fixed |
 | [KW4](KW4-order-missed-in-wide-runs.md) | An actuator missed an order in 6 of 10 wide outside runs | **partly fixed** |
 | [KW5](KW5-unwritten-message-given-up.md) | A message with 12 h to live ended `undeliverable` within 4 s | fixed |
@@ -271,12 +271,12 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NC6](NC6-standby-refuses-a-running-id.md) | A standby refused the id of a round that was still open | fixed |
 | [ND1](ND1-comparisons-crowd-out-messages.md) | Comparisons of history crowded out messages, and kept returning voters out | fixed |
 | [ND2](ND2-slow-clock-ends-an-interrupted-order.md) | Under a slow clock, an interrupted order lapses early | fixed |
-| [NG1](NG1-dead-meter-swallows-the-next-shed.md) | With a dead meter, the next sag's shed is never sent | **partly fixed** |
+| [NG1](NG1-dead-meter-swallows-the-next-shed.md) | With a dead meter, the next sag's shed is never sent | fixed |
 | [NG2](NG2-close-named-like-a-shed-is-repeated.md) | A close that is named like a shed is repeated after a restore of the state | fixed |
 | [NG3](NG3-missed-restore-is-forgotten.md) | A smaller shed clears the alarm of a missed restore | fixed |
 | [NG4](NG4-partial-restore-ends-the-watch.md) | A partial restore stops the read-back of feeders that are still shed | fixed |
 | [NG5](NG5-upgrade-merges-two-events.md) | After an upgrade in the middle of a sag, the deeper shed is never proposed | fixed |
-| [NG6](NG6-standby-never-sends-a-first-shed.md) | A standby that takes over never sends a coil's first shed | **partly fixed** |
+| [NG6](NG6-standby-never-sends-a-first-shed.md) | A standby that takes over never sends a coil's first shed | fixed |
 | [NG7](NG7-shed-named-like-a-close-is-held.md) | A shed that is named like a close is held back after a restart | fixed |
 | [NG8](NG8-old-missed-amount-pages-later-events.md) | An old missed amount pages falsely in a later event | fixed |
 | [NH1](NH1-publish-retires-the-last-archivers.md) | `publish` let both archivers go once an authority's voters were gone | fixed |
@@ -398,7 +398,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QH2](QH2-closing-row-holds-a-shed-back.md) | One row that closes held a whole shed back | fixed |
 | [QH3](QH3-upgrade-bars-an-agents-own-restore.md) | After the upgrade an agent could not restore its own shed | fixed |
 | [QH4](QH4-upgrade-revives-an-operators-shed.md) | The upgrade revived an operator's shed that had been restored | fixed |
-| [QH5](QH5-new-gateway-holds-its-first-amount-back.md) | A new gateway holds an amount back because of an operator's order of any age | **open** |
+| [QH5](QH5-new-gateway-holds-its-first-amount-back.md) | A new gateway holds an amount back because of an operator's order of any age | fixed |
 | [QH6](QH6-retired-operators-restore-is-forgotten.md) | A new state forgets the restore of an operator who has since been retired | fixed |
 | [QH7](QH7-restore-comes-back-after-an-unread-lockout.md) | A restore that had expired with its lockout unreadable was proposed again | fixed |
 | [QL1](QL1-raised-cap-revives-a-tally.md) | A cap that was lowered and raised again revived expired tallies | fixed |
@@ -438,7 +438,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [RG3](RG3-lockout-in-an-untrusted-message.md) | A lockout that only a retained or wrongly dated message had set was forgotten once it was cleared | fixed |
 | [RG4](RG4-readings-that-waited-count-as-fresh.md) | Undated MQTT readings that had waited in a paused gateway counted as fresh | fixed |
 | [RG5](RG5-moved-agent-cannot-restore.md) | An agent that votes could not restore its own shed after a move to another host | fixed |
-| [RG6](RG6-long-pulse-passes-for-a-coil.md) | A trip pulse that outlasts `confirm_within` is sent again at each proposal | **open** |
+| [RG6](RG6-long-pulse-passes-for-a-coil.md) | A trip pulse that outlasts `confirm_within` is sent again at each proposal | fixed |
 | [RG7](RG7-new-state-skips-a-restore-in-silence.md) | A gateway with a new state skipped the gateways' restore, with no alarm | fixed |
 | [RH1](RH1-two-new-disks-wait-for-a-dead-voter.md) | With two new disks and a dead voter, the other three of four did not vote | fixed |
 | [RH2](RH2-lists-pass-over-overridden-voters.md) | `decisions` and `archive` exited with 0 without the rounds of overridden voters | fixed |
@@ -467,7 +467,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [SD2](SD2-upgrade-after-pruning-bars-closes.md) | After the upgrade of a network that had pruned, gateways' closes were held back for good | fixed |
 | [SD3](SD3-another-close-frees-a-shed.md) | An operator's close of a tie breaker let gateways close a feeder that the operator had tripped | fixed |
 | [SD4](SD4-reserve-is-not-restored-after-pruning.md) | With a new state after pruning, a reserve feeder was never restored | fixed |
-| [SD5](SD5-upgrade-after-pruning-bars-restores.md) | After the upgrade of a network that has pruned, gateways' restores are held back in some layouts | **partly fixed** |
+| [SD5](SD5-upgrade-after-pruning-bars-restores.md) | After the upgrade of a network that has pruned, gateways' restores are held back in some layouts | fixed |
 | [SE1](SE1-evidence-lacks-boundaries-in-a-queue.md) | A confirmed tally's evidence lacked its boundaries while terms were queued | fixed |
 | [SE2](SE2-saved-tally-reads-overdue-in-a-wait.md) | An old voter with a new disk read saved tallies as overdue | **partly fixed** |
 | [TA1](TA1-acknowledged-within-one-host.md) | An `acknowledged` message between two agents of one host was lost with one disk | fixed |
@@ -508,7 +508,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [UB4](UB4-standby-lowers-the-second-time.md) | A standby lowered an amount after a newer order, if the lower one was given twice | fixed |
 | [UB6](UB6-standby-repeats-a-pulse-of-a-deeper-sag.md) | A standby paged for the pulse of a sag that deepened, and could repeat it | fixed |
 | [UB7](UB7-standby-holds-back-for-an-unsent-amount.md) | A standby held back a shed because of an amount that nobody had sent | fixed |
-| [UB8](UB8-frozen-meter-repeats-a-pulse.md) | A writer whose meter is frozen at a healthy value repeats the first stage's pulse when a sag deepens | **open** |
+| [UB8](UB8-frozen-meter-repeats-a-pulse.md) | A writer whose meter is frozen at a healthy value repeats the first stage's pulse when a sag deepens | fixed |
 | [UC1](UC1-new-machine-passes-for-a-rotation.md) | A new machine that was enrolled without `--readmit` passed for a rotation | fixed |
 | [UC3](UC3-archive-calls-unread-slots-stranded.md) | An archive that reached back called saved slots stranded, and pruned empty ones for good | fixed |
 | [UC5](UC5-status-counts-new-machines-as-old-voters.md) | `status` counted new machines as the old voters, and exited with 0 for an authority that had stopped | fixed |
@@ -527,12 +527,12 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [VA1](VA1-full-disk-stops-sessions-in-use.md) | While the receiver's disk was full, new sessions were taken, and held up those in use | fixed |
 | [VA2](VA2-repeat-acknowledged-over-a-gap.md) | A repeat was called `acknowledged`, though the receiver's host held a gap for it | **partly fixed** |
 | [VB1](VB1-restarted-standby-forgets-a-lower-amount.md) | A restarted standby forgot that its writer had lowered an amount, and held back the next shed | fixed |
-| [VB2](VB2-standby-misses-a-restore.md) | A standby that was down through a restore held back the next shed | **partly fixed** |
+| [VB2](VB2-standby-misses-a-restore.md) | A standby that was down through a restore held back the next shed | fixed |
 | [VB3](VB3-standby-starts-just-after-a-lower-amount.md) | A standby that started within 5 s of a lower amount kept the higher one, and held back the next shed | fixed |
 | [VB4](VB4-takeover-pages-for-a-sent-shed.md) | After a takeover, a gateway paged for a command that its writer had sent | fixed |
 | [VB5](VB5-restore-waits-after-a-hosts-restart.md) | With a voter down, a restore soon after a restart of the writer's host waits 7 s, and may expire | **open** |
 | [VC1](VC1-gap-behind-pruned-rounds.md) | After `--from` had skipped pruned rounds, every run of `archive` failed | fixed |
-| [VG1](VG1-standby-believes-a-refused-amount.md) | A standby took a refused amount for the output's value, and lowered the true one in a sag | **partly fixed** |
+| [VG1](VG1-standby-believes-a-refused-amount.md) | A standby took a refused amount for the output's value, and lowered the true one in a sag | fixed |
 | [VS1](VS1-listing-is-judged-too-late.md) | The simulator blames a listing for a tally that was saved after it | fixed |
 | [WA1](WA1-new-archivers-hold-up-a-retirement.md) | A retired authority's last hosts cannot be retired once both archivers have had new disks | **open** |
 | [WA2](WA2-both-disks-take-a-message.md) | An `acknowledged` message is lost with no gap if both hosts lose their disks | **open** |

@@ -1,6 +1,6 @@
 # RG6: a trip pulse that outlasts `confirm_within` is sent again at each proposal
 
-State: open
+State: fixed
 
 Found by reading, in a model-run test of the gateway.
 
@@ -14,3 +14,6 @@ Nor does the time tell, since a pulse may have any length and an RTU may reboot 
 **Failed attempt.** To count each answered command to such a row as a pulse for the rest of its event, even if the coil was seen to keep it. The pulse then went once, and the rebooted RTU was never shed again, which loses a shed.
 
 **Test.** `TestPulseThatOutlastsConfirmWithinIsSentOnceInAnEvent`, an expected failure.
+
+**Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. Nothing is learned of an output any more. An undeclared one is sent at most once in an event.
+Tests: `TestLongPulseIsNotTakenForACoilThatHasLostItsValue`.

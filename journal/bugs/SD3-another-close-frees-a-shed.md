@@ -20,3 +20,6 @@ until an operator has ordered that one too, or a close whose read-back the shed 
 A `confirm` point that the feeder's two coils share avoids that.
 
 **A first fix** covered only a feeder whose close also releases its trip coil.
+
+**Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. A breaker's two commands are declared together, and each breaker has its own hold.
+Tests: `TestOperatorsOrderForOneBreakerEndsNoHoldOfAnother`.

@@ -1,6 +1,6 @@
 # SD5: after the upgrade of a network that has pruned, gateways' restores are held back in some layouts
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of the fix of [SB3](SB3-pruned-shed-is-closed.md), on real hosts. That fix caused it, and version 3 restores.
 
@@ -21,3 +21,6 @@ Found by a model-run test of the fix of [SB3](SB3-pruned-shed-is-closed.md), on 
 while its standby carried an operator's shed out. The rounds are gone, and with no read-back the equipment says nothing. To restore in the first case is to close that breaker in the second, with no alarm.
 
 **Rejected.** To go by a `confirm` point of the trip row alone. The file gives only its value for "open", and any other may mean "racked out" or "in between".
+
+**Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. A restore needs only the rounds since its own permit.
+Tests: `TestGatewaysRestoreNeedsTheRoundsSinceItsShedAndNoOlderOnes`.

@@ -1,6 +1,6 @@
 # UB8: a writer whose meter is frozen at a healthy value repeats the first stage's pulse when a sag deepens
 
-State: open
+State: fixed
 
 Found by a model-run test of the gateway, on real hosts.
 
@@ -15,3 +15,6 @@ whose proposer had missed the calm, as one does that was down meanwhile.
 Of a second trip and a lost shed, the trip does less harm.
 
 **Test.** `TestWriterWhoseMeterIsFrozenAtAHealthyValueRepeatsNoPulseOfASagThatDeepens` is expected to fail.
+
+**Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. The proposer's id says which event an order is of, and the writer's own meter has no say.
+Tests: `TestFrozenMeterNeitherRepeatsAPulseInASagNorSwallowsTheNext`.

@@ -1,6 +1,6 @@
 # VB2: a standby that was down through a restore held back the next shed
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of the gateway, on real hosts.
 
@@ -16,3 +16,6 @@ Found by a model-run test of the gateway, on real hosts.
 
 **What is left.** If the machine boots before the standby starts, or the two share no `/dev/shm`, nothing tells it that the restore was sent. A shed might then lower the amount, so it is held back and pages.
 No fix was tried. `TestStandbyThatWasDownThroughALowerAmountAndABootSendsTheNextShed` is expected to fail.
+
+**Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. A level has a read-back, and each gateway goes by that.
+Tests: `TestStandbyGoesByTheReadBackAndNotByWhatWasOrdered`.

@@ -1,6 +1,6 @@
 # VG1: a standby took a refused amount for the output's value, and lowered the true one in a sag
 
-State: partly fixed
+State: fixed
 
 Found by reading, during the fix of [VB1](VB1-restarted-standby-forgets-a-lower-amount.md), and then shown on real hosts.
 
@@ -18,3 +18,6 @@ The writer could mark a refusal apart from a lost answer, and say in its claim t
 
 **What is left.** A standby that shares no `/dev/shm` with its writer, or whose writer is of an earlier release, has only the first word. To distrust that would hold back a shed after every restore, and was not tried.
 `TestStandbyThatSharesNoMemoryWithItsWriterLowersNoAmountAfterARefusal` is expected to fail.
+
+**Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. A level has a read-back, and each gateway goes by that. A standby never writes an unreadable amount of an old file.
+Tests: `TestStandbyGoesByTheReadBackAndNotByWhatWasOrdered`.

@@ -181,15 +181,12 @@ func (d *demo) judge(dir string) error {
 		err = errors.Join(err, fmt.Errorf("%s raised no alarm for its lockout", substations[lockedOut].name))
 	}
 	for i, got := range d.power.breakersNow() {
-		want := breaker{closes: 1}
+		var want breaker
 		if (i+1)*feederMW <= deepMW {
-			want.opens = 1
+			want.opens, want.closes = 1, 1
 		}
 		if i == lockedOut {
 			want.open, want.closes = true, 0
-		}
-		if i == liar { // Its host is confined, and need not hear of the restore.
-			want.closes = min(got.closes, 1)
 		}
 		if got != want {
 			err = errors.Join(err, fmt.Errorf("the breaker of %s is %+v, and not %+v", substations[i].name, got, want))

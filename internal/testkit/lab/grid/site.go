@@ -113,15 +113,16 @@ func (d *demo) startGateway(ctx context.Context, dir string, i int, ip string) e
 	}
 	stopRTU, err := rtu.RTU{
 		Input: func(address uint16) uint16 {
-			if address == 0 {
+			switch {
+			case address == 0:
 				return uint16(math.Round((d.power.frequency() + d.meterError(i)) * 1000))
-			} else if i == lockedOut {
+			case address == 1 && i == lockedOut, address == 2 && d.power.breakersNow()[i].open:
 				return 1
 			}
 			return 0
 		},
-		Coil:    func(uint16) bool { return d.power.breakersNow()[i].open },
-		SetCoil: func(_ uint16, open bool) { d.power.command(i, open) },
+		Coil:    func(uint16) bool { return false },
+		SetCoil: func(coil uint16, _ bool) { d.power.command(i, coil == 0) },
 	}.Serve(address)
 	if err != nil {
 		return err

@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// upgrade restarts the gateway on the state of an earlier release.
+func (b *bench) upgrade(file string) {
+	b.stop()
+	tooltest.Must(0, os.RemoveAll(b.stateFile()))
+	tooltest.Must(0, os.WriteFile(filepath.Join(b.g.mesh.State, oldStateFile), tooltest.Must(os.ReadFile(filepath.Join("testdata", file))), 0o600))
+	time.Sleep(2 * time.Minute)
+	b.start()
+}
+
+func TestOldFileIsPrintedAsOneThatSwitchesAlike(t *testing.T) {
+	for tables, want := range map[string][]string{
+		oldContact: {"[breaker.position.position]\nclosed = 0.0\nopen = 1.0\npoint = 'position'"},
+		oldCoil:    {"position = 'unproved coil'", "# TO ADD: breaker.rtu-a.position"},
+		oldAmount:  {"read_back = 'unknown'", "sheds = 'up'", "# TO ADD: level.rtu-topic.read_back"},
+		strings.Replace(oldPulse, "value = 1", `value = 1, confirm = "none", confirm_within = "5s"`, 1):    {"position = 'unknown'", "confirm_within = '5s'"},
+		strings.Replace(oldFeeder, "propose =", "#", 1):                                                    {"by_hand = true", "[[question.feeder.close]]"},
+		strings.NewReplacer("propose =", "#", `"open"`, `"start"`, `"close"`, `"stop"`).Replace(oldFeeder): {"sheds = 'unknown'"},
+	} {
+		load := func(text string) (*Gateway, string) {
+			path := folderWith(t, text)
+			g := tooltest.Must(loadWith(path, slog.New(slog.DiscardHandler), (&site{bench: new(bench)}).protocols()))
+			return g, string(tooltest.Must(g.Print(path)))
+		}
+		old, text := load(stationTables + tables)
+		for _, part := range want {
+			if !strings.Contains(text, part) || strings.Contains(text, "'none'") {
+				t.Errorf("it lacks %q, or calls a second trip harmless:\n%s", part, text)
+			}
+		}
+		again, second := load(text)
+		if second != text || !old.Converted() || again.Converted() || again.outputs[0].Equipment != old.outputs[0].Equipment {
+			t.Errorf("it is read back as %+v:\n%s\nand not as %+v:\n%s", again.outputs[0].Equipment, second, old.outputs[0].Equipment, text)
+		}
+	}
+}
+
+func TestExampleOfTheLastReleaseStillLoads(t *testing.T) {
+	path := folderWith(t, string(tooltest.Must(os.ReadFile("testdata/example-4.toml"))))
+	g := tooltest.Must(Load(path, slog.New(slog.DiscardHandler)))
+	again := tooltest.Must(load(t, string(tooltest.Must(g.Print(path)))))
+	if needs := strings.Join(again.Needs(), "\n"); again.Summary() != g.Summary() || len(g.outputs) != 3 || strings.Contains(needs, "breaker.") {
+		t.Errorf("%s became %s, and needs:\n%s", g.Summary(), again.Summary(), needs)
+	}
+}
+
+func TestMistakeInAnOldRowIsNamedByItsOwnKey(t *testing.T) {
+	text := string(tooltest.Must(os.ReadFile("testdata/example-4.toml")))
+	for _, c := range [][3]string{
+		{`"coil 0"`, `"discrete 0"`, "question.shed.write[1].at: only a coil or a holding register"},
+		{"value = 1    ", "value = 2", "question.shed.write[1].value: coil 0 holds 0 to 1"},
+		{"at_least = 30", "at_least = 300", "question.shed.write[1].at_least: no amount reaches it"},
+		{`when = "stop"`, `when = "start"`, "question.cooling.write[2].at: an earlier row writes there too"},
+		{`confirm = "feeder_open"`, `confirm = "open"`, `question.shed.write[1].confirm: "open" is not one of`},
+	} {
+		if _, err := load(t, strings.Replace(text, c[0], c[1], 1)); err == nil || !strings.Contains(err.Error(), c[2]) {
+			t.Errorf("%q for %q: got %v, want %q", c[1], c[0], err, c[2])
+		}
+	}
+}
+
+func TestOldRowsShedWhateverTheirOptionIsCalled(t *testing.T) {
+	for _, option := range []string{"open", "trip", "drop", "start"} {
+		onBench(t, strings.ReplaceAll(oldFeeder, `"open"`, `"`+option+`"`), func(b *bench) {
+			b.automatic("feeder", option)
+			if b.want(5*second, "a=1", ""); b.g.countAlarms()["needs_settings"] != 1 {
+				t.Error("it does not ask for its settings")
+			}
+		})
+	}
+}
+
+func TestOldRowsOfGuessedDirectionAreSentOnlyForAnOperatorAndNeverAfterAStart(t *testing.T) {
+	onBench(t, strings.NewReplacer("propose =", "#", `"open"`, `"start"`, `"close"`, `"stop"`).Replace(oldFeeder), func(b *bench) {
+		b.automatic("feeder", "start")
+		b.want(time.Minute, "", heldBack)
+		b.order("feeder", "start")
+		b.want(time.Minute, "a=1", "")
+		b.stop()
+		b.save(b.outcome("dispatcher", "feeder", "stop"))
+		b.restart(0)
+		b.want(time.Minute, "", heldBack)
+	})
+}
+
+// Version 4 wrote the file. An operator had shed 30, and its coil had been seen to hold.
+func TestStateOfTheLastReleaseKeepsItsHoldItsAmountAndItsCoil(t *testing.T) {
+	tables := strings.Replace(oldCoil, "write = [", `write = [{ device = "rtu", at = "topic" }, `, 1)
+	onBench(t, tables, func(b *bench) {
+		b.set("a", 1)
+		b.upgrade("events-4.json")
+		b.want(5*second, "", unconfirmed)
+		b.restart(0)
+		if counts := b.g.countAlarms(); counts["holds"] != 2 || counts["needs_settings"] != 1 || b.g.outputNamed("rtu-a").Once {
+			t.Errorf("%v", counts)
+		}
+		b.automatic("shed", "10")
+		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestStateOfVersion3KeepsAnOperatorsShed(t *testing.T) {
+	tables := strings.Replace(oldCoil, "write = [", `write = [{ device = "rtu", at = "b", at_least = 60, value = 1 }, `, 1)
+	for file, holds := range map[string]float64{"events-3.json": 2, "two-events-3.json": 0} {
+		onBench(t, tables, func(b *bench) {
+			b.set("a", 1)
+			b.set("b", 1)
+			b.upgrade(file)
+			if b.want(5*second, "", ""); b.g.countAlarms()["holds"] != holds {
+				t.Errorf("%s gives %v", file, b.g.countAlarms())
+			}
+		})
+	}
+}
+
+func TestEditedNameKeepsAHoldAndEditedWiringEndsAPermit(t *testing.T) {
+	for _, c := range []struct{ old, edit, commands, alarms string }{
+		{"feeder", "line7", "shut=1", ""},
+		{`point = "position"`, `point = "mw"`, "", heldBack},
+	} {
+		onBench(t, declared, func(b *bench) {
+			b.set("mw", 1)
+			b.order("shed", "30")
+			b.want(5*second, "trip=1", "")
+			tooltest.Must(0, os.WriteFile(b.path, []byte(stationTables+strings.ReplaceAll(declared, c.old, c.edit)), 0o600))
+			if b.restart(0); b.g.countAlarms()["holds"] != 1 {
+				t.Error("the hold is lost")
+			}
+			b.order("restore", "restore")
+			b.want(5*second, c.commands, c.alarms)
+		})
+	}
+}
+
+func TestStateOfALaterReleaseIsRefused(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		b.stop()
+		tooltest.Must(0, os.WriteFile(b.stateFile(), []byte(`{"format": 6}`), 0o600))
+		if err := b.g.loadState(); err == nil || !strings.Contains(err.Error(), "later release") {
+			t.Errorf("got %v", err)
+		}
+	})
+}

@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/durable"
+)
+
+const (
+	// The state is compared with its file every saveEvery, and the disk is tried every probeEvery.
+	saveEvery, probeEvery = time.Second, 3 * time.Second
+	// probeBytes is room for a state file. slowSave is how long one may take before that is trouble.
+	probeBytes, slowSave = 64 << 10, 2 * time.Second
+)
+
+var errSlowDisk = errors.New("a write has not ended for " + slowSave.String())
+
+// disk writes the state in the background, so that only a close waits for it.
+type disk struct {
+	// replace and probe are the file system.
+	replace func(data []byte) error
+	probe   func() error
+	wake    chan struct{}
+
+	mu sync.Mutex
+	// waiting holds those who want word of the next save.
+	waiting []chan error
+	// began is when the write that is under way did, or zero.
+	began time.Time
+	// failures holds the last error of each writer in the folder.
+	failures map[string]error
+}
+
+func newDisk(folder string) *disk {
+	return &disk{
+		wake: make(chan struct{}, 1), failures: map[string]error{},
+		replace: func(data []byte) error { return durable.Replace(filepath.Join(folder, stateFile), data) },
+		// It is gone before the system would write it out, so it wears no flash.
+		probe: func() error {
+			path := filepath.Join(folder, "probe")
+			return cmp.Or(os.WriteFile(path, make([]byte, probeBytes), 0o600), os.Remove(path))
+		},
+	}
+}
+
+// ask has the state saved soon.
+func (d *disk) ask() { signal(d.wake) }
+
+// sync returns nil only once all changes so far would survive a power cut.
+func (d *disk) sync(ctx context.Context) error {
+	done := make(chan error, 1)
+	d.mu.Lock()
+	d.waiting = append(d.waiting, done)
+	d.mu.Unlock()
+	d.ask()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (d *disk) note(writer string, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.failures[writer] = err
+}
+
+// trouble returns why a close could not be recorded now.
+func (d *disk) trouble() (err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.began.IsZero() && time.Since(d.began) > slowSave {
+		return errSlowDisk
+	}
+	for _, failure := range d.failures {
+		err = cmp.Or(err, failure)
+	}
+	return err
+}
+
+// keep saves each new snapshot, and a last one when ctx ends.
+func (d *disk) keep(ctx context.Context, snapshot func() ([]byte, error)) {
+	var saved []byte
+	var probed time.Time
+	for last := false; !last; {
+		select {
+		case <-time.After(saveEvery):
+		case <-d.wake:
+		case <-ctx.Done():
+			last = true
+		}
+		d.mu.Lock()
+		waiting := d.waiting
+		d.waiting, d.began = nil, time.Now()
+		d.mu.Unlock()
+		data, err := snapshot()
+		if err == nil && !bytes.Equal(data, saved) {
+			if saved, err = data, d.replace(data); err != nil {
+				saved = nil
+			}
+		}
+		for _, done := range waiting {
+			done <- err
+		}
+		if d.note(stateFile, err); time.Since(probed) >= probeEvery {
+			probed = time.Now()
+			d.note("probe", d.probe())
+		}
+		d.mu.Lock()
+		d.began = time.Time{}
+		d.mu.Unlock()
+	}
+}

@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+)
+
+var ownLevel = strings.Replace(level, `read_back = "mw"`, `read_back = "output"`, 1)
+
+func eachLevel(t *testing.T, story func(*bench)) {
+	for name, tables := range map[string]string{"point": level, "output": ownLevel} {
+		t.Run(name, func(t *testing.T) { onBench(t, tables, story) })
+	}
+}
+
+func TestProposalOnlyRaisesALevelAboveItsReadBack(t *testing.T) {
+	eachLevel(t, func(b *bench) {
+		b.automatic("shed", "60")
+		b.want(time.Minute, "mw=60", "")
+		b.automatic("shed", "30")
+		b.want(time.Minute, "", "")
+		b.replace()
+		b.automatic("shed", "30")
+		b.want(time.Minute, "", "")
+		b.set("mw", 10)
+		b.automatic("shed", "30")
+		b.want(5*second, "mw=30", "")
+	})
+}
+
+func TestOperatorSetsALevelBothWaysAndLowersItOnce(t *testing.T) {
+	eachLevel(t, func(b *bench) {
+		b.order("shed", "60")
+		b.want(second, "mw=60", "")
+		b.order("shed", "10")
+		b.want(second, "mw=10", "")
+		b.set("mw", 60)
+		b.want(5*second, "", mismatched)
+		b.set("lockout", 1)
+		b.order("shed", "10")
+		b.want(time.Minute, "", heldBack)
+	})
+}
+
+func TestGatewaysRestoreOnlyALevelThatTheyRaisedFromRest(t *testing.T) {
+	for before, want := range map[float64][2]string{0: {"mw=0", ""}, 10: {"", heldBack}} {
+		eachLevel(t, func(b *bench) {
+			b.set("mw", before)
+			b.shed("mw=30")
+			b.automatic("shed", "60")
+			b.want(time.Minute, "mw=60", "")
+			b.automatic("restore", "restore")
+			b.want(5*second, want[0], want[1])
+		})
+	}
+}
+
+func TestLevelThatShedsDownwards(t *testing.T) {
+	tables := strings.NewReplacer(`"up"`, `"down"`, `[{ level = "mw" }]`, `[{ level = "mw", at_least = 30, value = 70 }]`, "value = 0", "value = 100").Replace(level)
+	onBench(t, tables, func(b *bench) {
+		b.set("mw", 100)
+		b.shed("mw=70")
+		b.automatic("restore", "restore")
+		b.want(5*second, "mw=100", "")
+	})
+}
+
+func TestRegisterThatReadsBeyondEveryStepSwallowsNoProposal(t *testing.T) {
+	for reads, want := range map[float64][2]string{0xffff: {"mw=30", ""}, 9999: {"", heldBack}} {
+		onBench(t, ownLevel, func(b *bench) {
+			b.set("mw", reads)
+			b.automatic("shed", "30")
+			b.want(5*second, want[0], want[1])
+		})
+	}
+}
+
+func TestStandbyGoesByTheReadBackAndNotByWhatWasOrdered(t *testing.T) {
+	for refused, want := range map[bool]string{true: "", false: "mw=30"} {
+		onBench(t, level, func(b *bench) {
+			standby := b.addSite(stationTables + level)
+			b.order("shed", "60")
+			b.want(time.Minute, "mw=60", "")
+			standby.stop()
+			b.with(func() { b.answer = map[bool]error{true: field.ErrRefused}[refused] })
+			b.order("shed", "10")
+			time.Sleep(time.Minute)
+			b.stop()
+			b.commands = nil
+			standby.replace()
+			b.automatic("shed", "30")
+			time.Sleep(5 * second)
+			standby.want(0, want, standby.alarms())
+		})
+	}
+}
+
+func TestUnreadableAmountOfAnOldFileIsLoweredByNoProposalAndWrittenByNoStandby(t *testing.T) {
+	onBench(t, oldAmount, func(b *bench) {
+		standby := b.addSite(stationTables + oldAmount)
+		b.automatic("shed", "60")
+		b.want(time.Minute, "topic=60", unconfirmed)
+		b.restart(0)
+		standby.stop()
+		b.automatic("shed", "30")
+		b.want(time.Minute, "", heldBack)
+		b.order("shed", "0")
+		b.want(time.Minute, "topic=0", unconfirmed)
+		b.automatic("shed", "30")
+		b.want(time.Minute, "topic=30", unconfirmed)
+	})
+}

@@ -1,0 +1,219 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
+)
+
+// rowConfig is a row of a question's open, close or set.
+type rowConfig struct {
+	Breaker string   `toml:"breaker,omitempty"`
+	Level   string   `toml:"level,omitempty"`
+	When    any      `toml:"when,omitempty"`
+	AtLeast *float64 `toml:"at_least,omitempty"`
+	Value   *float64 `toml:"value,omitempty"`
+	Lockout string   `toml:"lockout,omitempty"`
+}
+
+// switching is what some winners of a question ask of one output.
+type switching struct {
+	output *output
+	// levels holds the output's level for each of those winners.
+	levels map[string]float64
+	// lockout bars this row, whichever way it switches. It may be nil.
+	lockout *point
+	// amount is set if the level is the amount itself.
+	amount bool
+}
+
+func (g *Gateway) addRows(name string, c questionConfig) (err error) {
+	q := g.questions[name]
+	for _, list := range []struct {
+		key  string
+		rows []rowConfig
+	}{{"open", c.Open}, {"close", c.Close}, {"set", c.Set}} {
+		for i, row := range list.rows {
+			err = errors.Join(err, under(fmt.Sprintf("%s[%d].", list.key, i+1), g.addRow(q, list.key, row)))
+		}
+	}
+	closes := map[*output]bool{}
+	for _, row := range q.switches {
+		if !row.output.Level && slices.Contains(slices.Collect(maps.Values(row.levels)), switchgear.Closed) {
+			closes[row.output] = true
+		}
+	}
+	if err == nil && q.byHand && (len(closes) != 1 || q.restoring() || q.propose != nil) {
+		return errors.New("by_hand: it is for a question that closes one breaker, and has neither restores nor propose")
+	}
+	return errors.Join(err, under("propose.", q.checkStages()))
+}
+
+func (g *Gateway) addRow(q *question, list string, c rowConfig) (err error) {
+	key, name := "breaker", c.Breaker
+	if list == "set" {
+		key, name = "level", c.Level
+	}
+	o := g.outputNamed(name)
+	switch {
+	case o == nil || o.Level != (list == "set") || c.Breaker+c.Level != name:
+		return fmt.Errorf("%s: %q is not the name of a %[1]s", key, name)
+	case o.subject != "" && o.subject != q.subject:
+		return fmt.Errorf("%s: question %q switches it too. Only a question and those that restore it share a %[1]s", key, o.subject)
+	case list == "open" && o.raise == nil:
+		return fmt.Errorf("breaker: %q has no trip", name)
+	case list == "close" && o.lower == nil:
+		return fmt.Errorf("breaker: %q has no close", name)
+	case list != "set" && c.Value != nil:
+		return errors.New("value: a breaker's values are in its own table")
+	case list == "open":
+		c.Value = new(switchgear.Open)
+	case list == "close":
+		c.Value = new(switchgear.Closed)
+	}
+	o.subject = q.subject
+	row := &switching{output: o, amount: c.Value == nil}
+	if row.levels, err = q.valuesOf(c.When, c.AtLeast, c.Value); err != nil {
+		return err
+	}
+	for winner, value := range row.levels {
+		row.levels[winner] = value*o.sign + 0
+		if _, err := o.commands()[0].Held(o.raw(row.levels[winner])); err != nil && o.Level {
+			return under("value: ", err)
+		}
+		if q.rowFor(o, winner) != nil {
+			return fmt.Errorf("%s: an earlier row switches it too when %q wins", key, winner)
+		}
+	}
+	q.switches = append(q.switches, row)
+	if row.lockout, err = g.optionalPoint("lockout", c.Lockout); err == nil && o.Level && q.restoring() && o.lockout == nil && row.lockout == nil {
+		return errors.New("lockout: a level that is restored needs a point that bars it, and reads 0 while it may be lowered")
+	}
+	return err
+}
+
+// valuesOf returns the value of a row for each winner that it is for. With no value it is the amount.
+func (q *question) valuesOf(when any, atLeast, value *float64) (map[string]float64, error) {
+	winners := q.options
+	switch {
+	case when != nil && atLeast != nil, when == nil && !q.ordered:
+		return nil, errors.New("when: name the option that this row is for, without at_least")
+	case value == nil && (when != nil || atLeast != nil), value != nil && !finite(*value):
+		return nil, errors.New("value: give the number to write")
+	case value != nil && when == nil && atLeast == nil:
+		return nil, errors.New("at_least: say from which amount this row counts")
+	case when != nil:
+		option, err := q.option("when", when)
+		if err != nil {
+			return nil, err
+		}
+		winners = []string{option}
+	}
+	values := map[string]float64{}
+	for _, winner := range winners {
+		amount, _ := strconv.ParseFloat(winner, 64) // It is used only where the options are steps.
+		if atLeast != nil && amount < *atLeast {
+			continue
+		}
+		if values[winner] = amount; value != nil {
+			values[winner] = *value
+		}
+	}
+	if len(values) == 0 {
+		return nil, errors.New("at_least: no amount reaches it")
+	}
+	return values, nil
+}
+
+// rowFor returns the row that switches an output when an option wins, or nil.
+func (q *question) rowFor(o *output, winner string) *switching {
+	for _, row := range q.switches {
+		if _, is := row.levels[winner]; is && row.output == o {
+			return row
+		}
+	}
+	return nil
+}
+
+// measureLevels gives each level its range, from the rows that set it.
+func (g *Gateway) measureLevels() {
+	for _, o := range g.outputs {
+		q := g.questions[o.subject]
+		if !o.Level || q == nil {
+			continue
+		}
+		var levels []float64
+		amount := false
+		for _, its := range append([]*question{q}, q.restoredBy...) {
+			for _, row := range its.switches {
+				if row.output == o {
+					levels, amount = slices.AppendSeq(levels, maps.Values(row.levels)), amount || row.amount
+				}
+			}
+		}
+		// A register that takes codes and cannot be read may pulse a breaker with each.
+		o.Rest, o.Top, o.Once = min(0, slices.Min(levels)), slices.Max(levels), o.Sense == switchgear.Blind && !amount
+		if row := q.rowFor(o, q.otherwise); row != nil {
+			o.Rest = row.levels[q.otherwise]
+		}
+		if o.readsItself {
+			o.levelOf = func(raw float64) (float64, bool) { return o.levelAt(raw, levels), true }
+		}
+	}
+}
+
+// levelAt returns the level that a register's own value stands for. It may hold one only roughly, or hold its code for "no value".
+func (o *output) levelAt(raw float64, levels []float64) float64 {
+	for _, level := range levels {
+		if held, _ := o.raise.Held(o.raw(level)); held == raw { // Every level has been checked.
+			return level
+		}
+	}
+	if o.raise.Unset != nil && o.raise.Unset(raw) {
+		return o.Rest
+	}
+	return rounded(raw*o.scale) * o.sign
+}
+
+// taskFor returns an order's part in an output of its subject.
+func (q *question) taskFor(o *output, given *order) *switchgear.Task {
+	t := &switchgear.Task{Order: &given.Order, Kind: switchgear.ShedsOthers}
+	row := q.rowFor(o, given.Winner)
+	if row != nil {
+		t.To = row.levels[given.Winner]
+	}
+	switch {
+	case row == nil && q.takesBack(given.Winner) && (q.restoring() || !given.ByHand):
+		t.Kind = switchgear.RestoresOthers
+	case row == nil:
+	case o.Level && q.restoring():
+		t.Kind = switchgear.Restore
+	case o.Level && !given.OnlyAdds() && !given.Stranger:
+		t.Kind = switchgear.Set
+	case t.To > o.Rest:
+		t.Kind = switchgear.Shed
+	case q.reserve || q.byHand && given.ByHand:
+		t.Kind = switchgear.Close
+	default:
+		t.Kind = switchgear.Restore
+	}
+	sheds := t.Kind == switchgear.Shed || (t.Kind == switchgear.ShedsOthers && !given.ByHand)
+	t.Refused = (given.Stranger && !sheds) || (t.To < o.Rest && row != nil && t.Kind != switchgear.Set && !given.ByHand && !q.restoring())
+	return t
+}
+
+// takesBack reports whether an option restores, or sheds nothing here and puts something back.
+func (q *question) takesBack(option string) (back bool) {
+	for _, row := range q.switches {
+		if level, is := row.levels[option]; is && level > row.output.Rest && !row.output.Unsigned {
+			return q.restoring()
+		} else if is {
+			back = true
+		}
+	}
+	return back || q.restoring()
+}

@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
+)
+
+const (
+	stateFile = "switching.json"
+	// stateFormat is the number of the file's layout. The earlier ones are in events.json.
+	stateFormat = 5
+)
+
+var errLaterState = errors.New("it is of a later release")
+
+// state is what the gateway remembers across restarts. If it is lost or old, no breaker has a permit, and orders in force are tripped again.
+type state struct {
+	Format int `json:"format"`
+	// Agent is the gateway's name, as its host first gave it for Caller.
+	Agent  string `json:"agent,omitempty"`
+	Caller string `json:"caller,omitempty"`
+	// Boot names the run of the machine from whose start the permits count their time.
+	Boot string `json:"boot,omitempty"`
+	// Orders is sorted from the oldest to the newest.
+	Orders  []*order `json:"orders"`
+	Outputs []stored `json:"outputs"`
+}
+
+// stored is what is kept of an output.
+type stored struct {
+	Name string `json:"name"`
+	// Cell is where its first command goes, and Wiring describes all that it is read and switched by.
+	Cell   string             `json:"cell"`
+	Wiring string             `json:"wiring"`
+	Permit *switchgear.Permit `json:"permit,omitempty"`
+	Given  *float64           `json:"given,omitempty"`
+	// Tasks holds those that have begun, by their orders' keys.
+	Tasks map[string]*switchgear.Task `json:"tasks,omitempty"`
+}
+
+func keyOf(o *switchgear.Order) string { return fmt.Sprint(o.Slot, " ", o.Authority) }
+
+func (o *output) wiring() string {
+	var parts []any
+	for _, c := range o.commands() {
+		parts = append(parts, c.Cells, c.value)
+	}
+	if o.position != nil {
+		parts = append(parts, o.position.place.Device, o.position.place.At, o.position.place.Key)
+	}
+	return fmt.Sprint(parts)
+}
+
+// snapshot returns the state file as it should be now.
+func (g *Gateway) snapshot() ([]byte, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := g.state
+	for _, o := range g.outputs {
+		kept := stored{Name: o.name, Cell: o.commands()[0].Cells[0], Wiring: o.wiring(), Permit: o.Permit, Given: o.Given, Tasks: map[string]*switchgear.Task{}}
+		for _, t := range o.Tasks {
+			if t.Stage != switchgear.Due {
+				kept.Tasks[keyOf(t.Order)] = t
+			}
+		}
+		s.Outputs = append(s.Outputs, kept)
+	}
+	return json.Marshal(s)
+}
+
+// loadState takes up what the last process left. A file that cannot be read counts as lost, so that it stops no shed.
+func (g *Gateway) loadState() error {
+	path := filepath.Join(g.mesh.State, stateFile)
+	var s state
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, &s)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		s, err = g.carryOver()
+	}
+	if s.Format > stateFormat {
+		return fmt.Errorf("%s: %w", path, errLaterState)
+	}
+	if err != nil {
+		s = state{}
+		g.log.Error("the state cannot be read, so no breaker has a permit", "folder", g.mesh.State, "error", err)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.state = state{Format: stateFormat, Caller: g.caller, Boot: g.machine.boot()}
+	if s.Caller == g.caller {
+		g.state.Agent = s.Agent
+	}
+	for _, o := range s.Orders {
+		if o != nil {
+			g.add(o)
+		}
+	}
+	for _, o := range g.outputs {
+		// An edit of the file may have changed its name or its address.
+		at := slices.IndexFunc(s.Outputs, func(kept stored) bool { return kept.Cell == o.commands()[0].Cells[0] })
+		if at < 0 {
+			at = slices.IndexFunc(s.Outputs, func(kept stored) bool { return kept.Name == o.name })
+		}
+		if at >= 0 {
+			o.resume(s.Outputs[at], s.Boot != "" && s.Boot == g.state.Boot)
+		}
+		o.since = g.started
+	}
+	for _, q := range g.questions {
+		g.resumeWatch(q)
+	}
+	return nil
+}
+
+func (o *output) resume(kept stored, sameBoot bool) {
+	if o.Given = kept.Given; (sameBoot || o.Level) && kept.Wiring == o.wiring() {
+		o.Permit = kept.Permit
+	}
+	for _, t := range o.Tasks {
+		if was := kept.Tasks[keyOf(t.Order)]; was != nil && was.Kind == t.Kind && was.To == t.To {
+			t.Stage, t.Lowered, t.Accepted, t.Trouble = was.Stage, was.Lowered, was.Accepted, was.Trouble
+		}
+	}
+}
+
+// noteAgent keeps the gateway's name for good, so that a host which is taken over later cannot pass it another's order by hand.
+func (g *Gateway) noteAgent(name string) {
+	g.locked(func() {
+		if g.state.Agent == "" {
+			g.state.Agent = name
+		}
+	})
+}
+
+// start sets the moment from which the gateway answers for its outputs.
+func (g *Gateway) start() error {
+	g.started = time.Now()
+	g.clock = newClock(g.wall, g.sources)
+	return g.loadState()
+}

@@ -1,0 +1,200 @@
+package switchgear
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// What can be wrong with an output's order, from the worst.
+const (
+	// Missed means that the order has not been seen to take, though it should have by now.
+	Missed = "missed"
+	// Mismatched means that it had taken, and the output has moved since.
+	Mismatched = "mismatched"
+	// HeldBack means that it may not be sent.
+	HeldBack = "held_back"
+	// Unconfirmed means that its command was accepted, and nothing can show whether it took.
+	Unconfirmed = "unconfirmed"
+	// Conflicting means that another authority asked for something else. It can come on top of the others.
+	Conflicting = "conflicting"
+)
+
+const (
+	// watchFor is how long after its order's expiry an output is still watched, if the event is over.
+	watchFor = time.Hour
+	// conflictShown is the least time for which a conflict is reported, so that it is scraped however brief its orders are.
+	conflictShown = 30 * time.Second
+)
+
+// Alarm is what is wrong with a task. Its Kind is empty if nothing is.
+type Alarm struct {
+	Task      *Task
+	Kind, Why string
+}
+
+// Alarm returns the worst that is wrong with the output's orders.
+func (o *Output) Alarm(v View) (worst Alarm) {
+	rank := func(kind string) int {
+		return slices.Index([]string{Missed, Mismatched, HeldBack, Unconfirmed, ""}, kind)
+	}
+	for _, t := range o.watched() {
+		if kind, why := o.trouble(t, v); rank(kind) < rank(worst.Kind) {
+			worst = Alarm{t, kind, why}
+		}
+	}
+	return worst
+}
+
+// Watching reports whether the output's position is of use now.
+func (o *Output) Watching(v View) bool {
+	return v.Standby || o.Permit != nil || slices.ContainsFunc(o.watched(), func(t *Task) bool { return !released(t, v) })
+}
+
+func released(t *Task, v View) bool { return !v.Event && v.Own.Sub(t.Expires) > watchFor }
+
+func (o *Output) trouble(t *Task, v View) (kind, why string) {
+	r, over := o.position(v), v.Left(t.Order) == 0
+	unseen := o.Sense == Blind || o.Once || (t.Lowered && !o.showsRest()) || (o.Level && r.Absent)
+	switch {
+	case released(t, v), o.needless(t):
+		return "", ""
+	case t.Stage == Done:
+		// Once an event is over, people are free to undo by hand what it did.
+		free := over && !v.Event && !t.ByHand && !t.takesBack()
+		if r.Known && !o.shows(t, r) && !free && !o.movedOn(t) {
+			return Mismatched, "it had taken, and has moved since"
+		}
+		return "", ""
+	case v.Early(t.Order):
+		return HeldBack, "it is dated ahead of this machine's clock"
+	case t.Stage == Barred && t.Trouble == fromBefore && over && !o.Closes(t, r):
+		return Missed, t.Trouble
+	case t.Stage == Barred:
+		return HeldBack, t.Trouble
+	case t.Stage == Sent && unseen && t.Accepted:
+		return Unconfirmed, "nothing shows its position"
+	case t.Stage == Sent && t != o.command:
+		return o.late(t, v, cmp.Or(t.Trouble, "it has not been seen to move since the command"))
+	case v.Standby && unseen:
+		return Unconfirmed, "it is left to another gateway, and nothing shows its position"
+	case o.overtaken(t):
+		return Missed, "a newer order came before it could be sent"
+	case o.lowers(t, r):
+		return o.closeTrouble(t, v)
+	case v.Lock(t).Unread != "":
+		return HeldBack, "its lockout " + v.Lock(t).Unread + " cannot be read"
+	case over:
+		return Missed, cmp.Or(t.Trouble, "it expired before it could be sent")
+	}
+	return o.late(t, v, cmp.Or(t.Trouble, "nothing shows that a command has arrived"))
+}
+
+// late is Missed, once the equipment has had its time.
+func (o *Output) late(t *Task, v View, why string) (kind, _ string) {
+	allowed := o.Within + tryEvery
+	if v.Standby {
+		allowed += o.Within
+	}
+	waited := v.Now.Sub(t.Seen)
+	if t.Lowered {
+		waited = v.Now.Sub(t.sent)
+	}
+	if waited > allowed || t.Trouble != "" {
+		return Missed, why
+	}
+	return "", ""
+}
+
+func (o *Output) closeTrouble(t *Task, v View) (kind, why string) {
+	over, unknown := v.Left(t.Order) == 0, o.Sense == Contact && !v.Position.Known
+	patient := !over && v.Now.Sub(t.Seen) <= o.Within
+	switch forbidden, lock := o.forbids(t, v), v.Lock(t); {
+	case t.Kind == Shed && o.Sense == Blind && len(o.sameEvent(t)) > 0, v.Standby && !over, t == o.command && patient:
+		return "", ""
+	case v.Standby:
+		return HeldBack, "it was left to the gateway that closes, and has not been seen to take"
+	case unknown && patient, o.closing(t, v):
+		return "", ""
+	case unknown && !o.Level:
+		return HeldBack, "its position is unknown"
+	case forbidden != "":
+		return HeldBack, forbidden
+	case lock.Unread != "":
+		return HeldBack, "its lockout " + lock.Unread + " cannot be read"
+	case t.Trouble != "" && !t.waits:
+		return Missed, t.Trouble
+	case !over && !t.ByHand && (o.shedInForce(v) || o.shedJustEnded(v)), patient:
+		return "", ""
+	case t.waits || !over:
+		return HeldBack, cmp.Or(t.Trouble, "a newer order may have been saved, and the authorities have not said")
+	}
+	return Missed, "it expired before it could be sent"
+}
+
+// closing reports whether the close of another order is on its way.
+func (o *Output) closing(t *Task, v View) bool {
+	return t.takesBack() && (o.command != nil && o.command != t || !o.closed.IsZero() && v.Now.Sub(o.closed) < o.Within)
+}
+
+func (o *Output) shedJustEnded(v View) bool {
+	v.Now, v.Latest = v.Now.Add(-o.Within), v.Latest.Add(-o.Within)
+	return o.shedInForce(v)
+}
+
+// needless reports whether a gateways' restore finds nothing here that an order has shed, or nothing that an earlier one has not dealt with.
+func (o *Output) needless(t *Task) bool {
+	if t.Kind != Restore || t.ByHand || t.Refused || t.Lowered || o.Permit != nil {
+		return false
+	}
+	for _, earlier := range slices.Backward(o.Tasks[:slices.Index(o.Tasks, t)]) {
+		if !earlier.elsewhere() && !earlier.Void && !earlier.Refused && (earlier.Stage != Due || !earlier.takesBack()) {
+			return earlier.To <= t.To
+		}
+	}
+	return true
+}
+
+// movedOn reports whether a later order has moved the output, though it does not replace this one.
+func (o *Output) movedOn(t *Task) bool {
+	return slices.ContainsFunc(o.after(t), func(later *Task) bool {
+		return !later.elsewhere() && !later.Refused && later.To != t.To && (later.Stage == Sent || later.Stage == Done)
+	})
+}
+
+// Conflict returns the newest order for the output if another authority's, in force with it, asked for something else.
+func (o *Output) Conflict(v View) Alarm {
+	var newest *Task
+	for _, t := range slices.Backward(o.Tasks) {
+		if t.Void || t.Refused || t.elsewhere() {
+			continue
+		}
+		if newest == nil {
+			newest = t
+			continue
+		}
+		rivals := t.Authority != newest.Authority && !newest.Opened.After(t.Expires) && t.To != newest.To && newest.overtakes(t)
+		ends := slices.MaxFunc([]time.Time{t.Expires, newest.Expires, newest.Opened.Add(conflictShown)}, time.Time.Compare)
+		if rivals && v.Own.Before(ends) {
+			return Alarm{newest, Conflicting, fmt.Sprintf("authority %q ordered %q in slot %d", t.Authority, t.Winner, t.Slot)}
+		}
+		if t.To != newest.To {
+			break
+		}
+	}
+	return Alarm{}
+}
+
+// Confirmed returns the newest task that the output has shown, or nil.
+func (o *Output) Confirmed() *Task {
+	for _, t := range o.watched() {
+		if t.Stage == Done {
+			return t
+		}
+	}
+	return nil
+}
+
+// Outranks reports whether a task says where the output should be, whatever older orders asked.
+func (t *Task) Outranks() bool { return !t.Void && !t.Refused && (!t.elsewhere() || !t.OnlyAdds()) }

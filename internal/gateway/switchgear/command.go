@@ -1,0 +1,275 @@
+package switchgear
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// tryEvery is the pause after a trip that did not leave.
+const tryEvery = 250 * time.Millisecond
+
+// Why a task is barred.
+const (
+	fromBefore = "it is from before this gateway took the output over, so it may have been carried out already"
+	noOperator = "only an operator may order this, and its proposer is none. See mesh.operators"
+	noPermit   = "no shed of the mesh was seen to open it, or it may have been switched since. Only an order by hand for this one breaker closes it"
+	noContact  = "it has no status contact to show that a shed opened it. Only an order by hand for this one breaker closes it"
+	onHold     = "an operator has shed, so only an operator restores"
+	manualOnly = "an earlier restore was held back, so only an operator restores"
+	mayLower   = "it may lower what is in effect, and a proposal lowers nothing"
+)
+
+// Command is an attempt that is called for.
+type Command struct {
+	*Task
+	// Closes is set if it puts load back. The authorities must then know no order since News that the output lacks,
+	// and the output's state must be on disk after Begin, before it leaves.
+	Closes bool
+	News   time.Time
+}
+
+// Result is what became of an attempt.
+type Result int
+
+const (
+	// Untouched means that the command did not leave, or was refused.
+	Untouched Result = iota
+	// NoNews means that it did not leave, since a newer order could not be ruled out.
+	NoNews
+	// Unanswered means that it may have been carried out.
+	Unanswered
+	// Accepted means that the device or broker has taken it.
+	Accepted
+)
+
+// bar ends a task that must never be sent.
+func (o *Output) bar(t *Task, v View) {
+	lock := v.Lock(t)
+	switch {
+	case t.Refused:
+		t.Trouble = noOperator
+	case lock.Set != "":
+		t.Trouble = "its lockout " + lock.Set + " is set, or has been since the order was opened"
+	case v.Standby:
+		return
+	case old(t, v) && (o.Once || o.Closes(t, o.position(v))):
+		t.Trouble = fromBefore
+	default:
+		return
+	}
+	t.Stage = Barred
+	if p := o.Permit; p != nil && t.Kind == Restore && !t.Refused && t.Opened.After(p.Shed) {
+		p.Manual = true
+	}
+}
+
+// forbids says why a task may not lower the output now, if it may not.
+func (o *Output) forbids(t *Task, v View) string {
+	switch {
+	case t.Kind == Shed, o.Unsigned && !t.ByHand:
+		return mayLower
+	case t.Kind != Restore, o.Level && t.ByHand:
+		return ""
+	case !o.Level && o.Sense != Contact:
+		return noContact
+	case !t.ByHand && o.Hold() != nil:
+		return onHold
+	case !o.permitted(v) || !t.Opened.After(o.Permit.Shed) || o.Permit.Level <= t.To:
+		return noPermit
+	case !t.ByHand && o.Permit.Manual:
+		return manualOnly
+	}
+	return ""
+}
+
+// shedInForce reports whether a standby that has not heard of a restore might still trip.
+func (o *Output) shedInForce(v View) bool {
+	return slices.ContainsFunc(o.Tasks, func(t *Task) bool { return t.Kind == Shed && !t.Void && !t.ByHand && v.Left(t.Order) > 0 })
+}
+
+func (o *Output) live(t *Task, v View) bool {
+	return !t.elsewhere() && !t.Refused && (t.Stage == Due || t.Stage == Sent) && v.InForce(t.Order) && !o.overtaken(t)
+}
+
+// shedToSend returns the task in force that asks for most, of those that would raise the output.
+func (o *Output) shedToSend(v View) (most *Task) {
+	for _, t := range o.Tasks {
+		if o.live(t, v) && !t.Lowered && !o.lowers(t, o.position(v)) && (most == nil || t.To >= most.To) {
+			most = t
+		}
+	}
+	return most
+}
+
+// Next returns the command that is called for now, if any.
+func (o *Output) Next(v View) (Command, bool) {
+	if t := o.shedToSend(v); t != nil {
+		return Command{Task: t, News: t.Opened}, o.mayTrip(t, v) && o.tripIsDue(t, v)
+	}
+	for _, t := range slices.Backward(o.Tasks) {
+		if t.Stage == Due && o.mayClose(t, v) && v.Now.Sub(t.failed) >= o.Within/2 {
+			c := Command{Task: t, Closes: true, News: t.Opened}
+			if t.Kind == Restore && o.Permit != nil && !t.ByHand {
+				c.News = o.Permit.Shed
+			}
+			return c, true
+		}
+	}
+	return Command{}, false
+}
+
+func (o *Output) mayTrip(t *Task, v View) bool {
+	r := o.position(v)
+	switch {
+	case !o.live(t, v), o.lowers(t, r), v.Lock(t) != Lock{}:
+		return false
+	case o.Sense == Contact && o.shows(t, r), o.Toggles && o.Sense == Contact && !r.Known:
+		return false
+	case v.Standby:
+		return !o.Once && (r.Known || !o.Level)
+	}
+	return !o.Once || !old(t, v)
+}
+
+// tripIsDue paces the trips of one order.
+func (o *Output) tripIsDue(t *Task, v View) bool {
+	r := o.position(v)
+	// A reading is worth a short wait after a start, and before a level is written.
+	awaited := min(o.Within, t.End.Sub(t.Seen)/2)
+	if !r.Known && o.Sense == Contact && (v.Now.Sub(v.Since) < awaited || (o.Level && v.Now.Sub(t.Seen) < awaited/2)) {
+		return false
+	}
+	// Several gateways may propose at once, and a breaker takes its time.
+	for _, other := range o.Tasks {
+		if other.To >= t.To && !other.Lowered && other.sent.After(o.closed) && v.Now.Sub(other.sent) < o.Within && (other == t || !t.ByHand) {
+			return false
+		}
+	}
+	switch {
+	case v.Now.Sub(t.failed) < tryEvery, v.Standby && v.Now.Sub(t.Seen) < o.Within:
+		return false
+	case t.Stage == Due:
+		return true
+	case o.Once:
+		return false
+	case r.Known && r.Level < t.To:
+		return r.Taken.After(t.sent) || o.Relayed
+	}
+	return !o.Level && (!t.Accepted || o.Relayed)
+}
+
+func (o *Output) mayClose(t *Task, v View) bool {
+	r := o.position(v)
+	switch {
+	case v.Standby, !o.live(t, v), old(t, v), !o.lowers(t, r), v.Lock(t) != Lock{}, o.forbids(t, v) != "":
+		return false
+	case o.Sense == Contact && (!r.Known || o.shows(t, r)) && (!o.Level || r.Known || !t.ByHand):
+		return false
+	case t.ByHand:
+		return true
+	}
+	// Gateways close once for each shed, however many of their proposals are saved.
+	return !o.shedInForce(v) && (t.Kind != Close || !slices.ContainsFunc(o.sameEvent(t), func(other *Task) bool { return other.Lowered }))
+}
+
+// Allowed reports whether a command may still leave. It is asked again just before the first byte.
+func (o *Output) Allowed(c Command, v View) bool {
+	if c.Closes {
+		return o.mayClose(c.Task, v)
+	}
+	return o.mayTrip(c.Task, v)
+}
+
+// Begin notes that a command may leave from now on.
+func (o *Output) Begin(c Command) {
+	t := c.Task
+	o.command, o.unarmed = t, o.armed
+	if t.before = t.Stage; t.Stage == Due {
+		t.Stage, t.Lowered = Sent, c.Closes
+	}
+}
+
+// Leave notes that its first byte is about to.
+func (o *Output) Leave(c Command, v View) {
+	if !c.Closes {
+		o.arm(c.Task, v)
+	}
+}
+
+// End notes what became of an attempt, whether or not it had begun. Trouble is empty if the command was accepted.
+func (o *Output) End(c Command, result Result, trouble string, v View) {
+	t := c.Task
+	begun := o.command == t
+	if o.command, t.waits = nil, result == NoNews; t.Stage == Due || t.Stage == Sent {
+		t.Trouble = trouble
+	}
+	if result == Untouched || result == NoNews {
+		if t.failed = v.Now; begun {
+			t.Stage, t.Lowered, o.armed = t.before, false, o.unarmed
+		}
+		return
+	}
+	t.sent, t.Accepted = v.Now, t.Accepted || result == Accepted
+	if o.armed != nil {
+		o.armed.sent = v.Now
+	}
+	if c.Closes {
+		o.closed = v.Now
+		o.spend(t, v)
+	}
+	if o.Level && (!c.Closes || result == Accepted) {
+		o.Given = new(t.To)
+	}
+}
+
+// noteGiven keeps Given true to the reading, or else to what another process may have written.
+func (o *Output) noteGiven(v View) {
+	if !o.Level {
+		return
+	}
+	if r := v.Position; r.Known && r.Level <= o.Top && o.command == nil {
+		o.Given = new(r.Level)
+		return
+	}
+	for _, t := range o.watched() {
+		if t.Stage == Due && !t.takesBack() && (v.Standby || old(t, v)) && v.Latest.Sub(t.Expires) < watchFor {
+			o.Given = new(max(t.To, *cmp.Or(o.Given, &t.To)))
+		}
+	}
+}
+
+// WantsAgain returns the newest order of a question that has not done its work here, if another like it could.
+func (o *Output) WantsAgain(question string, v View) *Order {
+	for _, t := range o.watched() {
+		if t.Question != question || t.ByHand && t.takesBack() || v.Standby && t.takesBack() {
+			continue
+		}
+		kind, _ := o.trouble(t, v)
+		over := v.Left(t.Order) == 0
+		switch {
+		case t.Kind == Restore && over && t.Stage == Due && !o.overtaken(t) && o.forbids(t, v) == "" && v.Lock(t) == Lock{}:
+			return t.Order
+		case t.takesBack(), o.Once && t.Stage != Due:
+		case kind == Mismatched, kind == Missed && over:
+			return t.Order
+		}
+		break
+	}
+	return nil
+}
+
+// InEffect reports whether the output shows at least a level. A coil that does may hold an earlier event's, so it counts only if a second trip may do harm.
+func (o *Output) InEffect(level float64, v View) bool {
+	return (o.Sense == Contact || o.Once) && v.Position.Known && v.Position.Level >= level
+}
+
+// Withdrawn reports whether an attempt that is under way should be given up, since a newer order stands or its own has ended.
+func (o *Output) Withdrawn(c Command, v View) bool {
+	return o.overtaken(c.Task) || c.Stage == Barred || (v.Left(c.Order) == 0 && c.Task != o.command)
+}
+
+// Busy reports whether an order in force has yet to take.
+func (o *Output) Busy(v View) bool {
+	return slices.ContainsFunc(o.Tasks, func(t *Task) bool { return o.live(t, v) })
+}

@@ -1,0 +1,181 @@
+// Package switchgear decides what one breaker or level is sent, from the orders for it and from where it stands.
+//
+// It has no clock, disk or socket. Its caller gives it each order with Take and each look at the equipment with
+// Observe, asks Next for a command, and tells it with Begin and End what became of that. Orders may come in any
+// sequence, and more than once.
+//
+// A breaker is a level with two values, Closed and Open. To shed is to raise the level, which is tried until it
+// shows. To close is to lower it, which is tried once.
+package switchgear
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+)
+
+// The levels of a breaker.
+const (
+	Closed = 0.0
+	Open   = 1.0
+)
+
+// Order is what is kept of a saved tally.
+type Order struct {
+	Authority string `json:"authority"`
+	Slot      uint64 `json:"slot"`
+	Previous  uint64 `json:"previous,omitempty"`
+	// Term is the manifest whose electorate decided.
+	Term     uint64 `json:"term,omitempty"`
+	ID       string `json:"id"`
+	Question string `json:"question"`
+	Winner   string `json:"winner"`
+	// ByHand is set if an operator gave it. Any other order is a proposal.
+	ByHand bool `json:"byHand,omitempty"`
+	// Bound is set if Winner is only the least that the voters ask for.
+	Bound bool `json:"bound,omitempty"`
+	// Calm, unless it is zero, is the proposer's word that the orders up to that date were of earlier events, and no later ones.
+	Calm    time.Time `json:"calm,omitzero"`
+	Opened  time.Time `json:"opened"`
+	Expires time.Time `json:"expires"`
+	// Over is set once its time has run out, whatever a wall clock may say later.
+	Over bool `json:"over,omitempty"`
+	// Void is set if it was saved under clocks that ran ahead, and true orders have followed.
+	Void bool `json:"void,omitempty"`
+
+	// Seen is when this process learned of it, and End when its time runs out. Both are elapsed time.
+	Seen time.Time `json:"-"`
+	End  time.Time `json:"-"`
+}
+
+// Compare sorts orders from the oldest. Each is opened within its slot, so dates order them across authorities.
+func (o *Order) Compare(other *Order) int {
+	return cmp.Or(o.Opened.Compare(other.Opened), cmp.Compare(o.Authority, other.Authority), cmp.Compare(o.Slot, other.Slot))
+}
+
+// OnlyAdds reports whether an order may ask for more than earlier ones, and never for less.
+func (o *Order) OnlyAdds() bool { return o.Bound || !o.ByHand }
+
+// Follows reports whether an order answers the same event as an earlier one. Each order by hand is an event of its own.
+func (o *Order) Follows(earlier *Order) bool {
+	switch {
+	case o.ByHand:
+		return false
+	case o.Calm.IsZero():
+		return !o.Opened.After(earlier.Expires)
+	}
+	return earlier.Opened.Truncate(time.Millisecond).After(o.Calm)
+}
+
+// Clocks is one reading of the time.
+type Clocks struct {
+	// Now is elapsed time, and Up the time since the machine's boot, which also counts a suspension.
+	Now time.Time
+	Up  time.Duration
+	// Own is this machine's date, and Latest the later of that and its host's. A host that lies can only end an order.
+	Own, Latest time.Time
+}
+
+// Left returns how much longer an order lasts.
+func (c Clocks) Left(o *Order) time.Duration {
+	if o.Over {
+		return 0
+	}
+	return max(0, min(o.Expires.Sub(c.Latest), o.End.Sub(c.Now)))
+}
+
+// Early reports whether an order is dated ahead of this machine's clock.
+func (c Clocks) Early(o *Order) bool { return o.Opened.Sub(c.Own) > tally.ClockAllowance }
+
+// InForce reports whether an order may be acted on.
+func (c Clocks) InForce(o *Order) bool { return c.Left(o) > 0 && !c.Early(o) }
+
+// Date returns the date of a moment of elapsed time. So it is put right when the clocks are.
+func (c Clocks) Date(moment time.Time) time.Time { return c.Latest.Add(moment.Sub(c.Now)) }
+
+// Kind is what an order asks of one output.
+type Kind string
+
+const (
+	// Shed raises the output to a level, and leaves it if it is higher.
+	Shed Kind = "shed"
+	// Restore lowers it, if a shed of the mesh has raised it.
+	Restore Kind = "restore"
+	// Close lowers it with no permit. It is an operator's order for this one breaker, or closes a reserve feeder.
+	Close Kind = "close"
+	// Set is an operator's order for a level, up or down.
+	Set Kind = "set"
+	// ShedsOthers asks nothing of this output, and only ends its older orders.
+	ShedsOthers Kind = "sheds others"
+	// RestoresOthers is the same for a restore.
+	RestoresOthers Kind = "restores others"
+)
+
+// Stage says how far an output has got with an order.
+type Stage string
+
+const (
+	// Due means that no command is known to have left.
+	Due Stage = ""
+	// Sent means that one may have been carried out.
+	Sent Stage = "sent"
+	// Done means that the output has shown the level. It gets nothing more for this order, whatever moves it.
+	Done Stage = "done"
+	// Barred means that it gets nothing for this order.
+	Barred Stage = "barred"
+)
+
+// Task is an order's part in one output.
+type Task struct {
+	*Order `json:"-"`
+	Kind   Kind    `json:"kind"`
+	To     float64 `json:"to"`
+	// Refused is set if its proposer may not give such an order. It then ends no other.
+	Refused bool `json:"refused,omitempty"`
+
+	Stage Stage `json:"stage,omitempty"`
+	// Lowered is set if its command was one that closes, and Accepted once the device or broker has accepted one.
+	Lowered  bool `json:"lowered,omitempty"`
+	Accepted bool `json:"accepted,omitempty"`
+	// Trouble is why it is barred, or why its last attempt failed.
+	Trouble string `json:"trouble,omitempty"`
+
+	// sent is when its last command left, and failed when an attempt last ended with nothing carried out.
+	sent, failed time.Time
+	// before is the stage from before the attempt that is under way.
+	before Stage
+	// waits is set while it cannot go for want of news.
+	waits bool
+}
+
+func (t *Task) elsewhere() bool { return t.Kind == ShedsOthers || t.Kind == RestoresOthers }
+func (t *Task) takesBack() bool {
+	return t.Kind == Restore || t.Kind == Close || t.Kind == RestoresOthers
+}
+
+// overtakes reports whether an earlier task may send nothing more, now that this one has come.
+func (t *Task) overtakes(earlier *Task) bool {
+	switch {
+	case t.Refused || t.Void:
+		return false
+	case earlier.takesBack():
+		return t.Kind != RestoresOthers && (t.ByHand || !t.takesBack())
+	case t.takesBack():
+		return t.ByHand || !earlier.ByHand
+	}
+	return !t.OnlyAdds()
+}
+
+// replaces reports whether an earlier task need not be watched any more. A restore of other equipment ends no alarm.
+func (t *Task) replaces(earlier *Task) bool {
+	switch {
+	case t.Void, t.Refused && !earlier.Refused, t.Kind == RestoresOthers:
+		return false
+	case t.Kind == ShedsOthers:
+		return !earlier.takesBack() && !t.OnlyAdds()
+	case t.takesBack() && earlier.takesBack():
+		return t.To <= earlier.To && (t.ByHand || (t.Stage != Due && !earlier.Lowered))
+	}
+	return earlier.Refused || t.overtakes(earlier) || (!t.takesBack() && t.To >= earlier.To)
+}

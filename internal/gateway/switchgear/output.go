@@ -1,0 +1,260 @@
+package switchgear
+
+import (
+	"slices"
+	"time"
+)
+
+// Sense is what shows where an output stands.
+type Sense int
+
+const (
+	// Blind means that nothing does.
+	Blind Sense = iota
+	// Contact is a breaker's own status contact, or a level's read-back.
+	Contact
+	// Coil is the latched coil that trips the breaker. It shows that a command has arrived, and not a crew's switching.
+	Coil
+)
+
+// Equipment is what the file declares of an output.
+type Equipment struct {
+	Sense Sense
+	// Level is set for a set point. Rest is its level when nothing is shed, and Top the highest that any order asks for.
+	Level     bool
+	Rest, Top float64
+	// Once is set if a second trip may do harm, and Toggles if the command that trips also closes.
+	Once, Toggles bool
+	// Apart is set if a breaker is closed by another output than trips it.
+	Apart bool
+	// Unsigned is set if nothing says which way of a level sheds, so that each command counts as a close.
+	Unsigned bool
+	// Relayed is set if commands go to a broker, whose answer says nothing of the device.
+	Relayed bool
+	// Within is how long the equipment may take.
+	Within time.Duration
+}
+
+// Reading is a look at an output's position. The zero value is an unknown position.
+type Reading struct {
+	Known bool
+	Level float64
+	// Absent is set if the device says that the point is not one that can be read.
+	Absent bool
+	// Taken is when it was asked for, and Changed when the point last gave another value than before.
+	Taken, Changed time.Time
+	// Operations is the breaker's count of them, if Counted is set.
+	Operations float64
+	Counted    bool
+}
+
+// Lock is the state of a task's lockouts. Each field names one, or is empty.
+type Lock struct {
+	// Set has been set since the order was opened, however briefly. Unread cannot be read now.
+	Set, Unread string
+}
+
+// View is the world at one moment.
+type View struct {
+	Clocks
+	Position Reading
+	Lock     func(*Task) Lock
+	// Standby is set while another gateway is the output's closer. Since is when this one started, or last stood by.
+	Standby bool
+	Since   time.Time
+	// Event is set while the gateway's own reading shows that the event of the output's last shed goes on.
+	Event bool
+}
+
+// Output is one breaker or level. It is for one goroutine at a time.
+type Output struct {
+	Equipment
+	// Tasks is sorted from the oldest order to the newest.
+	Tasks []*Task
+	// Permit is nil unless a shed of the mesh is known to have raised it.
+	Permit *Permit
+	// Given is the most that a level may have been left with, or nil.
+	Given *float64
+
+	// armed is the permit that the last trip will earn, if the breaker is now seen to open. unarmed is what it was before that trip.
+	armed, unarmed *Permit
+	// command is the task whose attempt is under way. closed is when a command that closes last left.
+	command *Task
+	closed  time.Time
+	// low is when it last read Rest.
+	low time.Time
+}
+
+// Take adds an order's task, unless the output has it. One that an edit of the file has changed starts anew.
+func (o *Output) Take(t *Task) {
+	at, found := slices.BinarySearchFunc(o.Tasks, t, func(a, b *Task) int { return a.Compare(b.Order) })
+	if found && (o.Tasks[at].Kind != t.Kind || o.Tasks[at].To != t.To) {
+		o.Tasks[at] = t
+	} else if !found {
+		o.Tasks = slices.Insert(o.Tasks, at, t)
+	}
+}
+
+// after returns the tasks that are newer than one.
+func (o *Output) after(t *Task) []*Task { return o.Tasks[slices.Index(o.Tasks, t)+1:] }
+
+func (o *Output) overtaken(t *Task) bool {
+	return t.Void || slices.ContainsFunc(o.after(t), func(later *Task) bool { return later.overtakes(t) })
+}
+
+// watched returns the tasks that say where the output should be, newest first.
+func (o *Output) watched() (tasks []*Task) {
+	for i, t := range slices.Backward(o.Tasks) {
+		if !t.Void && !t.elsewhere() && !slices.ContainsFunc(o.Tasks[i+1:], func(later *Task) bool { return later.replaces(t) }) {
+			tasks = append(tasks, t)
+		}
+	}
+	return tasks
+}
+
+// Hold returns the operator's shed that no operator has taken back, or nil.
+func (o *Output) Hold() *Task {
+	for _, t := range slices.Backward(o.Tasks) {
+		if t.ByHand && !t.Void && !t.Refused && !t.elsewhere() {
+			if t.To > o.Rest {
+				return t
+			}
+			break
+		}
+	}
+	return nil
+}
+
+// Needs reports whether an order still bears on the output. The caller may forget any other.
+func (o *Output) Needs(order *Order) bool {
+	is := func(t *Task) bool { return t != nil && t.Order == order }
+	return is(o.Hold()) || is(o.command) || slices.ContainsFunc(o.watched(), is)
+}
+
+// Forget drops the task of an order.
+func (o *Output) Forget(order *Order) {
+	o.Tasks = slices.DeleteFunc(o.Tasks, func(t *Task) bool { return t.Order == order })
+}
+
+// position hides a reading that a close may be about to change.
+func (o *Output) position(v View) Reading {
+	r := v.Position
+	closing := r.Level > o.Rest && !o.closed.IsZero() && r.Taken.Sub(o.closed) < o.Within && !r.Changed.After(o.closed)
+	if o.Sense == Blind || (closing && !o.Level && v.Now.Sub(o.closed) < o.Within) {
+		return Reading{}
+	}
+	return r
+}
+
+// showsRest reports whether a low reading means that the breaker is closed. A trip coil says nothing of a pulse or of another coil.
+func (o *Output) showsRest() bool { return o.Sense == Contact || (!o.Once && !o.Apart) }
+
+// shows reports whether the output reads as a task wants it.
+func (o *Output) shows(t *Task, r Reading) bool {
+	switch {
+	case !r.Known, o.Level && r.Level > o.Top:
+		return false
+	case t.takesBack():
+		return r.Level <= t.To && o.showsRest()
+	case t.Kind == Set, o.Unsigned:
+		return r.Level == t.To
+	}
+	return r.Level >= t.To
+}
+
+// lowers reports whether a task's command would put load back.
+func (o *Output) lowers(t *Task, r Reading) bool {
+	switch {
+	case t.takesBack(), o.Unsigned:
+		return true
+	case !o.Level:
+		return false
+	case r.Known:
+		return r.Level > t.To
+	}
+	return o.Given != nil && *o.Given > t.To
+}
+
+// old reports whether an order is from before this gateway became the output's closer. Another process may have carried it out.
+func old(t *Task, v View) bool { return t.Seen.Before(v.Since) || t.Opened.Before(v.Date(v.Since)) }
+
+// sameEvent returns the other tasks of a task's event that go as far the same way.
+func (o *Output) sameEvent(t *Task) (alike []*Task) {
+	var event []*Task
+	for _, next := range o.Tasks {
+		if next.Void || next.Refused || next.elsewhere() {
+			continue
+		}
+		if n := len(event); n > 0 && (next.takesBack() != event[n-1].takesBack() || !next.Follows(event[n-1].Order)) {
+			if slices.Contains(event, t) {
+				break
+			}
+			event = nil
+		}
+		event = append(event, next)
+	}
+	if !slices.Contains(event, t) {
+		return nil
+	}
+	return slices.DeleteFunc(event, func(other *Task) bool { return other == t || other.To < t.To })
+}
+
+// Observe takes in a look at the equipment. It comes before Next, and at least once a second.
+func (o *Output) Observe(v View) {
+	r := o.position(v)
+	if r.Known && r.Level <= o.Rest {
+		o.low = v.Now
+	}
+	o.followPermit(v)
+	o.noteGiven(v)
+	for _, t := range o.Tasks {
+		if t.elsewhere() || t.Void || t.Stage == Done || t == o.command {
+			continue
+		}
+		o.inherit(t, v)
+		if o.shows(t, r) && o.proves(t, v) {
+			t.Stage, t.Trouble = Done, ""
+		} else if t.Stage == Due && !o.overtaken(t) {
+			o.bar(t, v)
+		}
+	}
+	for _, t := range o.Tasks {
+		if pulsed := o.Once && t.Stage == Done && r.Known && r.Level < t.To && r.Taken.Sub(t.sent) < o.Within; pulsed {
+			t.Stage = Sent
+		}
+	}
+}
+
+// proves reports whether a reading that a task wants is of that task. A latched coil may hold the value of an earlier shed,
+// though a crew has closed the breaker since.
+func (o *Output) proves(t *Task, v View) bool {
+	sawItMove := !o.low.IsZero() && t.Seen.Sub(o.low) < o.Within
+	done := func(other *Task) bool { return other.Stage == Done }
+	return o.Sense != Coil || t.takesBack() || t.Accepted || (sawItMove && (v.Standby || t.Stage == Sent)) || slices.ContainsFunc(o.sameEvent(t), done)
+}
+
+// inherit counts what was sent in an event for its other proposals too, where nothing would show a second command to be needed.
+func (o *Output) inherit(t *Task, v View) {
+	if t.Kind != Shed || t.Stage != Due || (o.Sense != Blind && !o.Once) {
+		return
+	}
+	for _, other := range o.sameEvent(t) {
+		if other == o.command {
+			continue
+		}
+		arrived := other.Accepted && (o.Level || !o.Relayed)
+		if arrived || (o.Once && (other.Stage == Sent || other.Stage == Done)) {
+			t.Stage, t.Accepted, t.Trouble, t.sent = Sent, other.Accepted, other.Trouble, other.sent
+			return
+		}
+		if o.Once && !v.Standby && old(other, v) {
+			t.Stage, t.Trouble = Barred, fromBefore
+			return
+		}
+	}
+}
+
+// Closes reports whether a task's command would put load back, and so needs the lockout to be clear.
+func (o *Output) Closes(t *Task, r Reading) bool {
+	return o.lowers(t, r) && (t.Kind != Shed || o.Unsigned)
+}

@@ -1,0 +1,106 @@
+package switchgear
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// blindFor is how long a permit outlasts the last reading of its breaker.
+	blindFor = 10 * time.Second
+	// seenEvery is how often a permit's time of last sight moves on, which its keeper then stores.
+	seenEvery = 2 * time.Second
+)
+
+// Permit is the evidence that a shed of the mesh has opened a breaker, and that nobody has moved it since.
+type Permit struct {
+	// Shed is the date of the order that opened it, and Level what that left it with.
+	Shed  time.Time `json:"shed"`
+	Level float64   `json:"level"`
+	// Seen is a recent time, since the machine's boot, at which it read open.
+	Seen time.Duration `json:"seen"`
+	// Manual is set once a gateways' restore has been held back for good. Only an operator then restores.
+	Manual bool `json:"manual,omitempty"`
+
+	// earned is when it was last proved, and sent when its last command left.
+	earned, sent time.Time
+	// operations is the breaker's count of them, once it has had time to count the trip.
+	operations *float64
+}
+
+// arm notes a trip that leaves while the output reads Rest.
+func (o *Output) arm(t *Task, v View) {
+	r := o.position(v)
+	atRest := r.Known && r.Level <= o.Rest
+	switch {
+	case o.Level && o.Permit != nil:
+		o.Permit.Level, o.Permit.sent = max(o.Permit.Level, t.To), v.Now
+	case atRest && o.Sense == Contact, o.Level && !r.Known && !o.lowers(&Task{Kind: Shed, To: o.Rest}, r):
+		o.armed = &Permit{Shed: t.Opened, Level: t.To, Seen: v.Up, sent: v.Now}
+	}
+}
+
+// followPermit grants the permit when the breaker opens, and ends it on any sign of another hand.
+func (o *Output) followPermit(v View) {
+	r := v.Position
+	if t := o.shedToSend(v); v.Standby && t != nil && t.Stage == Due && v.Now.Sub(t.Seen) < o.Within && o.Sense == Contact {
+		o.arm(t, v) // The closer's trip is on its way.
+	}
+	if p := o.armed; p != nil {
+		switch {
+		case o.Sense == Blind && o.command == nil, r.Known && r.Level > o.Rest && v.Up-p.Seen <= blindFor:
+			o.Permit, o.armed, p.earned, p.Seen = p, nil, v.Now, v.Up
+		case v.Up-p.Seen > blindFor, r.Known && o.command == nil && r.Taken.Sub(p.sent) > o.Within+tryEvery:
+			o.armed = nil
+		}
+	}
+	if o.Permit != nil && !o.keepsPermit(v) {
+		o.Permit = nil
+	}
+}
+
+func (o *Output) keepsPermit(v View) bool {
+	p, r := o.Permit, v.Position
+	// Another process may have carried this out, and a crew may have opened the breaker since.
+	if slices.ContainsFunc(o.Tasks, func(t *Task) bool {
+		return t.takesBack() && !t.elsewhere() && !t.Refused && t.Opened.After(p.Shed) && t.Opened.Before(v.Date(v.Since)) && !v.Standby
+	}) {
+		return false
+	}
+	if o.Level {
+		return !r.Known || r.Taken.Sub(p.sent) < o.Within || (r.Level > o.Rest && r.Level <= p.Level)
+	}
+	if p.earned.IsZero() {
+		p.earned = v.Since
+	}
+	counted := r.Counted && p.operations != nil
+	switch {
+	case r.Changed.After(p.earned), r.Known && r.Level != Open, counted && r.Operations != *p.operations:
+		return false
+	case v.Up < p.Seen, v.Up-p.Seen > blindFor && p.operations == nil:
+		return false
+	case !r.Known, v.Up-p.Seen > blindFor && !counted:
+		return true
+	}
+	if r.Counted && p.operations == nil && v.Now.Sub(p.earned) >= o.Within {
+		p.operations = &r.Operations
+	}
+	if v.Up-p.Seen >= seenEvery {
+		p.Seen = v.Up
+	}
+	return true
+}
+
+// permitted reports whether the permit can be used now. One that rests on the count of operations waits for that.
+func (o *Output) permitted(v View) bool {
+	return o.Permit != nil && (o.Level || v.Up-o.Permit.Seen <= blindFor)
+}
+
+// spend uses the permit for a close. A level keeps it for what is still shed.
+func (o *Output) spend(t *Task, v View) {
+	if o.armed = nil; o.Permit != nil && o.Level && t.To > o.Rest {
+		o.Permit.Level, o.Permit.sent = t.To, v.Now
+	} else {
+		o.Permit = nil
+	}
+}
