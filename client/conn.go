@@ -85,7 +85,10 @@ func DialTLS(address string, config *tls.Config) *Conn {
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: deadAfter / 3, Interval: deadAfter / 6, Count: 4},
 		Control:         limitRetransmission,
 	}
-	return newConn("https://"+address, &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: config, ForceAttemptHTTP2: true})
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		return endpoint.Endpoint{Network: network, Address: address}.DialWith(ctx, dialer)
+	}
+	return newConn("https://"+address, &http.Transport{DialContext: dial, TLSClientConfig: config, ForceAttemptHTTP2: true})
 }
 
 func newConn(url string, transport *http.Transport) *Conn {

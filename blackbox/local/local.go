@@ -9,11 +9,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,14 +31,14 @@ type mesh struct {
 	site    *site.Site
 	paths   site.Paths
 	tls     *tls.Config
-	network *network
+	network *Network
 	// limit is how long the plan waits for a tally, or for a machine to catch up.
 	limit time.Duration
 	// A fault of a machine's processes waits for the last one to be undone.
 	busy [machines]sync.Mutex
 
-	mu        sync.Mutex
-	processes []*exec.Cmd
+	mu    sync.Mutex
+	hosts Hosts
 }
 
 // Run carries out a plan with the programs in bin. It leaves the site, the hosts' logs, the record and the faults in dir.
@@ -61,12 +59,15 @@ func Run(ctx context.Context, plan Plan, bin, dir string) (report judge.Report, 
 	if err != nil {
 		return report, err
 	}
-	m.processes = make([]*exec.Cmd, len(m.site.Hosts))
-	m.network, err = newNetwork(m.site, m.pid)
+	if m.network = newNetwork(m.site); plan.Hosts == nil {
+		plan.Hosts = newProcesses
+	}
+	m.hosts, err = plan.Hosts(m.site, m.paths, m.network)
 	if err != nil {
 		return report, err
 	}
-	defer m.network.close()
+	defer m.hosts.Close()
+	defer m.network.setCut(nil)
 	defer func() { err = errors.Join(err, m.kill(all), os.RemoveAll(m.paths.Data)) }()
 	if err := m.start(all, site.Empty); err != nil {
 		return report, err
@@ -160,7 +161,7 @@ func (m *mesh) inflict(step Step) (undo func() error, err error) {
 	hit := func(machine int) bool { return slices.Contains(step.Machines, machine) }
 	switch step.Kind {
 	case pause:
-		return func() error { return m.signal(step.Machines, syscall.SIGCONT) }, m.signal(step.Machines, syscall.SIGSTOP)
+		return func() error { return m.pause(step.Machines, false) }, m.pause(step.Machines, true)
 	case record.Partition:
 		m.network.setCut(func(from, to int) bool { return hit(from) != hit(to) })
 	case record.OneWay:
@@ -218,12 +219,19 @@ func (m *mesh) awaitSave(ctx context.Context, authority *site.Authority) ([]int,
 func (m *mesh) each(machines []int, do func(host int) error) (err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for host, h := range m.site.Hosts {
-		if slices.Contains(machines, h.Machine) {
-			err = errors.Join(err, do(host))
-		}
+	for _, host := range m.hostsOf(machines) {
+		err = errors.Join(err, do(host))
 	}
 	return err
+}
+
+func (m *mesh) hostsOf(machines []int) (hosts []int) {
+	for host, h := range m.site.Hosts {
+		if slices.Contains(machines, h.Machine) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
 }
 
 func (m *mesh) start(machines []int, disk site.Disk) error {
@@ -231,46 +239,18 @@ func (m *mesh) start(machines []int, disk site.Disk) error {
 		if err := m.paths.Prepare(&m.site.Hosts[host], disk); err != nil {
 			return err
 		}
-		process, err := m.paths.Start(&m.site.Hosts[host])
-		if err == nil {
-			m.processes[host] = process
-		}
-		return err
+		return m.hosts.Start(host)
 	})
 }
 
-func (m *mesh) signal(machines []int, signal os.Signal) error {
-	return m.each(machines, func(host int) error {
-		if m.processes[host] == nil {
-			return nil
-		}
-		return m.processes[host].Process.Signal(signal)
-	})
+func (m *mesh) pause(machines []int, paused bool) error {
+	return m.each(machines, func(host int) error { return m.hosts.Pause(host, paused) })
 }
 
-// kill fails if an honest host had already ended by itself, which a restart would otherwise hide.
 func (m *mesh) kill(machines []int) error {
-	return errors.Join(m.signal(machines, syscall.SIGKILL), m.each(machines, func(host int) error {
-		process := m.processes[host]
-		if process == nil {
-			return nil
-		}
-		m.processes[host] = nil
-		_ = process.Wait() // The state says more.
-		if h := &m.site.Hosts[host]; h.Honest() && process.ProcessState.Exited() {
-			return fmt.Errorf("%s ended by itself with %v: see its log in %s", h.Name, process.ProcessState, m.paths.Logs)
-		}
-		return nil
-	}))
-}
-
-func (m *mesh) pid(host int) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.processes[host] == nil {
-		return 0
-	}
-	return m.processes[host].Process.Pid
+	return m.hosts.Kill(m.hostsOf(machines))
 }
 
 func wait(ctx context.Context, d time.Duration) error {

@@ -8,13 +8,20 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-// The timed promises are left to .ci/check-blackbox.
-func TestPromisesHoldThroughEachFaultOfOneMachine(t *testing.T) {
-	tooltest.Alone(t)
+// build returns a folder with the programs.
+func build(t *testing.T) string {
 	bin := t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", bin, "../../cmd/qmesh", "../../cmd/qmesh-lab").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, out)
 	}
+	return bin
+}
+
+// The timed promises are left to the fake clock, and to an idle machine.
+func TestPromisesHoldThroughEachFaultOfOneMachine(t *testing.T) {
+	tooltest.Alone(t)
+	t.Parallel()
+	bin := build(t)
 	report, err := local.Run(t.Context(), local.Short, bin, t.ArtifactDir())
 	if err != nil {
 		t.Fatal(err)

@@ -14,6 +14,8 @@ type Plan struct {
 	WarmUp time.Duration
 	// Patience is added to each wait for the mesh. A run on a busy machine needs Untimed.
 	Patience time.Duration
+	// Hosts, unless nil, runs the hosts in place of real processes.
+	Hosts func(*site.Site, site.Paths, *Network) (Hosts, error)
 	// Tracks are made side by side, before Steps. Only one may cut links, and only one may replace disks.
 	Tracks [][]Step
 	Steps  []Step

@@ -11,10 +11,22 @@ var inProcess sync.Map
 
 // Dial connects to the endpoint.
 func (e Endpoint) Dial(ctx context.Context) (net.Conn, error) {
-	if dial, found := inProcess.Load(e); found {
-		return dial.(func() (net.Conn, error))()
+	return e.DialWith(ctx, new(net.Dialer))
+}
+
+// DialWith is Dial with a socket's settings.
+func (e Endpoint) DialWith(ctx context.Context, dialer *net.Dialer) (net.Conn, error) {
+	if dial := e.InProcess(); dial != nil {
+		return dial()
 	}
-	return new(net.Dialer).DialContext(ctx, e.Network, e.Address)
+	return dialer.DialContext(ctx, e.Network, e.Address)
+}
+
+// InProcess returns the function that ServeInProcess was given, or nil.
+func (e Endpoint) InProcess() func() (net.Conn, error) {
+	stored, _ := inProcess.Load(e)
+	dial, _ := stored.(func() (net.Conn, error))
+	return dial
 }
 
 // ServeInProcess has Dial call dial, until withdraw is called. It lets every client in a test reach

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/fakeclock"
 )
 
 func (m mesh) branch(t *testing.T, notes ...string) *manifest.Chain {
@@ -27,46 +28,50 @@ func (m mesh) branch(t *testing.T, notes ...string) *manifest.Chain {
 }
 
 func TestNeighboursOnTwoBranchesStayApartAndBothSayWhy(t *testing.T) {
-	for _, notes := range [][]string{{"right"}, {"right", "longer"}} {
-		m := newMesh(t, "a-b")
-		left, right := m.branch(t, "left"), m.branch(t, notes...)
-		a, b := m.start(t, 0, m.Secrets[0].Signing, left), m.start(t, 1, m.Secrets[1].Signing, right)
-		ofA := left.Latest().Hash
-		ofB, _ := right.HashAt(2)
-		const words = "two manifests were signed with one number, so links stay down until all hosts hold the same: " +
-			"%s says that its manifest 2 has the hash %.16s, and this host's %.16s"
-		for p, want := range map[*peer]string{a: fmt.Sprintf(words, "b", ofB, ofA), b: fmt.Sprintf(words, "a", ofA, ofB)} {
-			select {
-			case got := <-p.frames:
-				if got != want {
-					t.Errorf("with %d manifests on b: got %q, want %q", len(notes)+1, got, want)
+	fakeclock.Test(t, func(t *testing.T) {
+		for _, notes := range [][]string{{"right"}, {"right", "longer"}} {
+			m := newMesh(t, "a-b")
+			left, right := m.branch(t, "left"), m.branch(t, notes...)
+			a, b := m.start(t, 0, m.Secrets[0].Signing, left), m.start(t, 1, m.Secrets[1].Signing, right)
+			ofA := left.Latest().Hash
+			ofB, _ := right.HashAt(2)
+			const words = "two manifests were signed with one number, so links stay down until all hosts hold the same: " +
+				"%s says that its manifest 2 has the hash %.16s, and this host's %.16s"
+			for p, want := range map[*peer]string{a: fmt.Sprintf(words, "b", ofB, ofA), b: fmt.Sprintf(words, "a", ofA, ofB)} {
+				select {
+				case got := <-p.frames:
+					if got != want {
+						t.Errorf("with %d manifests on b: got %q, want %q", len(notes)+1, got, want)
+					}
+				case <-time.After(time.Minute):
+					t.Fatalf("never got %q", want)
 				}
-			case <-time.After(time.Minute):
-				t.Fatalf("never got %q", want)
 			}
 		}
-	}
+	})
 }
 
 // The peer's manifest 2 is being checked when this host adopts another.
 func TestAHostNamesItsManifestToAPeerThatHasThatNumberAlready(t *testing.T) {
-	m := newMesh(t, "a-b")
-	m.dial = func(context.Context, core.HostID, string) (net.Conn, error) { return nil, net.ErrClosed }
-	a, b := m.start(t, 0, m.Secrets[0].Signing, m.branch(t, "left")), m.start(t, 1, m.Secrets[1].Signing, m.branch(t, "right"))
-	c, offered := &connection{offered: 1}, make(chan struct{})
-	c.peerHolds.Store(2)
-	a.links.Post(func() {
-		a.links.offer(c)
-		close(offered)
+	fakeclock.Test(t, func(t *testing.T) {
+		m := newMesh(t, "a-b")
+		m.dial = func(context.Context, core.HostID, string) (net.Conn, error) { return nil, net.ErrClosed }
+		a, b := m.start(t, 0, m.Secrets[0].Signing, m.branch(t, "left")), m.start(t, 1, m.Secrets[1].Signing, m.branch(t, "right"))
+		c, offered := &connection{offered: 1}, make(chan struct{})
+		c.peerHolds.Store(2)
+		a.links.Post(func() {
+			a.links.offer(c)
+			close(offered)
+		})
+		<-offered
+		near, far := net.Pipe()
+		go func() {
+			_, _ = far.Write(c.queued)
+			_ = far.Close()
+		}()
+		err := b.links.readAll(&connection{Conn: near, ctx: t.Context()})
+		if _, apart := errors.AsType[*branchError](err); !apart {
+			t.Errorf("the link ended with %v", err)
+		}
 	})
-	<-offered
-	near, far := net.Pipe()
-	go func() {
-		_, _ = far.Write(c.queued)
-		_ = far.Close()
-	}()
-	err := b.links.readAll(&connection{Conn: near, ctx: t.Context()})
-	if _, apart := errors.AsType[*branchError](err); !apart {
-		t.Errorf("the link ended with %v", err)
-	}
 }

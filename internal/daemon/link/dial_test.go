@@ -11,6 +11,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/fakeclock"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/memnet"
 )
 
 // route is where an address leads, and how long each answer takes from there.
@@ -56,7 +58,7 @@ func dialFromA(t *testing.T, addresses string, routes map[string]route) (b, c in
 			return nil, ctx.Err()
 		}
 		time.Sleep(r.delay)
-		conn, err := Dial(ctx, m.listeners[r.to].Addr().String())
+		conn, err := memnet.Dial(m.listeners[r.to].Addr().String())
 		return lateConn{conn, r.delay}, err
 	}
 	began := time.Now()
@@ -71,20 +73,26 @@ func dialFromA(t *testing.T, addresses string, routes map[string]route) (b, c in
 
 func TestAnAddressThatLeadsToAnotherNeighbourIsPassedOverAndDropsNoLink(t *testing.T) {
 	t.Parallel()
-	if _, c := dialFromA(t, "192.0.2.1:1,192.0.2.2:1", map[string]route{"192.0.2.1:1": {to: 2}, "192.0.2.2:1": {to: 1}}); c != 1 {
-		t.Errorf("c's link came up %d times", c)
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		if _, c := dialFromA(t, "192.0.2.1:1,192.0.2.2:1", map[string]route{"192.0.2.1:1": {to: 2}, "192.0.2.2:1": {to: 1}}); c != 1 {
+			t.Errorf("c's link came up %d times", c)
+		}
+	})
 }
 
 func TestADeadAddressDoesNotHoldUpASlowOne(t *testing.T) {
 	t.Parallel()
-	dialFromA(t, "192.0.2.1:1,192.0.2.2:1", map[string]route{"192.0.2.2:1": {1, quickDial / 2}})
+	fakeclock.Test(t, func(t *testing.T) {
+		dialFromA(t, "192.0.2.1:1,192.0.2.2:1", map[string]route{"192.0.2.2:1": {1, quickDial / 2}})
+	})
 }
 
 func TestTwoAddressesThatBothWorkGiveOneSteadyLink(t *testing.T) {
 	t.Parallel()
-	both := route{1, 2 * headStart}
-	if b, _ := dialFromA(t, "192.0.2.1:1,192.0.2.2:1", map[string]route{"192.0.2.1:1": both, "192.0.2.2:1": both}); b != 1 {
-		t.Errorf("b's link came up %d times", b)
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		both := route{1, 2 * headStart}
+		if b, _ := dialFromA(t, "192.0.2.1:1,192.0.2.2:1", map[string]route{"192.0.2.1:1": both, "192.0.2.2:1": both}); b != 1 {
+			t.Errorf("b's link came up %d times", b)
+		}
+	})
 }

@@ -4,6 +4,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/fakeclock"
 )
 
 // distant holds back the first answers on each connection that it accepts for longer than a quick dial lasts.
@@ -32,9 +34,11 @@ func (c *distantConn) Write(p []byte) (int, error) {
 
 func TestALinkWithARoundTripOfSecondsComesUp(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, "a-b")
-	m.listeners[0], m.listeners[1] = distant{m.listeners[0]}, distant{m.listeners[1]}
-	a, b := m.start(t, 0, m.Secrets[0].Signing, m.Chain), m.start(t, 1, m.Secrets[1].Signing, m.Chain)
-	a.await(t, "from b")
-	b.await(t, "from a")
+	fakeclock.Test(t, func(t *testing.T) {
+		m := newMesh(t, "a-b")
+		m.listeners[0], m.listeners[1] = distant{m.listeners[0]}, distant{m.listeners[1]}
+		a, b := m.start(t, 0, m.Secrets[0].Signing, m.Chain), m.start(t, 1, m.Secrets[1].Signing, m.Chain)
+		a.await(t, "from b")
+		b.await(t, "from a")
+	})
 }

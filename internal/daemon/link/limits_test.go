@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/fakeclock"
 )
 
 func TestBothEndsOfALinkKeepLittleWaitingInTheKernel(t *testing.T) {
@@ -68,14 +69,18 @@ func leastTime(t *testing.T, removed bool, k kind, body []byte, count int) time.
 
 func TestEveryByteOfARemovedNeighbourCountsTowardsItsTrickle(t *testing.T) {
 	t.Parallel()
-	if took := leastTime(t, true, kindFrame, bytes.Repeat([]byte{1}, trickleRate/2), 6); took < 3*time.Second/2 {
-		t.Errorf("three seconds' worth was read in %v", took)
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		if took := leastTime(t, true, kindFrame, bytes.Repeat([]byte{1}, trickleRate/2), 6); took < 3*time.Second/2 {
+			t.Errorf("three seconds' worth was read in %v", took)
+		}
+	})
 }
 
 func TestHeartbeatsAreReadAtAFewASecond(t *testing.T) {
 	t.Parallel()
-	if took := leastTime(t, false, kindHeartbeat, nil, heartbeatBurst+10); took < 8*heartbeatGap {
-		t.Errorf("ten more than a burst were read in %v", took)
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		if took := leastTime(t, false, kindHeartbeat, nil, heartbeatBurst+10); took < 8*heartbeatGap {
+			t.Errorf("ten more than a burst were read in %v", took)
+		}
+	})
 }

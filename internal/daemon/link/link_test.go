@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -15,12 +16,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/fakeclock"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/memnet"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // peer is a host with links and nothing else. It greets each neighbour that connects.
@@ -77,12 +80,22 @@ type mesh struct {
 	dial func(context.Context, core.HostID, string) (net.Conn, error)
 }
 
+// ports numbers the listeners of all tests, which share one network in memory.
+var ports atomic.Int64
+
+// dialTLS connects to a host as a stranger would, and shakes hands.
+func (m mesh) dialTLS(host core.HostID, config *tls.Config) (*tls.Conn, error) {
+	conn := tls.Client(tooltest.Must(memnet.Dial(m.listeners[host].Addr().String())), config)
+	return conn, conn.Handshake()
+}
+
+// newMesh needs the fake clock.
 func newMesh(t *testing.T, edges string) mesh {
 	body := sim.Layout(edges)
-	m := mesh{dial: func(ctx context.Context, _ core.HostID, address string) (net.Conn, error) { return Dial(ctx, address) }}
+	m := mesh{dial: func(_ context.Context, _ core.HostID, address string) (net.Conn, error) { return memnet.Dial(address) }}
 	var err error
 	for id := range body.Hosts {
-		listener, err := Listen("127.0.0.1:0")
+		listener, err := memnet.Listen(fmt.Sprint("127.0.0.1:", ports.Add(1)))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -97,7 +110,7 @@ func newMesh(t *testing.T, edges string) mesh {
 }
 
 func (m mesh) start(t *testing.T, id core.HostID, seed keys.Seed, chain *manifest.Chain) *peer {
-	p, l := &peer{frames: make(chan string, 100)}, loop.Linux.NewLoop(time.Now)
+	p, l := &peer{frames: make(chan string, 100)}, fakeclock.Machine.NewLoop(time.Now)
 	p.chain.Store(chain)
 	env := &core.Env{Self: id, Chain: chain, Loop: l, Standing: p, Log: slog.New(slog.DiscardHandler)}
 	env.ReceiveFrame = func(_ core.HostID, frame []byte, _ bool) { p.frames <- string(frame) }
@@ -139,63 +152,69 @@ func (m mesh) withNewKeyForA(t *testing.T, seed keys.Seed) *manifest.Chain {
 }
 
 func TestAStrangerCannotRepeatAManifestThatIsHeld(t *testing.T) {
-	m := newMesh(t, "a-b")
-	longer := m.withNewKeyForA(t, keys.Seed{7})
-	b, c := m.start(t, 1, m.Secrets[1].Signing, longer), &connection{received: 2}
-	if err := b.links.install(c, longer.Latest().File()); err == nil || !strings.Contains(err.Error(), "manifest 2 after 2") {
-		t.Fatalf("got %v", err)
-	}
+	fakeclock.Test(t, func(t *testing.T) {
+		m := newMesh(t, "a-b")
+		longer := m.withNewKeyForA(t, keys.Seed{7})
+		b, c := m.start(t, 1, m.Secrets[1].Signing, longer), &connection{received: 2}
+		if err := b.links.install(c, longer.Latest().File()); err == nil || !strings.Contains(err.Error(), "manifest 2 after 2") {
+			t.Fatalf("got %v", err)
+		}
+	})
 }
 
 func TestAHostWithANewKeyBringsTheManifestThatAdmitsIt(t *testing.T) {
-	m := newMesh(t, "a-b b-c")
-	b, passive := m.start(t, 1, m.Secrets[1].Signing, m.Chain), m
-	// If c dialled too, one connection could replace the other under the frame, and lose it.
-	passive.dial = func(context.Context, core.HostID, string) (net.Conn, error) { return nil, net.ErrClosed }
-	c := passive.start(t, 2, m.Secrets[2].Signing, m.Chain)
-	c.await(t, "from b")
+	fakeclock.Test(t, func(t *testing.T) {
+		m := newMesh(t, "a-b b-c")
+		b, passive := m.start(t, 1, m.Secrets[1].Signing, m.Chain), m
+		// If c dialled too, one connection could replace the other under the frame, and lose it.
+		passive.dial = func(context.Context, core.HostID, string) (net.Conn, error) { return nil, net.ErrClosed }
+		c := passive.start(t, 2, m.Secrets[2].Signing, m.Chain)
+		c.await(t, "from b")
 
-	seed := keys.Seed{7}
-	longer := m.withNewKeyForA(t, seed)
-	m.start(t, 0, seed, longer).await(t, "from b")
-	b.await(t, "from a")
-	b.links.Post(func() { b.links.Write(2, []byte("later"), false) })
-	c.await(t, "later")
-	if c.Chain().Latest().Hash != longer.Latest().Hash {
-		t.Fatal("a frame overtook the manifest")
-	}
+		seed := keys.Seed{7}
+		longer := m.withNewKeyForA(t, seed)
+		m.start(t, 0, seed, longer).await(t, "from b")
+		b.await(t, "from a")
+		b.links.Post(func() { b.links.Write(2, []byte("later"), false) })
+		c.await(t, "later")
+		if c.Chain().Latest().Hash != longer.Latest().Hash {
+			t.Fatal("a frame overtook the manifest")
+		}
+	})
 }
 
 func TestOnlyNeighboursWhoKeepToTheFormatAreHeard(t *testing.T) {
-	m := newMesh(t, "a-b b-c")
-	a := m.start(t, 0, m.Secrets[0].Signing, m.Chain)
-	network := m.Chain.Latest().NetworkID()
-	hello := appendMessage(nil, kindHello, slices.Concat(network[:], edition{1, network}.encode(), make([]byte, 8)))
-	frame := appendMessage(nil, kindFrame, []byte("forbidden"))
-	for name, c := range map[string]struct {
-		seed keys.Seed
-		say  [][]byte
-	}{
-		"a stranger":            {keys.Seed{9}, [][]byte{hello, frame}},
-		"a host two hops away":  {m.Secrets[2].Signing, [][]byte{hello, frame}},
-		"no greeting":           {m.Secrets[1].Signing, [][]byte{frame, frame}},
-		"an oversized frame":    {m.Secrets[1].Signing, [][]byte{hello, {byte(kindFrame), 0xff, 0, 0, 0}, frame}},
-		"a manifest of rubbish": {m.Secrets[1].Signing, [][]byte{hello, appendMessage(nil, kindManifest, []byte{2, 0, 9, 9}), frame}},
-	} {
-		config, _ := newTLSConfig(c.seed)
-		conn, err := tls.Dial("tcp", m.listeners[0].Addr().String(), config)
-		if err != nil {
-			t.Fatal(err)
+	fakeclock.Test(t, func(t *testing.T) {
+		m := newMesh(t, "a-b b-c")
+		a := m.start(t, 0, m.Secrets[0].Signing, m.Chain)
+		network := m.Chain.Latest().NetworkID()
+		hello := appendMessage(nil, kindHello, slices.Concat(network[:], edition{1, network}.encode(), make([]byte, 8)))
+		frame := appendMessage(nil, kindFrame, []byte("forbidden"))
+		for name, c := range map[string]struct {
+			seed keys.Seed
+			say  [][]byte
+		}{
+			"a stranger":            {keys.Seed{9}, [][]byte{hello, frame}},
+			"a host two hops away":  {m.Secrets[2].Signing, [][]byte{hello, frame}},
+			"no greeting":           {m.Secrets[1].Signing, [][]byte{frame, frame}},
+			"an oversized frame":    {m.Secrets[1].Signing, [][]byte{hello, {byte(kindFrame), 0xff, 0, 0, 0}, frame}},
+			"a manifest of rubbish": {m.Secrets[1].Signing, [][]byte{hello, appendMessage(nil, kindManifest, []byte{2, 0, 9, 9}), frame}},
+		} {
+			config, _ := newTLSConfig(c.seed)
+			conn, err := m.dialTLS(0, config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := conn.Write(bytes.Join(c.say, nil)); err != nil {
+				t.Fatal(err)
+			}
+			_, _ = io.Copy(io.Discard, conn) // Until the host hangs up.
+			_ = conn.Close()
+			if len(a.frames) > 0 {
+				t.Fatalf("%s: got %q", name, <-a.frames)
+			}
 		}
-		if _, err := conn.Write(bytes.Join(c.say, nil)); err != nil {
-			t.Fatal(err)
-		}
-		_, _ = io.Copy(io.Discard, conn) // Until the host hangs up.
-		_ = conn.Close()
-		if len(a.frames) > 0 {
-			t.Fatalf("%s: got %q", name, <-a.frames)
-		}
-	}
-	m.start(t, 1, m.Secrets[1].Signing, m.Chain)
-	a.await(t, "from b")
+		m.start(t, 1, m.Secrets[1].Signing, m.Chain)
+		a.await(t, "from b")
+	})
 }

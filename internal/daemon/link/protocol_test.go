@@ -5,11 +5,13 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/fakeclock"
 )
 
 func TestHostsOfTwoReleasesRefuseEachOtherAndSayWhy(t *testing.T) {
 	for _, earlier := range []string{"qmesh/3", "qmesh/4", "qmesh/5"} {
-		t.Run(earlier, func(t *testing.T) { wantRefusal(t, earlier) })
+		t.Run(earlier, func(t *testing.T) { fakeclock.Test(t, func(t *testing.T) { wantRefusal(t, earlier) }) })
 	}
 }
 
@@ -35,7 +37,7 @@ func wantRefusal(t *testing.T, earlier string) {
 	if _, err := a.links.dial(t.Context(), &attempt{peer: 1, address: m.listeners[1].Addr().String()}); !errors.Is(err, errOtherProtocol) || !strings.Contains(err.Error(), earlier) {
 		t.Errorf("dialling the older host gave %v", err)
 	}
-	if _, err := tls.Dial("tcp", m.listeners[0].Addr().String(), old); err == nil || !strings.Contains(err.Error(), "no application protocol") {
+	if _, err := m.dialTLS(0, old); err == nil || !strings.Contains(err.Error(), "no application protocol") {
 		t.Errorf("the older host's dial gave %v", err)
 	}
 }

@@ -32,6 +32,9 @@ type deadline struct {
 
 func (d *deadline) passed() bool { return !d.at.IsZero() && !time.Now().Before(d.at) }
 
+// Pipe returns the ends of a new connection.
+func Pipe() (near, far net.Conn) { return pair(&net.UnixAddr{Net: "unix"}) }
+
 func pair(address net.Addr) (near, far *conn) {
 	changed := sync.NewCond(new(sync.Mutex))
 	near, far = &conn{changed: changed, address: address}, &conn{changed: changed, address: address}

@@ -1,4 +1,4 @@
-// Package memnet stands in for Unix sockets under testing/synctest, whose clock moves only while
+// Package memnet stands in for sockets under testing/synctest, whose clock moves only while
 // every goroutine waits for another. Its connections have a bounded buffer, deadlines and half closes.
 package memnet
 
@@ -22,11 +22,19 @@ type listener struct {
 	closed  bool
 }
 
-// Listen accepts what this process dials at path through package endpoint. It makes no file.
-func Listen(path string) (net.Listener, error) {
-	l := &listener{path: path, waiting: make(chan net.Conn, backlog)}
-	l.withdraw = endpoint.Endpoint{Network: "unix", Address: path}.ServeInProcess(l.dial)
+// Listen accepts what this process dials at a socket's path or a port through package endpoint. It makes no file.
+func Listen(address string) (net.Listener, error) {
+	l := &listener{path: address, waiting: make(chan net.Conn, backlog)}
+	l.withdraw = endpoint.Parse(address).ServeInProcess(l.dial)
 	return l, nil
+}
+
+// Dial connects to a listener of this package, and never to a real socket.
+func Dial(address string) (net.Conn, error) {
+	if dial := endpoint.Parse(address).InProcess(); dial != nil {
+		return dial()
+	}
+	return nil, syscall.ECONNREFUSED
 }
 
 func (l *listener) dial() (net.Conn, error) {

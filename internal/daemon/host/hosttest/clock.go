@@ -1,18 +1,17 @@
 package hosttest
 
 import (
-	"os"
+	"crypto/tls"
+	"net"
 	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/fakeclock"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/memnet"
 )
-
-// boot is when the machine of every test on the fake clock starts. The test begins a day later.
-var boot = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // onFakeClock holds the tests that Test is running.
 var onFakeClock sync.Map
@@ -24,44 +23,23 @@ var onFakeClock sync.Map
 // In body, call neither t.Run nor t.Parallel, and wait for no real socket or other process.
 func Test(t *testing.T, body func(*testing.T)) {
 	t.Helper()
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		onFakeClock.Store(t, true)
-		t.Cleanup(func() {
-			time.Sleep(WaitLimit) // The clock stops with the test, and what lingers must have ended by then.
-			onFakeClock.Delete(t)
-		})
-		time.Sleep(time.Until(boot.AddDate(0, 0, 1)))
+		t.Cleanup(func() { onFakeClock.Delete(t) })
 		body(t)
 	})
 }
 
-// fakeClock is a machine that has only Go's own clock.
-var fakeClock = loop.Machine{
-	Uptime:     func() time.Duration { return time.Since(boot) },
-	Processors: func() func() pace.ProcessorTimes { return func() pace.ProcessorTimes { return pace.ProcessorTimes{} } },
-	NewAlarm:   func() (loop.Alarm, error) { return &alarm{time.NewTimer(0), make(chan struct{})}, nil },
+// OnFakeClock readies a host for a run under Test, with its API in memory. Its links are left to the caller.
+func OnFakeClock(options *host.Options) {
+	options.SharesProcess, options.Machine, options.ListenAPI = true, &fakeclock.Machine, listenInMemory
 }
 
-type alarm struct {
-	timer  *time.Timer
-	closed chan struct{}
-}
-
-func (a *alarm) Wait(left func() time.Duration) error {
-	for d := left(); d > 0; d = left() {
-		select {
-		case <-time.After(d):
-		case <-a.timer.C:
-		case <-a.closed:
-			return os.ErrClosed
-		}
+func listenInMemory(at endpoint.Endpoint, certFile, keyFile string) (net.Listener, error) {
+	listener, err := memnet.Listen(at.String())
+	if listener = api.Admit(listener); err != nil || at.Network == "unix" || certFile == "" {
+		return listener, err
 	}
-	return nil
-}
-
-func (a *alarm) Ring(d time.Duration) { a.timer.Reset(d) }
-
-func (a *alarm) Close() error {
-	close(a.closed)
-	return nil
+	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
+	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}), err
 }

@@ -18,9 +18,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/api"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/link"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -139,7 +137,7 @@ func (m *Mesh) Options(name string) host.Options {
 		},
 	}
 	if m.fake {
-		options.Machine, options.ListenAPI = &fakeClock, listenInMemory
+		OnFakeClock(&options)
 	}
 	return options
 }
@@ -150,11 +148,6 @@ func (m *Mesh) Listen() (net.Listener, error) {
 		return memnet.Listen(filepath.Join(m.dir, fmt.Sprint("link-", m.ports.Add(1))))
 	}
 	return link.Listen("127.0.0.1:0")
-}
-
-func listenInMemory(at endpoint.Endpoint, _, _ string) (net.Listener, error) {
-	listener, err := memnet.Listen(at.Address)
-	return api.Admit(listener), err
 }
 
 // Start starts a host that is stopped.
@@ -168,6 +161,9 @@ func (m *Mesh) Start(name string) {
 			m.t.Errorf("host %s stopped: %v", name, err)
 		}
 	})
+	if m.fake {
+		time.Sleep(time.Nanosecond) // That passes only once the host has started, so the test's next step races with nothing.
+	}
 	m.stops[name] = func() {
 		cancel()
 		running.Wait()
@@ -184,7 +180,7 @@ func (m *Mesh) DialHost(ctx context.Context, peer core.HostID, _ string) (net.Co
 		return nil, net.ErrClosed
 	}
 	if m.fake {
-		return Dial(ctx, address)
+		return memnet.Dial(address)
 	}
 	return link.Dial(ctx, address)
 }
