@@ -94,8 +94,10 @@ func (c *conn) transfer(ready func() bool, by *deadline, move func([]byte) (int,
 func (c *conn) Read(p []byte) (int, error) { return c.transfer(c.readable, &c.readBy, c.take, p) }
 
 func (c *conn) Write(p []byte) (written int, err error) {
-	for n := 0; written < len(p) && err == nil; written += n {
+	for written < len(p) && err == nil {
+		var n int
 		n, err = c.transfer(c.writable, &c.writeBy, c.give, p[written:])
+		written += n
 	}
 	return written, err
 }
