@@ -95,3 +95,10 @@ event = [{at = "8100ms", do = "pause", count = 30, for = "3s"}]`), nil)
 		t.Errorf("%.2f of the rounds were saved, with the violations %v", share, r.Violations)
 	}
 }
+
+func TestAnIntruderWithAllOfAnAuthoritysHostsFailsItsEveryRound(t *testing.T) {
+	r := playText(t, `event = [{at = "11s", do = "stall-round", count = 1, pick = "authorities", standbys = true, only = "motions"}]`)
+	if len(r.Effects[0].Hosts) != 3 || r.Figures["rounds.saved"] != 6 || r.Figures["rounds.failed"] != 6 || len(r.Violations) > 0 {
+		t.Errorf("hosts %v, figures %v, violations %v", r.Effects[0].Hosts, r.Figures, r.Violations)
+	}
+}
