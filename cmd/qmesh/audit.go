@@ -27,10 +27,11 @@ func newAuditCommand() *cobra.Command {
 The checks are those of "qmesh log". A proof that the replay finds is given to the mesh,
 which quarantines the host. A host that does not answer, or whose log is damaged, is not guilty.
 
-Exit status: 0 the log is sound, 1 it is damaged or shows an offence, 2 no answer.`,
+Exit status: 0 the log is sound, 1 it is damaged or shows an offence, 2 no answer, or some blocks cannot be checked from here.`,
 		Args: cobra.ExactArgs(1),
 	}
 	host, view := targetFlags(command), logViewFlags(command)
+	view.remote = true
 	command.RunE = func(command *cobra.Command, args []string) error {
 		conn, credential, err := host.connect("")
 		if err != nil {

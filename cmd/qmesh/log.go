@@ -54,13 +54,16 @@ Exit status: 0 the log is sound, 1 it is damaged or shows an offence, 2 it could
 	return command
 }
 
+const cannotTell exitCode = 2
+
 // logView replays a log and prints what it finds, for `log` and for `audit`.
 type logView struct {
 	out     *output
 	last    int
 	packets bool
 	// left has the branches that the host has left, where those are known.
-	left []*manifest.Chain
+	left   []*manifest.Chain
+	remote bool
 }
 
 func logViewFlags(command *cobra.Command) *logView {
@@ -74,14 +77,14 @@ func (v *logView) replay(chain *manifest.Chain, host core.HostID, read func(bloc
 	if v.last < 0 || v.last > maxLast {
 		return nil, fmt.Errorf("--last must be from 0 to %d", maxLast)
 	}
-	replay := hostlog.Replay{Chain: chain, Left: v.left, Host: host, Keep: v.last}
+	replay := hostlog.Replay{Chain: chain, Left: v.left, Remote: v.remote, Host: host, Keep: v.last}
 	if err := replay.Run(read); err != nil {
 		return nil, err
 	}
 	m := chain.Latest()
 	report := &qmeshv1.LogReport{
 		Host: m.Hosts[host].Name, Bytes: replay.Bytes, Incarnations: replay.Incarnations, Blocks: replay.Blocks, Frames: replay.Frames,
-		Packets: replay.Packets, Missing: replay.Missing, Torn: replay.Torn, Damaged: replay.Damaged, Damage: replay.Notes,
+		Packets: replay.Packets, Missing: replay.Missing, Torn: replay.Torn, Damaged: replay.Damaged, Damage: replay.Notes, Unchecked: replay.Unchecked,
 	}
 	for _, kept := range replay.Latest {
 		report.Latest = append(report.Latest, describeBlock(m, kept))
@@ -129,7 +132,11 @@ func describeBlock(m *manifest.Manifest, kept hostlog.Block) *qmeshv1.LogBlock {
 }
 
 func (v *logView) print(r *qmeshv1.LogReport) error {
-	return v.out.show(r, statusIf(r.GetDamaged() > 0 || r.GetOffence() != ""), func(p *page) {
+	code := statusIf(r.GetDamaged() > 0 || r.GetOffence() != "")
+	if code == 0 && r.GetUnchecked() > 0 {
+		code = cannotTell
+	}
+	return v.out.show(r, code, func(p *page) {
 		for _, b := range r.GetLatest() {
 			v.writeBlock(p, b)
 		}
@@ -143,6 +150,9 @@ func (v *logView) print(r *qmeshv1.LogReport) error {
 			for _, note := range r.GetDamage() {
 				p.line("  %s", note)
 			}
+		}
+		if r.GetUnchecked() > 0 {
+			p.line("%d more blocks cannot be checked from here. They may be from a branch of the manifests that the host has left: run `qmesh log` on it.", r.GetUnchecked())
 		}
 		switch {
 		case r.GetOffence() != "":

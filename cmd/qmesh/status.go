@@ -43,20 +43,30 @@ Exit status: 0 all is well, 1 something needs attention, 2 no answer, 3 the host
 }
 
 func writeStatus(p *page, s *qmeshv1.StatusResponse) {
-	ready := "able to vote"
-	if !s.GetReadiness().GetReady() {
-		ready = "NOT ABLE TO VOTE: " + strings.Join(s.GetReadiness().GetReasons(), "; ")
-	}
-	var stopped []string
+	var stopped, doubted, quorumless []string
 	for _, a := range s.GetAuthorities() {
 		if a.GetStopped() != "" {
 			stopped = append(stopped, a.GetName())
+		} else if a.GetMayHaveStopped() != "" {
+			doubted = append(doubted, a.GetName())
 		}
+		if a.GetFollowed() && a.GetSpare() < 0 && a.GetStopped() != "" {
+			quorumless = append(quorumless, a.GetName())
+		}
+	}
+	ready := "able to vote"
+	if !s.GetReadiness().GetReady() {
+		ready = "NOT ABLE TO VOTE: " + strings.Join(s.GetReadiness().GetReasons(), "; ")
+	} else if len(quorumless) > 0 {
+		ready += " itself, but it reaches no quorum of " + someNames(quorumless)
 	}
 	if len(stopped) > 0 && s.GetLinksUp() == 0 && s.GetHosts() > 1 {
 		p.line("VOTING MAY HAVE STOPPED, or this host may only be cut off, in: %s", someNames(stopped))
 	} else if len(stopped) > 0 {
 		p.line("VOTING HAS STOPPED, as far as this host can see, in: %s", someNames(stopped))
+	}
+	if len(doubted) > 0 {
+		p.line("VOTING MAY HAVE STOPPED, which only a voting host can tell, in: %s", someNames(doubted))
 	}
 	p.line("host %s: %s", s.GetHost(), ready)
 	p.line("network %s, manifest %d, %d hosts", s.GetNetwork(), s.GetManifest(), s.GetHosts())

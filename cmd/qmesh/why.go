@@ -19,7 +19,8 @@ func newWhyCommand() *cobra.Command {
 		Short: "Explain how a round ended, or why a vote is missing",
 		Long: `Explain how a round ended, or why a vote is missing.
 
-ROUND is AUTHORITY/SLOT, as "qmesh rounds" prints it, or AUTHORITY for its latest round.
+ROUND is AUTHORITY/SLOT, as "qmesh rounds" prints it; AUTHORITY/ID, with a motion's id that is
+not a plain number; or AUTHORITY for its latest round.
 
 Exit status: 0 a tally was saved, 1 none was, 2 no answer.`,
 		Args: cobra.ExactArgs(1),

@@ -1,6 +1,6 @@
 # KW19: the status hid suspects, and passed claims on as facts
 
-State: partly fixed
+State: fixed
 
 Found by a model's reading of the journal. While any host was down, no suspect was shown. An opener could make others say that voting had stopped. "Ready" did not mean a path to a quorum.
 
@@ -10,6 +10,12 @@ Found by a model's reading of the journal. While any host was down, no suspect w
 
 **Failed attempt.** Showing the suspicion during those two minutes as well blamed a healthy relay at once, in `TestEveryHostNamesTheDeadAndOnlyTheDeadAndRemembersWhoWasMissing`.
 
-**No fix.** A host that takes no part in an authority cannot tell a lie about failed rounds from the truth without following those rounds: a round that no quorum saw leaves nothing but its opener's word. `TestAnOpenersLieAboutFailedRoundsMisleadsNoOutsider` shows that, and is expected to fail. Readiness cannot wait for a quorum: no host of a cold start would become ready, and liars could fail it. `status` says beside it when too few voters are within reach.
+**An opener's word.** A host that takes no part in an authority cannot tell a lie about failed rounds from the truth: a round that no quorum saw leaves nothing else.
+So it says that voting *may* have stopped, and to ask a voter. A lost quorum, which it sees for itself, is still a stop. `TestAnOpenersLieAboutFailedRoundsMakesNoOutsiderSayThatVotingHasStopped`.
+
+**Readiness** cannot wait for a quorum: no host of a cold start would become ready, and liars could fail it. The same line of `status` now says if the host reaches no quorum.
+
+**Two more false statuses,** found by a model-run pilot. Five orders in a row made an idle authority "quiet", and so stopped: its rounds must now have gone on for 15 s.
+And agents that had all stopped still counted towards the winning share. See `watch/judgement_test.go`.
 
 **Cost.** A lasting outage can make a healthy relay look suspect.

@@ -185,7 +185,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [KW16](KW16-full-cursor-passes-unsettled-slots.md) | A full cursor took a quorum's plain answers, and could silently miss a saved round | fixed |
 | [KW17](KW17-losses-that-passed-unseen.md) | Two kinds of loss in the store passed unseen | fixed |
 | [KW18](KW18-archive-signs-unlisted-files.md) | `archive` signed files that no index listed, and an archive that was cut back still verified | fixed |
-| [KW19](KW19-what-the-status-cannot-know.md) | The status hid suspects, and passed claims on as facts | **partly fixed** |
+| [KW19](KW19-what-the-status-cannot-know.md) | The status hid suspects, and passed claims on as facts | fixed |
 
 ## Known before: containment
 
@@ -457,7 +457,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [SB5](SB5-next-sags-shed-is-confirmed-unsent.md) | A gateway that was down between two sags confirmed the second shed, and never sent it | fixed |
 | [SB6](SB6-amount-closes-an-operators-shed.md) | On a question of amounts, a proposal closed an operator's shed by its close coil | fixed |
 | [SC1](SC1-cut-off-host-moves-a-receiver.md) | A host that was cut off moved a receiver, and an acknowledged message vanished | fixed |
-| [SC2](SC2-log-of-a-left-branch.md) | After `--leave-branch`, `qmesh log` called a sound log damaged | **partly fixed** |
+| [SC2](SC2-log-of-a-left-branch.md) | After `--leave-branch`, `qmesh log` called a sound log damaged | fixed |
 | [SC3](SC3-id-of-a-left-term-is-saved-again.md) | An id that a left branch's term had saved was saved again | **partly fixed** |
 | [SC4](SC4-old-library-joins-gaps.md) | Messages that version 3's library confirms after a restart of its host end `undeliverable` | **open** |
 | [SC5](SC5-gap-before-the-expiry.md) | Where answers take over 2 s, a gap comes up to 1.4 s before its message's expiry | **open** |
@@ -469,7 +469,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [SD4](SD4-reserve-is-not-restored-after-pruning.md) | With a new state after pruning, a reserve feeder was never restored | fixed |
 | [SD5](SD5-upgrade-after-pruning-bars-restores.md) | After the upgrade of a network that has pruned, gateways' restores are held back in some layouts | fixed |
 | [SE1](SE1-evidence-lacks-boundaries-in-a-queue.md) | A confirmed tally's evidence lacked its boundaries while terms were queued | fixed |
-| [SE2](SE2-saved-tally-reads-overdue-in-a-wait.md) | An old voter with a new disk read saved tallies as overdue | **partly fixed** |
+| [SE2](SE2-saved-tally-reads-overdue-in-a-wait.md) | An old voter with a new disk read saved tallies as overdue | fixed |
 | [TA1](TA1-acknowledged-within-one-host.md) | An `acknowledged` message between two agents of one host was lost with one disk | fixed |
 | [TA2](TA2-receiver-moves-and-a-disk-is-lost.md) | After its receiver had moved, one lost disk took an `acknowledged` message with no gap | **partly fixed** |
 | [TA3](TA3-repeat-after-a-damaged-outbox.md) | After damage to the outbox, a message that was sent again was called `undeliverable` at once | **partly fixed** |

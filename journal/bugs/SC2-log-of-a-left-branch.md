@@ -1,6 +1,6 @@
 # SC2: after `--leave-branch`, `qmesh log` called a sound log damaged
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of the operator's tools, on real hosts. Version 3 cannot leave a branch.
 
@@ -10,7 +10,6 @@ Found by a model-run test of the operator's tools, on real hosts. Version 3 cann
 
 **Test.** `TestLogOfALeftBranchIsNoDamage`.
 
-**What is left.** `qmesh audit` runs at another host, which may lack those manifests. It still calls such blocks damaged, which is no offence. The audited host would have to send them with its log, which was not tried.
-`TestAuditCallsNoBlockOfALeftBranchDamaged` is the expected failure.
+**`qmesh audit`** runs at another host, which may lack those manifests. It says that it cannot check such blocks, and exits with 2. `TestAuditCallsNoBlockOfALeftBranchDamaged`.
 
-**Cost.** None.
+**Cost.** After the first manifest, an audit says the same of a block that its host never signed, where it said "damaged". Neither is an offence. An entry that fails its checksum is still damage.

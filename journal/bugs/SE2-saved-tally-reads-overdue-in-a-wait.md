@@ -1,6 +1,6 @@
 # SE2: an old voter with a new disk read saved tallies as overdue
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test, which left only that sentence. It was reproduced in the simulator, and not on real hosts.
 
@@ -14,5 +14,5 @@ Found by a model-run test, which left only that sentence. It was reproduced in t
 
 **Cost.** `qmesh archive` on such a host waits at that slot until the handover has ended.
 
-**What is left.** Followers, `status` and listings of what the host holds still say `overdue`, which allows no action. The outcome follows after the handover.
-Hosts' summaries for each other have no fourth state, so a change there would change the protocol, and was not tried. `TestFollowerIsToldOfNoOverdueRoundWhoseTallyItsHostCannotJudgeYet` is the expected failure.
+**Followers, `status` and listings of what the host holds** went on saying `overdue` at first. They now say `catching up` too, if the record came before the deadline, and otherwise from when it came.
+The watch keeps no mark for such a round, so summaries need no fourth state, and it does not count the time as quiet. `TestFollowerIsToldOfNoOverdueRoundWhoseTallyItsHostCannotJudgeYet`.

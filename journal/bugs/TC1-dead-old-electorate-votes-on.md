@@ -12,4 +12,7 @@ Any other host learns of a handover only by asking. It exits with 1, shows the s
 
 **Tests.** `TestStatusCallsAnAuthorityStoppedWhoseOldVotersCannotHandOver`, and the end of `TestStatusCallsNoAuthorityStoppedThatVotesOnWhileItsHandoverWaits`.
 
-**Cost.** After a move whose old voters have gone, the first `status` on a host outside the electorate can show that doubt. It asks the voters, and a later one is clear.
+**A false doubt.** After a move whose old voters had gone, the first `status` on a host outside the electorate showed that doubt, and only a later one was clear. `status` now waits up to 2 s for the voters' answer.
+`TestFirstStatusOnAnOutsiderAfterAMoveWhoseOldVotersHaveGoneHasNoDoubt`.
+
+**Cost.** While the doubt is true, a status or a scrape takes 2 s, unless another was made in the last 5 s.

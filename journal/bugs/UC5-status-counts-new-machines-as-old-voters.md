@@ -11,6 +11,6 @@ It did the same while the old quorum was dead and a forced handover was not yet 
 
 **Tests.** `TestStatusCountsNoNewMachineAsAnOldVoter` and `TestStatusCountsTheOldVotersUntilAForcedHandoverIsDue`.
 
-**Cost.** TC1's doubt also shows after a third or more of the voters have been readmitted in turn, as a model-run test found on real hosts. The first `status` on a host outside the electorate then exits with 1, and the next is clear.
+**Cost.** TC1's doubt also arises after a third or more of the voters have been readmitted in turn. It ends in the same way.
 
 **Failed attempt.** Asking only whether the forced slot had come changed nothing: the new voters certify their start at once, so no handover seemed to wait.

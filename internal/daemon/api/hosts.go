@@ -26,6 +26,7 @@ var faults = []struct {
 	{watch.NotCounted, "not_counted", "its ballots are not being counted"},
 	{watch.CatchingUp, "catching_up", "it is still catching up"},
 	{watch.DiskLow, "disk_space", "its disk will be full within a week"},
+	{watch.Keyless, "old_key", "it lacks the earlier key that a handover needs"},
 }
 
 // survey is what one host knows of each host of the mesh, at one moment.
@@ -82,16 +83,6 @@ func (s survey) state(host core.HostID) qmeshv1.HostView_State {
 		return qmeshv1.HostView_STATE_SUSPECT
 	}
 	return qmeshv1.HostView_STATE_OK
-}
-
-// running reports whether a host is in the mesh, in good standing and within reach.
-func (s survey) running(host core.HostID) bool {
-	return s.node.Env.Manifest().Active(host) && !s.node.Quarantine.Quarantined(host) && s.watch.Reach(host) == watch.Reached
-}
-
-// canOpen is running, for a host whose disk and clock let it open a round.
-func (s survey) canOpen(host core.HostID) bool {
-	return s.running(host) && !(s.watch.Report(host).Faults &^ watch.NotCounted).StopVoting()
 }
 
 // handicap says what stops a host from voting now, or returns "".
@@ -203,7 +194,7 @@ func (s survey) concerns(troubled []*qmeshv1.HostView) (concerns []string) {
 	list("whose earlier key is proved guilty, and that await readmission or revocation, and vote meanwhile", s.unsettled())
 	var archivers []string
 	for _, host := range s.node.Env.Manifest().Archivers {
-		if !s.running(host) {
+		if !s.watch.Running(host) {
 			archivers = append(archivers, s.node.Env.Manifest().Hosts[host].Name)
 		}
 	}

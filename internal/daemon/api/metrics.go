@@ -182,7 +182,7 @@ func (r *readings) addOpeners(hosts survey) {
 		}
 		var running float64
 		for _, host := range a.Openers {
-			running += oneIf(hosts.canOpen(host))
+			running += oneIf(hosts.watch.CanOpen(host))
 		}
 		r.add("authority_openers", "The hosts that may open the authority's rounds, and are within reach, not quarantined and able to. Absent while this host cannot tell.", running, "authority", a.Name)
 	}

@@ -46,7 +46,7 @@ func awaitRead[T any](ctx context.Context, s *Server, turns chan struct{}, start
 func readRound[T any](ctx context.Context, s *Server, authority string, slot uint64, answer func(*node.Node, *round.Result) (T, error)) (T, error) {
 	var none T
 	return awaitRead(ctx, s, callerOf(ctx).share.reading, func(n *node.Node, done func(T, error)) {
-		id, err := findAuthority(n.Env.Manifest(), authority)
+		id, slot, err := findRound(n, authority, slot)
 		if err != nil {
 			done(none, err)
 			return

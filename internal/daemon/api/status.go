@@ -3,6 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
+	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -13,6 +15,9 @@ import (
 )
 
 const defaultRounds, maxRounds = 10, 100
+
+// askingStep is how often a status looks whether the voters have answered.
+const askingStep = 50 * time.Millisecond
 
 func (s operatorService) Status(ctx context.Context, r *connect.Request[qmeshv1.StatusRequest]) (*connect.Response[qmeshv1.StatusResponse], error) {
 	rounds := int(cmp.Or(r.Msg.GetRounds(), defaultRounds))
@@ -38,12 +43,23 @@ func (s *Server) status(ctx context.Context, rounds int) (*qmeshv1.StatusRespons
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range ids {
-		view, err := onLoop(ctx, s, func(*node.Node) (*qmeshv1.AuthorityView, error) { return hosts.authority(id, rounds), nil })
-		if err != nil {
-			return nil, err
+	views := make([]authorityView, len(ids))
+	for {
+		for i, id := range ids {
+			if views[i].AuthorityView != nil && !views[i].judged.Asking {
+				continue
+			}
+			if views[i], err = onLoop(ctx, s, func(*node.Node) (authorityView, error) { return hosts.authority(id, rounds), nil }); err != nil {
+				return nil, err
+			}
 		}
-		status.Authorities, status.Concerns = append(status.Authorities, view), append(status.Concerns, view.GetConcerns()...)
+		if !slices.ContainsFunc(views, func(v authorityView) bool { return v.judged.Asking }) {
+			break
+		}
+		time.Sleep(askingStep)
+	}
+	for _, view := range views {
+		status.Authorities, status.Concerns = append(status.Authorities, view.AuthorityView), append(status.Concerns, view.GetConcerns()...)
 	}
 	return status, nil
 }

@@ -2,17 +2,18 @@
 
 /**
  * The parts of the host's API that the console reads.
- * @typedef {{id: string, opened: string, deadline: string}} MotionView
+ * @typedef {{id: string, opened: string, deadline: string, body?: string}} MotionView
+ * @typedef {{agent: string, counted: boolean, option: string, note: string}} SeatView
  * @typedef {{authority: string, slot: string, state: string, late: boolean, winner: string, verdict?: string, learned?: string, motion?: MotionView}} RoundView
  * @typedef {{slot: string, state: string, late: boolean, undecided: boolean, opened: string, tookMs: number}} MarkView
  * @typedef {{kind: string, fromSlot: string, toSlot: string, rounds: number, partial: boolean}} IncidentView
  * @typedef {{name: string, state: string, reason: string, basis: string, dependents: string[], since?: string, evidence: boolean, down?: boolean}} HostView
- * @typedef {{name: string, acting: string, hosts: number, spare: number, spareUnknown: boolean, followed: boolean, quiet: boolean, stopped: string, deadlineMs: number,
+ * @typedef {{name: string, acting: string, hosts: number, spare: number, spareUnknown: boolean, followed: boolean, quiet: boolean, stopped: string, mayHaveStopped: string, deadlineMs: number,
  *   periodNs: string, offsetNs: string, marks: MarkView[], incidents: IncidentView[], missing: string[], concerns: string[]}} AuthorityView
  * @typedef {{a: string, b: string}} LinkView
  * @typedef {{host: string, network: string, manifest: string, hosts: number, linksUp: number, uptimeS: string, taken: string, readiness: {ready: boolean, reasons: string[]},
  *   troubled: HostView[], linksDown: LinkView[], authorities: AuthorityView[], concerns: string[]}} StatusView
- * @typedef {{result: RoundView, findings: {text: string, basis: string}[], missing: string[], missingKnown: boolean, certified: boolean}} WhyView
+ * @typedef {{result: RoundView, findings: {text: string, basis: string}[], seats: SeatView[], missing: string[], missingKnown: boolean, certified: boolean}} WhyView
  */
 
 /** Calls the host. An error's message is fit to show. @param {string} method @param {object} request @returns {Promise<Response>} */

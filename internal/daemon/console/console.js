@@ -50,6 +50,8 @@ class MeshConsole {
 
   /** An old view must never pass for a live one. @param {string} trouble */
   report(trouble) {
+    const header = element("header"); // It keeps its height, or the page below would move.
+    header.style.height = trouble && this.updated ? header.style.height || `${header.getBoundingClientRect().height}px` : "";
     Object.assign(element("#trouble"), { hidden: !trouble, textContent: (this.updated ? "No update. " : "") + trouble });
     element("#view").classList.toggle("stale", trouble !== "");
     element("#ready").hidden = element("#health").hidden = trouble !== "";

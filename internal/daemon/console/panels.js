@@ -24,9 +24,26 @@ const link = (text, onclick) => Object.assign(make("button", "link", text), { on
 /** @param {string[]} names @param {Openers} open */
 function hostLinks(names, open) {
   const MOST = 40;
-  const links = names.slice(0, MOST).flatMap((name) => [link(name, () => open.host(name)), " "]);
-  return names.length > MOST ? [...links, `and ${names.length - MOST} more`] : links;
+  /** @param {string[]} some */
+  const links = (some) => some.flatMap((name) => [link(name, () => open.host(name)), " "]);
+  return names.length > MOST ? [...links(names.slice(0, MOST)), folded(`and ${names.length - MOST} more`, ...links(names.slice(MOST)))] : links(names);
 }
+
+/** @param {string} summary @param {...(Node | string)} children */
+const folded = (summary, ...children) => make("details", "", make("summary", "", summary), ...children);
+
+/** Lists every agent under what it voted. @param {SeatView[]} seats */
+function voteLists(seats) {
+  /** @param {SeatView} seat */
+  const voteOf = (seat) => (seat.counted ? (seat.option ? `voted "${seat.option}"` : seat.note) : "not counted");
+  return [...new Set(seats.map(voteOf))].map((vote) => {
+    const agents = seats.filter((seat) => voteOf(seat) === vote).map((seat) => seat.agent);
+    return folded(`${agents.length} ${vote}`, make("p", "agents", agents.join(", ")));
+  });
+}
+
+/** A motion's body may hold any bytes. @param {string} base64 */
+const bodyText = (base64) => new TextDecoder().decode(Uint8Array.from(atob(base64), (byte) => byte.charCodeAt(0)));
 
 /** Writes a time in the browser's zone, as 2027-01-05 14:03:22. @param {number} ms */
 const dateAndTime = (ms) => new Date(ms).toLocaleString("sv-SE");
@@ -78,11 +95,12 @@ function hostPanel(host, neighbours, network, open) {
 }
 
 /** @param {WhyView} why @param {string} network @param {Openers} open */
-function roundPanel({ result, findings, missing, certified }, network, open) {
+function roundPanel({ result, findings, seats, missing, certified }, network, open) {
   const { authority, slot } = result, saved = result.state === "STATE_SAVED";
   const parts = [make("h2", "", `${authority}/${slot}: ${word(result.state)}${saved ? `, ${result.winner || word(result.verdict ?? "no winner")}` : ""}${result.late ? " (learned here late)" : ""}`)];
   if (result.motion) parts.push(make("p", "hint", `Opened at ${dateAndTime(Date.parse(result.motion.opened))}, in this browser's time zone.`));
-  parts.push(...findings.map((f) => make("p", "", badge(f.basis), " ", f.text)));
+  if (result.motion?.body) parts.push(make("p", "motion", "The motion's text: ", make("code", "", bodyText(result.motion.body))));
+  parts.push(...findings.map((f) => make("p", "", badge(f.basis), " ", f.text)), ...voteLists(seats));
   if (missing.length) parts.push(make("p", "", "Missing, shaded on the map: ", ...hostLinks(missing, open)));
   if (certified) parts.push(...downloadOffer(saved ? "tally" : "outcome", `${authority}-${slot}`, { round: { authority, slot } }, network));
   return parts;
@@ -111,7 +129,7 @@ function attentionLines(status, open) {
 function votingTrouble(authorities, isolated) {
   /** @param {AuthorityView[]} some */
   const which = (some) => (some.length === 1 ? some[0].name : `${some.length === authorities.length ? "all" : `${some.length} of`} ${authorities.length} authorities`);
-  const stopped = authorities.filter((a) => a.stopped && !isolated), unknown = authorities.filter((a) => a.stopped || a.spareUnknown);
+  const stopped = authorities.filter((a) => a.stopped && !isolated), unknown = authorities.filter((a) => a.stopped || a.mayHaveStopped || a.spareUnknown);
   if (stopped.length) return `voting has stopped in ${which(stopped)}`;
   return unknown.length ? `voting may have stopped in ${which(unknown)}` : "";
 }
@@ -121,8 +139,9 @@ const BAR_WORDS = { late: "saved", undecided: "no winner" };
 
 /** @param {AuthorityView} authority @param {MarkView} mark @param {Openers} open */
 function roundBar(authority, mark, open) {
-  const saved = mark.state === "STATE_SAVED", kind = (saved && mark.late && "late") || (mark.undecided && "undecided") || word(mark.state);
+  const saved = mark.state === "STATE_SAVED", kind = (mark.undecided && "undecided") || (saved && mark.late && "late") || word(mark.state);
   const bar = make("button", kind);
+  bar.dataset.round = `${authority.name}/${mark.slot}`;
   bar.title = bar.ariaLabel = `${timeOfDay(Date.parse(mark.opened))} ${authority.name}/${mark.slot}: ${BAR_WORDS[kind] ?? kind}` + (saved && mark.tookMs >= 0 ? `, known after ${mark.tookMs} ms` : "");
   bar.style.setProperty("--share", `${Math.max(15, (100 * mark.tookMs) / authority.deadlineMs) || 100}%`);
   bar.onclick = () => open.round(authority.name, mark.slot);
@@ -172,7 +191,16 @@ function fill(target, data, render) {
   const key = JSON.stringify(data);
   if (shown.get(target) === key) return;
   shown.set(target, key);
+  const focused = target.contains(document.activeElement) ? document.activeElement : null;
   target.replaceChildren(...render());
+  if (focused instanceof HTMLElement) successor(target, focused)?.focus({ preventScroll: true });
+}
+
+/** Finds what has taken the place of a button. A bar that has dropped out gives way to the oldest. @param {Element} target @param {HTMLElement} old */
+function successor(target, old) {
+  const buttons = [...target.querySelectorAll("button")];
+  if (!old.dataset.round) return buttons.find((button) => button.textContent === old.textContent);
+  return buttons.find((button) => button.dataset.round === old.dataset.round) ?? buttons.find((button) => button.dataset.round);
 }
 
 /** @param {string} selector */

@@ -28,6 +28,8 @@ type Report struct {
 	// Damaged counts unreadable stretches, and records that their host did not sign. Notes says where the first are.
 	Damaged int64
 	Notes   []string
+	// Unchecked counts the blocks that may be sound under a branch which the replay lacks.
+	Unchecked int64
 	// Proof shows the first offence found, if there is one.
 	Proof *core.Proof
 	// Latest holds the last blocks, oldest first.
@@ -48,7 +50,9 @@ type Replay struct {
 	Chain *manifest.Chain
 	// Left has the branches of the manifests that the host has left. A block that is sound under one of them is no damage.
 	Left []*manifest.Chain
-	Host core.HostID
+	// Remote says that the host may have left others.
+	Remote bool
+	Host   core.HostID
 	// Keep is how many blocks to leave in Latest.
 	Keep int
 
@@ -134,9 +138,18 @@ func (e *entry) soundUnder(chain *manifest.Chain) bool {
 func (p *Replay) awaitChecks() {
 	p.checks.Wait()
 	for _, e := range p.waiting {
+		if e.err != nil && p.mayBeOfALeftBranch(e.Record) {
+			p.Unchecked++
+			continue
+		}
 		p.take(e.Logged, e.Record, e.offence, e.err)
 	}
 	p.waiting = nil
+}
+
+// mayBeOfALeftBranch is for a block that does not verify. All branches share the first manifest, and a disk's damage would have failed the entry's checksum.
+func (p *Replay) mayBeOfALeftBranch(record *block.Record) bool {
+	return p.Remote && record != nil && record.Header.Host == p.Host && record.Header.Manifest > 1
 }
 
 func (p *Replay) take(at time.Time, record *block.Record, offence *core.Proof, err error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -21,6 +22,8 @@ const (
 	// It is quiet after quietGaps of those without a round, plus the time between routine summaries, and minQuiet.
 	quietGaps = 5
 	minQuiet  = 20 * time.Second
+	// minHabit is how long its rounds must have gone on before that.
+	minHabit = 15 * time.Second
 )
 
 // Mark is a round in brief.
@@ -61,6 +64,11 @@ type Ledger struct {
 	// news is set while this host has something to flood about the authority, and unsent is the oldest slot of that.
 	news   bool
 	unsent uint64
+	// saidSteady is the openers' word on steady, for a host that takes no part.
+	saidSteady bool
+	// unjudged is when the last round opened whose outcome this host has been shown, and cannot judge yet.
+	unjudged time.Time
+	doubt    doubt
 }
 
 // Ledger returns that of an authority of the newest manifest.
@@ -70,7 +78,9 @@ func (w *Watch) Ledger(id manifest.AuthorityID) *Ledger {
 		w.ledgers[id] = l
 		if l.Followed() {
 			for _, result := range slices.Backward(w.rounds.Latest(id, paceSample)) {
-				l.add(markOf(&result))
+				if result.State != round.CatchingUp {
+					l.add(markOf(&result))
+				}
 			}
 		}
 	}
@@ -94,6 +104,10 @@ func markOf(r *round.Result) Mark {
 func (w *Watch) onResult(r round.Result) {
 	mark, isNew := markOf(&r), w.ledgers[r.Authority] == nil // A new ledger finds the result in the store.
 	l := w.Ledger(r.Authority)
+	if r.State == round.CatchingUp {
+		l.unjudged = mark.Opened
+		return
+	}
 	last, _ := l.Last()
 	changed := l.add(mark)
 	if !changed && !isNew {
@@ -187,7 +201,22 @@ func (l *Ledger) Quiet() bool { return l.quietAt(l.w.env.Wall()) }
 func (l *Ledger) quietAt(now time.Time) bool {
 	last, _ := l.Last()
 	gap := l.UsualGap()
-	return gap > 0 && now.Sub(last.Opened) > max(minQuiet, quietGaps*gap+l.w.routineGap())+l.spec().Deadline
+	silence := min(now.Sub(last.Opened), now.Sub(l.unjudged))
+	return gap > 0 && silence > max(minQuiet, quietGaps*gap+l.w.routineGap())+l.spec().Deadline && l.steady()
+}
+
+// steady reports whether the last rounds had gone on for minHabit. A few orders in a row are no habit.
+func (l *Ledger) steady() bool {
+	last, _ := l.Last()
+	before := last.Opened.Add(-minHabit)
+	slots := history.Span{From: l.spec().SlotAt(before.Add(-max(minQuiet, 2*l.UsualGap()))), Below: l.spec().SlotAt(before) + 1}
+	if slices.ContainsFunc(l.Marks, func(m Mark) bool { return slots.Has(m.Slot) }) {
+		return true
+	}
+	if l.Followed() {
+		return slots.Has(l.w.rounds.Log(l.id).LastUsed(slots.Below))
+	}
+	return l.saidSteady
 }
 
 // UndecidedRun counts the newest tallies in a row that have no winner.

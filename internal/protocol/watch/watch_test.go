@@ -55,7 +55,7 @@ func TestLiarCanSlanderOnlyItsOwnLinksAndAgents(t *testing.T) {
 	w := newWorld(t, sim.Layout(ring(6, 0)))
 	lie := wire.Writer{2, 99}
 	(&watch.Report{Lost: []core.HostID{1, 2, 5, 900}, Silent: []round.Voter{{Agent: 1}, {Agent: 900}, {Authority: 9, Agent: 3}}}).Put(&lie)
-	summary := wire.Writer{3, 0, 0, 1}
+	summary := wire.Writer{3, 0, 0, 0, 1}
 	(&watch.Run{From: 5, To: 5, Term: 1, Roll: &tally.Roll{}}).Put(&summary)
 	w.Hosts[3].Do(func(n *node.Node) {
 		n.Env.Net.Flood(nil, core.PortWatch, core.ClassAudit, lie)
@@ -247,7 +247,7 @@ func TestStoredRollsAreBoundedForEachOpener(t *testing.T) {
 	w := newWorld(t, sim.Layout(ring(4, 0)))
 	honest := w.rounds(1)
 	for slot := uint64(0); slot < 1200; slot += 6 {
-		packet := wire.Writer{3, 0, 0, 6}
+		packet := wire.Writer{3, 0, 0, 0, 6}
 		for i := range uint64(6) {
 			(&watch.Run{From: slot + i, To: slot + i, Term: 1, Roll: &tally.Roll{}}).Put(&packet)
 		}
@@ -324,7 +324,7 @@ func TestOpenerCannotCallAHostAbsentFromTalliesThatCountIt(t *testing.T) {
 	w := newWorld(t, sim.Layout(ring(4, 0)))
 	w.Hosts[2].Crash() // So every tally needs host 3.
 	w.Hosts[0].Node.Rounds.Rolls = core.Event[round.RollCall]{}
-	lie := wire.Writer{3, 0, 0, 1}
+	lie := wire.Writer{3, 0, 0, 0, 1}
 	(&watch.Run{From: 1, To: 1 << 40, Term: 1, Roll: &tally.Roll{Silent: wire.Bits{1 << 3}}}).Put(&lie)
 	w.Hosts[0].Do(func(n *node.Node) { n.Env.Net.Flood(nil, core.PortWatch, core.ClassAudit, lie) })
 	if w.watches[3].RunOf(w.rounds(5)) == nil {

@@ -247,7 +247,9 @@ type LogReport struct {
 	Offence string `protobuf:"bytes,11,opt,name=offence,proto3" json:"offence,omitempty"`
 	Proof   []byte `protobuf:"bytes,12,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The latest blocks, oldest first.
-	Latest        []*LogBlock `protobuf:"bytes,13,rep,name=latest,proto3" json:"latest,omitempty"`
+	Latest []*LogBlock `protobuf:"bytes,13,rep,name=latest,proto3" json:"latest,omitempty"`
+	// Blocks that an audit cannot check, since they may be signed under a branch of the manifests that their host has left.
+	Unchecked     int64 `protobuf:"varint,14,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +373,13 @@ func (x *LogReport) GetLatest() []*LogBlock {
 		return x.Latest
 	}
 	return nil
+}
+
+func (x *LogReport) GetUnchecked() int64 {
+	if x != nil {
+		return x.Unchecked
+	}
+	return 0
 }
 
 type LogBlock struct {
@@ -596,7 +605,7 @@ const file_qmesh_v1_audit_proto_rawDesc = "" +
 	"\tmanifests\x18\x04 \x03(\fR\tmanifests\"*\n" +
 	"\x12ReportProofRequest\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\"\x15\n" +
-	"\x13ReportProofResponse\"\xdf\x02\n" +
+	"\x13ReportProofResponse\"\xfd\x02\n" +
 	"\tLogReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\"\n" +
@@ -611,7 +620,8 @@ const file_qmesh_v1_audit_proto_rawDesc = "" +
 	" \x03(\tR\x06damage\x12\x18\n" +
 	"\aoffence\x18\v \x01(\tR\aoffence\x12\x14\n" +
 	"\x05proof\x18\f \x01(\fR\x05proof\x12*\n" +
-	"\x06latest\x18\r \x03(\v2\x12.qmesh.v1.LogBlockR\x06latest\"\x98\x01\n" +
+	"\x06latest\x18\r \x03(\v2\x12.qmesh.v1.LogBlockR\x06latest\x12\x1c\n" +
+	"\tunchecked\x18\x0e \x01(\x03R\tunchecked\"\x98\x01\n" +
 	"\bLogBlock\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\tR\x04time\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\x12\x16\n" +

@@ -658,9 +658,11 @@ type AuthorityView struct {
 	// This host may still lack history that the other voters hold. Replace no other voter's disk meanwhile.
 	CatchingUp bool `protobuf:"varint,20,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	// Why its voting has stopped, in plain words. Empty if this host knows of no such thing.
-	Stopped       string `protobuf:"bytes,21,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stopped string `protobuf:"bytes,21,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Why it may have stopped, by the word of an opener or for lack of an answer. Ask at a voting host.
+	MayHaveStopped string `protobuf:"bytes,22,opt,name=may_have_stopped,json=mayHaveStopped,proto3" json:"may_have_stopped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AuthorityView) Reset() {
@@ -836,6 +838,13 @@ func (x *AuthorityView) GetCatchingUp() bool {
 func (x *AuthorityView) GetStopped() string {
 	if x != nil {
 		return x.Stopped
+	}
+	return ""
+}
+
+func (x *AuthorityView) GetMayHaveStopped() string {
+	if x != nil {
+		return x.MayHaveStopped
 	}
 	return ""
 }
@@ -1286,8 +1295,9 @@ func (x *HostView) GetDown() bool {
 }
 
 type WhyRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With no slot, it may be followed by "/" and the id of a motion that this host holds.
+	Authority string `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
 	// 0 means the latest slot in which this host knows of a round.
 	Slot          uint64 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1834,7 +1844,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"links_down\x18\x0e \x03(\v2\x0e.qmesh.v1.LinkR\tlinksDown\x12)\n" +
 	"\x0edisk_days_left\x18\x0f \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01B\x11\n" +
-	"\x0f_disk_days_left\"\x93\x05\n" +
+	"\x0f_disk_days_left\"\xbd\x05\n" +
 	"\rAuthorityView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06acting\x18\x02 \x01(\tR\x06acting\x12\x14\n" +
@@ -1860,7 +1870,8 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\tincidents\x18\x13 \x03(\v2\x12.qmesh.v1.IncidentR\tincidents\x12\x1f\n" +
 	"\vcatching_up\x18\x14 \x01(\bR\n" +
 	"catchingUp\x12\x18\n" +
-	"\astopped\x18\x15 \x01(\tR\astopped\"\xdd\x01\n" +
+	"\astopped\x18\x15 \x01(\tR\astopped\x12(\n" +
+	"\x10may_have_stopped\x18\x16 \x01(\tR\x0emayHaveStopped\"\xdd\x01\n" +
 	"\tRoundMark\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.qmesh.v1.StateR\x05state\x12\x12\n" +

@@ -239,10 +239,3 @@ func TestSlotIsSavedThoughItsClaimWasMadeBehindAPartitionThatLeftNoQuorum(t *tes
 	tooltest.ExpectFailure(t, "KL4", "at the deadline the openers say unknown and unknown")
 	wantSavedAsItHeals(t, []core.HostID{1, 4, 5}, 1, 0)
 }
-
-func TestFollowerIsToldOfNoOverdueRoundWhoseTallyItsHostCannotJudgeYet(t *testing.T) {
-	tooltest.ExpectFailure(t, "SE2", "bug: ")
-	if w, slot := unjudgedTally(t); w.known(3, slot).State == round.Overdue {
-		t.Error("bug: it is overdue")
-	}
-}

@@ -55,7 +55,7 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 		status.Unconfirmed = !(tally.Word{Slot: agreement.Slot, Members: agreement.Everyone()}).Stands(s.env.Chain) || (last != nil && last.State == Saved && !s.Confirmed(last.Record))
 	}
 	for _, sl := range a.slots {
-		if sl.closing.left && sl.Slot.Number <= a.currentSlot() {
+		if sl.closing.left && sl.Slot.Number <= a.currentSlot() && !s.cannotJudgeYet(id, sl.Slot.Number) {
 			status.Overdue++
 		}
 	}

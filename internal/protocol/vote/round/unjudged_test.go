@@ -33,3 +33,11 @@ func TestHostThatCannotJudgeATallyYetDoesNotReadItAsOverdue(t *testing.T) {
 		t.Errorf("after the handover it is %v", state)
 	}
 }
+
+func TestFollowerIsToldOfNoOverdueRoundWhoseTallyItsHostCannotJudgeYet(t *testing.T) {
+	w, slot := unjudgedTally(t)
+	status, _ := w.Hosts[3].Node.Rounds.StatusOf(0)
+	if held := w.known(3, slot); held.State != round.CatchingUp || status.Overdue > 0 || status.Last.State != round.CatchingUp {
+		t.Errorf("it holds the round as %v, and its status has %d overdue rounds and the last as %v", held.State, status.Overdue, status.Last.State)
+	}
+}

@@ -8,11 +8,10 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestAuditCallsNoBlockOfALeftBranchDamaged(t *testing.T) {
-	tooltest.ExpectFailure(t, "SC2", "bug: ")
+	t.Parallel()
 	a := &archived{Mesh: hosttest.New(t, sim.Layout("a-b"))}
 	common := a.Chain
 	left := a.signNext(t, time.Now(), func(b *manifest.Body) { b.Note = "left" })
@@ -29,7 +28,7 @@ func TestAuditCallsNoBlockOfALeftBranchDamaged(t *testing.T) {
 			a.Stop("b")
 		}
 	}
-	if audit := a.qmesh(t, "b", "audit", "a"); audit.Wait() == 1 && strings.Contains(audit.Output(), "Damaged") {
-		t.Error("bug: a sound log is called damaged")
+	if audit := a.qmesh(t, "b", "audit", "a"); audit.Wait() != 2 || strings.Contains(audit.Output(), "Damaged") || !strings.Contains(audit.Output(), "cannot be checked from here") {
+		t.Errorf("of a sound log it says %s", audit.Output())
 	}
 }

@@ -1,0 +1,75 @@
+package watch_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
+)
+
+// wantGrave checks what a host finds of at least the given gravity.
+func (w *world) wantGrave(viewer core.HostID, gravity watch.Gravity, want ...watch.Kind) {
+	w.t.Helper()
+	var got []watch.Kind
+	w.watches[viewer].Refresh()
+	for _, finding := range w.watches[viewer].Judge(0).Findings {
+		if finding.Gravity >= gravity {
+			got = append(got, finding.Kind)
+		}
+	}
+	if !slices.Equal(got, want) {
+		w.t.Errorf("host %d finds %v of gravity %d or more, want %v", viewer, got, gravity, want)
+	}
+}
+
+func TestABurstOfOrdersLeavesNoConcernAndAHabitThatEndsIsAStopOnEveryHostThoughItRestarts(t *testing.T) {
+	w := newWorld(t, outsider(8, 3))
+	for range 2 {
+		w.rounds(6)
+		w.Run(time.Minute)
+		w.wantGrave(4, watch.Concern)
+		w.wantGrave(7, watch.Concern)
+	}
+	w.rounds(15)
+	w.Run(30 * time.Second)
+	for _, viewer := range []core.HostID{4, 7} {
+		w.wantGrave(viewer, watch.Stop, watch.GoneQuiet)
+		w.Hosts[viewer].Crash()
+		w.Hosts[viewer].Start()
+		w.Run(30 * time.Second)
+		w.wantGrave(viewer, watch.Stop, watch.GoneQuiet)
+	}
+}
+
+func TestVotingHasStoppedOnceTooFewAgentsVoteThoughTheirHostsRunOn(t *testing.T) {
+	w := newWorld(t, outsider(8, 3))
+	w.thinks[0] = time.Hour
+	w.rounds(5)
+	w.wantGrave(7, watch.Doubt)
+	for _, h := range w.Hosts {
+		w.thinks[h.ID] = time.Hour
+	}
+	w.rounds(5)
+	w.wantGrave(4, watch.Stop, watch.TooFewAgents)
+	w.wantGrave(7, watch.Stop, watch.TooFewAgents)
+	clear(w.thinks)
+	w.rounds(1)
+	w.wantGrave(7, watch.Doubt)
+}
+
+func TestAnOpenersLieAboutFailedRoundsMakesNoOutsiderSayThatVotingHasStopped(t *testing.T) {
+	w := newWorld(t, outsider(8, 3))
+	motion := w.rounds(1)
+	w.Hosts[0].Do(func(n *node.Node) {
+		for i := range uint64(watch.StoppedAfter) {
+			n.Rounds.Results.Fire(round.Result{Slot: motion.Slot.Number + 1 + i, State: round.Failed, Motion: motion})
+		}
+	})
+	w.Run(3 * period)
+	w.wantGrave(7, watch.Stop)
+	w.wantGrave(7, watch.Doubt, watch.NoneSaved)
+}
