@@ -381,7 +381,7 @@ func (p *post) demand(healthy []core.HostID) {
 	if !p.w.await(func() bool {
 		owed = nil
 		for _, l := range p.letters {
-			if slices.Contains(healthy, l.from) && slices.Contains(healthy, l.to) && p.debt(l) != "" {
+			if slices.Contains(healthy, l.from) && slices.Contains(healthy, l.to) && p.debt(l) != "" && !p.w.excuses(proofsUnheard, p.awaitsProofs(l, healthy)) {
 				p.askAbout(l)
 				owed = l
 			}
