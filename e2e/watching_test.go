@@ -51,6 +51,7 @@ func TestEveryHostNamesTheDeadAndOnlyTheDeadAndRemembersWhoWasMissing(t *testing
 	defer stop()
 	go keepProposing(proposing, proposer, "main")
 	awaitOutput(t, g, "status", 0, "saved")
+	time.Sleep(16 * time.Second) // Rounds that go on for less are a burst, and their end is no concern.
 
 	mesh.Host("d").Signal(syscall.SIGKILL)
 	mesh.Host("e").Pause()

@@ -22,3 +22,6 @@ A manifest that rotates some holders and retires the others may be refused: publ
 **Second fix.** The mark in the enrolment: with `enrol --rotate` the present key signs the next, and `draft` refuses any other new key without `--readmit`. A lost `host.key` now needs that flag too.
 
 **Test.** `TestNewMachineIsNotDraftedAsARotation` replaces the expected failure, whose manifest can no longer be drafted.
+
+**The status** needed no field in manifests after all. A host knows that it lacks the key which a handover needs, and reports that. It then counts as no old voter, also if it has only lost its old key.
+`TestOldVoterThatLacksItsOldKeyDoesNotCountTowardsAHandover`.

@@ -73,3 +73,18 @@ func TestAnOpenersLieAboutFailedRoundsMakesNoOutsiderSayThatVotingHasStopped(t *
 	w.wantGrave(7, watch.Stop)
 	w.wantGrave(7, watch.Doubt, watch.NoneSaved)
 }
+
+func TestOldVoterThatLacksItsOldKeyDoesNotCountTowardsAHandover(t *testing.T) {
+	w := newWorld(t, outsider(4, 0))
+	w.rounds(1)
+	h := w.Hosts[2]
+	w.Rekey(h, w.Hosts[0], false)
+	h.OldSigners = nil
+	h.Start()
+	w.Run(time.Minute)
+	w.wantFaults(3, map[core.HostID]watch.Faults{h.ID: watch.Keyless})
+	w.wantGrave(3, watch.Doubt, watch.OldVotersUnseen)
+	if found := w.watches[0].Judge(0).Findings; !slices.ContainsFunc(found, func(f watch.Finding) bool { return f.Kind == watch.OldVotersLost }) {
+		t.Errorf("a voter finds %v", found)
+	}
+}

@@ -2,6 +2,8 @@
 package layers
 
 import (
+	"io/fs"
+	"os"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -63,5 +65,34 @@ func TestNoPackageReachesOutOfItsLayer(t *testing.T) {
 	}
 	if len(applied) < len(rules) {
 		t.Errorf("only these rules matched a package: %v", applied)
+	}
+}
+
+// What a core takes from its Env, and the constructors of the cores that node.New puts together.
+var (
+	takesAPort  = regexp.MustCompile(`\.Ports\[[^\]]*\] *=[^=]`)
+	buildsACore = regexp.MustCompile(`\b(relay|presence|quarantine|route|gather|round|history|follow|mailbox|witness|escrow|watch|change)\.New\(`)
+)
+
+// A core that is built anywhere else would run on real hosts and not in the simulator.
+func TestOnlyNodeBuildsACoreAndOnlyCoresTakeAPort(t *testing.T) {
+	root, inCores := os.DirFS(tooltest.InRepository(t, "")), map[*regexp.Regexp]int{}
+	err := fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") || strings.HasPrefix(path, "internal/testkit/") {
+			return err
+		}
+		source, err := fs.ReadFile(root, path)
+		for _, pattern := range []*regexp.Regexp{takesAPort, buildsACore} {
+			found := pattern.Find(source)
+			if found != nil && strings.HasPrefix(path, "internal/protocol/") {
+				inCores[pattern]++
+			} else if found != nil {
+				t.Errorf("%s has %q, but only node.New puts cores together", path, found)
+			}
+		}
+		return err
+	})
+	if err != nil || len(inCores) < 2 {
+		t.Errorf("the cores themselves match only %v (%v)", inCores, err)
 	}
 }
