@@ -123,7 +123,7 @@ func (e *Escrow) tell(neighbour core.HostID) bool {
 		e.send(neighbour, receiversCopy, kept)
 	}
 	if e.own != nil && !e.Sure() {
-		e.sendAs(core.ClassMessage, neighbour, askForCopy, nil)
+		e.sendAs(core.ClassProof, neighbour, askForCopy, nil)
 	}
 	return len(e.own) > Header && e.send(neighbour, sendersCopy, e.own)
 }
@@ -132,7 +132,7 @@ func (e *Escrow) send(to core.HostID, kind byte, copied []byte) bool {
 	return e.sendAs(core.ClassAudit, to, kind, copied)
 }
 
-// sendAs is for what a blank host's agents wait for. Audits leave only at the shared instants.
+// sendAs is for what a blank host's agents wait for. Audits and messages may wait for seconds on an idle host.
 func (e *Escrow) sendAs(class core.Class, to core.HostID, kind byte, copied []byte) bool {
 	return len(copied) < core.MaxPayload && e.env.Net.Send(core.Path{e.env.Self, to}, core.PortCredentials, class, append([]byte{kind}, copied...))
 }
@@ -147,7 +147,7 @@ func (e *Escrow) receive(p core.Packet) {
 	case kind == receiversCopy && e.own != nil:
 		e.takeBack(copied)
 	case kind == askForCopy && e.chores.Take(p.Origin, e.env.Now(), time.Second, keepBurst):
-		e.sendAs(core.ClassMessage, p.Origin, receiversCopy, e.keptFor(p.Origin))
+		e.sendAs(core.ClassProof, p.Origin, receiversCopy, e.keptFor(p.Origin))
 	}
 }
 
