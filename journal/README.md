@@ -103,6 +103,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | What does the lab hold the mesh to? | [lab-judgement](lab-judgement.md), [drawn-scenarios](drawn-scenarios.md) |
 | How does the lab run at full size? | [lab-machines](lab-machines.md), [lab-records](lab-records.md), [link-emulator](link-emulator.md), [slow-time](slow-time.md) |
 | What does the outside check cover? | [outside-check](outside-check.md) |
+| What does CI judge, and on which clock? | [ci](ci.md) |
 | How is an upgrade tested? | [upgrade-test](upgrade-test.md) |
 | Which tests were changed after they failed, and why? | [changed-tests](changed-tests.md), [steady-tests](steady-tests.md) |
 

@@ -1,13 +1,14 @@
 # KT1: the wide outside runs had been taken out of CI
 
-State: partly fixed
+State: fixed
 
 Found by a model's reading of CI's history. Only 3 of 10 wide runs passed, so they were dropped, and nothing checked pruning, manifests, actuators or plain JSON from outside.
 
-**Fix.** Seeds 1 and 2 run again, as races in the list of open bugs (since replaced by `ExpectFailure`). CI prints the checks that they break.
+**A first fix** ran seeds 1 and 2 as expected failures. Only a wrong outcome, quarantine, message or order failed CI: 18 of 72 checks.
 
-**What is left.** A wrong outcome, quarantine, message or order fails CI. Any other breach is printed and blocks nothing. They belong in `.ci/check-blackbox` once they pass every time.
+**Cause.** Most breaches were of timed checks, on busy cores. The untimed `full-lifetime` broke too. In two runs it had 142 breaches, and each was a message that its host had refused at once, because the path was full.
+The manual allows that when a host is short of processor time. The check had taken it for a message that was given up early.
 
-Their first runs were on cores that other work shared. Both broke several timed checks, and also `full-lifetime`, for 2 and 29 of about 100,000 messages. That was not traced.
+**Fix.** Refusals have their own timed check, `taken`. Every untimed check of both wide runs blocks CI, and so does one that the run never put to the test. `.ci/run --idle` judges the timed ones. See [ci](../ci.md).
 
-**Cost.** Two more runs in CI, each with 8 cores for up to 20 minutes. The product is unchanged.
+**Cost.** None to the product.

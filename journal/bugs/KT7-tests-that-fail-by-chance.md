@@ -38,7 +38,11 @@ Single tests were run some 2,800 times on busy cores, with their processes stopp
 
 The waits of `.ci/check-field` now count a clock that stops when the machine does.
 
-**What is left.** The earlier releases' deadline of 1 s is in their stored manifests. With ten busy loops on each core, and a disk that hung, those hosts saved no round.
+## The fake clock
+
+Hosts inside a test, and the links' tests, now run on [a fake clock](../ci.md), with the true deadline and no second try. Time limits on real processes count only under `.ci/run --idle`.
+
+**What is left.** Tests that start a program still have the real clock. The earlier releases' deadline of 1 s is in their stored manifests. With ten busy loops on each core, and a disk that hung, those hosts saved no round.
 Tests that count an archive's rows, or give a Modbus device 500 ms, can still fail if a stall of seconds falls within a round or a request.
 
 **Cost.** Tests with longer deadlines no longer show that their rounds are quick, and a test that hangs takes longer to fail. [Changed tests](../changed-tests.md) lists what each lost.

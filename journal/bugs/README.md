@@ -234,7 +234,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 
 | | What happened | State |
 | --- | --- | --- |
-| [KT1](KT1-wide-runs-out-of-ci.md) | The wide outside runs had been taken out of CI | **partly fixed** |
+| [KT1](KT1-wide-runs-out-of-ci.md) | The wide outside runs had been taken out of CI | fixed |
 | [KT2](KT2-failing-runs-ran-nowhere.md) | Failing seeds and unsolved scenarios ran nowhere | fixed |
 | [KT3](KT3-excuses-of-the-simulator.md) | The simulator excuses what the brief does not | fixed |
 | [KT4](KT4-excuses-of-the-lab.md) | The lab excused what the brief does not | fixed |

@@ -16,6 +16,13 @@ func Sweep(sample, all int) int {
 	return sample
 }
 
+// Slow leaves out of `go test -short` a test that starts another program, or takes over half a second.
+func Slow(t testing.TB) {
+	if testing.Short() {
+		t.Skip("go test runs it without -short")
+	}
+}
+
 // Heavy leaves to .ci/check-long a test that cannot be sampled, and takes over five seconds of processor time.
 func Heavy(t *testing.T) {
 	if !long {

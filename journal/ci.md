@@ -1,0 +1,65 @@
+# A CI that blocks every broken promise, and minds no neighbour
+
+**Problem.** CI took half an hour, in five phases, because many verdicts depended on the real clock and so needed cores of their own. Two such tests still refused sound work.
+Meanwhile it let much through. In the wide outside runs 18 of 72 checks blocked it, and `kept` was not among them. 20 of 97 expected failures passed whether or not their bug showed.
+
+**Rule.** No verdict of CI depends on the real clock. Timed promises are judged on a simulated or fake one. On real processes a limit detects a hang, and the promised limits count under `.ci/run --idle`.
+
+## Real hosts on a fake clock
+
+| Option | Result |
+| --- | --- |
+| Real clock, a deadline of 20 s, a second try, and overload hidden, as before | Shows nothing about time. Frozen for 3 s about once a second, with those three taken away, 41 of 44 tests passed |
+| `testing/synctest`, with sockets in memory | 44 of 44 in the same trial. Chosen |
+
+The product got four seams: the loop's alarm and uptime, the API's listener, a connection that polls itself, and a table in `endpoint` through which any client in the process finds such a host.
+The trial had turned the polled mail pipe off. That is the path of every Go agent, so the connections in memory support it.
+
+What went wrong on the way:
+
+- A goroutine that waits for a `sync.Mutex` stops the clock. Three locks were held across a timer, and are now `longlock.Mutex`. net/http does the same when a connection is full, so the test of abusive agents keeps the real clock.
+- The key file's reader took a reading at the very instant of a call for one that began during the call. Only a clock that stands still shows that.
+- The fake clock does not order goroutines. A test that stopped a host right after starting it failed once, so `Start` now lets the host come up first.
+- Tests that start another program cannot use it: most of `e2e`, and the console's.
+
+## The outside check
+
+Its fixed run now also runs inside a test, with the same agents, faults and judge. All its checks held on the first try, in 150 s and 220 s of CPU. There a kill is a clean stop, so the run on real processes stays, for the untimed checks.
+
+The wide runs need the operator's commands as processes, so their own timed checks rest on these tests:
+
+| Check | On a simulated or fake clock |
+| --- | --- |
+| `overdue-ends` | every schedule's calm, within 9 s |
+| `gets-slot`, `standby-saves` | `TestHonestHostGetsASlotWithinTwoTurnsWhateverARogueDoes`, `TestHiddenClaimsCannotSpoilEveryRetry` |
+| `uncontested` | every schedule's calm |
+| `queue-order`, `abandoned` | `TestProposalsOpenInOrderWithUrgentOnesFirstAndTheQueueIsBounded`, `TestProposalGivenUpWhileItWaitsNeverOpens` |
+| `change-in-force` | `TestHandoverLosesNoSlot`, and the schedules' endings with a new term |
+| `orders-in-time`, `orders-arrive`, `orders-retried` | `TestPromisesHoldAgainstAHostThatLies`, `TestNoOrderIsMissedWhenTheHostComesBackWithAnyDisk` |
+| `plain-delivered` | every schedule's calm, and `api/mail_promises_test.go` |
+
+Two wide runs at once on six busy cores broke two untimed checks. `full-lifetime` had counted open refusals for a full path, 142 of 367,000 messages: see [KT1](bugs/KT1-wide-runs-out-of-ci.md).
+`manifest-spread` wanted a tally in the new term from a run that had given up after a minute's wait. With `--untimed` such waits last four minutes, and the run ends only after that tally.
+
+## Excuses
+
+| Checker | Most used, before any ceiling |
+| --- | --- |
+| Simulator, 2,000 schedules | no healthy quorum 18%, no healthy opener 18%, a restarted voter that nobody can speak for 4% |
+| Outside check, three runs | no healthy quorum, up to 79% of `takeover`; no healthy path, up to 56% of `delivered`; pruned, up to 42% of `repeat-returns` |
+
+The ceilings lie a little above those. The simulator let a voter count a culprit for a deadline and three periods. It now holds a voter whose clock never jumped to the manual's rule, and that found nothing.
+Overload is drawn as short pauses, which keep the order of timers as a late loop does. Delaying each timer by itself would not.
+
+## Expected failures
+
+A Go test's helpers take a `*testing.T`, whose failure cannot be caught. So `ExpectFailure` runs the test in a second process. The tests need no build tag, so a change that fixes a bug by the way is told at once.
+Five Python scripts and three seeds went, since each passed by chance or needed the real clock. So did KL3's sweep. Those bugs need a script of events.
+
+## Time
+
+| Step | Gain |
+| --- | --- |
+| One pool, with real processes first for a processor and wide work at a niceness of 19 | No step waits for a phase |
+| Planted bugs build a small program, and the simulator no longer links the daemon | No build includes the API, the links or the gateway |
+| Fuzz targets side by side, for about a minute of one core each | Before, each had the whole machine for 5 s. Targets range from 70 to 45,000 runs a second, so each has its own count |
