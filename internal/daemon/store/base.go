@@ -28,8 +28,10 @@ var (
 	errShort   = fmt.Errorf("%w: store.db has been cut short", errDamaged)
 	// layoutBucket is all that the file holds, and makes every earlier release refuse it.
 	// A layout writes its name twice, so that no flipped bit makes another.
-	layoutBucket = []byte("rows-v2rows-v2")
-	// rowsBucket is within that, or was at the top for earlier releases. Its sequence number is the checkpoint's epoch.
+	layoutBucket = []byte("rows-v3rows-v3")
+	// fourthLayout is that of format version 4, which differs in the rows of messages.
+	fourthLayout = []byte("rows-v2rows-v2")
+	// rowsBucket is within that, or was at the top before format version 4. Its sequence number is the checkpoint's epoch.
 	rowsBucket = []byte("rows-v1")
 )
 

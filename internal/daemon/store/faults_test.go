@@ -273,11 +273,11 @@ func TestAHostOnAHungDiskStartsWithoutItsStoreAndGetsItLater(t *testing.T) {
 // earlierReleasesRefuse is how each of them decides that a file is not its own.
 func earlierReleasesRefuse(tx *bolt.Tx) bool {
 	name, _ := tx.Cursor().First()
-	return tx.Bucket([]byte("rows-v1")) == nil && bytes.HasPrefix(name, []byte("rows-v")) && bytes.Equal(name[:len(name)/2], name[len(name)/2:])
+	return tx.Bucket([]byte("rows-v1")) == nil && string(name) != "rows-v2rows-v2" && bytes.HasPrefix(name, []byte("rows-v")) && bytes.Equal(name[:len(name)/2], name[len(name)/2:])
 }
 
 func TestAStoreOfAnEarlierReleaseOpensWholeAndIsThenRefusedByIt(t *testing.T) {
-	for _, rows := range []int{1, manyRows} { // A small bucket has no page of its own.
+	for turn, rows := range []int{1, manyRows, 1, manyRows} { // A small bucket has no page of its own.
 		b := newBench(t)
 		for i := range rows {
 			b.Put("t", numbered(i), []byte("x"))
@@ -295,7 +295,12 @@ func TestAStoreOfAnEarlierReleaseOpensWholeAndIsThenRefusedByIt(t *testing.T) {
 			b.open()
 		}
 		behindItsBack(func(tx *bolt.Tx) error {
-			return errors.Join(tx.MoveBucket(rowsBucket, tx.Bucket(layoutBucket), nil), tx.DeleteBucket(layoutBucket))
+			var earlier *bolt.Bucket
+			var err error
+			if turn >= 2 {
+				earlier, err = tx.CreateBucket([]byte("rows-v2rows-v2"))
+			}
+			return errors.Join(err, tx.MoveBucket(rowsBucket, tx.Bucket(layoutBucket), earlier), tx.DeleteBucket(layoutBucket))
 		})
 		behindItsBack(func(tx *bolt.Tx) error {
 			if !earlierReleasesRefuse(tx) {
@@ -313,7 +318,7 @@ func TestAStoreOfALaterReleaseIsRefusedAndLeftAsItIs(t *testing.T) {
 	b := newBench(t)
 	b.close()
 	ours := b.file(dbName)
-	later := bytes.ReplaceAll(ours, layoutBucket, []byte("rows-v3rows-v3"))
+	later := bytes.ReplaceAll(ours, layoutBucket, []byte("rows-v4rows-v4"))
 	b.overwrite(dbName, later)
 	if _, err := Open(b, b.files.Options); err == nil || !strings.Contains(err.Error(), "newer") || !bytes.Equal(b.file(dbName), later) {
 		t.Errorf("opening gives %v", err)

@@ -172,7 +172,7 @@ func (p *rootlessPlatter) Commit(write func() error) error {
 
 func TestADamagedLayoutNameIsDamageAndNotANewerBuild(t *testing.T) {
 	b := newBench(t)
-	b.reopen("store.db", func(data []byte) []byte { return bytes.ReplaceAll(data, layoutBucket, []byte("rows-v3rows-v2")) })
+	b.reopen("store.db", func(data []byte) []byte { return bytes.ReplaceAll(data, layoutBucket, []byte("rows-v4rows-v3")) })
 	if aside, _ := filepath.Glob(filepath.Join(b.dir, "*.damaged-*")); len(aside) != 1 {
 		t.Errorf("set aside: %v", aside)
 	}

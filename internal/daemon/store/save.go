@@ -147,7 +147,10 @@ var errAdrift = errors.New("store.db cannot be read back")
 func (b *base) write(tx *bolt.Tx, rows *btree.BTreeG[row], counted census, next epoch) error {
 	layout, err := tx.CreateBucketIfNotExists(layoutBucket)
 	if err == nil && b.tree.earlier {
-		err = tx.MoveBucket(rowsBucket, nil, layout)
+		from := tx.Bucket(fourthLayout) // With nil, it is moved from the top.
+		if err = tx.MoveBucket(rowsBucket, from, layout); err == nil && from != nil {
+			err = tx.DeleteBucket(fourthLayout)
+		}
 	}
 	if err != nil {
 		return err

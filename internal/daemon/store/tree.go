@@ -53,8 +53,9 @@ func newTree(p pages) (t *tree, err error) {
 		return t, err
 	}
 	switch name := top.entries[0].key; {
-	case bytes.Equal(name, layoutBucket):
-		if top, _, err = t.bucket(top, layoutBucket); err != nil {
+	case bytes.Equal(name, layoutBucket) || bytes.Equal(name, fourthLayout):
+		t.earlier = bytes.Equal(name, fourthLayout)
+		if top, _, err = t.bucket(top, name); err != nil {
 			return nil, err
 		}
 	case bytes.HasPrefix(name, []byte("rows-v")) && bytes.Equal(name[:len(name)/2], name[len(name)/2:]):
