@@ -26,8 +26,13 @@ type Message struct {
 	// Their sender has been told, or will be, that they are undeliverable.
 	Gap uint64
 	// MayRepeat says that the agent may have had this message before this Mail began.
-	// An agent that has always kept its cursor can ignore it.
+	// An agent that has always kept its cursor can ignore it. On a gap, it says that the agent may have had the messages.
 	MayRepeat bool
+	// AfterStart says that this is the first message since its sender's host started, or since the sender moved.
+	// Earlier ones of that sender may have been lost with a disk, and have left no gap. Without it, none has.
+	AfterStart bool
+	// MayBeLate says that the message waited over a restart of a machine, so only wall clocks show that it has not expired.
+	MayBeLate bool
 }
 
 // Receive waits for messages. Each comes once, in the order in which its sender sent it. Senders take turns: a call
@@ -101,7 +106,22 @@ type inbox struct {
 	ticket uint64
 }
 
-type inSender struct{ unread []Message }
+type inSender struct {
+	unread []Message
+	// afterStart is for the next message that is new to this Mail.
+	afterStart bool
+	// given is the life of the last such message as its host gave it, and life that as the cursor has it.
+	given, life uint64
+}
+
+// follow returns the life for the cursor after a new message. The highest must be the last, though a host
+// that has lost its disk knows only of those that were confirmed.
+func (s *inSender) follow(life uint64) uint64 {
+	if life != s.given {
+		s.given, s.life = life, mark.LifeAfter(s.life, life)
+	}
+	return s.life
+}
 
 type inKey struct {
 	from    string
@@ -114,11 +134,21 @@ type inStream struct {
 	// received has only the gaps beyond confirmed. The host has been told of those up to written.
 	confirmed, received mark.Mark
 	written             uint64
-	// life goes with confirmed, and becomes nextLife once that has reached nextLifeFrom.
-	life, nextLife, nextLifeFrom uint64
-	due                          bool
+	// life goes with confirmed, and nextLives with what has come since.
+	life      uint64
+	nextLives []lifeFrom
+	due       bool
 	// sure says that a message has come for the first time, so that this Mail has seen all that followed.
 	sure bool
+}
+
+// lifeFrom is the life of a stream's messages from some number on.
+type lifeFrom struct{ life, first uint64 }
+
+func (s *inStream) noteLife(life, first uint64) {
+	if n := len(s.nextLives); life > s.life && (n == 0 || life > s.nextLives[n-1].life) {
+		s.nextLives = append(s.nextLives, lifeFrom{life, first})
+	}
 }
 
 func newInbox(cursor []byte) (inbox, error) {
@@ -134,6 +164,7 @@ func newInbox(cursor []byte) (inbox, error) {
 		s := in.stream(p.GetFrom(), p.GetSession())
 		s.confirmed, in.agent = mark.Of(p), cmp.Or(p.GetTo(), in.agent)
 		s.received, s.life = mark.Mark{Sequence: s.confirmed.Sequence}, p.GetLife()
+		s.sender.life = max(s.sender.life, s.life)
 	}
 	return in, nil
 }
@@ -187,19 +218,22 @@ func (in *inbox) accept(update *qmeshv1.ExchangeResponse) bool {
 	}
 	for _, d := range update.GetDeliveries() {
 		s := in.stream(d.GetFrom(), d.GetSession())
-		if d.GetLife() > s.nextLife {
-			s.nextLife, s.nextLifeFrom = d.GetLife(), d.GetFirst()
-		}
+		s.sender.afterStart = s.sender.afterStart || d.GetAfterStart()
 		if last := d.GetFirst() + d.GetGap() - 1; d.GetGap() > 0 && last > s.received.Sequence {
 			gap := min(d.GetGap(), last-s.received.Sequence)
 			s.received = s.received.Miss(last)
-			in.add(s.sender, Message{From: s.from, Session: s.session, Sequence: last, Gap: gap})
+			in.add(s.sender, Message{From: s.from, Session: s.session, Sequence: last, Gap: gap, MayRepeat: d.GetMayRepeat()})
 		}
 		s.sure = s.sure || d.GetGap() == 0 && !d.GetMayRepeat()
 		for i, payload := range d.GetPayloads() {
 			if sequence := d.GetFirst() + uint64(i); sequence > s.received.Sequence {
 				s.received.Sequence = sequence
-				in.add(s.sender, Message{From: s.from, Session: s.session, Sequence: sequence, Payload: payload, MayRepeat: !s.sure})
+				s.noteLife(s.sender.follow(d.GetLife()), sequence)
+				in.add(s.sender, Message{
+					From: s.from, Session: s.session, Sequence: sequence, Payload: payload,
+					MayRepeat: !s.sure, AfterStart: s.sender.afterStart, MayBeLate: d.GetMayBeLate(),
+				})
+				s.sender.afterStart = false
 			}
 		}
 	}
@@ -248,8 +282,8 @@ func (s *inStream) advance(sequence uint64) bool {
 	}
 	s.confirmed = s.confirmed.Extend(s.received.Through(min(sequence, s.received.Sequence)))
 	s.received = s.received.After(s.confirmed.Sequence)
-	if s.confirmed.Sequence >= s.nextLifeFrom {
-		s.life = max(s.life, s.nextLife)
+	for len(s.nextLives) > 0 && s.nextLives[0].first <= s.confirmed.Sequence {
+		s.life, s.nextLives = s.nextLives[0].life, s.nextLives[1:]
 	}
 	return true
 }

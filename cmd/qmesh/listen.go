@@ -31,8 +31,11 @@ func newListenCommand() *cobra.Command {
 a time, so this ends any other.
 
 A line holds the sender, the message's number and its payload. A payload that is not plain text
-is quoted, with escapes. A message that may have been printed before is named on standard error,
-or has "may_repeat" in JSON. It can be a repeat only if the cursor was lost, or the last run was killed.`,
+is quoted, with escapes. Three marks are told on standard error, or are fields in JSON:
+
+  may_repeat   it may have been printed before, if the cursor was lost or the last run was killed
+  after_start  it is the first since its sender's host started: a lost disk may have taken earlier ones
+  may_be_late  it waited over a reboot, and only wall clocks show that it has not expired`,
 		Args: cobra.NoArgs,
 	}
 	host, flags := targetFlags(command), command.Flags()
@@ -110,8 +113,8 @@ func (l *listener) run(count int) error {
 		taken := 0
 		for ; taken < len(messages) && (count == 0 || printed < count) && l.command.Context().Err() == nil; taken++ {
 			l.format(&text, messages[taken])
-			if m := messages[taken]; m.MayRepeat && !l.asJSON {
-				l.command.PrintErrf("%s: message %d may be a repeat\n", printable(m.From), m.Sequence)
+			if !l.asJSON {
+				l.tellMarks(messages[taken])
 			}
 			if messages[taken].Gap == 0 {
 				printed++
@@ -128,6 +131,18 @@ func (l *listener) run(count int) error {
 		}
 	}
 	return nil
+}
+
+func (l *listener) tellMarks(m client.Message) {
+	tell := func(marked bool, what string) {
+		if marked {
+			l.command.PrintErrf("%s: %s %s\n", printable(m.From), messageNumbers(m.Sequence-max(m.Gap, 1)+1, m.Sequence), what)
+		}
+	}
+	tell(m.MayRepeat && m.Gap == 0, "may be a repeat")
+	tell(m.MayRepeat && m.Gap > 0, "may have come earlier")
+	tell(m.AfterStart, "is the first since its host started; a lost disk may have taken earlier ones")
+	tell(m.MayBeLate, "waited over a reboot, and may have expired if clocks are wrong")
 }
 
 func (l *listener) loadCursor() ([]byte, error) {
@@ -167,7 +182,9 @@ func messageAsJSON(out *bytes.Buffer, m client.Message) {
 		Gap      uint64 `json:"gap"`
 		Payload  []byte `json:"payload"`
 		Repeat   bool   `json:"may_repeat,omitempty"`
-	}{m.From, m.Session, m.Sequence, m.Gap, append([]byte{}, m.Payload...), m.MayRepeat})
+		Start    bool   `json:"after_start,omitempty"`
+		Late     bool   `json:"may_be_late,omitempty"`
+	}{m.From, m.Session, m.Sequence, m.Gap, append([]byte{}, m.Payload...), m.MayRepeat, m.AfterStart, m.MayBeLate})
 }
 
 func (l *listener) messageAsIs(out *bytes.Buffer, m client.Message) {

@@ -1,6 +1,8 @@
 # FM3: a queued message vanished with no gap
 
-State: partly fixed
+State: a limit, and marked
+
+**In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestFormerHostThatIsCutOffLeavesAMarkAndThenAGap`. The rest of this page tells of version 4.
 
 **Found by** model-run tests of messages and of the clients, on real processes.
 

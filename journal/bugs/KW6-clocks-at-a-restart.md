@@ -1,6 +1,8 @@
 # KW6: wrong clocks at a restart made a message late, or ended it early
 
-State: partly fixed
+State: a limit, and marked
+
+**In version 5.** A message whose expiry rests on wall clocks has `may_be_late`. See `TestMessageThatOnlyWallClocksKeepAliveIsMarked`. The rest of this page tells of version 4.
 
 **Found by** the simulator, in seed 1600130256 of f74d572: the neighbours were 2.5 s behind at a start, and lengthened a message's life.
 

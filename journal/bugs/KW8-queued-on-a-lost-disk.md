@@ -1,6 +1,8 @@
 # KW8: a message that was only `queued` is lost with its disk, with no gap
 
-State: partly fixed
+State: a limit, and marked
+
+**In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestLossThatLeavesNoGapMarksTheNextMessage`. The rest of this page tells of version 4.
 
 **Known from** [mail-limits.md](../mail-limits.md) and [mail-order.md](../mail-order.md).
 

@@ -1,6 +1,8 @@
 # QB11: the Go library's recipe for "exactly once" lost a message
 
-State: partly fixed
+State: a limit
+
+**In version 5.** The receipt is true: the program did confirm. The manual says to store the effects first. The rest of this page tells of version 4.
 
 **Found by** a model-run test of the client library, on real processes. f74d572 has it too.
 

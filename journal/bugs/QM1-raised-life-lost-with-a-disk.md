@@ -1,6 +1,8 @@
 # QM1: a queued message becomes a gap after fast clocks and a lost disk
 
-State: open
+State: fixed
+
+**In version 5.** Neighbours name a host's earlier lives, and no clock has a say ([mail-lives.md](../mail-lives.md)). `TestLifeThatFastNeighboursRaisedMakesNoGapAfterALostDisk` passes. The rest of this page tells of version 4.
 
 **Found by** a model's reading of `mailbox/order.go`, and then shown in a simulated mesh. It was not tried on real hosts.
 

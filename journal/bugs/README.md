@@ -105,8 +105,8 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | --- | --- | --- |
 | [FM1](FM1-empty-batches-freeze-the-host.md) | Empty batches on `Exchange` froze the whole host | fixed |
 | [FM2](FM2-three-calls-run-a-host-out-of-memory.md) | Three calls within the limits ran a host out of memory | fixed |
-| [FM3](FM3-queued-message-vanishes.md) | A queued message vanished with no gap | **partly fixed** |
-| [FM4](FM4-confirmed-messages-undeliverable.md) | Confirmed messages ended `undeliverable` | **partly fixed** |
+| [FM3](FM3-queued-message-vanishes.md) | A queued message vanished with no gap | a limit, and marked |
+| [FM4](FM4-confirmed-messages-undeliverable.md) | Confirmed messages ended `undeliverable` | a limit |
 | [FM5](FM5-moved-agent-gets-an-old-message.md) | An agent that was moved back got a consumed message again, unmarked | fixed |
 | [FM6](FM6-handed-over-late.md) | A message behind a full socket was handed over after its expiry | fixed |
 | [FM7](FM7-fresh-messages-dropped-as-expired.md) | Fresh messages were dropped as expired | fixed |
@@ -172,9 +172,9 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [KW3](KW3-merged-records.md) | Merged records and a lost host gave wrong marks | fixed |
 | [KW4](KW4-order-missed-in-wide-runs.md) | An actuator missed an order in 6 of 10 wide outside runs | **partly fixed** |
 | [KW5](KW5-unwritten-message-given-up.md) | A message with 12 h to live ended `undeliverable` within 4 s | fixed |
-| [KW6](KW6-clocks-at-a-restart.md) | Wrong clocks at a restart made a message late, or ended it early | **partly fixed** |
+| [KW6](KW6-clocks-at-a-restart.md) | Wrong clocks at a restart made a message late, or ended it early | a limit, and marked |
 | [KW7](KW7-restart-undoes-confirms.md) | A restart of the receiver's host made consumed messages `undeliverable` | fixed |
-| [KW8](KW8-queued-on-a-lost-disk.md) | A message that was only `queued` is lost with its disk, with no gap | **partly fixed** |
+| [KW8](KW8-queued-on-a-lost-disk.md) | A message that was only `queued` is lost with its disk, with no gap | a limit, and marked |
 | [KW9](KW9-only-voter-fails-a-saved-slot.md) | An only voter that was restored from a backup failed a slot that it had saved | **partly fixed** |
 | [KW10](KW10-stop-before-a-far-tally.md) | A voter that had lost its disk signed a stop before a slot that it had endorsed | **partly fixed** |
 | [KW11](KW11-forged-round-in-a-wait.md) | A host that could not know that a handover had ended called a forged round saved | **partly fixed** |
@@ -358,7 +358,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QB8](QB8-cleared-lockout-frees-a-late-restore.md) | Clearing a lockout let a late restore close the breaker | fixed |
 | [QB9](QB9-standby-pages-for-a-sent-order.md) | A standby paged for every order to an output with no read-back | fixed |
 | [QB10](QB10-new-state-restores-an-operators-shed.md) | A gateway with a new state folder restored an operator's shed | fixed |
-| [QB11](QB11-recipe-for-exactly-once.md) | The Go library's recipe for "exactly once" lost a message | **partly fixed** |
+| [QB11](QB11-recipe-for-exactly-once.md) | The Go library's recipe for "exactly once" lost a message | a limit |
 | [QB12](QB12-partial-restore-frees-the-rest.md) | After an operator restored part of an amount, gateways restored the rest | fixed |
 | [QB13](QB13-standby-lowers-an-amount.md) | A standby that was down for one order lowered an operator's amount | fixed |
 | [QB14](QB14-example-authority-denies-an-order.md) | The example authority failed on an order that was obeyed | fixed |
@@ -404,7 +404,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QL1](QL1-raised-cap-revives-a-tally.md) | A cap that was lowered and raised again revived expired tallies | fixed |
 | [QL2](QL2-open-slots-pass-for-copying.md) | A host with overdue slots said again and again that it was copying history | fixed |
 | [QL3](QL3-held-order-expires-unlogged.md) | A close that expired while it was held back was not logged as unfinished | fixed |
-| [QM1](QM1-raised-life-lost-with-a-disk.md) | A queued message becomes a gap after fast clocks and a lost disk | **open** |
+| [QM1](QM1-raised-life-lost-with-a-disk.md) | A queued message becomes a gap after fast clocks and a lost disk | fixed |
 | [QS1](QS1-fast-clock-ends-a-watch.md) | A clock that was ahead for a moment ended an output's alarm for good | fixed |
 | [QZ1](QZ1-former-archivers-are-not-read.md) | A pruned tally read `archived` until new archivers had copied it | fixed |
 | [QZ2](QZ2-only-voter-loses-its-terms-start.md) | An only voter of a later term never voted again after it lost its disk | fixed |
@@ -445,7 +445,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [RH3](RH3-cut-off-voter-never-learns-a-pruned-id.md) | A voter that was cut off through a round and its pruning never learned its id | fixed |
 | [RL1](RL1-revoked-host-is-counted-in-a-wait.md) | Voters endorsed a tally that counted a revoked host | fixed |
 | [RM1](RM1-copy-hides-a-later-life.md) | A restored "open" followed "close", if a copy of "close" waited behind it | fixed |
-| [RM2](RM2-raised-life-in-a-backup.md) | A backup from a start among fast clocks overtook later messages | **partly fixed** |
+| [RM2](RM2-raised-life-in-a-backup.md) | A backup from a start among fast clocks overtook later messages | fixed |
 | [RW1](RW1-order-expires-while-it-is-logged.md) | An actuator could hand over an order that had just expired | fixed |
 | [RW2](RW2-new-follower-on-a-host-that-is-cut-off.md) | A follower that began while its host was cut off missed a round that was then overdue | fixed |
 | [SA1](SA1-refused-manifest-holds-up-a-revocation.md) | A manifest that `publish` refused held up a later revocation, and nothing named the way out | **partly fixed** |
@@ -459,7 +459,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [SC1](SC1-cut-off-host-moves-a-receiver.md) | A host that was cut off moved a receiver, and an acknowledged message vanished | fixed |
 | [SC2](SC2-log-of-a-left-branch.md) | After `--leave-branch`, `qmesh log` called a sound log damaged | fixed |
 | [SC3](SC3-id-of-a-left-term-is-saved-again.md) | An id that a left branch's term had saved was saved again | **partly fixed** |
-| [SC4](SC4-old-library-joins-gaps.md) | Messages that version 3's library confirms after a restart of its host end `undeliverable` | **open** |
+| [SC4](SC4-old-library-joins-gaps.md) | Messages that version 3's library confirms after a restart of its host end `undeliverable` | a limit |
 | [SC5](SC5-gap-before-the-expiry.md) | Where answers take over 2 s, a gap comes up to 1.4 s before its message's expiry | **open** |
 | [SC6](SC6-forced-left-term-cannot-be-archived.md) | A side that had forced a handover on its own branch could not leave it by the manual | fixed |
 | [SC7](SC7-left-id-is-forgotten-in-a-shared-slot.md) | A host that had left a branch forgot an id, if the kept branch had used the same slot | fixed |
@@ -471,16 +471,16 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [SE1](SE1-evidence-lacks-boundaries-in-a-queue.md) | A confirmed tally's evidence lacked its boundaries while terms were queued | fixed |
 | [SE2](SE2-saved-tally-reads-overdue-in-a-wait.md) | An old voter with a new disk read saved tallies as overdue | fixed |
 | [TA1](TA1-acknowledged-within-one-host.md) | An `acknowledged` message between two agents of one host was lost with one disk | fixed |
-| [TA2](TA2-receiver-moves-and-a-disk-is-lost.md) | After its receiver had moved, one lost disk took an `acknowledged` message with no gap | **partly fixed** |
-| [TA3](TA3-repeat-after-a-damaged-outbox.md) | After damage to the outbox, a message that was sent again was called `undeliverable` at once | **partly fixed** |
+| [TA2](TA2-receiver-moves-and-a-disk-is-lost.md) | After its receiver had moved, one lost disk took an `acknowledged` message with no gap | a limit, and marked |
+| [TA3](TA3-repeat-after-a-damaged-outbox.md) | After damage to the outbox, a message that was sent again was called `undeliverable` at once | fixed |
 | [TA4](TA4-damaged-inbox-makes-a-gap.md) | One wrong bit at the receiver made a gap of a message that its sender still held | fixed |
 | [TA5](TA5-damaged-inbox-breaks-the-order.md) | One wrong bit at the receiver delivered "open" after "close" | fixed |
 | [TA6](TA6-third-host-cannot-be-retired.md) | `publish` refused for good to retire a retired authority's third host | fixed |
 | [TA7](TA7-retirement-stops-a-waiting-handover.md) | Retiring old voters while their handover waited stopped the authority for good | fixed |
-| [TA8](TA8-retired-host-leaves-gaps.md) | Retiring a sender's host makes gaps of its acknowledged messages | **open** |
-| [TA9](TA9-receiver-moves-and-a-backup-is-restored.md) | After its receiver had moved, a restore at the sender took an `acknowledged` message with no gap | **partly fixed** |
+| [TA8](TA8-retired-host-leaves-gaps.md) | Retiring a sender's host makes gaps of its acknowledged messages | fixed |
+| [TA9](TA9-receiver-moves-and-a-backup-is-restored.md) | After its receiver had moved, a restore at the sender took an `acknowledged` message with no gap | a limit, and marked |
 | [TA10](TA10-dropped-messages-forgotten.md) | A damaged inbox dropped sound messages, and a restart forgot their gap | fixed |
-| [TA11](TA11-joined-mark-after-damage.md) | After damage to the outbox, confirmed messages between many gaps ended `undeliverable` | **partly fixed** |
+| [TA11](TA11-joined-mark-after-damage.md) | After damage to the outbox, confirmed messages between many gaps ended `undeliverable` | fixed |
 | [TB1](TB1-repeat-is-confirmed-after-a-fault.md) | A repeated shed that was refused, lost or overtaken was confirmed, with no command and no alarm | fixed |
 | [TB2](TB2-old-shed-stands-for-a-new-sag.md) | A proposer that learned of an expired shed at its start proposed nothing in the next sag | fixed |
 | [TB3](TB3-deeper-sag-hides-the-calm.md) | A shed was confirmed and never sent if the second sag had two orders | fixed |
@@ -492,16 +492,16 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [TC5](TC5-archive-never-gets-its-first-rounds.md) | An archive never got the rounds from before its first file | fixed |
 | [TC6](TC6-readmitted-host-loses-its-messages.md) | A running host that got a new machine lost its queued messages, with no gap | fixed |
 | [TG1](TG1-new-state-pages-for-an-undone-order.md) | A gateway with a new state paged for an operator's close that a later shed had undone | fixed |
-| [TM1](TM1-simulated-crash-takes-back-old-writes.md) | A crash took back writes that were minutes old, and a consumed message got a gap | **partly fixed** |
+| [TM1](TM1-simulated-crash-takes-back-old-writes.md) | A crash took back writes that were minutes old, and a consumed message got a gap | a limit, and marked |
 | [TO1](TO1-rotation-by-hand-frees-a-culprit.md) | A rotation that one host had got by hand freed a proved cheat | **partly fixed** |
 | [TO2](TO2-deploy-starts-a-stolen-host-of-another-branch.md) | `deploy.yml` started a revoked host that held another manifest of that number | fixed |
 | [TR1](TR1-only-voter-leaves-a-ceded-slot-open.md) | A slot that was ceded to an only voter stayed overdue for good | fixed |
 | [UA1](UA1-dropped-messages-leave-no-gap.md) | What a damaged inbox had dropped left no gap, if its sender's host was retired or its receiver moved | fixed |
-| [UA2](UA2-damage-to-another-pair.md) | A wrong bit in one pair's row cost other pairs their acknowledged messages | **partly fixed** |
-| [UA3](UA3-repeat-overtakes-a-gap.md) | After damage to the outbox, a repeat came ahead of the gap of an older session | **partly fixed** |
+| [UA2](UA2-damage-to-another-pair.md) | A wrong bit in one pair's row cost other pairs their acknowledged messages | fixed |
+| [UA3](UA3-repeat-overtakes-a-gap.md) | After damage to the outbox, a repeat came ahead of the gap of an older session | fixed |
 | [UA4](UA4-acknowledged-on-no-disk.md) | A message that no disk had was called `acknowledged` | fixed |
 | [UA9](UA9-next-message-ends-the-wait.md) | After damage to the outbox, an agent's next message made gaps of its queued ones | fixed |
-| [UA10](UA10-late-old-host-makes-a-false-gap.md) | A receiver's old host came back, and made a gap of a message that was consumed | **partly fixed** |
+| [UA10](UA10-late-old-host-makes-a-false-gap.md) | A receiver's old host came back, and made a gap of a message that was consumed | a limit, and marked |
 | [UB1](UB1-shed-pruned-within-the-cap.md) | Gateways closed a feeder that an operator had tripped, if that round was pruned while younger than the cap on validity | fixed |
 | [UB2](UB2-reserve-close-is-confirmed-unsent.md) | Gateways' second close of a reserve feeder was confirmed with no command, after one "device busy" | fixed |
 | [UB3](UB3-standby-confirms-a-refused-shed.md) | A standby confirmed a repeated shed that the device had refused, and sent nothing after the takeover | fixed |
@@ -525,7 +525,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [UO1](UO1-ready-without-the-saved-ids.md) | A voter said that it was able to vote before it had the saved ids | fixed |
 | [UO2](UO2-labs-revoke-only-retired.md) | The lab's `revoke` only retired a host | fixed |
 | [VA1](VA1-full-disk-stops-sessions-in-use.md) | While the receiver's disk was full, new sessions were taken, and held up those in use | fixed |
-| [VA2](VA2-repeat-acknowledged-over-a-gap.md) | A repeat was called `acknowledged`, though the receiver's host held a gap for it | **partly fixed** |
+| [VA2](VA2-repeat-acknowledged-over-a-gap.md) | A repeat was called `acknowledged`, though the receiver's host held a gap for it | fixed |
 | [VB1](VB1-restarted-standby-forgets-a-lower-amount.md) | A restarted standby forgot that its writer had lowered an amount, and held back the next shed | fixed |
 | [VB2](VB2-standby-misses-a-restore.md) | A standby that was down through a restore held back the next shed | fixed |
 | [VB3](VB3-standby-starts-just-after-a-lower-amount.md) | A standby that started within 5 s of a lower amount kept the higher one, and held back the next shed | fixed |
@@ -535,4 +535,4 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [VG1](VG1-standby-believes-a-refused-amount.md) | A standby took a refused amount for the output's value, and lowered the true one in a sag | fixed |
 | [VS1](VS1-listing-is-judged-too-late.md) | The simulator blames a listing for a tally that was saved after it | fixed |
 | [WA1](WA1-new-archivers-hold-up-a-retirement.md) | A retired authority's last hosts cannot be retired once both archivers have had new disks | **open** |
-| [WA2](WA2-both-disks-take-a-message.md) | An `acknowledged` message is lost with no gap if both hosts lose their disks | **open** |
+| [WA2](WA2-both-disks-take-a-message.md) | An `acknowledged` message is lost with no gap if both hosts lose their disks | a limit, and marked |

@@ -1,6 +1,8 @@
 # RM2: a backup from a start among fast clocks overtook later messages
 
-State: partly fixed
+State: fixed
+
+**In version 5.** No clock orders lives any more ([mail-lives.md](../mail-lives.md)). `TestTwoRestoresOfARaisedLifeKeepOrder` passes, and the simulator finds the bug if lives are ordered by the clock again. The rest of this page tells of version 4.
 
 **Found by** the simulator, in seed 2000015575 of ed966628. It was not tried on real hosts.
 

@@ -1,6 +1,8 @@
 # TA11: after damage to the outbox, confirmed messages between many gaps ended `undeliverable`
 
-State: partly fixed
+State: fixed
+
+**In version 5.** The list on disk has the unfinished numbers ([mail-lives.md](../mail-lives.md)). `TestSecondRestartAfterALostRowKeepsItsReceiptTrue` passes. The rest of this page tells of version 4.
 
 **Found by** a model-run test of the fix of [TA3](TA3-repeat-after-a-damaged-outbox.md), on real processes.
 

@@ -1,6 +1,8 @@
 # TA2: after its receiver had moved, one lost disk took an `acknowledged` message with no gap
 
-State: partly fixed
+State: a limit, and marked
+
+**In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestLossBehindAMovedReceiverMarksTheNextMessage`. The rest of this page tells of version 4.
 
 **Found by** a model-run test of messages, on real processes.
 

@@ -1,6 +1,8 @@
 # TA3: after damage to the outbox, a message that was sent again was called `undeliverable` at once
 
-State: partly fixed
+State: fixed
+
+**In version 5.** A lost row keeps its place, and a repeat fills it until it expires, or a later message has waited for 10 s ([mail-lives.md](../mail-lives.md)). `TestLostRowAheadOfASoundOneComesIfItIsSentAgain` and `TestLostRowAheadOfAnExpiredOneComesIfItIsSentAgain` pass. The rest of this page tells of version 4.
 
 **Found by** a model-run test of messages, on real processes.
 

@@ -1,6 +1,8 @@
 # TA8: retiring a sender's host makes gaps of its acknowledged messages
 
-State: open
+State: fixed
+
+**In version 5.** A retirement in manifest format 3 is surely no revocation, so its messages are delivered. `TestAcknowledgedMessageOfAHostThatIsOnlyRetiredComes` passes, and `TestMessageOfAHostThatAnOlderFormatRetiredIsWithheld` guards the other side. The rest of this page tells of version 4.
 
 **Found by** a model-run test of messages, on real processes.
 

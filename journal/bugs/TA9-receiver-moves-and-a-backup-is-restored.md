@@ -1,6 +1,8 @@
 # TA9: after its receiver had moved, a restore at the sender took an `acknowledged` message with no gap
 
-State: partly fixed
+State: a limit, and marked
+
+**In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestLossBehindAMovedReceiverMarksTheNextMessage`. The rest of this page tells of version 4.
 
 **Found by** a model-run test of the fix of [TA2](TA2-receiver-moves-and-a-disk-is-lost.md), on real processes. It is older than that fix.
 

@@ -1,6 +1,8 @@
 # TM1: a crash took back writes that were minutes old, and a consumed message got a gap
 
-State: partly fixed
+State: a limit, and marked
+
+**In version 5.** Such a gap has `may_repeat`. See `TestGapThatRestsOnAFailedDiskSaysThatItsMessagesMayHaveCome`. The rest of this page tells of version 4.
 
 **Found by** the simulator, in seed 2200076252 of 76b96604.
 

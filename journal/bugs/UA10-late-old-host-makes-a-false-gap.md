@@ -1,6 +1,8 @@
 # UA10: a receiver's old host came back, and made a gap of a message that was consumed
 
-State: partly fixed
+State: a limit, and marked
+
+**In version 5.** Such a gap has `may_repeat`. See `TestGapFromAnOldHostWhoseClockMissedItsDowntimeSaysThatItsMessagesMayHaveCome`. The rest of this page tells of version 4.
 
 **Found by** a model-run test of the fix of [TA2](TA2-receiver-moves-and-a-disk-is-lost.md), on real processes. That fix caused it.
 

@@ -1,6 +1,8 @@
 # UA2: a wrong bit in one pair's row cost other pairs their acknowledged messages
 
-State: partly fixed
+State: fixed
+
+**In version 5.** Each entry is on disk twice, so a lost row keeps its place, and costs no other message ([mail-lives.md](../mail-lives.md)). `TestGapForWhatADamagedInboxHasDroppedComesAheadOfLaterMessages` and `TestSoundMessageOfAMovedSenderOutlivesDamageToItsPair` pass. The rest of this page tells of version 4.
 
 **Found by** a model-run test of the fix of [TA4](TA4-damaged-inbox-makes-a-gap.md), on real processes. That fix caused it. The second form was reported as UA6.
 

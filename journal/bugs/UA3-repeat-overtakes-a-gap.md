@@ -1,6 +1,8 @@
 # UA3: after damage to the outbox, a repeat came ahead of the gap of an older session
 
-State: partly fixed
+State: fixed
+
+**In version 5.** Each entry is on disk twice, so a lost row keeps its place ([mail-lives.md](../mail-lives.md)). `TestGapOfALostRowComesAheadOfARepeatThoughSessionsTookTurns` passes. The rest of this page tells of version 4.
 
 **Found by** a model-run test of the fix of [TA3](TA3-repeat-after-a-damaged-outbox.md), on real processes. That fix caused it.
 

@@ -1,6 +1,8 @@
 # VA2: a repeat was called `acknowledged`, though the receiver's host held a gap for it
 
-State: partly fixed
+State: fixed
+
+**In version 5.** A status names the ranges whose payloads are synced ([mail-lives.md](../mail-lives.md)). `TestRepeatAfterALostDiskIsNotAcknowledgedOverAGap` passes. The rest of this page tells of version 4.
 
 **Found by** a model-run test of the fix of [UA4](UA4-acknowledged-on-no-disk.md), on real processes. The fix of [TA3](TA3-repeat-after-a-damaged-outbox.md) caused one of its two forms.
 

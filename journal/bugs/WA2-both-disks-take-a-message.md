@@ -1,6 +1,8 @@
 # WA2: an `acknowledged` message is lost with no gap if both hosts lose their disks
 
-State: open
+State: a limit, and marked
+
+**In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestLossThatLeavesNoGapMarksTheNextMessage`. The rest of this page tells of version 4.
 
 Found by model-run checks of clients' records, on real hosts, in runs that wiped or restored both ends within seconds. The checker accepts such runs, so the losses were found by reading its traces.
 

@@ -174,6 +174,8 @@ func (e *encoder) update(names *manifest.Manifest, u *mailbox.Update, clock uint
 		e.number(5, d.Gap)
 		e.number(6, d.Life)
 		e.number(7, protowire.EncodeBool(d.MayRepeat))
+		e.number(8, protowire.EncodeBool(d.AfterStart))
+		e.number(9, protowire.EncodeBool(d.MayBeLate))
 		e.end(start)
 	}
 	for _, stream := range u.Forget {

@@ -92,6 +92,7 @@ func writeDeliveries(m *manifest.Manifest, deliveries []mailbox.Delivery) []*qme
 	return writeEach(deliveries, func(d *mailbox.Delivery, out *qmeshv1.Delivery) {
 		out.From, out.Session, out.First, out.Gap = agentName(m, d.From), d.Session, d.First, d.Gap
 		out.Payloads, out.Life, out.MayRepeat = d.Payloads.Unpack(), d.Life, d.MayRepeat
+		out.AfterStart, out.MayBeLate = d.AfterStart, d.MayBeLate
 	})
 }
 

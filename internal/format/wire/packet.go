@@ -25,6 +25,7 @@ const (
 	PortWatch
 	PortBundles
 	PortCredentials
+	PortLives
 	NumPorts
 )
 

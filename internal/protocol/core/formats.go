@@ -36,6 +36,7 @@ const (
 	PortWatch       = wire.PortWatch
 	PortBundles     = wire.PortBundles
 	PortCredentials = wire.PortCredentials
+	PortLives       = wire.PortLives
 	NumPorts        = wire.NumPorts
 	ClassProof      = wire.ClassProof
 	ClassRound      = wire.ClassRound

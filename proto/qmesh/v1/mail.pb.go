@@ -446,11 +446,17 @@ type Delivery struct {
 	Payloads [][]byte               `protobuf:"bytes,4,rep,name=payloads,proto3" json:"payloads,omitempty"`
 	// If not 0, there are no payloads: this many messages, from `first` on, will never come.
 	Gap uint64 `protobuf:"varint,5,opt,name=gap,proto3" json:"gap,omitempty"`
-	// For the position after these messages.
+	// For the position after these messages. Only its order has a meaning.
 	Life uint64 `protobuf:"varint,6,opt,name=life,proto3" json:"life,omitempty"`
 	// The agent may have been given these messages before: a host has restarted, or an earlier receiver
 	// did not confirm them. An agent that has always kept its cursor can ignore this.
-	MayRepeat     bool `protobuf:"varint,7,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	// On a gap it says that the agent may have had these messages, in a session that all have since forgotten.
+	MayRepeat bool `protobuf:"varint,7,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	// These are the first messages since their sender's host started, or since the sender moved. Earlier ones of that
+	// sender may have been lost with a disk, and have left no gap. Without this mark, none has.
+	AfterStart bool `protobuf:"varint,8,opt,name=after_start,json=afterStart,proto3" json:"after_start,omitempty"`
+	// These messages waited over a restart of a machine, so only wall clocks show that they have not expired.
+	MayBeLate     bool `protobuf:"varint,9,opt,name=may_be_late,json=mayBeLate,proto3" json:"may_be_late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +536,20 @@ func (x *Delivery) GetLife() uint64 {
 func (x *Delivery) GetMayRepeat() bool {
 	if x != nil {
 		return x.MayRepeat
+	}
+	return false
+}
+
+func (x *Delivery) GetAfterStart() bool {
+	if x != nil {
+		return x.AfterStart
+	}
+	return false
+}
+
+func (x *Delivery) GetMayBeLate() bool {
+	if x != nil {
+		return x.MayBeLate
 	}
 	return false
 }
@@ -1068,7 +1088,7 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\breceipts\x18\x01 \x03(\v2\x11.qmesh.v1.ReceiptR\breceipts\">\n" +
 	"\x12GetReceiptsRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x04R\asession\"\xaf\x01\n" +
+	"\asession\x18\x02 \x01(\x04R\asession\"\xf0\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -1077,7 +1097,10 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\x03gap\x18\x05 \x01(\x04R\x03gap\x12\x12\n" +
 	"\x04life\x18\x06 \x01(\x04R\x04life\x12\x1d\n" +
 	"\n" +
-	"may_repeat\x18\a \x01(\bR\tmayRepeat\"\x9b\x01\n" +
+	"may_repeat\x18\a \x01(\bR\tmayRepeat\x12\x1f\n" +
+	"\vafter_start\x18\b \x01(\bR\n" +
+	"afterStart\x12\x1e\n" +
+	"\vmay_be_late\x18\t \x01(\bR\tmayBeLate\"\x9b\x01\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1a\n" +

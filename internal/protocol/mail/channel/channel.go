@@ -31,6 +31,8 @@ type Channel struct {
 	// The other host as the keys know it. Both keys are nil until it is known, and if its own is unusable.
 	incarnation      core.Incarnation
 	sealing, opening cipher.AEAD
+	// replaced says that it has followed another, which may have been the later of the two: only a fresh echo shows that it is running.
+	replaced bool
 
 	epoch  uint64
 	epochs pace.Allowance
@@ -77,7 +79,7 @@ func (c *Channel) open() bool {
 		c.sealing, c.opening = nil, nil
 		env.Log.Warn("no messages can be sealed for a host", "host", env.Manifest().Hosts[c.Host].Name, "error", err)
 	}
-	c.incarnation = incarnation
+	c.incarnation, c.replaced = incarnation, c.incarnation != core.Incarnation{}
 	c.begin(0)
 	return err == nil
 }

@@ -56,7 +56,7 @@ func (c *Channel) readClock(p *packet, now time.Duration) {
 	if p.echoTime > 0 && p.echoSerial > k.echo {
 		k.echo, k.echoedAt, k.usual = p.echoSerial, now, late
 	}
-	doubted := (k.echo == 0 || now-k.echoedAt > echoFresh) && late > k.usual+MaxTransit
+	doubted := (k.echo == 0 || now-k.echoedAt > echoFresh) && late > k.usual+MaxTransit || k.echo == 0 && c.replaced
 	switch {
 	case k.asking && k.echo > k.askedAt:
 		waiting := k.waiting

@@ -42,6 +42,26 @@ type reader struct {
 	forgotten int
 	// story is the texts with the gaps between them, and a question mark behind each that may be a repeat.
 	story []string
+	// marks is the story in the other marks: ^ before one that is AfterStart, ~ before one that MayBeLate, and ? behind a gap that MayRepeat.
+	marks []string
+}
+
+func (r *reader) note(d mailbox.Delivery) {
+	r.story = append(r.story, tell(d)...)
+	mark := func(set bool, sign string) string { return map[bool]string{true: sign}[set] }
+	if d.Gap > 0 {
+		r.marks = append(r.marks, "gap"+mark(d.MayRepeat, "?"))
+	}
+	for _, payload := range d.Payloads.Unpack() {
+		r.texts, r.marks = append(r.texts, string(payload)), append(r.marks, mark(d.AfterStart, "^")+mark(d.MayBeLate, "~")+string(payload))
+	}
+}
+
+func (r *reader) wantMarks(t *testing.T, marks ...string) {
+	t.Helper()
+	if !slices.Equal(r.marks, marks) {
+		t.Errorf("the agent got %q, want %q", r.marks, marks)
+	}
 }
 
 func (r *reader) want(t *testing.T, story ...string) {
@@ -71,10 +91,7 @@ func read(mesh *sim.Mesh, h *sim.Host, agent mailbox.AgentID) *reader {
 		var port *mailbox.Port
 		port = n.Mailbox.Attach(agent, func(u mailbox.Update) bool {
 			for _, d := range u.Deliveries {
-				for _, payload := range d.Payloads.Unpack() {
-					r.texts = append(r.texts, string(payload))
-				}
-				r.story = append(r.story, tell(d)...)
+				r.note(d)
 			}
 			r.forgotten += len(u.Forget)
 			cursor := port.Cursor()

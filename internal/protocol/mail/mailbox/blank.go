@@ -6,7 +6,8 @@ import (
 )
 
 // A run that the inbox lets go keeps its place in its pair's queue, as a blank. Either it is a gap, or it is
-// missing: its sender's host may send it again, and what is behind it waits for that.
+// missing: its sender's host may send it again, and what is behind it waits for that. One that is waited for
+// no longer becomes a gap only as that is handed over, so a repeat counts until then.
 
 // resendGrace is how long an agent gets to send again what its host has lost.
 const resendGrace = 10 * time.Second
@@ -26,7 +27,33 @@ func (m *Mailbox) giveUp(r *inRun) {
 func (m *Mailbox) miss(r *inRun) {
 	m.empty(r)
 	r.setMissing(true)
+	r.present, r.again, r.cleared, r.waitUntil = false, nil, false, 0
 	r.stream.askForMissing(m.peerOf(r.stream.From))
+}
+
+// putOff lets go a run that would come after a later one. Its sender's host may know more of its life, or get it from its agent again.
+func (m *Mailbox) putOff(r *inRun) {
+	m.empty(r)
+	r.setMissing(true)
+	if p := m.peerOf(r.stream.From); p != nil && r.askedIn != p.epoch+1 {
+		r.askedIn = p.epoch + 1
+		r.stream.askForMissing(p)
+	}
+	if r.heard {
+		m.waitAtMost(r, m.env.Now()+resendGrace)
+	}
+	m.boundWait(r.stream.lane)
+}
+
+func (r *inRun) holdsUp(now time.Duration) bool {
+	return r.missing && (r.waitUntil == 0 || now < r.waitUntil)
+}
+
+func (m *Mailbox) waitAtMost(r *inRun, until time.Duration) {
+	if r.waitUntil == 0 || until < r.waitUntil {
+		r.waitUntil = until
+		m.expiry.By(until)
+	}
 }
 
 func (s *inStream) askForMissing(p *peer) {
@@ -46,11 +73,6 @@ func (r *inRun) setMissing(missing bool) {
 	r.missing = missing
 }
 
-func (m *Mailbox) shorten(r *inRun, deadline time.Duration) {
-	r.deadline, r.sent = min(r.deadline, deadline), sentFor{}
-	m.expiry.By(r.deadline)
-}
-
 // boundWait has the next search for expired runs see how long a lane's messages can wait for those that are missing.
 func (m *Mailbox) boundWait(lane *inLane) {
 	if lane.missing > 0 {
@@ -65,7 +87,7 @@ func (m *Mailbox) limitWait(lane *inLane) {
 	for _, r := range slices.Backward(lane.queue()) {
 		switch {
 		case r.missing:
-			m.shorten(r, limit)
+			m.waitAtMost(r, limit)
 		case r.blank == 0 && r.deadline > now:
 			limit = min(limit, now+resendGrace, (max(r.takenAt, now-expiryStep)+r.deadline)/2)
 		}
@@ -78,28 +100,21 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun) bool {
 	for ; at < len(s.runs) && s.runs[at].first <= again.last(); at++ {
 		r := s.runs[at]
 		if r.blank == 0 {
-			if r.restored && r.last() <= again.last() {
-				m.shorten(r, again.deadline)
-				if again.blank == 0 { // Its sender's host knows better than any wall clock. For a row that it has lost, it knows only a bound.
-					r.date, r.restored = nil, false
-				}
-			}
-			if again.life > max(r.life, r.heard) {
-				r.leap = again.leap
-			}
-			r.heard = max(r.heard, again.life, 1)
-			continue
+			m.hearAgain(r, again)
 		}
 		if !r.missing {
 			continue
 		}
 		if again.missing {
 			s.askForMissing(from)
+		}
+		if again.missing || again.lost {
 			continue
 		}
 		part := *again
+		part.again = slices.Clone(again.again)
 		part.cut(r.first, r.last())
-		alive := part.blank == 0 && (part.present || !s.overtakenAtAgent(part.life, part.leap))
+		alive := part.blank == 0
 		if alive && !s.hasRoom(from, part.size) {
 			return false
 		}
@@ -108,13 +123,18 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun) bool {
 		}
 		if alive && part.first > r.first {
 			s.split(at, part.first-1)
-			m.giveUp(r)
 			at++
 		}
 		r = s.runs[at]
 		if alive {
 			m.refill(r, &part)
 			s.runs[at] = &part
+			for _, later := range s.runs[at:] {
+				if later.place >= part.place && later != &part {
+					break
+				}
+				later.place = part.place
+			}
 		} else {
 			m.giveUp(r)
 		}
@@ -122,11 +142,27 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun) bool {
 	return true
 }
 
+// hearAgain takes what the sender's host says of a run that is held.
+func (m *Mailbox) hearAgain(r, again *inRun) {
+	if guess := again.blank > 0 && again.byWall; r.restored && r.last() <= again.last() && !guess {
+		r.deadline, r.sent = min(r.deadline, again.deadline), sentFor{}
+		m.expiry.By(r.deadline)
+		if again.blank == 0 { // Its sender's host knows better than this one's clocks.
+			r.date, r.restored, r.byWall = nil, false, again.byWall
+		}
+	}
+	if r.named = false; again.blank == 0 && again.first <= r.first && r.last() <= again.last() {
+		if waiting := r.stream.lane.waiting; r.noteOrigins(again) && len(waiting) > 0 && waiting[0].missing && waiting[0].askedIn > 0 { // It may have been put off for this one's sake.
+			waiting[0].stream.askForMissing(m.peerOf(r.stream.From))
+		}
+	}
+}
+
 // split ends a blank at some number, and puts the rest in another.
 func (s *inStream) split(at int, last uint64) {
 	head, tail := s.runs[at], *s.runs[at]
 	tail.trim(last)
-	head.blank, tail.placed = head.blank-tail.blank, true
+	head.blank, tail.placed, tail.again = head.blank-tail.blank, true, slices.Clone(head.again)
 	s.lane.missing++
 	s.runs = slices.Insert(s.runs, at+1, &tail)
 	s.lane.changed = true
@@ -136,13 +172,39 @@ func (s *inStream) split(at int, last uint64) {
 func (m *Mailbox) refill(missing, r *inRun) {
 	missing.setMissing(false)
 	missing.done = true
-	r.heard, r.life = max(r.life, 1), missing.life
-	r.place, r.placed, r.mayRepeat = missing.place, missing.placed, r.mayRepeat || missing.mayRepeat || missing.handedBefore
+	r.mayRepeat = r.mayRepeat || missing.mayRepeat || missing.handedBefore
+	if !missing.unplaced {
+		missing.noteOrigins(r)
+		r.origin, r.again, r.afterLoss = missing.origin, slices.Clone(missing.again), r.afterLoss || missing.afterLoss
+		r.place, r.placed, r.askedIn, r.waitUntil = missing.place, missing.placed, missing.askedIn, missing.waitUntil
+	}
+	r.stream.noteLife(r.life)
 	m.keep(r)
 	r.stream.lane.changed = true
 	r.stream.lane.awaited = true // The runs behind it may be on the disk, or about to be.
 	m.savePromptly()
 	r.stream.lane.offer()
+}
+
+// joinLost joins the blanks that damage has left, where no other entry stands between them.
+func (m *Mailbox) joinLost(lane *inLane) {
+	var before *inRun
+	for _, r := range lane.queue() {
+		if lost := r.lost && r.missing; !lost || before == nil || before.stream != r.stream || before.life != r.life || before.last()+1 != r.first {
+			if before = nil; lost {
+				before = r
+			}
+			continue
+		}
+		if r.deadline > before.deadline {
+			before.deadline, before.date = r.deadline, r.date
+		}
+		before.blank, r.done, lane.changed = before.blank+r.blank, true, true
+		r.setMissing(false)
+	}
+	for _, s := range lane.streams {
+		s.runs = slices.DeleteFunc(s.runs, func(r *inRun) bool { return r.done })
+	}
 }
 
 // expireIn makes gaps of what no reader has taken in time, and joins gaps that follow each other.
@@ -161,7 +223,7 @@ func (m *Mailbox) expireIn(expire func(*inRun)) {
 					before = r
 					return false
 				}
-				before.blank, r.done, lane.changed = r.last()-before.first+1, true, true
+				before.blank, before.mayRepeat, r.done, lane.changed = r.last()-before.first+1, before.mayRepeat || r.mayRepeat, true, true
 				m.saveIn(s)
 				return true
 			})

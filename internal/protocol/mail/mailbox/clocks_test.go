@@ -47,7 +47,7 @@ func TestBackupDoesNotOvertakeWhatANewDiskSentUnderASlowClock(t *testing.T) {
 		mesh.Run(3 * time.Second)
 		a.ClockError = 0
 		restart(a, backup)
-		mesh.Run(10 * time.Second)
+		mesh.Run(10*time.Second + mailbox.ResendGrace)
 		r.want(t, "close", "gap")
 	}
 }
@@ -380,6 +380,47 @@ func TestPlausibleSlowClockOnANewDiskLetsNoBackupOvertake(t *testing.T) {
 	k.pollFor(mesh, 5*time.Second)
 	a.ClockError = 0
 	restart(a, backup)
-	k.pollFor(mesh, 10*time.Second)
+	k.pollFor(mesh, 10*time.Second+mailbox.ResendGrace)
 	k.want(t, "close", "gap")
+}
+
+func TestLifeThatFastNeighboursRaisedMakesNoGapAfterALostDisk(t *testing.T) {
+	mesh, a, c := newWatchedRing()
+	b := mesh.Host("b")
+	b.ClockError, c.ClockError = time.Hour, time.Hour
+	restart(a, nil)
+	mesh.Run(5 * time.Second)
+	r := read(mesh, c, here)
+	mustPost(t, a, toHere(1), 1, "first")
+	mesh.Run(3 * time.Second)
+	b.ClockError, c.ClockError = 0, 0
+	restart(a, sim.NewDisk())
+	mesh.Run(5 * time.Second)
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(2), 1, "second")
+	mesh.Run(time.Second)
+	restart(a, nil)
+	mesh.Heal()
+	mesh.Run(15 * time.Second)
+	r.want(t, "first", "second?")
+}
+
+// Both copies of the disk would count on to the same number.
+func TestTwoRestoresOfARaisedLifeKeepOrder(t *testing.T) {
+	mesh, a, k := startAmongFastClocks()
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 2*time.Second)
+	first := a.Disk.Copy()
+	mesh.Partition(a.ID)
+	restart(a, nil)
+	mustPost(t, a, toHere(2), 1, "open")
+	mesh.Run(time.Second)
+	second := a.Disk.Copy()
+	restart(a, first)
+	mesh.Heal()
+	mustPost(t, a, toHere(3), 1, "close")
+	k.pollFor(mesh, 5*time.Second)
+	restart(a, second)
+	k.pollFor(mesh, 10*time.Second+mailbox.ResendGrace)
+	k.want(t, "hello", "close", "gap")
 }

@@ -13,7 +13,6 @@ const pageGaps = 64
 // Confirm marks everything up to the positions as consumed. That is not on disk until a Sync.
 // After an error the agent must not receive, since it could get again what its cursor has passed.
 func (m *Mailbox) Confirm(cursor []Position) (err error) {
-	var outrun []*inLane // by what the cursor knows, and this host had forgotten
 	for _, position := range cursor {
 		s := m.in.streams[position.Stream]
 		if s == nil { // Also for a sender whose host is revoked: it may be readmitted with its old disk.
@@ -26,21 +25,14 @@ func (m *Mailbox) Confirm(cursor []Position) (err error) {
 		if !s.listed {
 			m.listUnlessOver(s, position.Sequence)
 		}
-		forgotten := m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)), position.Life)
+		m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)), position.Life == 0)
 		if position.Life > s.passed {
-			s.pass(position.Life)
+			s.passUnseen(position.Life)
 			m.saveIn(s)
-			forgotten = true
-		}
-		if forgotten && s.lane.held.runs > 0 && !slices.Contains(outrun, s.lane) {
-			outrun = append(outrun, s.lane)
 		}
 		if !s.listed {
 			m.dropFromCursor(s)
 		}
-	}
-	for _, lane := range outrun {
-		m.dropOvertaken(lane)
 	}
 	return err
 }
@@ -69,17 +61,12 @@ func (m *Mailbox) adopt(key Stream) *inStream {
 }
 
 // confirmKnown takes how far the sender's host has heard that a stream is consumed.
-func (m *Mailbox) confirmKnown(s *inStream, known Mark) {
-	if m.confirm(s, known, 0) {
-		m.dropOvertaken(s.lane)
-	}
-}
+func (m *Mailbox) confirmKnown(s *inStream, known Mark) { m.confirm(s, known, false) }
 
-// confirm takes the life of the last message as its agent had it, or 0. A held run of another life may be a copy that was sent again.
-// It reports whether the agent has passed a later life in a run that this incarnation never gave it. What waits ahead of that run may be too late.
-func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) (forgotten bool) {
+// confirm finishes a stream up to a mark. For a cursor that is lifeless, the runs that it covers must tell which life it has reached.
+func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 	if to.Sequence <= s.consumed.Sequence {
-		return false
+		return
 	}
 	// gaps are those that this host knows of, and fresh the messages in whose place no other life of it can have given one.
 	var gaps, fresh []mark.Range
@@ -106,9 +93,10 @@ func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) (forgotten bool) {
 			}
 			// A gap has no life, and the agent that got it has had nothing of this run's.
 			last, missed := to.Stretch(r.first)
-			if r.handed || life == 0 && (!missed || last < through) || life == r.life {
-				forgotten = forgotten || r.life > s.passed && !r.handed && !r.handedBefore
-				s.pass(r.life)
+			if r.handed || r.handedBefore {
+				s.pass(r.given, r.place)
+			} else if lifeless && (!missed || last < through) && m.follows(&r.origin, s.From, s.lane.head) {
+				s.passUnseen(mark.LifeAfter(s.lane.head, r.life))
 			}
 			m.noteConfirmed(r, int(through-r.first+1))
 		}
@@ -129,9 +117,8 @@ func (m *Mailbox) confirm(s *inStream, to Mark, life uint64) (forgotten bool) {
 	m.saveIn(s)
 	s.statusDue(m.peerOf(s.From))
 	if s.former != nil && s.finished() {
-		s.former.tellFormer(s, s.consumed)
+		s.former.tellFormer(s, 0)
 	}
-	return forgotten
 }
 
 // reconcile returns the gaps that the host or the agent knows of, beyond those of before. The agent's

@@ -4,150 +4,115 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/oldrows"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
-// The store drops a row that it cannot read, and names only its table. What is left then has holes that no old disk has.
+// The store drops a row that it cannot read, and names only its table. Each entry is in two tables, so one that
+// loses its payloads keeps its place. Only damage to both leaves holes that no old disk has.
 
 // rowsLost acts on what a start has found. Later on, memory has all that the rows held.
 func (m *Mailbox) rowsLost(table core.Table) {
-	switch {
-	case !m.starting:
-	case table == tableOutRuns || table == tableOutStreams:
+	if !m.starting {
+		return
+	}
+	m.damaged = append(m.damaged, table)
+	lost := func(tables ...core.Table) bool {
+		return slices.ContainsFunc(tables, func(table core.Table) bool { return slices.Contains(m.damaged, table) })
+	}
+	if lost(rows.Out.Runs, rows.Out.List, rows.Out.Streams, oldrows.OutRuns, oldrows.Sent) {
 		for _, lane := range m.out.list {
-			m.assumeLongLives(lane)
-			m.awaitRepeats(lane)
-			m.awaitHoles(lane)
-		}
-	case table == tableInRuns || table == tableInStreams:
-		for _, lane := range m.in.list {
-			// If its sender has left the mesh, nothing more can come, in any order.
-			if m.peerOf(lane.From) != nil && (table == tableInStreams || !lane.inOrder()) {
-				m.startOver(lane)
+			for _, s := range lane.streams {
+				m.awaitUnknown(s, s.consumed.Sequence+1, s.accepted)
 			}
-			m.oweLostRows(lane)
 		}
+	}
+	if table == rows.Out.Streams || table == oldrows.Sent {
+		m.markLoss()
+	}
+	if lost(rows.In.List) && lost(rows.In.Runs, rows.In.Streams) || lost(oldrows.InRuns, oldrows.Had) {
+		m.cutInbox()
 		m.withdraw(m.in.list)
-		m.tellDropped()
 		m.save(-1, nil) // The next start sees no sign of the damage.
 	}
 }
 
-// assumeLongLives is for streams that have lost their bound on deadlines. The runs that are left say nothing of those that are not.
-func (m *Mailbox) assumeLongLives(lane *outLane) {
-	for _, s := range lane.streams {
-		if s.rowless {
-			s.brief, s.keepUntil = false, m.age(m.env.Now()+MaxExpiry)+RepeatWithin
-			m.saveOut(s)
+// markLoss is for an outbox that has lost the row of some stream, and with it any gaps that it owed.
+func (m *Mailbox) markLoss() {
+	for _, lane := range m.out.list {
+		for _, s := range lane.streams {
+			for _, r := range s.runs {
+				if r.afterLoss = true; r.stored {
+					m.unsaved.outRuns = append(m.unsaved.outRuns, r)
+				}
+			}
 		}
 	}
-	lane.rewind()
+	m.save(-1, nil) // The next start sees no sign of the damage.
 }
 
-// awaitRepeats takes back the count of a lane's lost messages, as on an old disk, so that their agent can send them again.
-// It may do so for resendGrace, and before anything new. Where a run is left, they could come out of order, and stay gaps.
-func (m *Mailbox) awaitRepeats(lane *outLane) {
-	if lane.held.runs > 0 || lane.left {
-		return
-	}
-	for _, s := range lane.streams {
-		known := s.consumed.Sequence
-		if n := len(s.outcomes); n > 0 {
-			known = max(known, s.outcomes[n-1].last)
-		}
-		if known < s.accepted && s.latestDeadline(m) > m.env.Now() {
-			s.counted, s.accepted, lane.awaitsRepeats = s.accepted, known, true
-		}
-	}
-	if lane.awaitsRepeats {
-		lane.rewind()
-		m.env.After(resendGrace, func() { m.endRepeats(lane) })
-	}
-}
-
-// endRepeats makes gaps of the lost messages that have not come again.
-func (m *Mailbox) endRepeats(l *outLane) {
-	if !l.awaitsRepeats {
-		return
-	}
-	l.awaitsRepeats = false
-	m.countAgain(l, l.streams)
-}
-
-// endOlderRepeats does so for the sessions that began to wait before one that is being sent again. Their gaps must go first.
-func (m *Mailbox) endOlderRepeats(s *outStream) {
-	if !s.lane.awaitsRepeats {
-		return
-	}
-	older := slices.DeleteFunc(slices.Clone(s.lane.streams), func(o *outStream) bool { return o.counted <= o.accepted || o.oldest >= s.oldest })
-	if len(older) > 0 {
-		m.countAgain(s.lane, older)
-	}
-}
-
-func (m *Mailbox) countAgain(l *outLane, streams []*outStream) {
-	for _, s := range streams {
-		s.accepted = max(s.accepted, s.counted)
-	}
-	m.awaitHoles(l)
-	l.rewind()
-}
-
-// awaitHoles does not wait for a repeat. By then the mark may have joined the gaps on both sides of a consumed message.
-func (m *Mailbox) awaitHoles(lane *outLane) {
-	for _, s := range lane.streams {
-		m.awaitUnknown(s, s.consumed.Sequence+1, s.accepted)
-	}
-}
-
-// inOrder reports whether no run of a lane can have stood behind one that is lost. That holds if it has lost none,
-// or only the last of its only stream, which come again in order.
-func (l *inLane) inOrder() bool {
-	return !slices.ContainsFunc(l.streams, func(s *inStream) bool { return !s.unbroken() || len(l.streams) > 1 && !s.endsWhole() })
-}
-
-// endsWhole reports whether a stream still has its last row. Older formats did not say which that is.
-func (s *inStream) endsWhole() bool { return s.lastRow <= s.have && s.lastRow >= s.lastStored() }
-
-// oweLostRows counts the rows that are gone from the ends of a lane's streams as dropped.
-func (m *Mailbox) oweLostRows(lane *inLane) {
-	for _, s := range lane.streams {
-		if s.lastRow > max(s.have, s.dropped.last) {
-			s.dropped = dropped{last: s.lastRow}
-			s.ask(m.peerOf(s.From))
+// cutInbox lets all runs go, since any may have stood behind one that is lost. Their senders' hosts send them again, in order.
+func (m *Mailbox) cutInbox() {
+	for _, lane := range m.in.list {
+		for _, s := range lane.streams {
+			if s.finished() || m.peerOf(s.From) == nil { // If its sender has left the mesh, nothing more can come, in any order.
+				continue
+			}
+			all := &inRun{stream: s, owner: m.ownerOf(s.Stream), placed: true, unplaced: true, run: run{
+				place: s.runs[0].place, first: s.consumed.Sequence + 1, blank: s.have - s.consumed.Sequence, deadline: m.env.Now() + MaxExpiry, mayRepeat: true,
+			}}
+			for _, r := range s.runs {
+				r.setMissing(false)
+				m.releaseIn(r)
+			}
+			s.runs = []*inRun{all}
+			all.setMissing(true)
 			m.saveIn(s)
 		}
 	}
 }
 
-// unbroken reports whether a stream has no hole.
-func (s *inStream) unbroken() bool {
-	next := s.consumed.Sequence + 1
-	for _, r := range s.runs {
-		if r.first > next {
-			return false
-		}
-		next = r.last() + 1
+// retake takes a repeat of unfinished messages. Those of an earlier life count as of this one too, and those that have lost their payloads get them back.
+func (m *Mailbox) retake(s *outStream, again *outRun, b *Batch) {
+	from := again.first
+	if b.Consumed+1 >= from {
+		from = 1
 	}
-	return true
+	for _, r := range slices.Clone(s.overlapping(again.first, again.last())) {
+		switch {
+		case r.lost && m.room(s.lane, again) == nil:
+			m.refillOut(r, again)
+		case r.blank == 0 && r.life != again.life && r.retaken < r.last() && from <= max(r.first, r.retaken+1):
+			m.lives.Use()
+			if r.retaken, r.newlyRetaken = max(r.retaken, again.last()), true; s.lane.lacked || m.leftBehind(r) {
+				s.sendAgainFrom(r.first)
+			}
+		}
+	}
 }
 
-// startOver empties a lane, for its sender's host to refill in order. Any of its runs may have stood behind one that is lost.
-func (m *Mailbox) startOver(lane *inLane) {
-	for _, s := range lane.streams {
-		if s.finished() {
-			continue
-		}
-		for _, r := range s.runs {
-			r.setMissing(false)
-			m.releaseIn(r)
-		}
-		s.runs, s.dropped, s.have, s.newest = nil, dropped{last: max(s.have, s.dropped.last)}, s.consumed.Sequence, s.passed
-		m.saveIn(s)
+// refillOut replaces an entry that has lost its payloads by the repeated part, and what is left of it on either side.
+func (m *Mailbox) refillOut(hole, again *outRun) {
+	s, before, part, after := hole.stream, *hole, *again, *hole
+	part.cut(hole.first, hole.last())
+	part.place, part.origin, part.eraless, part.retaken, part.mayRepeat, part.stream = hole.place, hole.origin, hole.eraless, part.last(), true, s
+	part.afterLoss, before.blank = hole.afterLoss, part.first-hole.first
+	after.first, after.blank = part.last()+1, hole.last()-part.last()
+	pieces := slices.DeleteFunc([]*outRun{&before, &part, &after}, func(r *outRun) bool { return r.last() < r.first })
+	m.lives.Use()
+	m.releaseOut(hole)
+	for _, r := range pieces {
+		r.stored, r.held = false, 0
+		m.own(&r.run)
+		m.charge(s, r)
+		m.unsaved.outRuns = append(m.unsaved.outRuns, r)
 	}
-	lane.newest = lane.passed
+	at := slices.Index(s.runs, hole)
+	s.runs = slices.Replace(s.runs, at, at+1, pieces...)
+	s.sendAgainFrom(part.first)
 }
 
-// awaitUnknown is for messages that the outbox has counted, and has neither a run nor an outcome for. The receiver's
+// awaitUnknown is for messages that the outbox has counted, and has neither an entry nor an outcome for. The receiver's
 // host may have a good copy, so they stay unfinished, as runs with no payloads, until its mark covers them or they have expired.
 func (m *Mailbox) awaitUnknown(s *outStream, first, last uint64) {
 	if last = min(last, s.accepted); first > last || s.knows(first, last) {

@@ -1,7 +1,6 @@
 package mailbox_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,11 +26,11 @@ func TestDamagedRowOfTheInboxLosesNothingAndKeepsTheOrder(t *testing.T) {
 			postBrief(t, a, toHere(1), 4, "expires")
 			mesh.Run(5 * time.Second)
 			var rows [][]byte
-			k.host.Disk.Scan("mail-in", nil, func(key, _ []byte) bool {
+			k.host.Disk.Scan("mail-inbox", nil, func(key, _ []byte) bool {
 				rows = append(rows, key)
 				return true
 			})
-			k.host.Disk.Put("mail-in", rows[damaged], []byte{0xff})
+			k.host.Disk.Put("mail-inbox", rows[damaged], []byte{0xff})
 			mesh.Partition(a.ID)
 			restart(k.host, k.host.Disk.Copy())
 			k.pollFor(mesh, away)
@@ -53,13 +52,17 @@ func deleteRow(h *sim.Host, table core.Table, row int) {
 	h.Disk.Delete(table, rows[row])
 }
 
-// loseRow restarts a host without one row of a table, and reports that as the store does.
-func loseRow(h *sim.Host, table core.Table, row int) {
-	deleteRow(h, table, row)
-	build := h.Build
+// loseRow restarts a host without one row of a table, or of several, and reports that as the store does.
+func loseRow(h *sim.Host, table core.Table, row int, others ...core.Table) {
+	tables, build := append([]core.Table{table}, others...), h.Build
+	for _, table := range tables {
+		deleteRow(h, table, row)
+	}
 	h.Build = func(env *core.Env) *node.Node {
 		n := build(env)
-		env.Started.Watch(func() { env.RowsLost.Fire(table) })
+		for _, table := range tables {
+			env.Started.Watch(func() { env.RowsLost.Fire(table) })
+		}
 		return n
 	}
 	restart(h, h.Disk.Copy())
@@ -78,7 +81,7 @@ func TestRowThatTheStoreDropsFromTheInboxLosesNothingAndKeepsTheOrder(t *testing
 			mesh.Run(2 * time.Second)
 		}
 		mesh.Partition(a.ID)
-		loseRow(k.host, "mail-in", lost%5)
+		loseRow(k.host, "mail-inbox", lost%5)
 		if lost >= 5 {
 			k.pollFor(mesh, 5*time.Second)
 			restart(k.host, nil)
@@ -96,9 +99,9 @@ func TestWhatADamagedInboxLetsGoIsAGapIfItsSenderHasLostIt(t *testing.T) {
 	mustPost(t, a, toHere(1), 2, "close")
 	mesh.Run(2 * time.Second)
 	restart(a, sim.NewDisk())
-	loseRow(k.host, "mail-in", 0)
+	loseRow(k.host, "mail-inbox", 0)
 	k.pollFor(mesh, 20*time.Second)
-	k.want(t, "gap")
+	k.want(t, "gap", "close?")
 }
 
 // statesOf returns how the first messages of a stream stand, as the answer to a batch gives it.
@@ -126,7 +129,7 @@ func TestRepeatOfAMessageWhoseRowIsLostGetsATrueReceipt(t *testing.T) {
 			return statesOf(mesh, a, toHere(1), 3)
 		}
 		send()
-		loseRow(a, "mail-out", lost%3)
+		loseRow(a, "mail-outbox", lost%3)
 		if lost >= 3 {
 			k.pollFor(mesh, 5*time.Second)
 		}
@@ -159,7 +162,7 @@ func TestQueuedMessageWhoseRowIsLostComesIfItIsSentAgainAndIsOtherwiseAGap(t *te
 		next func(*sim.Host)
 		want []string
 	}{
-		"it is sent again":  {func(a *sim.Host) { mustPost(t, a, toHere(1), 1, "open") }, []string{"open"}},
+		"it is sent again":  {func(a *sim.Host) { mustPost(t, a, toHere(1), 1, "open") }, []string{"open?"}},
 		"nothing follows":   {func(*sim.Host) {}, []string{"gap"}},
 		"the host restarts": {func(a *sim.Host) { restart(a, nil) }, []string{"gap"}},
 		"the next follows":  {func(a *sim.Host) { postSkipping(t, a, toHere(1), "close") }, []string{"gap", "close"}},
@@ -170,11 +173,15 @@ func TestQueuedMessageWhoseRowIsLostComesIfItIsSentAgainAndIsOtherwiseAGap(t *te
 		mesh.Partition(a.ID)
 		mustPost(t, a, toHere(1), 1, "open")
 		mesh.Run(time.Second)
-		loseRow(a, "mail-out", 0)
+		loseRow(a, "mail-outbox", 0)
 		mesh.Heal()
-		mesh.Run(5 * time.Second)
+		mesh.Run(time.Minute)
 		each.next(a)
-		mesh.Run(10 * time.Second)
+		mesh.Run(time.Second + mailbox.ResendGrace)
+		if slices.Equal(each.want, []string{"gap"}) { // It may be sent again until it expires.
+			r.want(t)
+			mesh.Run(long - time.Minute)
+		}
 		if !slices.Equal(r.story, each.want) {
 			t.Errorf("%s: the agent got %q", name, r.story)
 		}
@@ -186,7 +193,7 @@ func TestLateRepeatOfALostRowBetweenManyGapsGetsATrueReceipt(t *testing.T) {
 	mesh := newCrowd()
 	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
 	want := alternate(t, mesh, 20)
-	loseRow(a, "mail-out", 1)
+	loseRow(a, "mail-outbox", 1)
 	k.pollFor(mesh, 15*time.Second)
 	mustPost(t, a, toHere(1), want[1], "again")
 	if got := consumedOf(mesh); !slices.Equal(got, want) {
@@ -202,8 +209,8 @@ func TestLostRowsOfARunAndItsStreamEndNoMessageEarly(t *testing.T) {
 	mesh.Run(2 * time.Second)
 	postBrief(t, a, toHere(1), 2, "expires")
 	mesh.Run(500 * time.Millisecond)
-	deleteRow(a, "mail-out", 0)
-	loseRow(a, "mail-sent", 0)
+	deleteRow(a, "mail-outbox", 0)
+	loseRow(a, "mail-outbox-streams", 0)
 	mesh.Run(5 * time.Second)
 	k.pollFor(mesh, 2*time.Second)
 	if got := statesOf(mesh, a, toHere(1), 1); !slices.Equal(got, []mailbox.State{mailbox.Consumed}) {
@@ -216,7 +223,7 @@ func TestDamageToAnotherPairsRowLosesNoMessageSilently(t *testing.T) {
 		sessions uint64
 		row      int
 		want     []string
-	}{{1, 0, []string{"open?"}}, {2, 0, []string{"open?", "open?"}}, {2, 1, []string{"gap", "gap"}}} { // Row 1 is the pair's own.
+	}{{1, 0, []string{"open?"}}, {2, 0, []string{"open?", "open?"}}, {2, 1, []string{"gap", "open?"}}} { // Row 1 is the pair's own.
 		mesh := newCrowd()
 		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
 		mustPost(t, mesh.Host("b"), mailbox.Stream{From: there, To: 2, Session: 1}, 1, "hello")
@@ -226,7 +233,7 @@ func TestDamageToAnotherPairsRowLosesNoMessageSilently(t *testing.T) {
 		}
 		mesh.Run(2 * time.Second)
 		a.Crash()
-		loseRow(k.host, "mail-in", each.row)
+		loseRow(k.host, "mail-inbox", each.row)
 		mesh.Run(time.Second)
 		restart(k.host, k.host.Disk.Copy())
 		restart(a, sim.NewDisk())
@@ -250,16 +257,19 @@ func TestNumberWithNoPayloadIsNeitherQueuedNorAcknowledged(t *testing.T) {
 		postSkipping(t, a, toHere(1), "close")
 		mesh.Run(time.Second)
 		if damaged {
-			loseRow(a, "mail-out", 0)
+			loseRow(a, "mail-outbox", 0)
 		}
 		mesh.Heal()
 		mesh.Run(15 * time.Second)
 		var told []mailbox.Receipt
 		a.Do(func(n *node.Node) {
-			n.Mailbox.Attach(0, func(u mailbox.Update) bool {
+			port := n.Mailbox.Attach(0, func(u mailbox.Update) bool {
 				told = append(told, u.Receipts...)
 				return true
-			}, func(error) {}).Send(mailbox.Batch{Stream: toHere(1), First: 1, Payloads: first, Expiry: long})
+			}, func(error) {})
+			if !damaged { // That would give it its payload back.
+				port.Send(mailbox.Batch{Stream: toHere(1), First: 1, Payloads: first, Expiry: long})
+			}
 			n.Mailbox.Receipts(toHere(1), func(receipts []mailbox.Receipt, _ error) { told = append(told, receipts...) })
 		})
 		if got := statesOf(mesh, a, toHere(1), 2); !slices.Equal(got, []mailbox.State{mailbox.Acknowledged}) ||
@@ -285,7 +295,7 @@ func repeatOverAGap(t *testing.T, lose func(a *sim.Host)) {
 	}
 	mesh.Partition(a.ID)
 	send()
-	loseRow(a, "mail-out", 0)
+	loseRow(a, "mail-outbox", 0)
 	mesh.Heal()
 	mesh.Run(15 * time.Second)
 	lose(a)
@@ -298,25 +308,25 @@ func repeatOverAGap(t *testing.T, lose func(a *sim.Host)) {
 }
 
 func TestRepeatAfterDamageIsNotAcknowledgedOverAGap(t *testing.T) {
-	repeatOverAGap(t, func(a *sim.Host) { loseRow(a, "mail-out", 0) })
+	repeatOverAGap(t, func(a *sim.Host) { loseRow(a, "mail-outbox", 0) })
 }
 
 func TestRepeatOfALostRowFollowsTheGapOfAnOlderSession(t *testing.T) {
-	for want, repeated := range map[string][]uint64{"gap m2": {2}, "m1 m2": {1, 2}, "m1 gap": {1}} {
+	for want, repeated := range map[string][]uint64{"gap m2?": {2}, "m1? m2?": {2, 1}, "m1? gap": {1}} {
 		mesh := newCrowd()
 		a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
 		mesh.Partition(a.ID)
 		mustPost(t, a, toHere(1), 1, "m1")
 		mustPost(t, a, toHere(2), 1, "m2")
 		mesh.Run(time.Second)
-		deleteRow(a, "mail-out", 0)
-		loseRow(a, "mail-out", 0)
+		deleteRow(a, "mail-outbox", 0)
+		loseRow(a, "mail-outbox", 0)
 		mesh.Heal()
 		mesh.Run(3 * time.Second)
 		for _, session := range repeated {
 			mustPost(t, a, toHere(session), 1, fmt.Sprint("m", session))
 		}
-		mesh.Run(30 * time.Second)
+		mesh.Run(long)
 		r.want(t, strings.Fields(want)...)
 	}
 }
@@ -337,7 +347,7 @@ func waitInTwoSessions(t *testing.T) (mesh *sim.Mesh, a *sim.Host, k *keeper) {
 func TestDamageToAnotherPairsRowCostsAPairNothing(t *testing.T) {
 	mesh, a, k := waitInTwoSessions(t)
 	restart(a, sim.NewDisk())
-	loseRow(k.host, "mail-in", 0)
+	loseRow(k.host, "mail-inbox", 0)
 	mustPost(t, a, toHere(3), 1, "later")
 	k.pollFor(mesh, 20*time.Second)
 	k.want(t, "open?", "close?", "later")
@@ -348,22 +358,22 @@ func TestWhatADamagedInboxHasDroppedIsAGapOnceItsSenderIsRetired(t *testing.T) {
 		mesh, a, k := waitInTwoSessions(t)
 		a.Crash()
 		if !retiredFirst {
-			loseRow(k.host, "mail-in", 1)
+			loseRow(k.host, "mail-inbox", 1)
 			mesh.Run(time.Second)
 		}
 		amend(t, mesh, func(draft *manifest.Draft) { draft.Drop(a.ID) })
 		if retiredFirst {
-			loseRow(k.host, "mail-in", 1)
+			loseRow(k.host, "mail-inbox", 1)
 		}
 		k.pollFor(mesh, 20*time.Second)
-		k.want(t, "gap", "gap")
+		k.want(t, "gap", "close?")
 	}
 }
 
 func TestWhatADamagedInboxHasDroppedIsAGapAtItsReceiversNewHost(t *testing.T) {
 	mesh, a, k := waitInTwoSessions(t)
 	a.Crash()
-	loseRow(k.host, "mail-in", 1)
+	loseRow(k.host, "mail-inbox", 1)
 	mesh.Run(15 * time.Second)
 	b := mesh.Host("b")
 	move(t, mesh, here, b)
@@ -373,34 +383,32 @@ func TestWhatADamagedInboxHasDroppedIsAGapAtItsReceiversNewHost(t *testing.T) {
 	r.want(t, "gap", "gap")
 }
 
-func TestNextMessageAfterALostRowIsRefusedUntilThatIsSentAgain(t *testing.T) {
+func TestNextMessageAfterALostRowWaitsUntilThatIsSentAgain(t *testing.T) {
 	mesh := newCrowd()
 	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
 	mesh.Partition(a.ID)
 	mustPost(t, a, toHere(1), 1, "open")
 	mesh.Run(time.Second)
-	loseRow(a, "mail-out", 0)
-	if err := post(a, toHere(1), 2, "close", long); !errors.Is(err, mailbox.ErrOutOfOrder) {
-		t.Errorf("the next message gave %v", err)
-	}
-	mustPost(t, a, toHere(1), 1, "open")
+	loseRow(a, "mail-outbox", 0)
 	mustPost(t, a, toHere(1), 2, "close")
 	mesh.Heal()
-	mesh.Run(15 * time.Second)
-	r.want(t, "open", "close")
+	mesh.Run(mailbox.ResendGrace - time.Second)
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(time.Second)
+	r.want(t, "open?", "close")
 }
 
-func TestNextMessageAfterALostRowIsTakenOnceTheWaitForARepeatIsOver(t *testing.T) {
+func TestNextMessageAfterALostRowComesOnceTheWaitForARepeatIsOver(t *testing.T) {
 	mesh := newCrowd()
 	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
 	mesh.Partition(a.ID)
 	mustPost(t, a, toHere(1), 1, "open")
 	mesh.Run(time.Second)
-	loseRow(a, "mail-out", 0)
+	loseRow(a, "mail-outbox", 0)
 	mesh.Heal()
 	mesh.Run(11 * time.Second)
 	mustPost(t, a, toHere(1), 2, "close")
-	mesh.Run(5 * time.Second)
+	mesh.Run(time.Second + mailbox.ResendGrace)
 	r.want(t, "gap", "close")
 }
 
@@ -415,5 +423,148 @@ func postSkipping(t *testing.T, h *sim.Host, stream mailbox.Stream, text string)
 	}
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestLostRowAheadOfASoundOneComesIfItIsSentAgain(t *testing.T) {
+	mesh := newCrowd()
+	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(1), 1, "open")
+	mustPost(t, a, toHere(1), 2, "close")
+	mesh.Run(time.Second)
+	loseRow(a, "mail-outbox", 0)
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Heal()
+	mesh.Run(15 * time.Second)
+	r.want(t, "open?", "close?")
+}
+
+func TestSecondRestartAfterALostRowKeepsItsReceiptTrue(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	want := alternate(t, mesh, 20)
+	loseRow(a, "mail-outbox", 1)
+	restart(a, a.Disk.Copy())
+	k.pollFor(mesh, 15*time.Second)
+	mustPost(t, a, toHere(1), want[1], "again")
+	if got := consumedOf(mesh); len(got) != len(want) {
+		t.Errorf("these are called consumed: %v", got)
+	}
+}
+
+func TestGapForWhatADamagedInboxHasDroppedComesAheadOfLaterMessages(t *testing.T) {
+	mesh, a, k := waitInTwoSessions(t)
+	restart(a, sim.NewDisk())
+	loseRow(k.host, "mail-inbox", 1)
+	mustPost(t, a, toHere(3), 1, "later")
+	k.pollFor(mesh, 30*time.Second)
+	k.want(t, "gap", "close?", "later")
+}
+
+func TestSoundMessageOfAMovedSenderOutlivesDamageToItsPair(t *testing.T) {
+	mesh := newCrowd()
+	b, k := mesh.Host("b"), &keeper{host: mesh.Host("c")}
+	mustPost(t, b, fromThere(1), 1, "open")
+	mustPost(t, b, fromThere(2), 1, "close")
+	mesh.Run(2 * time.Second)
+	move(t, mesh, there, mesh.Host("a"))
+	loseRow(k.host, "mail-inbox", 1)
+	k.pollFor(mesh, 30*time.Second)
+	k.want(t, "open?", "gap")
+}
+
+func TestLostRowAheadOfAnExpiredOneComesIfItIsSentAgain(t *testing.T) {
+	mesh := newCrowd()
+	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(1), 1, "open")
+	postBrief(t, a, toHere(1), 2, "expires")
+	mesh.Run(5 * time.Second)
+	loseRow(a, "mail-outbox", 0)
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Heal()
+	mesh.Run(15 * time.Second)
+	r.want(t, "open?", "gap")
+}
+
+func TestGapOfALostRowComesAheadOfARepeatThoughSessionsTookTurns(t *testing.T) {
+	mesh := newCrowd()
+	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(1), 1, "m1")
+	mustPost(t, a, toHere(2), 1, "m2")
+	mustPost(t, a, toHere(1), 2, "m3")
+	mesh.Run(time.Second)
+	deleteRow(a, "mail-outbox", 0)
+	deleteRow(a, "mail-outbox", 0)
+	loseRow(a, "mail-outbox", 0)
+	mesh.Heal()
+	mustPost(t, a, toHere(1), 1, "m1")
+	mustPost(t, a, toHere(1), 2, "m3")
+	mesh.Run(30 * time.Second)
+	r.want(t, "m1?", "gap", "m3?")
+}
+
+func TestRepeatAfterALostDiskIsNotAcknowledgedOverAGap(t *testing.T) {
+	repeatOverAGap(t, func(a *sim.Host) { restart(a, sim.NewDisk()) })
+}
+
+// With both rows of an entry gone, nothing shows where it stood.
+func TestDamageToBothRowsOfAnEntryLosesNothingAndKeepsTheOrder(t *testing.T) {
+	for lost := range 5 {
+		mesh := newCrowd()
+		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+		for i, text := range strings.Fields("m1 m2 m3 m4 m5") {
+			mustPost(t, a, toHere(uint64(1+i%2)), uint64(1+i/2), text)
+			mesh.Run(time.Second)
+		}
+		mesh.Partition(a.ID)
+		loseRow(k.host, "mail-inbox", lost, "mail-inbox-list")
+		k.pollFor(mesh, 5*time.Second)
+		restart(k.host, nil)
+		mesh.Heal()
+		k.pollFor(mesh, 10*time.Second)
+		k.want(t, "m1?", "m2?", "m3?", "m4?", "m5?")
+	}
+}
+
+// The agent's batches differ from those whose payloads are lost, and there are more of those than an inbox keeps apart.
+func TestLargeBacklogOutlivesTheLossOfAllItsKeys(t *testing.T) {
+	const count = 3000
+	mesh := newCrowd()
+	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
+	var want []string
+	for n := range count {
+		want = append(want, fmt.Sprint(n))
+	}
+	send := func(size int) {
+		for first := 0; first < count; first += size {
+			var texts [][]byte
+			for _, text := range want[first : first+size] {
+				texts = append(texts, []byte(text))
+			}
+			payloads, err := mailbox.Pack(texts)
+			a.Do(func(n *node.Node) {
+				_, _, err = n.Mailbox.Send(mailbox.Batch{Stream: toHere(1), First: uint64(first + 1), Payloads: payloads, Expiry: long})
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	mesh.Partition(a.ID)
+	send(2)
+	mesh.Run(time.Second)
+	for range count/2 - 1 {
+		deleteRow(a, "mail-outbox", 0)
+	}
+	loseRow(a, "mail-outbox", 0)
+	mesh.Heal()
+	mesh.Run(time.Minute)
+	send(3)
+	mesh.Run(time.Minute)
+	if !slices.Equal(r.texts, want) || a.Node.Mailbox.Usage().Outbox > 0 {
+		t.Errorf("%d of %d messages came, and their host holds %v", len(r.texts), count, a.Node.Mailbox.Usage())
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
 // A stored run has its deadline on the running clock of the start that took it, and one row for each start says when
@@ -13,13 +14,6 @@ import (
 
 // clockEvery spaces the looks at the wall clocks.
 const clockEvery = time.Second
-
-// start is when Loop.Now read 0 in some incarnation.
-type start struct {
-	id   uint64
-	date core.Date
-	boot core.Boot
-}
 
 // dated is a deadline that was read from the disk.
 type dated struct {
@@ -31,51 +25,18 @@ type dated struct {
 	limit time.Duration
 }
 
-// putDeadline stores its date, and the time that was left, which caps what wrong clocks can add. putClocks must follow.
-func (m *Mailbox) putDeadline(w *wire.Writer, r *run) core.Date {
+func (m *Mailbox) storedDeadline(r *run) rows.Deadline {
 	left := r.deadline - m.env.Now()
-	date := m.env.DateIn(left + time.Millisecond)
-	if r.date != nil {
-		date = r.date.Date
+	if d := r.date; d != nil {
+		return rows.Deadline{Date: d.Date, Left: left, Start: d.start, At: d.at}
 	}
-	w.Int(date.Own)
-	putMillis(w, left)
-	return date
+	return rows.Deadline{Date: m.env.DateIn(left + time.Millisecond), Left: left, Start: m.startID, At: r.deadline}
 }
 
-func putClocks(w *wire.Writer, date core.Date) {
-	w.Int(date.Near)
-	w.Int(date.Far)
-	w.Bool(date.Heard)
-}
-
-// readDeadline returns the latest that a deadline can be. Only redate knows better.
-func (m *Mailbox) readDeadline(r *wire.Reader) (*dated, time.Duration) {
-	d := &dated{Date: core.Date{Own: r.Int()}, limit: m.env.Now() + readMillis(r)}
-	return d, d.limit
-}
-
-func readClocks(r *wire.Reader, date *core.Date) {
-	date.Near, date.Far, date.Heard = r.Int(), r.Int(), r.Bool()
-}
-
-// putStart ends a run's row.
-func (m *Mailbox) putStart(w *wire.Writer, r *run) {
-	id, at := m.started.id, r.deadline
-	if r.date != nil {
-		id, at = r.date.start, r.date.at
-	}
-	w.Fixed64(id)
-	putMillis(w, at)
-}
-
-// readStart dates a run by its start's row. If the machine has run ever since, no wall clock has a say.
-func (m *Mailbox) readStart(r *wire.Reader, stored *run) {
-	if r.Left() == 0 {
-		return
-	}
-	d := stored.date
-	d.start, d.at = r.Fixed64(), readMillis(r)
+// restoreDeadline sets the latest that a deadline can be. Only redate knows better. If the machine has run ever since, no wall clock has a say.
+func (m *Mailbox) restoreDeadline(r *run, stored rows.Deadline) {
+	d := &dated{stored.Date, stored.Start, stored.At, m.env.Now() + stored.Left}
+	r.date, r.deadline = d, d.limit
 	from, known := m.starts[d.start]
 	if !known {
 		return
@@ -83,50 +44,43 @@ func (m *Mailbox) readStart(r *wire.Reader, stored *run) {
 	if !slices.Contains(m.startsInUse, d.start) {
 		m.startsInUse = append(m.startsInUse, d.start)
 	}
-	if boot := m.env.Boot; boot.ID != 0 && boot.ID == from.boot.ID && boot.Uptime >= from.boot.Uptime {
-		stored.deadline, stored.date = min(stored.deadline, from.boot.Uptime+d.at-boot.Uptime), nil
+	if boot := m.env.Boot; boot.ID != 0 && boot.ID == from.Boot.ID && boot.Uptime >= from.Boot.Uptime {
+		r.deadline, r.date = min(r.deadline, from.Boot.Uptime+d.at-boot.Uptime), nil
 		return
 	}
-	d.Date = from.date
+	d.Date = from.Date
 	d.Own += (d.at + time.Millisecond).Milliseconds()
 }
 
 func (m *Mailbox) restoreStarts() {
-	m.started, m.starts = start{id: m.env.Incarnation.Nonce | 1, boot: m.env.Boot}, map[uint64]start{}
+	m.startID, m.started, m.starts = m.env.Incarnation.Nonce|1, rows.Start{Boot: m.env.Boot}, map[uint64]rows.Start{}
 	m.wallAtStart = m.env.Wall().Add(-m.env.Now())
-	m.scan(tableStarts, func(key, r *wire.Reader) bool {
-		s := start{id: key.Fixed64(), date: core.Date{Own: r.Int()}}
-		readClocks(r, &s.date)
-		s.boot = core.Boot{ID: r.Fixed64(), Uptime: readMillis(r)}
+	rows.Scan(m.env.Disk, rows.Starts, func(key, r *wire.Reader) bool {
+		id, s := key.Fixed64(), rows.ReadStart(r)
 		if key.Finish() != nil || r.Finish() != nil {
 			return false
 		}
-		m.starts[s.id] = s
+		m.starts[id] = s
 		return true
 	})
 }
 
 // forgetStarts comes after the runs are read.
 func (m *Mailbox) forgetStarts() {
-	m.scan(tableStarts, func(key, _ *wire.Reader) bool { return slices.Contains(m.startsInUse, key.Fixed64()) })
+	rows.Scan(m.env.Disk, rows.Starts, func(key, _ *wire.Reader) bool { return slices.Contains(m.startsInUse, key.Fixed64()) })
 	m.starts, m.startsInUse = nil, nil
 }
 
 // noteStart writes when this start was, unless the disk says about the same.
 func (m *Mailbox) noteStart() {
-	date, was := m.env.DateIn(time.Millisecond-m.env.Now()), m.started.date
+	date, was := m.env.DateIn(time.Millisecond-m.env.Now()), m.started.Date
 	const slack = 100 // In milliseconds.
 	moved := max(date.Own-was.Own, was.Own-date.Own, date.Near-was.Near, was.Near-date.Near, date.Far-was.Far, was.Far-date.Far)
 	if m.startStored && moved <= slack && date.Heard == was.Heard {
 		return
 	}
-	m.started.date, m.startStored = date, true
-	var w wire.Writer
-	w.Int(date.Own)
-	putClocks(&w, date)
-	w.Fixed64(m.started.boot.ID)
-	putMillis(&w, m.started.boot.Uptime)
-	m.env.Disk.Put(tableStarts, runKey(m.started.id), w)
+	m.started.Date, m.startStored = date, true
+	m.env.Disk.Put(rows.Starts, rows.Key(m.startID), m.started.Encode())
 }
 
 // knowsTime is false for a host that has just started, until a neighbour bears out its clock or all have had time to speak.
@@ -138,9 +92,8 @@ func (m *Mailbox) followClocks() {
 		m.undated = false
 		m.expire()
 	}
-	if now := m.env.Now(); now >= m.clockLookAt && m.started.id != 0 {
+	if now := m.env.Now(); now >= m.clockLookAt && m.startID != 0 {
 		m.clockLookAt = now + clockEvery
-		m.raiseLife()
 		if m.startStored && m.out.held.runs+m.in.held.runs > 0 {
 			m.keepStart()
 		}
@@ -186,8 +139,8 @@ func (m *Mailbox) disputedUntil(r *run) time.Duration {
 // redateByAgent takes a repeat from an agent that repeats nothing which has expired. It knows better than any wall clock.
 func (m *Mailbox) redateByAgent(s *outStream, again *outRun) {
 	for _, r := range s.overlapping(again.first, again.last()) {
-		if r.date != nil && r.last() <= again.last() {
-			r.deadline, r.date = min(r.deadline, again.deadline), nil
+		if r.byWall && r.last() <= again.last() {
+			r.deadline, r.date, r.byWall = min(r.deadline, again.deadline), nil, false
 			m.expiry.By(r.deadline)
 			s.lane.askTurn()
 		}

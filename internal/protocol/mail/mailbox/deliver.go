@@ -75,7 +75,7 @@ func (p *Port) Resume(ticket uint64) {
 	}
 	shown := ticket != 0
 	if !shown { // The incarnation puts it above those of earlier starts, whatever the clock says.
-		ticket = max(b.ticket+uint64(bit(b.ticketShown, 1)), min(p.m.env.Incarnation.Number, incarnationMask)<<ticketBits)
+		ticket = max(b.ticket+bit(b.ticketShown, 1), min(p.m.env.Incarnation.Number, MaxSequence>>ticketBits-1)<<ticketBits)
 	}
 	if ticket = min(ticket, MaxSequence); ticket < b.ticket {
 		p.end(ErrReplaced)
@@ -113,7 +113,7 @@ func (p *Port) Ticket() uint64 {
 func (p *Port) stopReading() {
 	p.box.reader = nil
 	for _, lane := range p.box.lanes {
-		lane.waiting, lane.queued, lane.window = nil, false, window{}
+		lane.waiting, lane.queued, lane.window, lane.head = nil, false, window{}, lane.passed
 		for _, s := range lane.streams {
 			s.handed, s.handedLife = Mark{Sequence: s.consumed.Sequence}, 0
 			for _, r := range s.runs {
@@ -168,7 +168,7 @@ func (p *Port) gatherDeliveries() (full bool) {
 			lane.waiting, lane.changed = lane.queue(), false
 		}
 		switch {
-		case lane.restored || len(lane.waiting) == 0 || lane.waiting[0].missing || p.m.mayBeCulprits(lane.waiting[0]):
+		case lane.restored || len(lane.waiting) == 0 || lane.waiting[0].holdsUp(now) || p.m.mayBeCulprits(lane.waiting[0]):
 			lane.queued = false
 		case !lane.window.open(now, p.box.confirmedAt):
 			shut = append(shut, lane)
@@ -182,45 +182,55 @@ func (p *Port) gatherDeliveries() (full bool) {
 	return full
 }
 
+// deliverRun is the one place where the fate of a message is decided.
 func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
-	r := lane.waiting[0]
+	r, life := lane.waiting[0], uint64(0)
 	if !r.done && r.blank == 0 {
 		p.m.expireRun(r, now)
 	}
-	if r.missing {
+	if !r.done && r.blank == 0 {
+		life = p.m.lifeToHand(lane)
+	}
+	if r.holdsUp(now) {
 		return 0
+	}
+	if r.missing {
+		p.m.giveUp(r)
 	}
 	if lane.waiting = dropFirst(lane.waiting); r.done {
 		return 0
 	}
-	p.offered = append(p.offered, offered{r, r.stream.handed.Sequence, r.stream.handedLife})
+	s := r.stream
+	p.offered = append(p.offered, offered{r, s.handed.Sequence, s.handedLife, lane.head})
 	if r.blank > 0 {
-		p.deliverGap(r.stream, r.last())
+		p.deliverGap(r, r.last())
 		return 0
 	}
 	if lane.window.messages == 0 {
 		lane.window.since = now
 	}
-	s := r.stream
-	p.deliverGap(s, r.first-1)
-	p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: r.first, Payloads: r.payloads, Life: r.life, MayRepeat: r.mayRepeat || r.handedBefore})
-	r.handed, s.handed.Sequence, s.handedLife = true, r.last(), max(s.handedLife, r.life)
+	p.deliverGap(r, r.first-1)
+	d := Delivery{Stream: s.Stream, First: r.first, Payloads: r.payloads, MayRepeat: r.mayRepeat || r.handedBefore, MayBeLate: r.byWall}
+	d.Life, d.AfterStart = lane.moveHead(life)
+	d.AfterStart = d.AfterStart || r.afterLoss
+	p.update.Deliveries = append(p.update.Deliveries, d)
+	r.handed, r.cleared, r.given, s.handed.Sequence, s.handedLife = true, true, d.Life, r.last(), d.Life
 	lane.window.bytes += r.size
 	lane.window.messages += r.payloads.count
 	return r.size
 }
 
-// offered is a run of the update on offer, with its stream's place before it.
+// offered is a run of the update on offer, with its stream's place and its lane's head before it.
 type offered struct {
-	run            *inRun
-	sequence, life uint64
+	run                  *inRun
+	sequence, life, head uint64
 }
 
 // takeBack returns the deliveries of an update that was turned down to their queues, where they can still expire or be withdrawn.
 func (p *Port) takeBack() {
 	for _, o := range slices.Backward(p.offered) {
 		r, s := o.run, o.run.stream
-		s.handed, s.handedLife, s.lane.changed = s.handed.Through(o.sequence), o.life, true
+		s.handed, s.handedLife, s.lane.head, s.lane.changed = s.handed.Through(o.sequence), o.life, max(o.head, s.lane.passed), true
 		if r.handed {
 			r.handed = false
 			s.lane.window.bytes -= r.size
@@ -233,9 +243,12 @@ func (p *Port) takeBack() {
 	}
 }
 
-func (p *Port) deliverGap(s *inStream, through uint64) {
+// deliverGap marks one that rests on a disk or on hearsay, in a session of which the agent has had nothing that anybody remembers.
+func (p *Port) deliverGap(r *inRun, through uint64) {
+	s := r.stream
 	if first := s.handed.Sequence + 1; first <= through {
-		p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: first, Gap: through - first + 1})
+		forgotten := max(s.passed, s.handedLife) == 0
+		p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: first, Gap: through - first + 1, MayRepeat: r.mayRepeat && forgotten})
 		s.handed = s.handed.Miss(through)
 	}
 }

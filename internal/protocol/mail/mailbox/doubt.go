@@ -36,7 +36,7 @@ func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished, closed bool) {
 		case unfinished: // What it has may end short of what is missing, if its disk is old. So each later status asks again.
 			s.asking = true
 		default:
-			m.shorten(r, m.env.Now()+resendGrace)
+			m.waitAtMost(r, m.env.Now()+resendGrace)
 		}
 	}
 	m.awaitDropped(s, known, unfinished, closed)
@@ -114,14 +114,17 @@ func (l *inLane) trustDisk() {
 // This host needs no key to know what it took from its own agents.
 func (m *Mailbox) withdraw(lanes []*inLane) {
 	for _, lane := range lanes {
-		m.withdrawDropped(lane)
-		if lane.held.runs == 0 {
+		if lane.held.runs == 0 && lane.missing == 0 {
 			continue
 		}
+		host, placed := m.hostOf(lane.From)
+		gone := int(lane.From) < len(m.env.Manifest().Agents) && (!placed || m.env.Standing.Quarantined(host))
 		for _, s := range lane.streams {
 			for _, r := range s.runs {
 				if r.blank == 0 && !r.handed {
 					m.judgeKey(r)
+				} else if r.missing && gone {
+					m.waitAtMost(r, m.env.Now()+resendGrace)
 				}
 			}
 		}
@@ -135,7 +138,7 @@ func (m *Mailbox) judgeKey(r *inRun) {
 	_, _, convicted := m.env.Standing.Convicted(r.key)
 	holder, known := m.env.Chain.HolderOf(r.key)
 	switch {
-	case !convicted && (known && holder == m.env.Self || current && manifest.Active(host)):
+	case !convicted && (known && holder == m.env.Self || current && manifest.Active(host) || known && m.env.Chain.RetiredWith(holder, r.key)):
 	case convicted || m.peerOf(r.stream.From) == nil && (known || r.key == keys.Public{}):
 		m.giveUp(r)
 	default:

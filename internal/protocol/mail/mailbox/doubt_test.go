@@ -199,7 +199,7 @@ func TestReadmittedHostIsAskedAboutRestoredSessions(t *testing.T) {
 	mesh.Run(3 * time.Second)
 	a.Crash()
 	amend(t, mesh, func(draft *manifest.Draft) {
-		draft.Hosts[a.ID].Retired, draft.Agents[0].Retired = true, true
+		draft.Hosts[a.ID].Retired, draft.Hosts[a.ID].Revoked, draft.Agents[0].Retired = true, true, true
 		draft.Links = slices.DeleteFunc(draft.Links, func(l manifest.Link) bool { return l.A == a.ID })
 	})
 	mesh.Run(time.Second)

@@ -1,36 +1,19 @@
 package mailbox
 
 import (
-	"math"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
-// An inbox drops acknowledged messages when it is damaged, and when their receiver moves. Their sender's host sends them again,
-// unless it has lost them. So the receiver's present host keeps count of them, and makes a gap of those that nobody has.
+// An inbox drops acknowledged messages when their receiver moves. Their sender's host sends them again, unless it has lost them.
+// So the receiver's old host tells its present one of them, and that makes a gap of those that nobody has.
 
-// dropped is the messages of a stream, above one number and up to another, that an inbox has had and let go.
+// dropped is the messages of a stream, above one number and up to another, that only a host which the receiver has left tells of.
 type dropped struct {
 	above, last uint64
-	// hearsay says that only a host which the receiver has left tells of them.
-	hearsay bool
 	// gapAt is when they become a gap, if their sender's host still has nothing, or 0.
 	gapAt time.Duration
-}
-
-// placeOfDropped marks the entry of a stream's row that counts them.
-const placeOfDropped = math.MaxUint64
-
-// owesDropped reports whether this host itself has dropped messages that have neither come again nor become a gap.
-func (s *inStream) owesDropped() bool { return s.dropped.last > s.have && !s.dropped.hearsay }
-
-// known returns the last number that this host has had of a stream.
-func (s *inStream) known() uint64 {
-	if s.owesDropped() {
-		return s.dropped.last
-	}
-	return s.have
 }
 
 // awaitDropped takes the word of the sender's host. Its agent gets resendGrace to send them again.
@@ -38,14 +21,14 @@ func (m *Mailbox) awaitDropped(s *inStream, known Mark, unfinished, closed bool)
 	d, p, now := &s.dropped, m.peerOf(s.From), m.env.Now()
 	switch {
 	case d.last <= s.have || p == nil:
-	case d.hearsay && !closed && (unfinished || known.Sequence > 0): // A former host has no say in a session that may be in use.
+	case !closed && (unfinished || known.Sequence > 0): // A former host has no say in a session that may be in use.
 		*d = dropped{}
 	case unfinished:
 		s.asking, d.gapAt = true, 0
 	case d.gapAt == 0:
 		d.gapAt = now + resendGrace
 		m.env.After(resendGrace, func() { s.ask(m.peerOf(s.From)) })
-	case d.hearsay && !s.listed && !m.roomForFormer(s.lane):
+	case !s.listed && !m.roomForFormer(s.lane):
 	case now >= d.gapAt:
 		m.giveUpDropped(s)
 	}
@@ -55,21 +38,8 @@ func (m *Mailbox) giveUpDropped(s *inStream) {
 	now := m.env.Now()
 	m.confirmKnown(s, Mark{}.Miss(s.dropped.above))
 	s.keepUntil = max(s.keepUntil, m.age(now)+RepeatWithin)
-	gap := run{first: s.have + 1, blank: s.dropped.last - s.have, takenAt: now, deadline: now}
+	gap := run{first: s.have + 1, blank: s.dropped.last - s.have, takenAt: now, deadline: now, mayRepeat: true}
 	m.appendRun(m.peerOf(s.From), &inRun{run: gap, stream: s, owner: m.ownerOf(s.Stream)})
-}
-
-// withdrawDropped waits for no word from a sender's host that has left the mesh, or is quarantined.
-func (m *Mailbox) withdrawDropped(lane *inLane) {
-	host, placed := m.hostOf(lane.From)
-	if int(lane.From) >= len(m.env.Manifest().Agents) || placed && !m.env.Standing.Quarantined(host) {
-		return
-	}
-	for _, s := range lane.streams {
-		if s.owesDropped() {
-			m.giveUpDropped(s)
-		}
-	}
 }
 
 // tellDropped tells the new hosts of receivers that have left what those had yet to confirm, again and again until they have.
@@ -79,11 +49,11 @@ func (m *Mailbox) tellDropped() {
 	idle := map[*peer]bool{}
 	for _, lane := range m.in.list {
 		for _, s := range lane.streams {
-			if s.overstay > 0 && s.known() > s.consumed.Sequence && !m.local(s.To) { // Their time has run on.
+			if s.overstay > 0 && s.have > s.consumed.Sequence && !m.local(s.To) { // Their time has run on.
 				s.keepUntil, s.overstay = s.keepUntil-s.overstay, 0
 				m.saveIn(s)
 			}
-			if s.known() <= max(s.consumed.Sequence, s.movedOn) || s.keepUntil <= m.age(now) || m.local(s.To) {
+			if s.have <= max(s.consumed.Sequence, s.movedOn) || s.keepUntil <= m.age(now) || m.local(s.To) {
 				continue
 			}
 			p := m.peerOf(s.To)
@@ -94,7 +64,7 @@ func (m *Mailbox) tellDropped() {
 			if idle[p] = idle[p] || len(p.early) == 0; idle[p] { // Or they would pile up for a host that is down.
 				p.say(kindDropped, s.Stream, func(w *wire.Writer) {
 					w.Uint(s.consumed.Sequence)
-					w.Uint(s.known())
+					w.Uint(s.have)
 				})
 			}
 		}
@@ -113,7 +83,7 @@ func (p *peer) takeDropped(key Stream, above, last uint64) {
 		p.say(kindMovedOn, key, func(w *wire.Writer) { w.Uint(last) })
 	case s.have < last:
 		if s.dropped.last <= s.have {
-			s.dropped = dropped{above: above, last: last, hearsay: true}
+			s.dropped = dropped{above: above, last: last}
 		}
 		s.ask(m.peerOf(key.From))
 	}

@@ -1,17 +1,18 @@
 package mailbox
 
-import "github.com/quarantine-mesh/qmesh/internal/protocol/core"
+import (
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/oldrows"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
+)
 
 // Erase leaves a stopped host's disk with nothing of messages, as a new one is.
 func Erase(disk core.Disk) {
-	for _, table := range []core.Table{tableOutRuns, tableOutStreams, tableInRuns, tableInStreams, tableStarts, tableLife, tableOldInStreams} {
-		var keys [][]byte
-		disk.Scan(table, nil, func(key, _ []byte) bool {
-			keys = append(keys, key)
-			return true
-		})
-		for _, key := range keys {
-			disk.Delete(table, key)
-		}
+	for _, table := range []core.Table{
+		rows.Out.Runs, rows.Out.List, rows.Out.Streams, rows.In.Runs, rows.In.List, rows.In.Streams, rows.Starts, rows.Ages,
+		oldrows.OutRuns, oldrows.Sent, oldrows.InRuns, oldrows.Had, oldrows.Read, oldrows.Life,
+	} {
+		rows.Scan(disk, table, func(_, _ *wire.Reader) bool { return false })
 	}
 }

@@ -183,11 +183,11 @@ func TestRowThatTheSenderHasLostPutsOffNoExpiry(t *testing.T) {
 	a.Crash()
 	c.Crash()
 	var row []byte
-	a.Disk.Scan("mail-out", nil, func(key, _ []byte) bool {
+	a.Disk.Scan("mail-outbox", nil, func(key, _ []byte) bool {
 		row = key
 		return true
 	})
-	a.Disk.Put("mail-out", row, []byte{0xff})
+	a.Disk.Put("mail-outbox", row, []byte{0xff})
 	a.Disk = a.Disk.Copy()
 	mesh.Run(10 * time.Minute)
 	a.Start()

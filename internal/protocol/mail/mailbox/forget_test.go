@@ -26,7 +26,7 @@ func postInBriefSession(t *testing.T, h *sim.Host, stream mailbox.Stream) {
 
 // confirmOverAFailingDisk has four brief sessions from a consumed at c while the disk of one of the two takes no writes.
 // That host crashes once they are old enough to be forgotten.
-func confirmOverAFailingDisk(t *testing.T, name string) {
+func confirmOverAFailingDisk(t *testing.T, name string) *keeper {
 	t.Helper()
 	mesh := newCrowd()
 	a, b, c, failing := mesh.Host("a"), mesh.Host("b"), mesh.Host("c"), mesh.Host(name)
@@ -47,13 +47,13 @@ func confirmOverAFailingDisk(t *testing.T, name string) {
 	failing.Disk.Full = false
 	failing.Start()
 	k.pollFor(mesh, 15*time.Second)
-	if len(k.texts) != 8 || slices.Contains(k.story, "gap") {
-		t.Errorf("the agent got %q, want 8 messages and no gap", k.story)
-	}
+	return k
 }
 
 func TestCursorKeepsASessionUntilItsHostHasTheConfirmOnDisk(t *testing.T) {
-	confirmOverAFailingDisk(t, "c")
+	if k := confirmOverAFailingDisk(t, "c"); len(k.texts) != 8 || slices.Contains(k.story, "gap") {
+		t.Errorf("the agent got %q, want 8 messages and no gap", k.story)
+	}
 }
 
 func TestSessionInUseGoesOnWhileAFailingDiskKeepsTheCursorFull(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/mark"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
 // inbox has a lane for each pair that has ever been heard of. The manifest bounds those.
@@ -42,11 +44,14 @@ type inLane struct {
 	held    account
 	streams []*inStream
 	listed  int
-	// newest is the highest life that has come, and passed the highest that the agent has confirmed, in the stream passedIn.
-	newest, passed uint64
-	passedIn       *inStream
-	// raised is the life that counts as newest, though it is lower.
-	raised uint64
+	// head is the cursor's life after all that the reader has been given, and highest the most that it has been in this start, and since the receiver came.
+	head, highest uint64
+	// passed is the same for what the agent has confirmed. That was in the stream passedIn, and stood at the place passedAt if this host handed it over.
+	passed, passedAt uint64
+	passedIn         *inStream
+	// recent has the tags of the last lives whose runs have come, and era is the sender's highest.
+	recent []uint32
+	era    uint64
 	// missing counts the runs that are.
 	missing int
 	// restored holds the lane back after a start or its agent's return, until unsure of its streams have had their sender's word, or until trustAt.
@@ -76,8 +81,6 @@ type inStream struct {
 	handed     Mark // to the present reader, with only the gaps beyond consumed
 	handedLife uint64
 	dropped    dropped
-	// lastRow is the last number in any of its runs' rows, as the disk has noted that, or 0.
-	lastRow uint64
 	// lasting is how far a sweep has made sure that the disk has it as consumed.
 	lasting uint64
 	// movedOn is how far the receiver has confirmed it at another host, by that host's word.
@@ -87,8 +90,8 @@ type inStream struct {
 	// former is a host that the sender has left, and that waits to hear that its gaps have come.
 	former  *peer
 	voucher voucher
-	// newest and passed are as in the lane.
-	newest, passed uint64
+	// These are as in the lane.
+	era, passed, passedAt uint64
 	// unanswered counts confirmed bytes up to fullBytes.
 	unanswered int
 	// keepUntil is the age until which it is remembered.
@@ -97,6 +100,7 @@ type inStream struct {
 	overstay time.Duration
 
 	listed, unsure     bool
+	copied             bool // in the list
 	asking, lacks      bool // for the next status
 	unsaved, forgetDue bool
 	statusTo           *peer // is due to get the status
@@ -105,16 +109,20 @@ type inStream struct {
 type inRun struct {
 	run
 	stream *inStream
-	// place orders the pair's queue: it is the id of the run that first stood there. placed says that it is on the disk.
-	place  uint64
-	placed bool
+	// placed says that its place is on the disk, and unplaced that it keeps that place only as a gap.
+	placed, unplaced bool
 	// key is that of the host that sent it, and owner pays for it.
 	key   keys.Public
 	owner *account
-	// heard is the latest life in which its sender's host has said that it took it, or 0 if only the disk says.
-	heard uint64
-	// present says that it came, since this start, from the incarnation that took it. All that its agent had before this start is older.
-	present bool
+	// again has other lives in which its sender's host has taken it. heard says that this start has had it from that host.
+	again []origin
+	heard bool
+	// given is the cursor's life with which it was handed over. cleared says that it was in order then: an agent may confirm later ones first.
+	given   uint64
+	cleared bool
+	// waitUntil is how long a missing one holds up those behind it, or 0. askedIn is the epoch of the channel in which it was put off.
+	waitUntil time.Duration
+	askedIn   int
 	// since is that of its lane when it came.
 	since uint64
 	sent  sentFor
@@ -124,7 +132,9 @@ type inRun struct {
 	disputed time.Duration
 
 	// handed is to the present reader, and handedBefore to an earlier one of this life.
-	handed, handedBefore, synced, missing bool
+	handed, handedBefore bool
+	// named says that its sender's host has been told that it is synced.
+	synced, named, missing bool
 }
 
 // takeRun takes a run from the sender's host, with what that host knows to be consumed.
@@ -137,13 +147,12 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	s.settled = max(s.settled, h.settled)
 	s.vouch(p, r.last())
 	m.confirmKnown(s, h.known)
-	lane, now, present := s.lane, m.env.Now(), m.lifeOf(s.From, p.life())
+	lane, now := s.lane, m.env.Now()
 	s.keepUntil = max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
 	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now
-	r.life, r.present = min(r.life, present), h.present
-	if h.present {
-		r.leap = r.leap.above(lane.newest)
-		r.life = lane.raise(present)
+	r.origin, r.heard = p.originOf(s, r.origin, h.present), true
+	if h.retaken {
+		r.again = []origin{p.originOf(s, origin{}, true)}
 	}
 	if r.blank == 0 {
 		m.judgeArrival(r, now)
@@ -158,27 +167,30 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 		return true
 	}
 	r.trim(s.have)
-	switch {
-	case r.isGap() || !h.present && s.overtaken(r.life, r.leap) || r.missing && lane.missing >= maxMissing:
-		r.makeBlank()
-		r.size, r.missing, r.sent = 0, false, sentFor{}
+	if r.lost && lane.missing == maxMissing-1 {
+		m.joinLost(lane)
+	}
+	switch r.missing = r.missing || r.lost; {
+	case r.isGap() || r.missing && lane.missing >= maxMissing:
+		r.size, r.missing, r.lost, r.sent = 0, false, false, sentFor{}
 		r.deadline = now // The next search for expired runs joins it to its neighbours.
 	case r.missing:
-		r.size = 0
+		r.size, r.sent = 0, sentFor{}
 		lane.missing++
 		s.noteLife(r.life)
-		s.askForMissing(p)
-		m.hurryAnswer(s)
+		if !r.lost {
+			s.askForMissing(p)
+			m.hurryAnswer(s)
+		}
 	case !s.hasRoom(p, r.size):
 		return false
 	default:
 		p.noteLifetime(h.lifetime, now)
 		// If this run's mark reached the disk before the runs of an earlier life, a restart would find those overtaken.
-		if r.prompt || lane.held.runs > 0 && r.life > lane.newest {
+		if s.noteLife(r.life) && lane.held.runs > 0 || r.prompt {
 			lane.awaited = true
 			m.savePromptly()
 		}
-		s.noteLife(r.life)
 	}
 	m.appendRun(p, r)
 	return true
@@ -189,7 +201,7 @@ func (m *Mailbox) appendRun(p *peer, r *inRun) {
 	s, lane := r.stream, r.stream.lane
 	m.keep(r)
 	s.overstay = 0
-	r.place, r.heard, s.have, s.runs = r.id, max(r.life, 1), r.last(), append(s.runs, r)
+	s.have, s.runs = r.last(), append(s.runs, r)
 	if lane.box.reader != nil {
 		lane.waiting = append(lane.waiting, r)
 		lane.offer()
@@ -231,15 +243,29 @@ func (m *Mailbox) keep(r *inRun) {
 }
 
 // onDisk returns the number up to which the stream's messages are synced, where they are not gaps.
-func (s *inStream) onDisk() (through uint64) {
+func (s *inStream) onDisk(now time.Duration) (through uint64) {
 	for _, r := range s.runs {
 		if r.synced {
 			through = r.last()
-		} else if !r.isGap() {
+		} else if r.blank == 0 || r.holdsUp(now) || r.missing && s.lacks {
 			break
 		}
 	}
 	return through
+}
+
+// nameHeld returns the next of the synced messages that their sender's host has yet to hear of.
+func (s *inStream) nameHeld() (held []mark.Range) {
+	for _, r := range s.runs {
+		switch n := len(held) - 1; {
+		case !r.synced || r.named:
+		case n >= 0 && held[n].Last+1 == r.first:
+			held[n].Last, r.named = r.last(), true
+		case len(held) < pageGaps:
+			held, r.named = append(held, mark.Range{First: r.first, Last: r.last()}), true
+		}
+	}
+	return held
 }
 
 func (r *inRun) charge(m *Mailbox, bytes int) {
@@ -291,7 +317,7 @@ func (m *Mailbox) releaseIn(r *inRun) {
 	if r.blank == 0 {
 		r.charge(m, -r.size)
 	}
-	m.release(&r.run, tableInRuns)
+	m.release(&r.run, &rows.In)
 	if len(m.in.blocking) > 0 {
 		m.soon()
 	}

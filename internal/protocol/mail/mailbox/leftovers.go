@@ -63,7 +63,7 @@ func (s *inStream) vouch(p *peer, through uint64) {
 // orphaned reports whether only this inbox would know of a stream's unconfirmed messages, once some hosts have left.
 // A voucher that has not been heard since the inquiry began, at upTo, may be dead with its disk.
 func (m *Mailbox) orphaned(s *inStream, upTo uint64, leaving wire.Bits) bool {
-	v, last := s.voucher, s.known()
+	v, last := s.voucher, s.have
 	if unconfirmed := last > s.consumed.Sequence; !unconfirmed || v.peer == nil {
 		return unconfirmed
 	}
@@ -186,7 +186,6 @@ func (m *Mailbox) leftovers(upTo uint64, leaving wire.Bits) (all []leftover) {
 	}
 	if leaving.Has(int(m.env.Self)) {
 		for _, lane := range m.out.list {
-			m.endRepeats(lane)
 			if unconfirmed, arrived := lane.stateUpTo(upTo); unconfirmed {
 				note(lane.To, arrived)
 			}
@@ -208,9 +207,9 @@ func (l *outLane) stateUpTo(id uint64) (unconfirmed, arrived bool) {
 		if s.consumed.Sequence >= s.accepted {
 			continue
 		}
-		unconfirmed = unconfirmed || len(s.runs) > 0 && s.runs[0].id <= id
+		unconfirmed = unconfirmed || len(s.runs) > 0 && s.runs[0].place <= id
 		for _, r := range s.unheld(0) {
-			if r.id <= id {
+			if r.place <= id {
 				unconfirmed, arrived = true, arrived && (r.last() <= s.held || carried && (r.blank > 0 || l.left))
 			}
 		}

@@ -14,6 +14,8 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/lives"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/spare"
 )
 
@@ -41,22 +43,20 @@ type Mailbox struct {
 	wasDown time.Duration
 	// starting holds for the batch of events in which the disk is read.
 	starting bool
+	damaged  []core.Table
 	// undated says that runs were read from the disk, and the time is not yet known.
 	undated bool
-	// started is this start, as the disk has it if startStored. The wall clocks are next looked at at clockLookAt.
-	started     start
+	// started is this start, as the disk has it under startID if startStored. The wall clocks are next looked at at clockLookAt.
+	started     rows.Start
+	startID     uint64
 	startStored bool
 	clockLookAt time.Duration
 	// wallAtStart is when Loop.Now read 0, by the wall clock before any step.
 	wallAtStart time.Time
 	// starts has the earlier ones while the disk is read, and startsInUse those that its runs name.
-	starts      map[uint64]start
+	starts      map[uint64]rows.Start
 	startsInUse []uint64
-	// life is that of the runs which this incarnation takes, without an era. lifeIsSure says that no clock raises it any more.
-	life       uint64
-	lifeIsSure bool
-	// leap is the last by which that life was raised, on this disk.
-	leap leap
+	lives       *lives.Lives
 	// eras remembers those of senders under the present manifest.
 	eras map[AgentID]uint64
 	// formers does the same for the hosts that they have left.
@@ -82,6 +82,7 @@ func New(env *core.Env) *Mailbox {
 	m := &Mailbox{
 		Limits:    DefaultLimits,
 		env:       env,
+		lives:     lives.New(env),
 		eras:      map[AgentID]uint64{},
 		formers:   map[AgentID][]core.HostID{},
 		inquiries: map[uint64]*inquiry{},
@@ -172,6 +173,11 @@ func (m *Mailbox) expire() {
 		return r.deadline <= now
 	})
 	m.expireIn(func(r *inRun) {
+		if r.waitUntil > now {
+			m.expiry.By(r.waitUntil)
+		} else if r.missing && r.waitUntil > 0 {
+			r.stream.lane.offer()
+		}
 		if until := r.doubtedUntil(now); until > now {
 			m.expiry.By(max(until, now+expiryStep))
 			return

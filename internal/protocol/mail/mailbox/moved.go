@@ -42,14 +42,14 @@ func (p *peer) wasHostOf(agent AgentID) bool {
 	return slices.Contains(p.m.formerHosts(agent), p.channel.Host)
 }
 
-// movedIn returns the lowest life of a sender on its present host.
+// movedIn returns the lowest era of a sender on its present host.
 func (m *Mailbox) movedIn(agent AgentID) uint64 {
-	return (max(m.env.Chain.AgentSince(agent), 1) - 1) << eraShift
+	return min(max(m.env.Chain.AgentSince(agent), 1)-1, mark.MaxEra)
 }
 
 // leftBehind reports whether a run's sender has been on another host since, and may have sent later messages from there.
 func (m *Mailbox) leftBehind(r *outRun) bool {
-	return !r.stream.lane.left && !r.eraless && r.life < m.movedIn(r.stream.From)
+	return !r.stream.lane.left && !r.eraless && mark.LifeEra(r.life) < m.movedIn(r.stream.From)
 }
 
 // roomForFormer leaves most of a pair's sessions to the host that its sender is on.
@@ -72,25 +72,29 @@ func (m *Mailbox) takeLeft(p *peer, h *runHeader, r *inRun) bool {
 	}
 	now := m.env.Now()
 	if _, placed := m.hostOf(s.From); placed {
-		if s.newest >= m.movedIn(s.From) { // The session has gone on, so its own host tells of its gaps.
-			p.tellFormer(s, Mark{}.Miss(r.last()))
+		if s.era >= m.movedIn(s.From) { // The session has gone on, so its own host tells of its gaps.
+			p.tellFormer(s, flagGoneOn)
 			return true
 		}
-		r.life = min(r.life, m.movedIn(s.From)-1)
-		r.missing = r.blank == 0 && r.deadline > now && !s.overtaken(r.life, r.leap)
+		r.origin = p.originOf(s, r.origin, h.present)
+		tag, _ := mark.LifeTag(r.life)
+		r.origin = origin{life: mark.NewLife(min(mark.LifeEra(r.life), m.movedIn(s.From)-1), tag)}
+		r.missing = (r.blank == 0 || r.lost) && r.deadline > now
 	}
 	s.former, s.keepUntil = p, max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
 	s.vouch(p, r.last())
 	m.confirmKnown(s, h.known)
 	if r.last() <= s.have {
-		p.tellFormer(s, s.consumed)
+		p.tellFormer(s, 0)
 		return true
 	}
 	r.trim(s.have)
 	r.makeBlank()
-	r.stream, r.takenAt, r.owner, r.size = s, now, &p.held, 0
+	r.stream, r.takenAt, r.owner, r.size, r.mayRepeat = s, now, &p.held, 0, true
 	if r.missing && s.lane.missing < maxMissing {
-		s.lane.missing++
+		if s.lane.missing++; s.lane.era >= m.movedIn(s.From) { // Later messages have gone ahead.
+			m.waitAtMost(r, now+resendGrace)
+		}
 	} else {
 		r.missing, r.deadline = false, now
 	}
@@ -99,11 +103,22 @@ func (m *Mailbox) takeLeft(p *peer, h *runHeader, r *inRun) bool {
 }
 
 // tellFormer lets a former host forget a stream.
-func (p *peer) tellFormer(s *inStream, consumed Mark) {
+func (p *peer) tellFormer(s *inStream, flags uint64) {
 	if len(p.early) < maxEarly {
-		putStatus(&p.early, s.Stream, 0, consumed.Keep(mark.FewGaps), 0)
+		putStatus(&p.early, s.Stream, status{consumed: s.consumed.Keep(mark.FewGaps), flags: flags})
 		p.channel.Wake()
 	}
+}
+
+// forgetGoneOn is for a session that goes on at its sender's new host. No mark may stand for that: it would end those messages if the sender came back.
+func (m *Mailbox) forgetGoneOn(s *outStream) {
+	for _, r := range s.runs {
+		m.releaseOut(r)
+	}
+	isIts := func(r *outRun) bool { return r.stream == s }
+	s.runs, s.lane.unsent = nil, slices.DeleteFunc(s.lane.unsent, isIts)
+	s.lane.streams = slices.DeleteFunc(s.lane.streams, func(other *outStream) bool { return other == s })
+	m.forgetOut(s)
 }
 
 // awaitsFormer reports whether a run from a sender's new host must wait, so that its former hosts' gaps come first.
@@ -114,7 +129,7 @@ func (m *Mailbox) awaitsFormer(agents pair, deadline time.Duration) bool {
 		return false
 	}
 	lane, now := m.inLane(agents), m.env.Now()
-	if lane.move.since != since && lane.newest < m.movedIn(agents.From) {
+	if lane.move.since != since && lane.era < m.movedIn(agents.From) {
 		lane.move = move{since: since, until: now + formerGrace}
 		for _, host := range m.formerHosts(agents.From) {
 			if m.env.Manifest().Active(host) && !m.env.Standing.Quarantined(host) {
@@ -171,7 +186,7 @@ func (m *Mailbox) followMoves() {
 	}
 	for _, lane := range m.in.list {
 		if since := m.env.Chain.AgentSince(lane.To); lane.since != since {
-			lane.since = since
+			lane.since, lane.highest = since, lane.head
 			m.doubt(lane)
 			m.dropLeftBehind(lane)
 		}

@@ -305,3 +305,35 @@ func TestGapThatAReceiverConfirmedElsewhereDoesNotComeAgainOnItsReturn(t *testin
 	mesh.Run(15 * time.Second)
 	back.want(t)
 }
+
+func TestAcknowledgedMessageOfAHostThatIsOnlyRetiredComes(t *testing.T) {
+	mesh := newCrowd()
+	a := mesh.Host("a")
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(2 * time.Second)
+	amend(t, mesh, func(draft *manifest.Draft) { draft.Drop(a.ID) })
+	r := read(mesh, mesh.Host("c"), here)
+	mesh.Run(5 * time.Second)
+	r.want(t, "open")
+}
+
+// Such a manifest may have meant a revocation, and the next one, in the newest format, says no more.
+func TestMessageOfAHostThatAnOlderFormatRetiredIsWithheld(t *testing.T) {
+	body := sim.Layout("a-b b-c")
+	body.Settings, body.Authorities = manifest.DefaultSettings, nil
+	body.Settings.Version = 2
+	mesh := sim.New(sim.Options{Body: body})
+	a, c := mesh.Host("a"), mesh.Host("c")
+	mustPost(t, a, mailbox.Stream{To: 2, Session: 1}, 1, "open")
+	mesh.Run(3 * time.Second)
+	c.Crash()
+	amend(t, mesh, func(draft *manifest.Draft) {
+		draft.Settings.Version = 2
+		draft.Drop(a.ID)
+	})
+	amend(t, mesh, func(*manifest.Draft) {})
+	c.Start()
+	r := read(mesh, c, 2)
+	mesh.Run(5 * time.Second)
+	r.want(t, "gap")
+}

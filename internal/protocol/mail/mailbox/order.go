@@ -4,63 +4,33 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 )
 
-// A life says when a sender's host took a run. Its high bits are the era: the manifests before the one that gave the
-// sender its present host and key. The rest are the number of the incarnation, which is the time of its start, or more if
-// its clock was behind. So lives rise under any change of key or disk.
-//
-// Within a life a host sends a pair's runs in order, with a gap in place of each that it passes over. Only an old disk
-// can then send a run after one of a later life, and the highest life is all that the receiver must remember of a pair.
-const (
-	eraShift        = 44
-	incarnationMask = 1<<eraShift - 1
-	// restartsAhead is how many further lives a lost disk may have had, each one above the last, of which no run has come.
-	restartsAhead = 64
-)
+// Within a life a host sends a pair's runs in order, with a gap in place of each that it passes over. Only an old disk can then
+// send a run after one of a later life. So a run is handed over only if its life is known to be that of the last message which the
+// receiver has had, or a later one. That is the head, and the cursor holds it. No clock has a say.
 
-// A leap is the lives that a host passed over when it believed other clocks against its own. If those were fast, it starts its
-// next disk among them, since only this one knows of the leap. So a life within a run's leap may be later than the run's.
-type leap struct{ from, to uint64 }
+// A run notes which of the last recentLives to reach its lane are earlier than its own, and the nearLives just before its own.
+const recentLives, nearLives = 16, 8
 
-func (l leap) holds(life uint64) bool { return l.from < life && life < l.to }
+// maxAgain bounds the further lives of a run. The newest replaces the last.
+const maxAgain = 4
 
-// above leaves out the lives up to one that is known to be no later.
-func (l leap) above(life uint64) leap {
-	if life >= l.to {
-		return leap{}
-	}
-	return leap{max(l.from, life), l.to}
+// origin is the life in which a sender's host took a run, and what is known of its place among the others.
+type origin struct {
+	life uint64
+	// follows has the tags of some earlier lives.
+	follows []uint32
+	// leap is for a life that a clock numbered: those between its two may be later, though they are lower.
+	leap [2]uint64
+	// present says that the life has been heard running since this start, and since the receiver came here.
+	present bool
 }
 
-func (l leap) put(w *wire.Writer) {
-	if l != (leap{}) {
-		w.Uint(l.from)
-		w.Uint(l.to)
-	}
-}
-
-// readLeap reads the end of a row or a record.
-func readLeap(r *wire.Reader) leap {
-	if r.Left() == 0 {
-		return leap{}
-	}
-	return leap{r.Uint(), r.Uint()}
-}
-
-// stamp gives a run of an agent's the life of this incarnation.
-func (m *Mailbox) stamp(r *run, agent AgentID) {
-	r.life, r.leap = m.lifeOf(agent, m.life), leap{}
-	if m.leap != (leap{}) {
-		r.leap = leap{m.lifeOf(agent, m.leap.from), m.lifeOf(agent, m.leap.to)}
-	}
-}
-
-// lifeOf returns the life of an incarnation of an agent's present host.
-func (m *Mailbox) lifeOf(agent AgentID, incarnation uint64) uint64 {
+// eraOf returns how many manifests came before the one that gave an agent its present host and key.
+func (m *Mailbox) eraOf(agent AgentID) uint64 {
 	era, known := m.eras[agent]
 	if host, ok := m.hostOf(agent); ok && !known {
 		latest := m.env.Manifest()
@@ -68,95 +38,210 @@ func (m *Mailbox) lifeOf(agent AgentID, incarnation uint64) uint64 {
 			key, _, _ := m.env.Chain.KeyAt(uint64(before)+1, host) // The chain knows every number up to its latest.
 			return key == latest.Hosts[host].Key
 		}))
-		era = max(era+1, m.env.Chain.AgentSince(agent)) - 1
+		era = max(min(era, mark.MaxEra), m.movedIn(agent))
 		m.eras[agent] = era
 	}
-	return min(era, 1<<(64-eraShift)-1)<<eraShift | min(incarnation, incarnationMask)
+	return era
 }
 
-// life returns that of the other host's running incarnation, without an era.
-func (p *peer) life() uint64 { return max(p.channel.Life(), p.raised) }
+// lifeOf returns that in which this start takes an agent's runs.
+func (m *Mailbox) lifeOf(agent AgentID) uint64 {
+	return mark.NewLife(m.eraOf(agent), m.lives.Present())
+}
 
-// raiseLife puts this incarnation's life at the time of its start, if other clocks show that its own was behind.
-// On a new disk, its messages would otherwise count as older than those of a backup. No time before the manifest's date counts.
-func (m *Mailbox) raiseLife() {
-	if m.lifeIsSure {
-		return
+// originOf completes what the sender's host says of a run, or with present of its own running life. It can claim no later era than it has.
+func (p *peer) originOf(s *inStream, said origin, present bool) origin {
+	lane, era, o := s.lane, p.m.eraOf(s.From), origin{life: said.life, leap: said.leap, present: present}
+	tag, tagged := mark.LifeTag(o.life)
+	if present && len(p.lives) > 0 {
+		tag = p.lives[len(p.lives)-1]
 	}
-	now, issued := m.env.DateIn(0), m.env.Manifest().Issued.UnixMilli()
-	shown := now.Own + min(now.Near, now.Far)
-	if shown < issued {
-		shown = now.Own + max(now.Near, now.Far)
+	if present || mark.LifeEra(o.life) > era {
+		o.life, tagged = mark.NewLife(era, tag), true
 	}
-	if shown < issued || !now.Heard && m.life >= uint64(max(issued, 0)) {
-		return
+	// Once the agent has confirmed a message of this life, no head can be an earlier one.
+	if passed, passedTagged := mark.LifeTag(lane.passed); !tagged || passedTagged && passed == tag {
+		return o
 	}
-	m.lifeIsSure = now.Own >= issued && m.env.ClockIsBacked()
-	if began := uint64(max(shown-m.env.Now().Milliseconds(), 0)); began > m.life+uint64(time.Second.Milliseconds()) {
-		was := m.life
-		m.life, m.leap = began, leap{}
-		if now.Own >= issued { // Otherwise its own clock is wrong for sure.
-			m.leap = leap{was, began}
+	known, earlier := slices.Concat(lane.recent, tagsOf(lane.passed, lane.head)), p.lives[:max(slices.Index(p.lives, tag), 0)]
+	if !present {
+		known = slices.DeleteFunc(append(known, tagsOf(s.headElsewhere())...), func(other uint32) bool { return !slices.Contains(earlier, other) })
+	}
+	known = append(known, earlier[max(len(earlier)-nearLives, 0):]...)
+	slices.Sort(known)
+	o.follows = slices.Compact(known)
+	return o
+}
+
+func tagsOf(lives ...uint64) (tags []uint32) {
+	for _, life := range lives {
+		if tag, tagged := mark.LifeTag(life); tagged {
+			tags = append(tags, tag)
 		}
-		m.inherit(was)
+	}
+	return tags
+}
+
+// noteLife takes that of a run which has joined the queue, and reports whether the last had another.
+func (s *inStream) noteLife(life uint64) (changed bool) {
+	l := s.lane
+	s.era = max(s.era, mark.LifeEra(life))
+	l.era = max(l.era, s.era)
+	tag, _ := mark.LifeTag(life)
+	if n := len(l.recent); n > 0 && l.recent[n-1] == tag {
+		return false
+	}
+	l.recent = append(l.recent[max(len(l.recent)-recentLives+1, 0):], tag)
+	return true
+}
+
+// follows reports whether a life is known to be a cursor's, or later. An era that the sender has not reached here says nothing.
+func (m *Mailbox) follows(o *origin, sender AgentID, head uint64) bool {
+	era, headEra := mark.LifeEra(o.life), mark.LifeEra(head)
+	tag, tagged := mark.LifeTag(o.life)
+	headTag, headTagged := mark.LifeTag(head)
+	switch {
+	case head == 0:
+		return true
+	case era != headEra && headEra <= m.eraOf(sender):
+		return era > headEra
+	case tagged != headTagged:
+		return tagged
+	case tagged:
+		return tag == headTag || slices.Contains(o.follows, headTag)
+	}
+	return head <= o.life && (head <= o.leap[0] || o.leap[1] <= head)
+}
+
+// headElsewhere returns the head among the pair's other sessions. Within its own, the numbers keep the order.
+func (s *inStream) headElsewhere() (head uint64) {
+	if max(s.passed, s.handedLife) < s.lane.head {
+		return s.lane.head
+	}
+	for _, other := range s.lane.streams {
+		if other != s {
+			head = max(head, other.passed, other.handedLife)
+		}
+		if head == s.lane.head {
+			break
+		}
+	}
+	return head
+}
+
+func (m *Mailbox) inOrder(s *inStream, o *origin) bool {
+	return m.follows(o, s.From, s.lane.head) || m.follows(o, s.From, s.headElsewhere())
+}
+
+// origins yields the life in which the run got its place, and then the others in which it has been taken.
+func (r *inRun) origins(yield func(*origin) bool) {
+	for i, more := 0, yield(&r.origin); more && i < len(r.again); i++ {
+		more = yield(&r.again[i])
 	}
 }
 
-// raise returns the life that runs of the sender's running incarnation count as. They follow all others, even if
-// their host has lost count, and nobody has told it.
-func (l *inLane) raise(present uint64) uint64 {
-	if present < l.newest && present != l.raised {
-		l.raised, l.newest = present, max(l.newest, l.newest+restartsAhead)
+func (r *inRun) hasOrigin(test func(*origin) bool) bool {
+	for o := range r.origins {
+		if test(o) {
+			return true
+		}
 	}
-	return max(present, l.newest)
+	return false
 }
 
-// overtaken reports whether a run of an earlier life comes too late. Within a session the numbers keep the order.
-func (s *inStream) overtaken(life uint64, over leap) bool {
-	return s.behind(life, over, s.lane.newest, func(o *inStream) uint64 { return o.newest })
+// noteOrigins takes those of a copy that has come, and reports whether any was new.
+func (r *inRun) noteOrigins(copied *inRun) (news bool) {
+	r.heard = true
+	for told := range copied.origins {
+		known := r.hasOrigin(func(o *origin) bool {
+			if o.life == told.life {
+				o.present = o.present || told.present
+				o.follow(told.follows...)
+			}
+			return o.life == told.life
+		})
+		if !known {
+			r.again, news = append(r.again[:min(len(r.again), maxAgain-1)], *told), true
+		}
+	}
+	return news
 }
 
-// overtakenAtAgent is overtaken for a run that has a place in the queue, and so is ahead of all that are unconfirmed.
-func (s *inStream) overtakenAtAgent(life uint64, over leap) bool {
-	return s.behind(life, over, s.lane.passed, func(o *inStream) uint64 { return o.passed })
+// follow notes more lives as earlier. It keeps at most twice as many as a run comes with.
+func (o *origin) follow(tags ...uint32) {
+	older := slices.DeleteFunc(slices.Clone(o.follows), func(tag uint32) bool { return slices.Contains(tags, tag) })
+	o.follows = slices.Concat(older[max(len(older)-recentLives-nearLives, 0):], tags)
 }
 
-// behind reports whether another stream has reached a life that is later, or may be. None has reached one above highest.
-func (s *inStream) behind(life uint64, over leap, highest uint64, reached func(*inStream) uint64) bool {
-	return (life < highest || over != leap{}) && slices.ContainsFunc(s.lane.streams, func(o *inStream) bool {
-		return o != s && (reached(o) > life || over.holds(reached(o)))
+// lifeToHand returns the life under which the first run of a queue is handed over, or 0 if that leaves the head as it is.
+// If it comes too late, it and all others that do give up their payloads, and wait for their agent to send them again.
+func (m *Mailbox) lifeToHand(lane *inLane) uint64 {
+	first := lane.waiting[0]
+	for o := range first.origins {
+		if m.inOrder(first.stream, o) && (o == &first.origin || !m.strands(lane, o.life)) {
+			return o.life
+		}
+		if first.cleared {
+			return 0
+		}
+	}
+	for _, r := range lane.waiting {
+		if r == first || r.blank == 0 && !r.done && !r.cleared && !r.hasOrigin(func(o *origin) bool { return m.inOrder(r.stream, o) }) {
+			m.putOff(r)
+		}
+	}
+	return 0
+}
+
+// strands reports whether a head would come too early for a run of another session, which is in order now.
+func (m *Mailbox) strands(lane *inLane, head uint64) bool {
+	return slices.ContainsFunc(lane.waiting, func(r *inRun) bool {
+		return r.blank == 0 && !r.done && r.stream != lane.waiting[0].stream && m.inOrder(r.stream, &r.origin) &&
+			!r.hasOrigin(func(o *origin) bool { return m.follows(o, lane.From, head) })
 	})
 }
 
-func (s *inStream) noteLife(life uint64) {
-	s.newest, s.lane.newest = max(s.newest, life), max(s.lane.newest, life)
+// moveHead is for a message that is handed over. It returns the cursor's life after that, and whether the message's is another than the last.
+func (l *inLane) moveHead(life uint64) (head uint64, afterStart bool) {
+	was := l.head
+	l.head = mark.LifeAfter(was, life)
+	l.highest = max(l.highest, l.head)
+	_, tagged := mark.LifeTag(life)
+	return l.head, l.head != was || !tagged && life != was
 }
 
-// pass notes that the agent has had a message of some life.
-func (s *inStream) pass(life uint64) {
-	s.noteLife(life)
-	s.passed = max(s.passed, life)
-	if l := s.lane; life > l.passed {
-		l.passed, l.passedIn = life, s
+// pass notes that the agent has confirmed a message with some life, and from which place this host handed it over, if it did.
+func (s *inStream) pass(life, place uint64) {
+	l := s.lane
+	s.era = max(s.era, mark.LifeEra(life))
+	if life >= s.passed {
+		s.passed, s.passedAt = life, place
 	}
+	if life > l.passed {
+		l.passed, l.passedIn, l.passedAt = life, s, place
+	} else if life == l.passed {
+		l.passedAt = max(l.passedAt, place)
+	}
+	l.era, l.head, l.highest = max(l.era, s.era), max(l.head, life), max(l.highest, life)
 }
 
-// dropOvertaken lets go the runs that a confirm shows to be too late. A copy on the disk may be stale,
-// and its sender may have taken the messages anew since, so that one is asked for again.
-func (m *Mailbox) dropOvertaken(lane *inLane) {
-	for _, s := range lane.streams {
-		for _, r := range s.runs {
-			if r.blank > 0 || r.handed || r.present || !s.overtakenAtAgent(max(r.life, r.heard), r.leap) {
-				continue
-			}
-			if r.heard == 0 {
-				m.miss(r)
-			} else {
-				m.giveUp(r)
+// passUnseen is pass for a cursor's word. A life that this host has never given is from before its start, or from
+// another host. So it is earlier than each that has been heard running, and may be later than any other.
+func (s *inStream) passUnseen(life uint64) {
+	unseen := life > s.lane.highest
+	if s.pass(life, 0); !unseen {
+		return
+	}
+	for _, other := range s.lane.streams {
+		for _, r := range other.runs {
+			r.cleared = false
+			for o := range r.origins {
+				if o.present {
+					o.follow(tagsOf(life)...)
+				}
 			}
 		}
 	}
-	m.boundWait(lane)
 }
 
 // queue returns what the lane's reader has yet to be given, in order.

@@ -25,10 +25,7 @@ func (k *keeper) poll() {
 		}
 		port := n.Mailbox.Attach(here, func(u mailbox.Update) bool {
 			for _, d := range u.Deliveries {
-				for _, payload := range d.Payloads.Unpack() {
-					k.texts = append(k.texts, string(payload))
-				}
-				k.story = append(k.story, tell(d)...)
+				k.note(d)
 			}
 			return true
 		}, func(error) {})
@@ -102,7 +99,7 @@ func TestNewKeyFollowsTheOldWhateverTheirClocksSaid(t *testing.T) {
 	k.pollFor(mesh, 10*time.Second)
 	restart(a, backup)
 	restart(k.host, sim.NewDisk())
-	k.pollFor(mesh, 10*time.Second)
+	k.pollFor(mesh, 10*time.Second+mailbox.ResendGrace)
 	k.want(t, "first", "close?", "gap")
 }
 
@@ -254,7 +251,7 @@ func TestMessageWhoseRowIsLostLeavesAGapInItsPlace(t *testing.T) {
 	restart(a, nil)
 	c.Start()
 	r := read(mesh, c, here)
-	mesh.Run(5 * time.Second)
+	mesh.Run(5*time.Second + mailbox.ResendGrace)
 	r.want(t, "first?", "gap", "second?")
 }
 
@@ -301,7 +298,7 @@ func TestRestoredMessageFollowsNoLaterOneThoughItsHostsClockWentBack(t *testing.
 			restart(a, backup)
 			mesh.Run(3 * time.Second)
 			mustPost(t, a, mailbox.Stream{To: 1, Session: 3}, 1, "status")
-			mesh.Run(2 * time.Second)
+			mesh.Run(2*time.Second + mailbox.ResendGrace)
 			r.want(t, "gap", "status")
 		}
 	}
@@ -324,7 +321,7 @@ func TestBackupFollowsNothingFromAHostThatHasLostCount(t *testing.T) {
 	mesh.Run(5 * time.Second)
 	a.ClockError = 0
 	restart(a, backup)
-	mesh.Run(5 * time.Second)
+	mesh.Run(5*time.Second + mailbox.ResendGrace)
 	r.want(t, "first?", "close", "gap")
 }
 
@@ -351,12 +348,14 @@ func TestCursorTellsTheOrderThoughWhatItConfirmsHasBeenSentAgain(t *testing.T) {
 		k.pollFor(mesh, 2*time.Second)
 		restart(k.host, sim.NewDisk())
 		restart(a, disk)
-		mustPost(t, a, toHere(1), 1, "open")
+		if !openFirst {
+			mustPost(t, a, toHere(1), 1, "open")
+		}
 		mesh.Run(2 * time.Second)
 		restart(a, nil)
 		mustPost(t, a, toHere(2), 1, "close")
 		mesh.Run(2 * time.Second)
-		k.pollFor(mesh, 2*time.Second)
+		k.pollFor(mesh, 2*time.Second+mailbox.ResendGrace)
 		k.want(t, want...)
 	}
 }
@@ -445,5 +444,110 @@ func TestConfirmingALaterLifeFirstMakesNoGap(t *testing.T) {
 		}
 		k.pollFor(mesh, 5*time.Second)
 		k.want(t, "open?")
+	}
+}
+
+// The sender's host meets only its neighbour between the loss of its disk and its restart, and the receiver last heard of it many starts ago.
+func TestMessageThatIsQueuedOnANewDiskOutlivesARestart(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 4*time.Second)
+	restart(k.host, sim.NewDisk())
+	k.host.Crash()
+	for session := range uint64(40) {
+		restart(a, nil)
+		postBrief(t, a, mailbox.Stream{To: there, Session: session + 1}, 1, "for another")
+		mesh.Run(2 * time.Second)
+	}
+	restart(a, sim.NewDisk())
+	mesh.Run(5 * time.Second)
+	mustPost(t, a, toHere(2), 1, "open")
+	mesh.Run(5 * time.Second)
+	restart(a, nil)
+	k.host.Start()
+	mesh.Run(5 * time.Second)
+	k.pollFor(mesh, 20*time.Second)
+	k.want(t, "hello", "open?")
+}
+
+func TestQueuedMessageOutlivesMoreRestartsThanAHostRemembers(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 4*time.Second)
+	k.host.Crash()
+	for session := range uint64(600) {
+		restart(a, nil)
+		if postBrief(t, a, mailbox.Stream{To: there, Session: 1}, session+1, "for another"); session == 300 {
+			mustPost(t, a, toHere(2), 1, "open")
+		}
+		mesh.Run(time.Second)
+	}
+	k.host.Start()
+	k.pollFor(mesh, 20*time.Second)
+	k.want(t, "hello", "open?")
+}
+
+// Nobody can tell this disk from a backup. Only the agent's repeat, at any time before the gap, shows that the message is still wanted.
+func TestMessageFromALifeThatMetNobodyComesIfItIsSentAgain(t *testing.T) {
+	for name, each := range map[string]struct {
+		reads, repeats bool
+		after          time.Duration
+		want           string
+	}{
+		"never":                  {reads: true, want: "gap"},
+		"at once":                {true, true, 0, "open?"},
+		"while the reader waits": {true, true, 8 * time.Second, "open?"},
+		"before a reader comes":  {false, true, time.Minute, "open?"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh := newCrowd()
+			a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+			mustPost(t, a, toHere(1), 1, "hello")
+			k.pollFor(mesh, 4*time.Second)
+			mesh.Partition(a.ID)
+			restart(a, sim.NewDisk())
+			mustPost(t, a, toHere(2), 1, "open")
+			mesh.Run(time.Second)
+			restart(a, nil)
+			mesh.Heal()
+			if each.reads {
+				k.pollFor(mesh, each.after)
+			} else {
+				mesh.Run(each.after)
+			}
+			if each.repeats {
+				mustPost(t, a, toHere(2), 1, "open")
+			}
+			k.pollFor(mesh, 20*time.Second)
+			k.want(t, "hello", each.want)
+		})
+	}
+}
+
+// The cursor's turn is at its highest, and its era is one that no manifest has.
+func TestCursorsLifeRisesAndKeepsTheOrderAfterItsTurnsRunOut(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 2*time.Second)
+	k.cursor[0].Life |= 0xffff << 32
+	mesh.Partition(a.ID)
+	restart(a, nil)
+	mustPost(t, a, toHere(2), 1, "open")
+	mesh.Run(time.Second)
+	backup, before := a.Disk.Copy(), k.cursor[0].Life
+	restart(a, sim.NewDisk())
+	mesh.Heal()
+	mustPost(t, a, toHere(3), 1, "close")
+	k.pollFor(mesh, 5*time.Second)
+	restart(k.host, sim.NewDisk())
+	restart(a, backup)
+	mustPost(t, a, toHere(4), 1, "last")
+	k.pollFor(mesh, 20*time.Second)
+	k.want(t, "hello", "close", "gap", "last")
+	if lives := []uint64{before, k.cursor[1].Life, k.cursor[len(k.cursor)-1].Life}; !slices.IsSorted(lives) || len(slices.Compact(lives)) < 3 {
+		t.Errorf("the cursor's lives were %x", lives)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
 // loneAfter is how long an agent's last run may stay unfinished before its next is lone all the same.
@@ -47,7 +48,7 @@ type outLane struct {
 	// fullUntil is how long the receiver's host has no room for new sessions, and queries how many it is yet to answer.
 	fullUntil time.Duration
 	queries   int
-	// unsent is the runs that the present channel has still to carry, by id.
+	// unsent is the runs that the present channel has still to carry, by place.
 	unsent []*outRun
 	// rest is what is left of the record, of begun bytes, of the one before them.
 	rest  []byte
@@ -60,8 +61,8 @@ type outLane struct {
 	queued, inLine bool // in peer.turns and peer.line
 	// left says that the sender is no longer on this host, and farewell that the receiver's waits to hear that it has had all.
 	left, farewell bool
-	// awaitsRepeats says that its streams have lost their last runs, which their agent may still send again.
-	awaitsRepeats bool
+	// lacked says that the receiver's host has asked for a run again, on this channel. It may be waiting for the agent's repeat.
+	lacked bool
 }
 
 type outStream struct {
@@ -70,8 +71,6 @@ type outStream struct {
 	port *Port // hears the receipts
 	// accepted is the highest number taken.
 	accepted uint64
-	// counted is what that was before damage took it back, or 0.
-	counted uint64
 	// givenUp is the highest that was refused for good, and that later batches need not skip.
 	givenUp  uint64
 	runs     []*outRun // the unfinished, in order
@@ -79,17 +78,18 @@ type outStream struct {
 	consumed Mark
 	// settled is how far the disk has that mark.
 	settled uint64
-	// acknowledged is the most that any incarnation of the receiver's host has had on disk,
-	// and held is what the present one has.
+	// acknowledged is how far the unfinished were at this start, and held how far the receiver's host needs none again.
 	acknowledged, held uint64
+	// life is that of the last run to be finished, which may be the receiver's head.
+	life uint64
 	// keepUntil is the age up to which its sender may ask about it.
 	keepUntil time.Duration
-	// oldest is the id of the first run that was unfinished at this start.
+	// oldest is the place of the first run that was unfinished at this start.
 	oldest uint64
 	// brief says that every batch has had NoLateRepeats.
 	brief bool
-	// rowless says that this start found runs of it, and no row of its own.
-	rowless bool
+	// restored says that it was read from the disk.
+	restored bool
 
 	unsaved, untold bool
 }
@@ -99,6 +99,10 @@ type outRun struct {
 	stream *outStream
 	synced bool
 	told   State
+	// held is how far the receiver's host has named its payloads as synced, and retaken how far its agent has repeated it in this life.
+	held, retaken uint64
+	// newlyRetaken says that it has not been sent since.
+	newlyRetaken bool
 	// sentTo is the incarnation of the receiver's host that it last went to.
 	sentTo uint64
 	// settles is how far its stream was consumed when it was written.
@@ -116,7 +120,6 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	if b.Expiry <= 0 {
 		return Stream{}, 0, fmt.Errorf("%w: it expired before this host could read it", ErrInvalid)
 	}
-	m.raiseLife()
 	if m.out.streams[b.Stream] == nil { // As it is for session 0.
 		m.sweepOut()
 	}
@@ -133,14 +136,14 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	r := &outRun{run: run{
 		first: b.First, payloads: b.Payloads, size: len(b.Payloads.data) + runOverhead,
 		takenAt: now, deadline: now + b.Expiry, prompt: b.Prompt, lone: lane.sender.idle(now),
-		mayRepeat: again,
+		mayRepeat: again, origin: origin{life: m.lifeOf(b.From)},
 	}}
-	m.stamp(&r.run, b.From)
 	if s != nil && b.NoLateRepeats {
 		m.redateByAgent(s, r)
 	}
 	if s != nil {
 		m.awaitUnknown(s, r.first, r.last())
+		m.retake(s, r, &b)
 	}
 	if r.last() <= accepted {
 		return b.Stream, b.First, nil
@@ -168,11 +171,6 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	s.brief = s.brief && b.NoLateRepeats
 	r.trim(accepted)
 	m.take(s, r)
-	if r.last() > s.counted {
-		m.endRepeats(lane)
-	} else {
-		m.endOlderRepeats(s)
-	}
 	return b.Stream, b.First, nil
 }
 
@@ -199,6 +197,7 @@ func (m *Mailbox) number(lane *outLane, b *Batch) {
 }
 
 func (m *Mailbox) take(s *outStream, r *outRun) {
+	m.lives.Use()
 	m.own(&r.run)
 	lane := s.lane
 	lane.sender.last = r
@@ -274,12 +273,15 @@ func (m *Mailbox) outStream(key Stream) *outStream {
 }
 
 func (m *Mailbox) enqueue(s *outStream, r *outRun) {
+	m.charge(s, r)
+	s.runs, s.lane.unsent = append(s.runs, r), append(s.lane.unsent, r)
+	s.lane.askTurn()
+}
+
+func (m *Mailbox) charge(s *outStream, r *outRun) {
 	r.stream, s.accepted = s, max(s.accepted, r.last())
 	s.keepUntil = max(s.keepUntil, m.age(r.deadline)+retention(s.brief))
-	s.runs = append(s.runs, r)
 	s.lane.charged.addRuns(r.size)
-	s.lane.unsent = append(s.lane.unsent, r)
-	s.lane.askTurn()
 	m.expiry.By(r.deadline)
 }
 
@@ -336,7 +338,7 @@ func (l *outLane) reopen() {
 
 // restart sends everything again, to a host that may have none of it.
 func (l *outLane) restart() {
-	l.paused, l.resume, l.fullUntil = false, false, 0
+	l.paused, l.resume, l.lacked, l.fullUntil = false, false, false, 0
 	for _, s := range l.streams {
 		s.held = 0
 	}
@@ -353,8 +355,17 @@ func (l *outLane) rewind() {
 	for _, s := range l.streams {
 		l.unsent = append(l.unsent, s.unheld(s.latestDeadline(l.peer.m))...)
 	}
-	slices.SortStableFunc(l.unsent, func(a, b *outRun) int { return cmp.Compare(a.id, b.id) })
+	slices.SortStableFunc(l.unsent, func(a, b *outRun) int { return cmp.Compare(a.place, b.place) })
 	l.askTurn()
+}
+
+// sendAgainFrom has the lane rewound before the channel takes more of it.
+func (s *outStream) sendAgainFrom(first uint64) {
+	p := s.lane.peer
+	if s.held = min(s.held, first-1); !slices.Contains(p.rewinds, s.lane) {
+		p.rewinds = append(p.rewinds, s.lane)
+	}
+	p.channel.Wake()
 }
 
 func (s *outStream) latestDeadline(m *Mailbox) time.Duration {
@@ -364,45 +375,58 @@ func (s *outStream) latestDeadline(m *Mailbox) time.Duration {
 // unheld returns the runs that the receiver's host is not known to hold, and the gaps that its agent has not confirmed, in order.
 // None of the stream's messages has a deadline after latest.
 func (s *outStream) unheld(latest time.Duration) (runs []*outRun) {
-	known := slices.DeleteFunc(slices.Clone(s.runs), func(r *outRun) bool { return r.blank > 0 })
+	known := slices.DeleteFunc(slices.Clone(s.runs), func(r *outRun) bool { return r.blank > 0 && !r.lost })
+	gap := func(place, first, before uint64, deadline time.Duration) *outRun {
+		return &outRun{run: run{place: place, first: first, blank: before - first, deadline: deadline, byWall: deadline != 0, mayRepeat: s.restored}, stream: s}
+	}
 	for _, o := range s.outcomes {
 		if o.last > s.consumed.Sequence {
-			known = append(known, &outRun{run: run{id: o.id, first: o.first, blank: o.last - o.first + 1}, stream: s})
+			known = append(known, gap(o.place, o.first, o.last+1, 0))
 		}
 	}
 	slices.SortFunc(known, func(a, b *outRun) int { return cmp.Compare(a.first, b.first) })
-	next, id := s.consumed.Sequence+1, uint64(0)
-	// lost is for messages that were skipped, or whose row is unreadable. The receiver's host may have a good copy.
-	lost := func(before, limit uint64) {
+	next, place := s.consumed.Sequence+1, uint64(0)
+	// unlisted is for messages that were skipped, or have lost both of their rows. The receiver's host may have a good copy.
+	unlisted := func(before, limit uint64) {
 		if next < before {
-			id = max(id, min(s.oldest, limit))
-			runs = append(runs, &outRun{run: run{id: id, first: next, blank: before - next, deadline: latest}, stream: s})
+			place = max(place, min(s.oldest, limit))
+			runs = append(runs, gap(place, next, before, latest))
 		}
 	}
 	for _, r := range known {
-		lost(r.first, r.id)
-		if r.blank > 0 { // Older formats stored no id for it.
-			r.id = max(r.id, id)
+		unlisted(r.first, r.place)
+		if r.blank > 0 { // Older formats stored no place for it.
+			r.place = max(r.place, place)
 		}
-		if r.blank > 0 || r.last() > s.held {
+		if r.blank > 0 || r.last() > s.held || r.newlyRetaken {
 			runs = append(runs, r)
 		}
-		next, id = max(next, r.last()+1), max(id, r.id)
+		next, place = max(next, r.last()+1), max(place, r.place)
 	}
-	lost(s.accepted+1, s.oldest)
+	unlisted(s.accepted+1, s.oldest)
 	return runs
 }
 
 // applyStatus takes what the receiver's host says of a stream.
-func (m *Mailbox) applyStatus(s *outStream, synced uint64, consumed Mark) {
-	s.held = max(s.held, synced)
-	if synced > s.acknowledged && !m.local(s.To) { // Within one host both copies are on one disk.
-		s.acknowledged = synced
-		s.tell()
-	}
+func (m *Mailbox) applyStatus(s *outStream, told status) {
 	// An old mark can finish runs too: those that an agent sent again after this host lost its disk.
-	s.consumed = s.consumed.Extend(consumed.Through(min(consumed.Sequence, s.accepted)))
+	s.held, s.consumed = max(s.held, told.synced), s.consumed.Extend(told.consumed.Through(min(told.consumed.Sequence, s.accepted)))
 	m.finishConsumed(s)
+	if told.flags&flagLacks != 0 && len(s.runs) > 0 {
+		s.lane.lacked = true
+		s.sendAgainFrom(told.synced + 1)
+	}
+	if m.local(s.To) { // Within one host both copies are on one disk.
+		return
+	}
+	for _, named := range told.held {
+		for _, r := range s.overlapping(named.First, named.Last) {
+			if r.blank == 0 && named.First <= max(r.first, r.held+1) && named.Last > r.held {
+				r.held = named.Last
+				s.tell()
+			}
+		}
+	}
 }
 
 // finishConsumed gives the receipts that a stream's mark implies.
@@ -450,7 +474,7 @@ func (m *Mailbox) finishRun(r *outRun) bool {
 
 func (m *Mailbox) releaseOut(r *outRun) {
 	r.stream.lane.charged.addRuns(-r.size)
-	m.release(&r.run, tableOutRuns)
+	m.release(&r.run, &rows.Out)
 }
 
 func (m *Mailbox) expireOut(passed func(*run) bool) {
@@ -484,11 +508,11 @@ func (m *Mailbox) expireOut(passed func(*run) bool) {
 func (l *outLane) tidy() {
 	gaps := map[*outStream]*outRun{}
 	l.unsent = slices.DeleteFunc(l.unsent, func(r *outRun) bool {
-		if r.blank == 0 {
+		if r.blank == 0 || r.lost && !r.done {
 			return r.done
 		}
 		if before := gaps[r.stream]; before != nil && before.last()+1 == r.first {
-			before.blank += r.blank
+			before.blank, before.mayRepeat = before.blank+r.blank, before.mayRepeat || r.mayRepeat
 			return true
 		}
 		gaps[r.stream] = r

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
@@ -32,9 +33,11 @@ type peer struct {
 	shortest     shortest
 	// epoch counts the times that the channel has begun.
 	epoch int
-	// raised is the life that the other host has named in this one, and toldLife the one that it has been told, if any.
-	raised, toldLife uint64
-	inquiries        pace.Allowance
+	// lives are those that the other host has named in this one. It has been told of this host's as of toldLives, and with toldAll of every one.
+	lives     []uint32
+	toldLives int
+	toldAll   bool
+	inquiries pace.Allowance
 
 	// As the sender's host.
 	lanes   []*outLane
@@ -72,7 +75,7 @@ func newPeer(m *Mailbox, c *channel.Channel) *peer {
 func (p *peer) Reset() {
 	p.early, p.blocked, p.waiting, p.owing = nil, nil, nil, nil
 	p.pieces, p.pulse, p.begun, p.taken = pieces{}, pulse{}, 0, nil
-	p.epoch, p.raised, p.toldLife = p.epoch+1, 0, 0
+	p.epoch, p.lives, p.toldLives, p.toldAll = p.epoch+1, nil, 0, false
 	for _, lane := range p.lanes {
 		lane.rest, lane.credit = nil, credit{}
 		lane.restart()
@@ -155,11 +158,6 @@ func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
 		putRecord(w, kindResume, lane.put)
 		return
 	}
-	if life := p.m.life; life != max(p.toldLife, p.m.env.Incarnation.Number) {
-		p.toldLife = life
-		putRecord(w, kindLife, func(w *wire.Writer) { w.Uint(life) })
-		return
-	}
 	if lane.saysFarewell() {
 		lane.farewell = false
 		putRecord(w, kindFarewell, Stream{From: lane.From, To: lane.To}.put)
@@ -167,6 +165,9 @@ func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
 	}
 	if start := len(*w); lane.rest == nil {
 		r := lane.unsent[0]
+		if p.tellLives(w, r.life != p.m.lifeOf(lane.From)) {
+			return
+		}
 		lane.unsent, lane.inLine = dropFirst(lane.unsent), false
 		p.fillRun(w, r)
 		if len(*w) <= size+leastPiece {
@@ -178,6 +179,19 @@ func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
 	p.putPiece(w, lane, max(size-len(*w), leastPiece))
 }
 
+// tellLives reports whether it had to. Only a run of an earlier life needs them all.
+func (p *peer) tellLives(w *wire.Writer, all bool) bool {
+	tags, changes := p.m.lives.All(), p.m.lives.Changes+1
+	if p.toldLives == changes && (p.toldAll || !all) {
+		return false
+	}
+	if p.toldLives, p.toldAll = changes, all; !all {
+		tags = tags[max(len(tags)-1-nearLives, 0):]
+	}
+	putRecord(w, kindLives, func(w *wire.Writer) { rows.PutTags(w, tags) })
+	return true
+}
+
 // fillRun puts a gap in the place of a run that has expired. No later run may pass it unannounced, since a restart can bring it back to life.
 func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 	now := p.m.env.Now()
@@ -186,14 +200,22 @@ func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 	if r.done && r.blank == 0 {
 		return
 	}
-	if record.deadline <= now || p.m.leftBehind(r) {
+	present, retaken := r.life == p.m.lifeOf(s.From), r.retaken >= r.last()
+	switch r.newlyRetaken = false; {
+	case record.deadline <= now || r.done:
 		record.makeBlank()
+		record.lost, record.byWall = false, r.id == 0 && r.byWall
+	case p.m.leftBehind(r) && retaken:
+		present, retaken = true, false
+	case p.m.leftBehind(r): // Only its agent's repeat can bring it back.
+		record.makeBlank()
+		record.lost = true
 	}
 	r.mayRepeat = r.mayRepeat || r.sentTo != 0 && r.sentTo != p.channel.Life()
 	record.mayRepeat, r.sentTo = r.mayRepeat, p.channel.Life()
 	putRun(w, runHeader{
 		stream: s.Stream, known: s.consumed.Keep(mark.FewGaps), settled: s.doneWith(), brief: s.brief, left: s.lane.left, lifetime: r.deadline - r.takenAt,
-		present: r.life == p.m.lifeOf(s.From, p.m.life),
+		present: present, retaken: retaken,
 	}, &record)
 }
 
@@ -212,7 +234,9 @@ func (p *peer) fillAnswers(w *wire.Writer) {
 	for sent < len(p.statuses) && len(*w) < channel.MaxAnswers {
 		if s := p.statuses[sent]; s.statusTo == p {
 			page, last := s.nextPage()
-			putStatus(w, s.Stream, s.onDisk(), page, bit(last && s.asking, flagAsks)|bit(last && s.lacks, flagLacks))
+			held := s.nameHeld()
+			last = last && len(held) < pageGaps
+			putStatus(w, s.Stream, status{s.onDisk(p.m.env.Now()), held, page, bit(last && s.asking, flagAsks) | bit(last && s.lacks, flagLacks)})
 			if !last {
 				continue
 			}
@@ -239,12 +263,11 @@ func (p *peer) Record(record []byte) error {
 	case kindPiece:
 		return p.receivePiece(r)
 	case kindStatus:
-		stream, synced, consumed, flags := readStream(r), readSequence(r), readMark(r), r.Byte()
-		if r.Finish() == nil {
-			p.receiveStatus(stream, synced, consumed, flags)
+		if stream, told := readStream(r), readStatus(r); r.Finish() == nil {
+			p.receiveStatus(stream, told)
 		}
 	case kindWord:
-		stream, known, unfinished, closed := readStream(r), readMark(r), r.Bool(), r.Bool()
+		stream, known, unfinished, closed := readStream(r), rows.ReadMark(r), r.Bool(), r.Bool()
 		if s := p.m.in.streams[stream]; r.Finish() == nil && s != nil && s.asking && p.maySend(stream.pair()) {
 			p.m.takeWord(s, known, unfinished, closed)
 		}
@@ -253,7 +276,7 @@ func (p *peer) Record(record []byte) error {
 			p.tellRoom(stream, p.m.in.streams[stream] != nil)
 		}
 	case kindRoom:
-		stream, known, fullFor := readStream(r), r.Bool(), readMillis(r)
+		stream, known, fullFor := readStream(r), r.Bool(), rows.ReadMillis(r)
 		if lane := p.m.out.lanes[stream.pair()]; r.Finish() == nil && lane != nil && lane.peer == p {
 			p.m.takeRoom(lane, stream, known, fullFor)
 		}
@@ -270,9 +293,9 @@ func (p *peer) Record(record []byte) error {
 		if resumed := readPair(r); r.Finish() == nil {
 			p.takeResume(resumed)
 		}
-	case kindLife:
-		if life := r.Uint(); r.Finish() == nil {
-			p.raised = life
+	case kindLives:
+		if tags := rows.ReadTags(r); r.Finish() == nil {
+			p.lives = tags
 		}
 	case kindLeft:
 		if stream := readStream(r); r.Finish() == nil {
@@ -289,11 +312,11 @@ func (p *peer) Record(record []byte) error {
 	case kindLeftovers:
 		p.receiveLeftovers(r)
 	case kindDropped:
-		if stream, above, last := readStream(r), readSequence(r), readSequence(r); r.Finish() == nil {
+		if stream, above, last := readStream(r), rows.ReadNumber(r), rows.ReadNumber(r); r.Finish() == nil {
 			p.takeDropped(stream, above, last)
 		}
 	case kindMovedOn:
-		stream, last := readStream(r), readSequence(r)
+		stream, last := readStream(r), rows.ReadNumber(r)
 		if s := p.m.in.streams[stream]; r.Finish() == nil && s != nil && p.m.peerOf(s.To) == p {
 			s.movedOn = last
 		}
@@ -303,25 +326,22 @@ func (p *peer) Record(record []byte) error {
 	return r.Err()
 }
 
-func (p *peer) receiveStatus(stream Stream, synced uint64, consumed Mark, flags byte) {
+func (p *peer) receiveStatus(stream Stream, told status) {
 	s := p.m.out.streams[stream]
-	if s != nil && s.lane.peer == p {
-		p.m.applyStatus(s, synced, consumed)
-		if flags&flagLacks != 0 && len(s.runs) > 0 {
-			s.held = synced
-			if !slices.Contains(p.rewinds, s.lane) {
-				p.rewinds = append(p.rewinds, s.lane)
-			}
-			p.channel.Wake()
-		}
+	switch {
+	case s == nil || s.lane.peer != p:
+	case told.flags&flagGoneOn == 0:
+		p.m.applyStatus(s, told)
+	case s.lane.left:
+		p.m.forgetGoneOn(s)
 	}
-	if flags&flagAsks != 0 { // The receiver may be back on that host, by a manifest that has yet to come here.
+	if told.flags&flagAsks != 0 { // The receiver may be back on that host, by a manifest that has yet to come here.
 		known, unfinished := Mark{}, false
 		if s != nil {
 			known, unfinished = s.consumed.Keep(mark.FewGaps), len(s.runs) > 0
 		}
 		p.say(kindWord, stream, func(w *wire.Writer) {
-			putMark(w, known)
+			rows.PutMark(w, known)
 			w.Bool(unfinished)
 			w.Bool(s != nil && s.closed())
 		})

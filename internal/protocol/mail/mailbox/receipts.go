@@ -12,8 +12,8 @@ type outcome struct {
 	state       State
 	// keepUntil is the age up to which their sender may ask about them.
 	keepUntil time.Duration
-	// id is that of the first of their runs, and so the place of their gap.
-	id uint64
+	// place is that of the first of their runs, and so of their gap.
+	place uint64
 }
 
 // Receipts calls done with the state of all of a stream's messages, once that is on disk.
@@ -96,8 +96,7 @@ func (r *outRun) state() State {
 	if r.blank > 0 {
 		return unknown
 	}
-	// The other host's word passes over gaps, and it may have one for a message that damage once took from here.
-	if r.last() <= r.stream.acknowledged && r.first > r.stream.counted {
+	if r.last() <= r.held {
 		return Acknowledged
 	}
 	return Queued
@@ -111,13 +110,14 @@ func (s *outStream) receipt(first, last uint64, state State) Receipt {
 // finish remembers and reports an outcome. They come out of order when a later message has an earlier deadline.
 func (s *outStream) finish(r *outRun, last uint64, state State) {
 	first := r.first
+	s.life = cmp.Or(r.life, s.life)
 	s.port.report(s.receipt(first, last, state))
-	o, before := outcome{first, last, state, s.keepUntil, r.id}, len(s.outcomes)
+	o, before := outcome{first, last, state, s.keepUntil, r.place}, len(s.outcomes)
 	from, _ := slices.BinarySearchFunc(s.outcomes, first, func(o outcome, first uint64) int { return cmp.Compare(o.first, first) })
 	to := from
 	if from > 0 && s.outcomes[from-1].state == state && s.outcomes[from-1].last+1 == first {
 		from--
-		o.first, o.id = s.outcomes[from].first, s.outcomes[from].id
+		o.first, o.place = s.outcomes[from].first, s.outcomes[from].place
 	}
 	if to < before && s.outcomes[to].state == state && s.outcomes[to].first == last+1 {
 		o.last = s.outcomes[to].last

@@ -95,7 +95,10 @@ func TestMessageThatItsAgentCannotTakeYetStillExpiresAndIsWithheld(t *testing.T)
 	mustPost(t, a, toHere(1), 1, "revoked")
 	mustPost(t, b, fromThere(1), 2, "lasts")
 	mesh.Run(5 * time.Second)
-	amend(t, mesh, func(draft *manifest.Draft) { draft.Drop(a.ID) })
+	amend(t, mesh, func(draft *manifest.Draft) {
+		draft.Drop(a.ID)
+		draft.Hosts[a.ID].Revoked = true
+	})
 	mesh.Run(time.Second)
 	full = false
 	mesh.Run(time.Second)
@@ -167,5 +170,34 @@ func TestSenderWhoseHostLosesItsDiskLaterIsStillToldWhatWasConsumed(t *testing.T
 	}
 	if got := consumedOf(mesh); !slices.Equal(got, append(want, last)) {
 		t.Errorf("%d of %d are called consumed", len(got), len(want)+1)
+	}
+}
+
+func TestCursorAloneTellsOfTheMessagesBetweenItsLastGaps(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	want := alternate(t, mesh, 3000)
+	a.Crash()
+	k.pollFor(mesh, 10*time.Second)
+	restart(k.host, sim.NewDisk())
+	a.Start()
+	k.pollFor(mesh, 10*time.Second)
+	if got := consumedOf(mesh); len(k.texts) != len(want) || len(got) < 2048 || !slices.Equal(got, want[len(want)-len(got):]) {
+		t.Errorf("the agent got %d of %d messages, and %d are called consumed", len(k.texts), len(want), len(got))
+	}
+}
+
+// Version 3's library joins all but 8 gaps.
+func TestAfterARestartOnlyMessagesWithinAJoinedGapAreNotKnownToBeConsumed(t *testing.T) {
+	mesh := newCrowd()
+	want, c := alternate(t, mesh, 20), mesh.Host("c")
+	restart(c, nil)
+	port := holdUnconfirmed(mesh, c)
+	mesh.Run(5 * time.Second)
+	given := port.Cursor()[0]
+	given.Mark = given.Keep(8)
+	c.Do(func(n *node.Node) { _ = n.Mailbox.Confirm([]mailbox.Position{given}) })
+	if got := consumedOf(mesh); !slices.Equal(got, want[len(want)-8:]) {
+		t.Errorf("%d of %d confirmed messages are called consumed", len(got), len(want))
 	}
 }

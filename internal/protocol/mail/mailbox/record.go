@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
 // recordKind is the first byte of a record on a channel. The numbers are part of the wire format.
@@ -37,8 +38,8 @@ const (
 	kindLeft
 	// The answer, behind those runs.
 	kindFarewell
-	// From the sender's host: the life of its running incarnation, where that is above its number.
-	kindLife
+	// From the sender's host: lives of it, of which each of its own is later than those before. The last is running.
+	kindLives
 	// From a host that is asked to retire the other, or to move its agents: what does only it know of?
 	kindInquiry
 	// The answer: the receivers that have yet to confirm something.
@@ -58,16 +59,18 @@ const (
 	flagBlank
 	flagMayRepeat
 	flagLeft
+	flagLost
+	flagRetaken
+	flagByWall
+	flagAfterLoss
 )
 
 // The flags of a status.
 const (
 	flagAsks = 1 << iota
 	flagLacks
+	flagGoneOn
 )
-
-// maxMillis keeps a peer's or a disk's times from overflowing.
-const maxMillis = 1 << 40
 
 // lifetimeUnit is what a run's record counts its lifetime in, up to about a minute.
 const lifetimeUnit = 250 * time.Millisecond
@@ -77,19 +80,17 @@ const usualRunHeader = 22
 
 // run is consecutive messages of a stream that share a deadline: the unit of storage and transfer.
 type run struct {
-	// id orders all of a host's runs by arrival, and is the key on disk.
-	id       uint64
-	first    uint64
-	payloads Payloads
+	// id is its key on disk. place orders its pair's queue: it is the id of the run that first stood there.
+	id, place uint64
+	first     uint64
+	payloads  Payloads
 	// buffer holds the payloads, and is used again once the run is done.
 	buffer []byte
 	// blank is the number of messages in a run that has lost its payloads, and 0 in any other.
 	blank uint64
 	// Both on Loop.Now's clock.
 	takenAt, deadline time.Duration
-	// life is that in which the sender's host took it.
-	life uint64
-	leap leap
+	origin
 	// size is what the run counts for. It stays the same while the run is confirmed bit by bit,
 	// because the memory does.
 	size         int
@@ -98,6 +99,12 @@ type run struct {
 	prompt, lone bool
 	// mayRepeat says that its receiver may have had it before.
 	mayRepeat bool
+	// lost is for a blank whose payloads damage has taken. They may come again.
+	lost bool
+	// byWall says that its deadline has been worked out from wall clocks, or for a blank that it is a guess.
+	byWall bool
+	// afterLoss says that damage to its sender's host may have taken every trace of an earlier run.
+	afterLoss bool
 	// eraless is for a row of format version 1 or 2, whose life tells nothing of moves.
 	eraless bool
 	// date is set only for a run from the disk, until its deadline is sure.
@@ -144,67 +151,16 @@ func (p pair) put(w *wire.Writer) {
 
 func readPair(r *wire.Reader) pair { return pair{wire.ID[AgentID](r), wire.ID[AgentID](r)} }
 
-func (s Stream) put(w *wire.Writer) {
-	s.pair().put(w)
-	w.Fixed64(s.Session)
-}
+func (s Stream) put(w *wire.Writer) { rows.Stream(s).Put(w) }
 
-func readStream(r *wire.Reader) Stream {
-	p := readPair(r)
-	return Stream{p.From, p.To, r.Fixed64()}
-}
+func readStream(r *wire.Reader) Stream { return Stream(rows.ReadStream(r)) }
 
-func putMark(w *wire.Writer, m Mark) {
-	w.Uint(m.Sequence)
-	wire.PutList(w, m.Gaps, func(w *wire.Writer, gap mark.Range) {
-		w.Uint(gap.First)
-		w.Uint(gap.Last)
-	})
-}
-
-func readMark(r *wire.Reader) Mark {
-	sequence := readSequence(r)
-	var gaps []mark.Range
-	for range r.Count(mark.MaxGaps) {
-		gaps = append(gaps, mark.Range{First: r.Uint(), Last: r.Uint()})
-	}
-	return mark.New(sequence, gaps)
-}
-
-func readSequence(r *wire.Reader) uint64 {
-	sequence := r.Uint()
-	if sequence > MaxSequence+MaxMessages {
-		r.Fail("message number %d is too high", sequence)
-	}
-	return sequence
-}
-
-// putMillis rounds up, so that no deadline comes early by being passed on.
-func putMillis(w *wire.Writer, d time.Duration) {
-	w.Uint(uint64((max(d, 0) + time.Millisecond - 1).Milliseconds()))
-}
-
-func readMillis(r *wire.Reader) time.Duration {
-	return time.Duration(min(r.Uint(), maxMillis)) * time.Millisecond
-}
-
-func (r *run) putMessages(w *wire.Writer) {
-	w.Uint(r.first)
-	w.Count(r.payloads.count)
-	w.Raw(r.payloads.data)
-}
-
-func readMessages(r *wire.Reader) run {
-	first, count := readSequence(r), r.Count(MaxMessages)
-	if first == 0 {
-		r.Fail("messages are numbered from 1")
-	}
+func readPayloads(r *wire.Reader, count int) Payloads {
 	start, size := r.Offset(), 0
 	for range count {
 		size += len(r.Bytes(MaxBytes - size))
 	}
-	data := r.Since(start)
-	return run{first: first, payloads: Payloads{count, data}, size: len(data) + runOverhead}
+	return Payloads{count, r.Since(start)}
 }
 
 // putRecord appends a record whose fields are written by body. It leaves two bytes for the length, which suits most runs.
@@ -227,31 +183,35 @@ type runHeader struct {
 	brief, left bool
 	// lifetime is how long the run had to live when it was taken. What is left of it on arrival would make every late message look urgent.
 	lifetime time.Duration
-	// present says that the running incarnation of the sender's host took it.
-	present bool
+	// present says that the running incarnation of the sender's host took it, and retaken that it has had it from its agent again.
+	present, retaken bool
 }
 
 func putRun(w *wire.Writer, h runHeader, r *run) {
 	putRecord(w, kindRun, func(w *wire.Writer) {
 		h.stream.put(w)
-		putMark(w, h.known)
+		rows.PutMark(w, h.known)
 		w.Uint(h.known.Sequence - h.settled)
-		w.Byte(bit(h.brief, flagBrief) | bit(r.prompt, flagPrompt) | bit(r.lone, flagLone) | bit(!h.present, flagEarlierLife) |
-			bit(r.blank > 0, flagBlank) | bit(r.mayRepeat, flagMayRepeat) | bit(h.left, flagLeft))
-		putMillis(w, r.deadline)
+		w.Uint(bit(h.brief, flagBrief) | bit(r.prompt, flagPrompt) | bit(r.lone, flagLone) | bit(!h.present, flagEarlierLife) |
+			bit(r.blank > 0, flagBlank) | bit(r.mayRepeat, flagMayRepeat) | bit(h.left, flagLeft) |
+			bit(r.lost, flagLost) | bit(h.retaken, flagRetaken) | bit(r.byWall, flagByWall) | bit(r.afterLoss, flagAfterLoss))
+		rows.PutMillis(w, r.deadline)
 		w.Byte(byte(min(h.lifetime/lifetimeUnit, math.MaxUint8)))
-		r.putMessages(w)
-		if !h.present {
-			w.Uint(r.life)
-		}
+		w.Uint(r.first)
+		w.Count(r.payloads.count)
+		w.Raw(r.payloads.data)
 		if r.blank > 0 {
 			w.Uint(r.last())
 		}
-		r.leap.put(w)
+		if !h.present {
+			w.Uint(r.life)
+			w.Uint(r.leap[0])
+			w.Uint(r.leap[1])
+		}
 	})
 }
 
-func bit(set bool, flag byte) byte {
+func bit(set bool, flag uint64) uint64 {
 	if set {
 		return flag
 	}
@@ -260,31 +220,49 @@ func bit(set bool, flag byte) byte {
 
 // readRun leaves the deadline on the other host's clock.
 func readRun(r *wire.Reader) (runHeader, run) {
-	stream, known, unsettled := readStream(r), readMark(r), r.Uint()
-	flags, deadline, lifetime := r.Byte(), readMillis(r), time.Duration(r.Byte())*lifetimeUnit
-	messages := readMessages(r)
-	if flags&flagEarlierLife != 0 {
-		messages.life = r.Uint()
+	stream, known, unsettled := readStream(r), rows.ReadMark(r), r.Uint()
+	flags, deadline, lifetime := r.Uint(), rows.ReadMillis(r), time.Duration(r.Byte())*lifetimeUnit
+	has := func(flag uint64) bool { return flags&flag != 0 }
+	messages := run{
+		first: rows.ReadNumber(r), payloads: readPayloads(r, r.Count(MaxMessages)), deadline: deadline,
+		prompt: has(flagPrompt), lone: has(flagLone), mayRepeat: has(flagMayRepeat), lost: has(flagLost) && has(flagBlank),
+		byWall: has(flagByWall), afterLoss: has(flagAfterLoss),
 	}
-	if flags&flagBlank != 0 {
-		messages.blank = max(readSequence(r)+1, messages.first) - messages.first
+	messages.size = len(messages.payloads.data) + runOverhead
+	if has(flagBlank) {
+		messages.blank = max(rows.ReadNumber(r)+1, messages.first) - messages.first
 	}
-	messages.leap = readLeap(r)
-	if (messages.blank > 0) == (messages.payloads.count > 0) {
-		r.Fail("a run has either messages or a gap")
+	if has(flagEarlierLife) {
+		messages.life, messages.leap = r.Uint(), [2]uint64{r.Uint(), r.Uint()}
 	}
-	messages.deadline, messages.prompt, messages.lone, messages.mayRepeat = deadline, flags&flagPrompt != 0, flags&flagLone != 0, flags&flagMayRepeat != 0
+	if messages.first == 0 || (messages.blank > 0) == (messages.payloads.count > 0) {
+		r.Fail("a run has either messages or a gap, numbered from 1")
+	}
 	return runHeader{
-		stream: stream, known: known, settled: known.Sequence - min(unsettled, known.Sequence),
-		brief: flags&flagBrief != 0, left: flags&flagLeft != 0, lifetime: lifetime, present: flags&flagEarlierLife == 0,
+		stream: stream, known: known, settled: known.Sequence - min(unsettled, known.Sequence), lifetime: lifetime,
+		brief: has(flagBrief), left: has(flagLeft), present: !has(flagEarlierLife), retaken: has(flagRetaken),
 	}, messages
 }
 
-func putStatus(w *wire.Writer, s Stream, synced uint64, consumed Mark, flags byte) {
+// status is what the receiver's host says of a stream.
+type status struct {
+	// It needs nothing up to synced again. held names messages whose payloads it has synced, and has not named since they last came.
+	synced   uint64
+	held     []mark.Range
+	consumed Mark
+	flags    uint64
+}
+
+func putStatus(w *wire.Writer, s Stream, told status) {
 	putRecord(w, kindStatus, func(w *wire.Writer) {
 		s.put(w)
-		w.Uint(synced)
-		putMark(w, consumed)
-		w.Byte(flags)
+		w.Uint(told.synced)
+		rows.PutRanges(w, told.held)
+		rows.PutMark(w, told.consumed)
+		w.Uint(told.flags)
 	})
+}
+
+func readStatus(r *wire.Reader) status {
+	return status{rows.ReadNumber(r), rows.ReadRanges(r, pageGaps), rows.ReadMark(r), r.Uint()}
 }

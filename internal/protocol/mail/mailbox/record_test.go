@@ -20,11 +20,11 @@ func TestRecordsMatchTheirPage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var messages, status wire.Writer
+	var messages, told wire.Writer
 	stream, known := Stream{From: 1, To: 2, Session: 3}, Mark{Sequence: 6, Gaps: []mark.Range{{First: 4, Last: 5}}}
 	putRun(&messages, runHeader{stream: stream, known: known, settled: 6, brief: true, lifetime: time.Second, present: true}, &run{first: 7, payloads: payloads, deadline: time.Second})
-	putStatus(&status, stream, 8, known, 0)
-	for _, record := range [][]byte{messages, status} {
+	putStatus(&told, stream, status{synced: 8, held: []mark.Range{{First: 7, Last: 8}}, consumed: known})
+	for _, record := range [][]byte{messages, told} {
 		if !strings.Contains(string(page), hex.EncodeToString(record)) {
 			t.Errorf("the page lacks the vector %x", record)
 		}
@@ -48,6 +48,9 @@ func (m *Mailbox) ClaimDropped(s Stream, above uint64) {
 		w.Uint(MaxSequence)
 	})
 }
+
+// ResendGrace is how long a message waits at most for an earlier one that may come again.
+const ResendGrace = resendGrace
 
 // StartGrace is how long a starting host waits at most for the word of a sender's host.
 const StartGrace = startGrace

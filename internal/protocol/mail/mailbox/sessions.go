@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
 // Both hosts and the receiver's cursor remember a session for as long as its sender may repeat a batch or ask for a receipt.
@@ -73,7 +74,7 @@ func (p *peer) tellRoom(key Stream, known bool) {
 	}
 	p.say(kindRoom, key, func(w *wire.Writer) {
 		w.Bool(known)
-		putMillis(w, fullFor)
+		rows.PutMillis(w, fullFor)
 	})
 }
 
@@ -112,9 +113,7 @@ func (m *Mailbox) sweepOut() {
 				return false
 			}
 			excess--
-			delete(m.out.streams, s.Stream)
-			lane.charged.addSessions(-sessionBytes - len(s.outcomes)*outcomeBytes)
-			m.saveOut(s)
+			m.forgetOut(s)
 			return true
 		})
 		if len(lane.streams) > 0 || lane.paused || lane.resume {
@@ -124,6 +123,12 @@ func (m *Mailbox) sweepOut() {
 		delete(m.out.lanes, lane.pair)
 		return true
 	})
+}
+
+func (m *Mailbox) forgetOut(s *outStream) {
+	delete(m.out.streams, s.Stream)
+	s.lane.charged.addSessions(-sessionBytes - len(s.outcomes)*outcomeBytes)
+	m.saveOut(s)
 }
 
 // owesGaps reports whether a receiver has yet to confirm the end of a stream. One that is retired never will.
@@ -145,7 +150,7 @@ func (m *Mailbox) sweepIn() {
 			excess = len(lane.streams)
 		}
 		lane.streams = slices.DeleteFunc(lane.streams, func(s *inStream) bool {
-			if excess <= 0 || !s.finished() || s.keepUntil > m.age(now) || s == lane.passedIn || s.owesDropped() {
+			if excess <= 0 || !s.finished() || s.keepUntil > m.age(now) || s == lane.passedIn {
 				return false
 			}
 			excess--

@@ -298,7 +298,7 @@ func TestWaitingMessageOfARevokedHostIsWithheld(t *testing.T) {
 			b.Crash()
 		}
 		draft := mesh.Chain.Latest().Next(sim.Epoch, "revoke a")
-		draft.Hosts[a.ID].Retired, draft.Agents[0].Retired = true, true
+		draft.Hosts[a.ID].Retired, draft.Hosts[a.ID].Revoked, draft.Agents[0].Retired = true, true, true
 		draft.Links = slices.DeleteFunc(draft.Links, func(l manifest.Link) bool { return l.A == a.ID })
 		draft.Sign(sim.Cheap.NewSigner(mesh.Operator.Signing))
 		chain, err := mesh.Chain.Extend(draft.Encode())

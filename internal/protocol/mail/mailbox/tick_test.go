@@ -92,7 +92,7 @@ func TestBusyHostTakesNoUnwrittenMessageForPartOfALaterGap(t *testing.T) {
 	mesh.Run(500 * time.Millisecond)
 	c.Do(func(n *node.Node) { n.Mailbox.Sync(func(error) {}) })
 	mesh.Run(100 * time.Millisecond)
-	c.Node.Env.Disk.Scan("mail-in", nil, func(_, _ []byte) bool {
+	c.Node.Env.Disk.Scan("mail-inbox", nil, func(_, _ []byte) bool {
 		t.Fatal("a message has been written")
 		return false
 	})

@@ -176,6 +176,10 @@ type Delivery struct {
 	Life uint64
 	// MayRepeat says that the agent may have been given these messages before. Only its own cursor can tell.
 	MayRepeat bool
+	// AfterStart says that earlier messages of the sender may have been lost with no gap. Without it, none has.
+	AfterStart bool
+	// MayBeLate says that only wall clocks show these messages not to have expired.
+	MayBeLate bool
 }
 
 // Mark is how far a receiver has come in a stream.

@@ -45,6 +45,7 @@ func (w *world) amend() {
 		authority.Voters = slices.Sorted(slices.Values(append(authority.Voters, firstAgent(h.ID))))
 	case "revocation":
 		draft.Drop(h.ID)
+		draft.Hosts[h.ID].Revoked = true
 	}
 	if w.publish(draft, change) {
 		w.anyHost().Install(w.chain)

@@ -121,7 +121,7 @@ func (p *post) lostWholeDisk(host core.HostID) bool {
 // withoutOutbox leaves all else, since only some hosts may forget what they have signed.
 func withoutOutbox(disk *sim.Disk) *sim.Disk {
 	left := disk.Copy()
-	for _, table := range []core.Table{"mail-out", "mail-sent"} {
+	for _, table := range []core.Table{"mail-outbox", "mail-outbox-list", "mail-outbox-streams"} {
 		disk.Scan(table, nil, func(key, _ []byte) bool {
 			left.Delete(table, key)
 			return true

@@ -1,0 +1,50 @@
+# Only the receiver's host decides a message's fate, and no clock orders lives
+
+**Problem.** Version 4 listed 17 bugs against order and against loss without a sign. Gaps were decided in many places, as soon as a run arrived or a wait ended.
+The time of a host's start said which of its disks was the later, with three corrections for wrong clocks. A lost row took its place in the queue along.
+
+## What was built
+
+| Rule | Ends | What it replaced |
+| --- | --- | --- |
+| A life is a random tag. One that a running host hears named is earlier than its own. Neighbours keep the list | RM2, QM1 | raising, leaps and inheriting of lives |
+| Order is judged once, as a run is handed over, against the cursor's last life | most of PS3 | three checks, at arrival, at a confirm and at a refill |
+| A repeat counts as taken in the running life too | the gaps that the first rule would add | |
+| Each entry is on disk twice, once without its payloads | TA3, TA11, UA2, UA3 | taking the count back for 10 s; emptying a damaged inbox |
+| A status names the ranges that are synced | VA2 | one number, which passed over gaps |
+| `after_start`, `may_repeat` on a gap, and `may_be_late` | the silence of KW8, WA2, FM3, TA2, TA9, TM1, UA10 and KW6 | |
+
+The channel was a challenge already: its keys bind both incarnations. Only one that replaces another must now echo a packet first, since a relay could hold back an ended one's.
+
+**Cost.** A second row for each run that is written. A later message waits up to 10 s behind one from a backup, where the gap came at once.
+A message that is queued on a new disk, by a host that meets no neighbour before it restarts, is a gap unless it is repeated or continues the pair's only session.
+The mailbox has about as many lines as before, and the stored form and the list of lives add 540 in packages of their own.
+
+## Where this differs from the first design
+
+| First design | Built | Why |
+| --- | --- | --- |
+| A repeat gets a second entry, at the end | It adds a life to the first | With two unrelated disks, a later message's first entry overtook an earlier one's second. If the repeat would strand a sound message behind it, the repeated one is the gap |
+| With nothing behind it, a missing message is a gap only at its expiry | So it is while its sender's host lists it. If that host knows nothing of it, or it is out of order, the wait is 10 s | Both ends would otherwise hear up to 24 h later than in version 4, and three checkers would have had to demand less |
+| Each life's predecessors are stored once | Each run stores the few that can matter, and none once its life is the cursor's | No table to sweep. A run that lacks one is asked for again |
+| Neighbours keep 32 lives | 256, and only those that took a message | 1 kB at most |
+
+## The cursor's life
+
+Programs keep the highest `life`, so a turn stands above the tag. We reasoned through its edges, and did not model them.
+
+- **The turn runs out** after 65,536 lives. It carries into the era, and an era that the sender has not reached is ignored. Tags then decide alone, which errs towards a gap.
+- **A turn is given twice.** A program holds an unconfirmed delivery, its host restarts, and gives the same turn to another life. The highest value may then name the earlier.
+  A plain `Receive` returns the whole cursor, so it is safe, and the Go library raises the turn itself. For another program on `Exchange`, the host raises it at the next confirm.
+  If that host loses its disk first, and the sender's is restored too, order can break. Giving each first message a life of "unknown" would end that, and make gaps after every move of a receiver.
+- **A receiver's host that lacks a manifest** takes a former host's running life for the latest, as before. Waiting for the manifest would stop a pair for good after a branch is left, or with another network's cursor.
+
+## What the simulator found on the way
+
+Three schedules in four now end with `mishaps`: one pair under restores, damage, moves, new keys and wrong clocks.
+
+- A run noted no earlier lives if the one before it had the same life. That one then expired.
+- A former host was told to forget a session by a false mark. When the sender came back, that mark ended its messages with no gap. Version 4 has this too.
+- A skip at a sender's new host gave a restored, acknowledged copy the next message's deadline. So has this.
+- A run that its sender left behind was a gap even if the sender came back and repeated it.
+- With a stream's row, a sender's host lost a gap that it owed, within one life. All its waiting runs are now marked.
