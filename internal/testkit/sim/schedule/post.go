@@ -63,6 +63,8 @@ type letter struct {
 	arrived, missed bool
 	// displaced says that when the gap came, the hosts could no longer give the message its place.
 	displaced bool
+	// strands says that it could have had its place only by ending a later message.
+	strands bool
 	// place is when its host first took it, and lastPlace when it last did: one that no host has kept is taken anew.
 	place, lastPlace int
 	// deadline is that of the last time, less the setBack of its hosts as of the first.
@@ -330,6 +332,10 @@ func (p *post) miss(l *letter) {
 	// The sender's host has lost it. Then a backup's copy comes behind a later message, or the receiver's copy goes with a key or a disk.
 	kept := l.place != l.lastPlace && !slices.Contains(p.w.past.lostDisks[l.lastDisks:], l.from) && p.w.Hosts[l.from].Signer == l.key
 	l.displaced = l.displaced || !kept && slices.Contains(lost, l.from) && (later || p.w.Hosts[l.from].Signer != l.key || slices.Contains(lost, l.to))
+	// Its agent broke the rule to repeat before anything new, and only one of the two can come.
+	l.strands = l.strands || kept && slices.Contains(lost, l.from) && slices.ContainsFunc(p.letters, func(o *letter) bool {
+		return o.from == l.from && o.to == l.to && l.place < o.lastPlace && o.lastPlace < l.lastPlace && !o.arrived && !o.missed
+	})
 	l.missed = true
 }
 
@@ -365,7 +371,7 @@ func (p *post) debt(l *letter) string {
 	case l.state == 0:
 	case l.refused && !p.listed(l.to, l.batch.Stream) && (!l.acknowledged || slices.Contains(lost, l.to)):
 		// Only its sender knows of it, and has been told that there is no room for a new session.
-	case kept && !withheld && l.batch.Expiry == longExpiry && !l.arrived && !l.displaced:
+	case kept && !withheld && l.batch.Expiry == longExpiry && !l.arrived && !l.displaced && !p.w.excuses(repeatedLate, l.strands):
 		return "has not arrived"
 	case kept && l.state < mailbox.Consumed:
 		return "has no final receipt"

@@ -111,6 +111,8 @@ func Run(seed uint64, options Options) (report Report) {
 	w.frameEveryone()
 	if seed%removalsOneIn == 0 {
 		w.playRemovals()
+	} else {
+		w.playMishaps()
 	}
 	w.succeed()
 	w.tryKeys()

@@ -19,7 +19,7 @@ func TestNoScheduleBreaksAPromise(t *testing.T) {
 		"motions rigged", "amounts won", "amounts with only a lower bound", "tallies inconclusive", "tallies undecided",
 		"plain rotations", "rotations refused", "old keys stolen", "forked manifests",
 		"messages sent again", "gaps delivered", "mail packets held", "restores under a new key", "possible repeats marked", "messages refused by a full table",
-		"agents moved", "sessions left to age", "updates turned down",
+		"agents moved", "sessions left to age", "updates turned down", "mailboxes restored", "rows of mailboxes damaged", "losses told by a mark",
 	}
 	sample := uint64(tooltest.Sweep(100, all))
 	for from := uint64(1); from <= all && len(lacking) > 0; from += sample {
