@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,17 +51,21 @@ func (a *Agent) Decide(ctx context.Context, p *Proposal) (*Result, error) {
 	if _, err := f.next(ctx); err != nil {
 		return nil, err
 	}
+	var failure error
 	for {
 		t, err := a.attempt(ctx, p)
-		if err != nil {
+		if err != nil && failure != nil {
+			return nil, errors.Join(err, failure)
+		} else if err != nil {
 			return nil, err
 		}
 		result, err := t.await(ctx, &f)
+		failure = cmp.Or(t.failure, failure)
 		if err == nil {
 			result, err = t.awaitConfirmation(ctx, result)
 		}
 		if err != nil {
-			return nil, errors.Join(ErrUncertain, err)
+			return nil, errors.Join(ErrUncertain, err, failure)
 		}
 		if result != nil {
 			return result, InForce(result, slices.MaxFunc([]time.Time{result.GetLearned().AsTime(), a.hostTime(ctx)}, time.Time.Compare))
@@ -89,6 +94,8 @@ type attempt struct {
 	// quietFor is how long to wait for an event before the slots are read.
 	quietFor time.Duration
 	repeated bool
+	// failure says why its round failed.
+	failure error
 }
 
 func (a *Agent) attempt(ctx context.Context, p *Proposal) (*attempt, error) {
@@ -145,7 +152,9 @@ func (t *attempt) await(ctx context.Context, f *follower) (*Result, error) {
 				return nil, fmt.Errorf("slot %d has been archived", r.GetSlot())
 			// A failure without evidence is only of the round that this host opened.
 			case r.GetState() == Saved, r.GetState() == Empty, r.GetState() == Failed && (ours || len(r.GetEvidence()) > 0):
-				t.first++
+				if t.first++; ours {
+					t.failure = fmt.Errorf("its round in slot %d failed: %s", r.GetSlot(), r.GetReason())
+				}
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -58,9 +59,22 @@ func startOverridden(t *testing.T, afterAnother bool) *fourVoters {
 		b.Drop(0)
 		b.Hosts[0].Revoked = true
 	})).Want(0)
-	s.saveOn("b", "tuesday")
+	s.saveNew("b", "tuesday")
 	time.Sleep(main.Deadline + 2*time.Second) // Until then a list begins before the override, whatever the voters hold.
 	return s
+}
+
+// saveNew dates an id anew until one is saved, since that must lie in the term which has lost no history.
+func (s *fourVoters) saveNew(host, name string) (result *client.Result) {
+	hosttest.Eventually(s.t, name+" to be saved", func() bool {
+		ctx, agent := hosttest.Context(s.t), s.Agent(host)
+		p := &client.Proposal{Authority: "main", Id: tooltest.Must(agent.Dated(ctx, "main", name)), Options: []string{"shed", "hold"}, ValidForMs: 1}
+		ctx, cancel := context.WithTimeout(ctx, 2*s.Chain.Latest().Authorities[0].Deadline)
+		defer cancel()
+		result, _ = agent.Decide(ctx, p)
+		return result.GetState() == client.Saved
+	})
+	return result
 }
 
 func (s *fourVoters) saveOn(host, id string) (result *client.Result) {
@@ -73,7 +87,7 @@ func (s *fourVoters) saveOn(host, id string) (result *client.Result) {
 
 func (s *fourVoters) saveInTerm(host string, term uint64) {
 	hosttest.Eventually(s.t, "a round of the term", func() bool {
-		return tooltest.Must(tally.DecodeEvidence(s.saveOn(host, time.Now().Format("150405.000")).GetEvidence())).Record.Slot.Term == term
+		return tooltest.Must(tally.DecodeEvidence(s.saveNew(host, time.Now().Format("150405.000")).GetEvidence())).Record.Slot.Term == term
 	})
 }
 
@@ -85,10 +99,10 @@ func TestNoListIsCalledWholeWithoutTheRoundsOfOverriddenVoters(t *testing.T) {
 			s := startOverridden(t, afterAnother)
 			// lists reports whether a list has the last round. It must then have the lost one too, or say that some may be missing.
 			lists := func(status int, output string) bool {
-				if status == 0 && strings.Contains(output, ",tuesday,") && !strings.Contains(output, ",monday,") {
+				if status == 0 && strings.Contains(output, ",tuesday/") && !strings.Contains(output, ",monday,") {
 					t.Fatalf("this list is called whole:\n%s", output)
 				}
-				return strings.Contains(output, ",tuesday,") && !strings.Contains(output, "no quorum of its voters")
+				return strings.Contains(output, ",tuesday/") && !strings.Contains(output, "no quorum of its voters")
 			}
 			hosttest.Eventually(t, "the host's list", func() bool {
 				listed := s.qmesh(t, "b", "decisions")
@@ -133,7 +147,7 @@ func TestPruneWaitsForOverriddenVotersAndGoesOnWithOtherAuthorities(t *testing.T
 		main.Voters, main.Proposers, main.Openers = other.Voters, other.Proposers, other.Openers
 		main.ForcedFrom = main.SlotAt(time.Now()) + 1
 	})).Want(0)
-	from := fmt.Sprint(s.saveOn("b", "tuesday").GetSlot())
+	from := fmt.Sprint(s.saveNew("b", "tuesday").GetSlot())
 	hosttest.WinAtLast(t, s.Agent("b"), &client.Proposal{Authority: "other", Id: "tuesday", Options: []string{"shed", "hold"}, ValidForMs: 1})
 	holds := func(id manifest.AuthorityID) (rounds int) {
 		s.Do("b", func(n *node.Node) { rounds = len(n.Rounds.Known(id, 0, 100)) })

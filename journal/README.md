@@ -16,6 +16,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How are seat keys kept safe, without a C compiler? | [seat-keys](seat-keys.md), [without-cgo](without-cgo.md) | |
 | Who finishes an overdue slot, and at what cost? | [round-closing](round-closing.md), [closing-share](closing-share.md) | |
 | Who opens a slot? | [claims](claims.md) | |
+| Whose word does a restarted voter need? | [referees](referees.md) | |
 | What if a rogue takes a motion's id? | [taken-ids](taken-ids.md), [unprovable-history](unprovable-history.md) | |
 | How does an electorate hand over? | [term-boundaries](term-boundaries.md), [signed-readiness](signed-readiness.md), [round-handover](round-handover.md) | |
 | Which limits of rounds can be lifted? | [what-rounds-cannot-have](what-rounds-cannot-have.md) | |

@@ -16,7 +16,7 @@ import (
 
 func newProposeCommand() *cobra.Command {
 	var as, body, amounts string
-	var ordered, urgent bool
+	var ordered, urgent, dated bool
 	var options []string
 	var validFor, timeout time.Duration
 	command := &cobra.Command{
@@ -39,6 +39,7 @@ not in force (an id that was saved long ago gives its old tally), 2 no tally was
 	flags.BoolVar(&ordered, "ordered", false, "the options are the rising steps of an amount")
 	flags.StringVar(&amounts, "amounts", "", "ask for an amount, as FIRST:LAST:STEP, such as 0:100:5")
 	flags.BoolVar(&urgent, "urgent", false, "go ahead of this host's waiting proposals")
+	flags.BoolVar(&dated, "dated", false, "the question is new: add the present slot to its id, so that it waits for no history")
 	command.MarkFlagsMutuallyExclusive("amounts", "options")
 	flags.DurationVar(&validFor, "valid-for", 0, "how long after the deadline the result holds (default: as long again as a round may take)")
 	flags.DurationVar(&timeout, "timeout", 30*time.Second, "how long to keep trying")
@@ -60,8 +61,14 @@ not in force (an id that was saved long ago gives its old tally), 2 no tally was
 		defer conn.Close()
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()
+		id := args[1]
+		if dated {
+			if id, err = conn.Agent(credential).Dated(ctx, args[0], id); err != nil {
+				return inPlainWords(err)
+			}
+		}
 		result, err := conn.Agent(credential).Decide(ctx, &client.Proposal{
-			Authority: args[0], Id: args[1], Body: []byte(body), Options: options, ValidForMs: uint32(validFor.Milliseconds()),
+			Authority: args[0], Id: id, Body: []byte(body), Options: options, ValidForMs: uint32(validFor.Milliseconds()),
 			Ordered: ordered, Urgent: urgent,
 		})
 		if errors.Is(err, client.ErrNotInForce) {
@@ -71,7 +78,7 @@ not in force (an id that was saved long ago gives its old tally), 2 no tally was
 			})
 		}
 		if err != nil && ctx.Err() != nil {
-			return fmt.Errorf("no tally was seen in time; run `qmesh why %s` before you propose this again: %s", args[0], printable(err.Error()))
+			return fmt.Errorf("no tally of %q was seen in time; run `qmesh why %s` before you propose this again: %s", id, args[0], printable(err.Error()))
 		} else if err != nil {
 			return inPlainWords(err)
 		}

@@ -4,7 +4,7 @@ package release
 import "runtime/debug"
 
 // version is that of the changelog's first section. packaging/release sets it to the package's.
-var version = "4"
+var version = "5"
 
 // Name returns the version, and the commit if Go noted one.
 func Name() string {

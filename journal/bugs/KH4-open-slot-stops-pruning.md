@@ -15,3 +15,5 @@ Excepted slots keep their locks, are compared by new disks, and close as usual. 
 
 **What has no fix.** The slot itself stays `overdue`. The restarted voter may have an old disk, and those who answer may lie or not know. So one history in which a tally was saved, and one in which none was, show the same bytes.
 Only the absent voter's word tells them apart, and with a host that holds over a third there is no such word.
+
+With [referees](../referees.md) that takes 3f+1 voters, or a heavy one. Of five, one may be dead while another restarts.

@@ -1,6 +1,6 @@
 # NH3: after an upgrade, a new disk waited for former voters that were switched off
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of the changes to history. The fix of [FH1](FH1-moved-authority-leaves-its-history.md) brought it in.
 
@@ -13,8 +13,10 @@ It calls itself whole only when the former voters have been heard.
 
 **Cost.** One more number in each page.
 
-**What is left.** An id of the last day that the earlier release never copied to the new term can be saved again while the former voters are off, as it could before the upgrade.
-The 2 s do not cause that, since the upgraded disks vote without any wait. `TestUpgradedVotersSaveNoIDThatOnlyTheFormerOnesHold` is its expected failure.
+**What was left in version 4.** An id of the last day that the earlier release never copied to the new term can be saved again while the former voters are off, as it could before the upgrade.
+The 2 s do not cause that, since the upgraded disks vote without any wait. `TestUpgradedVotersSaveNoIDThatOnlyTheFormerOnesHold` shows it.
 
-**Why it has no fix.** No host that is up holds a trace of such an id, so it looks like any new one. The only safe course is to refuse every id until the former voters answer or a day has passed.
+**Why it seemed to have no fix.** No host that is up holds a trace of such an id, so it looks like any new one. The only safe course is to refuse every id until the former voters answer or a day has passed.
 An upgrade would then stop an authority that has a quorum, which breaks the promise that honest hosts keep voting.
+
+**Fix of the rest.** The word of upgraded disks is deleted. Ids with no date wait for the former voters, for a day at most, and [dated ones](../referees.md) go on.

@@ -25,3 +25,5 @@ and any reader marked lost and pruned ones ([QA3](QA3-lost-tally-reads-unused.md
 
 **A restore that expired while it was held back** was never proposed again. Now its gateway proposes it once all slots since the shed are known, and only outputs that never got the first take it:
 `TestRestoreThatWasHeldBackForAllItsLifeIsProposedAgain`. A slot that stays `overdue` still bars it, since that may hold an operator's shed.
+
+**The first of those two ways is closed.** A restarted voter marks nothing until it has heard [its referees](../referees.md). `TestNoSavedSlotIsMarkedUnusedBesideALiarAndARestoredVoter` shows it.

@@ -11,3 +11,5 @@ Found by a model-run test of handovers, on real hosts. It saved an id again that
 **Test.** `TestRestoredOnlyVoterWaitsForItsStandby`.
 
 **Cost.** After a restart it does not vote while a helper and half of its neighbours are all out of reach. [QF5](QF5-restored-only-voter-trusts-old-traces.md) has a stricter rule.
+
+Since [dated ids](../referees.md), it always waits for its helpers, and only for ids that they may hold.

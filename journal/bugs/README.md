@@ -7,6 +7,8 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 
 | | What happened | State |
 | --- | --- | --- |
+| [N1](N1-id-saved-beside-a-liar-and-a-restore.md) | An id was saved twice beside a liar and a restored voter | fixed |
+| [N2](N2-restored-voter-counts-itself.md) | A restored voter counted its own word | fixed |
 | [FH1](FH1-moved-authority-leaves-its-history.md) | An authority that moves leaves its history behind | fixed |
 | [FH2](FH2-last-round-of-a-term.md) | A term's last round never reaches the new voters | fixed |
 | [FH3](FH3-two-manifests-in-a-row.md) | After two manifests in a row, the history stays two terms back | fixed |
@@ -175,10 +177,10 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [KW6](KW6-clocks-at-a-restart.md) | Wrong clocks at a restart made a message late, or ended it early | a limit, and marked |
 | [KW7](KW7-restart-undoes-confirms.md) | A restart of the receiver's host made consumed messages `undeliverable` | fixed |
 | [KW8](KW8-queued-on-a-lost-disk.md) | A message that was only `queued` is lost with its disk, with no gap | a limit, and marked |
-| [KW9](KW9-only-voter-fails-a-saved-slot.md) | An only voter that was restored from a backup failed a slot that it had saved | **partly fixed** |
-| [KW10](KW10-stop-before-a-far-tally.md) | A voter that had lost its disk signed a stop before a slot that it had endorsed | **partly fixed** |
+| [KW9](KW9-only-voter-fails-a-saved-slot.md) | An only voter that was restored from a backup failed a slot that it had saved | fixed |
+| [KW10](KW10-stop-before-a-far-tally.md) | A voter that had lost its disk signed a stop before a slot that it had endorsed | fixed |
 | [KW11](KW11-forged-round-in-a-wait.md) | A host that could not know that a handover had ended called a forged round saved | **partly fixed** |
-| [KW12](KW12-recovery-without-a-dead-voter.md) | Recovery did without a replaced voter, and failed a saved slot | **partly fixed** |
+| [KW12](KW12-recovery-without-a-dead-voter.md) | Recovery did without a replaced voter, and failed a saved slot | fixed |
 | [KW13](KW13-override-voids-tallies.md) | A forced handover voided tallies, or gave a slot two | **partly fixed** |
 | [KW14](KW14-two-archivers-suffice.md) | Hosts delete once two archivers hold a round, however many are named | fixed |
 | [KW15](KW15-sample-of-twelve.md) | A starting voter calls itself caught up on a sample | fixed |
@@ -281,7 +283,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [NG8](NG8-old-missed-amount-pages-later-events.md) | An old missed amount pages falsely in a later event | fixed |
 | [NH1](NH1-publish-retires-the-last-archivers.md) | `publish` let both archivers go once an authority's voters were gone | fixed |
 | [NH2](NH2-only-voter-waits-for-absent-hosts.md) | A new authority of one voter saves nothing while a standby or an archiver is absent | fixed |
-| [NH3](NH3-upgraded-heirs-wait-for-old-voters.md) | After an upgrade, a new disk waits for former voters that were switched off | **partly fixed** |
+| [NH3](NH3-upgraded-heirs-wait-for-old-voters.md) | After an upgrade, a new disk waits for former voters that were switched off | fixed |
 | [NM1](NM1-live-session-leaves-the-cursor.md) | A receiver was told to forget a session that was in use | fixed |
 | [NO1](NO1-override-passes-behind-32-rounds.md) | An old voter installed a forced handover over a tally that it held | fixed |
 | [NO2](NO2-first-archive-on-a-voter.md) | The first `archive` on a voter left out what only the archivers held | fixed |
@@ -384,7 +386,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QF1](QF1-restored-only-voter-hands-over-again.md) | A restored only voter handed over to itself again, and saved an id twice | fixed |
 | [QF2](QF2-forced-voters-restart-and-never-vote.md) | The voters of a forced term never voted if they restarted before they had the ids | fixed |
 | [QF4](QF4-undone-move-stops-the-archive.md) | After a move was undone and its hosts retired, `archive` stopped for good | fixed |
-| [QF5](QF5-restored-only-voter-trusts-old-traces.md) | A restored only voter trusted neighbours with old traces, and saved an id again | **partly fixed** |
+| [QF5](QF5-restored-only-voter-trusts-old-traces.md) | A restored only voter trusted neighbours with old traces, and saved an id again | fixed |
 | [QG1](QG1-rotation-passes-for-a-revocation.md) | Leaving a branch trusted a revoked host again, if the kept one had rotated its key | fixed |
 | [QG2](QG2-agent-added-on-both-branches.md) | A queued message vanished if both branches had added its sender, on different hosts | fixed |
 | [QG3](QG3-lagging-voter-ends-an-archive-early.md) | `archive` on a voter that had been down ended a retired authority early | fixed |

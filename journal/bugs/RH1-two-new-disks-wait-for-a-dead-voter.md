@@ -14,3 +14,5 @@ Found by a model's run of fresh simulated schedules, as seeds 1900000537, 190001
 **Test.** `TestTwoNewDisksWaitForADeadVoterAndNameItUntilItIsBackOrRevoked` runs both cases, and the seeds are among those that once failed.
 
 **Cost.** None.
+
+Since [dated ids](../referees.md), such hosts do save new ones, and the simulator demands that.

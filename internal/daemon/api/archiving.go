@@ -20,8 +20,8 @@ func copyingConcerns(n *node.Node) (concerns []string) {
 	for _, c := range n.Rounds.Copying() {
 		authority := &m.Authorities[c.Authority]
 		concern := fmt.Sprintf("this host is still copying the history of %s", authority.Name)
-		if !c.Votes && !authority.Retired {
-			concern += ", and takes no part in its rounds until it has the saved ids"
+		if !c.HasIDs && !authority.Retired {
+			concern += ", and until it has the recent ids, those with no date and any handover may wait"
 		}
 		var silent []string
 		for _, host := range c.Silent[:min(len(c.Silent), namedHosts)] {
@@ -33,7 +33,7 @@ func copyingConcerns(n *node.Node) (concerns []string) {
 		if len(silent) > 0 {
 			concern += "; it has had no answer from " + strings.Join(silent, ", ")
 		}
-		if authority.Retired || !c.Votes || len(silent) > 0 {
+		if authority.Retired || !c.HasIDs || len(silent) > 0 {
 			concerns = append(concerns, concern+": replace no other voter's disk yet")
 		}
 	}

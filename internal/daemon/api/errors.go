@@ -30,7 +30,7 @@ func coded(err error) error {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	case errors.Is(err, round.ErrIDInUse):
 		return connect.NewError(connect.CodeAlreadyExists, err)
-	case errors.Is(err, history.ErrTooManyLookups):
+	case errors.Is(err, history.ErrTooManyLookups), errors.Is(err, round.ErrAwaitsReferees):
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	return connect.NewError(connect.CodeFailedPrecondition, err)

@@ -176,7 +176,7 @@ func (q *proposalQueue) run() {
 		}
 		busy := q.try(p)
 		if busy != nil {
-			wait, blocked = min(wait, busy.RetryAfter), blocked || anySlot
+			wait, blocked = min(wait, busy.RetryAfter), blocked || (anySlot && !busy.OnlyThis)
 		}
 		return busy == nil
 	})

@@ -4,13 +4,10 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -35,21 +32,17 @@ func TestRotationWithOneVoterGoneHandsOverAndOldTalliesStillVerify(t *testing.T)
 		}
 		before := decide()
 
-		m.Stop("b")
-		next := keys.NewSecret()
-		next.Credentials = m.Secrets[1].Credentials
-		must(t, config.SaveKey(m.Folder("b").NextKeyFile(), next))
-		chain := amend(t, m, func(d *manifest.Draft) {
-			d.Hosts[1] = setup.Enrol("b", d.Hosts[1].Address, keys.Standard.NewSigner(next.Signing), len(d.Hosts[1].Seats))
-		})
-		must(t, m.Folder("b").SaveChain(chain))
-		m.Start("b")
+		file := rotateB(t, m)
+		must(t, publish(t, m, "a", file))
+		time.Sleep(4 * m.Chain.Latest().Authorities[0].Period)
 		after := decide()
 
 		if kept, _ := filepath.Glob(m.Folder("b").Path("old-*.key")); len(kept) != 1 {
 			t.Errorf("b keeps %q", kept)
 		}
-		before, err := proposer.Result(ctx, "main", before.GetSlot())
+		chain, err := m.Chain.Extend(file)
+		must(t, err)
+		before, err = proposer.Result(ctx, "main", before.GetSlot())
 		must(t, err)
 		network, err := verify.OpenTrusting([][]byte{chain.Latest().File()}, chain.Files())
 		must(t, err)

@@ -76,6 +76,8 @@ type Ballot struct {
 	// FirstSeat is the electorate's number for seat 0 in Sums.
 	FirstSeat int
 	Sums      []Sum
+	// Doubts, unless 0, is the oldest term whose referees the host needs among the ballots before it endorses the motion's id.
+	Doubts uint64
 
 	Statement signing.Statement
 }
@@ -105,6 +107,9 @@ func (b *Ballot) Sign(sign Sign) {
 	w.Raw(b.Motion[:])
 	w.Count(b.FirstSeat)
 	putSums(&w, b.Sums)
+	if b.Doubts != 0 {
+		w.Uint(b.Doubts)
+	}
 	b.Statement = sign(PurposeBallot, w)
 }
 
@@ -118,6 +123,9 @@ func ReadBallot(r *wire.Reader) *Ballot {
 		b.Slot = ReadSlot(r)
 		r.Fill(b.Motion[:])
 		b.FirstSeat, b.Sums = r.Below(manifest.MaxElectorate), readSums(r, manifest.MaxSeats)
+		if r.Left() > 0 {
+			b.Doubts = r.Uint()
+		}
 	})
 	return b
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 )
 
@@ -32,4 +33,15 @@ func (m *Mesh) Rekey(h, through *Host, rebuilt bool) {
 	}
 	h.Signer, h.Chain = signer, chain
 	through.Install(chain)
+}
+
+// Rotate gives a host the key that a longer chain names. One that runs goes on in the same process, as a real one does.
+func (h *Host) Rotate(signer keys.Signer, chain *manifest.Chain) {
+	var replaces uint64
+	if l := h.life; l != nil && l.sync(l.written) == nil {
+		replaces = l.env.Incarnation.Number
+	}
+	h.Crash()
+	h.OldSigners, h.Signer, h.Chain = append(h.OldSigners, h.Signer), signer, chain
+	h.start(nil, replaces, nil)
 }

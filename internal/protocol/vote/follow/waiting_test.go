@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -42,7 +43,7 @@ func TestSlotsThatCannotBeSettledHoldUpNoNewOutcome(t *testing.T) {
 func (r *roamer) wantEachInForce(host string) {
 	r.t.Helper()
 	for i := range 12 {
-		slot := r.open("a", fmt.Sprint(i), 0)
+		slot := r.open("a", tally.Dated(fmt.Sprint(i), r.Chain.Latest().Authorities[0].SlotAt(sim.Epoch.Add(r.Now()))), 0)
 		result, _ := r.Host("a").Node.Rounds.Log(0).Held(slot)
 		for range 21 + 7*(i%3) {
 			if err := r.poll(host); err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/convert"
 )
 
 // Parting is an authority's history on a stopped host that gives up its manifests after a common one, and the terms that they began.
@@ -52,6 +53,7 @@ func (p *Parting) Remember(archived map[uint64]string) {
 // Leave deletes the outcomes that rest on those terms. The host compares all else with its peers again.
 func (p *Parting) Leave() {
 	l := p.log
+	convert.Rows(l.env)
 	for slot, id := range p.ids { // As a pruned round's, an id reaches the peers that copy from below a mark.
 		l.env.Disk.Put(prunedIDTable, l.key(slot), []byte(id))
 		l.env.PutNumber(idTable, l.idKey(id), slot)
@@ -59,7 +61,7 @@ func (p *Parting) Leave() {
 	l.remove(p.void)
 	p.leaveMarks()
 	c, _ := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowCustody)), readCustody)
-	if max(c.wholeIn, c.idsIn, c.upgradedIn, c.madeUpIn) > p.common {
+	if max(c.wholeIn, c.idsIn, c.madeUpIn) > p.common {
 		l.env.Disk.Delete(stateTable, l.key(rowCustody))
 		l.env.Disk.Delete(stateTable, l.key(rowNewIn))
 	}

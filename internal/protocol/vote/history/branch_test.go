@@ -81,6 +81,7 @@ func TestTalliesFromBeforeAForkOutliveTheTermsOfTheLeftBranch(t *testing.T) {
 			for id, slot := range map[string]uint64{"motion 1": pruned, "motion 2": first, "motion 3": second, "motion 4": left} {
 				w.wantSavedOnce(0, id, slot)
 			}
+			w.dated = true
 			next := w.save()
 			if term := w.held(0, next).Record.Slot.Term; term != w.Hosts[0].Chain.Latest().Authorities[0].Term {
 				t.Errorf("term %d has saved the next round", term)
@@ -164,7 +165,7 @@ func TestWhatHostsDidForALeftTermCountsForNoneWithItsNumber(t *testing.T) {
 	unmute := w.muteHistory(4, 5, 6, 7)
 	w.Heal()
 	w.Run(time.Minute)
-	if w.Hosts[5].Node.Rounds.Log(0).KnowsIDs(2) {
+	if w.Hosts[5].Node.Rounds.Log(0).Recall("any", 2).Kept {
 		t.Error("host 5 has heard nobody, and takes itself to have the ids")
 	}
 	unmute()

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
 
 const (
@@ -123,12 +124,11 @@ func vouchedFor(a tally.Agreement, word func(core.HostID) uint64) uint64 {
 	return 0
 }
 
-// othersSuffice reports whether members, apart from this host, are a quorum or else all the others.
+// othersSuffice reports whether members are this host's referees, or a quorum if it has no vote.
 func (h *History) othersSuffice(a tally.Agreement, members wire.Bits) bool {
-	others := slices.Clone(members)
 	self, votes := a.Member(h.env.Self)
-	if votes {
-		others.Remove(self)
+	if !votes {
+		self = -1
 	}
-	return a.IsQuorum(others) || (votes && others.Count() == len(a.Members)-1)
+	return agreement.Referees(a, members, nil, self)
 }

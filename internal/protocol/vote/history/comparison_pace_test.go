@@ -40,7 +40,7 @@ func TestVoterWithANewDiskDoesNotWaitForEachPeerInTurn(t *testing.T) {
 		w.Link(peer, voters-1).Delay = delay
 	}
 	w.restart(voters-1, sim.NewDisk())
-	if !w.RunUntil(10*2*delay, func() bool { return w.Hosts[voters-1].Node.Rounds.Log(0).KnowsIDs(w.spec().Term) }) {
+	if !w.RunUntil(10*2*delay, func() bool { return w.Hosts[voters-1].Node.Rounds.Log(0).Recall("any", w.spec().Term).Kept }) {
 		t.Error("it cannot vote after ten round trips")
 	}
 }

@@ -30,8 +30,8 @@ func TestSilentNeighbourDelaysACopyByOneWait(t *testing.T) {
 func TestDeadVoterDelaysEachLaterCopyByOneWait(t *testing.T) {
 	w := newWorld(t, layout(4, 4))
 	slot := w.save()
-	w.Hosts[3].Crash()
 	w.replaceDisk(0, nil)
+	w.Hosts[3].Crash()
 	w.Hosts[0].Do(func(n *node.Node) { n.Rounds.Log(0).Fetch(slot) })
 	w.Run(time.Minute)
 	log := w.Hosts[0].Node.Rounds.Log(0)

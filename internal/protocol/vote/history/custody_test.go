@@ -82,6 +82,15 @@ func (w *world) wantSavedOnce(host int, id string, slot uint64) {
 	w.t.Fatalf("%q never gave its round", id)
 }
 
+// wantNotSavedAgain proposes a saved id again, and takes a refusal for an answer.
+func (w *world) wantNotSavedAgain(host int, id string, slot uint64) {
+	w.t.Helper()
+	opened, err := w.try(host, question(id))
+	if w.Run(2 * period); err == nil && opened.Motion.Slot.Number != slot && w.saved[opened.Motion.Slot.Number] {
+		w.t.Fatalf("%q is saved in slot %d and again in %d", id, slot, opened.Motion.Slot.Number)
+	}
+}
+
 // muteHistory drops all that some hosts are sent about history, until the function that it returns is called.
 func (w *world) muteHistory(hosts ...core.HostID) (unmute func()) {
 	w.tap = func(to core.HostID, _ core.Packet) bool { return !slices.Contains(hosts, to) }
@@ -196,6 +205,7 @@ func TestNewDiskVotesPastADeadVoterButWaitsForItToBeWhole(t *testing.T) {
 	w.Hosts[3].Crash()
 	w.restart(1, sim.NewDisk())
 	w.Run(time.Minute)
+	w.dated = true
 	w.save()
 	if copying := w.Hosts[1].Node.Rounds.Copying(); len(copying) != 1 || !slices.Equal(copying[0].Silent, []core.HostID{3}) {
 		t.Fatalf("host 1 says %+v", copying)
@@ -249,7 +259,10 @@ func TestTwoNewDisksWaitForADeadVoterAndNameItUntilItIsBackOrRevoked(t *testing.
 					t.Fatalf("%q is opened, in slot %d", id, opened.Motion.Slot.Number)
 				}
 			}
-			if copying := w.Hosts[0].Node.Rounds.Copying(); len(copying) != 1 || copying[0].Votes || !slices.Equal(copying[0].Silent, []core.HostID{3}) {
+			w.dated = true
+			w.save()
+			w.dated = false
+			if copying := w.Hosts[0].Node.Rounds.Copying(); len(copying) != 1 || copying[0].HasIDs || !slices.Equal(copying[0].Silent, []core.HostID{3}) {
 				t.Fatalf("host 0 says %+v", copying)
 			}
 			if savesUnseen {
@@ -257,6 +270,7 @@ func TestTwoNewDisksWaitForADeadVoterAndNameItUntilItIsBackOrRevoked(t *testing.
 				w.wantSavedOnce(0, "motion 2", slot)
 			} else {
 				w.amend(func(b *manifest.Body) { b.Drop(3); b.Hosts[3].Revoked = true })
+				w.dated = true
 			}
 			w.wantWhole(slot, 0, 1)
 			w.save()
@@ -320,7 +334,7 @@ func TestEarlierReleasesDiskVotesAtOnceAndFetchesWhatItLacks(t *testing.T) {
 		disk := w.Hosts[host].Disk.Copy()
 		w.Hosts[host].Crash()
 		disk.Delete("round-marks", []byte("custody"))
-		disk.Delete("round-marks", rowKey(23))
+		disk.Delete("round-marks", rowKey(31))
 		disk.Delete("outcomes", rowKey(slot))
 		w.Hosts[host].Disk = disk
 	}
@@ -329,7 +343,8 @@ func TestEarlierReleasesDiskVotesAtOnceAndFetchesWhatItLacks(t *testing.T) {
 		h.Start()
 	}
 	w.Run(2 * period)
-	opened, err := w.try(4, question("next"))
+	w.dated = true
+	opened, err := w.try(4, w.fresh("next"))
 	if w.Run(period); err != nil || !w.saved[opened.Motion.Slot.Number] || !w.catchingUp(5) {
 		t.Fatalf("the term does not vote, or calls itself whole: %v", err)
 	}
@@ -491,7 +506,7 @@ func TestHostThatStartedBeforeTheFirstTallyVotesOnItsGreetings(t *testing.T) {
 	w.save()
 	unmute()
 	w.tap = func(to core.HostID, p core.Packet) bool { return p.Origin != 29 || to == 29 || !history.AsksForPage(p) }
-	if !w.RunUntil(time.Minute, func() bool { return w.Hosts[29].Node.Rounds.Log(0).KnowsIDs(1) }) {
+	if !w.RunUntil(time.Minute, func() bool { return w.Hosts[29].Node.Rounds.Log(0).Recall("any", 1).Kept }) {
 		t.Error("it never votes")
 	}
 }
@@ -525,21 +540,22 @@ func TestNewDiskVotesAfterAnUpgradeThoughTheFormerVotersAreOff(t *testing.T) {
 		disk := h.Disk.Copy()
 		h.Crash()
 		disk.Delete("round-marks", []byte("custody"))
-		disk.Delete("round-marks", rowKey(23))
+		disk.Delete("round-marks", rowKey(31))
 		h.Disk = disk
 	}
 	for _, h := range w.Hosts[4:7] {
 		h.Start()
 	}
+	w.dated = true
 	for host := 4; host < 7; host++ {
 		w.Run(5 * period)
 		w.restart(host, sim.NewDisk())
 		w.Run(5 * period)
-		opened, err := w.try(4, question(fmt.Sprint("after disk ", host)))
+		opened, err := w.try(4, w.fresh(fmt.Sprint("after disk ", host)))
 		if w.Run(period); err != nil || !w.saved[opened.Motion.Slot.Number] || !w.catchingUp(host) {
 			t.Fatalf("with a new disk on host %d the term does not vote, or calls itself whole: %v", host, err)
 		}
-		w.wantSavedOnce(4, "motion 1", slot)
+		w.wantNotSavedAgain(4, "motion 1", slot)
 	}
 }
 
@@ -560,5 +576,29 @@ func TestSlotsOfAStepOfAllClocksIntoThePastAreSoonEmpty(t *testing.T) {
 	w.Run(8 * time.Second)
 	for slot := from; slot < below; slot++ {
 		w.want(history.Empty, slot, 1)
+	}
+}
+
+// The earlier release moved the authority and left its history behind.
+func TestUpgradedVotersSaveNoIDThatOnlyTheFormerOnesHold(t *testing.T) {
+	w := newWorld(t, firstSiteAlone(2))
+	slot := w.save()
+	w.amend(moveTo(1, true))
+	w.Run(time.Minute)
+	for _, h := range w.Hosts {
+		disk := h.Disk.Copy()
+		h.Crash()
+		disk.Delete("round-marks", []byte("custody"))
+		disk.Delete("round-marks", rowKey(31))
+		disk.Delete("outcomes", rowKey(slot))
+		h.Disk = disk
+	}
+	for _, h := range w.Hosts[4:] {
+		h.Start()
+	}
+	w.Run(5 * period)
+	opened, err := w.try(4, question("motion 1"))
+	if w.Run(period); err == nil && opened.Motion.Slot.Number != slot && w.saved[opened.Motion.Slot.Number] {
+		t.Error("the id is saved again")
 	}
 }

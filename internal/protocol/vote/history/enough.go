@@ -7,53 +7,61 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
 
 // When the answers about some history are enough.
 //
-// A saved tally is on a quorum of its term, as a record or as a lock. So a term is accounted for once hosts that have lost nothing, and that
-// meet every such quorum, have shown all that they hold. Hosts of a later term that have done that answer for the earlier terms too.
+// A saved tally is on a quorum of its term, as a record or as a lock. So a term is accounted for once its referees have shown all that they
+// hold: hosts that have lost nothing, and share an honest voter with every such quorum. A host that has restarted is not one of its own,
+// since its disk may be old. Hosts of a later term that have heard them answer for the earlier terms too.
 
 // standing is what a host says of its own history, with each answer.
 type standing struct {
-	// intactIn is the newest term that it knows to have begun, if it has lost nothing, and otherwise 0. Of a later term it may have lost all, unawares.
-	intactIn uint64
-	// stoppedForNone is what Log.stoppedForNone says.
+	// term is the newest that it knows to have begun. Of a later one it may have lost all, unawares.
+	term uint64
+	// intactIn is that term if the host has made up for all that it lost, which it did in the slot madeUpAt. Otherwise it is 0.
+	intactIn, madeUpAt uint64
+	// keptFrom and stoppedForNone are what those methods of Log say.
+	keptFrom       uint64
 	stoppedForNone bool
+	// refereed is set if its referees have shown it nothing in a slot that is still to come, but for what it can show in turn.
+	refereed bool
 	// It answers for the terms before wholeIn, and will follow no new round below sealed.
 	wholeIn, sealed uint64
-	upgradedIn      uint64
 }
 
 func (s standing) Put(w *wire.Writer) {
-	intact := s.intactIn << 1
-	if s.stoppedForNone {
-		intact++
-	}
-	w.Uint(intact)
+	w.Uint(s.term)
+	w.Bool(s.intactIn != 0)
+	w.Uint(s.madeUpAt)
+	w.Uint(s.keptFrom)
+	w.Bool(s.stoppedForNone)
+	w.Bool(s.refereed)
 	w.Uint(s.wholeIn)
 	w.Uint(s.sealed)
-	w.Uint(s.upgradedIn)
 }
 
 func readStanding(r *wire.Reader) standing {
-	intact := r.Uint()
-	return standing{intact >> 1, intact&1 != 0, r.Uint(), r.Uint(), r.Uint()}
+	s := standing{term: r.Uint()}
+	if r.Bool() {
+		s.intactIn = s.term
+	}
+	s.madeUpAt, s.keptFrom, s.stoppedForNone, s.refereed, s.wholeIn, s.sealed = r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Uint(), r.Uint()
+	return s
 }
 
 func (l *Log) standing(seal bool) standing {
-	s := standing{intactIn: l.intactIn(l.debt.intact), stoppedForNone: l.stoppedForNone(), wholeIn: l.debt.wholeIn, upgradedIn: l.debt.upgradedIn}
+	d := &l.debt
+	s := standing{term: l.judge.TermAt(l.id, endOfTime), madeUpAt: d.madeUpAt, keptFrom: l.keptFrom(), stoppedForNone: l.stoppedForNone(), wholeIn: d.wholeIn}
+	s.refereed = d.refereed && d.unjudgedBelow <= l.present()
+	if d.intact {
+		s.intactIn = s.term
+	}
 	if seal {
 		s.sealed = l.seal()
 	}
 	return s
-}
-
-func (l *Log) intactIn(intact bool) uint64 {
-	if !intact {
-		return 0
-	}
-	return l.judge.TermAt(l.id, endOfTime)
 }
 
 // word is a peer's standing when it began to show all that it holds, which it has done from reached on.
@@ -71,8 +79,6 @@ type holding struct {
 	start, end uint64
 	// If its hosts have handed over, they must have sealed the slots below sealedAt.
 	sealedAt uint64
-	// waived is set if the operator has forced a later term, and so declared this one's quorum lost.
-	waived bool
 }
 
 // nextHolding returns the term before the given ones, unless those hold all slots from bottom on. That includes
@@ -92,20 +98,11 @@ func (l *Log) nextHolding(newer []holding, bottom uint64) (holding, bool) {
 		return holding{}, false
 	}
 	start, _ := l.judge.Start(l.id, term)
-	next := holding{Agreement: a, start: start, end: cmp.Or(last.start, last.end), sealedAt: last.sealedAt, waived: l.forcedAfter(term)}
+	next := holding{Agreement: a, start: start, end: cmp.Or(last.start, last.end), sealedAt: last.sealedAt}
 	if len(newer) > 0 && !sameHosts(a, last.Agreement) {
 		next.sealedAt = next.end
 	}
 	return next, true
-}
-
-func (l *Log) forcedAfter(term uint64) bool {
-	for term = l.successor(term); term != 0; term = l.successor(term) {
-		if a, err := l.term(term); err == nil && a.ForcedFrom != 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // helpers returns the hosts that keep a term's outcomes without a vote.
@@ -118,9 +115,7 @@ func (h *History) inMesh(host core.HostID) bool {
 	return h.env.Manifest().Active(host) && !h.env.Standing.Quarantined(host)
 }
 
-// unused reports whether this host knows of no saved or locked tally, and no mark, since a term began.
-func (l *Log) unused(h holding) bool { return l.unusedIn(Span{h.start, endOfTime}) }
-
+// unusedIn reports whether this host knows of no saved or locked tally, and no mark, in a span.
 func (l *Log) unusedIn(span Span) bool {
 	slot := span.Below
 	for range pageEntries {
@@ -142,32 +137,29 @@ func (l *Log) mayBeSaved(slot uint64) bool {
 	return round != nil && round.Lock != nil && round.Saved()
 }
 
-// purpose says how sure a host must be.
-type purpose bool
-
-const (
-	// toVote allows for any faults that leave the electorate its quorum, so that no dead voter stops the rounds.
-	toVote purpose = false
-	// toAnswer allows for liars besides. A host needs it to call itself whole, or an old slot empty.
-	toAnswer purpose = true
-)
-
 // hearing is the answers about the slots from a given one on.
 type hearing struct {
 	*Log
 	from uint64
 	// held lists the terms that are asked, newest first.
 	held  []holding
-	asked wire.Bits
 	words map[core.HostID]standing
+	// disk is what this host's own disk says, which may be an old one.
+	disk standing
 	// patient is set once the silent have had time to answer. That alone is never enough.
 	patient, unjudged bool
+	// lossless takes no word of a host that knows of a loss in these slots, and does not make do with all who are left.
+	lossless bool
 }
 
-// newHearing returns a hearing with only this host's own word, which counts if it was intact.
-func (l *Log) newHearing(from uint64, wasIntact bool) hearing {
-	own := standing{intactIn: l.intactIn(wasIntact), stoppedForNone: l.stoppedForNone(), wholeIn: l.debt.wholeIn, sealed: l.seal()}
-	return hearing{Log: l, from: from, words: map[core.HostID]standing{l.env.Self: own}}
+// newHearing returns a hearing with only this host's own word, which counts only as far as others have borne it out.
+func (l *Log) newHearing(from uint64) hearing {
+	disk := l.standing(true)
+	own := disk
+	if own.keptFrom = max(own.keptFrom, l.heardFrom()); l.debt.since != endOfTime {
+		own.intactIn = 0
+	}
+	return hearing{Log: l, from: from, disk: disk, words: map[core.HostID]standing{l.env.Self: own}}
 }
 
 // final reports whether a peer could say no more if it were asked again.
@@ -181,6 +173,17 @@ func (h hearing) final(host core.HostID, s standing) bool {
 func anyWord(standing, holding) bool        { return true }
 func intactWord(s standing, h holding) bool { return s.intactIn >= h.Slot.Term }
 func heirsWord(s standing, h holding) bool  { return intactWord(s, h) && s.wholeIn >= h.Slot.Term }
+
+// keeper reports whether a host has all that it held of a term's own slots.
+func (h hearing) keeper(s standing, term holding) bool {
+	kept := s.term >= term.Slot.Term && s.keptFrom <= max(h.from, term.start, 1)
+	return kept || (!h.lossless && intactWord(s, term))
+}
+
+// heir reports whether it has those of all earlier terms too.
+func (h hearing) heir(s standing, term holding) bool {
+	return heirsWord(s, term) && (!h.lossless || s.keptFrom <= max(h.from, 1))
+}
 
 // members returns those of a term whose last word has come, and passes a test.
 func (h hearing) members(term holding, test func(standing, holding) bool) wire.Bits {
@@ -199,36 +202,16 @@ func without(a tally.Agreement, members wire.Bits) (rest wire.Bits) {
 	return rest
 }
 
-// enoughForIDs is enough to vote, but also takes the word of voters that an earlier release let vote. They cannot
-// show that they have copied the terms before, whose hosts may long be off, yet their term goes by the ids that they hold.
-func (h hearing) enoughForIDs() bool {
-	return h.enough(toVote) || (h.patient && h.enoughWith(toVote, upgradedWord))
-}
-
-// upgradedTerm returns the newest term for which such voters speak, or 0.
-func (h hearing) upgradedTerm() uint64 {
-	if term := h.held[0]; h.speakFor(toVote, term, func(s standing, _ holding) bool { return s.upgradedIn == term.Slot.Term }) {
-		return term.Slot.Term
-	}
-	return 0
-}
-
-func upgradedWord(s standing, h holding) bool { return heirsWord(s, h) || s.upgradedIn == h.Slot.Term }
-
-func (h hearing) enough(p purpose) bool { return h.enoughWith(p, heirsWord) }
-
-// enoughWith takes a word that passes heirs for all the terms before its own.
-func (h hearing) enoughWith(p purpose, heirs func(standing, holding) bool) bool {
-	// While a handover waits, its successor needs only the bulk. It compares the rest when it begins.
-	if h.unjudged && (p == toAnswer || h.successor(h.debt.term) == 0) {
+// enough reports whether all that can be had of these slots has been shown.
+func (h hearing) enough() bool {
+	if h.unjudged {
 		return false
 	}
-	for i, term := range h.held {
-		if h.speakFor(p, term, heirs) {
+	for _, term := range h.held {
+		if h.speakFor(term, h.heir) {
 			return true
 		}
-		ownTerm := i == 0 && p == toVote && intactWord(h.words[h.env.Self], term) && h.takesPart(term.Agreement)
-		if !ownTerm && !h.accountFor(p, term) && !h.neverBegan(p, term) {
+		if !h.accountFor(term) && !h.neverBegan(term) {
 			return false
 		}
 		if (term.start != 0 && term.start <= h.from) || h.predecessor(term.Slot.Term) == 0 {
@@ -238,30 +221,52 @@ func (h hearing) enoughWith(p purpose, heirs func(standing, holding) bool) bool 
 	return false
 }
 
+// losslessFrom returns the first slot from which the answers leave no room for a loss, or else the given one.
+func (h hearing) losslessFrom(otherwise uint64) uint64 {
+	candidates := []uint64{max(h.from, 1)}
+	for _, s := range h.words {
+		candidates = append(candidates, s.keptFrom)
+	}
+	for _, term := range h.held {
+		candidates = append(candidates, term.start)
+	}
+	candidates = slices.DeleteFunc(candidates, func(slot uint64) bool { return slot < max(h.from, 1) })
+	slices.Sort(candidates)
+	h.lossless = true
+	for _, h.from = range slices.Compact(candidates) {
+		if h.from >= otherwise || h.enough() {
+			return min(h.from, otherwise)
+		}
+	}
+	return otherwise
+}
+
 // inherited reports whether some term that has been asked answers for all before it.
 func (h hearing) inherited() bool {
-	return slices.ContainsFunc(h.held, func(term holding) bool { return h.speakFor(toAnswer, term, heirsWord) })
+	h.lossless = true
+	return slices.ContainsFunc(h.held, func(term holding) bool { return h.speakFor(term, h.heir) })
 }
 
-// speakFor reports whether the members whose word passes a test must include a holder of each tally that the term holds.
-func (h hearing) speakFor(p purpose, term holding, test func(standing, holding) bool) bool {
-	good, answered := h.members(term, test), h.members(term, anyWord)
-	meetsEveryQuorum := !term.IsQuorum(without(term.Agreement, good))
-	if p == toAnswer {
-		// Nothing tells a host that its disk is an old one, so an only voter does not take its own word.
-		_, votes := term.Member(h.env.Self)
-		return (!votes || len(term.Members) > 1) && (term.IsQuorum(good) || (meetsEveryQuorum && h.allAnswered(term)))
+// speakFor reports whether the members whose word passes a test must include an honest holder of each tally that the term holds.
+// Once all who are left have answered, those that are gone or have lost their disks count as its faults, and any holder will do.
+func (h hearing) speakFor(term holding, test func(standing, holding) bool) bool {
+	good := h.members(term, test)
+	self, votes := term.Member(h.env.Self)
+	switch {
+	case h.tracesIn(term):
+		return good.Has(self)
+	case term.IsQuorum(good), votes && agreement.Referees(term.Agreement, good, nil, self):
+		return true
 	}
-	return (meetsEveryQuorum && (term.IsQuorum(answered) || h.allAnswered(term) || h.patient)) || h.sampled(term, good)
-}
-
-// sampled reports whether members are most of a large secret sample. Relays choose which answers get through.
-func (h hearing) sampled(term holding, members wire.Bits) bool {
-	return members.Count() > sampleSize && 3*members.Count() > 2*among(term.Agreement, h.asked).Count()
+	if votes && test(h.disk, term) {
+		good.Add(self)
+	}
+	return h.allAnswered(term) && !term.IsQuorum(without(term.Agreement, good))
 }
 
 func (h hearing) allAnswered(term holding) bool {
-	answered := h.members(term, anyWord)
+	// A voter of the newest term soon learns that it has begun, and then has more to say.
+	answered := h.members(term, func(s standing, _ holding) bool { return s.term >= term.Slot.Term || term.Slot.Term < h.debt.term })
 	for at, member := range term.Members {
 		if !answered.Has(at) && h.inMesh(member.Host) {
 			return false
@@ -271,35 +276,31 @@ func (h hearing) allAnswered(term holding) bool {
 }
 
 // accountFor reports whether all that can be had of a term's own slots has been shown.
-func (h hearing) accountFor(p purpose, term holding) bool {
+func (h hearing) accountFor(term holding) bool {
 	silent := func(host core.HostID) bool { _, answered := h.words[host]; return !answered }
-	untraced := false
-	if h.alone() && term.Slot.Term == h.debt.term {
-		neighbours := h.tracedOn()
-		if p == toAnswer && len(h.unheard(neighbours)) > 0 && (!h.heardMost(neighbours) || !h.patient) {
-			return false
-		}
-		untraced = h.patient && h.neverVoted(term.Agreement)
-	}
-	nobodyElse := h.allAnswered(term) && !slices.ContainsFunc(h.helpers(term.Agreement), silent) && (p == toVote || !h.mayLackHeirs())
-	if h.speakFor(p, term, intactWord) || nobodyElse {
+	switch {
+	case h.speakFor(term, h.keeper), h.begins(term):
 		return true
+	case h.tracesIn(term): // Its neighbours' traces show whether it has lost anything.
+		return h.heardTraces() && !slices.ContainsFunc(h.loneHelpers(), silent)
 	}
-	if p == toAnswer {
-		return false
-	}
-	// When an electorate begins, all its disks are new. Its quorum must vote though the others never come.
-	answered := h.members(term, anyWord)
-	begins := ((len(term.Members) > 1 && !h.cameLate(term)) || untraced) && h.unused(term) &&
-		(h.allAnswered(term) || (h.patient && (term.IsQuorum(answered) || h.sampled(term, answered))))
-	// The operator's override does without the silent, but not without those that answer.
-	unsealed := slices.ContainsFunc(term.HostIDs(), func(host core.HostID) bool { return !silent(host) && h.words[host].sealed < term.sealedAt })
-	return begins || (term.waived && h.patient && !unsealed && h.present() >= term.sealedAt)
+	return !h.lossless && h.allAnswered(term) && !slices.ContainsFunc(h.helpers(term.Agreement), silent) && !h.mayLackHeirs()
 }
 
-// cameLate reports whether this host's disk is newer than its own term. The quorum that began the term was there before, and can speak for it.
-func (h hearing) cameLate(term holding) bool {
-	return term.start != 0 && term.start <= h.newIn() && h.takesPart(term.Agreement) && !h.debt.intact && h.debt.madeUpIn == 0
+// begins reports whether an authority is as new as this host's disk. Its first quorum must vote though the others never come.
+func (h hearing) begins(term holding) bool {
+	if h.tracesIn(term) || h.predecessor(term.Slot.Term) != 0 || !h.mayBeFirstStart() {
+		return false
+	}
+	beganBefore := func(s standing, _ holding) bool { return s.intactIn != 0 && s.madeUpAt < h.newIn() }
+	heard := h.allAnswered(term) || h.patient
+	return heard && term.IsQuorum(h.members(term, anyWord)) && h.members(term, beganBefore).Count() == 0
+}
+
+// mayBeFirstStart reports whether this host's disk was new at its start, and it knows of nothing that was saved before then.
+func (l *Log) mayBeFirstStart() bool {
+	c := l.debt.comparison
+	return (l.debt.blank() || (c != nil && c.foundUnused)) && l.unusedIn(Span{0, l.doubtedIn() + 1})
 }
 
 // mayLackHeirs reports whether a term that has not been asked may have begun, and hold the history of those that are gone.

@@ -20,6 +20,7 @@ func (w *world) leaveOpen() uint64 {
 	w.Hosts[2].Start()
 	w.Run(10 * period)
 	w.want(history.Overdue, slot, 1, 2)
+	w.dated = true
 	return slot
 }
 

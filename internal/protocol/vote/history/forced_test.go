@@ -25,6 +25,7 @@ func TestForcedVotersThatRestartBeforeTheyHaveTheIDsStillVote(t *testing.T) {
 	}
 	unmute()
 	w.Run(10 * period)
+	w.dated = true
 	w.saveAt(4, "next")
 }
 
@@ -79,6 +80,7 @@ func TestForcedVotersPruneNothingUntilTheOldOnesAreBackOrRevoked(t *testing.T) {
 			h.Crash()
 		}
 		w.overrideFirstSite(func(*manifest.Body) {})
+		w.dated = true
 		next := w.saveAt(4, "next")
 		w.Run(time.Minute)
 		w.prune(next+1, 4, 5, 6, 7)
@@ -108,6 +110,7 @@ func TestMarkOfALeftForcedTermHidesNoTallyOfTheKeptBranch(t *testing.T) {
 		h.Crash()
 	}
 	w.overrideFirstSite(func(b *manifest.Body) { b.Drop(0, 1, 2, 3) })
+	w.dated = true
 	left := w.saveAt(4, "left")
 	w.Run(time.Minute)
 	if w.prune(left+1, 4, 5, 6, 7) == 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
@@ -101,7 +102,6 @@ func New(env *core.Env, leased func(manifest.AuthorityID) Spans, judge Terms) *H
 	h.exchange.init(h)
 	env.Ports[core.PortHistory] = h.receive
 	env.Started.Watch(func() {
-		h.loadAll()
 		h.clock.start(env, h.greetVoters)
 		env.After(0, h.start) // By then, Follow has been called for this host's authorities.
 	})
@@ -112,6 +112,7 @@ func New(env *core.Env, leased func(manifest.AuthorityID) Spans, judge Terms) *H
 	env.StandingChanged.Watch(func() { h.each(func(l *Log) { l.debt.comparison.judgeSoon() }) })
 	env.RowsLost.Watch(h.rowsLost)
 	env.LinkUp.Watch(func(core.HostID) { h.hurry() })
+	env.HostRestarted.Watch(func(host core.HostID) { h.each(func(l *Log) { l.debt.comparison.hurryFor(host) }) })
 	return h
 }
 
@@ -162,6 +163,9 @@ type Log struct {
 	tracer   tracer
 	// ids is set while the ids of pruned rounds are being copied.
 	ids *canvass
+	// showedStarts holds the hosts that have shown where terms begin, and askingStarts asks others.
+	showedStarts wire.Bits
+	askingStarts *canvass
 	// empty holds some of the slots that this host has found to be empty, to spare the voters a second survey.
 	empty Spans
 	// heardAwaited holds when this host last asked the voters and heard that a slot was awaited.
@@ -182,6 +186,7 @@ func (h *History) Log(id manifest.AuthorityID) *Log {
 		l.loadLate()
 		l.loadAwaited()
 		l.loadCustody()
+		l.loadRefereed()
 		l.loadTracer()
 		l.packer.next, _ = l.state(rowPacked)
 		h.logs[id] = l

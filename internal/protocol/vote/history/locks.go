@@ -47,3 +47,8 @@ func (l *Log) seekLock() {
 		l.copyPage(asking{to: voters[l.env.Rand.IntN(len(voters))]}, Span{slots[len(slots)-1], slot + 1}, pageStyle{}, func(*page) {})
 	}
 }
+
+// awaitsLockedTally reports whether an ended term may yet close a slot whose tally is only in its voters' locks. Those must stay until then.
+func (l *Log) awaitsLockedTally() bool {
+	return slices.ContainsFunc(l.locked(), func(span Span) bool { return !l.Stranded(span.From) })
+}

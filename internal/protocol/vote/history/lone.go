@@ -10,11 +10,7 @@ import (
 )
 
 // An only voter has no peers to show that its disk is new or old. So it leaves a trace on its neighbours, which is the slot of its last
-// tally, and asks for that when it starts. With a trace that its disk lacks, it has lost some rounds. If it has helpers, it votes
-// only once half of its neighbours have a trace on disk. So if over half have none, it has never voted, and the helpers hold nothing.
-
-// firstTrace is the trace of a voter that has saved no tally yet.
-const firstTrace = 1
+// tally, and asks for that when it starts. With a trace that its disk lacks, it has lost some rounds, unless its helpers give them back.
 
 // tracePause is the least time between two traces to one neighbour.
 const tracePause = 250 * time.Millisecond
@@ -26,12 +22,6 @@ const traceTable core.Table = "traces"
 type tracer struct {
 	last       uint64
 	neighbours map[core.HostID]*traced
-	// found is set if a neighbour had a trace from before this host started.
-	found bool
-	// heardEnough is set once it has awaited no neighbour.
-	heardEnough bool
-	// helped holds the helpers that have shown their recent rounds.
-	helped wire.Bits
 	// lost holds a span from each trace that this host's disk lacked, to the start at which it found that.
 	lost Spans
 }
@@ -99,6 +89,9 @@ func (l *Log) aloneIn(term uint64) bool {
 // traces also holds in a later term, which may have begun without this disk's knowing.
 func (l *Log) traces() bool { return l.alone() || l.aloneIn(l.spec().Term) }
 
+// tracesIn reports whether this host is a term's only voter, and has its neighbours' traces to go by.
+func (l *Log) tracesIn(term holding) bool { return l.aloneIn(term.Slot.Term) && l.alone() }
+
 func (l *Log) tracedOn() []core.HostID {
 	return slices.DeleteFunc(slices.Clone(l.env.Manifest().Neighbours(l.env.Self)), func(host core.HostID) bool { return !l.inMesh(host) })
 }
@@ -158,13 +151,12 @@ func (l *Log) hearTrace(n *traced, slot uint64) {
 		return
 	}
 	t := &l.tracer
-	n.heard, n.has, t.found = true, slot, t.found || slot != 0
-	if slot > firstTrace && slot <= l.startedIn() && l.LastUsed(slot+1) != slot && !l.Archived(slot) {
+	n.heard, n.has = true, slot
+	if slot > 1 && slot <= l.startedIn() && l.LastUsed(slot+1) != slot && !l.Archived(slot) {
 		l.env.Log.Error("this host's disk lacks a tally that it saved as the only voter", "authority", l.spec().Name, "slot", slot)
 		t.lost = t.lost.With(Span{slot, l.startedIn() + 1}).newest()
 		l.env.Disk.Put(stateTable, l.key(rowLost), tally.Encode(t.lost))
 	}
-	t.heardEnough = t.heardEnough || (t.found && !l.awaitsNeighbours())
 }
 
 // unheard returns those of some neighbours that have not shown their trace.
@@ -172,11 +164,11 @@ func (l *Log) unheard(hosts []core.HostID) []core.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(host core.HostID) bool { return core.Entry(l.tracer.neighbours, host).heard })
 }
 
-func (l *Log) heardMost(hosts []core.HostID) bool { return 2*len(l.unheard(hosts)) < len(hosts) }
-
-// neverVoted reports whether the neighbours show that this host has not voted in a term. New links alone show nothing.
-func (l *Log) neverVoted(a tally.Agreement) bool {
-	return !l.tracer.found && l.heardMost(l.tracedOn()) && l.heardMost(a.Manifest.Neighbours(l.env.Self))
+// heardTraces reports whether all neighbours have shown their traces, or over half of them and the rest have had their time.
+func (h hearing) heardTraces() bool {
+	neighbours := h.tracedOn()
+	unheard := len(h.unheard(neighbours))
+	return unheard == 0 || (h.patient && 2*unheard < len(neighbours))
 }
 
 // loneHelpers returns the other hosts that keep an only voter's outcomes, and nil on any other host.
@@ -193,47 +185,14 @@ func (l *Log) loneHelpers() (hosts []core.HostID) {
 	return slices.DeleteFunc(hosts, func(host core.HostID) bool { return host == l.env.Self })
 }
 
-// mayBeRestored reports whether an only voter has yet to hear that its disk lacks no id which a helper holds. Until then it neither votes nor hands over.
-func (l *Log) mayBeRestored() bool {
-	if l.debt.comparison == nil || l.startedIn() < l.debt.start {
-		return false
-	}
-	helpers := l.loneHelpers()
-	if !slices.ContainsFunc(helpers, func(host core.HostID) bool { return !l.tracer.helped.Has(int(host)) }) {
-		return false
-	}
-	// A neighbour that has been added since this start has relayed nothing from before it.
-	settled := l.tracer.heardEnough && l.env.Manifest().Issued.After(l.env.Wall().Add(-l.env.Now()))
-	return (!settled && l.awaitsNeighbours()) || len(l.tracer.lost.within(Span{l.rememberedFrom(), endOfTime})) > 0
-}
-
-// awaitsNeighbours reports whether a tally can have reached a helper through a neighbour that is unheard. Helpers are left out, or each restart would wait for them.
-func (l *Log) awaitsNeighbours() bool {
-	helpers := l.loneHelpers()
-	mayHaveRelayed := func(host core.HostID) bool { return !slices.Contains(helpers, host) }
-	return !l.heardMost(l.tracedOn()) || (l.tracer.found && slices.ContainsFunc(l.unheard(l.tracedOn()), mayHaveRelayed))
-}
-
-// consultHelpers asks them, and takes note of a hearing of the recent slots.
-func (c *comparison) consultHelpers(recent hearing) {
-	helpers := c.loneHelpers()
-	c.ask(helpers)
-	for _, host := range helpers {
-		if _, answered := recent.words[host]; answered && !recent.unjudged {
-			c.tracer.helped.Add(int(host))
+// lostAlone returns the slot below which an only voter has lost ids that no host has given back, or 0.
+func (l *Log) lostAlone() (below uint64) {
+	for _, span := range l.tracer.lost {
+		if l.lostWithDisk(span.Below - 1) {
+			below = span.Below
 		}
 	}
-}
-
-// leftFirstTrace reports whether a later disk would know to wait for the helpers. Until then it sends the trace.
-func (l *Log) leftFirstTrace() bool {
-	if len(l.loneHelpers()) == 0 {
-		return true
-	}
-	l.leaveTrace(firstTrace)
-	hosts := l.tracedOn()
-	without := slices.DeleteFunc(slices.Clone(hosts), func(host core.HostID) bool { return core.Entry(l.tracer.neighbours, host).has != 0 })
-	return 2*len(without) <= len(hosts)
+	return below
 }
 
 // lostTally returns the last traced slot below a given one whose tally no host has given back, or 0.
@@ -246,8 +205,8 @@ func (l *Log) lostTally(below uint64) (slot uint64) {
 	return slot
 }
 
-// lost reports whether a slot may have had an outcome that only this host held, on a disk that is gone.
-func (l *Log) lost(slot uint64) bool {
+// lostWithDisk reports whether a slot may have had an outcome that only this host held, on a disk that is gone.
+func (l *Log) lostWithDisk(slot uint64) bool {
 	return slices.ContainsFunc(l.tracer.lost, func(span Span) bool {
 		if slot >= span.Below || l.Archived(span.From) {
 			return false

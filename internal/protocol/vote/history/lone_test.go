@@ -33,7 +33,9 @@ func TestOnlyVoterBeginsWithoutItsHelperButWaitsForItWithASecondDisk(t *testing.
 				w.restart(host, sim.NewDisk())
 			}
 			w.Run(3 * period)
+			w.dated = true
 			slot := w.save()
+			id := w.idOf(slot)
 
 			w.Hosts[3].Start()
 			w.Run(3 * time.Minute)
@@ -42,12 +44,12 @@ func TestOnlyVoterBeginsWithoutItsHelperButWaitsForItWithASecondDisk(t *testing.
 			w.restart(2, w.Hosts[2].Disk.Copy())
 			w.restart(0, sim.NewDisk())
 			w.Run(time.Minute)
-			if _, err := w.try(0, question("motion 1")); err == nil {
+			if _, err := w.try(0, question(id)); err == nil {
 				t.Fatal("it opens a saved id again")
 			}
 			w.Heal()
 			w.wantWhole(slot, 0)
-			w.wantSavedOnce(0, "motion 1", slot)
+			w.wantSavedOnce(0, id, slot)
 			w.want(history.Empty, slot+1)
 		})
 	}
@@ -64,6 +66,7 @@ func TestOnlyVoterCallsNoSlotEmptyThatItsDiskHasLost(t *testing.T) {
 		}
 		lost, last := w.save(), w.save()
 		w.Run(5 * period)
+		w.dated = true
 		for _, disk := range []*sim.Disk{disk, nil} {
 			w.replaceDisk(0, disk)
 			w.Run(time.Minute)
@@ -91,6 +94,9 @@ func TestOnlyVoterCallsItsDowntimeEmptyAfterAPlainRestart(t *testing.T) {
 	w.want(history.Empty, slot+2)
 }
 
+// idOf returns the id of a round that host 0 holds.
+func (w *world) idOf(slot uint64) string { return w.held(0, slot).Motion.ID }
+
 // withStandby returns an only voter with four neighbours, of which host 1 is its standby, and new disks on all hosts.
 func withStandby(t *testing.T, down ...int) *world {
 	body := layout(5, 1)
@@ -111,7 +117,9 @@ func withStandby(t *testing.T, down ...int) *world {
 
 func TestOnlyVoterTakesNoSilenceOfItsNeighboursForAFirstStart(t *testing.T) {
 	w := withStandby(t, 3, 4)
+	w.dated = true
 	slot := w.save()
+	id := w.idOf(slot)
 	w.Run(time.Minute)
 	w.restart(1, w.Hosts[1].Disk.Copy())
 	w.Hosts[1].Crash()
@@ -120,23 +128,24 @@ func TestOnlyVoterTakesNoSilenceOfItsNeighboursForAFirstStart(t *testing.T) {
 	w.Hosts[3].Start()
 	w.Hosts[4].Start()
 	w.Run(time.Minute)
-	if _, err := w.try(0, question("motion 1")); err == nil {
+	if _, err := w.try(0, question(id)); err == nil {
 		t.Fatal("it opens a saved id again")
 	}
 	w.Hosts[1].Start()
 	w.wantWhole(slot, 0)
-	w.wantSavedOnce(0, "motion 1", slot)
+	w.wantSavedOnce(0, id, slot)
 }
 
 func TestOnlyVoterSavesNothingThatMostOfItsNeighboursCouldDeny(t *testing.T) {
 	w := withStandby(t, 2, 3, 4)
 	if _, err := w.try(0, question("early")); err == nil {
-		t.Fatal("it votes, though its next disk could take that for a first start")
+		t.Fatal("it opens an id with no date, though most of its neighbours have not said that it never voted")
 	}
 	if copying := w.Hosts[0].Node.Rounds.Copying(); len(copying) != 1 || !slices.Equal(copying[0].Silent, []core.HostID{2, 3, 4}) {
 		t.Errorf("it says %+v", copying)
 	}
 	w.Hosts[2].Start()
+	w.Hosts[3].Start()
 	w.Run(3 * period)
 	w.save()
 }
@@ -167,7 +176,8 @@ func TestRestoredOnlyVoterWaitsForItsStandby(t *testing.T) {
 	w.Partition(1)
 	w.restart(0, w.Hosts[0].Disk.Copy())
 	w.Run(3 * period)
-	w.save() // A plain restart waits for nobody.
+	w.dated = true
+	w.save() // A dated id waits for nobody.
 	w.Run(period)
 	w.restart(0, backup)
 	w.Run(time.Minute)
@@ -197,7 +207,7 @@ func TestRestoredOnlyVoterWaitsForTheNeighbourThatWasUpWhenItLastSaved(t *testin
 			w.Heal()
 			w.restart(0, backup)
 			w.Run(time.Minute)
-			if copying := w.Hosts[0].Node.Rounds.Copying(); len(copying) != 1 || copying[0].Votes || !slices.Equal(copying[0].Silent, []core.HostID{1, 2}) {
+			if copying := w.Hosts[0].Node.Rounds.Copying(); len(copying) != 1 || copying[0].HasIDs || !slices.Equal(copying[0].Silent, []core.HostID{1, 2}) {
 				t.Errorf("it says %+v", copying)
 			}
 			for _, host := range []int{back, 3 - back} {
@@ -236,7 +246,8 @@ func TestOnlyVoterOfALaterTermVotesAgainWithANewDisk(t *testing.T) {
 	w.Run(5 * period)
 	w.restart(4, sim.NewDisk())
 	w.Run(time.Minute)
-	opened, err := w.try(4, question("next"))
+	w.dated = true
+	opened, err := w.try(4, w.fresh("next"))
 	if w.Run(period); err != nil || !w.saved[opened.Motion.Slot.Number] {
 		t.Fatalf("it saves no round: %v", err)
 	}
@@ -289,5 +300,59 @@ func TestOnlyVoterWithADeadStandbyVotesOnWhenItGetsANeighbourThatHasNotStarted(t
 	w.restart(0, w.Hosts[0].Disk.Copy())
 	w.Run(3 * period)
 	w.amend(func(b *manifest.Body) { b.Links = slices.Insert(b.Links, 3, manifest.Link{A: 0, B: 4}) })
+	w.dated = true
 	w.save()
+}
+
+func TestOnlyVoterSavesNoIDThatWasLostWithItsDisk(t *testing.T) {
+	w := newWorld(t, loneVoter())
+	w.save()
+	w.Run(time.Minute)
+	backup := w.Hosts[0].Disk.Copy()
+	slot := w.save()
+	w.Run(5 * period)
+	w.replaceDisk(0, backup)
+	w.Run(time.Minute)
+	opened, err := w.try(0, question("motion 2"))
+	if w.Run(period); err == nil && opened.Motion.Slot.Number != slot && w.saved[opened.Motion.Slot.Number] {
+		t.Error("the id is saved again")
+	}
+}
+
+func TestRestoredOnlyVoterSavesNoIDWhoseOnlyTraceWentWithANeighboursDisk(t *testing.T) {
+	w := withStandby(t)
+	w.save()
+	w.Run(time.Minute)
+	backup := w.Hosts[0].Disk.Copy()
+	w.Partition(3, 4)
+	slot := w.save()
+	w.Run(time.Minute)
+	w.Hosts[0].Crash()
+	w.Hosts[1].Crash()
+	w.Heal()
+	w.restart(2, sim.NewDisk())
+	w.restart(0, backup)
+	w.Run(time.Minute)
+	opened, err := w.try(0, question("motion 2"))
+	if w.Run(period); err == nil && opened.Motion.Slot.Number != slot && w.saved[opened.Motion.Slot.Number] {
+		t.Error("the id is saved again")
+	}
+}
+
+func TestRestoredOnlyVoterSavesNoIDThatOnlyItsSilentStandbyHasHeardOf(t *testing.T) {
+	w := withStandby(t)
+	w.save()
+	w.Run(time.Minute)
+	backup := w.Hosts[0].Disk.Copy()
+	w.Partition(2, 3, 4)
+	slot := w.save()
+	w.Run(period)
+	w.Hosts[0].Crash()
+	w.Heal()
+	w.Partition(1)
+	w.restart(0, backup)
+	w.Run(time.Minute)
+	if opened, err := w.try(0, question("motion 2")); err == nil && opened.Motion.Slot.Number != slot {
+		t.Error("it opens the id again")
+	}
 }

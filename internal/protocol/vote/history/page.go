@@ -166,7 +166,7 @@ func (l *Log) fetch(a asking, q pageRequest, done func(*page)) {
 			return
 		}
 		p.full = p.reached > q.From
-		l.judge.TakeBoundaries(l.id, a.to, p.boundaries, func() { l.takePage(a, p, finish) })
+		l.takeStarts(a.to, p.boundaries, func() { l.takePage(a, p, finish) })
 	}
 	l.ask(a)
 }
@@ -199,6 +199,7 @@ func (l *Log) takePage(a asking, p *page, done func(*page)) {
 				return false
 			}
 			err, p.unjudged = nil, true
+			l.debt.unjudgedBelow = max(l.debt.unjudgedBelow, record.Slot.Number+1)
 			return true
 		})
 		if err != nil {

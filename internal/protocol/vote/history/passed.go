@@ -27,11 +27,11 @@ func (l *Log) passedAfter(term uint64) (listed uint64) {
 }
 
 // neverBegan reports whether the answers show that a term was passed without having begun. It takes a whole quorum, since a voter cannot tell that its disk is an old one.
-func (h hearing) neverBegan(p purpose, term holding) bool {
+func (h hearing) neverBegan(term holding) bool {
 	before := h.passedAfter(term.Slot.Term)
 	unstopped := func(s standing, _ holding) bool { return s.stoppedForNone && s.intactIn > term.Slot.Term }
 	return slices.ContainsFunc(h.held, func(earlier holding) bool {
-		return earlier.Slot.Term == before && earlier.IsQuorum(h.members(earlier, unstopped)) && h.speakFor(p, earlier, unstopped)
+		return earlier.Slot.Term == before && earlier.IsQuorum(h.members(earlier, unstopped)) && h.speakFor(earlier, unstopped)
 	})
 }
 

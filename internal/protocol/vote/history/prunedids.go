@@ -62,7 +62,7 @@ func (l *Log) copyIDsFrom(from uint64) {
 		return
 	}
 	l.setState(rowIDGap, span.From)
-	page := &idPage{hearing: l.newHearing(span.From, l.debt.intact), span: span, reached: span.Below, vouchers: map[usedID]wire.Bits{}}
+	page := &idPage{hearing: l.newHearing(span.From), span: span, reached: span.Below, vouchers: map[usedID]wire.Bits{}}
 	for term, ok := l.nextHolding(nil, span.From); ok; term, ok = l.nextHolding(page.held, span.From) {
 		page.held = append(page.held, term)
 	}
@@ -74,8 +74,7 @@ func (l *Log) copyIDsFrom(from uint64) {
 	for _, term := range page.held {
 		page.canvass.add(slices.DeleteFunc(slices.Concat(term.HostIDs(), l.helpers(term.Agreement)), func(host core.HostID) bool { return !l.inMesh(host) }))
 	}
-	page.asked = page.canvass.asked
-	l.env.After(answerWait+time.Duration(max(0, page.asked.Count()-askAtOnce))*backgroundGap, func() {
+	l.env.After(answerWait+time.Duration(max(0, page.canvass.asked.Count()-askAtOnce))*backgroundGap, func() {
 		page.patient = true
 		page.conclude()
 	})
@@ -124,7 +123,7 @@ func (p *idPage) onAnswer(host core.HostID, r *wire.Reader) bool {
 
 // conclude ends the page once the answers are enough. Liars may answer first, so the rest get their time.
 func (p *idPage) conclude() {
-	if (p.patient || p.answered.Count() == p.asked.Count()) && p.enoughForIDs() {
+	if (p.patient || p.answered.Count() == p.canvass.asked.Count()) && p.enough() {
 		p.finish()
 	}
 }
@@ -143,12 +142,22 @@ func (p *idPage) finish() {
 			kept := len(term.Members) == 1 && slices.ContainsFunc(p.helpers(term.Agreement), func(host core.HostID) bool { return p.vouchers[used].Has(int(host)) })
 			return kept || term.IncludesHonest(members) || (len(members) > 0 && p.othersSuffice(term.Agreement, members))
 		}) || p.archiversVouch(p.vouchers[used])
-		if first, taken := p.RoundOf(used.id); vouched && used.id != "" && (!taken || first.Slot != used.slot) {
+		switch first, taken := p.RoundOf(used.id); {
+		case used.id == "" || (taken && first.Slot == used.slot):
+		case vouched:
 			p.env.Disk.Put(prunedIDTable, p.key(used.slot), []byte(used.id))
 			p.env.PutNumber(idTable, p.idKey(used.id), used.slot)
+		case used.slot < p.reached: // It may be a lie, or the only honest referee's word.
+			p.setState(rowUnvouched, max(p.unvouchedBelow(), used.slot+1))
 		}
 	}
 	p.copyIDsFrom(p.reached)
+}
+
+// unvouchedBelow returns the slot below which too few hosts have named some pruned round's id for this one to take it, or 0.
+func (l *Log) unvouchedBelow() uint64 {
+	below, _ := l.state(rowUnvouched)
+	return below
 }
 
 // archiversVouch reports whether hosts include two archivers, on whose word the round was pruned.

@@ -200,8 +200,8 @@ func TestNewDiskVotesOnAThirdsWordAndIsWholeOnAQuorums(t *testing.T) {
 	}{{9, false, false}, {20, true, false}, {21, true, true}} {
 		answering = step.answering
 		w.Run(40 * time.Second)
-		if log := w.Hosts[29].Node.Rounds.Log(0); log.KnowsIDs(1) != step.votes || log.CatchingUp() == step.whole {
-			t.Errorf("with %d of 29 answering, it votes: %t, and is catching up: %t", answering, log.KnowsIDs(1), log.CatchingUp())
+		if log := w.Hosts[29].Node.Rounds.Log(0); log.Recall("any", 1).Kept != step.votes || log.CatchingUp() == step.whole {
+			t.Errorf("with %d of 29 answering, it votes: %t, and is catching up: %t", answering, log.Recall("any", 1).Kept, log.CatchingUp())
 		}
 	}
 }

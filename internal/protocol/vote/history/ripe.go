@@ -1,11 +1,11 @@
 package history
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
 
 // passedUntil returns the time up to which all has really passed since this host's oldest
@@ -84,7 +84,7 @@ func (l *Log) Stranded(slot uint64) bool {
 }
 
 // depleted reports whether some of an electorate's voters have been revoked, quarantined or readmitted, and the rest are
-// no quorum besides each of themselves, as one that has restarted needs. A voter that has rotated its key keeps the old one.
+// too few to be each other's referees. A voter that has rotated its key keeps the old one.
 func (h *History) depleted(a tally.Agreement) bool {
 	left := membersWhere(a, func(host core.HostID) bool {
 		return h.inMesh(host) && h.env.Chain.Continues(host, a.Manifest.Hosts[host].Key)
@@ -93,9 +93,7 @@ func (h *History) depleted(a tally.Agreement) bool {
 		return false
 	}
 	for member := range left.All() {
-		others := slices.Clone(left)
-		others.Remove(member)
-		if !a.IsQuorum(others) {
+		if !agreement.Referees(a, left, nil, member) {
 			return true
 		}
 	}

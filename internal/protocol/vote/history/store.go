@@ -37,12 +37,14 @@ const (
 	rowIDGap     uint64 = 20 // The ids of pruned rounds may be missing from this slot on.
 	rowMarkTerms uint64 = 21
 	rowRefill    uint64 = 22 // An archiver may lack pruned outcomes from this slot on.
-	rowCustody   uint64 = 23
 	rowUnsettled uint64 = 24 // An archiver has gone past these slots.
 	rowUnnamed   uint64 = 27
 	rowLocked    uint64 = 28
 	rowLost      uint64 = 29
 	rowNewIn     uint64 = 30 // A disk that is not intact yet was first used by this slot.
+	rowCustody   uint64 = 31
+	rowRefereed  uint64 = 32
+	rowUnvouched uint64 = 33
 	rowLate      uint64 = 40
 	rowAwaited   uint64 = 47
 )

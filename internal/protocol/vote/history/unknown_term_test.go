@@ -26,7 +26,7 @@ func movedForGood(t *testing.T, sites int) *world {
 
 func (w *world) saveAt(host int, id string) uint64 {
 	w.t.Helper()
-	opened, err := w.try(host, question(id))
+	opened, err := w.try(host, w.fresh(id))
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -84,6 +84,7 @@ func TestForcedTermWaitsForTheHistoryOfATermThatItDoesNotList(t *testing.T) {
 	slot := w.saveAt(4, "shed")
 	w.Partition(4, 5)
 	w.forceThirdSite()
+	w.dated = true
 	w.saveAt(8, "after")
 	if !w.catchingUp(9) || w.mayRetire(8, false, 4, 5) {
 		t.Fatal("the new voters have heard no voter of the last term, and say that they hold its history")
@@ -189,20 +190,20 @@ func TestRestoredVoterAndOneThatMissedAMoveDoNotHideItsTerm(t *testing.T) {
 // The quorum needs host 2, which is asked whether it could stop while it still copies the ids.
 func TestHandoverGoesOnAsSoonAsANewDiskHasTheIDs(t *testing.T) {
 	for muted := period / 4; muted < 3*period; muted += period / 4 {
-		w := newWorld(t, layout(4, 4))
+		w := newWorld(t, layout(5, 5))
 		w.save()
 		w.Run(5 * period)
 		w.Hosts[3].Crash()
 		unmute := w.muteHistory(2)
 		w.restart(2, sim.NewDisk())
 		log := w.Hosts[2].Node.Rounds.Log(0)
-		if !w.RunUntil(time.Minute, w.Hosts[2].Node.Env.CatchUp.Complete) || log.LacksFewIDs() {
+		if !w.RunUntil(time.Minute, w.Hosts[2].Node.Env.CatchUp.Complete) || log.ReadyForTerm() {
 			t.Fatal("it has not started, or has the ids already")
 		}
 		w.install(func(b *manifest.Body) { b.Authorities[0].WinPermille++ })
 		w.Run(muted)
 		unmute()
-		w.RunUntil(time.Minute, log.LacksFewIDs)
+		w.RunUntil(time.Minute, log.ReadyForTerm)
 		if !w.RunUntil(period/8, func() bool { return len(w.Hosts[0].Node.Rounds.Boundaries()) > 0 }) {
 			t.Errorf("after %v, the handover waits for another attempt", muted)
 		}

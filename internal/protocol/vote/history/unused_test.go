@@ -46,3 +46,21 @@ func TestSlotThatAllClocksHaveSteppedOverIsUnused(t *testing.T) {
 		t.Errorf("it reads %v, and is not marked", listed[0].State)
 	}
 }
+
+// Hosts 0 to 2 save a tally. Host 0 then hides it, host 1 is restored, and host 2 is down.
+func TestNoSavedSlotIsMarkedUnusedBesideALiarAndARestoredVoter(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	w.save()
+	w.Run(time.Minute)
+	hiding, backup := w.Hosts[0].Disk.Copy(), w.Hosts[1].Disk.Copy()
+	w.Hosts[3].Crash()
+	slot := w.save()
+	w.Hosts[2].Crash()
+	w.restart(0, hiding)
+	w.restart(1, backup)
+	w.Hosts[3].Start()
+	w.Run(time.Minute)
+	if w.read(3, slot).Unused {
+		t.Error("it is marked")
+	}
+}

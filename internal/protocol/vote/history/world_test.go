@@ -28,7 +28,9 @@ type world struct {
 	t        *testing.T
 	saved    map[uint64]bool
 	proposed int
-	suite    keys.Suite
+	// dated gives each new id the slot in which it is first proposed.
+	dated bool
+	suite keys.Suite
 	// prepare, if set, sees each incarnation before it starts.
 	prepare func(*node.Node)
 	// tap, if set, sees each packet about history before its host does, and may swallow it.
@@ -98,6 +100,14 @@ func question(id string) tally.Question {
 	return tally.Question{ID: id, Options: []string{"yes", "no"}, Payload: []byte("shed feeder 7")}
 }
 
+// fresh returns a question for the next slot.
+func (w *world) fresh(name string) tally.Question {
+	if w.dated {
+		return question(tally.Dated(name, w.slot()+1))
+	}
+	return question(name)
+}
+
 // try proposes in the next few slots, until the host is no longer busy.
 func (w *world) try(host int, q tally.Question) (opened round.Opened, err error) {
 	for range 8 {
@@ -114,7 +124,7 @@ func (w *world) try(host int, q tally.Question) (opened round.Opened, err error)
 func (w *world) open() uint64 {
 	w.t.Helper()
 	w.proposed++
-	opened, err := w.try(0, question(fmt.Sprint("motion ", w.proposed)))
+	opened, err := w.try(0, w.fresh(fmt.Sprint("motion ", w.proposed)))
 	if err != nil {
 		w.t.Fatal(err)
 	}

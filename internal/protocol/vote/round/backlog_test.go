@@ -60,6 +60,7 @@ func TestStrandedSlotsHideNoOlderTallyFromNewVoters(t *testing.T) {
 func TestStrandedSlotsKeepNoSlotOfTheNextTermOverdue(t *testing.T) {
 	w, _ := stranded(t)
 	w.Partition(4, 5)
+	w.dated = true
 	slot := w.propose(0)
 	w.Run(2 * period)
 	w.Heal()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -22,6 +23,8 @@ type driver struct {
 	questions int
 	// asked is the path of the last question about terms, until its answer comes.
 	asked core.Path
+	// lastAsked goes round the voters from a random one, so that none is left out for long.
+	lastAsked int
 	// toldBy holds the hosts that have told this one what they know of the terms.
 	toldBy wire.Bits
 	// putOff holds the calls of other drivers that came while this host was catching up.
@@ -37,7 +40,7 @@ type putOffCall struct {
 }
 
 func (a *authority) caughtUp() {
-	a.promises.atStart = a.spec().Term
+	a.promises.atStart, a.driver.lastAsked = a.spec().Term, a.env.Rand.IntN(manifest.MaxElectorate)
 	for _, call := range a.driver.putOff {
 		a.env.After(0, call.answer)
 	}
@@ -261,7 +264,8 @@ func (a *authority) askForTerms() {
 			if unanswered != nil {
 				a.env.Routes.Lost(unanswered) // A relay may be dropping the questions.
 			}
-			a.driver.asked = a.notify(newest.Members[a.env.Rand.IntN(len(newest.Members))].Host, a.terms.news(CallAskTerms, 0))
+			a.driver.lastAsked++
+			a.driver.asked = a.notify(newest.Members[a.driver.lastAsked%len(newest.Members)].Host, a.terms.news(CallAskTerms, 0))
 			a.askBetween()
 		}
 		a.askForTerms()

@@ -185,10 +185,10 @@ func (a *authority) mayStop(old seat) bool {
 			!a.history.PledgedFrom(number) && !a.lease.unnotedFrom(old.Start()) && a.env.Presence.MayVote(old.Start()))
 }
 
-// knowsUnused reports whether this host has made up for a lost disk, and has found no lock or outcome of the term from a slot on.
+// knowsUnused reports whether this host has heard its referees, and has found no lock or outcome of the term from a slot on.
 // Clocks that were ahead leave such slots, and a stop before one would undo its tally.
 func (a *authority) knowsUnused(from tally.Slot) bool {
-	if !a.history.LacksFewIDs() {
+	if !a.history.Refereed(from.Number) {
 		return false
 	}
 	last, locked := a.history.Record(a.history.LastDecided(endOfTime)), a.promises.locked
@@ -219,12 +219,12 @@ func (a *authority) onProbe(req request, c *Call) {
 	}
 }
 
-// offerToStop keeps the question while this host copies the recent ids, since the driver's next attempt is seconds away.
+// offerToStop keeps the question while this host hears its referees, since the driver's next attempt is seconds away.
 func (a *authority) offerToStop(req request, own seat) {
 	switch {
 	case a.mayStop(own):
 		a.replyOnceSynced(req, own, own.ReadyDigest(a.env.Chain, a.terms.next(own.Slot.Term)))
-	case !a.history.LacksFewIDs() && a.isNear(own.Agreement):
+	case !a.history.Refereed(own.Slot.Number) && a.isNear(own.Agreement):
 		a.env.After(pace(own.Agreement)/32, func() { a.offerToStop(req, own) })
 	}
 }
@@ -233,11 +233,26 @@ func (a *authority) offerToStop(req request, own seat) {
 func (a *authority) offerToStart(req request, own seat) {
 	switch {
 	case !a.isNear(own.Agreement):
-	case a.history.LacksFewIDs() || a.history.HasCopiedIDsLately():
+	case a.knowsOfNoStart(own.Agreement) && a.history.ReadyForTerm():
 		a.replyOnceSynced(req, own, own.ReadyDigest(a.env.Chain, own.Slot.Term))
 	default:
 		a.env.After(pace(own.Agreement)/32, func() { a.offerToStart(req, own) })
 	}
+}
+
+// knowsOfNoStart reports whether this host can have forgotten no start of a term, or has heard its referees there. If not, it asks them.
+// An override does without them, as it does without the old voters.
+func (a *authority) knowsOfNoStart(term tally.Agreement) bool {
+	_, begun := a.terms.starts.Start(term.Slot.Term)
+	if begun || awaitsStart(term) || term.Slot.Term > a.caughtUpWith || a.history.HeardStarts(term) {
+		return true
+	}
+	inForce, err := a.agreement(a.currentSlot())
+	if err == nil && slices.Equal(inForce.HostIDs(), term.HostIDs()) && a.history.Refereed(term.Slot.Number) { // It has only rotated its key.
+		return true
+	}
+	a.history.AskStarts(term, 2*pace(term))
+	return false
 }
 
 // onStop stops only once a quorum of each term has lately been ready. A voter that stopped in vain
@@ -295,7 +310,7 @@ func (a *authority) onStart(req request, c *Call) {
 			req.Reply((&Report{Slot: c.Slot, Refusal: "it restarted too near this slot"}).Sign(a.signerOf(own)))
 			return
 		}
-		if !a.mayStartAt(own.Agreement) || c.Slot.Number < signed.first {
+		if !a.mayStartAt(own.Agreement) || !a.knowsOfNoStart(own.Agreement) || c.Slot.Number < signed.first {
 			return
 		}
 		signed = signedStarts{cmp.Or(signed.first, c.Slot.Number), max(signed.highest, c.Slot.Number)}

@@ -60,9 +60,7 @@ func TestBacklogOfHandoversDoesNotWaitForADeadOpenerEachTime(t *testing.T) {
 	for range 12 {
 		w.amend(1, func(a *manifest.Authority) { a.WinPermille++ })
 	}
-	w.Run(period)
-	w.restart(1, nil)
-	w.Run(2 * period)
+	w.Run(3 * period)
 	w.Heal()
 	w.Run(2 * period)
 	if result := w.want(round.Saved, w.propose(4), period, 4); result.Record.Slot.Term != 13 {
@@ -117,6 +115,7 @@ func TestOperatorCanForceAHandover(t *testing.T) {
 		toSecondElectorate(a)
 		a.ForcedFrom = w.slot() + 1
 	})
+	w.dated = true
 	w.want(round.Saved, w.propose(4), period)
 }
 
@@ -226,7 +225,7 @@ func TestVoterThatHasLeftStillGetsAnOutcomeForARoundThatOnlyItHeard(t *testing.T
 
 // The quorum needs host 9, which starts too near the first start that is offered. The drivers behind the opener are dead.
 func TestStartThatARestartedVoterRefusesIsSoonFollowedByTheNext(t *testing.T) {
-	w := newWorld(t, 10)
+	w := newWorld(t, 11)
 	for _, host := range []int{1, 2, 3, 9} {
 		w.Hosts[host].Crash()
 	}
@@ -241,7 +240,7 @@ func TestStartThatARestartedVoterRefusesIsSoonFollowedByTheNext(t *testing.T) {
 }
 
 func TestVoterThatIsCatchingUpAnswersADriverOnceItMay(t *testing.T) {
-	w := newWorld(t, 10)
+	w := newWorld(t, 11)
 	for _, host := range []int{1, 2, 3} {
 		w.Hosts[host].Crash()
 	}

@@ -218,6 +218,7 @@ func TestOverrideEndsTheWaitForATermThatLostItsQuorumAfterTheStop(t *testing.T) 
 		t.Fatal("a round opened, although the voters that are cut off may have begun their term")
 	}
 	w.publish(0, func(b *manifest.Body) { b.Authorities[0].ForcedFrom = w.slot() + 2 })
+	w.dated = true
 	w.wantTerm(4)
 }
 

@@ -38,6 +38,16 @@ func (a *authority) passIDOn(ended ...*tally.Motion) {
 	}
 }
 
+// vouchedLater reports whether this host has cast a ballot on a motion's id in a later slot, whose round may yet be saved.
+func (a *authority) vouchedLater(m *tally.Motion) bool {
+	for _, sl := range a.slots {
+		if sl.voting.vouched && sl.Slot.Number > m.Slot.Number && sl.voting.followed.ID == m.ID {
+			return true
+		}
+	}
+	return false
+}
+
 // repeats reports whether a motion has the id of a round that was saved, or of a tally that this host may have endorsed.
 // A tally that it has only been told of does not count: an opener can make one up for any id, and a true one has a quorum of endorsers.
 func (a *authority) repeats(m *tally.Motion) bool {
@@ -50,6 +60,10 @@ func (a *authority) repeats(m *tally.Motion) bool {
 	for _, sl := range a.slots {
 		// The note may be lost with a disk. And an earlier term's endorsers may share no host with this term's.
 		if rival(&sl.pending) && (sl.Lock != nil || sl.recovering() || sl.reloaded || sl.Slot.Term < m.Slot.Term) {
+			return true
+		}
+		// Of a tally that this host endorsed just before it lost its disk, its referees may have seen only the motion.
+		if sl.recovering() && sl.Slot.Number != m.Slot.Number && slices.ContainsFunc(sl.seen, func(v *tally.Value) bool { return v.Motion.ID == m.ID && v.Tally == nil }) {
 			return true
 		}
 	}

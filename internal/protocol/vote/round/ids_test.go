@@ -117,3 +117,40 @@ func TestStandbyGivesTheRunningRoundOfAnIDHoweverManyWereSavedSince(t *testing.T
 		t.Errorf("got %v", err)
 	}
 }
+
+// The later round's tally may rest on those ballots as its referees' word.
+func TestVoterEndorsesNoIDInAnEarlierSlotOnceItHasCastABallotOnIt(t *testing.T) {
+	w := slowRounds(t)
+	first := w.rogue()
+	earlier := first.count()
+	w.rogue().count()
+	if got := first.endorsements(earlier, 1, 2, 3); len(got) != 0 {
+		t.Errorf("got %d endorsements", len(got))
+	}
+}
+
+// Host 1 alone has endorsed when it is restored. The others have seen only the motion, and may still endorse.
+func TestRestoredVoterLeavesAnIDToTheRoundThatItsRefereesStillFollow(t *testing.T) {
+	w := slowRounds(t)
+	w.want(round.Saved, w.propose(0), period)
+	backup, first := w.Hosts[1].Disk.Copy(), w.rogue()
+	first.endorsements(first.count(), 1)
+	w.restart(1, backup)
+	w.Run(2 * period)
+	r := w.rogue()
+	again := &tally.Motion{Slot: r.Slot, Question: question("shed-7"), Opened: r.env.Wall(), VoteWithin: r.Deadline / 2}
+	again.Sign(r.env.Sign)
+	if ballots := r.ballots(again, 1, 2); ballots[0] != nil || ballots[1] == nil {
+		t.Errorf("a ballot from the restored voter: %t; from another: %t", ballots[0] != nil, ballots[1] != nil)
+	}
+}
+
+func TestVotersFollowNoMotionBeforeItsIDsDate(t *testing.T) {
+	w := newWorld(t, 4)
+	r := w.rogue()
+	early := &tally.Motion{Slot: r.Slot, Question: question(tally.Dated("shed", r.Slot.Number+1)), Opened: r.env.Wall(), VoteWithin: r.Deadline / 2}
+	early.Sign(r.env.Sign)
+	if r.ballots(early, 1)[0] != nil {
+		t.Error("it casts a ballot")
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -41,33 +40,6 @@ func TestOrderStaysInForceThoughTheLastQueuedTermKeepsNoVoter(t *testing.T) {
 	}
 }
 
-// farTallyOfASilentHolder has hosts 0 to 2 save a tally under clocks that are ahead. Host 2 then goes down, host 0 hides the tally, and host 1 loses it.
-func farTallyOfASilentHolder(t *testing.T) *world {
-	w := newWorld(t, 4)
-	w.want(round.Saved, w.propose(0), period)
-	w.Partition(3)
-	backup := w.Hosts[0].Disk.Copy()
-	w.setClocks(4 * time.Hour)
-	w.want(round.Saved, w.propose(0), period/8, 0, 1, 2)
-	w.setClocks(0)
-	w.Hosts[2].Crash()
-	w.restart(0, backup)
-	w.restart(1, sim.NewDisk())
-	w.Heal()
-	w.Run(5 * period)
-	return w
-}
-
-func TestEmptiedVoterSignsNoStopBeforeATallyWhoseHolderIsSilent(t *testing.T) {
-	tooltest.ExpectFailure(t, "KW10", "bug: ")
-	w := farTallyOfASilentHolder(t)
-	w.publish(0, changeRules)
-	w.Run(5 * period)
-	if w.savesIn(0) == 2 {
-		t.Error("bug: the term has ended before a slot in which it saved a tally")
-	}
-}
-
 // Hosts 2 and 3 stay in the electorate. Host 3 has not heard that the handover ended, and commits to the round of a thief who holds hosts 0 to 2.
 func TestCutOffVoterThatStaysHelpsNoFormerQuorumToAnOrder(t *testing.T) {
 	tooltest.ExpectFailure(t, "KW11", "bug: ")
@@ -86,33 +58,6 @@ func TestCutOffVoterThatStaysHelpsNoFormerQuorumToAnOrder(t *testing.T) {
 	}
 }
 
-// Term 2 has begun among hosts 0 to 2, and host 3 has not heard. Host 0 is the liar. second is 0 if host 3 is shown no start.
-func twoStarts(t *testing.T) (first, second uint64) {
-	w := newWorld(t, 4)
-	w.want(round.Saved, w.propose(0), period)
-	w.Partition(3)
-	backup := w.Hosts[0].Disk.Copy()
-	w.publish(0, changeRules)
-	w.wantTerm(2)
-	first = sure(tally.Decode(w.Hosts[1].Node.Rounds.Boundaries()[0], tally.ReadBoundaries)).Last().Start
-	w.Hosts[2].Crash()
-	w.restart(0, backup)
-	w.restart(1, sim.NewDisk())
-	w.Heal()
-	w.Run(10 * period)
-	for _, b := range w.Hosts[3].Node.Rounds.Boundaries() {
-		second = sure(tally.Decode(b, tally.ReadBoundaries)).Last().Start
-	}
-	return first, second
-}
-
-func TestEmptiedVoterHelpsToCertifyNoSecondStart(t *testing.T) {
-	tooltest.ExpectFailure(t, "KW12", "bug: ")
-	if first, second := twoStarts(t); second != 0 {
-		t.Errorf("bug: term 2 began in slot %d, and again in %d", first, second)
-	}
-}
-
 func TestOverrideGivesNoSlotTwoTalliesWhileTheOldVotersAreCutOff(t *testing.T) {
 	tooltest.ExpectFailure(t, "KW13", "bug: ")
 	w := twoElectorates(t)
@@ -122,6 +67,7 @@ func TestOverrideGivesNoSlotTwoTalliesWhileTheOldVotersAreCutOff(t *testing.T) {
 		b.Authorities[0].Openers, b.Authorities[0].Proposers, b.Authorities[0].ForcedFrom = []manifest.HostID{4}, nil, w.slot()+1
 	})
 	w.Run(5 * period)
+	w.dated = true
 	if w.savesIn(4) == 2 && w.savesIn(0) == 1 {
 		t.Error("bug: both terms save rounds")
 	}

@@ -12,7 +12,7 @@ func (s *Service) SitsOut() (out bool) {
 	return out
 }
 
-// AwaitsIDs names the authorities in whose present term this host has a part, but cannot play it until it has copied the saved ids.
+// AwaitsIDs names the authorities in whose present term this host has a part, and is being given the saved ids.
 // Catching up does not wait for those, or one authority without a quorum would keep the host out of all the others.
 func (s *Service) AwaitsIDs() (names []string) {
 	s.each(func(a *authority) {
@@ -20,7 +20,7 @@ func (s *Service) AwaitsIDs() (names []string) {
 		if err != nil || a.spec().Retired {
 			return
 		}
-		if _, votes := present.Member(s.env.Self); (votes || slices.Contains(present.Openers, s.env.Self)) && !a.history.LacksFewIDs() {
+		if _, votes := present.Member(s.env.Self); (votes || slices.Contains(present.Openers, s.env.Self)) && a.history.AwaitsIDs() {
 			names = append(names, a.spec().Name)
 		}
 	})

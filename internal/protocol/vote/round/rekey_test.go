@@ -47,7 +47,7 @@ func TestRotationCostsTheOldQuorumNothing(t *testing.T) {
 
 func TestRotatedKeyIsDeletedOnlyAfterItsTermHasEnded(t *testing.T) {
 	w := newWorld(t, 4)
-	w.Hosts[2].Crash()
+	w.Partition(2)
 	w.Hosts[3].Crash()
 	w.rekey(0, true, 1)
 	later := func(by time.Duration) {
@@ -59,7 +59,8 @@ func TestRotatedKeyIsDeletedOnlyAfterItsTermHasEnded(t *testing.T) {
 	if len(w.Hosts[1].OldSigners) == 0 {
 		t.Fatal("the key is gone, and the old term has not stopped")
 	}
-	w.restart(2, nil)
+	w.Heal()
+	w.Run(2 * period)
 	w.wantTerm(2)
 	later(48 * time.Hour)
 	if len(w.Hosts[1].OldSigners) == 0 {

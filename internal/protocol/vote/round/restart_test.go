@@ -346,6 +346,7 @@ func TestHeavyVoterThatLostItsDiskNeverFailsASavedRound(t *testing.T) {
 	if result := w.known(1, slot); result.State != round.Overdue {
 		t.Errorf("with no sure witness of the lock, host 1 says %v", result.State)
 	}
+	w.dated = true
 	w.want(round.Saved, w.propose(0), period)
 }
 

@@ -59,11 +59,12 @@ func (w *world) rekey(to int, keep bool, hosts ...int) {
 	})
 	for _, host := range hosts {
 		h := w.Hosts[host]
-		h.Crash()
-		h.OldSigners, h.Signer, h.Chain = append(h.OldSigners, h.Signer), next[host], chain
-		if !keep {
-			h.OldSigners, h.Disk = nil, sim.NewDisk()
+		if keep {
+			h.Rotate(next[host], chain)
+			continue
 		}
+		h.Crash()
+		h.OldSigners, h.Signer, h.Chain, h.Disk = nil, next[host], chain, sim.NewDisk()
 		h.Start()
 	}
 }

@@ -147,7 +147,7 @@ func TestClocksThatJumpAheadWhileAVoterAsksToBeReleasedPutOffNoHandover(t *testi
 func TestLiarBarsNoStopOfAVoterThatOnceStartedWithItsClockAhead(t *testing.T) {
 	for name, waits := range map[string]bool{"with no handover in sight": false, "while one waits": true} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 4)
+			w := newWorld(t, 5)
 			asked := sure(tally.Of(w.Chain, tally.Slot{Term: 1, Number: w.slot() + 1000}))
 			w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind <= round.CallOverdue }
 			if waits {

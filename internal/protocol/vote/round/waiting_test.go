@@ -349,19 +349,17 @@ func TestTermThatHasStoppedCallsNoSlotEmpty(t *testing.T) {
 	wantStates(t, w.slots(1, slot, 1), round.CatchingUp)
 }
 
-func TestQuorumsWordIsToldThoughASlotCannotBeCalledEmpty(t *testing.T) {
-	w := newWorld(t, 4)
-	w.Hosts[3].Crash()
-	slot := w.slot()
-	w.Run(period)
-	w.restart(2, nil)
-	w.Run(10 * period)
-	if r := w.slots(1, slot, 1)[0]; r.State != round.CatchingUp || !r.Unused {
-		t.Errorf("it reads %v, unused: %v", r.State, r.Unused)
-	}
-	w.Hosts[2].Crash()
-	if w.slots(1, slot, 1)[0].Unused {
-		t.Error("two of four voters speak for it")
+func TestRestartedVoterSaysOfNoEarlierSlotThatItIsUnusedUntilItHasHeardItsReferees(t *testing.T) {
+	for voters, want := range map[int]round.State{4: round.CatchingUp, 5: round.Empty} {
+		w := newWorld(t, voters)
+		w.Hosts[3].Crash()
+		slot := w.slot()
+		w.Run(period)
+		w.restart(2, nil)
+		w.Run(10 * period)
+		if r := w.slots(1, slot, 1)[0]; r.State != want || r.Unused {
+			t.Errorf("with %d voters it reads %v, unused: %v", voters, r.State, r.Unused)
+		}
 	}
 }
 

@@ -37,6 +37,8 @@ type world struct {
 	results  map[core.HostID][]round.Result
 	guilty   map[core.HostID]bool
 	proposed int
+	// dated gives each new id the slot in which it is proposed.
+	dated bool
 }
 
 // complete returns the edges of a mesh in which every host is every other's neighbour.
@@ -128,6 +130,14 @@ func question(id string) tally.Question {
 	return tally.Question{ID: id, Options: []string{"yes", "no"}, Payload: []byte("shed feeder 7")}
 }
 
+// fresh returns a question for the present slot.
+func (w *world) fresh(name string) tally.Question {
+	if w.dated {
+		return question(tally.Dated(name, w.slot()))
+	}
+	return question(name)
+}
+
 func (w *world) try(host int, q tally.Question) (round.Opened, error) {
 	return w.Hosts[host].Propose(0, q)
 }
@@ -138,7 +148,7 @@ func (w *world) propose(host int) uint64 {
 	w.proposed++
 	for left := 2 * len(w.Hosts[host].Chain.Latest().Authorities[0].Openers); ; left-- {
 		w.nextSlot()
-		opened, err := w.try(host, question(fmt.Sprint("motion ", w.proposed)))
+		opened, err := w.try(host, w.fresh(fmt.Sprint("motion ", w.proposed)))
 		if err == nil {
 			return opened.Motion.Slot.Number
 		}
@@ -219,7 +229,7 @@ func callIn(packet []byte) *round.Call {
 // savesIn returns the term in which a host saves a round that it opens in the next slot, or 0.
 func (w *world) savesIn(host int) uint64 {
 	w.nextSlot()
-	opened, err := w.try(host, question(w.Now().String()))
+	opened, err := w.try(host, w.fresh(w.Now().String()))
 	w.Run(period)
 	if err != nil || w.known(host, opened.Motion.Slot.Number).State != round.Saved {
 		return 0

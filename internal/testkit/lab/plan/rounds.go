@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
@@ -60,12 +61,13 @@ func (p *Plan) Opens(r Round) time.Duration {
 	return time.Duration(r.Number)*period - p.Scenario.Warmup.Truncate(period) + p.Authorities[r.Authority].Phase
 }
 
-// MotionID returns the id to propose the round under.
+// MotionID returns the id to propose the round under, less its date.
 func (r Round) MotionID() string { return "round-" + strconv.Itoa(r.Number) }
 
 // RoundOf returns the round that a motion id stands for. It reports false for an id that the lab
 // never proposes, such as one that a rogue authority made up.
 func (p *Plan) RoundOf(authority int, motionID string) (Round, bool) {
+	motionID, _, _ = strings.Cut(motionID, tally.DateMark)
 	number, _ := strconv.Atoi(strings.TrimPrefix(motionID, "round-"))
 	r := Round{authority, number}
 	return r, number >= 0 && number < p.RoundCount(authority) && r.MotionID() == motionID

@@ -81,7 +81,7 @@ func (m *member) propose(who proposer, r plan.Round, waited bool, refused func(e
 			return
 		}
 		options, ordered := m.plan.MotionOptions()
-		_, err := n.Rounds.ProposeIn(id, m.slotOf(r), tally.Question{ID: r.MotionID(), Payload: []byte(plan.MotionBody), Options: options, Ordered: ordered})
+		_, err := n.Rounds.ProposeIn(id, m.slotOf(r), tally.Question{ID: tally.Dated(r.MotionID(), m.slotOf(r)), Payload: []byte(plan.MotionBody), Options: options, Ordered: ordered})
 		if err == nil {
 			who.Opened(m.slotOf(r))
 			opened := voting.Sighting{Kind: scenario.OnOpened, Slot: history.SlotID{Authority: r.Authority, Number: m.slotOf(r)}, Host: m.host}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
@@ -89,7 +90,7 @@ func (p *proposer) try(ctx context.Context, round plan.Round) {
 	opening, err := p.agent.Propose(ctx, &client.Proposal{
 		Authority: p.Plan.Authorities[p.authority].Name,
 		Slot:      p.slotOf(round.Number),
-		Id:        round.MotionID(),
+		Id:        tally.Dated(round.MotionID(), p.slotOf(round.Number)),
 		Body:      []byte(plan.MotionBody),
 		Options:   options,
 		Ordered:   ordered,

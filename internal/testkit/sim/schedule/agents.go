@@ -76,7 +76,7 @@ func (w *world) vote(n *node.Node) {
 
 // proposeAny asks any of the authority's hosts to open a round, whoever's turn it is.
 func (a authority) proposeAny() {
-	a.Hosts[pick(a.Rand, a.spec().Openers...)].Do(func(n *node.Node) { a.propose(n, a.question()) })
+	a.Hosts[pick(a.Rand, a.spec().Openers...)].Do(func(n *node.Node) { a.propose(n, a.anyQuestion()) })
 }
 
 // propose tries for the present slot only. Most proposals find it taken.

@@ -8,7 +8,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
@@ -52,19 +51,19 @@ func (w *world) calm() (healthy []core.HostID) {
 	if len(healthy) == 0 {
 		return nil
 	}
-	if slices.ContainsFunc(w.authorities(), func(a authority) bool { return a.waitsForAnAbsentHolder(healthy) }) {
-		w.tell("new disks wait for a voter that is out of reach, which comes back")
-		w.count("absent holders brought back")
+	if slices.ContainsFunc(w.authorities(), func(a authority) bool { return w.excuses(broughtBack, a.handoverAwaitsReferees(healthy)) }) {
+		w.tell("a handover waits for a referee that is out of reach, which comes back")
+		w.count("absent referees brought back")
 		w.bringBack()
 		w.Run(settleTime)
 		healthy = w.healthy()
 	}
 	w.post.send(pick(w.Rand, healthy...), pick(w.Rand, healthy...), longExpiry)
 	for _, a := range w.authorities() {
-		if !a.live(healthy) {
+		if !a.live(healthy) || a.handoverAwaitsReferees(healthy) {
 			a.since = a.termInForce(healthy) // Terms that have ended owe only their own slots.
 		}
-		if a.live(healthy) {
+		if a.owesNewTerm(healthy) {
 			a.demandRound(healthy)
 			a.demandOutcomes(healthy, a.spec().SlotAt(stormEnd))
 		} else if !a.overrun {
@@ -73,20 +72,6 @@ func (w *world) calm() (healthy []core.HostID) {
 	}
 	w.post.demand(healthy)
 	return healthy
-}
-
-// waitsForAnAbsentHolder reports whether a healthy voter sits out, and names an absent one as the reason, where it must:
-// the absent voters and those that have lost their disks are a quorum, so an id may be saved that no healthy host knows.
-func (a authority) waitsForAnAbsentHolder(healthy []core.HostID) bool {
-	absent := func(h core.HostID) bool { return !slices.Contains(healthy, h) }
-	unknowing := a.ledger.book(tally.Slot{Authority: a.id, Term: a.spec().Term}).share(func(h core.HostID) bool {
-		return absent(h) || a.post.lostWholeDisk(h)
-	})
-	return a.live(healthy) && unknowing.quorum() && slices.ContainsFunc(healthy, func(h core.HostID) bool {
-		return a.post.lostWholeDisk(h) && slices.ContainsFunc(a.Hosts[h].Node.Rounds.Copying(), func(c history.Copying) bool {
-			return c.Authority == a.id && !c.Votes && slices.ContainsFunc(c.Silent, absent)
-		})
-	})
 }
 
 // bringBack starts the dead, and restarts the colluders, which may drop all or be shut out as twins.
@@ -200,7 +185,7 @@ func (a authority) firstOpener(healthy []core.HostID) *sim.Host {
 // open has a host propose at the start of the next slot. It returns nil if that is not the host's turn.
 func (a authority) open(opener *sim.Host) *tally.Motion {
 	a.Run(a.spec().Period - a.Now()%a.spec().Period + 20*time.Millisecond)
-	opened, err := opener.Propose(a.id, a.question())
+	opened, err := opener.Propose(a.id, a.owedQuestion())
 	if err != nil && !errors.Is(err, round.ErrNotItsTurn) && !a.stopping() {
 		a.broke("L1", "healthy host %d cannot open a round: %v", opener.ID, err)
 	}

@@ -16,7 +16,7 @@ import (
 // waits for the mesh to recover from the last. Together they replace all that a promise first rested on.
 func (w *world) maintain(healthy []core.HostID) {
 	a := w.anyAuthority()
-	if !a.live(healthy) || a.abuseOffice(healthy) {
+	if !a.owesNewTerm(healthy) || a.abuseOffice(healthy) {
 		return
 	}
 	switch w.Rand.IntN(8) {
@@ -174,6 +174,9 @@ func (a authority) rotateAndLoseKeys(healthy []core.HostID) {
 		}
 	}
 	a.Run(settleTime)
+	if !a.owesNewTerm(healthy) {
+		return
+	}
 	m := a.demandRound(healthy)
 	if m == nil || len(a.colluders) == 0 {
 		return

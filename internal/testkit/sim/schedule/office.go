@@ -53,7 +53,7 @@ func (a authority) startNewKeys(healthy []core.HostID, hosts ...*sim.Host) bool 
 		a.restart(h)
 	}
 	a.Run(settleTime)
-	return a.live(healthy)
+	return a.owesNewTerm(healthy)
 }
 
 // chooseSeatKeys has two colluders enrol seat keys that add up to zero, as their signatures do when they alone make a choice.
@@ -91,7 +91,7 @@ func (a authority) cleanOpener(healthy []core.HostID, h, rival *sim.Host) {
 	for ; a.slotNow() <= first+turn; a.Run(20 * time.Millisecond) {
 		for _, proposer := range []*sim.Host{rival, h} {
 			if proposer == rival || a.slotNow() >= first {
-				proposer.Do(func(n *node.Node) { _, _ = n.Rounds.Propose(a.id, a.question()) })
+				proposer.Do(func(n *node.Node) { _, _ = n.Rounds.Propose(a.id, a.datedQuestion()) })
 			}
 		}
 	}

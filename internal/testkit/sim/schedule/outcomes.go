@@ -151,6 +151,7 @@ func (o *outcomes) decide(b *book, v *tally.Value, view uint64) {
 		w.count("tallies saved after a handover")
 	}
 	o.checkTally(b, v)
+	w.checkSavedOnce(v.Motion)
 	o.checkNotDenied(at)
 }
 

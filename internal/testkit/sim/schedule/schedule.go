@@ -79,6 +79,7 @@ type world struct {
 	cabal    *cabal
 	post     *post
 	past     past
+	ids      ids
 	// archives holds, for each authority, the slot below which the operator has all outcomes.
 	archives map[manifest.AuthorityID]uint64
 	// keepFor is the hosts' setting. archiversNamed is set once any manifest has had archivers.
@@ -101,6 +102,7 @@ func Run(seed uint64, options Options) (report Report) {
 	}()
 	w.begin(rand.New(rand.NewPCG(seed, 1)))
 	w.storm()
+	w.noteLosses()
 	healthy := w.calm()
 	if w.keepFor == shortKeep {
 		w.anyAuthority().keepHistory(healthy)
@@ -136,6 +138,7 @@ func (w *world) begin(random *rand.Rand) {
 	w.Mesh = sim.New(options)
 	w.chain, w.archives = w.Chain, map[manifest.AuthorityID]uint64{}
 	w.past = newPast(w.Network)
+	w.ids = ids{savedIn: map[motionID]uint64{}, mayBeLost: map[manifest.AuthorityID]bool{}}
 	w.tell("links %v; authorities %+v; %+v", w.chain.Latest().Links, w.chain.Latest().Authorities, w.cast)
 
 	for _, link := range body.Links {

@@ -1,0 +1,55 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// Nothing tells a host that its disk is an old one, so after each start it doubts that disk until its referees have answered.
+
+// doubtedIn returns the last slot in which this host may have signed something that it has forgotten.
+func (l *Log) doubtedIn() uint64 {
+	return l.spec().SlotAt(l.env.Wall().Add(l.debt.doubtedAt - l.env.Now()))
+}
+
+// doubt makes this host as unsure of its disk as a restart does.
+func (l *Log) doubt() {
+	l.debt.doubtedAt = l.env.Now()
+	l.forgetReferees()
+}
+
+func (l *Log) forgetReferees() {
+	d := &l.debt
+	d.heardFrom, d.refereed, d.copiedIn = 0, false, 0
+	l.env.Disk.Delete(stateTable, l.key(rowRefereed))
+}
+
+// heardFrom returns the slot from which this host has forgotten nothing that it signed, however old its disk was.
+func (l *Log) heardFrom() uint64 { return cmp.Or(l.debt.heardFrom, l.doubtedIn()+1) }
+
+// noteRefereed ends the doubt about the slots from a given one on. The note on disk serves only across a rotation.
+func (l *Log) noteRefereed(from uint64) {
+	l.debt.refereed, l.debt.heardFrom = true, from
+	key := l.env.Signer.Public()
+	var w wire.Writer
+	w.Uint(l.env.Incarnation.Number)
+	w.Raw(key[:])
+	w.Uint(from)
+	l.env.Disk.Put(stateTable, l.key(rowRefereed), w)
+}
+
+// loadRefereed spares a host the doubt if the last incarnation, in this very process, had none and ended only for a new key.
+func (l *Log) loadRefereed() {
+	var key keys.Public
+	r := wire.NewReader(l.env.Disk.Get(stateTable, l.key(rowRefereed)))
+	incarnation := r.Uint()
+	r.Fill(key[:])
+	from := r.Uint()
+	rotated := slices.ContainsFunc(l.env.OldSigners, func(old keys.Signer) bool { return old.Public() == key })
+	if r.Finish() == nil && rotated && incarnation != 0 && incarnation == l.env.Replaces {
+		l.noteRefereed(from)
+	}
+}

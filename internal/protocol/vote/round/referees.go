@@ -1,0 +1,124 @@
+package round
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
+)
+
+// A voter that may have forgotten an id endorses it only on its referees' word. They give that with their history, or else with
+// their ballots: no honest voter casts one on an id that it has endorsed, nor endorses that id in an earlier slot afterwards.
+
+var (
+	// ErrAwaitsReferees means that an id may have been saved before, and that the hosts which can know do not answer.
+	ErrAwaitsReferees = errors.New("this host cannot tell whether that id was saved before")
+	// ErrHistoryLost means that an id may lie in history that no host holds.
+	ErrHistoryLost = errors.New("no host can tell whether that id was saved before")
+)
+
+// refereed reports whether the ballots of some members speak for a host that doubts all terms from a given one on.
+func (a *authority) refereed(slot tally.Agreement, ballots wire.Bits, host core.HostID, doubts uint64) bool {
+	for term := doubts; term != 0 && term <= slot.Slot.Term; term = a.terms.next(term) {
+		doubted, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term})
+		if err != nil {
+			return false
+		}
+		var answered wire.Bits
+		for member := range ballots.All() {
+			if at, voted := doubted.Member(slot.Members[member].Host); voted {
+				answered.Add(at)
+			}
+		}
+		self, voted := doubted.Member(host)
+		if !voted {
+			self = -1
+		}
+		if (voted && len(doubted.Members) == 1) || !agreement.Referees(doubted, answered, nil, self) {
+			return false
+		}
+	}
+	return true
+}
+
+// unsureOf reports whether this host could not endorse an id now, whoever cast ballots.
+func (a *authority) unsureOf(id string, slot tally.Agreement) bool {
+	recall := a.history.Recall(id, slot.Slot.Term)
+	return !recall.Kept || (recall.Doubts != 0 && !a.refereed(slot, slot.Everyone(), a.env.Self, recall.Doubts))
+}
+
+// hindrance returns why this host cannot speak for an id and is not about to, or nil.
+func (a *authority) hindrance(id string) error {
+	why, forGood := a.history.Hindrance(id)
+	switch {
+	case why == "":
+		return nil
+	case forGood:
+		return fmt.Errorf("%w: %s; %s", ErrHistoryLost, why, a.offerDate(id))
+	}
+	return fmt.Errorf("%w: %s; %s", ErrAwaitsReferees, why, a.offerDate(id))
+}
+
+func (a *authority) offerDate(id string) string {
+	name, _, _ := strings.Cut(id, tally.DateMark)
+	return fmt.Sprintf("if the question is new, ask it under a dated id, such as %q", tally.Dated(name, a.currentSlot()+1))
+}
+
+// mayAsk returns why this host cannot open an id now, or nil. Only a voter's doubts hold a round up.
+func (a *authority) mayAsk(id string, slot tally.Agreement) error {
+	if date := tally.DateOf(id); date > slot.Slot.Number {
+		return &BusyError{Reason: fmt.Errorf("the id is dated slot %d, which has not begun", date), RetryAfter: slot.End().Sub(a.env.Wall()), OnlyThis: true}
+	}
+	recall := a.history.Recall(id, slot.Slot.Term)
+	_, votes := slot.Member(a.env.Self)
+	if recall.Kept && (!votes || recall.Doubts == 0) {
+		return nil
+	}
+	if err := a.hindrance(id); err != nil || !a.unsureOf(id, slot) {
+		return err
+	}
+	return &BusyError{Reason: errors.New("this host is copying the ids of the rounds that were saved"), RetryAfter: recheckAfter, OnlyThis: true}
+}
+
+// sureOf reports whether this host may act on an opener's call now. If not, it takes the call up again, or says why it will not.
+func (sl *slot) sureOf(req request, c *Call, again func()) bool {
+	a, id := sl.auth, c.Value.Motion.ID
+	recall := a.history.Recall(id, sl.Slot.Term)
+	if c.Kind == CallCommit || (recall.Kept && recall.Doubts == 0) {
+		return true
+	}
+	if c.Kind == CallEndorse {
+		if recall.Kept && a.refereed(sl.Agreement, sl.Count(c.Value.Tally, c.Value.Motion).Members, a.env.Self, recall.Doubts) {
+			return true
+		}
+	} else if !a.unsureOf(id, sl.Agreement) && !a.history.AboutToHear() {
+		return true
+	}
+	if why, _ := a.history.Hindrance(id); why != "" {
+		sl.refuse(req, &Report{Refusal: refusedForDoubt})
+	} else {
+		sl.putOff(again)
+	}
+	return false
+}
+
+const refusedForDoubt = "it cannot tell whether the id was saved before"
+
+// endorsable reports whether a quorum could endorse a tally of some members' ballots.
+func (o *opening) endorsable(members wire.Bits) bool {
+	able := append(wire.Bits(nil), members...)
+	for member := range members.All() {
+		doubts := o.byMember[member].Doubts
+		if doubts == 0 || o.auth.refereed(o.Agreement, members, o.Members[member].Host, doubts) {
+			continue
+		}
+		if able.Remove(member); !o.IsQuorum(able) {
+			return false
+		}
+	}
+	return true
+}

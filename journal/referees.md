@@ -1,0 +1,62 @@
+# Referees and dated ids
+
+## The problem
+
+A model-written review of version 4 found two faults with four voters, and seven older ones had the same cause. A restarted voter went by a quorum that included itself.
+
+| Fault | Story |
+| --- | --- |
+| [N1](bugs/N1-id-saved-beside-a-liar-and-a-restore.md) | A liar hides a tally, a second holder is restored, and the third is cut off. The id is saved again |
+| [N2](bugs/N2-restored-voter-counts-itself.md) | The restored voter says that it has copied its history. The operator restores the last holder, and the slot reads `empty` |
+
+Version 4 had two thresholds: a weak one to vote, so that no dead voter stopped the rounds, and a stronger one to answer. Each exception to the weak one had its own bug: a sample of 13, a wait of 2 s
+after an override, the word of upgraded disks, an only voter's first trace.
+
+## What was chosen
+
+- **One threshold.** Referees are other voters that share an honest one with every quorum, and make a quorum with the asker. The weak threshold and its exceptions are deleted.
+- **A date in the id** takes their place as the way to go on voting. A voter that has run since that slot needs nobody.
+- **Ballots are the referees' word.** A voter casts none on an id that it has endorsed, and after casting one endorses that id in no earlier slot. A ballot says if its host needs that, and the opener then waits for
+  enough of them. So an id with no date needs no poll after a blackout, only one more ballot where there are 3f+1 voters.
+- **A loss is a slot, `keptFrom`.** A host that had to make do with all who are left notes from where the answers leave no room for a loss. It tells that with each answer, and such a word does not count for earlier slots.
+  So the loss outlives the disks that noted it, and a liar who claims one only loses his own say.
+- **Stops and starts** need referees too.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Keep the weak threshold, and add the strong one for endorsing | Not built. Every exception would have stayed, with nothing left for it to do |
+| Refuse all undated ids for a day after any override | Simpler, but also refuses where the old voters answer. The general rule needs no case for overrides |
+| A restarted voter counts only answers given a deadline after its start | It closes one race: the voter endorses, is restored at once, and a referee endorses after answering. It would have added 4 s to each restart. The referees have that round's motion in any case, since it has a quorum's ballots, so the voter now leaves the id to that round |
+| The opener guesses from the voters' start times who needs referees | For a day after any start, each lopsided round of four voters would wait for the slowest. The ballot says it in one byte |
+| Take any one referee's word for a pruned id | A liar could then have new ids refused as saved. An id that too few name makes the host need the ballots instead |
+| Ask n − q + f + 1 others, with no quorum beside them | It is fewer only with 3f+3 voters, and with three it leaves no slack |
+
+## A plain restart and a dead voter
+
+A restart and a restore look the same. With one of four voters dead, the restarted one now signs no stop, and if it restarted while a handover waited, it cannot vote in the old term either.
+
+| Design | Needs, for its harm | Harm |
+| --- | --- | --- |
+| Version 4: sign on a quorum's word, its own included | A quorum's clocks ahead, a liar, a lost disk and a silent holder | A saved tally is void, with no sign |
+| Referees | 3f+1 voters, f of them dead and not revoked, a restart, and a manifest | The handover waits, and `status` names the host. Revoking it or forcing the handover ends that |
+
+The second is far likelier. In 4,000 simulated schedules a handover waited for an absent referee in 40, and in up to 31 places of those schedules no round was owed for it. It was taken since it is a wait with a way out, and two things keep it narrow.
+A voter that is revoked or retired counts as the fault, so replacing a dead one is not held up. And a running host that rotates its key hands its referees' word to the next incarnation. Without that, each rotation
+beside a dead voter stopped the rounds, which is why [an earlier attempt](bugs/KW10-stop-before-a-far-tally.md) was undone.
+
+## Wrong guesses
+
+Each of these showed in the simulator, in 1 to 5 of 4,000 schedules.
+
+- **A restarted voter can judge what its referees show.** While a handover waits it cannot judge that term's records, so it never had its referees, and the handover waited for ever. Such a record now bars only a stop before it.
+- **All have answered, so nobody knows more.** Voters that had not yet heard of their own new term were taken for lost disks, and ids were refused for a day.
+- **Two new disks leave the third voter unable to trust its own.** It noted a loss where nothing was lost. Once all have answered, its own disk counts.
+- **Retries may back off to 10 s, since no round waits.** Undated ids and handovers now do.
+- **A lock is as good as a record.** New voters called themselves whole while a tally was only in the old voters' locks. They now wait for that slot to close, unless it is stranded.
+
+## Cost
+
+An id with no date waits or is refused in the cases that [the manual](../docs/history.md#motion-ids) lists. With one of four voters dead and another restarted, the slots just before the restart are no longer marked `unused`.
+A round costs nothing more.
