@@ -132,6 +132,24 @@ func TestCursorWithoutADateKeepsItsPlace(t *testing.T) {
 	}
 }
 
+func TestCursorWithoutFailuresKeepsItsPlaceAndKnowsThatItCannotListThem(t *testing.T) {
+	c, err := parseCursor("AwUAAAAAAAEAAAED6AfoBwAA6AeQTgAAAQoAAgIBAAIBAA")
+	if err == nil {
+		c, err = parseCursor(c.String())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if x := c.place(3).failures; !x.passed.Has(1002) || x.forgottenBelow != 1006 {
+		t.Errorf("its failures are %+v", x)
+	}
+	for slot, fresh := range map[uint64]bool{990: true, 999: false, 1000: true, 1002: false, 1003: true, 1005: false, 1006: true} {
+		if c.place(3).takeOutcome(slot, 0, noRounds) != fresh {
+			t.Errorf("slot %d is new: %v", slot, !fresh)
+		}
+	}
+}
+
 func FuzzCursor(f *testing.F) {
 	p := placeAt(1, 7)
 	p.takeOutcome(9, 0, noRounds)
