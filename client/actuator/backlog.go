@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
@@ -19,37 +20,32 @@ type backlog struct {
 	From  uint64 `json:"from,omitempty"`
 	Below uint64 `json:"below,omitempty"`
 	// Read holds the stretches of that range which were read before a later absence, in rising order. Pruning them hides nothing.
-	Read []stretch `json:"read,omitempty"`
+	Read []interval.Span `json:"read,omitempty"`
 }
 
 // maxRead bounds backlog.Read. A stretch that it drops is read again.
 const maxRead = 64
-
-type stretch struct {
-	From  uint64 `json:"from"`
-	Below uint64 `json:"below"`
-}
 
 // extend puts the slots from Next up to a given one in the range.
 func (b *backlog) extend(below uint64) {
 	if b.From == b.Below {
 		b.From, b.Read = b.Next, nil
 	} else if b.Below < b.Next {
-		b.Read = slices.DeleteFunc(slices.Clone(b.Read), func(s stretch) bool { return s.From >= b.Below })
-		b.Read = append(b.Read[max(0, len(b.Read)-maxRead+1):], stretch{b.Below, b.Next})
+		b.Read = slices.DeleteFunc(slices.Clone(b.Read), func(s interval.Span) bool { return s.From >= b.Below })
+		b.Read = append(b.Read[max(0, len(b.Read)-maxRead+1):], interval.Span{From: b.Below, Below: b.Next})
 	}
 	b.Next, b.Below = below, below
 }
 
 // lastUnread returns the newest unbroken stretch of unread slots before a given one. It is empty if there is none.
-func (b *backlog) lastUnread(below uint64) stretch {
+func (b *backlog) lastUnread(below uint64) interval.Span {
 	for _, read := range slices.Backward(b.Read) {
 		if read.Below < below {
-			return stretch{read.Below, below}
+			return interval.Span{From: read.Below, Below: below}
 		}
 		below = min(below, read.From)
 	}
-	return stretch{min(b.From, below), below}
+	return interval.Span{From: min(b.From, below), Below: below}
 }
 
 // beginBacklog gives a file of an earlier release its backlog: all since its last order may be unread.

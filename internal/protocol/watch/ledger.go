@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -209,7 +209,7 @@ func (l *Ledger) quietAt(now time.Time) bool {
 func (l *Ledger) steady() bool {
 	last, _ := l.Last()
 	before := last.Opened.Add(-minHabit)
-	slots := history.Span{From: l.spec().SlotAt(before.Add(-max(minQuiet, 2*l.UsualGap()))), Below: l.spec().SlotAt(before) + 1}
+	slots := interval.Span{From: l.spec().SlotAt(before.Add(-max(minQuiet, 2*l.UsualGap()))), Below: l.spec().SlotAt(before) + 1}
 	if slices.ContainsFunc(l.Marks, func(m Mark) bool { return slots.Has(m.Slot) }) {
 		return true
 	}

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 // cursorVersion 1 holds only the places' slots, and the count of alarms. Version 2 lacks the date of each place's beginning, and 3 its failures.
@@ -70,10 +70,10 @@ func putPlace(w *wire.Writer, p place) {
 	})
 	end := p.first
 	wire.PutList(w, p.done, func(w *wire.Writer, s span) {
-		w.Uint(s.start - end)
-		w.Uint(s.end - s.start)
+		w.Uint(s.From - end)
+		w.Uint(s.Below - s.From)
 		w.Uint(max(s.awaits+1, end) - end)
-		end = s.end
+		end = s.Below
 	})
 	p.failures.put(w, p.first)
 }
@@ -147,18 +147,18 @@ func readPlace(r *wire.Reader, version byte, used int64) place {
 	}
 	end := p.first
 	p.done = wire.List(r, maxSpans, func(r *wire.Reader) (s span) {
-		s.start = end + r.Uint()
-		s.end = s.start + r.Uint()
-		if into := r.Uint(); version > 1 && into > 0 && into <= s.start-end {
+		s.From = end + r.Uint()
+		s.Below = s.From + r.Uint()
+		if into := r.Uint(); version > 1 && into > 0 && into <= s.From-end {
 			s.awaits = end + into - 1
 		}
-		if s.start < end || s.end <= s.start {
+		if s.From < end || s.Below <= s.From {
 			r.Fail("slots out of order")
 		}
-		end = s.end
+		end = s.Below
 		return s
 	})
-	if p.failures = (failures{passed: history.Span{From: p.first, Below: end}, forgottenBelow: end, toldUntil: used}); version > 3 {
+	if p.failures = (failures{passed: interval.Span{From: p.first, Below: end}, forgottenBelow: end, toldUntil: used}); version > 3 {
 		p.failures = readFailures(r, p.first)
 	}
 	return p

@@ -8,8 +8,6 @@ import (
 
 func noRounds(span) bool { return true }
 
-func (s span) has(slot uint64) bool { return s.start <= slot && slot < s.end }
-
 func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -31,7 +29,7 @@ func TestCursorGivesEachOutcomeOnceInAnyOrder(t *testing.T) {
 }
 
 func TestCursorStaysSmallAndStillTakesAnOutcomeThatIsLongOverdue(t *testing.T) {
-	p, overdue := placeAt(0, 1000), func(gap span) bool { return !gap.has(1003) }
+	p, overdue := placeAt(0, 1000), func(gap span) bool { return !gap.Has(1003) }
 	for slot := uint64(1002); slot < 100_000; slot += 2 {
 		p.takeOutcome(slot, 0, overdue)
 	}

@@ -3,6 +3,8 @@ package follow
 import (
 	"cmp"
 	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 )
 
 // earlySlot is a slot from before a follower's beginning, whose round was then still without an outcome. The follower is owed that.
@@ -50,7 +52,7 @@ func (p *place) beginAt(slot uint64) {
 	at, _ := p.findEarly(slot)
 	for _, e := range p.early[at:] {
 		if e.given {
-			p.add(span{start: e.slot, end: e.slot + 1})
+			p.add(span{Span: interval.Span{From: e.slot, Below: e.slot + 1}})
 		}
 	}
 	p.early = p.early[:at]

@@ -3,8 +3,8 @@ package follow
 import (
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 const FewSpans, MaxSpans, MaxFailures = fewSpans, maxSpans, maxFailures
@@ -37,5 +37,5 @@ func (f *Feed) ShowMotion(text string, slot uint64) string {
 }
 
 func (f *Feed) ReadEmpty(id manifest.AuthorityID, slot uint64) bool {
-	return f.fetcher.empty(id, history.Span{From: slot, Below: slot + 1})
+	return f.fetcher.empty(id, interval.Span{From: slot, Below: slot + 1})
 }

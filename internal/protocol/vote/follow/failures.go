@@ -3,8 +3,8 @@ package follow
 import (
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 // maxFailures is how many delivered failures a place remembers.
@@ -13,19 +13,12 @@ const maxFailures = 64
 // failures tells a failure in a slot that a place has passed as empty from one that it has been given. No tally can turn up in such a slot.
 type failures struct {
 	// passed holds every slot that was passed, and given ones between them.
-	passed history.Span
+	passed interval.Span
 	// given holds the slots of all delivered failures from forgottenBelow on, in rising order.
 	given          []uint64
 	forgottenBelow uint64
 	// Each earlier failure that was certified by toldUntil, in Unix seconds, has been delivered or named.
 	toldUntil int64
-}
-
-func hull(a, b history.Span) history.Span {
-	if a.From >= a.Below {
-		return b
-	}
-	return history.Span{From: min(a.From, b.From), Below: max(a.Below, b.Below)}
 }
 
 func (x *failures) has(slot uint64) bool {

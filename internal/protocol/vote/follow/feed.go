@@ -132,7 +132,7 @@ func (f *Feed) replay(p *place, visit func(*round.Result) bool) {
 			return
 		}
 		slot = known[0].Slot
-		if p.heldBack && slot > p.done[len(p.done)-1].end { // There is no room for a later one either.
+		if p.heldBack && slot > p.done[len(p.done)-1].Below { // There is no room for a later one either.
 			return
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
@@ -42,10 +43,10 @@ type fetcher struct {
 type fetched struct {
 	// outcomes is in order of slot.
 	outcomes         []round.Result
-	empty, unsettled history.Spans
+	empty, unsettled interval.Set
 	retryAt          time.Duration
 	// doubted holds the slots that may have failed though they were called empty, as heard since the last read ended.
-	doubted history.Spans
+	doubted interval.Set
 	// from is the next slot to read. busy lasts from when it is wanted to the end of the pause after its read.
 	from uint64
 	busy bool
@@ -61,7 +62,7 @@ func (f *fetcher) of(id manifest.AuthorityID) *fetched {
 	if f.authorities[id] == nil {
 		a := &fetched{}
 		f.authorities[id] = a
-		f.rounds.Log(id).Doubted.Watch(func(slots history.Span) { a.doubted = a.doubted.Overstated(slots) })
+		f.rounds.Log(id).Doubted.Watch(func(slots interval.Span) { a.doubted = a.doubted.Overstated(slots) })
 	}
 	return f.authorities[id]
 }
@@ -93,12 +94,12 @@ func (f *fetcher) skipEmpty(id manifest.AuthorityID, slot uint64) uint64 {
 	}
 }
 
-func (f *fetcher) empty(id manifest.AuthorityID, slots history.Span) bool {
+func (f *fetcher) empty(id manifest.AuthorityID, slots interval.Span) bool {
 	return f.skipEmpty(id, slots.From) >= slots.Below
 }
 
 // asked reports whether a read has left some of the slots unsettled.
-func (f *fetcher) asked(id manifest.AuthorityID, slots history.Span) bool {
+func (f *fetcher) asked(id manifest.AuthorityID, slots interval.Span) bool {
 	return f.of(id).unsettled.Has(f.skipEmpty(id, slots.From))
 }
 
@@ -165,10 +166,10 @@ func (f *fetcher) read() {
 // keep notes what a read has found, and reports whether all its slots are over.
 func (f *fetcher) keep(id manifest.AuthorityID, results []round.Result) (over bool) {
 	a := f.of(id)
-	var empty, unsettled history.Spans
+	var empty, unsettled interval.Set
 	over = true
 	for _, r := range results {
-		switch slot := (history.Span{From: r.Slot, Below: r.Slot + 1}); {
+		switch slot := (interval.Span{From: r.Slot, Below: r.Slot + 1}); {
 		case r.Record != nil:
 		case r.State == round.InProgress:
 			over = false
@@ -182,7 +183,7 @@ func (f *fetcher) keep(id manifest.AuthorityID, results []round.Result) (over bo
 		a.retryAt = f.env.Now() + askAgainAfter
 	}
 	a.empty, a.unsettled = a.empty.With(empty...), a.unsettled.With(unsettled...)
-	if again := a.empty.Within(a.doubted); len(again) > 0 { // They are read again once the present has been.
+	if again := a.empty.Within(a.doubted...); len(again) > 0 { // They are read again once the present has been.
 		a.empty, a.unsettled, a.retryAt = a.empty.Minus(a.doubted), a.unsettled.With(again...), 0
 	}
 	a.doubted = nil

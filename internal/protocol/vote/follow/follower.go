@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -78,7 +78,7 @@ func refuse(kind RefusalKind, format string, args ...any) error {
 type Gap struct {
 	Authority string
 	// Slots holds all whose outcomes may have been missed, and Past is a cursor that goes on without them.
-	Slots     history.Span
+	Slots     interval.Span
 	Why, Past string
 }
 

@@ -3,8 +3,8 @@ package follow
 import (
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 // gapError returns the error that ends a follow which cannot be given every outcome, or nil.
@@ -29,13 +29,13 @@ func (f *Feed) gapError(who *Follower) error {
 		past := who.cursor
 		past.places = slices.Clone(past.places)
 		past.places[i] = p
-		return &Gap{f.env.Manifest().Authorities[p.authority].Name, history.Span{From: missed[0].From, Below: missed[len(missed)-1].Below}, why, past.String()}
+		return &Gap{f.env.Manifest().Authorities[p.authority].Name, interval.Span{From: missed[0].From, Below: missed[len(missed)-1].Below}, why, past.String()}
 	}
 	return nil
 }
 
 // passPruned moves a place past the rounds that it is known to lack and that have been pruned, and returns their slots.
-func (f *Feed) passPruned(p *place) (missed history.Spans) {
+func (f *Feed) passPruned(p *place) (missed interval.Set) {
 	log := f.rounds.Log(p.authority)
 	lost := func(slot uint64) bool {
 		_, done := p.delivered(slot)
@@ -43,7 +43,7 @@ func (f *Feed) passPruned(p *place) (missed history.Spans) {
 	}
 	for i, e := range p.early {
 		if lost(e.slot) {
-			p.early[i].given, missed = true, missed.With(history.Span{From: e.slot, Below: e.slot + 1})
+			p.early[i].given, missed = true, missed.With(interval.Span{From: e.slot, Below: e.slot + 1})
 		}
 	}
 	if log.ArchivedBelow() <= p.first {
@@ -51,38 +51,38 @@ func (f *Feed) passPruned(p *place) (missed history.Spans) {
 	}
 	used := []uint64{log.ArchivedBelow() - 1}
 	for at, s := range p.done {
-		used = append(used, s.awaits, log.LastUnnamed(slotsOf(p.gap(at))))
+		used = append(used, s.awaits, log.LastUnnamed(p.gap(at).Span))
 	}
-	used = append(used, log.LastUnnamed(history.Span{From: p.gapStart(len(p.done)), Below: log.ArchivedBelow()}))
+	used = append(used, log.LastUnnamed(interval.Span{From: p.gapStart(len(p.done)), Below: log.ArchivedBelow()}))
 	for _, slot := range used {
 		if lost(slot) {
 			// A slot that the marks have left open may still get its outcome.
 			held := log.LastDecided(slot)
-			pruned := log.ArchivedIn(history.Span{From: max(p.gapStart(p.find(slot)), held+1), Below: slot + 1})
+			pruned := log.ArchivedIn(interval.Span{From: max(p.gapStart(p.find(slot)), held+1), Below: slot + 1})
 			p.pass(pruned, held)
 			missed = missed.With(pruned...)
 		}
 	}
 	for len(p.done) > maxSpans {
-		missed = missed.With(slotsOf(p.gap(1)))
+		missed = missed.With(p.gap(1).Span)
 		p.merge(1)
 	}
 	return missed
 }
 
 // passUnsettled makes room in a full place, by closing the gaps that a quorum has been asked about in vain, and returns their slots.
-func (f *Feed) passUnsettled(p *place) (missed history.Spans) {
+func (f *Feed) passUnsettled(p *place) (missed interval.Set) {
 	if !p.heldBack {
 		return nil
 	}
 	log := f.rounds.Log(p.authority)
 	for _, despiteRounds := range []bool{false, true} {
 		p.closeGaps(maxSpans/2, func(gap span) bool {
-			asked := log.Surveyed(slotsOf(gap)) || (!f.holds(p.authority) && f.fetcher.asked(p.authority, slotsOf(gap)))
-			if !asked || log.LastDecided(gap.end) >= gap.start || (!despiteRounds && log.LastUsed(gap.end) >= gap.start) {
+			asked := log.Surveyed(gap.Span) || (!f.holds(p.authority) && f.fetcher.asked(p.authority, gap.Span))
+			if !asked || log.LastDecided(gap.Below) >= gap.From || (!despiteRounds && log.LastUsed(gap.Below) >= gap.From) {
 				return false
 			}
-			missed = append(missed, slotsOf(gap))
+			missed = append(missed, gap.Span)
 			return true
 		})
 		if len(missed) > 0 {
@@ -98,24 +98,22 @@ func (f *Feed) barren(id manifest.AuthorityID) barren {
 	return func(gap span) bool {
 		// Pruning settles nothing for a follower that was owed one of those rounds.
 		last := log.ArchivedBelow() - 1
-		if (gap.awaits != 0 && log.Archived(gap.awaits)) || slotsOf(gap).Has(last) || log.LastUnnamed(slotsOf(gap)) != 0 {
+		if (gap.awaits != 0 && log.Archived(gap.awaits)) || gap.Span.Has(last) || log.LastUnnamed(gap.Span) != 0 {
 			return false
 		}
-		if log.SkipArchived(gap.start) < min(gap.end, log.ArchivedBelow()) { // A mark left this slot open.
+		if log.SkipArchived(gap.From) < min(gap.Below, log.ArchivedBelow()) { // A mark left this slot open.
 			return false
 		}
 		if !f.holds(id) {
-			return f.fetcher.empty(id, slotsOf(gap)) && log.LastUsed(gap.end) < gap.start
+			return f.fetcher.empty(id, gap.Span) && log.LastUsed(gap.Below) < gap.From
 		}
-		return log.Settled(slotsOf(gap)) && log.LastUsed(gap.end) < gap.start
+		return log.Settled(gap.Span) && log.LastUsed(gap.Below) < gap.From
 	}
 }
 
 // pass records slots of one gap as done, though nothing was delivered. If the round before them is still owed, the next host may know of it only from here.
-func (p *place) pass(slots history.Spans, before uint64) {
+func (p *place) pass(slots interval.Set, before uint64) {
 	for _, s := range slots {
-		p.add(span{s.From, s.Below, before})
+		p.add(span{s, before})
 	}
 }
-
-func slotsOf(s span) history.Span { return history.Span{From: s.start, Below: s.end} }

@@ -6,17 +6,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // pollPastGaps polls a host for half a minute, and returns the slots that errors have named.
-func (r *roamer) pollPastGaps(host string) (named history.Spans) {
+func (r *roamer) pollPastGaps(host string) (named interval.Set) {
 	r.t.Helper()
 	for range 30 {
 		if err := r.poll(host); gapOf(err) != nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -19,10 +20,10 @@ const lookBack = 24 * time.Hour
 type lateFailures struct {
 	found []lateFailure
 	// dropped holds those for which found had no room, and droppedAt is the newest date among them.
-	dropped   history.Span
+	dropped   interval.Span
 	droppedAt int64
 	// unread holds the slots in which the voters have said that some lie, the last of them from unreadAt.
-	unread   history.Spans
+	unread   interval.Set
 	unreadAt int64
 	// The voters have been asked about the time from askedSince on, unless that is zero.
 	askedSince time.Time
@@ -42,7 +43,7 @@ func (f *Feed) lateOf(id manifest.AuthorityID) *lateFailures {
 	if f.late[id] == nil {
 		l := &lateFailures{}
 		f.late[id] = l
-		f.rounds.Log(id).Doubted.Watch(func(history.Span) {
+		f.rounds.Log(id).Doubted.Watch(func(interval.Span) {
 			l.askedSince = time.Time{}
 			f.env.After(0, func() { f.tellOfLate(id) })
 		})
@@ -60,7 +61,7 @@ func (l *lateFailures) add(r round.Result, at int64) {
 	if l.found = append(l.found, lateFailure{&r, at}); len(l.found) > maxRemembered {
 		i := max(0, slices.IndexFunc(l.found, func(known lateFailure) bool { return known.at == 0 }))
 		if gone := l.found[i]; gone.at != 0 {
-			l.dropped, l.droppedAt = hull(l.dropped, history.Span{From: gone.Slot, Below: gone.Slot + 1}), max(l.droppedAt, gone.at)
+			l.dropped, l.droppedAt = l.dropped.Hull(interval.Span{From: gone.Slot, Below: gone.Slot + 1}), max(l.droppedAt, gone.at)
 		}
 		l.found = slices.Delete(l.found, i, i+1)
 	}
@@ -106,35 +107,35 @@ func (f *Feed) lateOwed(p *place) (oldest *round.Result) {
 }
 
 // lateMissed returns the slots of the failures that a place may have passed, and of which it cannot tell.
-func (f *Feed) lateMissed(p *place) (slots history.Span, missed bool) {
+func (f *Feed) lateMissed(p *place) (slots interval.Span, missed bool) {
 	l, x := f.lateOf(p.authority), &p.failures
 	if l.droppedAt > x.toldUntil {
-		slots = history.Span{From: max(l.dropped.From, x.passed.From), Below: min(l.dropped.Below, x.passed.Below)}
+		slots = interval.Span{From: max(l.dropped.From, x.passed.From), Below: min(l.dropped.Below, x.passed.Below)}
 	}
 	for _, late := range l.found {
 		if late.at > x.toldUntil && late.Slot < x.forgottenBelow && p.passedOver(late.Slot) {
-			slots = hull(slots, history.Span{From: late.Slot, Below: late.Slot + 1})
+			slots = slots.Hull(interval.Span{From: late.Slot, Below: late.Slot + 1})
 		}
 	}
-	return slots, slots.From < slots.Below
+	return slots, !slots.Empty()
 }
 
 // passLate moves a place past those, and returns their slots.
-func (f *Feed) passLate(p *place) history.Spans {
+func (f *Feed) passLate(p *place) interval.Set {
 	slots, missed := f.lateMissed(p)
 	if !missed {
 		return nil
 	}
 	l := f.lateOf(p.authority)
 	p.failures.toldUntil = max(f.env.Wall().Unix(), l.droppedAt, l.unreadAt)
-	return history.Spans{slots}
+	return interval.Set{slots}
 }
 
 // seekLate asks the voters about the slots that a place has passed, and reads those that they name. Its cursor was last given out at used.
 func (f *Feed) seekLate(p *place, used int64) {
 	id, passed, now := p.authority, p.failures.passed, f.env.Wall()
 	l := f.lateOf(id)
-	if l.busy || p.use != followed || passed.From >= passed.Below {
+	if l.busy || p.use != followed || passed.Empty() {
 		return
 	}
 	pause := func(d time.Duration) {
@@ -145,20 +146,20 @@ func (f *Feed) seekLate(p *place, used int64) {
 	}
 	since := slices.MinFunc([]time.Time{time.Unix(used, 0), now.Add(-lookBack)}, time.Time.Compare)
 	var err error
-	if wanted := l.unread.Within(history.Spans{passed}); len(wanted) > 0 {
+	if wanted := l.unread.Within(passed); len(wanted) > 0 {
 		wanted = wanted[f.env.Rand.IntN(len(wanted)):] // A slot that stays unsettled must not hold up the rest.
-		slots := history.Span{From: wanted[0].From, Below: min(wanted[0].Below, wanted[0].From+fetchSlots)}
-		l.busy, l.unread = true, l.unread.Minus(history.Spans{slots})
+		slots := interval.Span{From: wanted[0].From, Below: min(wanted[0].Below, wanted[0].From+fetchSlots)}
+		l.busy, l.unread = true, l.unread.Minus(interval.Set{slots})
 		err = f.rounds.Slots(id, slots.From, int(slots.Below-slots.From), func(results []round.Result) { pause(l.keep(results)) })
 		if err != nil {
 			l.unread = l.unread.Overstated(slots)
 		}
 	} else if l.askedSince.IsZero() || since.Before(l.askedSince) {
 		l.busy, l.askedSince = true, since
-		err = f.rounds.Log(id).AskLate(now.Sub(since), func(slots history.Span, ago time.Duration, heard bool) {
+		err = f.rounds.Log(id).AskLate(now.Sub(since), func(slots interval.Span, ago time.Duration, heard bool) {
 			if !heard {
 				l.askedSince = time.Time{}
-			} else if slots.From < slots.Below {
+			} else if !slots.Empty() {
 				l.unread, l.unreadAt = l.unread.Overstated(slots), max(l.unreadAt, f.env.Wall().Add(-ago).Unix())
 			}
 			pause(fetchPause)
@@ -178,7 +179,7 @@ func (l *lateFailures) keep(results []round.Result) (pause time.Duration) {
 		if isFailure(&r) {
 			l.add(r, l.unreadAt)
 		} else if r.Record == nil && r.State != history.Empty && r.State != history.Archived {
-			l.unread, pause = l.unread.Overstated(history.Span{From: r.Slot, Below: r.Slot + 1}), askAgainAfter
+			l.unread, pause = l.unread.Overstated(interval.Span{From: r.Slot, Below: r.Slot + 1}), askAgainAfter
 		}
 	}
 	return pause

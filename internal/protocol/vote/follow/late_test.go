@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -69,7 +69,7 @@ func TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
 
 func TestFollowerThatCannotTellALateFailureFromARepeatIsToldItsSlotOnce(t *testing.T) {
 	lateCases(t, follow.MaxFailures+1, func(r *roamer, host string, unheard uint64, ids []string) {
-		if named := r.pollPastGaps(host); !slices.Equal(named, history.Spans{{From: unheard, Below: unheard + 1}}) {
+		if named := r.pollPastGaps(host); !slices.Equal(named, interval.Set{{From: unheard, Below: unheard + 1}}) {
 			r.t.Errorf("errors named %v, and slot %d failed", named, unheard)
 		}
 		r.want("c", ids...)

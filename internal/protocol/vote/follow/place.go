@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
@@ -50,9 +51,9 @@ const (
 	followed
 )
 
-// span is the slots from start up to, and not including, end.
+// span is a run of slots in a place.
 type span struct {
-	start, end uint64
+	interval.Span
 	// awaits is a slot in the gap before the span that a delivered motion names as used, or 0.
 	awaits uint64
 }
@@ -67,15 +68,15 @@ func (p *place) marks() [4]*uint64 {
 
 // find returns the position of the first span that ends after a slot.
 func (p *place) find(slot uint64) int {
-	at, _ := slices.BinarySearchFunc(p.done, slot, func(s span, slot uint64) int { return cmp.Compare(s.end-1, slot) })
+	at, _ := slices.BinarySearchFunc(p.done, slot, func(s span, slot uint64) int { return cmp.Compare(s.Below-1, slot) })
 	return at
 }
 
 // delivered reports whether a slot's outcome is behind the cursor, and if so the next slot that is not.
 func (p *place) delivered(slot uint64) (next uint64, done bool) {
 	next = max(slot, p.nextEarly(slot))
-	if at := p.find(next); at < len(p.done) && p.done[at].start <= next {
-		next = p.done[at].end
+	if at := p.find(next); at < len(p.done) && p.done[at].From <= next {
+		next = p.done[at].Below
 	}
 	return next, next > slot
 }
@@ -85,11 +86,13 @@ func (p *place) gapStart(at int) uint64 {
 	if at == 0 {
 		return p.first
 	}
-	return p.done[at-1].end
+	return p.done[at-1].Below
 }
 
 // gap returns the slots before a span, and the one of them that is awaited.
-func (p *place) gap(at int) span { return span{p.gapStart(at), p.done[at].start, p.done[at].awaits} }
+func (p *place) gap(at int) span {
+	return span{interval.Span{From: p.gapStart(at), Below: p.done[at].From}, p.done[at].awaits}
+}
 
 // barren reports whether no slot of a gap has an outcome to deliver, now or later.
 type barren func(gap span) bool
@@ -107,7 +110,7 @@ func (p *place) takeOutcome(slot, previous uint64, empty barren) bool {
 	if len(p.done) >= maxSpans {
 		before = slices.Clone(p.done)
 	}
-	p.add(span{slot, slot + 1, previous})
+	p.add(span{interval.Span{From: slot, Below: slot + 1}, previous})
 	p.closeGaps(fewSpans, empty)
 	if len(p.done) > maxSpans {
 		p.done, p.heldBack = before, true
@@ -118,14 +121,14 @@ func (p *place) takeOutcome(slot, previous uint64, empty barren) bool {
 
 // add records slots as done. They must lie within one gap, or after the last span.
 func (p *place) add(s span) {
-	at := p.find(s.start)
-	if at < len(p.done) && p.done[at].awaits < s.end {
-		if inherited := p.done[at].awaits; inherited < s.start && inherited != 0 {
+	at := p.find(s.From)
+	if at < len(p.done) && p.done[at].awaits < s.Below {
+		if inherited := p.done[at].awaits; inherited < s.From && inherited != 0 {
 			s.awaits = max(s.awaits, inherited)
 		}
 		p.done[at].awaits = 0
 	}
-	if s.awaits < p.gapStart(at) || s.awaits >= s.start {
+	if s.awaits < p.gapStart(at) || s.awaits >= s.From {
 		s.awaits = 0
 	}
 	p.done = slices.Insert(p.done, at, s)
@@ -135,13 +138,13 @@ func (p *place) add(s span) {
 
 // join merges a span with the one before it, if they touch.
 func (p *place) join(at int) {
-	if at > 0 && at < len(p.done) && p.done[at-1].end == p.done[at].start {
+	if at > 0 && at < len(p.done) && p.done[at-1].Below == p.done[at].From {
 		p.merge(at)
 	}
 }
 
 func (p *place) merge(at int) {
-	p.done[at-1].end = p.done[at].end
+	p.done[at-1].Below = p.done[at].Below
 	p.done = slices.Delete(p.done, at, at+1)
 }
 
@@ -149,7 +152,7 @@ func (p *place) merge(at int) {
 func (p *place) closeGaps(spans int, empty barren) {
 	for at := 1; at < len(p.done) && len(p.done) > spans; {
 		if gap := p.gap(at); empty(gap) {
-			p.failures.passed = hull(p.failures.passed, slotsOf(gap))
+			p.failures.passed = p.failures.passed.Hull(gap.Span)
 			p.merge(at)
 		} else {
 			at++
@@ -159,13 +162,13 @@ func (p *place) closeGaps(spans int, empty barren) {
 
 // closeBelow closes the barren gaps that end by a slot.
 func (p *place) closeBelow(slot uint64, empty barren) {
-	for at := 0; at < len(p.done) && p.done[at].start <= slot; at++ {
+	for at := 0; at < len(p.done) && p.done[at].From <= slot; at++ {
 		gap := p.gap(at)
-		if gap.start >= gap.end || !empty(gap) {
+		if gap.From >= gap.Below || !empty(gap) {
 			continue
 		}
-		if p.failures.passed = hull(p.failures.passed, slotsOf(gap)); at == 0 {
-			p.done[0].start, p.done[0].awaits = p.first, 0
+		if p.failures.passed = p.failures.passed.Hull(gap.Span); at == 0 {
+			p.done[0].From, p.done[0].awaits = p.first, 0
 		} else {
 			p.merge(at)
 			at--

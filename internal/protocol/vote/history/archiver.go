@@ -3,6 +3,7 @@ package history
 import (
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -50,7 +51,7 @@ func (l *Log) archiveSoon() {
 func (l *Log) skipToMark() {
 	if from := l.archivedHere(); l.archives() && from < l.archivedBelow() {
 		l.refill(from)
-		l.setUnsettled(l.unsettled().With(l.marks.excepted.within(Span{from, endOfTime})...))
+		l.setUnsettled(l.unsettled().With(l.marks.excepted.Within(Span{From: from, Below: endOfTime})...))
 		l.setState(rowArchived, l.archivedBelow())
 	}
 }
@@ -72,7 +73,7 @@ func (l *Log) archive() {
 	case from == 0:
 		l.findStart(later)
 	default:
-		l.archivePage(Span{from, min(from+MaxSpan, end)}, later)
+		l.archivePage(Span{From: from, Below: min(from+MaxSpan, end)}, later)
 	}
 }
 
@@ -81,7 +82,7 @@ func (l *Log) findStart(later func()) {
 	err := l.askOldest(func(oldest uint64) {
 		own := l.oldest()
 		if own > oldest {
-			l.copy(Span{0, own}, 0)
+			l.copy(Span{From: 0, Below: own}, 0)
 		}
 		if own > oldest || own == endOfTime {
 			later()
@@ -97,11 +98,11 @@ func (l *Log) findStart(later func()) {
 
 func (l *Log) archivePage(span Span, later func()) {
 	l.settle(span, func(settled Spans, heardQuorum bool) {
-		below := settled.skip(span.From)
+		below := settled.Skip(span.From)
 		if old := min(span.Below, l.spec().SlotAt(l.passedSince(span.From).Add(-l.step(passAfter)))); heardQuorum && old > below {
-			if unsettled := l.unsettled().With(Spans{{below, old}}.minus(settled)...); len(unsettled) <= maxExceptions {
+			if unsettled := l.unsettled().With(Spans{{From: below, Below: old}}.Minus(settled)...); len(unsettled) <= maxExceptions {
 				l.setUnsettled(unsettled)
-				below = settled.skip(old)
+				below = settled.Skip(old)
 			}
 		}
 		l.setState(rowArchived, below)
@@ -116,24 +117,24 @@ func (l *Log) archivePage(span Span, later func()) {
 
 // unsettled returns the slots that this archiver has gone past, though they may yet get an outcome.
 func (l *Log) unsettled() Spans {
-	spans, _ := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowUnsettled)), readSpans)
+	spans, _ := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowUnsettled)), interval.ReadSet)
 	return spans
 }
 
 func (l *Log) setUnsettled(spans Spans) {
-	l.env.Disk.Put(stateTable, l.key(rowUnsettled), tally.Encode(spans.newest()))
+	l.env.Disk.Put(stateTable, l.key(rowUnsettled), tally.Encode(spans.Newest()))
 }
 
 // retryUnsettled asks again about a page of those slots, and about more for as long as that settles any. Then it calls done.
 func (l *Log) retryUnsettled(done func()) {
-	left := l.unsettled().minus(l.archived())
+	left := l.unsettled().Minus(l.archived())
 	if len(left) == 0 {
 		done()
 		return
 	}
 	span := left[l.env.Rand.IntN(len(left))]
-	l.settle(Span{span.From, min(span.Below, span.From+MaxSpan)}, func(settled Spans, _ bool) {
-		if l.setUnsettled(l.unsettled().minus(l.archived()).minus(settled)); len(settled) == 0 {
+	l.settle(Span{From: span.From, Below: min(span.Below, span.From+MaxSpan)}, func(settled Spans, _ bool) {
+		if l.setUnsettled(l.unsettled().Minus(l.archived()).Minus(settled)); len(settled) == 0 {
 			done()
 			return
 		}

@@ -34,7 +34,9 @@ type packer struct {
 	openNumber uint64
 }
 
-func blockOf(number uint64) Span { return Span{number * blockSlots, (number + 1) * blockSlots} }
+func blockOf(number uint64) Span {
+	return Span{From: number * blockSlots, Below: (number + 1) * blockSlots}
+}
 
 // slotsIn returns the slots of a stored block, which begins with their bitmap.
 func slotsIn(block []byte) uint64 {
@@ -155,7 +157,7 @@ func (l *Log) remove(slots []uint64) {
 // removeDamaged deletes a batch of the rows that lie wholly below a slot, of which nothing can be read.
 func (l *Log) removeDamaged(below uint64) {
 	sweep := func(table core.Table, end uint64) {
-		for _, number := range l.numbers(table, Span{0, end}, batch) {
+		for _, number := range l.numbers(table, Span{From: 0, Below: end}, batch) {
 			if l.env.Disk.Get(table, l.key(number)) == nil {
 				l.env.Disk.Delete(table, l.key(number))
 			}
@@ -181,7 +183,7 @@ func (l *Log) packSoon(number uint64) {
 func (l *Log) packNext() {
 	p := &l.packer
 	passed := l.spec().SlotAt(l.env.Wall().Add(-l.spec().Deadline)) / blockSlots
-	first := l.numbers(outcomeTable, Span{blockOf(p.next).From, blockOf(passed).From}, 1)
+	first := l.numbers(outcomeTable, Span{From: blockOf(p.next).From, Below: blockOf(passed).From}, 1)
 	if len(first) == 0 || l.env.Disk.Err() != nil {
 		p.running = false
 		return

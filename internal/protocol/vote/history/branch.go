@@ -30,7 +30,7 @@ func RestsOn(v *tally.Value, common uint64) bool {
 // NewParting looks at the outcomes from a slot on, and changes nothing. env needs only its disk, its log and the chain that is left.
 func NewParting(env *core.Env, id manifest.AuthorityID, common, from uint64) *Parting {
 	p := &Parting{log: &Log{History: &History{env: env}, id: id}, common: common, ids: map[uint64]string{}}
-	for slots := p.log.decided(Span{from, endOfTime}, batch); len(slots) > 0; slots = p.log.decided(Span{slots[len(slots)-1] + 1, endOfTime}, batch) {
+	for slots := p.log.decided(Span{From: from, Below: endOfTime}, batch); len(slots) > 0; slots = p.log.decided(Span{From: slots[len(slots)-1] + 1, Below: endOfTime}, batch) {
 		for _, slot := range slots {
 			if record := p.log.Record(slot); record != nil && RestsOn(&record.Value, common) {
 				if p.void = append(p.void, slot); record.Saved() {

@@ -225,7 +225,7 @@ func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		answer(head)
 		return
 	}
-	if len(l.unvouched(q.below).minus(q.except)) > 0 || l.reopens(mark) || l.hidesUnnamed(mark) {
+	if len(l.unvouched(q.below).Minus(q.except)) > 0 || l.reopens(mark) || l.hidesUnnamed(mark) {
 		l.certifySoon() // With the lists that it needs.
 		answer(head)
 		return
@@ -241,7 +241,7 @@ func (l *Log) onSync(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	}
 	l.takeMarks(asker, []*Mark{claimed}, func() {
 		if claimed.rank().above(l.marks.best[Claimed].rank()) || claimed.Slot.Number > l.floor() ||
-			!slices.Equal(claimed.Except, l.marks.excepted.within(Span{0, claimed.Slot.Number})) {
+			!slices.Equal(claimed.Except, l.marks.excepted.Within(Span{From: 0, Below: claimed.Slot.Number})) {
 			answer(nil)
 			return
 		}

@@ -24,7 +24,7 @@ func (l *Log) lacking(span Span) pageRequest {
 			q.From = top + 1
 			return q
 		}
-		window := Span{max(top-min(top, pageSlots-1), span.From), top + 1}
+		window := Span{From: max(top-min(top, pageSlots-1), span.From), Below: top + 1}
 		q.have, below = q.have.With(spansOf(l.decided(window, pageSlots))...), window.From
 	}
 }

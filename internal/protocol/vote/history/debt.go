@@ -45,7 +45,7 @@ func (l *Log) owe() {
 		if stored, ok := l.state(rowGap); ok {
 			d.since = min(d.since, stored)
 		}
-		if open := l.openSlots(Span{0, d.since}); len(open) > 0 { // An old disk may lack their locks.
+		if open := l.openSlots(Span{From: 0, Below: d.since}); len(open) > 0 { // An old disk may lack their locks.
 			d.since = open[len(open)-1]
 		}
 		if !d.intact {
@@ -164,7 +164,7 @@ func (l *Log) prepareToJoin() {
 // beginUnused lets this host cast ballots in a large first term, once a sample of it has greeted this host and knows of nothing
 // saved before it started. When a whole mesh starts, to ask that sample again for each authority would hold up the first rounds.
 func (l *Log) beginUnused() {
-	if c := l.debt.comparison; c != nil && l.debt.blank() && len(l.terms()) == 1 && l.unusedIn(Span{0, l.doubtedIn() + 1}) {
+	if c := l.debt.comparison; c != nil && l.debt.blank() && len(l.terms()) == 1 && l.unusedIn(Span{From: 0, Below: l.doubtedIn() + 1}) {
 		c.foundUnused = true
 		l.setCustody(custody{intact: true, idsIn: l.debt.term, keptFrom: 1, lostBy: l.doubtedIn(), madeUpIn: l.debt.term, madeUpAt: l.present()})
 		c.judgeSoon()
@@ -220,7 +220,7 @@ func (l *Log) seal() uint64 {
 	}
 	start, _ := l.judge.Start(l.id, l.judge.TermAt(l.id, l.present()))
 	if d := &l.debt; start > d.sealedBelow {
-		d.sealedBelow, d.openWhenSealed = start, l.openSlots(Span{0, start})
+		d.sealedBelow, d.openWhenSealed = start, l.openSlots(Span{From: 0, Below: start})
 	}
 	return start
 }

@@ -300,7 +300,7 @@ func (h hearing) begins(term holding) bool {
 // mayBeFirstStart reports whether this host's disk was new at its start, and it knows of nothing that was saved before then.
 func (l *Log) mayBeFirstStart() bool {
 	c := l.debt.comparison
-	return (l.debt.blank() || (c != nil && c.foundUnused)) && l.unusedIn(Span{0, l.doubtedIn() + 1})
+	return (l.debt.blank() || (c != nil && c.foundUnused)) && l.unusedIn(Span{From: 0, Below: l.doubtedIn() + 1})
 }
 
 // mayLackHeirs reports whether a term that has not been asked may have begun, and hold the history of those that are gone.

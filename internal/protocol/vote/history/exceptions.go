@@ -9,22 +9,24 @@ import "slices"
 const maxExceptions = 64
 
 // covers returns the slots that a mark calls archived, as far as a given one.
-func (m *Mark) covers(below uint64) Spans { return Spans{{0, below}}.minus(m.Except) }
+func (m *Mark) covers(below uint64) Spans { return Spans{{From: 0, Below: below}}.Minus(m.Except) }
 
 // except returns the exceptions that are left of some, which reached to a slot, once a mark has been taken as far as below.
 func (m *Mark) except(earlier Spans, reached, below uint64) Spans {
-	return earlier.With(m.Except.within(Span{reached, endOfTime})...).minus(m.covers(below))
+	return earlier.With(m.Except.Within(Span{From: reached, Below: endOfTime})...).Minus(m.covers(below))
 }
 
 // archived returns all the slots that this host knows to be archived.
-func (l *Log) archived() Spans { return Spans{{0, l.archivedBelow()}}.minus(l.marks.excepted) }
+func (l *Log) archived() Spans {
+	return Spans{{From: 0, Below: l.archivedBelow()}}.Minus(l.marks.excepted)
+}
 
 // reopens reports whether a mark excepts a slot that is archived already.
-func (l *Log) reopens(m *Mark) bool { return len(m.Except.within(l.archived()...)) > 0 }
+func (l *Log) reopens(m *Mark) bool { return len(m.Except.Within(l.archived()...)) > 0 }
 
 // closable returns this host's slots that have no outcome, and may yet get one or may have had one.
 func (l *Log) closable() Spans {
-	return spansOf(slices.DeleteFunc(l.openSlots(Span{0, endOfTime}), func(slot uint64) bool {
+	return spansOf(slices.DeleteFunc(l.openSlots(Span{From: 0, Below: endOfTime}), func(slot uint64) bool {
 		return l.Stranded(slot) && !l.mayBeSaved(slot) && l.debt.comparison == nil
 	})).With(l.locked()...)
 }
@@ -33,13 +35,13 @@ func (l *Log) closable() Spans {
 func (l *Log) unvouched(below uint64) Spans {
 	m, byArchivers := &l.marks, Spans{}
 	if archivers := l.trustedArchivers(); len(archivers) >= minArchivers {
-		byArchivers = Spans{{0, endOfTime}}
+		byArchivers = Spans{{From: 0, Below: endOfTime}}
 		for _, archiver := range archivers {
-			byArchivers = byArchivers.within(m.receipts[archiver].covers...)
+			byArchivers = byArchivers.Within(m.receipts[archiver].covers...)
 		}
 	}
-	vouched := byArchivers.With(Span{0, max(m.shown, m.dropped)}).minus(l.closable())
-	return Spans{{0, below}}.minus(vouched).minus(l.archived())
+	vouched := byArchivers.With(Span{From: 0, Below: max(m.shown, m.dropped)}).Minus(l.closable())
+	return Spans{{From: 0, Below: below}}.Minus(vouched).Minus(l.archived())
 }
 
 // receipt is an archiver's word that it holds every outcome of some slots, which lie below a given one.
@@ -52,12 +54,12 @@ type receipt struct {
 func (l *Log) newMark(term, below uint64, asArchiver bool) *Mark {
 	except := l.unvouched(below)
 	if asArchiver {
-		except = l.unsettled().With(l.closable()...).within(Span{0, below}).minus(l.archived())
+		except = l.unsettled().With(l.closable()...).Within(Span{From: 0, Below: below}).Minus(l.archived())
 	}
 	if len(except) > maxExceptions {
 		below, except = except[maxExceptions].From, except[:maxExceptions]
 	}
-	mark := &Mark{Except: except, Unnamed: l.marks.unnamed.within(Span{0, below}).joinOldest(maxUnnamed)}
+	mark := &Mark{Except: except, Unnamed: l.marks.unnamed.Within(Span{From: 0, Below: below}).JoinOldest(maxUnnamed)}
 	mark.Slot.Authority, mark.Slot.Term, mark.Slot.Number = l.id, term, below
 	return mark
 }

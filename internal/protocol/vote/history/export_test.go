@@ -13,7 +13,7 @@ func (l *Log) ShowMark(mark *Mark) {
 
 // Pester sends a peer a request for a page at once, whatever this host's share there.
 func (l *Log) Pester(peer core.HostID, answered func()) {
-	l.send(asking{query: l.query(kindPage, pageRequest{Span: Span{0, endOfTime}}), to: peer, wanted: func() bool { return true }, done: func(r *wire.Reader) {
+	l.send(asking{query: l.query(kindPage, pageRequest{Span: Span{From: 0, Below: endOfTime}}), to: peer, wanted: func() bool { return true }, done: func(r *wire.Reader) {
 		if r != nil {
 			answered()
 		}

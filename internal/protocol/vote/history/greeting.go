@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -73,7 +74,7 @@ func (h *History) onGreeting(r *wire.Reader, answer respond) {
 	h.clock.passed().Put(&w)
 	var used wire.Bits
 	for id := range h.env.Manifest().Authorities {
-		if l := h.Log(manifest.AuthorityID(id)); !l.unusedIn(Span{0, l.spec().SlotAt(started.Add(votersSkew)) + 1}) {
+		if l := h.Log(manifest.AuthorityID(id)); !l.unusedIn(Span{From: 0, Below: l.spec().SlotAt(started.Add(votersSkew)) + 1}) {
 			used.Add(id)
 		}
 	}
@@ -125,7 +126,7 @@ func (h *History) widen(c *canvass, order []int, few int) {
 }
 
 func (h *History) onWelcome(host core.HostID, r *wire.Reader) bool {
-	more, wall, passed, used := r.Bool(), time.UnixMilli(r.Int()), readSpans(r), r.Bits(manifest.MaxAuthorities)
+	more, wall, passed, used := r.Bool(), time.UnixMilli(r.Int()), interval.ReadSet(r), r.Bits(manifest.MaxAuthorities)
 	g := &h.greeting
 	if r.Finish() != nil || more || len(passed) > maxRuns {
 		return false
@@ -177,7 +178,7 @@ func (l *Log) welcomed(a tally.Agreement) {
 	}
 	for _, answer := range answers {
 		for _, run := range answer.passed {
-			l.clock.adopt(Span{run.From, reachOfMost(answers, run.From, most)})
+			l.clock.adopt(Span{From: run.From, Below: reachOfMost(answers, run.From, most)})
 		}
 	}
 }
@@ -192,7 +193,7 @@ func withMember(members wire.Bits, member int) wire.Bits {
 func reachOfMost(answers []welcome, from uint64, most int) uint64 {
 	reaches := make([]uint64, len(answers))
 	for i, answer := range answers {
-		if runs := answer.passed.within(Span{from, endOfTime}); len(runs) > 0 && runs[0].From == from {
+		if runs := answer.passed.Within(Span{From: from, Below: endOfTime}); len(runs) > 0 && runs[0].From == from {
 			reaches[i] = runs[0].Below
 		}
 	}

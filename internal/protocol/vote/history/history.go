@@ -233,7 +233,9 @@ func (l *Log) owes() bool {
 	return l.debt.comparison != nil || l.ids != nil || !l.informed || !l.env.CatchUp.Complete()
 }
 
-func (l *Log) missed() Spans { return l.copier.missing.within(Span{l.expendable(), endOfTime}) }
+func (l *Log) missed() Spans {
+	return l.copier.missing.Within(Span{From: l.expendable(), Below: endOfTime})
+}
 
 func (l *Log) spec() *manifest.Authority { return &l.env.Manifest().Authorities[l.id] }
 

@@ -91,7 +91,7 @@ func (l *Log) pruneID(record *tally.Record) {
 
 // forgetIDs forgets a batch of the ids of pruned rounds whose time is up, and reports whether there may be more.
 func (l *Log) forgetIDs() (more bool) {
-	slots := l.numbers(prunedIDTable, Span{0, l.rememberedFrom()}, batch)
+	slots := l.numbers(prunedIDTable, Span{From: 0, Below: l.rememberedFrom()}, batch)
 	for _, slot := range slots {
 		l.unindex(string(l.env.Disk.Get(prunedIDTable, l.key(slot))), slot)
 		l.env.Disk.Delete(prunedIDTable, l.key(slot))

@@ -117,7 +117,7 @@ func readHoldings(r *wire.Reader) holdings {
 func (l *Log) holdings() holdings {
 	h := holdings{standing: l.standing(false), lastUsed: l.LastUsed(endOfTime), shown: l.marks.shown}
 	if h.refilled = l.archiver.running && l.archives() && !l.refilling(); h.refilled {
-		h.archived = append(l.unsettled().minus(l.archived()), Span{From: l.archivedHere()})[0].From
+		h.archived = append(l.unsettled().Minus(l.archived()), Span{From: l.archivedHere()})[0].From
 	}
 	return h
 }

@@ -39,12 +39,12 @@ func (runs lateRuns) Put(w *wire.Writer) {
 func readLateRuns(r *wire.Reader) lateRuns {
 	return wire.List(r, maxLate, func(r *wire.Reader) lateRun {
 		from := r.Uint()
-		return lateRun{Span{from, from + r.Uint()}, r.Uint()}
+		return lateRun{Span{From: from, Below: from + r.Uint()}, r.Uint()}
 	})
 }
 
 func (run lateRun) join(earlier lateRun) lateRun {
-	return lateRun{Span{min(run.From, earlier.From), max(run.Below, earlier.Below)}, run.seconds}
+	return lateRun{Span{From: min(run.From, earlier.From), Below: max(run.Below, earlier.Below)}, run.seconds}
 }
 
 func (l *Log) loadLate() {
@@ -57,7 +57,7 @@ func (l *Log) noteLate(record *tally.Record) {
 	if record.Saved() || !l.pledges.pledged.Has(slot) {
 		return
 	}
-	run := lateRun{Span{slot, slot + 1}, uint64(l.env.Wall().Unix())}
+	run := lateRun{Span{From: slot, Below: slot + 1}, uint64(l.env.Wall().Unix())}
 	if last := len(l.late) - 1; last >= 0 && l.late[last].From <= slot+MaxSpan && slot < l.late[last].Below+MaxSpan {
 		run, l.late = run.join(l.late[last]), l.late[:last]
 	}
@@ -77,7 +77,7 @@ func (l *Log) reportLate() (runs lateRuns) {
 
 // within returns a span that holds each of a report's runs up to an age. It is empty if there is none.
 func (runs lateRuns) within(age time.Duration) Span {
-	all := lateRun{Span: Span{endOfTime, 0}}
+	all := lateRun{Span: Span{From: endOfTime, Below: 0}}
 	for _, run := range runs {
 		if run.seconds <= uint64(age/time.Second) {
 			all = all.join(run)
@@ -92,7 +92,7 @@ func (k *lookup) doubtEmpty() {
 	k.emptyAsOf = k.askedAt // It goes back if an older lookup ends later, since that one's answers have just been kept.
 	for _, a := range k.electorates {
 		if doubted := k.lateWithin(a, age); doubted.From < doubted.Below {
-			k.empty = k.empty.without(doubted)
+			k.empty = k.empty.Without(doubted)
 			k.Doubted.Fire(doubted)
 		}
 	}
@@ -104,11 +104,11 @@ func (k *lookup) lateWithin(a tally.Agreement, age time.Duration) Span {
 		if report := k.reports[host]; report != nil {
 			return report.late.within(age)
 		}
-		return Span{endOfTime, 0}
+		return Span{From: endOfTime, Below: 0}
 	}
 	return Span{
-		endOfTime - vouchedFor(a, func(host core.HostID) uint64 { return endOfTime - said(host).From }),
-		vouchedFor(a, func(host core.HostID) uint64 { return said(host).Below }),
+		From:  endOfTime - vouchedFor(a, func(host core.HostID) uint64 { return endOfTime - said(host).From }),
+		Below: vouchedFor(a, func(host core.HostID) uint64 { return said(host).Below }),
 	}
 }
 
@@ -119,7 +119,7 @@ func (l *Log) AskLate(age time.Duration, done func(slots Span, ago time.Duration
 	k.unknown.Add(0)
 	k.enough = k.heardAnyQuorum
 	return k.run(func() {
-		all, recency := lateRun{Span: Span{endOfTime, 0}}, uint64(0)
+		all, recency := lateRun{Span: Span{From: endOfTime, Below: 0}}, uint64(0)
 		for _, a := range k.electorates {
 			if slots := k.lateWithin(a, age); slots.From < slots.Below {
 				all = all.join(lateRun{Span: slots})

@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
@@ -11,15 +12,15 @@ import (
 
 // locked returns the slots of ended terms in which a peer has shown a lock on a tally, and which have no outcome here.
 func (l *Log) locked() Spans {
-	noted, _ := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowLocked)), readSpans)
+	noted, _ := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowLocked)), interval.ReadSet)
 	if len(noted) == 0 {
 		return nil
 	}
 	var decided []uint64
 	for _, span := range noted {
-		decided = append(decided, l.decided(span, maxSpans)...)
+		decided = append(decided, l.decided(span, interval.MaxSpans)...)
 	}
-	return noted.minus(spansOf(decided)).minus(l.archived())
+	return noted.Minus(spansOf(decided)).Minus(l.archived())
 }
 
 // newLock reports whether a peer's round has such a lock, which this host has not noted.
@@ -32,19 +33,19 @@ func (l *Log) newLock(round *OpenRound) bool {
 // noteLock is given a verified round.
 func (l *Log) noteLock(round *OpenRound) {
 	if slot := round.Slot.Number; l.newLock(round) && round.Slot.Term == l.judge.TermAt(l.id, slot) {
-		l.env.Disk.Put(stateTable, l.key(rowLocked), tally.Encode(l.locked().With(Span{slot, slot + 1}).newest()))
+		l.env.Disk.Put(stateTable, l.key(rowLocked), tally.Encode(l.locked().With(Span{From: slot, Below: slot + 1}).Newest()))
 	}
 }
 
 // seekLock asks a voter of an ended term about its slots that are open here. Closers may have locked a tally since this host compared them.
 func (l *Log) seekLock() {
-	slots := slices.DeleteFunc(l.openSlots(Span{0, l.debt.start}), l.locked().Has)
+	slots := slices.DeleteFunc(l.openSlots(Span{From: 0, Below: l.debt.start}), l.locked().Has)
 	if len(slots) == 0 {
 		return
 	}
 	slot := slots[l.env.Rand.IntN(len(slots))]
 	if voters := l.holders(slot, true); len(voters) > 0 {
-		l.copyPage(asking{to: voters[l.env.Rand.IntN(len(voters))]}, Span{slots[len(slots)-1], slot + 1}, pageStyle{}, func(*page) {})
+		l.copyPage(asking{to: voters[l.env.Rand.IntN(len(voters))]}, Span{From: slots[len(slots)-1], Below: slot + 1}, pageStyle{}, func(*page) {})
 	}
 }
 

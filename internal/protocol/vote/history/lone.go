@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -49,7 +50,7 @@ func readTrace(r *wire.Reader) trace { return trace{r.Uint(), r.Bytes(core.MaxPa
 
 func (l *Log) loadTracer() {
 	l.tracer.neighbours = map[core.HostID]*traced{}
-	l.tracer.lost, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowLost)), readSpans)
+	l.tracer.lost, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowLost)), interval.ReadSet)
 }
 
 // onTrace keeps a neighbour's trace if it is newer, and answers with the newest.
@@ -154,7 +155,7 @@ func (l *Log) hearTrace(n *traced, slot uint64) {
 	n.heard, n.has = true, slot
 	if slot > 1 && slot <= l.startedIn() && l.LastUsed(slot+1) != slot && !l.Archived(slot) {
 		l.env.Log.Error("this host's disk lacks a tally that it saved as the only voter", "authority", l.spec().Name, "slot", slot)
-		t.lost = t.lost.With(Span{slot, l.startedIn() + 1}).newest()
+		t.lost = t.lost.With(Span{From: slot, Below: l.startedIn() + 1}).Newest()
 		l.env.Disk.Put(stateTable, l.key(rowLost), tally.Encode(t.lost))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -92,9 +93,13 @@ func readMark(r *wire.Reader) *Mark {
 	return m
 }
 
-func readExceptions(r *wire.Reader) Spans { return Spans(wire.List(r, maxExceptions, ReadSpan)).With() }
+func readExceptions(r *wire.Reader) Spans {
+	return Spans(wire.List(r, maxExceptions, interval.ReadSpan)).With()
+}
 
-func readUnnamed(r *wire.Reader) Spans { return Spans(wire.List(r, maxUnnamed, ReadSpan)).With() }
+func readUnnamed(r *wire.Reader) Spans {
+	return Spans(wire.List(r, maxUnnamed, interval.ReadSpan)).With()
+}
 
 func putMarks(w *wire.Writer, marks []*Mark) {
 	wire.PutList(w, marks, func(w *wire.Writer, m *Mark) { m.Put(w) })
@@ -158,21 +163,21 @@ func (m *marks) held() (held []*Mark) {
 func (l *Log) loadMarks() {
 	m := &l.marks
 	m.receipts, m.certifier.alarm = map[core.HostID]receipt{}, core.NewAlarm(l.env, l.onCertifierAlarm)
-	m.unnamed, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowUnnamed)), readSpans)
+	m.unnamed, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowUnnamed)), interval.ReadSet)
 	floor, hasFloor := l.state(rowFloor)
 	terms, err := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowMarkTerms)), func(r *wire.Reader) [2]uint64 { return [...]uint64{r.Uint(), r.Uint()} })
 	m.taken, m.hearsay.term = rank{terms[0], floor}, terms[1]
 	r := wire.NewReader(l.env.Disk.Get(stateTable, l.key(rowMarks)))
 	deletable, dropped, hearsay, shown, held := r.Uint(), r.Uint(), r.Uint(), r.Uint(), readMarks(r)
 	if r.Left() > 0 {
-		m.excepted, m.kept = readSpans(r), readSpans(r)
+		m.excepted, m.kept = interval.ReadSet(r), interval.ReadSet(r)
 	}
 	if r.Finish() != nil {
 		m.excepted, m.kept = nil, nil
 		if err == nil { // Its exceptions are lost with the row. Peers show the marks again.
 			m.taken = rank{}
 		}
-		if err != nil && len(l.numbers(stateTable, Span{rowMarks, rowMarks + 1}, 1)) == 0 { // Format version 1 had no marks. A damaged row has a key.
+		if err != nil && len(l.numbers(stateTable, Span{From: rowMarks, Below: rowMarks + 1}, 1)) == 0 { // Format version 1 had no marks. A damaged row has a key.
 			m.shown, m.dropped = floor, floor
 		}
 		return
@@ -282,7 +287,7 @@ func (h *History) isNews(m *Mark) bool {
 	if m.Stage == Synced {
 		left = l.marks.kept
 	}
-	return l.outranks(m) || len(left.within(m.covers(m.Slot.Number)...)) > 0 || m.Slot.Number > l.floor()
+	return l.outranks(m) || len(left.Within(m.covers(m.Slot.Number)...)) > 0 || m.Slot.Number > l.floor()
 }
 
 // outranks reports whether a mark should replace the one that this host shows. A Claimed one that
@@ -329,7 +334,7 @@ func (l *Log) keepMark(mark *Mark) {
 		}
 	}
 	m.excepted = mark.except(m.excepted, reached, below)
-	l.addUnnamed(mark.Unnamed.within(Span{0, below})...)
+	l.addUnnamed(mark.Unnamed.Within(Span{From: 0, Below: below})...)
 	l.storeMarks()
 	l.findKeepers()
 	l.skipToMark()

@@ -19,12 +19,12 @@ type Extent struct {
 func (h *History) Extent(id manifest.AuthorityID, done func(Extent)) error {
 	l := h.Log(id)
 	return l.askOldest(func(oldest uint64) {
-		own := append(l.decided(Span{0, endOfTime}, 1), endOfTime)[0]
+		own := append(l.decided(Span{From: 0, Below: endOfTime}, 1), endOfTime)[0]
 		ended := l.spec().SlotAt(h.env.Wall().Add(-l.spec().Period - l.spec().Deadline - justEnded))
 		if oldest == 0 && l.Stranded(l.present()) && l.holdsAll() { // No quorum will ever answer.
 			oldest = endOfTime
 		}
-		open := slices.Min(append(l.openSlots(Span{l.archivedBelow(), endOfTime}), endOfTime)) // It may yet get an outcome.
+		open := slices.Min(append(l.openSlots(Span{From: l.archivedBelow(), Below: endOfTime}), endOfTime)) // It may yet get an outcome.
 		extent := Extent{min(oldest, own, open, ended), l.archivedBelow()}
 		if own < extent.ArchivedBelow && l.startsHistory(own) {
 			extent.ArchivedBelow = 0

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -100,7 +101,7 @@ func readPage(r *wire.Reader) *page {
 }
 
 func (l *Log) onPage(r *wire.Reader, answer func([]byte)) {
-	q := pageRequest{Span{r.Uint(), r.Uint()}, readSpans(r), pageStyle{r.Bool(), r.Bool()}}
+	q := pageRequest{Span{From: r.Uint(), Below: r.Uint()}, interval.ReadSet(r), pageStyle{r.Bool(), r.Bool()}}
 	if r.Finish() != nil {
 		return
 	}
@@ -116,7 +117,7 @@ func (l *Log) onPage(r *wire.Reader, answer func([]byte)) {
 			break
 		}
 		p.reached = slot
-		if at, has := q.have.find(slot); has {
+		if at, has := q.have.Find(slot); has {
 			p.reached = max(q.have[at].From, q.From)
 		} else {
 			size += l.addToPage(p, slot)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -36,8 +37,8 @@ func (p promises) equal(other promises) bool {
 }
 
 func (l *Log) loadPledges() {
-	l.pledges.pledged, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowPledged)), readSpans)
-	l.pledges.renounced, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowRenounced)), readSpans)
+	l.pledges.pledged, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowPledged)), interval.ReadSet)
+	l.pledges.renounced, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowRenounced)), interval.ReadSet)
 }
 
 // Pledged reports whether this host has promised to follow no opener in a slot.
@@ -47,7 +48,7 @@ func (l *Log) Pledged(slot uint64) bool {
 
 // PledgedFrom is Pledged for any slot from the given one on.
 func (l *Log) PledgedFrom(slot uint64) bool {
-	return len(l.pledges.pledged.within(Span{slot, endOfTime})) > 0 || l.Archived(slot)
+	return len(l.pledges.pledged.Within(Span{From: slot, Below: endOfTime})) > 0 || l.Archived(slot)
 }
 
 // Renounced reports whether this host has promised to endorse no tally in a slot, even for a closer.
@@ -167,7 +168,7 @@ func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
 	}
 	p := &l.pledges
 	if l.env.CatchUp.Complete() {
-		l.pledge(Span{s.From, s.From + uint64(s.Count)}, s.AllUp)
+		l.pledge(Span{From: s.From, Below: s.From + uint64(s.Count)}, s.AllUp)
 	}
 	if p.equal(p.synced) {
 		reply()
@@ -186,7 +187,7 @@ func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
 func (l *Log) doubtful() (slots Spans) {
 	spec := l.spec()
 	for _, span := range l.leased(l.id) {
-		slots = append(slots, Span{spec.SlotAt(time.Unix(0, int64(span.From)).Add(spec.Period - 1)), spec.SlotAt(time.Unix(0, int64(span.Below-1))) + 1})
+		slots = append(slots, Span{From: spec.SlotAt(time.Unix(0, int64(span.From)).Add(spec.Period - 1)), Below: spec.SlotAt(time.Unix(0, int64(span.Below-1))) + 1})
 	}
 	return slots.With()
 }
@@ -194,22 +195,22 @@ func (l *Log) doubtful() (slots Spans) {
 // pledge writes down, for the next sync, the pledges that this host can give in answer to a survey. Sets that are full take no more.
 func (l *Log) pledge(asked Span, allUp bool) {
 	p, now := &l.pledges, l.env.Now()
-	archived := Spans{{0, l.floor()}}.minus(l.marks.excepted)
+	archived := Spans{{From: 0, Below: l.floor()}}.Minus(l.marks.excepted)
 	next := promises{p.pledged.With(archived...), p.renounced.With(archived...)}
 	for _, run := range l.slotsOf(l.clock.passed()) {
-		if inRun := next.pledged.With(asked).within(run); len(inRun) > 0 {
-			next.pledged = next.pledged.With(Span{inRun[0].From, inRun[len(inRun)-1].Below})
+		if inRun := next.pledged.With(asked).Within(run); len(inRun) > 0 {
+			next.pledged = next.pledged.With(Span{From: inRun[0].From, Below: inRun[len(inRun)-1].Below})
 		}
 	}
 	// A voter that is up and holds a lock soon has closers call the others about it.
 	if now >= absenteeWait || (allUp && now >= 2*l.spec().Deadline) {
-		doubtful := l.doubtful().within(next.pledged...)
-		for _, slot := range l.openSlots(Span{0, endOfTime}) {
-			doubtful = doubtful.without(Span{slot, slot + 1})
+		doubtful := l.doubtful().Within(next.pledged...)
+		for _, slot := range l.openSlots(Span{From: 0, Below: endOfTime}) {
+			doubtful = doubtful.Without(Span{From: slot, Below: slot + 1})
 		}
 		next.renounced = next.renounced.With(doubtful...)
 	}
-	if next.equal(p.promises) || max(len(next.pledged), len(next.renounced)) > maxSpans {
+	if next.equal(p.promises) || max(len(next.pledged), len(next.renounced)) > interval.MaxSpans {
 		return
 	}
 	p.promises = next
@@ -218,7 +219,7 @@ func (l *Log) pledge(asked Span, allUp bool) {
 }
 
 func (l *Log) used(s survey) (offsets wire.Bits) {
-	span := Span{s.From, s.From + uint64(s.Count)}
+	span := Span{From: s.From, Below: s.From + uint64(s.Count)}
 	for _, slot := range slices.Concat(l.decided(span, MaxSpan), l.openSlots(span)) {
 		offsets.Add(int(slot - s.From))
 	}
@@ -249,20 +250,20 @@ func (l *Log) report(s survey) *Report {
 		}
 	}
 	if caughtUp {
-		report.Oldest = min(append(l.closable().within(Span{l.floor(), endOfTime}), Span{From: endOfTime})[0].From, l.oldest())
+		report.Oldest = min(append(l.closable().Within(Span{From: l.floor(), Below: endOfTime}), Span{From: endOfTime})[0].From, l.oldest())
 	}
 	return report
 }
 
 // oldest returns the first slot above the mark that has an outcome here, or endOfTime.
 func (l *Log) oldest() uint64 {
-	return append(l.decided(Span{l.floor(), endOfTime}, 1), endOfTime)[0]
+	return append(l.decided(Span{From: l.floor(), Below: endOfTime}, 1), endOfTime)[0]
 }
 
 // forgetIfEmpty drops one of this host's long overdue slots, if a quorum has pledged it. No closer could save a tally there,
 // and if this host holds a lock that the others have renounced, none could fail it either.
 func (l *Log) forgetIfEmpty() {
-	slots := l.openSlots(Span{0, l.spec().SlotAt(l.env.Wall().Add(-checkEvery - l.spec().Deadline))})
+	slots := l.openSlots(Span{From: 0, Below: l.spec().SlotAt(l.env.Wall().Add(-checkEvery - l.spec().Deadline))})
 	if len(slots) == 0 {
 		return
 	}
@@ -271,7 +272,7 @@ func (l *Log) forgetIfEmpty() {
 	k.enough = func() bool { return k.vouched(0) }
 	_ = k.run(func() { // If too many reads are waiting, the next check tries again.
 		if k.results[0].State == Empty {
-			l.rounds.Forget(Span{k.from, k.from + 1})
+			l.rounds.Forget(Span{From: k.from, Below: k.from + 1})
 		}
 	})
 }

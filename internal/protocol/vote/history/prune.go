@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -40,7 +41,7 @@ type pruner struct {
 func (h *History) Unshown(id manifest.AuthorityID, limit int) []Result {
 	l := h.Log(id)
 	open := func(r Result) bool { return r.Record == nil }
-	held := slices.DeleteFunc(h.Known(id, l.marks.shown, limit+len(l.openSlots(Span{0, endOfTime}))), open)
+	held := slices.DeleteFunc(h.Known(id, l.marks.shown, limit+len(l.openSlots(Span{From: 0, Below: endOfTime}))), open)
 	for _, r := range held {
 		l.noteBefore(r.Record) // An earlier release may have stored it.
 	}
@@ -138,7 +139,7 @@ func (l *Log) deleteSome() {
 
 // sweep deletes a batch from a slot on, and goes on to the next.
 func (l *Log) sweep(from uint64) {
-	slots := l.decided(Span{from, l.deleteBelow()}, batch)
+	slots := l.decided(Span{From: from, Below: l.deleteBelow()}, batch)
 	if len(slots) == 0 {
 		l.endSweep()
 		return
@@ -212,7 +213,7 @@ func (q holdsRequest) Put(w *wire.Writer) {
 
 func spansOf(slots []uint64) (spans Spans) {
 	for _, slot := range slots {
-		spans = append(spans, Span{slot, slot + 1})
+		spans = append(spans, Span{From: slot, Below: slot + 1})
 	}
 	return spans.With()
 }
@@ -229,9 +230,9 @@ func (l *Log) askArchivers(slots []uint64, done func(held []uint64)) {
 		l.ask(asking{query: l.query(kindHolds, q), to: archiver, wanted: func() bool { return true }, blame: true, done: func(r *wire.Reader) {
 			var theirs Spans
 			if r != nil {
-				theirs = readSpans(r)
+				theirs = interval.ReadSet(r)
 			}
-			held = held.within(theirs...)
+			held = held.Within(theirs...)
 			if waiting--; waiting == 0 {
 				done(slices.DeleteFunc(slices.Clone(slots), func(slot uint64) bool { return !held.Has(slot) || l.env.Manifest().Number != q.manifest }))
 			}
@@ -241,7 +242,7 @@ func (l *Log) askArchivers(slots []uint64, done func(held []uint64)) {
 
 // onHolds also fetches a page of what this host lacks from the asker, which may hold the last copy.
 func (l *Log) onHolds(asker core.HostID, r *wire.Reader, answer func([]byte)) {
-	q := holdsRequest{r.Uint(), readSpans(r)}
+	q := holdsRequest{r.Uint(), interval.ReadSet(r)}
 	if r.Finish() != nil || len(q.slots) == 0 || !l.archives() || q.manifest != l.env.Manifest().Number {
 		return
 	}
@@ -252,7 +253,7 @@ func (l *Log) onHolds(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	have := spansOf(held)
 	if !slices.Equal(have, q.slots) {
 		l.peer(asker).served.Spend(l.env.Now(), pageEntries*requestGap)
-		l.fetch(asking{to: asker, wanted: l.archives}, pageRequest{Span: Span{q.slots[0].From, q.slots[len(q.slots)-1].Below}, have: have}, func(*page) {})
+		l.fetch(asking{to: asker, wanted: l.archives}, pageRequest{Span: Span{From: q.slots[0].From, Below: q.slots[len(q.slots)-1].Below}, have: have}, func(*page) {})
 	}
 	l.env.Disk.Sync(func(err error) {
 		if err == nil {

@@ -18,26 +18,17 @@ func (l *Log) ArchivedBelow() uint64 {
 // SkipArchived returns the first slot from a given one on that is not archived. A mark leaves out the slots that were still open.
 func (l *Log) SkipArchived(slot uint64) uint64 {
 	below := l.ArchivedBelow()
-	if open := l.marks.excepted.within(Span{slot, below}); len(open) > 0 {
+	if open := l.marks.excepted.Within(Span{From: slot, Below: below}); len(open) > 0 {
 		return open[0].From
 	}
 	return max(slot, below)
 }
 
 // ArchivedIn returns the archived part of a span.
-func (l *Log) ArchivedIn(span Span) Spans { return l.archived().within(span) }
+func (l *Log) ArchivedIn(span Span) Spans { return l.archived().Within(span) }
 
 // Pruned reports whether a slot is archived, and this host neither holds its outcome nor is about to copy it.
 func (l *Log) Pruned(slot uint64) bool {
 	copying := l.Wants(slot) && ((l.rounds != nil && l.CatchingUp()) || (l.archives() && l.refilling()))
 	return l.Archived(slot) && !l.Decided(slot) && !copying
 }
-
-// Minus returns the set less another.
-func (s Spans) Minus(other Spans) Spans { return s.minus(other) }
-
-// Within returns the part of the set that lies in another.
-func (s Spans) Within(other Spans) Spans { return s.within(other...) }
-
-// Skip returns the first number from n on that is not in the set.
-func (s Spans) Skip(n uint64) uint64 { return s.skip(n) }

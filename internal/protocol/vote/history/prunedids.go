@@ -22,7 +22,7 @@ type usedID struct {
 
 // onIDs lists the first ids of a span.
 func (l *Log) onIDs(r *wire.Reader, answer func([]byte)) {
-	span := Span{r.Uint(), r.Uint()}
+	span := Span{From: r.Uint(), Below: r.Uint()}
 	if r.Finish() != nil {
 		return
 	}
@@ -54,7 +54,7 @@ func (l *Log) copyIDs(from uint64) {
 
 func (l *Log) copyIDsFrom(from uint64) {
 	l.ids.stop()
-	span := Span{max(from, l.rememberedFrom()), l.archivedBelow()}
+	span := Span{From: max(from, l.rememberedFrom()), Below: l.archivedBelow()}
 	if l.rounds == nil || span.From >= span.Below {
 		l.env.Disk.Delete(stateTable, l.key(rowIDGap))
 		l.ids = nil

@@ -98,7 +98,7 @@ func (l *Log) resumeRefill() {
 	for _, keeper := range keepers {
 		r := l.archiver.refills[keeper]
 		if r == nil {
-			r = &Span{from, endOfTime}
+			r = &Span{From: from, Below: endOfTime}
 			l.archiver.refills[keeper] = r
 			l.env.After(0, func() { l.refillFrom(keeper, r, 0) })
 		}

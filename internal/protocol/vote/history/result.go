@@ -138,7 +138,7 @@ func (l *Log) Held(slot uint64) (Result, bool) {
 // Known returns, in order, up to limit of the slots from a given one on that this
 // host holds as saved, failed or overdue. It does not ask the mesh.
 func (h *History) Known(id manifest.AuthorityID, from uint64, limit int) (results []Result) {
-	l, span := h.Log(id), Span{from, endOfTime}
+	l, span := h.Log(id), Span{From: from, Below: endOfTime}
 	slots := l.decided(span, limit)
 	if limit > 0 && len(slots) == limit {
 		span.Below = slots[limit-1]

@@ -21,7 +21,7 @@ func (l *Log) passedUntil() time.Time {
 // passedSince returns the time up to which all has really passed since a slot. A step of the wall clock ages nothing.
 func (l *Log) passedSince(from uint64) time.Time {
 	times := l.clock.passed()
-	if at, has := times.find(millis(l.spec().SlotStart(from + 1))); has {
+	if at, has := times.Find(millis(l.spec().SlotStart(from + 1))); has {
 		return time.UnixMilli(int64(times[at].Below))
 	}
 	return l.spec().SlotStart(from)
@@ -32,7 +32,7 @@ func (l *Log) passedSince(from uint64) time.Time {
 // It reads one batch of outcomes at most, and sets pruner.scanning if a further call would get further.
 func (l *Log) ripeBelow(now time.Time) uint64 {
 	p, below := &l.pruner, l.spec().SlotAt(now.Add(-l.KeepFor))
-	slots := l.decided(Span{max(p.expiredBelow, l.floor()), below}, batch)
+	slots := l.decided(Span{From: max(p.expiredBelow, l.floor()), Below: below}, batch)
 	p.scanning = false
 	for _, slot := range slots {
 		record := l.Record(slot)

@@ -14,20 +14,20 @@ type settler struct {
 // it begins to find out, and fires Settling. That takes a request to every voter, so it waits until a whole page has passed.
 func (l *Log) Settled(span Span) bool {
 	s := &l.settler
-	from := s.settled.skip(max(span.From, l.floor()))
+	from := s.settled.Skip(max(span.From, l.floor()))
 	if from >= span.Below {
 		return true
 	}
 	if page := l.spec().SlotAt(l.env.Wall().Add(-2*l.spec().Deadline)) / MaxSpan; page != s.page {
 		s.page, s.tried = page, s.settled
 	}
-	if from = s.tried.skip(from); !s.running && from < min(span.Below, s.page*MaxSpan) {
-		asked := Span{from, from - from%MaxSpan + MaxSpan}
+	if from = s.tried.Skip(from); !s.running && from < min(span.Below, s.page*MaxSpan) {
+		asked := Span{From: from, Below: from - from%MaxSpan + MaxSpan}
 		s.running = true
 		l.settle(asked, func(settled Spans, heardQuorum bool) {
-			s.running, s.tried, s.settled = false, s.tried.Overstated(asked), s.settled.With(settled...).newest()
+			s.running, s.tried, s.settled = false, s.tried.Overstated(asked), s.settled.With(settled...).Newest()
 			if heardQuorum {
-				s.surveyed = s.surveyed.With(asked).newest()
+				s.surveyed = s.surveyed.With(asked).Newest()
 			}
 			l.Settled(span)
 			l.Settling.Fire(l.id)
@@ -38,7 +38,7 @@ func (l *Log) Settled(span Span) bool {
 
 // Surveyed reports whether a quorum has shown this host all the rounds that it knows of in a span.
 func (l *Log) Surveyed(span Span) bool {
-	return l.settler.surveyed.skip(max(span.From, l.floor())) >= span.Below
+	return l.settler.surveyed.Skip(max(span.From, l.floor())) >= span.Below
 }
 
 // settle keeps the outcomes of up to MaxSpan slots, or learns from a quorum that they have none. It calls done later, with those slots.

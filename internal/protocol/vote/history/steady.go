@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -44,12 +45,12 @@ func millis(t time.Time) uint64 { return uint64(max(0, t.UnixMilli())) }
 func (c *steadyClock) start(env *core.Env, jumped func()) {
 	now := millis(env.Wall())
 	*c = steadyClock{env: env, jumped: jumped, landed: now, wall: now, readAt: env.Now().Truncate(time.Millisecond)}
-	c.runs, _ = tally.Decode(env.Disk.Get(stateTable, passedKey), readSpans)
+	c.runs, _ = tally.Decode(env.Disk.Get(stateTable, passedKey), interval.ReadSet)
 	if steady, err := tally.Decode(env.Disk.Get(stateTable, steadyKey), (*wire.Reader).Int); err == nil {
-		c.adopt(Span{0, millis(time.UnixMilli(steady))})
+		c.adopt(Span{From: 0, Below: millis(time.UnixMilli(steady))})
 	}
 	if len(c.runs) == 0 && env.Manifest().Issued.IsZero() { // An undated manifest leaves nothing to hold the clock against.
-		c.adopt(Span{0, now})
+		c.adopt(Span{From: 0, Below: now})
 	}
 	c.tick()
 	env.Idle.Watch(func() { // A step can end this incarnation, and each moment in which one goes unnoticed must pass a second time.
@@ -84,7 +85,7 @@ func (c *steadyClock) passed() Spans {
 	}
 	grown := make(Spans, len(c.runs))
 	for i, run := range c.runs {
-		grown[i] = Span{run.From, max(run.Below, min(run.Below+ran, wall))}
+		grown[i] = Span{From: run.From, Below: max(run.Below, min(run.Below+ran, wall))}
 		if wall < millis(c.env.Manifest().Issued) && run.Below >= millis(c.env.Manifest().Issued) { // This reading is known to be wrong, and holds nothing back.
 			grown[i].Below = run.Below + ran
 		} else if grown[i].Below+leeway >= wall && run.From <= wall {
@@ -93,8 +94,8 @@ func (c *steadyClock) passed() Spans {
 	}
 	c.runs, c.wall, c.readAt = grown, wall, now
 	// The operator's signature on a manifest vouches for its date.
-	c.adopt(Span{0, min(wall, millis(c.env.Manifest().Issued))})
-	return c.runs.within(Span{0, wall})
+	c.adopt(Span{From: 0, Below: min(wall, millis(c.env.Manifest().Issued))})
+	return c.runs.Within(Span{From: 0, Below: wall})
 }
 
 // confirm notes that a quorum's clocks are not behind this one.
@@ -102,14 +103,14 @@ func (c *steadyClock) confirm() {
 	landed := c.landed
 	c.passed()
 	if c.landed == landed {
-		c.adopt(Span{landed, c.wall + 1})
+		c.adopt(Span{From: landed, Below: c.wall + 1})
 	}
 }
 
 func (c *steadyClock) adopt(run Span) {
 	c.runs = c.runs.With(run)
 	if len(c.runs) > maxRuns {
-		c.runs = c.runs.without(c.runs[maxRuns/2])
+		c.runs = c.runs.Without(c.runs[maxRuns/2])
 	}
 }
 
@@ -118,7 +119,7 @@ func (l *Log) slotsOf(times Spans) (slots Spans) {
 	spec, deadline := l.spec(), l.deadline()
 	for _, span := range times {
 		from, below := spec.SlotAt(time.UnixMilli(int64(span.From)).Add(spec.Period-1)), spec.SlotAt(time.UnixMilli(int64(span.Below)).Add(-deadline))
-		slots = append(slots, Span{from, below})
+		slots = append(slots, Span{From: from, Below: below})
 	}
 	return slots.With()
 }

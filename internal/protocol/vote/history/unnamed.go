@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
@@ -17,9 +18,9 @@ func (l *Log) noteKept(record *tally.Record) {
 	slot := record.Slot.Number
 	l.noteBefore(record)
 	if l.marks.excepted.Has(slot) { // The next round may have been pruned.
-		l.addUnnamed(Span{slot, slot + 1})
+		l.addUnnamed(Span{From: slot, Below: slot + 1})
 	}
-	for _, next := range l.decided(Span{slot + 1, endOfTime}, 1) {
+	for _, next := range l.decided(Span{From: slot + 1, Below: endOfTime}, 1) {
 		l.noteBefore(l.Record(next))
 	}
 }
@@ -34,13 +35,13 @@ func (l *Log) noteBefore(record *tally.Record) {
 		last = max(last+1, floor) - 1 // A mark lies just after a round.
 	}
 	if last > record.Motion.Previous {
-		l.addUnnamed(Span{last, last + 1})
+		l.addUnnamed(Span{From: last, Below: last + 1})
 	}
 }
 
 func (l *Log) addUnnamed(spans ...Span) {
 	m := &l.marks
-	if all := m.unnamed.With(spans...).joinOldest(maxSpans); !slices.Equal(all, m.unnamed) {
+	if all := m.unnamed.With(spans...).JoinOldest(interval.MaxSpans); !slices.Equal(all, m.unnamed) {
 		m.unnamed = all
 		l.env.Disk.Put(stateTable, l.key(rowUnnamed), tally.Encode(all))
 	}
@@ -48,14 +49,14 @@ func (l *Log) addUnnamed(spans ...Span) {
 
 // hidesUnnamed reports whether a mark would archive a round that this host knows to be unnamed, and does not list it.
 func (l *Log) hidesUnnamed(mark *Mark) bool {
-	return len(l.marks.unnamed.within(mark.covers(mark.Slot.Number)...).minus(l.archived()).minus(mark.Unnamed)) > 0
+	return len(l.marks.unnamed.Within(mark.covers(mark.Slot.Number)...).Minus(l.archived()).Minus(mark.Unnamed)) > 0
 }
 
 // LastUnnamed returns the highest archived slot of a span that may have held a round which the next does not name, or 0.
 func (l *Log) LastUnnamed(span Span) uint64 {
-	found := l.marks.unnamed.within(span)
+	found := l.marks.unnamed.Within(span)
 	if len(found) > 0 {
-		found = found.within(l.archived()...)
+		found = found.Within(l.archived()...)
 	}
 	if len(found) == 0 {
 		return 0

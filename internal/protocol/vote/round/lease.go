@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
 const (
@@ -32,9 +32,9 @@ const leaseRow, unnotedRow = "voting-lease", "lease"
 type lease struct {
 	env             *core.Env
 	key             []byte
-	inherited       []history.Span // In the order of their incarnations.
-	unnoted         []history.Span // Those of earlier releases.
-	written, synced history.Span
+	inherited       []interval.Span // In the order of their incarnations.
+	unnoted         []interval.Span // Those of earlier releases.
+	written, synced interval.Span
 }
 
 func (s *Service) leaseOf(id manifest.AuthorityID) *lease {
@@ -47,10 +47,10 @@ func (s *Service) leaseOf(id manifest.AuthorityID) *lease {
 }
 
 // storedLeases reads the first of some rows that exists.
-func (s *Service) storedLeases(keys ...[]byte) []history.Span {
+func (s *Service) storedLeases(keys ...[]byte) []interval.Span {
 	for _, key := range keys {
 		if row := s.env.Disk.Get(markTable, key); row != nil {
-			stored, _ := tally.Decode(row, func(r *wire.Reader) []history.Span { return wire.List(r, len(row), history.ReadSpan) })
+			stored, _ := tally.Decode(row, func(r *wire.Reader) []interval.Span { return wire.List(r, len(row), interval.ReadSpan) })
 			return stored[max(0, len(stored)-maxInherited):]
 		}
 	}
@@ -61,17 +61,17 @@ func nanos(t time.Time) uint64 { return uint64(max(0, t.UnixNano())) }
 
 // bars reports whether an earlier incarnation may have voted in a slot with this start.
 func (l *lease) bars(start time.Time) bool {
-	return slices.ContainsFunc(l.inherited, func(s history.Span) bool { return s.Has(nanos(start)) })
+	return slices.ContainsFunc(l.inherited, func(s interval.Span) bool { return s.Has(nanos(start)) })
 }
 
 // unnotedFrom reports whether an earlier release may have endorsed, with no note of it, in any slot from this start on.
 func (l *lease) unnotedFrom(start time.Time) bool {
-	return slices.ContainsFunc(l.unnoted, func(s history.Span) bool { return s.Below > nanos(start) })
+	return slices.ContainsFunc(l.unnoted, func(s interval.Span) bool { return s.Below > nanos(start) })
 }
 
 // extend writes a lease that reaches from this slot into the next, for the next sync to cover.
 func (l *lease) extend(a tally.Agreement) {
-	want := history.Span{From: nanos(a.Start()), Below: nanos(a.Start().Add(min(a.Period, leaseAhead))) + 1}
+	want := interval.Span{From: nanos(a.Start()), Below: nanos(a.Start().Add(min(a.Period, leaseAhead))) + 1}
 	if l.written.Has(want.From) && l.written.Has(want.Below-1) {
 		return
 	}
@@ -80,7 +80,7 @@ func (l *lease) extend(a tally.Agreement) {
 		want.From = min(want.From, max(l.written.From, want.Below-1-behind))
 	}
 	l.written = want
-	l.env.Disk.Put(markTable, l.key, tally.Encode(history.Spans(append(slices.Clip(l.inherited), want))))
+	l.env.Disk.Put(markTable, l.key, tally.Encode(interval.Set(append(slices.Clip(l.inherited), want))))
 }
 
 // covers reports whether a crash now would keep the next incarnation out of a slot with this start.
