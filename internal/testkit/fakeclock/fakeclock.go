@@ -28,19 +28,16 @@ func Test(t *testing.T, body func(*testing.T)) {
 var Machine = loop.Machine{
 	Uptime:     func() time.Duration { return time.Since(boot) },
 	Processors: func() func() pace.ProcessorTimes { return func() pace.ProcessorTimes { return pace.ProcessorTimes{} } },
-	NewAlarm:   func() (loop.Alarm, error) { return &alarm{time.NewTimer(0), make(chan struct{})}, nil },
+	NewAlarm:   func() (loop.Alarm, error) { return &alarm{make(chan struct{}, 1), make(chan struct{})}, nil },
 }
 
-type alarm struct {
-	timer  *time.Timer
-	closed chan struct{}
-}
+type alarm struct{ rung, closed chan struct{} }
 
 func (a *alarm) Wait(left func() time.Duration) error {
 	for d := left(); d > 0; d = left() {
 		select {
 		case <-time.After(d):
-		case <-a.timer.C:
+		case <-a.rung:
 		case <-a.closed:
 			return os.ErrClosed
 		}
@@ -48,7 +45,13 @@ func (a *alarm) Wait(left func() time.Duration) error {
 	return nil
 }
 
-func (a *alarm) Ring(d time.Duration) { a.timer.Reset(d) }
+// Ring has Wait ask again at once, which costs nothing on this clock.
+func (a *alarm) Ring(time.Duration) {
+	select {
+	case a.rung <- struct{}{}:
+	default:
+	}
+}
 
 func (a *alarm) Close() error {
 	close(a.closed)
