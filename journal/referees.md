@@ -22,6 +22,9 @@ after an override, the word of upgraded disks, an only voter's first trace.
   So the loss outlives the disks that noted it, and a liar who claims one only loses his own say.
 - **Stops and starts** need referees too.
 
+`model/referees.pml` holds with four voters (180,000 states) and five (1.7 million). With four it breaks without either rule that the ballots and the motions add, and with one referee fewer.
+The recovery of one slot is modelled with four voters only. With five it rests on the count, which a test tries for every electorate of up to seven hosts.
+
 ## Options
 
 | Option | Result |

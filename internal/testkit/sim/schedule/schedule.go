@@ -109,6 +109,9 @@ func Run(seed uint64, options Options) (report Report) {
 	} else {
 		w.maintain(healthy)
 	}
+	if seed%oblivionOneIn == 1 && w.tryOblivion() {
+		return w.report
+	}
 	w.tryCulprits()
 	w.frameEveryone()
 	if seed%removalsOneIn == 0 {
