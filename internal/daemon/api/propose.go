@@ -29,6 +29,8 @@ type proposal struct {
 	done   func(*qmeshv1.ProposeResponse, error)
 	queue  *proposalQueue
 	waited bool
+	// arrival numbers the proposals of a queue. A retry has that of the first try.
+	arrival uint64
 	// patient is set if the caller would only propose again, and lose its place, were it told that the queue is stuck.
 	patient bool
 	// until is when the caller stops waiting, or 0. A host that has been paused may not have heard that it has.
@@ -50,6 +52,9 @@ type proposalQueue struct {
 	moved time.Duration
 	// due is when the timer should fire, and nothing opens before restsUntil.
 	due, restsUntil time.Duration
+	// arrivals counts the proposals so far, and opened holds the last that got a round.
+	arrivals uint64
+	opened   []openedProposal
 }
 
 func (s agentService) Propose(ctx context.Context, r *connect.Request[qmeshv1.ProposeRequest]) (*connect.Response[qmeshv1.ProposeResponse], error) {
@@ -135,7 +140,7 @@ func (q *proposalQueue) add(p *proposal) {
 		if other.request.GetUrgent() || !p.request.GetUrgent() {
 			at = i + 1
 		}
-		if other.who.agent == p.who.agent && other.request.GetUrgent() == p.request.GetUrgent() {
+		if other.line() == p.line() {
 			held++
 		}
 	}
@@ -147,6 +152,7 @@ func (q *proposalQueue) add(p *proposal) {
 		q.moved = q.node.Env.Now()
 	}
 	p.queue, q.waiting = q, slices.Insert(q.waiting, at, p)
+	q.restorePlace(p)
 	q.run()
 }
 
@@ -172,6 +178,10 @@ func (q *proposalQueue) run() {
 		}
 		if now < p.notBefore {
 			wait, blocked = min(wait, p.notBefore-now), blocked || anySlot
+			return false
+		}
+		if anySlot && q.awaitsRetry(p) {
+			wait, blocked = min(wait, outcomePoll), true
 			return false
 		}
 		busy := q.try(p)
@@ -218,6 +228,7 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 		q.node.Rounds.ClaimNext(q.authority)
 	case err == nil:
 		q.moved = env.Now()
+		q.noteOpened(p, opened)
 	}
 	p.answer(opened, err)
 	return nil
