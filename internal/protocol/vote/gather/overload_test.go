@@ -124,3 +124,20 @@ func TestTreeThatKeepsUpGetsItsExtraTimeFromAnOverloadedCallerToo(t *testing.T) 
 		t.Errorf("it sent %d lists", lists)
 	}
 }
+
+func TestOverloadPutsOffNoListOnceAWaitForBallotsHasUsedUpTheTime(t *testing.T) {
+	for needed, late := range map[time.Duration]bool{period: false, period / 2: true} {
+		d := newDetour(t)
+		d.round()
+		d.Host("a").Overload = period / 4
+		series := d.series("a")
+		var first *gather.Call
+		d.Host("a").Do(func(*node.Node) { first = series.Call(gather.Request{Voters: d.IDs("q")}) })
+		d.Run(period / 20)
+		first.Brace(needed)
+		d.dropRouted("x", "q")
+		if took := d.call(series, gather.Request{}); (took > period/4) != late {
+			t.Errorf("with %v needed, the reply took %v", needed, took)
+		}
+	}
+}
