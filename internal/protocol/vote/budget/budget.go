@@ -102,6 +102,9 @@ func (b *Budget) schedule() {
 	if len(rounds) == 0 {
 		rounds, due = b.owed, func(r *Round) time.Duration { return b.began + r.authority.Deadline }
 	}
+	if len(rounds) == 0 && b.env.ShortOfCPU() {
+		rounds = slices.DeleteFunc(slices.Clone(b.demand), func(r *Round) bool { return r == nil })
+	}
 	if b.timer != nil {
 		b.timer.Stop()
 		b.timer = nil
@@ -126,10 +129,16 @@ func (b *Budget) reviewIfDue() {
 		use = min(use, wantedUse)
 	}
 	paused := use < fullUse && now-b.due > (b.due-b.began)/3
-	if paused { // That says nothing of the capacity.
+	if !paused {
+		b.forgetDebt(use)
+	}
+	switch {
+	case paused: // That says nothing of the capacity.
 		b.owed = append(b.owed, judged...)
-	} else if b.forgetDebt(use); len(judged) > 0 {
+	case len(judged) > 0:
 		b.estimate(judged, use)
+	case use < idleUse && b.env.Overload() == 0: // With no round to go by, it must not wait for one.
+		b.capacity = min(b.capacity*mostGrowth*mostGrowth, ample)
 	}
 	if (len(b.owed) > 0 || b.env.ShortOfCPU()) && b.capacity-b.debt() < 1 {
 		for _, r := range slices.Concat(judged, b.owed) {

@@ -167,3 +167,19 @@ func TestAuthorityThatSeldomProposesDoesNotWait(t *testing.T) {
 		wantNoneLeftOut(t, []*authority{seldom})
 	})
 }
+
+func TestIdleMeshForgetsAnOverloadWithoutARoundToShowThat(t *testing.T) {
+	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
+		m.run(20)
+		for _, a := range m.authorities {
+			a.idle, a.leftOut = true, 0
+		}
+		m.calm, m.speed = true, 3
+		m.run(3)
+		for _, a := range m.authorities {
+			a.idle = false
+		}
+		m.run(3)
+		wantNoneLeftOut(t, m.authorities)
+	})
+}

@@ -32,6 +32,8 @@ type machine struct {
 	// speed scales the processors, and delay is how long each round waits for something else, such as a disk.
 	speed float64
 	delay time.Duration
+	// calm says that no timer rings late.
+	calm bool
 
 	specs       []manifest.Authority
 	authorities []*authority
@@ -78,9 +80,15 @@ func newMachine(seed uint64, specs []manifest.Authority) *machine {
 	return m
 }
 
-func (m *machine) Now() time.Duration                         { return m.now }
-func (m *machine) Busy() time.Duration                        { return m.busy }
-func (m *machine) Overload() time.Duration                    { return pace.MaxOverload }
+func (m *machine) Now() time.Duration  { return m.now }
+func (m *machine) Busy() time.Duration { return m.busy }
+func (m *machine) Overload() time.Duration {
+	if m.calm {
+		return 0
+	}
+	return pace.MaxOverload
+}
+
 func (m *machine) After(d time.Duration, f func()) core.Timer { return m.timers.Add(m.now+d, f) }
 
 // run goes on for some periods, and returns how many rounds of a hundred voters were saved in each, on average.

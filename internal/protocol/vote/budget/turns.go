@@ -9,14 +9,14 @@ import (
 const (
 	// A proposal counts as urgent if its authority has wanted no slot for seldomSlots. It is no cause of the overload.
 	seldomSlots = 16
-	// longestRest bounds the slots for which an authority must keep to its turns.
-	longestRest = 64
+	// longestRest bounds, twice over, the slots for which an authority must keep to its turns.
+	longestRest = 128
 	// goldenSection is that of 2^64. Its multiples lie evenly, however many are taken.
 	goldenSection = 0x9e3779b97f4a7c15
 )
 
 // precedence lets an authority's urgent proposals go out of turn. Each time in a row that such a round misses, it keeps to its
-// turns for four times as long. Otherwise urgent proposals alone could overload a mesh for good.
+// turns for twice as long. Otherwise urgent proposals alone could overload a mesh for good.
 type precedence struct {
 	// wanted is the last slot that it asked for, and wantedBefore the one before that. taken, unless 0, is one that it took out of turn.
 	wanted, wantedBefore, taken uint64
@@ -31,11 +31,11 @@ func (b *Budget) Affords(authorities []manifest.Authority, id manifest.Authority
 		p.wanted, p.wantedBefore = slot, p.wanted
 	}
 	if p.taken != 0 && slot > p.taken && last != nil && last.ripe() {
-		p.taken, p.rest = 0, min(4*max(p.rest, 1), longestRest)
+		p.taken, p.rest = 0, min(2*p.rest+1, longestRest)
 		if last.needs() <= 1 {
 			p.rest = 0
 		}
-		p.restsUntil = slot + p.rest
+		p.restsUntil = slot + p.rest/2
 	}
 	if share := b.Share(); share >= 1 || place(authorities, id, slot) < share {
 		return true

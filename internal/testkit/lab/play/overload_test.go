@@ -31,8 +31,8 @@ voting = {authorities = 8, agents_per_authority = 30, hosts_per_authority = 30}
 func TestMeshThatIsTooSlowForAllItsRoundsSavesSome(t *testing.T) {
 	for slowdown, want := range map[string]float64{"40": 2.2, "56": 1} {
 		f := figuresOf(t, "duration = '60s'\noverload = 'lasting'\nhosts.cpu_slowdown = "+slowdown)
-		if saved := f["rounds.saved_per_period"]; saved < want {
-			t.Errorf("%s times slower, it saved %.1f rounds a period", slowdown, saved)
+		if saved := f["rounds.saved_per_period"]; saved < want || f["rounds.starved"] > 0 {
+			t.Errorf("%s times slower, it saved %.1f rounds a period, and %v authorities starved", slowdown, saved, f["rounds.starved"])
 		}
 	}
 }
