@@ -36,6 +36,8 @@ type Budget struct {
 	demand     demand
 	capacity   float64
 	precedence map[manifest.AuthorityID]precedence
+	// saved is the cost of all the rounds that it has seen end in time.
+	saved float64
 	// running holds the rounds that no review has judged, and owed those of the debt.
 	running, owed []*Round
 	// The time under review is from began to due. busy is what the loop's Busy said at its beginning.
@@ -52,7 +54,7 @@ func New(env *core.Env) *Budget {
 func (b *Budget) Follow(id manifest.AuthorityID, authority *manifest.Authority, opened time.Duration, own bool) *Round {
 	b.reviewIfDue()
 	now := b.env.Now()
-	r := &Round{clock: b.env, authority: authority, opened: opened, own: own, movedAt: now}
+	r := &Round{clock: b.env, authority: authority, opened: opened, own: own, savedBefore: b.saved, movedAt: now}
 	overdue := now >= r.at(1)
 	if overdue && !b.env.ShortOfCPU() {
 		return nil
@@ -123,6 +125,11 @@ func (b *Budget) reviewIfDue() {
 	}
 	judged := slices.DeleteFunc(slices.Clone(b.running), func(r *Round) bool { return !r.ripe() })
 	b.running = slices.DeleteFunc(b.running, (*Round).ripe)
+	for _, r := range judged {
+		if r.needs() <= 1 {
+			b.saved += r.cost()
+		}
+	}
 	busy := b.env.Busy()
 	use := float64(busy-b.busy) / float64(now-b.began)
 	if b.env.Overload() == 0 { // Whatever filled the processors has given way.

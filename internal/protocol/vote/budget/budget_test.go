@@ -127,7 +127,7 @@ func TestAuthoritiesThatFailOnPurposeCostTheOthersNoSlot(t *testing.T) {
 	})
 }
 
-func TestUrgentProposalsGetNineSlotsInTenWhereOthersGetUnderHalf(t *testing.T) {
+func TestUrgentProposalsGetNineSlotsInTenWhereOthersGetAboutHalf(t *testing.T) {
 	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
 		for _, a := range m.authorities[:4] {
 			a.urgent = true
@@ -138,7 +138,7 @@ func TestUrgentProposalsGetNineSlotsInTenWhereOthersGetUnderHalf(t *testing.T) {
 		}
 		wantRounds(t, m.run(50), 0.75)
 		for id, a := range m.authorities {
-			if a.urgent && a.leftOut > 5 || !a.urgent && a.leftOut < 25 {
+			if a.urgent && a.leftOut > 5 || !a.urgent && a.leftOut < 20 {
 				t.Errorf("authority %d had %d of 50 slots left out", id, a.leftOut)
 			}
 		}

@@ -18,8 +18,6 @@ const (
 	growthGain, mostGrowth = 0.6, 2
 	// Where an estimate says only which way to go, it goes by one nudge.
 	nudge = 1.08
-	// No opener takes less than fairPart of the share that it has just seen saved in time.
-	fairPart = 0.6
 	// An authority gets at least leastShare of its slots. ample is more capacity than any debt needs.
 	leastShare, ample = 1.0 / 32, 16.0
 )
@@ -46,12 +44,15 @@ func (b *Budget) sample(rounds []*Round, use float64) sample {
 		return s
 	}
 	// Openers must agree on a share, or the boldest would take the others' room. All see much the same rounds.
-	if common := (s.load + b.demand.share(justOpened)) / 2; use >= fullUse || common > s.load {
+	if common := (s.load + b.demand.share(justOpened)) / 2; use >= fullUse || s.busyAndSlow() || common > s.load {
 		s.load = common
 	}
 	s.queued = b.env.Overload() > 0 && s.needs <= 1 && !together(rounds, typical)
 	return s
 }
+
+// busyAndSlow is how a mesh whose hubs are full looks from its other hosts.
+func (s sample) busyAndSlow() bool { return s.use > idleUse && s.needs > wantedTime }
 
 func (s sample) byTime() float64 { return s.load * wantedTime / s.needs }
 
@@ -66,14 +67,6 @@ func (b *Budget) estimate(rounds []*Round, use float64) {
 		b.owed = append(b.owed, rounds...)
 		b.fitTo(s)
 	}
-	// A busy hub must not starve its own authority, while those of other hosts save their rounds.
-	saved := 0.0
-	for _, r := range rounds {
-		if r.needs() <= 1 {
-			saved += r.cost()
-		}
-	}
-	b.capacity = max(b.capacity, fairPart*saved/b.demand.unit())
 }
 
 // roomFor returns the load that processors with time to spare could carry.
@@ -85,7 +78,7 @@ func (b *Budget) roomFor(s sample) float64 {
 	case s.needs < wantedTime:
 		return max(byUse, s.byTime())
 	}
-	if b.env.ShortOfCPU() && s.needs > wantedTime && s.use > idleUse { // Its relays may be full.
+	if b.env.ShortOfCPU() && s.busyAndSlow() {
 		return min(byUse, s.load*nudge)
 	}
 	return byUse

@@ -33,7 +33,9 @@ type Round struct {
 	own       bool
 	// load is the share of the demand that the host had taken on when the round opened, and debt the part of that which was owed.
 	load, debt float64
-	stage      Stage
+	// savedBefore is what the budget had counted as saved by then.
+	savedBefore float64
+	stage       Stage
 	// took is 0 until the round has its outcome. movedAt is when it last got further.
 	took, movedAt time.Duration
 }

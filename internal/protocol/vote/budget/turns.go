@@ -9,6 +9,9 @@ import (
 const (
 	// A proposal counts as urgent if its authority has wanted no slot for seldomSlots. It is no cause of the overload.
 	seldomSlots = 16
+	// So does one whose authority has had no round for starvedSlots, while the others saved starvedTurns each.
+	// Its host may be a hub, which is fuller than theirs.
+	starvedSlots, starvedTurns = 4, 1.5
 	// longestRest bounds, twice over, the slots for which an authority must keep to its turns.
 	longestRest = 128
 	// goldenSection is that of 2^64. Its multiples lie evenly, however many are taken.
@@ -41,7 +44,8 @@ func (b *Budget) Affords(authorities []manifest.Authority, id manifest.Authority
 		return true
 	}
 	seldom := slot > p.wantedBefore+seldomSlots && (last == nil || last.age() > seldomSlots*last.authority.Period)
-	if slot < p.restsUntil || !urgent && !seldom {
+	starved := last != nil && last.age() > starvedSlots*last.authority.Period && b.saved-last.savedBefore > starvedTurns*b.demand.unit()
+	if slot < p.restsUntil || !urgent && !seldom && !starved {
 		return false
 	}
 	p.taken = slot
