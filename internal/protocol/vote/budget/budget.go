@@ -54,13 +54,16 @@ func New(env *core.Env) *Budget {
 func (b *Budget) Follow(id manifest.AuthorityID, authority *manifest.Authority, opened time.Duration, own bool) *Round {
 	b.reviewIfDue()
 	now := b.env.Now()
-	r := &Round{clock: b.env, authority: authority, opened: opened, own: own, savedBefore: b.saved, movedAt: now}
+	r := &Round{clock: b.env, authority: authority, opened: opened, own: own, since: mark{opened, b.saved}, movedAt: now}
 	overdue := now >= r.at(1)
 	if overdue && !b.env.ShortOfCPU() {
 		return nil
 	}
 	if b.timer == nil || len(b.running) == 0 && !overdue {
 		b.began, b.busy = now, b.env.Busy()
+	}
+	if r.before = r.since; b.demand.last(id) != nil {
+		r.before = b.demand.last(id).lastInTime()
 	}
 	b.demand.note(id, r)
 	if overdue {

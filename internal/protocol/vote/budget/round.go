@@ -33,9 +33,9 @@ type Round struct {
 	own       bool
 	// load is the share of the demand that the host had taken on when the round opened, and debt the part of that which was owed.
 	load, debt float64
-	// savedBefore is what the budget had counted as saved by then.
-	savedBefore float64
-	stage       Stage
+	// since is its opening, and before that of the authority's last round in time before it.
+	since, before mark
+	stage         Stage
 	// took is 0 until the round has its outcome. movedAt is when it last got further.
 	took, movedAt time.Duration
 }
@@ -58,6 +58,14 @@ func (r *Round) ended() bool        { return r.took > 0 }
 func (r *Round) age() time.Duration { return r.clock.Now() - r.opened }
 func (r *Round) cost() float64      { return cost(r.authority) }
 
+// lastInTime returns the opening of the authority's last round that has not missed.
+func (r *Round) lastInTime() mark {
+	if r.ripe() && r.needs() > 1 {
+		return r.before
+	}
+	return r.since
+}
+
 // ripe reports whether a round can be judged.
 func (r *Round) ripe() bool { return r.ended() || r.clock.Now() >= r.at(judgedAt) }
 
@@ -76,3 +84,9 @@ func (r *Round) needs() float64 {
 
 // cost is what an authority's round costs, in no particular unit.
 func cost(a *manifest.Authority) float64 { return float64(len(a.Voters)) }
+
+// mark is a moment, and what the budget had counted as saved by then.
+type mark struct {
+	at    time.Duration
+	saved float64
+}

@@ -9,7 +9,7 @@ import (
 const (
 	// A proposal counts as urgent if its authority has wanted no slot for seldomSlots. It is no cause of the overload.
 	seldomSlots = 16
-	// So does one whose authority has had no round for starvedSlots, while the others saved starvedTurns each.
+	// So does one whose authority has saved no round for starvedSlots, while the others saved starvedTurns each.
 	// Its host may be a hub, which is fuller than theirs.
 	starvedSlots, starvedTurns = 4, 1.5
 	// longestRest bounds, twice over, the slots for which an authority must keep to its turns.
@@ -44,12 +44,19 @@ func (b *Budget) Affords(authorities []manifest.Authority, id manifest.Authority
 		return true
 	}
 	seldom := slot > p.wantedBefore+seldomSlots && (last == nil || last.age() > seldomSlots*last.authority.Period)
-	starved := last != nil && last.age() > starvedSlots*last.authority.Period && b.saved-last.savedBefore > starvedTurns*b.demand.unit()
-	if slot < p.restsUntil || !urgent && !seldom && !starved {
+	if slot < p.restsUntil || !urgent && !seldom && !b.starves(last) {
 		return false
 	}
 	p.taken = slot
 	return true
+}
+
+func (b *Budget) starves(last *Round) bool {
+	if last == nil {
+		return false
+	}
+	since := last.lastInTime()
+	return b.env.Now()-since.at > starvedSlots*last.authority.Period && b.saved-since.saved > starvedTurns*b.demand.unit()
 }
 
 // place returns an authority's place in a slot, from 0 to 1. The authorities of one period stand in a ring, each as wide as its
