@@ -60,11 +60,12 @@ func (w *world) calm() (healthy []core.HostID) {
 	}
 	w.post.send(pick(w.Rand, healthy...), pick(w.Rand, healthy...), longExpiry)
 	for _, a := range w.authorities() {
+		a.checkStopIsSeen(healthy)
 		if !a.live(healthy) || a.handoverAwaitsReferees(healthy) {
 			a.since = a.termInForce(healthy) // Terms that have ended owe only their own slots.
 		}
 		if a.owesNewTerm(healthy) {
-			a.demandRound(healthy)
+			a.checkNoFalseStop(a.demandRound(healthy))
 			a.demandOutcomes(healthy, a.spec().SlotAt(stormEnd))
 		} else if !a.overrun {
 			a.demandRoundWhileWaiting(healthy, a.votingInTerm(healthy))

@@ -101,9 +101,11 @@ func Run(seed uint64, options Options) (report Report) {
 		report = w.report
 	}()
 	w.begin(rand.New(rand.NewPCG(seed, 1)))
+	follower := w.beginFollower()
 	w.storm()
 	w.noteLosses()
 	healthy := w.calm()
+	follower.demand(healthy)
 	if w.keepFor == shortKeep {
 		w.anyAuthority().keepHistory(healthy)
 	} else {
@@ -176,6 +178,9 @@ func (w *world) build(env *core.Env) *node.Node {
 		w.post.attach(n)
 	}
 	n.Rounds.KeepFor = w.keepFor
+	if w.watched() {
+		env.Started.Watch(n.Watch.Start)
+	}
 	if !w.audited {
 		n.Relay.Accepted, n.Relay.Built = core.Event[*relay.Accepted]{}, core.Event[*block.Built]{} // Only the witness watches them.
 	}
