@@ -56,6 +56,8 @@ type fetched struct {
 	glancing    bool
 	// oldest is a slot before which there is nothing to read, or 0 if the voters have not said.
 	oldest uint64
+	// oldestUnknown is set from when they could not say until the present has been read.
+	oldestUnknown bool
 }
 
 func (f *fetcher) of(id manifest.AuthorityID) *fetched {
@@ -110,6 +112,13 @@ func (f *fetcher) want(p *place) {
 		return
 	}
 	a.from = max(p.searchFrom(), 1)
+	if a.oldestUnknown { // A place may begin at the first slot ever. That must not hold up the newer outcomes.
+		firstDone := f.env.Manifest().Authorities[id].SlotAt(f.env.Wall())
+		if len(p.done) > 0 {
+			firstDone = p.done[0].From
+		}
+		a.from = max(a.from, firstDone-min(firstDone, fetchSlots/2))
+	}
 	for before := uint64(0); a.from != before; {
 		before = a.from
 		a.from, _ = p.delivered(a.unsettled.Skip(f.skipEmpty(id, a.from)))
@@ -148,10 +157,11 @@ func (f *fetcher) read() {
 	switch {
 	case a.from >= end:
 		f.env.After(0, func() { f.finish(true) })
-	case a.oldest == 0 && end-a.from > farBehind:
+	case a.oldest == 0 && !a.oldestUnknown && end-a.from > farBehind:
 		err = f.rounds.Extent(id, func(e history.Extent) {
 			a.oldest = min(e.Oldest, end-fetchSlots)
-			f.finish(a.oldest == 0)
+			a.oldestUnknown = a.oldest == 0
+			f.finish(false)
 		})
 	default:
 		err = f.rounds.Slots(id, a.from, int(min(fetchSlots, end-a.from)), func(results []round.Result) {
@@ -217,7 +227,7 @@ func (f *fetcher) finish(upToDate bool) {
 			pause = retiredPause
 		}
 		if f.env.Now() >= a.retryAt {
-			a.unsettled = nil
+			a.unsettled, a.oldestUnknown = nil, false
 		}
 	}
 	f.env.After(pause, func() {

@@ -56,3 +56,15 @@ func (r *roamer) wantEachInForce(host string) {
 		}
 	}
 }
+
+// A cursor that began on a voter before any round begins at the first slot ever. With d dead and c restarted, nobody can say where the history begins.
+func TestFollowerOnAHostThatIsNoVoterGetsSavedTalliesThoughNobodyKnowsTheOldestSlot(t *testing.T) {
+	r := newRoamer(t, nil)
+	r.want("b")
+	r.save(0, "first")
+	r.Host("d").Crash()
+	r.Host("c").Crash()
+	r.Host("c").Start()
+	r.Run(10 * time.Second)
+	r.want("e", "first")
+}
