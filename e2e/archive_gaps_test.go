@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // archiveFrom archives on host a from a round on, until the folder has it.
@@ -58,7 +59,7 @@ func TestArchiveIsWholeOnceItHasReachedBackOverPrunedSlots(t *testing.T) {
 	t.Parallel()
 	s := startFourVoters(t, 3*time.Second)
 	s.saveOn("a", "monday")
-	time.Sleep(time.Second)
+	tooltest.LetRun(time.Second)
 	tuesday := s.saveOn("a", "tuesday")
 	s.upTo("tuesday")
 	hosttest.Eventually(t, "a mark", func() bool {

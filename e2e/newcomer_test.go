@@ -15,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // logWatch notes whether a log has had some words.
@@ -80,7 +81,7 @@ func TestNeighbourThatIsAloneFreesNoCulprit(t *testing.T) {
 	offerACulpritsRotation(t, func(a *archived) {
 		a.Stop("b")
 		a.Stop("c")
-		time.Sleep(4 * time.Second) // For its first 3 s no host counts as cut off.
+		tooltest.LetRun(4 * time.Second) // For its first 3 s no host counts as cut off.
 	})
 }
 

@@ -34,13 +34,13 @@ func TestProposalThatTimedOutAtAPausedHostNeverOpens(t *testing.T) {
 	}
 	for try := range 3 {
 		first := g.order("warm", time.Second).GetSlot()
-		time.Sleep(time.Second)
+		tooltest.LetRun(time.Second)
 		host.Pause()
 		byLibrary(fmt.Sprint("abandoned-", try))
 		byJSON(fmt.Sprint("abandoned-plain-", try))
-		time.Sleep(time.Second)
+		tooltest.LetRun(time.Second)
 		host.Signal(syscall.SIGCONT)
-		time.Sleep(3 * time.Second)
+		tooltest.LetRun(3 * time.Second)
 		for _, r := range tooltest.Must(g.proposer.Slots(hosttest.Context(t), "main", first, 512)) {
 			if id := r.GetMotion().GetId(); strings.HasPrefix(id, "abandoned-") {
 				t.Fatalf("%s has opened in slot %d", id, r.GetSlot())

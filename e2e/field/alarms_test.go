@@ -146,7 +146,7 @@ func TestMQTTCommandArrivesWhateverItsIdAndDoesNotConfirmItself(t *testing.T) {
 	`, b.address) + obeys("shed", `device = "broker", at = "breaker", confirm = "state"`))
 	hosttest.WinAtLast(t, g.proposer, &client.Proposal{Authority: "main", Id: "test\r", Body: []byte("shed"), Options: []string{"shed", "hold"}, ValidForMs: 600_000})
 	hosttest.Eventually(t, "the command", func() bool { return len(device.History()) > 0 })
-	time.Sleep(time.Second) // Its own command would have come back by now.
+	tooltest.LetRun(time.Second) // Its own command would have come back by now.
 	g.Await("order is not in effect")
 	if strings.Contains(g.Output(), "output confirmed") {
 		t.Errorf("the device has said nothing, and the gateway says:\n%s", g.Output())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Three gateways may propose, and all see the sag at once. It outlasts its order, and a restart of them all.
@@ -64,7 +65,7 @@ func TestOneEventMovesEachBreakerOnce(t *testing.T) {
 		g.toggle(t)
 		g.toggle(t)
 	}
-	time.Sleep(2 * time.Second)
+	tooltest.LetRun(2 * time.Second)
 	want(1)
 
 	set(50_000, stations...)

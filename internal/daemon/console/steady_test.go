@@ -51,7 +51,7 @@ func TestWithAllAgentsStoppedTheConsoleSaysSoNamesThemAndKeepsItsPlace(t *testin
 		t.Errorf("the round lists %s", names)
 	}
 
-	page.MustElement(bar).MustFocus()
+	page.MustEval(`(bar) => document.querySelector(bar).focus()`, bar) // In one step, since each update replaces the element.
 	page.Await(propose(), "")
 	if !page.MustHas(bar + ":focus") {
 		t.Error("a new round took the focus")
