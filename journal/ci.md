@@ -39,6 +39,7 @@ The wide runs need the operator's commands as processes, so their own timed chec
 | `plain-delivered` | every schedule's calm, and `api/mail_promises_test.go` |
 
 Two wide runs at once on six busy cores broke two untimed checks. `full-lifetime` had counted open refusals for a full path, 142 of 367,000 messages: see [KT1](bugs/KT1-wide-runs-out-of-ci.md).
+A third run, as short of CPU, had two gaps that came 1.8 s early. That is [SC5](bugs/SC5-gap-before-the-expiry.md), which needs a round trip of seconds. It breaks the timed `no-early-gap`, and `full-lifetime` excuses 20 such gaps at most.
 `manifest-spread` wanted a tally in the new term from a run that had given up after a minute's wait. With `--untimed` such waits last four minutes, and the run ends only after that tally.
 
 ## Excuses

@@ -92,6 +92,7 @@ var checks = []check{
 	{"one-final-receipt", false, (*run).oneFinalReceipt},
 	{"true-receipts", false, (*run).trueReceipts},
 	{"full-lifetime", false, (*run).fullLifetime},
+	{"no-early-gap", true, (*run).noEarlyGap},
 	{"taken", true, (*run).taken},
 	{"never-late", true, (*run).neverLate},
 	{"delivered", true, (*run).delivered},

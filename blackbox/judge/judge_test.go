@@ -104,6 +104,10 @@ var doctorings = map[string]func(*story){
 		undeliverable(st)
 	},
 	"full-lifetime: refused after it was taken": func(st *story) { st.Streams[0].Receipts[1].State = client.MessageRefused },
+	"no-early-gap: a gap, and then the receipt": func(st *story) {
+		st.Streams[0].Deliveries[1].Gap = 1
+		undeliverable(st)
+	},
 	"taken: refused": func(st *story) {
 		st.Streams[0].Receipts = st.Streams[0].Receipts[1:]
 		st.Streams[0].Receipts[0].State = client.MessageRefused

@@ -38,6 +38,11 @@ func letterOf(p *record.Pair, a record.Arrival) *record.Letter {
 	return p.Letters[a.Letter]
 }
 
+// covers reports whether an arrival is a letter, or a gap for it.
+func covers(a record.Arrival, l *record.Letter) bool {
+	return a.Session == l.Session && a.Number >= l.Number && a.Number-max(a.Gap, 1) < l.Number
+}
+
 // arrivalTimes gives when each letter first arrived, or end.
 func arrivalTimes(p *record.Pair) []time.Duration {
 	times := slices.Repeat([]time.Duration{end}, len(p.Letters))
@@ -141,9 +146,7 @@ func (r *run) plainReceipts(v *Verdict) {
 			case p.Habit != record.Sessionless || !r.lostDisk(p.From, l.Called, end):
 				v.want(false, "%s: letter %d, sent at %v, has no final receipt", name, n, l.Called)
 			case v.owes(l.Acknowledged && !r.lostDisk(p.To, l.Called, l.Called+l.Expiry+recovery), diskLost):
-				told := slices.ContainsFunc(p.Arrivals, func(a record.Arrival) bool {
-					return a.Session == l.Session && a.Number >= l.Number && a.Number-max(a.Gap, 1) < l.Number
-				})
+				told := slices.ContainsFunc(p.Arrivals, func(a record.Arrival) bool { return covers(a, l) })
 				v.want(told, "%s: letter %d, sent at %v, was acknowledged, and nobody heard of it again", name, n, l.Called)
 			}
 		}
@@ -151,11 +154,15 @@ func (r *run) plainReceipts(v *Verdict) {
 }
 
 // plainLifetime: a message is not given up before its expiry, whatever restarts and clocks do, unless its sender's host lost the disk that held it.
-func (r *run) plainLifetime(v *Verdict) {
+func (r *run) plainLifetime(v *Verdict) { r.letterLifetimes(v, true) }
+
+func (r *run) letterLifetimes(v *Verdict, slow bool) {
 	r.eachPair(func(p *record.Pair, name string) {
 		for n, l := range p.Letters {
 			if l.Final != 0 && !v.excuses(diskLost, r.lostDisk(p.From, l.Called, l.FinalAt)) {
-				v.want(l.Final == client.MessageConsumed || l.FinalAt >= l.Called+l.Expiry, "%s: letter %d, sent at %v for %v, was %v at %v", name, n, l.Called, l.Expiry, l.Final, l.FinalAt)
+				early := l.Final != client.MessageConsumed && l.FinalAt < l.Called+l.Expiry
+				gapFirst := early && slices.ContainsFunc(p.Arrivals, func(a record.Arrival) bool { return a.Gap > 0 && a.At < l.FinalAt && covers(a, l) })
+				v.wantOr(!early, earlyGap, slow && gapFirst, "%s: letter %d, sent at %v for %v, was %v at %v", name, n, l.Called, l.Expiry, l.Final, l.FinalAt)
 			}
 		}
 	})

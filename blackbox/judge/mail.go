@@ -42,6 +42,8 @@ type fate struct {
 	taken       bool
 	delivered   bool
 	deliveredAt time.Duration
+	// gapFirst says that its receiver had a gap for it before its sender had the final receipt.
+	gapFirst bool
 }
 
 func fates(s *record.Stream) []fate {
@@ -62,6 +64,9 @@ func fates(s *record.Stream) []fate {
 	for _, d := range s.Deliveries {
 		if d.Gap == 0 && d.Number >= 1 && d.Number <= uint64(len(all)) && !all[d.Number-1].delivered {
 			all[d.Number-1].delivered, all[d.Number-1].deliveredAt = true, d.At
+		}
+		for n := d.Number - min(d.Gap, d.Number); n < min(d.Number, uint64(len(all))); n++ {
+			all[n].gapFirst = all[n].gapFirst || d.At < all[n].last.At
 		}
 	}
 	return all
@@ -96,11 +101,19 @@ func (r *run) trueReceipts(v *Verdict) {
 }
 
 // fullLifetime: a host that keeps running gives no message that it took up before its expiry, whatever its wall clock does.
-func (r *run) fullLifetime(v *Verdict) {
+func (r *run) fullLifetime(v *Verdict) { r.streamLifetimes(v, true) }
+
+// noEarlyGap: nor does the receiver's host. Where a round trip takes seconds it may have to, so that a later message is not lost too.
+func (r *run) noEarlyGap(v *Verdict) {
+	r.streamLifetimes(v, false)
+	r.letterLifetimes(v, false)
+}
+
+func (r *run) streamLifetimes(v *Verdict, slow bool) {
 	r.eachOfARunningHost(v, func(s *record.Stream, name string, f fate) {
 		if f.taken {
-			v.want(f.last.State == client.MessageConsumed || f.last.At >= f.At+s.Expiry, "%s #%d, sent at %v for %v, was %v at %v. %s",
-				name, f.number, f.At, s.Expiry, f.last.State, f.last.At, f.last.Reason)
+			v.wantOr(f.last.State == client.MessageConsumed || f.last.At >= f.At+s.Expiry, earlyGap, slow && f.gapFirst,
+				"%s #%d, sent at %v for %v, was %v at %v. %s", name, f.number, f.At, s.Expiry, f.last.State, f.last.At, f.last.Reason)
 		}
 	})
 }
