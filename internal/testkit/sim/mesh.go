@@ -134,7 +134,7 @@ func (m *Mesh) RunUntil(limit time.Duration, done func() bool) bool {
 	for !done() {
 		at, ok := m.events.Next()
 		if !ok || at > end {
-			m.now = end
+			m.now = max(m.now, end) // An event may itself have waited, as the operator does for a verdict.
 			return done()
 		}
 		m.now = at

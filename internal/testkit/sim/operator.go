@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 )
 
@@ -34,4 +35,40 @@ func (h *Host) await(ask func(*node.Node, func(error))) error {
 	h.Do(func(n *node.Node) { ask(n, func(err error) { verdict, answered = err, true }) })
 	h.mesh.RunUntil(verdictLimit, func() bool { return answered || asked == nil || h.life != asked })
 	return verdict
+}
+
+// Sign is the office's `draft`, `clear` and `sign`, for a draft that follows a chain. If that needs a clearance, it runs the mesh until
+// the given host has answered, which may be nil. It returns the longer chain, of which no host has heard.
+func (m *Mesh) Sign(chain *manifest.Chain, draft *manifest.Draft, clearer *Host) (*manifest.Chain, error) {
+	draft.SetTerms(chain.Latest())
+	if err := draft.Check(chain.Latest()); err != nil {
+		return nil, err
+	}
+	if err := change.CheckDraft(chain, &draft.Body); err != nil {
+		return nil, err
+	}
+	if change.CheckClearance(chain, &draft.Body) != nil && clearer != nil {
+		if err := clearer.Clear(draft); err != nil {
+			return nil, err
+		}
+	}
+	if err := change.CheckClearance(chain, &draft.Body); err != nil {
+		return nil, err
+	}
+	draft.Sign(m.options.Suite.NewSigner(m.Operator.Signing))
+	return chain.Extend(draft.Encode())
+}
+
+// InstallByHand is `qmesh manifest install` on a member of the mesh that is stopped. It reports whether that left nothing out.
+func (h *Host) InstallByHand(longer *manifest.Chain) bool {
+	through, err := change.Installable(longer, h.Chain.Latest().Number, h.ID)
+	given := longer
+	if err == nil && through < longer.Latest().Number {
+		given, err = longer.UpTo(through)
+	}
+	if err != nil {
+		panic(err)
+	}
+	h.Install(given)
+	return given == longer
 }

@@ -63,18 +63,45 @@ func (w *world) nextSeed(h *sim.Host, draft *manifest.Draft) keys.Seed {
 
 func (w *world) enrolAgain(draft *manifest.Draft, h *sim.Host) {
 	draft.Hosts[h.ID] = setup.Enrol(h.Name, "sim:0", sim.Cheap.NewSigner(w.nextSeed(h, draft)), agentsEach)
+	h.NextKey = draft.Hosts[h.ID].Key
 }
 
-// publish signs a draft, unless it is refused, and stops each host that it gives a new key. Such a host
-// keeps its old key if it has rotated it, and not if it was revoked.
-func (w *world) publish(draft *manifest.Draft, change string) bool {
-	last := w.chain.Latest()
-	draft.SetTerms(last)
-	draft.Sign(sim.Cheap.NewSigner(w.Operator.Signing))
-	longer, err := w.chain.Extend(draft.Encode())
+// judged has a draft signed, and then judged by a healthy host, as `publish` would. It returns nil if either refuses, or if no promise covers the change.
+// A storm goes on meanwhile.
+func (w *world) judged(draft *manifest.Draft, change string) *manifest.Chain {
+	last, healthy := w.chain.Latest(), w.healthy()
+	draft.Trial = true // Electorates of any size and weight are drawn.
+	for id, was := range last.Hosts {
+		if host := &draft.Hosts[id]; host.Retired && !was.Retired {
+			host.Revoked = true
+		}
+	}
 	retires := slices.ContainsFunc(draft.Authorities, func(a manifest.Authority) bool { return a.Retired })
-	if err != nil || (retires && change != retirement) || !w.overrun && !w.tolerated(&draft.Body) {
-		return false // The operator's tools refuse the first, and no promise covers the last.
+	if w.publishing || len(healthy) == 0 || draft.Validate() != nil || (retires && change != retirement) || (!w.overrun && !w.tolerated(&draft.Body)) {
+		return nil
+	}
+	w.publishing = true
+	defer func() { w.publishing = false }()
+	at := w.Hosts[pick(w.Rand, healthy...)]
+	at.Install(w.chain)
+	longer, err := w.Sign(w.chain, draft, at)
+	if err == nil {
+		err = at.Judge(longer)
+	}
+	if err != nil {
+		w.tell("host %d does not publish manifest %d, which changes the %s: %v", at.ID, draft.Number, change, err)
+		w.count("manifests withdrawn: " + change)
+		return nil
+	}
+	return longer
+}
+
+// publish adopts a draft, unless it is refused, and stops each host that it gives a new key. Such a host
+// keeps its old key if it has rotated it, and not if it was revoked. The caller chooses where it spreads from.
+func (w *world) publish(draft *manifest.Draft, change string) bool {
+	last, longer := w.chain.Latest(), w.judged(draft, change)
+	if longer == nil {
+		return false
 	}
 	w.tell("manifest %d changes the %s: %+v", draft.Number, change, draft.Authorities)
 	w.count("manifests: " + change)

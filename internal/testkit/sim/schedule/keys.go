@@ -7,11 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
@@ -117,32 +115,29 @@ func (k *keyHistory) draftKey(h *sim.Host, readmitted ...core.HostID) (*manifest
 }
 
 func (k *keyHistory) sign(draft *manifest.Draft) *manifest.Chain {
-	draft.SetTerms(k.chain.Latest())
-	draft.Sign(sim.Cheap.NewSigner(k.Operator.Signing))
-	longer, err := k.chain.Extend(draft.Encode())
+	longer, err := k.Sign(k.chain, draft, nil)
 	if err != nil {
 		panic(err)
 	}
 	return longer
 }
 
-// rekey reports whether the operator's tools, given the proofs of some other host, let a new key in.
+// rekey reports whether the operator's tools, and some honest host, let a new key in.
 func (k *keyHistory) rekey(h *sim.Host, readmitted ...core.HostID) bool {
 	draft, signer := k.draftKey(h, readmitted...)
-	var guilty []blame.Finding
-	for _, other := range k.Hosts {
-		if other != h && other.Node != nil {
-			for _, record := range other.Node.Quarantine.Records() {
-				guilty = append(guilty, record.Finding)
-			}
-		}
+	h.NextKey = signer.Public()
+	at := k.Hosts[slices.IndexFunc(k.Hosts, func(other *sim.Host) bool { return other.Node != nil && !k.guilty.Has(int(other.ID)) })]
+	longer, err := k.Sign(k.chain, draft, at)
+	if err == nil {
+		err = at.Judge(longer)
 	}
-	if proof.CheckRotations(k.chain, &draft.Body, guilty) != nil {
+	if err != nil {
+		k.w.tell("host %d refuses a new key for host %d: %v", at.ID, h.ID, err)
 		k.w.count("rotations refused")
 		return false
 	}
 	k.w.tell("manifest %d, dated %v, gives host %d a new key, and readmits %v", draft.Number, draft.Issued.Sub(sim.Epoch), h.ID, readmitted)
-	k.chain = k.sign(draft)
+	k.chain = longer
 	k.restartWith(h, signer, k.chain)
 	for _, other := range k.Hosts {
 		if other.Node != nil {
@@ -192,9 +187,10 @@ func (k *keyHistory) stealOldKey(shownTo *sim.Host) {
 
 func (k *keyHistory) readmit(*sim.Host) {
 	for _, host := range slices.Collect(k.guilty.All()) {
-		k.rekey(k.Hosts[host], core.HostID(host))
+		if k.rekey(k.Hosts[host], core.HostID(host)) {
+			k.guilty.Remove(host)
+		}
 	}
-	k.guilty = nil
 }
 
 func (k *keyHistory) loseDisk(h *sim.Host) {

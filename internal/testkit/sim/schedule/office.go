@@ -62,6 +62,7 @@ func (a authority) chooseSeatKeys(healthy []core.HostID, one, other core.HostID)
 	a.enrolAgain(draft, first)
 	chosen := sim.Opposite(sim.Cheap.NewSigner(a.nextSeed(second, draft)), sim.Cheap.NewSigner(a.nextSeed(first, draft)))
 	draft.Hosts[other] = setup.Enrol(second.Name, "sim:0", chosen, agentsEach)
+	second.NextKey = chosen.Public()
 	if !a.publish(draft, "seat keys of two colluders") {
 		return
 	}

@@ -138,10 +138,16 @@ func (r *removals) moveTo(agent mailbox.AgentID, to core.HostID) {
 	}
 	draft := r.Chain.Latest().Next(sim.Epoch, "")
 	draft.Agents[agent].Host = to
-	draft.Sign(sim.Cheap.NewSigner(r.Operator.Signing))
-	longer, err := r.Chain.Extend(draft.Encode())
+	at := r.Hosts[slices.IndexFunc(r.Hosts, running)]
+	at.Install(r.Chain)
+	longer, err := r.Sign(r.Chain, draft, at)
+	if err == nil {
+		err = at.Judge(longer)
+	}
 	if err != nil {
-		r.broke("no panic", "a move is refused: %v", err)
+		r.w.tell("%v: host %d refuses to move agent %d: %v", r.Now(), at.ID, agent, err)
+		r.w.count("moves refused")
+		return
 	}
 	r.w.tell("%v: agent %d moves to host %d", r.Now(), agent, draft.Agents[agent].Host)
 	r.w.count("agents moved")

@@ -70,6 +70,8 @@ type world struct {
 	// chain is the newest that the operator has signed.
 	chain  *manifest.Chain
 	stormy bool
+	// publishing is set while the operator waits for a verdict.
+	publishing bool
 	// audited is set in some schedules only, since audits are a third of the work.
 	audited bool
 	weather weather
@@ -123,6 +125,7 @@ func Run(seed uint64, options Options) (report Report) {
 	}
 	w.succeed()
 	w.tryKeys()
+	w.playTenure()
 	return w.report
 }
 
