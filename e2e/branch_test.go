@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -90,9 +91,14 @@ func TestVotersKeepTheirTalliesWhenTheyLeaveABranchThatChangedARule(t *testing.T
 		t.Errorf("a host whose manifest was swapped by hand ends with %v", err)
 	}
 	must(t, os.WriteFile(own, left, 0o600))
+	s.qmesh(t, "a", "manifest", "install", "--leave-branch", kept, "--archive", s.folder).Want(2, "--left")
 	s.Start("a")
 
-	s.leaveBranch(kept, "--archive", s.folder)
+	keptChain := tooltest.Must(tooltest.Must(s.Chain.UpTo(1)).Extend(tooltest.Must(os.ReadFile(kept))))
+	ends := keptChain.Latest().Next(time.Now(), "")
+	tooltest.Must(change.NameLeftEnds(keptChain, s.Chain, &ends.Body))
+	ends.Sign(keys.Standard.NewSigner(s.Operator.Signing))
+	s.leaveBranch(kept, writeFile(t, "ends.manifest", string(ends.Encode())), "--archive", s.folder)
 	hosttest.Eventually(t, "the tally to be read", func() bool {
 		result, err := s.Agent("b").Result(hosttest.Context(t), "main", before.GetSlot())
 		return err == nil && result.GetState() == client.Saved

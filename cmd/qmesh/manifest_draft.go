@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -20,7 +21,7 @@ import (
 func newManifestDraftCommand() *cobra.Command {
 	var wanted enrol.Wanted
 	var meshFile, inventoryFile, enrolments string
-	var operators []string
+	var operators, left []string
 	var forceIn time.Duration
 	command := &cobra.Command{
 		Use:   "draft FILE",
@@ -45,6 +46,7 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 	flags.IntVar(&wanted.Settings.AuditOneIn, "audit-one-in", 0, "witnesses replay one block in this many, from 1 to 100 (at first, 100)")
 	flags.StringArrayVar(&wanted.Force, "force-handover", nil, "an authority whose old electorate is lost for good; if it still works, one slot can get two tallies")
 	flags.DurationVar(&forceIn, "force-in", 10*time.Minute, "how long from now a forced handover takes effect")
+	flags.StringArrayVar(&left, "left", nil, "a `folder` that holds or has left another branch of the manifests, whose hosts are stopped; the draft names the ends of its terms")
 	trial := flags.Bool("trial", false, "the network switches nothing real, and may have an authority with one voter; it stays until it is changed")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if flags.Changed("trial") {
@@ -68,6 +70,13 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 		wanted.Enrolments, wanted.Vouchers, err = enrol.ReadAll(folder.Path(enrolments))
 		if err != nil {
 			return err
+		}
+		for _, path := range left {
+			other, err := config.Folder(path).Chain()
+			if err != nil {
+				return fmt.Errorf("--left: %w", err)
+			}
+			wanted.Left = append(append(wanted.Left, other), config.Folder(path).LeftBranches()...)
 		}
 		wanted.ForceAt, wanted.Remark = time.Now().Add(forceIn), remarker(command)
 		draft, err := enrol.Draft(chain, wanted, time.Now())

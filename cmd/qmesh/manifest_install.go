@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -144,11 +146,26 @@ func leaveBranch(command *cobra.Command, folder config.Folder, fork enrol.Fork, 
 			return fmt.Errorf("%s: %w", folder.Data(), err)
 		}
 	}
+	if err := checkEnds(folder, fork, archived); err != nil {
+		return err
+	}
 	aside, err := folder.LeaveBranch(fork.Left, fork.Common.Number, archived)
 	if err == nil {
 		_, err = fmt.Fprintf(command.OutOrStdout(), "the other branch, from manifest %d on, is now in %s\n", fork.Common.Number+1, aside)
 	}
 	return err
+}
+
+// checkEnds lets an office leave without them, since it must be on the kept branch to draft those.
+func checkEnds(folder config.Folder, fork enrol.Fork, archived config.ArchivedIDs) error {
+	if _, err := os.Stat(folder.KeyFile()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	saved := map[manifest.AuthorityID][]uint64{}
+	for id, ids := range archived {
+		saved[id] = slices.Collect(maps.Keys(ids))
+	}
+	return change.CheckLeaving(fork.Kept, fork.Left, saved)
 }
 
 // archivedIDs returns what an archive shows of the left branch's terms. It fails unless that holds each tally which the host would delete.

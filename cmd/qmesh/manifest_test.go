@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -36,6 +38,19 @@ func signedAfter(t *testing.T, mesh *hosttest.Mesh, note string, changes ...func
 		tooltest.Must(0, os.WriteFile(paths[len(paths)-1], draft.Encode(), 0o600))
 	}
 	return paths
+}
+
+// leave has a folder leave its branch for another. If its own has begun terms, one more manifest names their ends.
+func leave(t *testing.T, mesh *hosttest.Mesh, folder config.Folder, right []string, flags ...string) {
+	kept, _, err := adoptAll(mesh.Chain, right, false)
+	tooltest.Must(0, err)
+	draft := kept.Latest().Next(time.Now(), "ends")
+	if tooltest.Must(change.NameLeftEnds(kept, tooltest.Must(folder.Chain()), &draft.Body)) > 0 {
+		draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+		right = append(slices.Clip(right), filepath.Join(t.TempDir(), "ends"))
+		tooltest.Must(0, os.WriteFile(right[len(right)-1], draft.Encode(), 0o600))
+	}
+	tooltest.Must(0, manifestCommand(folder, "install", slices.Concat(right, flags, []string{"--leave-branch"})...))
 }
 
 func noChange(*manifest.Draft) {}
@@ -72,7 +87,7 @@ func TestHostLeavesABranchWithItsData(t *testing.T) {
 		runAndKeep()
 		mesh.Stop("a")
 		wantFailure(t, manifestCommand(folder, "install", right...), "--leave-branch")
-		tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
+		leave(t, mesh, folder, right)
 		runAndKeep()
 		mesh.AwaitReady("a")
 
@@ -99,7 +114,7 @@ func TestLogOfALeftBranchIsNoDamage(t *testing.T) {
 		mesh.AwaitReady("a")
 		mesh.Stop("a")
 		folder := mesh.Folder("a")
-		tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
+		leave(t, mesh, folder, right)
 		checkLog := func() error {
 			command := newLogCommand()
 			command.SetOut(io.Discard)
@@ -126,9 +141,10 @@ func TestNoBranchIsLeftThatAloneHasShutOutAKey(t *testing.T) {
 			tooltest.Must(0, manifestCommand(folder, "install", signedAfter(t, mesh, "left", revoke)...))
 			wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right[0]), `shut out the key of "c"`)
 			if meant {
-				right = []string{right[0], "--trust-again", "c"}
+				leave(t, mesh, folder, right[:1], "--trust-again", "c")
+			} else {
+				leave(t, mesh, folder, right)
 			}
-			tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
 		}
 	})
 }
@@ -148,7 +164,7 @@ func TestRotationOnTheKeptBranchIsNoRevocation(t *testing.T) {
 		tooltest.Must(0, manifestCommand(mesh.Folder("a"), "install", signedAfter(t, mesh, "left", revoke)...))
 		wantFailure(t, manifestCommand(mesh.Folder("a"), "install", "--leave-branch", right), `shut out the key of "c"`)
 		tooltest.Must(0, manifestCommand(mesh.Folder("b"), "install", signedAfter(t, mesh, "left", rotating(mesh, 8))...))
-		tooltest.Must(0, manifestCommand(mesh.Folder("b"), "install", "--leave-branch", right))
+		leave(t, mesh, mesh.Folder("b"), []string{right})
 	})
 }
 
@@ -189,7 +205,7 @@ func TestNoBranchIsLeftThatAloneHasRetiredAnAgent(t *testing.T) {
 		folder, right := mesh.Folder("a"), signedAfter(t, mesh, "right", noChange)[0]
 		tooltest.Must(0, manifestCommand(folder, "install", signedAfter(t, mesh, "left", func(d *manifest.Draft) { d.Agents[2].Retired = true })...))
 		wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right), `agent "logger"`)
-		tooltest.Must(0, manifestCommand(folder, "install", "--leave-branch", right, "--trust-again", "logger"))
+		leave(t, mesh, folder, []string{right}, "--trust-again", "logger")
 	})
 }
 
@@ -208,7 +224,7 @@ func TestNoBranchIsLeftThatAloneKnowsWhereRoundsOrMessagesAre(t *testing.T) {
 			mesh.Start("a")
 			mesh.Stop("a")
 			wantFailure(t, manifestCommand(folder, "install", "--leave-branch", right[0]), want)
-			tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
+			leave(t, mesh, folder, right)
 		}
 	})
 }
@@ -230,7 +246,7 @@ func TestNoBranchIsLeftThatAloneHasProvedACheat(t *testing.T) {
 			for i := range changes {
 				wantFailure(t, manifestCommand(folder, "install", append([]string{"--leave-branch"}, right[:i+1]...)...), "--revoke c")
 			}
-			tooltest.Must(0, manifestCommand(folder, "install", append(right, "--leave-branch")...))
+			leave(t, mesh, folder, right)
 		}
 	})
 }
@@ -257,7 +273,8 @@ func TestTallyOfATermOnAnotherBranchIsNeitherReadNorDeleted(t *testing.T) {
 		wantFailure(t, manifestCommand(folder, "install", right[0], "--leave-branch"), "keep that branch")
 
 		tooltest.Must(0, os.Rename(folder.Data(), folder.Path("old")))
-		tooltest.Must(0, manifestCommand(folder, "install", right[0], "--leave-branch", "--archive", t.TempDir()))
+		wantFailure(t, manifestCommand(folder, "install", right[0], "--leave-branch"), "--left")
+		leave(t, mesh, folder, right, "--archive", t.TempDir())
 		tooltest.Must(0, os.Rename(folder.Path("old"), folder.Data()))
 		wantFailure(t, host.Run(hosttest.Context(t), mesh.Options("a")), "keep that branch")
 	})

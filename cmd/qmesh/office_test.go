@@ -103,3 +103,22 @@ func TestMoreOperatorsRaiseTheThresholdToOverHalf(t *testing.T) {
 		t.Errorf("it printed:\n%s", printed)
 	}
 }
+
+func TestOfficeThatHasLeftABranchDraftsItsEnds(t *testing.T) {
+	foundNetwork(t)
+	tooltest.Must(0, os.CopyFS("other", os.DirFS("office")))
+	tooltest.Must(0, os.WriteFile("other/op.key", tooltest.Must(os.ReadFile("op.key")), 0o600))
+	for _, line := range []string{
+		"draft left --dir office --max-steps 9", "sign left --dir office --key op.key", "install left --dir office", "install first left --dir a",
+		"draft kept --dir other", "sign kept --dir other --key other/op.key", "install kept --dir other", "install kept --dir office --leave-branch",
+	} {
+		tooltest.Must(typed("manifest %s", line))
+	}
+	wantFailure(t, refusalOf("manifest install kept --dir a --leave-branch"), "--left")
+	wantFailure(t, refusalOf("manifest draft ends --dir office --left other"), "no authority has a term there")
+	if printed := tooltest.Must(typed("manifest draft ends --dir office --left office")); !strings.Contains(printed, `only in archives: "main"`) {
+		t.Errorf("it printed:\n%s", printed)
+	}
+	tooltest.Must(typed("manifest sign ends --dir office --key op.key"))
+	tooltest.Must(typed("manifest install kept ends --dir a --leave-branch"))
+}

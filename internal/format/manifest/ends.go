@@ -18,7 +18,7 @@ type End struct {
 	Term      uint64
 	// Manifest is the hash of the one that began the term. A left term's is not in the chain.
 	Manifest keys.Hash
-	// The term has no round outside the slots from From up to, and without, Below.
+	// Its rounds lie in the slots from From up to, and without, Below. A left term that has voted on gets a further end.
 	From, Below uint64
 	// Seal is for the hash of a certificate of all its rounds. It is zero if there is none.
 	Seal keys.Hash
@@ -77,19 +77,15 @@ func (h history) began(e End) bool {
 }
 
 func (b *Body) validateEnds() error {
-	type term struct {
-		id    AuthorityID
-		began keys.Hash
-	}
 	if len(b.Ends) > maxEnds {
 		return fmt.Errorf("%d ends are over the limit of %d", len(b.Ends), maxEnds)
 	}
-	seen := make(map[term]bool, len(b.Ends))
+	seen := make(map[End]bool, len(b.Ends))
 	for i, e := range b.Ends {
-		if int(e.Authority) >= len(b.Authorities) || e.Term == 0 || e.From > e.Below || seen[term{e.Authority, e.Manifest}] {
+		if int(e.Authority) >= len(b.Authorities) || e.Term == 0 || e.From > e.Below || seen[e] {
 			return fmt.Errorf("end %d names an unknown authority, no term or no slots, or is repeated", i+1)
 		}
-		seen[term{e.Authority, e.Manifest}] = true
+		seen[e] = true
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package enrol
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,9 +13,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 )
-
-// clockAllowance is how far ahead of the signer's clock a draft may be dated.
-const clockAllowance = time.Hour
 
 // Wanted is the network as the operator wants it. A zero field keeps what the last manifest says.
 type Wanted struct {
@@ -40,7 +38,9 @@ type Wanted struct {
 	// Force names authorities whose new term begins at ForceAt without the old electorate's consent.
 	Force   []string
 	ForceAt time.Time
-	Note    string
+	// Left holds the chains of branches that are being left.
+	Left []*manifest.Chain
+	Note string
 	// Remark, unless nil, is told of each thing that the files ask for in vain.
 	Remark func(string)
 }
@@ -91,10 +91,28 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 			return nil, err
 		}
 	}
+	if err := nameLeftEnds(chain, wanted.Left, &draft.Body); err != nil {
+		return nil, fmt.Errorf("--left: %w", err)
+	}
 	if err := CheckNew(chain, draft); err != nil {
 		return nil, err
 	}
 	return draft, checkRotations(chain, &draft.Body, wanted)
+}
+
+func nameLeftEnds(kept *manifest.Chain, branches []*manifest.Chain, body *manifest.Body) error {
+	terms := 0
+	for i := 0; kept != nil && i < len(branches); i++ {
+		found, err := change.NameLeftEnds(kept, branches[i], body)
+		if err != nil {
+			return err
+		}
+		terms += found
+	}
+	if len(branches) > 0 && terms == 0 {
+		return errors.New("no authority has a term there that the office's manifests lack")
+	}
+	return nil
 }
 
 // readmit also takes a host that was given its new key by an earlier manifest.
@@ -142,7 +160,7 @@ func Approve(chain *manifest.Chain, draft *manifest.Draft, operator keys.Signer)
 	if err := change.CheckClearance(chain, &draft.Body); err != nil {
 		return false, err
 	}
-	if now := time.Now(); draft.Issued.After(now.Add(clockAllowance)) {
+	if now := time.Now(); draft.Issued.After(now.Add(change.DateAllowance)) {
 		return false, fmt.Errorf("it is dated %v, but it is %v here: hosts take a manifest's date to have passed, so correct the wrong clock", draft.Issued, now.UTC().Truncate(time.Second))
 	}
 	key := operator.Public()
