@@ -10,6 +10,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [N1](N1-id-saved-beside-a-liar-and-a-restore.md) | An id was saved twice beside a liar and a restored voter | fixed |
 | [N2](N2-restored-voter-counts-itself.md) | A restored voter counted its own word | fixed |
 | [FH1](FH1-moved-authority-leaves-its-history.md) | An authority that moves leaves its history behind | fixed |
+| [XC1](XC1-retired-voter-takes-a-fresh-tally.md) | A voter was retired with the only record of a fresh tally | fixed |
 | [FH2](FH2-last-round-of-a-term.md) | A term's last round never reaches the new voters | fixed |
 | [FH3](FH3-two-manifests-in-a-row.md) | After two manifests in a row, the history stays two terms back | fixed |
 | [FH4](FH4-voters-that-return.md) | Voters that return never learn what was saved meanwhile | fixed |

@@ -11,6 +11,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -170,4 +172,34 @@ func TestNoEndIsNamedThatMayLeaveATallyOut(t *testing.T) {
 	w.Hosts[3].Crash()
 	w.Hosts[4].Crash()
 	w.want("which round was its last", w.at.Clear(w.draft(w.rotate(0))))
+}
+
+
+// Closing a slot takes all three voters, so once one has gone, the others' locks on a tally are not enough.
+func TestTallyOutlastsAPowerCutJustAfterOneOfThreeVotersIsCleared(t *testing.T) {
+	for _, outcomeIsLost := range []bool{false, true} {
+		w := newWorld(t, voters(0, 1, 2))
+		intruder.Tap(w.Hosts[0].Node.Env, func(p intruder.Parcel) bool {
+			_, call := intruder.CallIn(p.Port, p.Payload)
+			return (outcomeIsLost && call != nil && call.Kind == round.CallOutcome) || p.Send(p.Payload)
+		})
+		w.Run(period / 8)
+		slot := tooltest.Must(w.Hosts[0].Propose(0, tally.Question{ID: "last", Options: []string{"yes", "no"}})).Motion.Slot.Number
+		w.RunUntil(period, func() bool { return w.Hosts[0].Node.Rounds.Log(0).Decided(slot) })
+		w.Chain = tooltest.Must(w.sign(w.draft(retireAuthority, retireAgents(0))))
+		w.want("", w.at.Publish(w.Chain))
+		if w.at.Clear(w.draft(drop(0))) != nil {
+			w.want("", w.at.Clear(w.draft(drop(0))))
+		}
+		w.Hosts[0].Crash()
+		for _, h := range w.Hosts[1:3] {
+			h.Disk.Full = true // So that the crash takes all that is not synced.
+			h.Crash()
+			h.Disk.Full = false
+			h.Start()
+		}
+		if w.Run(time.Minute); !w.Hosts[1].Node.Rounds.Log(0).Decided(slot) {
+			t.Errorf("the tally has left with its opener; its outcome was lost on the way: %t", outcomeIsLost)
+		}
+	}
 }

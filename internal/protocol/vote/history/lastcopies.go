@@ -19,6 +19,8 @@ type Risk struct {
 	Doubtful bool
 	// Handover is set if that term would be left with no quorum, which it needs until it has handed over.
 	Handover bool
+	// Final is set if that term would be left with no quorum, which it needs to turn a lock on a tally into its record.
+	Final bool
 	// keepers holds the present and former archivers that are retired, if Term is 0.
 	keepers []core.HostID
 }
@@ -62,10 +64,12 @@ func Risks(chain *manifest.Chain, next *manifest.Manifest, displaced ...core.Hos
 				return nil, err
 			}
 			if staying := stayers(chain, a, next); slices.ContainsFunc(slices.Concat(a.HostIDs(), a.Openers), retired) {
-				if a.IsQuorum(without(a, lessTolerated(a, staying))) {
-					risks = append(risks, Risk{Authority: id, Term: term, Doubtful: !a.IsQuorum(without(a, staying))})
+				final := a.IsQuorum(stayers(chain, a, now)) && !a.IsQuorum(staying)
+				retiresAVoter := slices.ContainsFunc(a.HostIDs(), func(host core.HostID) bool { return leaves(host) && retired(host) })
+				if a.IsQuorum(without(a, lessTolerated(a, staying))) || (final && retiresAVoter) {
+					risks = append(risks, Risk{Authority: id, Term: term, Doubtful: !a.IsQuorum(without(a, staying)), Final: final})
 				}
-				if awaited && term != now.Authorities[id].Term && a.IsQuorum(stayers(chain, a, now)) && !a.IsQuorum(staying) {
+				if awaited && term != now.Authorities[id].Term && final {
 					risks = append(risks, Risk{Authority: id, Term: term, Handover: true})
 				}
 			}
@@ -100,6 +104,8 @@ type holdings struct {
 	refilled bool
 	// shown is how far its operator has shown it an archive.
 	shown uint64
+	// undecided is its oldest slot that may hold a tally whose record it lacks, or endOfTime.
+	undecided uint64
 }
 
 func (h holdings) Put(w *wire.Writer) {
@@ -108,14 +114,30 @@ func (h holdings) Put(w *wire.Writer) {
 	w.Uint(h.archived)
 	w.Bool(h.refilled)
 	w.Uint(h.shown)
+	w.Uint(h.undecided)
 }
 
 func readHoldings(r *wire.Reader) holdings {
-	return holdings{readStanding(r), r.Uint(), r.Uint(), r.Bool(), r.Uint()}
+	return holdings{readStanding(r), r.Uint(), r.Uint(), r.Bool(), r.Uint(), r.Uint()}
+}
+
+// onHoldings answers once all that it tells of is on disk, since other holders may leave on its word.
+func (l *Log) onHoldings(answer func([]byte)) {
+	said := tally.Encode(l.holdings())
+	l.env.Disk.Sync(func(err error) {
+		if err == nil {
+			answer(said)
+		}
+	})
 }
 
 func (l *Log) holdings() holdings {
-	h := holdings{standing: l.standing(false), lastUsed: l.LastUsed(endOfTime), shown: l.marks.shown}
+	h := holdings{standing: l.standing(false), lastUsed: l.LastUsed(endOfTime), shown: l.marks.shown, undecided: endOfTime}
+	for _, span := range l.locked().With(spansOf(l.openSlots(Span{0, endOfTime}))...) {
+		if !l.Stranded(span.From) {
+			h.undecided = min(h.undecided, span.From)
+		}
+	}
 	if h.refilled = l.archiver.running && l.archives() && !l.refilling(); h.refilled {
 		h.archived = append(l.unsettled().Minus(l.archived()), Span{From: l.archivedHere()})[0].From
 	}
@@ -216,16 +238,20 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 		knowsLater := func(host core.HostID) bool { return answers[host].intactIn > term }
 		return l.judge.TermAt(l.id, endOfTime) > term || a.IncludesHonest(membersWhere(a, knowsLater)) || newest.IncludesHonest(membersWhere(newest, knowsLater))
 	}
+	end, ended := l.judge.End(l.id, term)
+	keeps := func(host core.HostID) bool {
+		undecided := answers[host].undecided
+		return stays(host) && (!risk.Final || undecided == endOfTime || (ended && undecided >= end))
+	}
 	heirs := membersWhere(newest, func(host core.HostID) bool {
-		return stays(host) && answers[host].intactIn != 0 && answers[host].wholeIn > term
+		return keeps(host) && answers[host].intactIn != 0 && answers[host].wholeIn > term
 	})
 	if newest.IncludesHonest(heirs) {
 		return true
 	}
-	if keeping := membersWhere(a, func(host core.HostID) bool { return stays(host) && answers[host].intactIn >= term }); !a.IsQuorum(without(a, keeping)) {
+	if keeping := membersWhere(a, func(host core.HostID) bool { return keeps(host) && answers[host].intactIn >= term }); !a.IsQuorum(without(a, keeping)) {
 		return true
 	}
-	end, ended := l.judge.End(l.id, term)
 	if used, known := l.lastUsedBy(a, answers); known {
 		if used == 0 {
 			return true
