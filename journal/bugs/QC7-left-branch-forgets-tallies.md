@@ -1,6 +1,6 @@
 # QC7: the way back from two branches lost saved tallies
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of the operator's tools, on real hosts.
 
@@ -17,11 +17,17 @@ It remembers the ids and what was pruned. It deletes no tally until the command 
 
 **Cost.** Two more options, and one stored certificate for each term. Voters that leave a term which had begun must all be up before they vote again.
 
-**What is left.** A tally that the left branch's own term saved is only in its archive, and its slot reads `empty` on the kept branch. No host there can call it saved: the kept manifests name no such electorate,
-and if both branches have voted, the slot may have a tally on each. `TestSlotThatALeftTermSavedDoesNotReadEmpty` is the expected failure.
+**What that left.** A tally that the left branch's own term saved is only in its archive, and its slot reads `empty` on the kept branch. No host there can call it saved: the kept manifests name no such electorate,
+and if both branches have voted, the slot may have a tally on each.
 
 **Tried.** Hosts that had left withheld their pledge of each slot that the left term had saved, and called it stranded. The slot then read `catching up`. But only those hosts called it stranded: on any other it was a plain `catching up`,
 at which `qmesh archive` stops. With the four voters' disks replaced one by one, it became `unused` after the third and `empty` after the fourth. So it put the wrong answer off, at the price of a stuck archive, and was not kept.
 The kept branch would need a certificate of those slots.
 
 A voter that never held its term's own certificate must still give up `data/`. Without one, the voters would begin that term again at a later slot, and void its tallies.
+
+**Second fix.** The kept branch now has that certificate: `draft --left` names an end for each left term, and no host leaves before it has one that covers the archive. Those slots count as lost history, so they never read `empty`. The tallies themselves are in the archive that `--leave-branch` demands. `sign` refuses the second manifest in the first place.
+
+**Tests.** `TestSlotThatALeftTermSavedDoesNotReadEmpty`, `TestBranchIsLeftOnlyOnceTheKeptOneNamesAllSlotsThatItsTermsMayHaveUsed`, `TestOfficeThatHasLeftABranchDraftsItsEnds`.
+
+**Cost.** An end begins an hour before its manifest's date, since a signer's clock may be that far ahead. Unused slots in it are not called empty either.

@@ -372,7 +372,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QC4](QC4-left-branch-forgets-holders.md) | A left branch took queued messages and pruned rounds along | fixed |
 | [QC5](QC5-deploy-fails-to-replace-a-machine.md) | `deploy.yml` did not start a new machine when the same manifest retired another | fixed |
 | [QC6](QC6-deploy-passes-an-office-that-is-behind.md) | `deploy.yml` exited with 0 for an office that lacked the newest manifest | fixed |
-| [QC7](QC7-left-branch-forgets-tallies.md) | The way back from two branches lost saved tallies | **partly fixed** |
+| [QC7](QC7-left-branch-forgets-tallies.md) | The way back from two branches lost saved tallies | fixed |
 | [QC8](QC8-deploy-starts-a-stolen-host.md) | `deploy.yml` started the stolen host that it was about to revoke | fixed |
 | [QC9](QC9-archive-ends-a-retired-authority-early.md) | `archive` on a host that never voted ended a retired authority early | fixed |
 | [QC10](QC10-ditto-marks-drop-rows.md) | Ditto marks in a CSV file dropped every second row | fixed |
@@ -462,7 +462,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [SB6](SB6-amount-closes-an-operators-shed.md) | On a question of amounts, a proposal closed an operator's shed by its close coil | fixed |
 | [SC1](SC1-cut-off-host-moves-a-receiver.md) | A host that was cut off moved a receiver, and an acknowledged message vanished | fixed |
 | [SC2](SC2-log-of-a-left-branch.md) | After `--leave-branch`, `qmesh log` called a sound log damaged | fixed |
-| [SC3](SC3-id-of-a-left-term-is-saved-again.md) | An id that a left branch's term had saved was saved again | **partly fixed** |
+| [SC3](SC3-id-of-a-left-term-is-saved-again.md) | An id that a left branch's term had saved was saved again | fixed |
 | [SC4](SC4-old-library-joins-gaps.md) | Messages that version 3's library confirms after a restart of its host end `undeliverable` | a limit |
 | [SC5](SC5-gap-before-the-expiry.md) | Where answers take over 2 s, a gap comes up to 1.4 s before its message's expiry | **open** |
 | [SC6](SC6-forced-left-term-cannot-be-archived.md) | A side that had forced a handover on its own branch could not leave it by the manual | fixed |
@@ -538,5 +538,5 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [VC1](VC1-gap-behind-pruned-rounds.md) | After `--from` had skipped pruned rounds, every run of `archive` failed | fixed |
 | [VG1](VG1-standby-believes-a-refused-amount.md) | A standby took a refused amount for the output's value, and lowered the true one in a sag | fixed |
 | [VS1](VS1-listing-is-judged-too-late.md) | The simulator blames a listing for a tally that was saved after it | fixed |
-| [WA1](WA1-new-archivers-hold-up-a-retirement.md) | A retired authority's last hosts cannot be retired once both archivers have had new disks | **open** |
+| [WA1](WA1-new-archivers-hold-up-a-retirement.md) | A retired authority's last hosts cannot be retired once both archivers have had new disks | fixed |
 | [WA2](WA2-both-disks-take-a-message.md) | An `acknowledged` message is lost with no gap if both hosts lose their disks | a limit, and marked |

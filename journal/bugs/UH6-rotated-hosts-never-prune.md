@@ -14,3 +14,6 @@ Found by a model-run test of the operator's tools, on real hosts. `prune` delete
 Old keys are deleted after a day, and a mark under new keys needs a new form of certificate. That was not built, since nothing is lost.
 
 **Cost.** Once such hosts have gone, those slots read `catching up`, and not `archived`.
+
+**Not built: pruning by the term's end.** A host could delete what it has been shown once the manifest names the end. But a new disk learns only from a mark that slots were pruned, so after enough new disks they would read `empty`.
+To take the end itself for a mark calls slots archived that no archive holds yet. It needs a later end with the archive's hash in its seal, as the operators' word that those rounds are archived.

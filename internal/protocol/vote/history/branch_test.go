@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -203,5 +204,40 @@ func TestIDOfALeftTermHidesNoneThatTheKeptBranchSavedInItsSlot(t *testing.T) {
 		if _, known := w.Hosts[1].Node.Rounds.Log(0).RoundOf(id); !known {
 			t.Errorf("the index that was built anew lacks %q", id)
 		}
+	}
+}
+
+// leaveAsTheToolsDemand has the kept manifest name the ends of the left terms.
+func (w *world) leaveAsTheToolsDemand(common *manifest.Chain) {
+	w.leave(common, func(b *manifest.Body) {
+		winning(700)(b)
+		tooltest.Must(change.NameLeftEnds(common, w.Hosts[0].Chain, b))
+	})
+}
+
+func TestSlotThatALeftTermSavedDoesNotReadEmpty(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	common := w.Hosts[0].Chain
+	w.amend(winning(600))
+	slot := w.save()
+	w.leaveAsTheToolsDemand(common)
+	w.Run(time.Minute)
+	if w.read(1, slot).State == history.Empty {
+		t.Error("it reads empty")
+	}
+}
+
+func TestIDThatALeftTermSavedOutlastsTheDisksThatLeft(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	common := w.Hosts[0].Chain
+	w.amend(winning(600))
+	w.save()
+	w.leaveAsTheToolsDemand(common)
+	for host := range w.Hosts {
+		w.replaceDisk(host, sim.NewDisk())
+	}
+	opened, err := w.try(0, question("motion 1"))
+	if w.Run(period); err == nil && w.saved[opened.Motion.Slot.Number] {
+		t.Error("the id is saved again")
 	}
 }

@@ -262,7 +262,12 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 	}
 	// A retired authority whose keys have been rotated can sign no mark. Its voters' word on the archive is what one would rest on.
 	shown := vouchedFor(a, func(host core.HostID) uint64 { return answers[host].shown })
-	return ended && (end <= max(archived, l.archivedBelow()) || (l.spec().Retired && end <= shown))
+	// Nor does it settle slots for an archiver with a new disk. That one has compared all with the hosts that are left instead.
+	comparedAll := slices.ContainsFunc(l.env.Manifest().Archivers, func(archiver core.HostID) bool {
+		said := answers[archiver]
+		return keeps(archiver) && said.refilled && said.intactIn >= term && said.madeUpAt >= end && said.lastUsed+1 >= end
+	})
+	return ended && (end <= max(archived, l.archivedBelow()) || (l.spec().Retired && (end <= shown || comparedAll)))
 }
 
 // lastUsedBy returns the newest slot with a round that a term's hosts can hold, once a quorum that has lost nothing has said so, or all that are left.

@@ -321,3 +321,25 @@ func TestRetiredAuthoritysRotatedHostsMayGoOnceTheyHaveBeenShownAnArchive(t *tes
 		t.Error("they may not go")
 	}
 }
+
+func TestRetiredAuthoritysLastHostsMayGoAfterBothArchiversHaveHadNewDisks(t *testing.T) {
+	w := newWorld(t, withArchivers())
+	first := w.save()
+	w.Run(5 * period)
+	last := w.save()
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Retired = true; b.Drop(2, 3) })
+	w.tap = func(to core.HostID, p core.Packet) bool { return to < 4 || p.Origin != 0 }
+	for _, archiver := range []int{4, 5} {
+		w.restart(archiver, sim.NewDisk())
+	}
+	if w.Run(3 * time.Minute); w.mayRetire(1, false, 0, 1) {
+		t.Error("they may go before an archiver has compared with both")
+	}
+	w.tap = nil
+	if w.Run(3 * time.Minute); w.held(4, first).Record == nil || w.held(4, last).Record == nil {
+		t.Fatal("an archiver has not refilled")
+	}
+	if !w.mayRetire(4, false, 0, 1) {
+		t.Error("they may not go")
+	}
+}
