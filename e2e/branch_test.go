@@ -95,7 +95,7 @@ func TestVotersKeepTheirTalliesWhenTheyLeaveABranchThatChangedARule(t *testing.T
 	s.Start("a")
 
 	keptChain := tooltest.Must(tooltest.Must(s.Chain.UpTo(1)).Extend(tooltest.Must(os.ReadFile(kept))))
-	ends := keptChain.Latest().Next(time.Now(), "")
+	ends := keptChain.Latest().Next(time.Now().Add(time.Second), "") // A date has only whole seconds.
 	tooltest.Must(change.NameLeftEnds(keptChain, s.Chain, &ends.Body))
 	ends.Sign(keys.Standard.NewSigner(s.Operator.Signing))
 	s.leaveBranch(kept, writeFile(t, "ends.manifest", string(ends.Encode())), "--archive", s.folder)

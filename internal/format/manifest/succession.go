@@ -17,7 +17,7 @@ func (m *Manifest) Next(issued time.Time, note string) *Draft {
 		panic(err) // The file was decoded once already.
 	}
 	draft.Network, draft.Number, draft.Previous = m.network, m.Number+1, m.Hash
-	draft.Issued, draft.Note, draft.Signatures, draft.Clearance = issued, note, nil, nil
+	draft.Issued, draft.Note, draft.Signatures, draft.Clearance = issued.Truncate(time.Second), note, nil, nil
 	draft.FirstLayout, draft.last = false, m
 	draft.Settings.Version = Version
 	return draft
