@@ -174,7 +174,6 @@ func TestNoEndIsNamedThatMayLeaveATallyOut(t *testing.T) {
 	w.want("which round was its last", w.at.Clear(w.draft(w.rotate(0))))
 }
 
-
 // Closing a slot takes all three voters, so once one has gone, the others' locks on a tally are not enough.
 func TestTallyOutlastsAPowerCutJustAfterOneOfThreeVotersIsCleared(t *testing.T) {
 	for _, outcomeIsLost := range []bool{false, true} {
