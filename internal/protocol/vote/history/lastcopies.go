@@ -133,7 +133,7 @@ func (l *Log) onHoldings(answer func([]byte)) {
 
 func (l *Log) holdings() holdings {
 	h := holdings{standing: l.standing(false), lastUsed: l.LastUsed(endOfTime), shown: l.marks.shown, undecided: endOfTime}
-	for _, span := range l.locked().With(spansOf(l.openSlots(Span{0, endOfTime}))...) {
+	for _, span := range l.locked().With(spansOf(l.openSlots(Span{Below: endOfTime}))...) {
 		if !l.Stranded(span.From) {
 			h.undecided = min(h.undecided, span.From)
 		}
