@@ -30,6 +30,8 @@ type finder struct {
 	// outage is nil while a way is believed to work, as one has since mendedAt.
 	outage   *outage
 	mendedAt time.Duration
+	// down is how long the outages that are over have lasted.
+	down time.Duration
 }
 
 type question struct {
@@ -138,7 +140,7 @@ func (c *Channel) question(from, to int, now time.Duration) []byte {
 
 func (f *finder) mend(now time.Duration) {
 	if f.outage != nil {
-		f.outage, f.mendedAt = nil, now
+		f.outage, f.mendedAt, f.down = nil, now, f.down+now-f.outage.since
 	}
 }
 

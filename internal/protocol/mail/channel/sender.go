@@ -18,8 +18,9 @@ type sender struct {
 	prod bool
 	ways []*way
 	// behind says that the last segment left records waiting. If so, cutAt is since when that has been, and else the time of that segment.
-	behind bool
-	cutAt  time.Duration
+	behind       bool
+	cutAt        time.Duration
+	pressedUntil time.Duration
 	finder
 }
 
@@ -37,6 +38,14 @@ func (c *Channel) Prod() {
 // Limited reports whether the paths set the pace, and not an outage or a window that is still opening. If so, there has been no outage since a time.
 func (c *Channel) Limited() (since time.Duration, ok bool) {
 	return c.out.mendedAt, c.out.outage == nil && c.out.full()
+}
+
+// Down returns for how long this epoch has had no working path, in all.
+func (c *Channel) Down(now time.Duration) time.Duration {
+	if d := c.out.outage; d != nil {
+		return c.out.down + now - d.since
+	}
+	return c.out.down
 }
 
 func (s *sender) full() bool {
@@ -132,7 +141,12 @@ func (c *Channel) isOpen(w *way, now time.Duration) bool {
 	return w.flying < w.limit(now) && (c.out.behind || now >= c.out.cutAt+w.queueing(now))
 }
 
-func (c *Channel) urgent() bool { return c.end.Lifetime() <= urgentLifetime }
+// Press has each packet answered at once until some time, so that a path which fails is soon left.
+func (c *Channel) Press(until time.Duration) { c.out.pressedUntil = max(c.out.pressedUntil, until) }
+
+func (c *Channel) urgent() bool {
+	return c.end.Lifetime() <= urgentLifetime || c.set.env.Now() < c.out.pressedUntil
+}
 
 // patience is how long a path may keep a packet, and leave time to try others before the messages expire.
 func (c *Channel) patience() time.Duration {

@@ -112,6 +112,9 @@ func (w *way) echoed(serial uint64, roundTrip, patience, now time.Duration) bool
 	switch {
 	case sent.alone:
 		w.empty, w.emptyAt = max(w.empty+(roundTrip-w.empty)/4, roundTrip-w.spread), now
+	case own > 0 && w.flying == 0 && w.acked >= sent.flying && len(w.path) > 3 && roundTrip < patience/2:
+		// The whole window has crossed as one frame, which each hop took in full before it passed it on. That is no queue: all links but one stood idle.
+		window = w.window + leastWindow
 	case own > 0:
 		window = int(float64(sent.flying)*float64(roundTrip-own)/float64(roundTrip) + min(queueBudget/own.Seconds(), 3*leastWindow))
 	default:

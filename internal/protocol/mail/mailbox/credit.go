@@ -14,6 +14,8 @@ const (
 	leastCredit = 4 << 10
 	// Credit fades over creditMemory. With under leastProof of waiting in it, nothing shows the path to be the limit.
 	creditMemory, leastProof = 2 * time.Second, 250 * time.Millisecond
+	// After an outage, a path gets one part in reopenShare of that time to open its window, up to usualMemory.
+	reopenShare = 2
 	// Through a burst, a path is trusted to come back to headroom times what it has carried over usualMemory.
 	headroom, usualMemory = 2, 8 * time.Second
 )
@@ -25,6 +27,10 @@ type credit struct {
 	bytes, seconds, usual float64
 	// earnedAt is the last acknowledgement, and behindFrom when the lane last had nothing waiting.
 	at, earnedAt, behindFrom time.Duration
+	// down is the channel's Down as of at. That time neither makes the lane's backlog older, nor what it usually carries less.
+	down time.Duration
+	// reopening is how much longer the path may need to reach its rate again.
+	reopening time.Duration
 	// flying is what the channel has taken, and is not acknowledged.
 	flying int
 }
@@ -49,12 +55,15 @@ func (p *peer) collect(now time.Duration) {
 // fade brings a lane's credit up to date. It must come before each change to whether the lane has more to send.
 func (l *outLane) fade(now time.Duration) {
 	c, behind := &l.credit, l.hasMore()
-	if !behind {
+	down := l.peer.channel.Down(now)
+	outage := min(down-c.down, now-c.at)
+	if c.down, c.behindFrom = down, c.behindFrom+outage; !behind {
 		c.behindFrom = now
 	}
 	if now > c.at {
+		c.reopening = min(max(c.reopening+outage/reopenShare-(now-c.at-outage), 0), usualMemory)
 		kept := math.Exp(-float64(now-c.at) / float64(creditMemory))
-		c.bytes, c.seconds, c.usual = kept*c.bytes, kept*c.seconds, math.Exp(-float64(now-c.at)/float64(usualMemory))*c.usual
+		c.bytes, c.seconds, c.usual = kept*c.bytes, kept*c.seconds, math.Exp(-float64(now-c.at-outage)/float64(usualMemory))*c.usual
 		if since, limited := l.peer.channel.Limited(); behind && limited {
 			c.seconds += min(now-max(c.at, since), creditMemory).Seconds()
 		}
@@ -67,7 +76,8 @@ func (l *outLane) congested(r *outRun) error {
 	l.peer.collect(r.takenAt)
 	l.fade(r.takenAt)
 	c, expiry := &l.credit, (r.deadline - r.takenAt).Seconds()
-	if c.seconds < leastProof.Seconds() || (r.takenAt-c.earnedAt).Seconds() > burstShare*expiry || l.paused {
+	unproved := c.seconds < leastProof.Seconds() || c.reopening > 0
+	if unproved || (r.takenAt-c.earnedAt).Seconds() > burstShare*expiry || l.paused {
 		return nil
 	}
 	rate, share := c.bytes/c.seconds, steadyShare

@@ -17,6 +17,8 @@ const (
 	windowPeriod = 2 * time.Second
 	// fullBytes of one stream are handed on, or reported consumed, without a wait: its sender would soon fill its window.
 	fullBytes = 256 << 10
+	// A confirm in a message's lastMoments makes its channel urgent, since a lazy one takes longer to notice a path that has failed.
+	lastMoments = 3 * time.Second
 	// maxUpdate is where an update stops taking further runs. It is less than a socket holds, so that none waits there behind a file.
 	maxUpdate = 128 << 10
 )
@@ -45,6 +47,10 @@ func (m *Mailbox) noteConfirmed(r *inRun, count int) {
 	lane := r.stream.lane
 	lane.box.confirmedAt = m.env.Now()
 	r.stream.unanswered += r.size * count / r.payloads.count
+	left := r.deadline - m.env.Now()
+	if p := m.peerOf(lane.From); p != nil && 0 < left && left < lastMoments {
+		p.channel.Press(r.deadline)
+	}
 	if r.lone || r.stream.unanswered >= fullBytes {
 		r.stream.unanswered = 0
 		m.hurryAnswer(r.stream)

@@ -22,6 +22,9 @@ import (
 const (
 	// expiryStep spaces the searches for expired runs, each of which visits all that are held.
 	expiryStep = 100 * time.Millisecond
+	// confirmGrace is how long after its expiry a run that has left waits for a confirm that was given in time. That may have to
+	// get past a relay that has just failed. The Go library waits a second.
+	confirmGrace = 500 * time.Millisecond
 	// retryPause is the wait before trying again a disk that failed or an agent that was not reading.
 	retryPause = 100 * time.Millisecond
 )
@@ -162,15 +165,19 @@ func (m *Mailbox) followManifest() {
 
 func (m *Mailbox) expire() {
 	now := m.env.Now()
-	lookAgain := func(r *run) {
-		if r.deadline > now {
-			m.expiry.By(max(r.deadline, now+expiryStep))
+	lookBy := func(at time.Duration) {
+		if at > now {
+			m.expiry.By(max(at, now+expiryStep))
 		}
 	}
-	m.expireOut(func(r *run) bool {
-		m.redate(r, now)
-		lookAgain(r)
-		return r.deadline <= now
+	m.expireOut(func(r *outRun) bool {
+		m.redate(&r.run, now)
+		ends := r.deadline
+		if r.sentTo != 0 && r.blank == 0 {
+			ends += confirmGrace
+		}
+		lookBy(ends)
+		return ends <= now
 	})
 	m.expireIn(func(r *inRun) {
 		if r.waitUntil > now {
@@ -184,7 +191,7 @@ func (m *Mailbox) expire() {
 		}
 		m.expireRun(r, now)
 		if !r.isGap() {
-			lookAgain(&r.run)
+			lookBy(r.deadline)
 		}
 	})
 }

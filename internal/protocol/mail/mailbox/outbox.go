@@ -477,7 +477,7 @@ func (m *Mailbox) releaseOut(r *outRun) {
 	m.release(&r.run, &rows.Out)
 }
 
-func (m *Mailbox) expireOut(passed func(*run) bool) {
+func (m *Mailbox) expireOut(passed func(*outRun) bool) {
 	for _, lane := range m.out.list {
 		if lane.held.runs == 0 {
 			continue
@@ -488,7 +488,7 @@ func (m *Mailbox) expireOut(passed func(*run) bool) {
 			}
 			held := len(s.runs)
 			s.runs = slices.DeleteFunc(s.runs, func(r *outRun) bool {
-				if !passed(&r.run) {
+				if !passed(r) {
 					return false
 				}
 				s.finish(r, r.last(), Undeliverable)

@@ -56,3 +56,47 @@ func TestOnlyPathIsTakenBackAtItsFirstLateAnswer(t *testing.T) {
 		t.Error("the flow still waits for the answer to a try")
 	}
 }
+
+// The ring is idle, and the other way round it is healthy throughout.
+func TestLateConfirmGetsPastARelayThatHasJustFallenSilent(t *testing.T) {
+	for _, expiry := range []time.Duration{4 * time.Second, 30 * time.Second} {
+		for _, left := range []time.Duration{3500 * time.Millisecond, 2500 * time.Millisecond, 1500 * time.Millisecond, time.Second, 500 * time.Millisecond, 100 * time.Millisecond} {
+			w := newWorld(t, "a-b b-c c-d d-e e-f f-g g-a", 1)
+			a, d := w.agent("a"), w.agent("d")
+			w.await(2*time.Second, mailbox.Consumed, a.send(d, 10, expiry))
+			d.stuck = true
+			m := a.send(d, 10, expiry)
+			w.Run(expiry - left)
+			w.Partition(w.Host("b").ID)
+			d.stuck = false
+			w.Run(left + 2*time.Second)
+			if m.state != mailbox.Consumed {
+				t.Errorf("confirmed with %v of %v left, it ends in state %d", left, expiry, m.state)
+			}
+		}
+	}
+}
+
+// The links are idle but for the flow, and carry twice what it offers.
+func TestBacklogOfAnOutageIsNoReasonToRefuse(t *testing.T) {
+	for seed := range uint64(3) {
+		w := newWorld(t, "a-b b-c c-d d-e", seed)
+		for host := range core.HostID(4) {
+			link := w.Link(host, host+1)
+			link.BytesPerSecond, link.Delay, link.Jitter = 100_000, 20*time.Millisecond, 20*time.Millisecond
+		}
+		a, e := w.agent("a"), w.agent("e")
+		offer := func(d time.Duration) {
+			for range d / (100 * time.Millisecond) {
+				a.send(e, 5000, 30*time.Second)
+				w.Run(100 * time.Millisecond)
+			}
+		}
+		offer(8 * time.Second)
+		w.Partition(w.Host("c").ID)
+		offer(16 * time.Second)
+		w.Heal()
+		offer(10 * time.Second)
+		w.await(30*time.Second, mailbox.Consumed, w.all()...)
+	}
+}
