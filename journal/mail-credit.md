@@ -71,3 +71,21 @@ Relays that name their full link were not built. The research gained a quarter f
 and flows find room one round trip at a time while all of them burst together.
 
 Of the small seeds 5001 to 5060, 42 have messages, and 39 of those kept every promise when first played. Seed 5007 had the long path above. Seeds 5014 and 5029 are in `scenarios/drawn/unsolved`.
+
+## After an outage, and in a message's last seconds
+
+A flow of 50 kB/s over four links of 100 kB/s was cut for 16 s in the simulator, and refused 4 s after the cut had healed. Each change was added to those above it.
+
+| Change | Result |
+| --- | --- |
+| None | refused, at a measured 103 kB/s: the outage had aged the backlog, so only 30% of the expiry was allowed |
+| An outage neither ages a backlog nor fades the usual rate | refused, at 63 kB/s |
+| No refusal for a quarter of the outage, up to 2 s | refused. The path carried 20 kB/s for 7 s: its whole window crossed as one frame, and four hops of that looked like a queue |
+| Such a window grows by 4 kB | 80 kB/s after 6 s, but the measured rate lags, and one message is refused |
+| No refusal for half of the outage, up to 8 s | nothing is refused |
+
+Under true overload, those seconds now take messages that expire. Both ends are told.
+
+A host with nothing at stake sends its confirms lazily, and needed over a second to notice a dead relay. Its sender's host called the message `undeliverable` meanwhile.
+A confirm in the last 3 s now asks for an answer at once, and a run that has left waits 0.5 s past its expiry. On a ring of seven a confirm with 0.1 s left then counts.
+Treating the channel as one of short-lived messages made a flow on a slow path try 115 times in 50 s, against a bound of 100. A wait of 0.75 s left too little of the library's second.

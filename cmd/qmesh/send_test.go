@@ -15,6 +15,7 @@ import (
 
 	"github.com/adrg/xdg"
 
+	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -138,4 +139,21 @@ func TestListenStopsWhenToldThoughNobodyReadsItsOutput(t *testing.T) {
 			t.Error("it is still running")
 		}
 	})
+}
+
+func TestListenShowsEveryMark(t *testing.T) {
+	var asJSON, said bytes.Buffer
+	l := listener{command: newListenCommand()}
+	l.command.SetErr(&said)
+	for _, m := range []client.Message{{Sequence: 1, AfterStart: true}, {Sequence: 2, MayBeLate: true}, {Sequence: 4, Gap: 2, MayRepeat: true}, {Sequence: 5}} {
+		m.From = "a"
+		l.tellMarks(m)
+		messageAsJSON(&asJSON, m)
+	}
+	lines, objects := strings.Split(said.String(), "\n"), strings.Split(asJSON.String(), "\n")
+	for i, want := range [][2]string{{"a: message 1 is the first since", "after_start"}, {"a: message 2 waited over a reboot", "may_be_late"}, {"a: messages 3 to 4 may have come", "may_repeat"}} {
+		if len(lines) != 4 || !strings.HasPrefix(lines[i], want[0]) || !strings.Contains(objects[i], `"`+want[1]+`":true`) || strings.Contains(objects[3], want[1]) {
+			t.Errorf("%s: it printed %q and %q", want[1], lines, objects)
+		}
+	}
 }

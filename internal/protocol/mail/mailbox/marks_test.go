@@ -174,3 +174,21 @@ func TestOnlyAMessageThatWaitedOverARebootMayBeLate(t *testing.T) {
 		})
 	}
 }
+
+// The gap for "open" was in its stream's row alone, and "close" is of the same life as "hello".
+func TestGapThatDamageTakesFromItsSendersHostLeavesAMark(t *testing.T) {
+	mesh := newCrowd()
+	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
+	mustPost(t, a, toHere(2), 1, "hello")
+	mesh.Run(time.Second)
+	mesh.Partition(a.ID)
+	postBrief(t, a, toHere(1), 1, "open")
+	mustPost(t, a, toHere(2), 2, "close")
+	mesh.Run(5 * time.Second)
+	loseRow(a, "mail-outbox-streams", 0)
+	mesh.Run(time.Second)
+	restart(a, nil)
+	mesh.Heal()
+	mesh.Run(10 * time.Second)
+	r.wantMarks(t, "^hello", "^~close")
+}

@@ -337,3 +337,46 @@ func TestMessageOfAHostThatAnOlderFormatRetiredIsWithheld(t *testing.T) {
 	mesh.Run(5 * time.Second)
 	r.want(t, "gap")
 }
+
+// The old host hears that the session has gone on, and the receiver's then loses its disk.
+func TestSenderThatComesBackCanSendAgainWhatItLeftBehind(t *testing.T) {
+	for _, goneOn := range []bool{false, true} {
+		mesh, a, b, c := leaveQueued(t)
+		if goneOn {
+			b.Crash()
+			c.Start()
+			mustPost(t, a, fromThere(1), 1, "open")
+			mesh.Run(10 * time.Second)
+			b.Start()
+			mesh.Run(10 * time.Second)
+			c.Crash()
+		}
+		move(t, mesh, there, b)
+		restart(a, sim.NewDisk())
+		restart(c, sim.NewDisk())
+		r := read(mesh, c, here)
+		mesh.Run(5 * time.Second)
+		mustPost(t, b, fromThere(1), 1, "open")
+		mesh.Run(10 * time.Second)
+		if !slices.Equal(r.texts, []string{"open"}) {
+			t.Errorf("gone on %t: the agent got %q", goneOn, r.story)
+		}
+	}
+}
+
+func TestSkipAtANewHostEndsNoAcknowledgedMessageEarly(t *testing.T) {
+	mesh := newCrowd()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	mustPost(t, b, fromThere(1), 1, "open")
+	mesh.Run(2 * time.Second)
+	move(t, mesh, there, a)
+	c.Crash()
+	postOnce(t, a, mailbox.Batch{Stream: fromThere(1), First: 2, Skip: 1, Expiry: time.Second})
+	mesh.Run(time.Second / 2)
+	restart(a, nil)
+	c.Start()
+	mesh.Run(10 * time.Second)
+	r := read(mesh, c, here)
+	mesh.Run(5 * time.Second)
+	r.want(t, "open?", "gap")
+}

@@ -551,3 +551,17 @@ func TestCursorsLifeRisesAndKeepsTheOrderAfterItsTurnsRunOut(t *testing.T) {
 		t.Errorf("the cursor's lives were %x", lives)
 	}
 }
+
+func TestMessageBehindTheExpiredFirstOfItsLifeOutlivesItsSendersDisk(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "hello")
+	mesh.Run(time.Second)
+	restart(a, nil)
+	postBrief(t, a, toHere(1), 2, "expires")
+	mustPost(t, a, toHere(2), 1, "open")
+	mesh.Run(5 * time.Second)
+	restart(a, sim.NewDisk())
+	k.pollFor(mesh, 20*time.Second)
+	k.want(t, "hello", "gap", "open")
+}
