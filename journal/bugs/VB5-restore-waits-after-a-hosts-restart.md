@@ -1,6 +1,6 @@
 # VB5: with a voter down, a restore soon after a restart of the writer's host waits 7 s, and may expire
 
-State: open
+State: fixed
 
 Found by a model-run test of the gateway, on real hosts.
 
@@ -13,3 +13,7 @@ So the wait seems to be the host's, for the voter that is down.
 **No fix was tried.** The gateway cannot go without that listing, since it might close after an operator's shed that it has not seen.
 
 **Test.** `restore-waits-after-a-hosts-restart.py` is expected to fail.
+
+**Version 5.** The listing waited 6 s for the dead voter, though it could only have turned `unused` into `empty`. A reader's lookup now ends 1.5 s after the last answer if a quorum has called its slots unused.
+The gateway also reads no slot from before its shed. On real hosts the close then came 0.1 s after the tally. With four voters, one dead and one restarted, the slots before the restart stay unknown, and the restore is held back and pages.
+Test: `TestListingThatAQuorumCallsUnusedDoesNotWaitForADeadVoter`.

@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -62,5 +63,24 @@ func TestNoSavedSlotIsMarkedUnusedBesideALiarAndARestoredVoter(t *testing.T) {
 	w.Run(time.Minute)
 	if w.read(3, slot).Unused {
 		t.Error("it is marked")
+	}
+}
+
+func TestListingThatAQuorumCallsUnusedDoesNotWaitForADeadVoter(t *testing.T) {
+	w := newWorld(t, layout(5, 5))
+	w.save()
+	w.Hosts[4].Crash()
+	w.Run(time.Minute)
+	first := w.slot() + 25
+	w.setClocks(time.Minute)
+	w.Run(5 * period)
+	var listed []history.Result
+	w.Hosts[3].Do(func(n *node.Node) {
+		if err := n.Rounds.Slots(0, first, int(w.slot()-first), func(r []history.Result) { listed = r }); err != nil {
+			t.Fatal(err)
+		}
+	})
+	if w.Run(2 * time.Second); !slices.ContainsFunc(listed, func(r history.Result) bool { return r.Unused }) {
+		t.Errorf("after 2 s the listing has %d slots, and none is marked", len(listed))
 	}
 }
