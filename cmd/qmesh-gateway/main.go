@@ -3,7 +3,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -43,10 +42,10 @@ func newRoot() *cobra.Command {
 			return err
 		}},
 		withFile("check", "Check a configuration, without connecting to a host or a device", func(cmd *cobra.Command, g *gateway.Gateway) error {
-			needs := strings.Join(g.Needs(), "\n")
-			if needs != "" && !g.Converted() {
-				return errors.New(needs)
+			if err := g.Check(); err != nil {
+				return err
 			}
+			needs := strings.Join(g.Needs(), "\n")
 			fmt.Fprintln(cmd.OutOrStdout(), "The file is sound.", g.Summary())
 			if g.Converted() {
 				fmt.Fprintln(cmd.OutOrStdout(), strings.TrimSpace("It has rows of an earlier release. `qmesh-gateway convert` prints it with breakers and levels.\n"+needs))

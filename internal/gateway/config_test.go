@@ -193,3 +193,20 @@ func TestHostLinksNoFieldProtocol(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckRefusesWhatCannotWorkAndTheGatewayStillLoads(t *testing.T) {
+	tooltest.Must(0, example(t).Check())
+	for _, c := range [][3]string{
+		{"# unit = 1", "unit = 0\n[device.other]\nprotocol = 'modbus'\naddress = '127.0.0.1:502'\nunit = 2", "breaker.feeder.device: it cannot work as meant: unit 0"},
+		{`"substation/t1/oil"`, `"$share/a/oil"`, "point.oil.at: it cannot work as meant"},
+		{`"substation/shed-mw" `, `"shed\t"`, "level.shed-mw.at: it cannot work as meant"},
+		{"position = {", "position = 'unknown' # {", "breaker.feeder.position: name its status contact"},
+		{`lockout = "feeder_lockout" `, "", "breaker.feeder.lockout: a breaker that can be closed needs"},
+		{`sheds = "up"`, `sheds = "unknown"`, "level.shed-mw.sheds: say"},
+	} {
+		g := tooltest.Must(load(t, strings.Replace(string(Example), c[0], c[1], 1)))
+		if err := g.Check(); err == nil || !strings.Contains(err.Error(), c[2]) {
+			t.Errorf("%q for %q: got %v, want %q", c[1], c[0], err, c[2])
+		}
+	}
+}

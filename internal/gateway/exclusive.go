@@ -33,7 +33,16 @@ type owners struct {
 // owner is the table that writes to a cell, and the first cell of its point as that table spells it.
 type owner struct{ table, point string }
 
+// outputAt leaves a point that is only unsound to claim, which reports it.
 func (g *Gateway) outputAt(p place) (field.Output, error) {
+	out, err := g.prepare(p)
+	if errors.Is(err, field.ErrUnsound) {
+		return out, nil
+	}
+	return out, err
+}
+
+func (g *Gateway) prepare(p place) (field.Output, error) {
 	device, err := lookUp("device", p.Device, g.devices)
 	if err != nil {
 		return field.Output{}, err
@@ -43,8 +52,8 @@ func (g *Gateway) outputAt(p place) (field.Output, error) {
 
 // claim prepares a point for one table, which alone may write to any part of it.
 func (g *Gateway) claim(table string, p place) (field.Output, error) {
-	out, err := g.outputAt(p)
-	if err != nil {
+	out, err := g.prepare(p)
+	if err = g.tolerate(table, err); err != nil {
 		return out, err
 	}
 	for _, cell := range out.AllCells() {

@@ -55,8 +55,10 @@ type Gateway struct {
 	// config is the file, with the rows of earlier releases converted. converted is set if it had any.
 	config    config
 	converted bool
-	machine   machine
-	disk      *disk
+	// unsound is what Check refuses, and Run only logs.
+	unsound error
+	machine machine
+	disk    *disk
 
 	// mu guards state, and what the outputs and the questions say it does.
 	mu    sync.Mutex
@@ -163,6 +165,22 @@ func (g *Gateway) connect() (err error) {
 	return under("viewer_credential_file: ", err)
 }
 
+// tolerate keeps an error for Check if the gateway can run with it.
+func (g *Gateway) tolerate(table string, err error) error {
+	if errors.Is(err, field.ErrUnsound) {
+		g.unsound, err = errors.Join(g.unsound, under(table+".", err)), nil
+	}
+	return err
+}
+
+// Check returns what is wrong with a file that still runs. Only one of an earlier release may leave equipment undeclared.
+func (g *Gateway) Check() error {
+	if needs := g.Needs(); len(needs) > 0 && !g.converted {
+		return errors.Join(g.unsound, errors.New(strings.Join(needs, "\n")))
+	}
+	return g.unsound
+}
+
 // Summary counts what the configuration holds.
 func (g *Gateway) Summary() string {
 	return fmt.Sprintf("devices: %d, points: %d, questions: %d, outputs: %d, health points: %d",
@@ -197,6 +215,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	if err := cmp.Or(g.start(), g.excludeOthers()); err != nil {
 		return err
 	}
+	g.complain(ctx, "the file has a flaw", g.unsound)
 	for _, need := range g.Needs() {
 		g.log.Warn("the file needs a setting", "key", need)
 	}

@@ -72,7 +72,7 @@ func (g *Gateway) addPoint(name string, c pointConfig) error {
 	for _, q := range g.config.Questions {
 		c.Votes = c.Votes || q.Point == name
 	}
-	return device.Input(c.Address, p.report)
+	return g.tolerate("point."+name, device.Input(c.Address, p.report))
 }
 
 func scaleOf(scale *float64) (float64, error) {

@@ -35,6 +35,10 @@ var (
 	ErrOddAnswer = errors.New("the device's answer does not match the command")
 )
 
+// ErrUnsound marks a point that the protocol's own rules make useless or dangerous. It has been prepared all the same,
+// so that an upgrade stops no gateway: only a check refuses it.
+var ErrUnsound = errors.New("it cannot work as meant")
+
 // ErrWriteOnly is a device's answer that a point is not one that can be read.
 var ErrWriteOnly = errors.New("the point cannot be read")
 

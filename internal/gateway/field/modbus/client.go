@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -102,6 +103,9 @@ func (c *client) Output(at field.Address) (field.Output, error) {
 	a, plural, echoes := &asker{client: c, lane: readBacks}, r.words > 1, false
 	if err == nil {
 		c.outputs = append(c.outputs, point{register: r})
+	}
+	if err == nil && c.unit == 0 && slices.ContainsFunc(c.link.units, func(other *client) bool { return !meansItself(other.unit) }) {
+		err = fmt.Errorf("device: %w: unit 0 shares its address with another, and a converter sends its writes to all", field.ErrUnsound)
 	}
 	return field.Output{
 		At: r.String(), Cells: r.cells(fmt.Sprint("unit ", unit, " at ", c.link.name)), Address: c.link.name, Aliases: c.link.aliases, Held: r.held, Unset: r.meansNoValue,

@@ -2,6 +2,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/eclipse/paho.golang/packets"
 
@@ -64,12 +66,23 @@ func checkTopic(topic string) error {
 	return nil
 }
 
+// doubtTopic finds one that a broker may take, and that cannot work.
+func doubtTopic(topic string) error {
+	switch {
+	case strings.HasPrefix(topic, "$share/"), strings.HasPrefix(topic, "$queue/"):
+		return fmt.Errorf("at: %w: %q is a shared subscription, whose messages come under another name, and to one subscriber only", field.ErrUnsound, topic)
+	case strings.ContainsFunc(topic, func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Noncharacter_Code_Point) }):
+		return fmt.Errorf("at: %w: %q has a control character, for which a broker may close the connection", field.ErrUnsound, topic)
+	}
+	return nil
+}
+
 func (b *broker) Input(at field.Address, report func(field.Sample)) error {
 	if at.TimeKey != "" && at.Key == "" {
 		return errors.New("time_key: it needs key, the field that holds the value")
 	}
 	b.inputs[at.At] = append(b.inputs[at.At], subscriber{at, report})
-	return errors.Join(checkTopic(at.At), field.Only(at, "at", "key", "time_key"))
+	return cmp.Or(errors.Join(checkTopic(at.At), field.Only(at, "at", "key", "time_key")), doubtTopic(at.At))
 }
 
 func (b *broker) Output(at field.Address) (field.Output, error) {
@@ -81,7 +94,7 @@ func (b *broker) Output(at field.Address) (field.Output, error) {
 		At: at.At, Cells: []string{fmt.Sprintf("topic %s at %s", at.At, b.name)}, Address: b.name, Aliases: b.aliases, Relayed: true, Fault: b.fault,
 		Held:  func(value float64) (float64, error) { return value, nil },
 		Write: func(ctx context.Context, c field.Command) error { return b.publish(ctx, at.At, c, asJSON) },
-	}, errors.Join(checkTopic(at.At), field.Only(at, "at", "payload"))
+	}, cmp.Or(errors.Join(checkTopic(at.At), field.Only(at, "at", "payload")), doubtTopic(at.At))
 }
 
 func (b *broker) Run(ctx context.Context) error {
