@@ -154,6 +154,11 @@ func (a *Agent) Describe(ctx context.Context) (*Identity, error) {
 	return read(ctx, a, qmeshv1connect.AgentServiceClient.Describe, &qmeshv1.DescribeRequest{})
 }
 
+// CheckClock is Describe, and has the host ask the voters for how long its clock has run. A later call has the answer.
+func (a *Agent) CheckClock(ctx context.Context) (*Identity, error) {
+	return read(ctx, a, qmeshv1connect.AgentServiceClient.Describe, &qmeshv1.DescribeRequest{CheckClock: true})
+}
+
 // Result reads one slot, with its evidence if it has an outcome.
 func (a *Agent) Result(ctx context.Context, authority string, slot uint64) (*Result, error) {
 	return read(ctx, a, qmeshv1connect.AgentServiceClient.GetResult, &qmeshv1.GetResultRequest{Authority: authority, Slot: slot})

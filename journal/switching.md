@@ -25,3 +25,13 @@ An undeclared coil of an old file is not tripped for an event that began before 
 
 **The seeded test** judges at the breaker: crews, protection, lockouts, two authorities, standbys here and elsewhere, converted files, kills, old and lost disks, full and slow disks, and steps of the clock.
 It has two excuses, which it counts and bounds, and the manual states both.
+
+| Run | Result |
+| --- | --- |
+| Version 4's gateway, on its own file with a contact, 40 stories | 25 fail: 22 close a breaker that no shed opened, and 3 obey an agent that is no operator |
+| This one, 10,000 stories from seed 7949629 | none fails. 82,520 trips and 8,539 restores, and 30 more that were excused |
+| `qmesh-lab grid`, with sheds that last 1 s | the breakers close 0.1 s after the restore's tally, and 25 s after it before |
+| Each sync delayed by 3 s | the trip comes 0.8 s after the sag |
+
+**Age.** The design had every order end by the boot clock, with its age from a voter. What was built is smaller: the voters' answers on the time also give their uptime, and the host says how far back its clock is known to have run.
+Asking at every start was rejected, since all hosts would ask all voters after a blackout. It asks only while an order waits.

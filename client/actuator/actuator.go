@@ -128,6 +128,8 @@ type Actuator struct {
 	clock  *force.Clock
 	// hostClock holds the last time that the host gave, and when that came.
 	hostClock atomic.Pointer[[2]time.Time]
+	// clockRuns is the moment since which the host's clock is known not to have stood still, or nil if it has not said.
+	clockRuns atomic.Pointer[time.Time]
 	// found wakes Run when an order has been added to waiting, reread has the slots read, gap has the newest rounds walked, and wanted starts a survey.
 	found, reread, gap, wanted chan struct{}
 	// trusting is closed once there is a network.

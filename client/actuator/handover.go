@@ -44,7 +44,8 @@ func (a *Actuator) first() (next *waiting) {
 		w := a.waiting[slot]
 		due := !a.clock.Own().Before(w.InForceFrom()) && (time.Since(w.tried) >= retryAfter || w.current.holds())
 		if a.left(w) < 0 {
-			due = !w.reported || time.Now().After(w.record.end)
+			checking := a.Ageless(w.Opened) && time.Since(w.found) < patience
+			due = (!w.reported && !checking) || time.Now().After(w.record.end)
 		}
 		if due && (next == nil || w.tried.Before(next.tried)) {
 			next = w
@@ -54,6 +55,9 @@ func (a *Actuator) first() (next *waiting) {
 }
 
 func (a *Actuator) left(w *waiting) time.Duration {
+	if a.Ageless(w.Opened) {
+		return -time.Nanosecond
+	}
 	return a.clock.Left(a.Expires(w.Outcome), w.record.end)
 }
 

@@ -33,7 +33,7 @@ func (a *Actuator) keepUp(ctx context.Context) {
 
 // greet notes the host's name and clock, and returns the number of its newest manifest.
 func (a *Actuator) greet(ctx context.Context) uint64 {
-	who, err := a.config.Host.Describe(ctx)
+	who, err := a.describeHost(ctx)
 	if err != nil {
 		return 0
 	}

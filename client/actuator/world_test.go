@@ -57,6 +57,9 @@ func amend(m *hosttest.Mesh, note string, date time.Time) *manifest.Chain {
 
 // script is a host that says what a test tells it to, with a clock for its actuator.
 type script struct {
+	// clockRunMs is what the host says of its clock, if anything.
+	clockRunMs *uint64
+
 	t       *testing.T
 	network string
 	state   string
@@ -123,6 +126,7 @@ func (s *script) Describe(context.Context) (*client.Identity, error) {
 	if s.hostClock != nil {
 		who.Now = timestamppb.New(s.hostClock())
 	}
+	who.ClockRunMs = s.clockRunMs
 	return who, nil
 }
 

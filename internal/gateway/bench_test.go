@@ -127,8 +127,8 @@ type site struct {
 	// answer is the equipment's to a command. If lost is set it never gets one.
 	answer error
 	lost   bool
-	// dark is an input that cannot be read, or "all".
-	dark string
+	// dark is an input that cannot be read, or "all". mute is one of which nothing is reported.
+	dark, mute string
 	// cutOff is set while the host cannot ask the voters.
 	cutOff   bool
 	unjudged []*client.Result
@@ -140,6 +140,8 @@ type site struct {
 	// loweredCap is how long orders last by the newest manifest, unless it is 0.
 	loweredCap atomic.Int64
 	pruned     time.Time
+	// ageless is set while no voter vouches for the time before the boot.
+	ageless atomic.Bool
 }
 
 func onBench(t *testing.T, tables string, story func(*bench)) {
@@ -284,6 +286,7 @@ func (s *site) PrunedBefore() (before time.Time) {
 	return before
 }
 
+func (s *site) Ageless(opened time.Time) bool      { return s.ageless.Load() && opened.Before(s.booted) }
 func (s *site) Trouble() ([]*client.Result, error) { return s.unjudged, nil }
 func (*site) HandoverWaits() time.Duration         { return 0 }
 func (s *site) HostTime() time.Time                { return time.Now().Add(time.Duration(s.hostOff.Load())) }
@@ -323,7 +326,9 @@ func (s *site) Run(ctx context.Context) error {
 				if s.dark == at || s.dark == "all" {
 					sample.Err = errSilent
 				}
-				report(sample)
+				if s.mute != at {
+					report(sample)
+				}
 			}
 		})
 	}

@@ -140,6 +140,20 @@ func TestBreakerThatACrewOpensWhileNoTripCanLeaveEarnsNoPermit(t *testing.T) {
 	})
 }
 
+func TestOldReadingOfAClosedBreakerEarnsNoPermit(t *testing.T) {
+	slow := `point.slow = { device = "rtu", at = "position", max_age = "1h" }` + strings.Replace(declared, `point = "position"`, `point = "slow"`, 1)
+	onBench(t, slow, func(b *bench) {
+		b.with(func() { b.mute = "position" })
+		b.set("position", 1)
+		time.Sleep(3 * second)
+		b.automatic("shed", "30")
+		b.with(func() { b.mute = "" })
+		b.want(time.Minute, "trip=1", "")
+		b.order("restore", "restore")
+		b.want(5*second, "", heldBack)
+	})
+}
+
 func TestNoCoilEarnsAPermit(t *testing.T) {
 	ownCoilAsContact := strings.Replace(latched, `position = "coil"`, `position = { point = "a", open = 1, closed = 0 }`, 1)
 	for tables, name := range map[string]string{latched: "feeder", ownCoilAsContact: "feeder", oldCoil: "rtu-a"} {

@@ -198,16 +198,20 @@ func TestFallingAmountNeedsMostAgentsBehindIt(t *testing.T) {
 	})
 }
 
-// overdue is a host whose slots are seconds, and whose first round stays overdue.
+// overdue is a host whose slots are seconds, and whose first round stays overdue. It lets the second id wait for ever.
 type overdue struct{ ids []string }
 
 func (*overdue) Describe(context.Context) (*client.Identity, error) {
 	return &client.Identity{ProposesTo: []string{"main"}, PresentSlots: map[string]uint64{"main": uint64(time.Now().Unix())}}, nil
 }
 
-func (h *overdue) Propose(_ context.Context, p *client.Proposal) (*client.Opening, error) {
+func (h *overdue) Propose(ctx context.Context, p *client.Proposal) (*client.Opening, error) {
 	if h.ids = append(h.ids, p.GetId()); tally.DateOf(p.GetId()) != uint64(time.Now().Unix()) {
 		return nil, errors.New("the id is not dated with the present slot: " + p.GetId())
+	}
+	if len(h.ids) == 2 {
+		<-ctx.Done()
+		return nil, ctx.Err()
 	}
 	return &client.Opening{Slot: uint64(len(h.ids)), Deadline: timestamppb.Now()}, nil
 }
@@ -219,10 +223,10 @@ func (h *overdue) Result(_ context.Context, _ string, slot uint64) (*client.Resu
 	return &client.Result{State: client.Saved, Motion: &client.Motion{Id: h.ids[slot-1]}}, nil
 }
 
-func TestRoundThatStaysOverdueIsGivenUpAndProposedAgainUnderANewDate(t *testing.T) {
+func TestProposalThatStaysOverdueOrWaitsIsPutAgainUnderANewDate(t *testing.T) {
 	onBench(t, declared, func(b *bench) {
 		host := new(overdue)
-		if tooltest.Must(0, b.g.ask(b.t.Context(), host, b.g.questions["shed"])); len(host.ids) != 2 {
+		if tooltest.Must(0, b.g.ask(b.t.Context(), host, b.g.questions["shed"])); len(host.ids) != 3 {
 			t.Errorf("it proposed %q", host.ids)
 		}
 	})

@@ -28,6 +28,7 @@ type source interface {
 	Expires(*verify.Outcome) time.Time
 	Proposers(*verify.Outcome) []verify.Proposer
 	PrunedBefore() time.Time
+	Ageless(opened time.Time) bool
 	HostTime() time.Time
 	HandoverWaits() time.Duration
 }
@@ -195,6 +196,7 @@ func (g *Gateway) age() {
 		if o.Over = o.Over || time.Now().After(o.End); o.Over || !slices.Contains(g.authorities, o.Authority) {
 			continue
 		}
+		o.Ageless = g.sourceOf(o.Authority).Ageless(o.Opened)
 		ends := g.sourceOf(o.Authority).Expires(&verify.Outcome{Authority: o.Authority, Slot: o.Slot, Manifest: o.Term, Opened: o.Opened, Expires: o.Expires})
 		if ends.Before(o.Expires) {
 			o.Expires, o.End = ends, o.End.Add(ends.Sub(o.Expires))

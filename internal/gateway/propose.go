@@ -10,6 +10,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
 
+// longestTurn is the longest that a proposal waits under one id.
+const longestTurn = 5 * time.Minute
+
 // proposer is what it takes of a *client.Agent to have a motion decided.
 type proposer interface {
 	Describe(ctx context.Context) (*client.Identity, error)
@@ -19,20 +22,27 @@ type proposer interface {
 
 // ask has one motion decided. Its result is the host's word, so it is left to the actuator.
 func (g *Gateway) ask(ctx context.Context, host proposer, q *question) error {
-	for saved := false; !saved && ctx.Err() == nil; {
+	for saved, patience := false, defaultRetry; !saved && ctx.Err() == nil; {
 		who, err := host.Describe(ctx)
 		if err != nil || !slices.Contains(who.GetProposesTo(), g.mesh.Authority) {
 			return err
 		}
 		id := q.newID(who.GetPresentSlots()[g.mesh.Authority], g.calmFor(q))
 		g.log.Info("proposing", "id", id)
-		opening, err := host.Propose(ctx, &client.Proposal{
+		// An id that is dated before a voter's restart may wait for a day, where a new one does not. But it may also be waiting for its turn.
+		fresh, stale := context.WithCancel(ctx)
+		timer := time.AfterFunc(patience, stale)
+		opening, err := host.Propose(fresh, &client.Proposal{
 			Authority: g.mesh.Authority, Id: id, Body: []byte(q.name), Options: q.options, Ordered: q.ordered,
 			ValidForMs: uint32(q.validFor.Milliseconds()), Urgent: q.propose.Urgent,
 		})
-		if err == nil {
+		waitedOut := !timer.Stop()
+		switch stale(); {
+		case err == nil:
 			saved = g.awaitRound(ctx, host, opening, id)
-		} else if !errors.Is(err, client.ErrUncertain) || !field.Sleep(ctx, refusedPause) {
+		case waitedOut:
+			patience = min(2*patience, longestTurn)
+		case !errors.Is(err, client.ErrUncertain) || !field.Sleep(ctx, refusedPause):
 			return err
 		}
 	}

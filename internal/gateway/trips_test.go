@@ -363,3 +363,18 @@ func TestGatewayWhoseWriterHangsIsReportedToSystemd(t *testing.T) {
 		}
 	})
 }
+
+func TestShedFromBeforeABootWaitsForItsAgeAndIsAskedForAgain(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		b.set("frequency", 49.3)
+		b.stop()
+		b.save(b.outcome("", "shed", "30"))
+		time.Sleep(second)
+		b.ageless.Store(true)
+		b.replace()
+		b.wantAsked(4*second, "shed")
+		b.want(0, "", missed)
+		b.ageless.Store(false)
+		b.want(second, "trip=1", "")
+	})
+}

@@ -1,6 +1,6 @@
 # FG18: a clock that was set back, dead or slow revived an order
 
-State: partly fixed
+State: fixed
 
 - **Found by** a model-run test with wrong clocks.
 - **How it showed.** A breaker was closed 12 s after its order's expiry, and after another authority's newer open.
@@ -13,3 +13,7 @@ State: partly fixed
   `TestOrderThatExpiredWhileAllClocksStoodStillIsNotHandedOver` is expected to fail.
 - **Why that has no fix.** Elapsed time is not counted while a machine is off. An hour's outage with clocks that stood still gives the same files, clocks and answers as a quick reboot with true clocks,
   after which an order in force must be carried out. To wait for a neighbour's clock would lose the sheds of a host that is cut off, and would not help where the neighbours are as slow.
+
+**Version 5** fails closed. The host says for how long its clock has run: since its boot, or that of a voter whose clock agrees, which it asks only when such an order waits. An older order is not in force, and is `missed`. Gateways propose again at once.
+So a blackout of all voters costs the orders in force. One lying voter can vouch for a clock that stood still, which needs that blackout too.
+Tests: `TestHostThatHasBootedKnowsAnOldOrdersAgeOnlyFromAVoterThatHasNot`, `TestOrderFromBeforeABootComesOnlyOnTheWordOfAVoterThatHasNotBooted`, `TestShedFromBeforeABootWaitsForItsAgeAndIsAskedForAgain`.

@@ -29,3 +29,5 @@ The other four reached their hosts under 3 s before they expired, within seconds
 With that fix, seed 1 missed 3 of 2,705. Two reached their hosts within half a second of a restart of the actuator, and under 2 s before they expired.
 The third is not explained. Its host had lost its disk 23 s before, and reported the order 2 s before it expired. The actuator logged nothing for 10 s, while another on that host went on, and reported the order as expired after its next start.
 Seeds 201 to 210 have not been run, and a disk whose two syncs take longer than the time between orders still costs some.
+
+**Version 5.** With `Config.Saved` no order waits for the disk, and the gateway uses that: `TestShedWaitsForNoDiskAndNoAuthority`. An actuator that must record each order first still needs its two syncs.

@@ -27,3 +27,6 @@ and any reader marked lost and pruned ones ([QA3](QA3-lost-tally-reads-unused.md
 `TestRestoreThatWasHeldBackForAllItsLifeIsProposedAgain`. A slot that stays `overdue` still bars it, since that may hold an operator's shed.
 
 **The first of those two ways is closed.** A restarted voter marks nothing until it has heard [its referees](../referees.md). `TestNoSavedSlotIsMarkedUnusedBesideALiarAndARestoredVoter` shows it.
+
+**Version 5.** A gateway [keeps a hold](../switching.md) for each operator's shed that has reached it, and a breaker that an operator's shed opened has one. What is left needs a hidden operator's shed of a breaker that gateways had opened already.
+`qmesh_gateway_output` shows each hold, but nothing yet tells the operator that one is missing.

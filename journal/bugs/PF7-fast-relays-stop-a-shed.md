@@ -1,6 +1,6 @@
 # PF7: two relays with fast clocks made a gateway drop every shed
 
-State: partly fixed
+State: fixed
 
 - **Found by** a model-run test of the gateway. Version 3 did not have it.
 - **How it showed.** The host's only two neighbours went 2 min ahead. A new shed was `missed`, as if it had expired.
@@ -14,3 +14,7 @@ State: partly fixed
   `TestOutsiderThatStartsAmongFastRelaysKeepsItsTrueTimeThoughMostVotersOfOtherAuthoritiesAreDown` is expected to fail.
 - **Not taken.** To let one authority's quorum, or most of those who answer, suffice. A small authority can share a power cut with the host, and start with the same stopped clock. An expired order would then run.
   Or to count the neighbours only for orders from before the start, by this machine's clock. A clock that resumes where it stopped dates the orders of its downtime after the start.
+
+**Version 5.** A voter's answer says how long its machine has run. One that has run for longer than this host, plus the error of which this host is accused, cannot have shared that power cut. So most voters of any one authority now suffice, if they have.
+A host that votes in an idle authority asks too. If the voters have booted as well, nothing tells the two cases apart, and the gateway pages.
+Test: `TestOutsiderAmongFastRelaysIsBorneOutByOneAuthorityThatHasNotBootedWithIt`.

@@ -74,7 +74,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [FG15](FG15-actuator-panics.md) | The actuator panicked if its host answered late at a start | fixed |
 | [FG16](FG16-wrong-pages.md) | A failed order did not page, and a good restore did | fixed |
 | [FG17](FG17-control-character-in-id.md) | A carriage return in an id kept its order from MQTT devices | fixed |
-| [FG18](FG18-slow-clock-revives.md) | A clock that was set back, dead or slow revived an order | **partly fixed** |
+| [FG18](FG18-slow-clock-revives.md) | A clock that was set back, dead or slow revived an order | fixed |
 | [FG19](FG19-fast-clock-drops.md) | A clock that was ahead for a moment dropped an order, or held back all new ones | fixed |
 | [FG20](FG20-refused-manifests-raise-no-alarm.md) | One wrong bit in an old manifest stopped all orders, with no alarm | fixed |
 | [FG21](FG21-year-one-date.md) | A reading dated 0001-01-01 counted as fresh | fixed |
@@ -336,7 +336,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [PF4](PF4-short-restart-repeats-a-pulse.md) | A short restart repeated a pulse within one event | fixed |
 | [PF5](PF5-order-with-no-row-pages.md) | An order with no row at a gateway left a false page | fixed |
 | [PF6](PF6-standby-of-an-old-writer.md) | An upgraded standby repeated the pulse of a writer of version 3 | fixed |
-| [PF7](PF7-fast-relays-stop-a-shed.md) | Two relays with fast clocks made a gateway drop every shed | **partly fixed** |
+| [PF7](PF7-fast-relays-stop-a-shed.md) | Two relays with fast clocks made a gateway drop every shed | fixed |
 | [PH1](PH1-archive-ends-before-a-retired-authoritys-last-round.md) | The archive of a retired authority ended before its last rounds, and exited with 0 | fixed |
 | [PS2](PS2-tally-that-only-its-opener-holds.md) | A saved tally stayed overdue at every voter, though its opener held it | fixed |
 | [PS3](PS3-message-sent-again-gets-a-gap.md) | A message that is sent again after a lost disk gets a gap, though it could be delivered | **open** |
@@ -534,7 +534,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [VB2](VB2-standby-misses-a-restore.md) | A standby that was down through a restore held back the next shed | fixed |
 | [VB3](VB3-standby-starts-just-after-a-lower-amount.md) | A standby that started within 5 s of a lower amount kept the higher one, and held back the next shed | fixed |
 | [VB4](VB4-takeover-pages-for-a-sent-shed.md) | After a takeover, a gateway paged for a command that its writer had sent | fixed |
-| [VB5](VB5-restore-waits-after-a-hosts-restart.md) | With a voter down, a restore soon after a restart of the writer's host waits 7 s, and may expire | **open** |
+| [VB5](VB5-restore-waits-after-a-hosts-restart.md) | With a voter down, a restore soon after a restart of the writer's host waits 7 s, and may expire | fixed |
 | [VC1](VC1-gap-behind-pruned-rounds.md) | After `--from` had skipped pruned rounds, every run of `archive` failed | fixed |
 | [VG1](VG1-standby-believes-a-refused-amount.md) | A standby took a refused amount for the output's value, and lowered the true one in a sag | fixed |
 | [VS1](VS1-listing-is-judged-too-late.md) | The simulator blames a listing for a tally that was saved after it | fixed |

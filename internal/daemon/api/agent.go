@@ -17,12 +17,13 @@ import (
 
 type agentService struct{ *Server }
 
-func (s agentService) Describe(ctx context.Context, _ *connect.Request[qmeshv1.DescribeRequest]) (*connect.Response[qmeshv1.DescribeResponse], error) {
+func (s agentService) Describe(ctx context.Context, r *connect.Request[qmeshv1.DescribeRequest]) (*connect.Response[qmeshv1.DescribeResponse], error) {
 	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.DescribeResponse, error) {
 		who, m := callerOf(ctx), n.Env.Manifest()
 		answer := &qmeshv1.DescribeResponse{
 			Agent: who.name, Host: m.Hosts[n.Env.Self].Name, Network: m.NetworkID().String(), PresentSlots: map[string]uint64{},
 			Now: timestamppb.New(n.Env.Wall()), Manifest: m.Number, ClockBehindMs: uint64(s.watch.SlowFromStart().Milliseconds()),
+			ClockRunMs: new(uint64(s.watch.ClockRun(r.Msg.GetCheckClock()).Milliseconds())),
 		}
 		for id := range m.Authorities {
 			a := &m.Authorities[id]

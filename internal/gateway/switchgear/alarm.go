@@ -69,6 +69,8 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 		return "", ""
 	case v.Early(t.Order):
 		return HeldBack, "it is dated ahead of this machine's clock"
+	case t.Ageless && t.Stage == Due && !t.takesBack():
+		return o.late(t, v, "it is from before a boot, and no voter that has run since has told its age")
 	case t.Stage == Barred && t.Trouble == fromBefore && over && !o.Closes(t, r):
 		return Missed, t.Trouble
 	case t.Stage == Barred:

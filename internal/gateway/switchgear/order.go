@@ -44,6 +44,8 @@ type Order struct {
 	// Void is set if it was saved under clocks that ran ahead, and true orders have followed.
 	Void bool `json:"void,omitempty"`
 
+	// Ageless is set while nobody can tell its age, since all clocks may have stood still. It is then not in force.
+	Ageless bool `json:"-"`
 	// Seen is when this process learned of it, and End when its time runs out. Both are elapsed time.
 	Seen time.Time `json:"-"`
 	End  time.Time `json:"-"`
@@ -79,7 +81,7 @@ type Clocks struct {
 
 // Left returns how much longer an order lasts.
 func (c Clocks) Left(o *Order) time.Duration {
-	if o.Over {
+	if o.Over || o.Ageless {
 		return 0
 	}
 	return max(0, min(o.Expires.Sub(c.Latest), o.End.Sub(c.Now)))

@@ -28,10 +28,10 @@ type Permit struct {
 	operations *float64
 }
 
-// arm notes a trip that leaves while the output reads Rest.
+// arm notes a trip that leaves while the output reads Rest. An older reading of a breaker may hide a crew's opening.
 func (o *Output) arm(t *Task, v View) {
 	r := o.position(v)
-	atRest := r.Known && r.Level <= o.Rest
+	atRest := r.Known && r.Level <= o.Rest && (o.Level || v.Now.Sub(r.Taken) < o.Within)
 	switch {
 	case o.Level && o.Permit != nil:
 		o.Permit.Level, o.Permit.sent = max(o.Permit.Level, t.To), v.Now

@@ -1,11 +1,10 @@
 package watch
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
@@ -13,6 +12,9 @@ import (
 
 // A host that starts among neighbours with fast clocks cannot tell that from a slow clock of its own. Orders are dated by
 // the voters, so it asks them for the time. If most of them agree with its clock, its neighbours do not overrule that.
+//
+// Nor can a host that has booted tell whether its clock stood still meanwhile, as all may after a blackout. Only a voter that
+// has not booted since an order was opened knows its age. So each answer also says for how long that machine has run.
 
 const (
 	purposeTime keys.Purpose = "time"
@@ -29,7 +31,12 @@ type timeCheck struct {
 	askedAt, wait time.Duration
 	// awaited holds the voters that have yet to answer it, and agreed those whose clocks have agreed with this host's.
 	awaited, agreed wire.Bits
-	answers         pace.Allowances[core.HostID]
+	// ranThrough holds those of the second kind that have run since before the outage that this host's neighbours accuse it of.
+	ranThrough wire.Bits
+	// longestRun is by how much the longest run of a voter that has agreed exceeds Loop.Now. wantedAt is when an agent last wanted to know, or nil.
+	longestRun time.Duration
+	wantedAt   *time.Duration
+	answers    pace.Allowances[core.HostID]
 }
 
 // otherVoters returns the hosts that vote in any authority, but for this one.
@@ -45,20 +52,21 @@ func (w *Watch) otherVoters() (hosts wire.Bits) {
 	return hosts
 }
 
-// getsMotions reports whether this host votes in rounds that only others open. The next of them settles whether its clock is right.
-func (w *Watch) getsMotions() bool {
-	m := w.env.Manifest()
-	for id := range m.Authorities {
-		if a := &m.Authorities[id]; !a.Retired && m.VotesIn(w.env.Self, manifest.AuthorityID(id)) && !slices.Contains(a.Openers, w.env.Self) {
-			return true
-		}
+// ClockRun returns for how long this host's clock is known not to have stood still. If more is wanted, it asks the voters.
+func (w *Watch) ClockRun(wantMore bool) time.Duration {
+	if wantMore {
+		w.timeCheck.wantedAt = new(w.env.Now())
+		w.askVotersTime()
 	}
-	return false
+	return max(w.uptime(), w.timeCheck.longestRun+w.env.Now())
 }
+
+func (w *Watch) uptime() time.Duration { return w.env.Boot.Uptime + w.env.Now() }
 
 func (w *Watch) askVotersTime() {
 	c, now := &w.timeCheck, w.env.Now()
-	if w.SlowFromStart() == 0 || now < c.askedAt+c.wait || w.getsMotions() {
+	wanted := c.wantedAt != nil && now-*c.wantedAt <= 2*tick
+	if (w.SlowFromStart() == 0 && !wanted) || now < c.askedAt+c.wait {
 		return
 	}
 	c.nonce, c.askedAt, c.wait, c.awaited = w.env.Rand.Uint64(), now, min(max(2*c.wait, tick), slowestAsking), nil
@@ -80,6 +88,7 @@ func (w *Watch) tellTime(p core.Packet, r *wire.Reader) {
 	var body wire.Writer
 	body.Fixed64(nonce)
 	body.Int(w.env.Wall().UnixMilli())
+	body.Uint(uint64(w.uptime().Milliseconds()))
 	answer := w.env.Sign(purposeTime, body)
 	w.env.Routes.Reply(p, core.PortWatch, core.ClassAudit, append([]byte{kindTime}, answer.Encode()...))
 }
@@ -89,15 +98,46 @@ func (w *Watch) takeTime(data []byte) {
 	c := &w.timeCheck
 	s, err := core.DecodeStatement(data, purposeTime)
 	r := wire.NewReader(s.Body)
-	nonce, theirs := r.Fixed64(), time.UnixMilli(r.Int())
+	nonce, theirs, run := r.Fixed64(), time.UnixMilli(r.Int()), time.Duration(min(r.Uint(), math.MaxUint32))*time.Millisecond
 	if err != nil || r.Finish() != nil || nonce != c.nonce || !c.awaited.Has(int(s.Host)) {
 		return
 	}
 	c.awaited.Remove(int(s.Host))
 	asked := w.env.Wall().Add(c.askedAt - w.env.Now())
-	if theirs.Sub(asked).Abs() > maxTolerance || s.VerifyCurrent(w.env.Chain) != nil {
+	// Its neighbours may have put this host's clock right already.
+	slow := w.SlowFromStart()
+	agrees, agreesNow := theirs.Sub(asked).Abs() <= maxTolerance, theirs.Sub(asked.Add(slow)).Abs() <= maxTolerance
+	if (!agrees && !agreesNow) || s.VerifyCurrent(w.env.Chain) != nil {
 		return
 	}
-	c.agreed.Add(int(s.Host))
-	w.borneOut = w.borneOut || 2*c.agreed.Count() > w.otherVoters().Count()
+	if agreesNow {
+		c.longestRun = max(c.longestRun, run-w.env.Now())
+	}
+	if !agrees {
+		return
+	}
+	if c.agreed.Add(int(s.Host)); slow > 0 && run > w.uptime()+slow {
+		c.ranThrough.Add(int(s.Host))
+	}
+	w.borneOut = w.borneOut || 2*c.agreed.Count() > w.otherVoters().Count() || w.mostOfAnAuthority(c.ranThrough)
+	if w.borneOut {
+		c.longestRun = max(c.longestRun, run-w.env.Now())
+	}
+}
+
+// mostOfAnAuthority reports whether some hosts hold over half of the voters of any authority.
+func (w *Watch) mostOfAnAuthority(hosts wire.Bits) bool {
+	m := w.env.Manifest()
+	for i := range m.Authorities {
+		a, held := &m.Authorities[i], 0
+		for _, agent := range a.Voters {
+			if hosts.Has(int(m.Agents[agent].Host)) {
+				held++
+			}
+		}
+		if !a.Retired && 2*held > len(a.Voters) {
+			return true
+		}
+	}
+	return false
 }

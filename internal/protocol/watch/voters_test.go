@@ -80,3 +80,55 @@ func TestQuestionsForTheTimeAreAnsweredAtABoundedRate(t *testing.T) {
 		t.Errorf("%d of 200 questions in a second are answered", answers)
 	}
 }
+
+// The one voter may have shared a power cut of two minutes with the outsider, unless it has run for longer.
+func TestOutsiderAmongFastRelaysIsBorneOutByOneAuthorityThatHasNotBootedWithIt(t *testing.T) {
+	for ran, borneOut := range map[time.Duration]bool{3 * time.Minute: true, time.Second: false} {
+		body := sim.Layout("a-b a-c b-d c-d a-e a-f")
+		body.Authorities[0].Voters = []manifest.AgentID{0}
+		other := body.Authorities[0]
+		other.Name, other.Voters, other.Openers, other.Proposers = "other", []manifest.AgentID{4, 5}, []manifest.HostID{4}, nil
+		body.Authorities = append(body.Authorities, other)
+		w := newWorld(t, body)
+		w.Hosts[4].Crash()
+		w.Hosts[5].Crash()
+		w.Run(ran)
+		w.Hosts[1].ClockError, w.Hosts[2].ClockError = 2*time.Minute, 2*time.Minute
+		w.Hosts[3].Crash()
+		w.Hosts[3].Start()
+		if w.Run(time.Minute); (w.watches[3].SlowFromStart() == 0) != borneOut {
+			t.Errorf("with a voter that had run for %v, its gateways take every order for %v older than it is", ran, w.watches[3].SlowFromStart())
+		}
+	}
+}
+
+func TestHostThatHasBootedKnowsAnOldOrdersAgeOnlyFromAVoterThatHasNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		boot  []core.HostID
+		off   time.Duration
+		known bool
+	}{
+		"it alone":                       {[]core.HostID{3}, 0, true},
+		"its neighbours put it right":    {[]core.HostID{3}, -time.Hour, true},
+		"all, and all clocks stood":      {[]core.HostID{0, 1, 2, 3}, -time.Hour, false},
+		"all but a voter that is beyond": {[]core.HostID{1, 2, 3}, -time.Hour, false},
+	} {
+		body := sim.Layout("a-b a-c b-d c-d")
+		body.Authorities[0].Voters = []manifest.AgentID{0}
+		w := newWorld(t, body)
+		w.Run(5 * time.Minute)
+		for _, host := range c.boot {
+			w.Hosts[host].Crash()
+			w.Hosts[host].ClockError = c.off
+			w.Hosts[host].Start()
+		}
+		var run time.Duration
+		for range 20 {
+			w.Run(time.Second)
+			w.Hosts[3].Do(func(*node.Node) { run = w.watches[3].ClockRun(true) })
+		}
+		if (run > 5*time.Minute) != c.known || run < 19*time.Second {
+			t.Errorf("after a boot of %s, its clock is said to have run for %v", name, run)
+		}
+	}
+}

@@ -104,6 +104,9 @@ func TestNeighboursThatRunAheadOverruleNoClockThatWasOnceRight(t *testing.T) {
 func TestRoundThatAHostVotesInBearsOutItsClockAgainstItsNeighbours(t *testing.T) {
 	body := sim.Layout("a-b a-c b-d c-d")
 	body.Authorities[0].Voters = []manifest.AgentID{0, 3}
+	other := body.Authorities[0] // So most voting hosts are fast, and their answers settle nothing.
+	other.Name, other.Voters, other.Openers, other.Proposers = "other", []manifest.AgentID{1, 2}, []manifest.HostID{1}, nil
+	body.Authorities = append(body.Authorities, other)
 	w := newWorld(t, body)
 	w.Hosts[1].ClockError, w.Hosts[2].ClockError = time.Hour, time.Hour
 	w.Hosts[3].Crash()

@@ -78,7 +78,9 @@ func (VoteStatus) EnumDescriptor() ([]byte, []int) {
 }
 
 type DescribeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Have the voters asked whether the host's clock has run for longer than clock_run_ms says. A later call has the answer.
+	CheckClock    bool `protobuf:"varint,1,opt,name=check_clock,json=checkClock,proto3" json:"check_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (*DescribeRequest) Descriptor() ([]byte, []int) {
 	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *DescribeRequest) GetCheckClock() bool {
+	if x != nil {
+		return x.CheckClock
+	}
+	return false
+}
+
 type DescribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the operator.
@@ -132,6 +141,9 @@ type DescribeResponse struct {
 	Manifest uint64 `protobuf:"varint,8,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// How far the host's clock is behind that of most hosts around it, if it has been since its start, or 0. Add it before judging whether an order has expired.
 	ClockBehindMs uint64 `protobuf:"varint,9,opt,name=clock_behind_ms,json=clockBehindMs,proto3" json:"clock_behind_ms,omitempty"`
+	// For how long the host's clock is known not to have stood still: since its machine's boot, or that of a voter whose clock agrees.
+	// The age of an older order is not known, since all clocks may have stopped in a blackout.
+	ClockRunMs    *uint64 `protobuf:"varint,10,opt,name=clock_run_ms,json=clockRunMs,proto3,oneof" json:"clock_run_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +237,13 @@ func (x *DescribeResponse) GetManifest() uint64 {
 func (x *DescribeResponse) GetClockBehindMs() uint64 {
 	if x != nil {
 		return x.ClockBehindMs
+	}
+	return 0
+}
+
+func (x *DescribeResponse) GetClockRunMs() uint64 {
+	if x != nil && x.ClockRunMs != nil {
+		return *x.ClockRunMs
 	}
 	return 0
 }
@@ -1442,8 +1461,10 @@ var File_qmesh_v1_agent_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x14qmesh/v1/agent.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14qmesh/v1/round.proto\"\x11\n" +
-	"\x0fDescribeRequest\"\x9a\x03\n" +
+	"\x14qmesh/v1/agent.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14qmesh/v1/round.proto\"2\n" +
+	"\x0fDescribeRequest\x12\x1f\n" +
+	"\vcheck_clock\x18\x01 \x01(\bR\n" +
+	"checkClock\"\xd2\x03\n" +
 	"\x10DescribeResponse\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\tR\x05agent\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
@@ -1454,10 +1475,14 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\rpresent_slots\x18\x06 \x03(\v2,.qmesh.v1.DescribeResponse.PresentSlotsEntryR\fpresentSlots\x12,\n" +
 	"\x03now\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12\x1a\n" +
 	"\bmanifest\x18\b \x01(\x04R\bmanifest\x12&\n" +
-	"\x0fclock_behind_ms\x18\t \x01(\x04R\rclockBehindMs\x1a?\n" +
+	"\x0fclock_behind_ms\x18\t \x01(\x04R\rclockBehindMs\x12%\n" +
+	"\fclock_run_ms\x18\n" +
+	" \x01(\x04H\x00R\n" +
+	"clockRunMs\x88\x01\x01\x1a?\n" +
 	"\x11PresentSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd4\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
+	"\r_clock_run_ms\"\xd4\x01\n" +
 	"\x0eProposeRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -1653,6 +1678,7 @@ func file_qmesh_v1_agent_proto_init() {
 		return
 	}
 	file_qmesh_v1_round_proto_init()
+	file_qmesh_v1_agent_proto_msgTypes[1].OneofWrappers = []any{}
 	file_qmesh_v1_agent_proto_msgTypes[11].OneofWrappers = []any{
 		(*ExportRequest_Round)(nil),
 		(*ExportRequest_Host)(nil),

@@ -1,0 +1,49 @@
+package actuator_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/client/actuator"
+)
+
+// booted is a host that has just booted. If a voter has not, it learns that when it is asked to.
+type booted struct {
+	*script
+	voterRan bool
+}
+
+func (b booted) CheckClock(ctx context.Context) (*client.Identity, error) {
+	if b.voterRan {
+		b.with(func() { b.clockRunMs = new(uint64(24 * time.Hour.Milliseconds())) })
+	}
+	return b.Describe(ctx)
+}
+
+// Both machines have been off. If all others have too, their clocks may have stood still for an hour.
+func TestOrderFromBeforeABootComesOnlyOnTheWordOfAVoterThatHasNotBooted(t *testing.T) {
+	h := loadHistory(t)
+	for _, voterRan := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScript(t, h.first, h.now)
+			run(t, s.config()).stop()
+			time.Sleep(time.Hour)
+			boot := time.Now()
+			s.hostClock, s.listed, s.clockRunMs = func() time.Time { return h.now.Add(time.Since(boot)) }, []*client.Result{h.last}, new(uint64(0))
+			config, missed := s.config(), make(chan actuator.Order, 1)
+			config.Host, config.Now, config.Missed = booted{s, voterRan}, s.hostClock, func(order actuator.Order) { missed <- order }
+			r, came := run(t, config), false
+			select {
+			case <-r.orders:
+				came = true
+			case <-time.After(10 * time.Minute):
+			}
+			if came != voterRan || (len(missed) > 0) == came {
+				t.Errorf("with a voter that has run: %v, it is handed over: %v, and missed %d times", voterRan, came, len(missed))
+			}
+		})
+	}
+}
