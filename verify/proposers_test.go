@@ -30,6 +30,9 @@ func TestMotionNamesItsAgentInEveryFormat(t *testing.T) {
 			result := tooltest.Must(mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "m", Options: []string{"shed", "hold"}, ValidForMs: 60_000}))
 			network := tooltest.Must(verify.Open(mesh.Chain.Latest().NetworkID().String(), mesh.Chain.Files()...))
 			o := tooltest.Must(network.Outcome(result.GetEvidence()))
+			if got := result.GetMotion().GetProposer(); got != "a" {
+				t.Errorf("agents are shown %q as its proposer", got)
+			}
 			if got := network.Proposers(o); !slices.Equal(got, []verify.Proposer{voter}) {
 				t.Errorf("under format %d it may be of %v, want %v", version, got, voter)
 			}
