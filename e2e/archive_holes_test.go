@@ -342,7 +342,7 @@ func TestArchiveThatWasWrittenWhileDraftsWaitedIsJudgedByLaterManifests(t *testi
 	s.upTo("tuesday")
 	s.publish(t, drafted, func(b *manifest.Body) { b.Authorities[0].Deadline += time.Second })
 	hosttest.Eventually(t, "the new term to begin", func() (begun bool) {
-		s.Do("a", func(n *node.Node) { begun = len(n.Rounds.Boundaries()) > 0 })
+		s.Do("a", func(n *node.Node) { begun = len(n.Rounds.Terms.Boundaries()) > 0 })
 		return begun
 	})
 	s.save("wednesday")
@@ -365,7 +365,7 @@ func TestArchiveOfANetworkWithALargeFirstManifestOfVersionOneIsListed(t *testing
 	})
 	s.amend(t, func(b *manifest.Body) { b.FirstLayout, b.Authorities[0].Deadline = false, 4*time.Second })
 	hosttest.Eventually(t, "the new term to begin", func() (begun bool) {
-		s.Do("a", func(n *node.Node) { begun = len(n.Rounds.Boundaries()) > 0 })
+		s.Do("a", func(n *node.Node) { begun = len(n.Rounds.Terms.Boundaries()) > 0 })
 		return begun
 	})
 	s.save("monday")

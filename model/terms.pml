@@ -1,5 +1,5 @@
 /*
- * A change of term, as internal/protocol/vote/round/handover.go runs it, with the old keys stolen afterwards.
+ * A change of term, as internal/protocol/vote/term/handover.go runs it, with the old keys stolen afterwards.
  *
  * Each term has four voters. The fourth is Byzantine and signs everything, so two honest signatures
  * make a quorum. Openers and drivers are Byzantine too: any call that a voter would accept may reach it at

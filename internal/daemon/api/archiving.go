@@ -17,7 +17,7 @@ const namedHosts = 5
 // copyingConcerns says what holds up the copying of history. That an authority in use is being copied is no concern by itself.
 func copyingConcerns(n *node.Node) (concerns []string) {
 	m := n.Env.Manifest()
-	for _, c := range n.Rounds.Copying() {
+	for _, c := range n.Rounds.History.Copying() {
 		authority := &m.Authorities[c.Authority]
 		concern := fmt.Sprintf("this host is still copying the history of %s", authority.Name)
 		if !c.HasIDs && !authority.Retired {
@@ -42,7 +42,7 @@ func copyingConcerns(n *node.Node) (concerns []string) {
 
 func historyConcerns(n *node.Node) (concerns []string) {
 	concerns = copyingConcerns(n)
-	archiving, _ := n.Rounds.Archiving()
+	archiving, _ := n.Rounds.History.Archiving()
 	if archiving.Refilling {
 		concerns = append(concerns, "this archiver is still copying pruned rounds from the others: replace no other archiver's disk yet")
 	}

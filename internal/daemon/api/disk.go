@@ -26,7 +26,7 @@ func (s *Server) WatchDisk(ctx context.Context, available func() (bytes uint64, 
 		free, err := available()
 		s.loop.Do(func(n *node.Node) {
 			s.diskDays = nil
-			if days := n.Rounds.Usage().DaysLeft(free); err == nil && !math.IsInf(days, 0) {
+			if days := n.Rounds.History.Usage().DaysLeft(free); err == nil && !math.IsInf(days, 0) {
 				s.diskDays = &days
 			}
 			s.watch.DiskLow = s.diskDays != nil && *s.diskDays < lowDiskDays

@@ -74,7 +74,7 @@ func resultMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result
 	if r.State == round.Saved && n.Env.Wall().Before(r.Motion.InForceFrom()) {
 		message.Expires, message.Reason = nil, "not in force yet by this host's clock, which is slow, or else the round was opened under clocks that ran ahead: "+message.GetReason()
 	}
-	if r.State == round.Saved && !n.Rounds.Confirmed(r.Record) {
+	if r.State == round.Saved && !n.Rounds.Terms.Confirmed(r.Record) {
 		message.Unconfirmed, message.Expires = true, nil
 		message.Reason = "not in force, since a manifest has replaced its voters, and nothing shows yet that they still held the slot: " + message.GetReason()
 	}
@@ -89,7 +89,7 @@ func resultMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result
 		addCount(message, &r.Count, r.Motion)
 	}
 	if evidence && r.Record != nil {
-		message.Evidence = n.Rounds.Evidence(r.Record)
+		message.Evidence = n.Rounds.Terms.Evidence(r.Record)
 	}
 	return message
 }

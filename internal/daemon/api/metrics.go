@@ -191,7 +191,7 @@ func (r *readings) addOpeners(hosts survey) {
 func (r *readings) addHandovers(n *node.Node) {
 	for id, a := range n.Env.Manifest().Authorities {
 		if !a.Retired {
-			waits := n.Rounds.HandoverWaits(manifest.AuthorityID(id))
+			waits := n.Rounds.Terms.HandoverWaits(manifest.AuthorityID(id))
 			r.add("authority_handover_waits", "1 until this host has seen the authority's newest term begin.", oneIf(waits), "authority", a.Name)
 		}
 	}

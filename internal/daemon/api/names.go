@@ -43,7 +43,7 @@ func findRound(n *node.Node, name string, slot uint64) (manifest.AuthorityID, ui
 			continue
 		}
 		id = manifest.AuthorityID(i)
-		if result, held := n.Rounds.Log(id).RoundOf(motion); held && result.Slot != 0 {
+		if result, held := n.Rounds.History.Log(id).RoundOf(motion); held && result.Slot != 0 {
 			return id, result.Slot, nil
 		}
 		for _, result := range n.Rounds.Latest(id, searchedRounds) {

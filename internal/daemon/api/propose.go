@@ -102,7 +102,7 @@ func (c caller) mayPropose(n *node.Node, id manifest.AuthorityID) error {
 	if c.share.life.Err() != nil {
 		return refuse(connect.CodeUnauthenticated, "the credential has been replaced, or its agent retired")
 	}
-	if a := &m.Authorities[id]; !c.proposesTo(a) && !c.proposesTo(n.Rounds.Outgoing(id)) {
+	if a := &m.Authorities[id]; !c.proposesTo(a) && !c.proposesTo(n.Rounds.Terms.Outgoing(id)) {
 		return refuse(connect.CodePermissionDenied, "manifest %d does not list the caller as a proposer of %q", m.Number, a.Name)
 	}
 	return nil

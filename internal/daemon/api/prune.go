@@ -38,9 +38,9 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 		if slices.Contains(chain.Latest().Archivers, n.Env.Self) {
 			return refuse(connect.CodeFailedPrecondition, "this host is an archiver, and keeps every outcome")
 		}
-		held = n.Rounds.Unshown(id, len(r.Msg.GetOutcomes())+1)
+		held = n.Rounds.History.Unshown(id, len(r.Msg.GetOutcomes())+1)
 		keep := time.Duration(min(r.Msg.GetKeepMs(), math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
-		if at := slices.IndexFunc(held, func(r round.Result) bool { return keep > 0 && n.Rounds.Log(id).Age(r.Slot) <= keep }); at >= 0 {
+		if at := slices.IndexFunc(held, func(r round.Result) bool { return keep > 0 && n.Rounds.History.Log(id).Age(r.Slot) <= keep }); at >= 0 {
 			held = held[:at]
 		}
 		return nil
@@ -53,9 +53,9 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.PruneResponse, error)) {
-		response := &qmeshv1.PruneResponse{UnarchivedSlot: unarchived, ShownBelow: n.Rounds.Show(id, below)}
+		response := &qmeshv1.PruneResponse{UnarchivedSlot: unarchived, ShownBelow: n.Rounds.History.Show(id, below)}
 		switch {
-		case response.ShownBelow < below && n.Rounds.Log(id).NeverCompared():
+		case response.ShownBelow < below && n.Rounds.History.Log(id).NeverCompared():
 			done(nil, refuse(connect.CodeFailedPrecondition, "this host is still copying the history of %q, so it cannot tell whether the archive holds all of it: "+
 				"`qmesh status` names the hosts that it waits for. Bring those back or revoke them, and archive again", r.Msg.GetAuthority()))
 		case response.ShownBelow < below:
@@ -63,8 +63,8 @@ func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.Prun
 		case r.Msg.GetMore():
 			done(response, nil)
 		default:
-			n.Rounds.Prune(id, below, func(deleted int) {
-				response.Deleted, response.Waiting = uint64(deleted), n.Rounds.Waiting(id)
+			n.Rounds.History.Prune(id, below, func(deleted int) {
+				response.Deleted, response.Waiting = uint64(deleted), n.Rounds.History.Waiting(id)
 				done(response, nil)
 			})
 		}

@@ -65,8 +65,8 @@ func readRound[T any](ctx context.Context, s *Server, authority string, slot uin
 		switch last, used := s.watch.Ledger(id).Last(); {
 		case slot != 0:
 			read(slot)
-		case n.Rounds.Log(id).EndsElsewhere():
-			n.Rounds.LastRound(id, func(slot uint64, known bool) {
+		case n.Rounds.History.Log(id).EndsElsewhere():
+			n.Rounds.History.LastRound(id, func(slot uint64, known bool) {
 				if known {
 					read(slot)
 					return
@@ -83,7 +83,7 @@ func readRound[T any](ctx context.Context, s *Server, authority string, slot uin
 
 func readMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result {
 	message := resultMessage(n, r, evidence)
-	message.Stranded = r.Record == nil && n.Rounds.Log(r.Authority).Stranded(r.Slot)
+	message.Stranded = r.Record == nil && n.Rounds.History.Log(r.Authority).Stranded(r.Slot)
 	return message
 }
 
@@ -94,10 +94,10 @@ func heldResult(n *node.Node, r *qmeshv1.GetResultRequest) *qmeshv1.Result {
 		return nil
 	}
 	if r.GetSlot() != 0 {
-		if result, _ := n.Rounds.Log(id).Held(r.GetSlot()); result.Record != nil {
+		if result, _ := n.Rounds.History.Log(id).Held(r.GetSlot()); result.Record != nil {
 			return readMessage(n, &result, true)
 		}
-	} else if latest := n.Rounds.Latest(id, 1); len(latest) > 0 && n.Rounds.Follows(id) && !n.Rounds.Log(id).EndsElsewhere() {
+	} else if latest := n.Rounds.Latest(id, 1); len(latest) > 0 && n.Rounds.Follows(id) && !n.Rounds.History.Log(id).EndsElsewhere() {
 		return readMessage(n, &latest[0], true)
 	}
 	return nil
@@ -154,7 +154,7 @@ func heldSlots(n *node.Node, r *qmeshv1.ListSlotsRequest, count int) (*qmeshv1.L
 	if err != nil {
 		return nil, err
 	}
-	list := &qmeshv1.ListSlotsResponse{ArchivedBelow: n.Rounds.Log(id).ArchivedBelow()}
+	list := &qmeshv1.ListSlotsResponse{ArchivedBelow: n.Rounds.History.Log(id).ArchivedBelow()}
 	for _, result := range n.Rounds.Known(id, r.GetFromSlot(), count) {
 		list.Slots = append(list.Slots, readMessage(n, &result, r.GetEvidence()))
 	}
@@ -162,7 +162,7 @@ func heldSlots(n *node.Node, r *qmeshv1.ListSlotsRequest, count int) (*qmeshv1.L
 }
 
 func extent(n *node.Node, id manifest.AuthorityID, done func(*qmeshv1.ListSlotsResponse, error)) {
-	err := n.Rounds.Extent(id, func(e history.Extent) {
+	err := n.Rounds.History.Extent(id, func(e history.Extent) {
 		if e.Oldest == 0 {
 			done(nil, refuse(connect.CodeFailedPrecondition, "no quorum of the voters has said where their history begins"))
 			return
@@ -184,7 +184,7 @@ func (s agentService) Export(ctx context.Context, r *connect.Request[qmeshv1.Exp
 		bundle := &qmeshv1.Bundle{}
 		chain = n.Env.Chain
 		if r.Msg.GetWhat() == nil {
-			bundle.Boundaries = n.Rounds.Boundaries()
+			bundle.Boundaries = n.Rounds.Terms.Boundaries()
 			return bundle, nil
 		}
 		if _, err := findHost(n.Env.Manifest(), r.Msg.GetHost()); err != nil {
@@ -213,7 +213,7 @@ func (s agentService) exportRound(ctx context.Context, wanted *qmeshv1.GetResult
 			return nil, refuse(connect.CodeFailedPrecondition, "slot %d has no certified outcome to export: it is %v (%s)", result.Slot, result.State, validText(result.Reason))
 		}
 		chain = n.Env.Chain
-		return &qmeshv1.Bundle{Outcomes: [][]byte{n.Rounds.Evidence(result.Record)}}, nil
+		return &qmeshv1.Bundle{Outcomes: [][]byte{n.Rounds.Terms.Evidence(result.Record)}}, nil
 	})
 	if err != nil {
 		return nil, err

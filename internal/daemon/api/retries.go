@@ -67,6 +67,6 @@ func (q *proposalQueue) awaitsRetry(p *proposal) bool {
 		now.After(last.deadline.Add(retryWait)) || now.Sub(a.SlotStart(present)) > a.Period/2 {
 		return false
 	}
-	result, _ := q.node.Rounds.Log(q.authority).Held(last.slot)
+	result, _ := q.node.Rounds.History.Log(q.authority).Held(last.slot)
 	return result.State != round.Saved
 }

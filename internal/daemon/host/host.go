@@ -187,8 +187,8 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 	h.env.FirstStart, _ = disk.Within(fileWait, func() (bool, error) { return h.Folder.TakeUnstarted(), nil }) // On a hung disk it is false.
 	h.node = h.Build(h.env, h.loop.Post)
 	h.node.Quarantine.Recall(h.proofs)
-	h.node.Rounds.KeepFor = time.Duration(h.settings.ArchiveKeepS) * time.Second
-	h.node.Rounds.NextKey = h.nextKeyReader()
+	h.node.Rounds.History.KeepFor = time.Duration(h.settings.ArchiveKeepS) * time.Second
+	h.node.Rounds.History.NextKey = h.nextKeyReader()
 	if !kept.Unreachable() {
 		defer h.keepLog(kept)()
 	}

@@ -55,7 +55,7 @@ func (j *Judge) nameEnds(draft *manifest.Body, terms []unendedTerm, done func(er
 		return
 	}
 	u := terms[0]
-	j.rounds.EndOfRetired(u.Agreement, func(end history.End) {
+	j.rounds.History.EndOfRetired(u.Agreement, func(end history.End) {
 		past := u.SlotAt(draft.Issued) + 1
 		switch {
 		case end.Known && end.Surely <= past:

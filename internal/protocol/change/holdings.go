@@ -27,7 +27,7 @@ func (h *hearing) tallies(done func(error)) {
 		var each []question
 		for _, risk := range risks {
 			each = append(each, func(done func(error)) {
-				h.rounds.Outlives(risk, h.next, func(outlives bool) { done(h.judgeRisk(risk, outlives)) })
+				h.rounds.History.Outlives(risk, h.next, func(outlives bool) { done(h.judgeRisk(risk, outlives)) })
 			})
 		}
 		inTurn(done, each...)

@@ -124,7 +124,7 @@ func (h *hearing) checkOverrides() error {
 		if a.ForcedFrom == 0 || a.Term != h.next.Number {
 			continue
 		}
-		if slot := h.rounds.SavedSince(manifest.AuthorityID(id), a.ForcedFrom); slot != 0 {
+		if slot := h.rounds.Terms.SavedSince(manifest.AuthorityID(id), a.ForcedFrom); slot != 0 {
 			return refuse("the manifest forces a handover of %q from slot %d, but the old electorate has saved a tally in slot %d; "+
 				"draft it again, without --force-handover or with a later --force-in", a.Name, a.ForcedFrom, slot)
 		}
@@ -140,7 +140,7 @@ func (h *hearing) machines(done func(error)) {
 		return
 	}
 	h.watch.Refresh()
-	h.rounds.Displaced(slices.DeleteFunc(rekeyed, h.outOfReach), h.next, func(hosts []core.HostID) {
+	h.rounds.History.Displaced(slices.DeleteFunc(rekeyed, h.outOfReach), h.next, func(hosts []core.HostID) {
 		h.displaced = hosts
 		if at := slices.IndexFunc(hosts, func(host core.HostID) bool { return slices.Contains(h.rotated, host) }); at >= 0 {
 			done(refuse("the manifest rotates %s to a key that its running machine does not have: "+

@@ -11,7 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -43,7 +43,7 @@ func TestLastHoldersAreNotRetiredByAnythingThatCanBeSigned(t *testing.T) {
 	w.Run(time.Minute)
 	w.want("", w.at.Clear(draft))
 	w.publish(draft)
-	if heir := w.Hosts[5].Node; heir.Env.Manifest().Active(0) || !heir.Rounds.Log(0).Decided(saved.Slot.Number) {
+	if heir := w.Hosts[5].Node; heir.Env.Manifest().Active(0) || !heir.Rounds.History.Log(0).Decided(saved.Slot.Number) {
 		t.Error("the old voters are still in the mesh, or a new one lacks their tally")
 	}
 }
@@ -180,11 +180,11 @@ func TestTallyOutlastsAPowerCutJustAfterOneOfThreeVotersIsCleared(t *testing.T) 
 		w := newWorld(t, voters(0, 1, 2))
 		intruder.Tap(w.Hosts[0].Node.Env, func(p intruder.Parcel) bool {
 			_, call := intruder.CallIn(p.Port, p.Payload)
-			return (outcomeIsLost && call != nil && call.Kind == round.CallOutcome) || p.Send(p.Payload)
+			return (outcomeIsLost && call != nil && call.Kind == quorum.CallOutcome) || p.Send(p.Payload)
 		})
 		w.Run(period / 8)
 		slot := tooltest.Must(w.Hosts[0].Propose(0, tally.Question{ID: "last", Options: []string{"yes", "no"}})).Motion.Slot.Number
-		w.RunUntil(period, func() bool { return w.Hosts[0].Node.Rounds.Log(0).Decided(slot) })
+		w.RunUntil(period, func() bool { return w.Hosts[0].Node.Rounds.History.Log(0).Decided(slot) })
 		w.Chain = tooltest.Must(w.sign(w.draft(retireAuthority, retireAgents(0))))
 		w.want("", w.at.Publish(w.Chain))
 		if w.at.Clear(w.draft(drop(0))) != nil {
@@ -197,7 +197,7 @@ func TestTallyOutlastsAPowerCutJustAfterOneOfThreeVotersIsCleared(t *testing.T) 
 			h.Disk.Full = false
 			h.Start()
 		}
-		if w.Run(time.Minute); !w.Hosts[1].Node.Rounds.Log(0).Decided(slot) {
+		if w.Run(time.Minute); !w.Hosts[1].Node.Rounds.History.Log(0).Decided(slot) {
 			t.Errorf("the tally has left with its opener; its outcome was lost on the way: %t", outcomeIsLost)
 		}
 	}

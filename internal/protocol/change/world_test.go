@@ -64,7 +64,7 @@ func (w *world) save() *tally.Record {
 	w.rounds++
 	opened := tooltest.Must(w.Hosts[0].Propose(0, tally.Question{ID: fmt.Sprint("motion ", w.rounds), Options: []string{"yes", "no"}}))
 	w.Run(period)
-	record := w.Hosts[0].Node.Rounds.Log(0).Record(opened.Motion.Slot.Number)
+	record := w.Hosts[0].Node.Rounds.History.Log(0).Record(opened.Motion.Slot.Number)
 	if record == nil || !record.Saved() {
 		w.t.Fatal("no tally is saved")
 	}

@@ -250,7 +250,7 @@ func (j *judge) margin() {
 	case oldLost && j.Spare >= 0: // This host hears of a handover only once it has asked.
 		j.Spare, j.SpareUnknown, j.Asking = 0, true, j.keepAsking()
 		j.note(Doubt, OldVotersUnseen, oldVoters)
-	case !oldLost && j.Spare < 0 && savedUnderManifest && w.rounds.HandoverWaits(j.id):
+	case !oldLost && j.Spare < 0 && savedUnderManifest && w.rounds.Terms.HandoverWaits(j.id):
 		j.note(Concern, OldTermVotesOn, 0)
 	case j.Spare < 0:
 		j.note(Stop, NoQuorum, 0)
@@ -264,7 +264,7 @@ func (j *judge) margin() {
 // oldVotersLost reports whether a waiting handover lacks its old quorum. A new machine under an old name has no key of that term.
 func (j *judge) oldVotersLost() (lost bool, voters int) {
 	w := j.w
-	old := w.rounds.OldVoters(j.id)
+	old := w.rounds.Terms.OldVoters(j.id)
 	if old == nil {
 		return false, 0
 	}
@@ -289,7 +289,7 @@ func (w *Watch) lacksOldKey() bool {
 		if !w.rounds.Serves(id) {
 			continue
 		}
-		old := w.rounds.OldVoters(id)
+		old := w.rounds.Terms.OldVoters(id)
 		if old == nil || !old.Manifest.VotesIn(w.env.Self, id) {
 			continue
 		}

@@ -214,7 +214,7 @@ func (l *Ledger) steady() bool {
 		return true
 	}
 	if l.Followed() {
-		return slots.Has(l.w.rounds.Log(l.id).LastUsed(slots.Below))
+		return slots.Has(l.w.rounds.History.Log(l.id).LastUsed(slots.Below))
 	}
 	return l.saidSteady
 }

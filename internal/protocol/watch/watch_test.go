@@ -222,7 +222,7 @@ func TestWhoWasMissingIsTheSameOnEveryVoterAndLater(t *testing.T) {
 			if h.Node == nil {
 				continue
 			}
-			result, _ := h.Node.Rounds.Log(0).Held(failed.Slot.Number)
+			result, _ := h.Node.Rounds.History.Log(0).Held(failed.Slot.Number)
 			if result.Roll == nil || !slices.Equal(slices.Collect(result.Roll.Silent.All()), dead) || result.Roll.Refused.Count() > 0 {
 				t.Errorf("%s, host %d has the roll %v of the failed round: %s", when, h.ID, result.Roll, result.Reason)
 			}

@@ -89,7 +89,7 @@ func (h *Host) start(lastStart []byte, replaces uint64, proofs [][]byte) {
 	h.life, h.Halted = l, nil
 	h.Node = h.Build(l.env)
 	if h.Node.Rounds != nil {
-		h.Node.Rounds.NextKey = func(tell func(keys.Public)) { tell(h.NextKey) }
+		h.Node.Rounds.History.NextKey = func(tell func(keys.Public)) { tell(h.NextKey) }
 	}
 	if len(proofs) > 0 {
 		h.Node.Quarantine.Recall(proofs)

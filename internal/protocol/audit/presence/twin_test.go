@@ -11,7 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -64,7 +64,7 @@ func TestOpenerThatShowsTwoMotionsFromTwoIncarnationsIsReportedAndThenLosesItsTu
 					Question: tally.Question{ID: id, Options: []string{"yes", "no"}},
 				}
 				m.Sign(n.Env.Sign)
-				call := &round.Call{Kind: round.CallMotion, Slot: m.Slot, Value: &tally.Value{Slot: m.Slot, Motion: m}}
+				call := &quorum.Call{Kind: quorum.CallMotion, Slot: m.Slot, Value: &tally.Value{Slot: m.Slot, Motion: m}}
 				n.Gather.NewSeries(0, n.Env.Now()).Call(gather.Request{Payload: call.Encode(), Listeners: []core.HostID{core.HostID(1 + 2*half), core.HostID(2 + 2*half)}})
 			})
 			mesh.Run(50 * time.Millisecond)

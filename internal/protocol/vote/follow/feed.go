@@ -35,7 +35,7 @@ func New(env *core.Env, rounds *round.Service, proofs *quarantine.Keeper, twins 
 	rounds.Motions.Watch(f.onMotion)
 	rounds.Results.Watch(f.noteLate)
 	rounds.Results.Watch(f.onResult)
-	rounds.Settling.Watch(f.resumeHeldBack)
+	rounds.History.Settling.Watch(f.resumeHeldBack)
 	// Following again checks each credential, and each agent's authorities, against the new manifest.
 	env.ManifestChanged.Watch(func() {
 		for who := range f.each {
@@ -145,7 +145,7 @@ func (f *Feed) take(p *place, r *round.Result, news bool) bool {
 		p.failures.give(r.Slot, f.env.Wall().Unix())
 	}
 	if taken { // The marks list the unnamed rounds exactly only for a while.
-		p.closeBelow(f.rounds.Log(p.authority).ArchivedBelow(), empty)
+		p.closeBelow(f.rounds.History.Log(p.authority).ArchivedBelow(), empty)
 	}
 	return taken
 }
@@ -156,7 +156,7 @@ func (f *Feed) takeMotion(p *place, slot uint64) bool {
 		if old >= running {
 			return false
 		}
-		result, _ := f.rounds.Log(p.authority).Held(old) // An earlier term may have had a longer deadline.
+		result, _ := f.rounds.History.Log(p.authority).Held(old) // An earlier term may have had a longer deadline.
 		return result.State != round.InProgress
 	})
 }

@@ -64,7 +64,7 @@ func (f *fetcher) of(id manifest.AuthorityID) *fetched {
 	if f.authorities[id] == nil {
 		a := &fetched{}
 		f.authorities[id] = a
-		f.rounds.Log(id).Doubted.Watch(func(slots interval.Span) { a.doubted = a.doubted.Overstated(slots) })
+		f.rounds.History.Log(id).Doubted.Watch(func(slots interval.Span) { a.doubted = a.doubted.Overstated(slots) })
 	}
 	return f.authorities[id]
 }
@@ -83,7 +83,7 @@ func (f *fetcher) has(id manifest.AuthorityID, slot uint64) bool {
 
 // skipEmpty returns the first slot from a given one on that may have an outcome to read.
 func (f *fetcher) skipEmpty(id manifest.AuthorityID, slot uint64) uint64 {
-	a, log := f.of(id), f.rounds.Log(id)
+	a, log := f.of(id), f.rounds.History.Log(id)
 	for {
 		next := log.SkipArchived(slot)
 		if next >= log.ArchivedBelow() {
@@ -158,7 +158,7 @@ func (f *fetcher) read() {
 	case a.from >= end:
 		f.env.After(0, func() { f.finish(true) })
 	case a.oldest == 0 && !a.oldestUnknown && end-a.from > farBehind:
-		err = f.rounds.Extent(id, func(e history.Extent) {
+		err = f.rounds.History.Extent(id, func(e history.Extent) {
 			a.oldest = min(e.Oldest, end-fetchSlots)
 			a.oldestUnknown = a.oldest == 0
 			f.finish(false)

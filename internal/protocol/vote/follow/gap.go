@@ -36,7 +36,7 @@ func (f *Feed) gapError(who *Follower) error {
 
 // passPruned moves a place past the rounds that it is known to lack and that have been pruned, and returns their slots.
 func (f *Feed) passPruned(p *place) (missed interval.Set) {
-	log := f.rounds.Log(p.authority)
+	log := f.rounds.History.Log(p.authority)
 	lost := func(slot uint64) bool {
 		_, done := p.delivered(slot)
 		return !done && slot != 0 && log.Pruned(slot) && !f.fetcher.has(p.authority, slot)
@@ -75,7 +75,7 @@ func (f *Feed) passUnsettled(p *place) (missed interval.Set) {
 	if !p.heldBack {
 		return nil
 	}
-	log := f.rounds.Log(p.authority)
+	log := f.rounds.History.Log(p.authority)
 	for _, despiteRounds := range []bool{false, true} {
 		p.closeGaps(maxSpans/2, func(gap span) bool {
 			asked := log.Surveyed(gap.Span) || (!f.holds(p.authority) && f.fetcher.asked(p.authority, gap.Span))
@@ -94,7 +94,7 @@ func (f *Feed) passUnsettled(p *place) (missed interval.Set) {
 
 // barren returns the test of whether a gap in an authority's slots may be closed.
 func (f *Feed) barren(id manifest.AuthorityID) barren {
-	log := f.rounds.Log(id)
+	log := f.rounds.History.Log(id)
 	return func(gap span) bool {
 		// Pruning settles nothing for a follower that was owed one of those rounds.
 		last := log.ArchivedBelow() - 1

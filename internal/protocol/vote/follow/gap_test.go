@@ -33,10 +33,10 @@ func (r *roamer) prune(below uint64, hosts ...string) {
 	r.t.Helper()
 	r.Run(10 * time.Second)
 	for _, host := range hosts {
-		r.Host(host).Do(func(n *node.Node) { n.Rounds.Prune(0, below, func(int) {}) })
+		r.Host(host).Do(func(n *node.Node) { n.Rounds.History.Prune(0, below, func(int) {}) })
 		r.Run(12 * time.Second)
 	}
-	if r.Host("b").Node.Rounds.Log(0).Decided(below - 1) {
+	if r.Host("b").Node.Rounds.History.Log(0).Decided(below - 1) {
 		r.t.Fatal("nothing was pruned")
 	}
 }
@@ -163,7 +163,7 @@ func TestFollowerIsToldOfAPrunedRoundThatNoLaterMotionNames(t *testing.T) {
 		r.Run(5 * time.Second)
 		next := r.open("d", "next", 0)
 		r.Run(10 * time.Second)
-		if err := r.poll("d"); err != nil || !slices.Equal(r.got, []string{"next"}) || r.Host("d").Node.Rounds.Log(0).Record(next).Motion.Previous >= unnamed {
+		if err := r.poll("d"); err != nil || !slices.Equal(r.got, []string{"next"}) || r.Host("d").Node.Rounds.History.Log(0).Record(next).Motion.Previous >= unnamed {
 			t.Fatalf("the follower has %q and %v, or the motion names the round", r.got, err)
 		}
 		steady := *r
@@ -234,7 +234,7 @@ func TestFailureInASlotThatReadEmptyReachesAFollowerBeforeItCanBePruned(t *testi
 		if err := r.poll("e"); err != nil {
 			t.Fatal(err)
 		}
-		if r.Run(time.Second); r.Host("b").Node.Rounds.Log(0).Decided(unheard) {
+		if r.Run(time.Second); r.Host("b").Node.Rounds.History.Log(0).Decided(unheard) {
 			since++
 		}
 	}
@@ -257,7 +257,7 @@ func TestNewFollowerGetsARoundThatWasOverdueThoughItEndsBeforeItsHostHearsOfIt(t
 			r.Heal()
 			r.Partition(at)
 			r.Run(time.Minute)
-			if !r.Host("a").Node.Rounds.Log(0).Decided(open) {
+			if !r.Host("a").Node.Rounds.History.Log(0).Decided(open) {
 				t.Fatal("the round has not ended")
 			}
 			r.want(host)
@@ -284,7 +284,7 @@ func TestCursorPastAGapStillAwaitsTheRoundsThatItsHostHeld(t *testing.T) {
 	r.Host("d").Start()
 	r.Run(10 * time.Second)
 	err := r.poll("d")
-	if gapOf(err) == nil || !r.Host("d").Node.Rounds.Log(0).Decided(owed[1]) {
+	if gapOf(err) == nil || !r.Host("d").Node.Rounds.History.Log(0).Decided(owed[1]) {
 		t.Fatalf("d says %v, or has pruned", err)
 	}
 	r.interest.Cursor = gapOf(err).Past

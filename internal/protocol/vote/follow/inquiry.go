@@ -117,7 +117,7 @@ func (f *Feed) inquire(who *Follower) {
 	}
 	// A date says how long ago that was only by a clock that is right.
 	doubted := p.begun == 0 && !env.ClockIsBacked() && len(env.Manifest().Neighbours(env.Self)) > 0
-	if doubted || f.rounds.Log(p.authority).AskAwaited(p.first, since, done) != nil {
+	if doubted || f.rounds.History.Log(p.authority).AskAwaited(p.first, since, done) != nil {
 		env.After(0, func() { done(false) })
 	}
 }

@@ -43,7 +43,7 @@ func (f *Feed) lateOf(id manifest.AuthorityID) *lateFailures {
 	if f.late[id] == nil {
 		l := &lateFailures{}
 		f.late[id] = l
-		f.rounds.Log(id).Doubted.Watch(func(interval.Span) {
+		f.rounds.History.Log(id).Doubted.Watch(func(interval.Span) {
 			l.askedSince = time.Time{}
 			f.env.After(0, func() { f.tellOfLate(id) })
 		})
@@ -156,7 +156,7 @@ func (f *Feed) seekLate(p *place, used int64) {
 		}
 	} else if l.askedSince.IsZero() || since.Before(l.askedSince) {
 		l.busy, l.askedSince = true, since
-		err = f.rounds.Log(id).AskLate(now.Sub(since), func(slots interval.Span, ago time.Duration, heard bool) {
+		err = f.rounds.History.Log(id).AskLate(now.Sub(since), func(slots interval.Span, ago time.Duration, heard bool) {
 			if !heard {
 				l.askedSince = time.Time{}
 			} else if !slots.Empty() {

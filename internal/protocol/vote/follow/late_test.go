@@ -42,7 +42,7 @@ func lateCases(t *testing.T, laterFailures int, check func(r *roamer, host strin
 				r, unheard, ids := passUnheardRound(t, laterFailures)
 				r.want(host, ids...)
 				r.Heal()
-				if r.Run(time.Minute); !r.Host("b").Node.Rounds.Log(0).Decided(unheard) {
+				if r.Run(time.Minute); !r.Host("b").Node.Rounds.History.Log(0).Decided(unheard) {
 					t.Fatal("the round has not failed")
 				}
 				if restarts {

@@ -99,7 +99,7 @@ func (f *Feed) firstPlace(who *Follower, given *cursor, id manifest.AuthorityID)
 		return placeAt(id, 0)
 	case who.byDefault() && given.byDefault != 0 && given.byDefault < chain.Latest().Number:
 		// A draft can wait for days. What had been pruned when the cursor was last used was saved before its agent joined.
-		start := min(f.rounds.Log(id).ArchivedBelow(), a.SlotAt(time.Unix(given.used, 0)))
+		start := min(f.rounds.History.Log(id).ArchivedBelow(), a.SlotAt(time.Unix(given.used, 0)))
 		if next, err := chain.At(given.byDefault + 1); err == nil {
 			start = max(start, a.SlotAt(next.Issued))
 		}
@@ -125,7 +125,7 @@ func (f *Feed) lastHeard(c *cursor) (last time.Time) {
 // present returns the place of a follower that starts now: after every outcome that is known, and
 // before every round that may still be running, or is overdue and could yet be acted on.
 func (f *Feed) present(id manifest.AuthorityID) place {
-	log := f.rounds.Log(id)
+	log := f.rounds.History.Log(id)
 	start := f.oldestRunning(id, 0)
 	if f.holds(id) && !log.CatchingUp() { // Then the clock need not be believed.
 		start = min(start, max(log.LastUsed(start)+1, log.ArchivedBelow()))
@@ -149,7 +149,7 @@ func (f *Feed) awaitOverdue(p *place) (news bool) {
 	if asked := f.inquirer.answerFor(p); asked != nil {
 		since, p.dated = min(since, asked.since), 0
 	}
-	for _, slot := range f.rounds.Log(p.authority).Awaited(since) {
+	for _, slot := range f.rounds.History.Log(p.authority).Awaited(since) {
 		news = p.await(slot) || news
 	}
 	return news

@@ -292,7 +292,7 @@ func TestFollowerIsToldOfRoundsThatWerePrunedWhileItWasAway(t *testing.T) {
 		r.save(0, "kept")
 		r.Run(time.Minute)
 		for _, voter := range r.Hosts[:4] {
-			voter.Do(func(n *node.Node) { n.Rounds.Prune(0, lost+1, func(int) {}) })
+			voter.Do(func(n *node.Node) { n.Rounds.History.Prune(0, lost+1, func(int) {}) })
 			r.Run(10 * time.Second)
 		}
 		err := r.poll(host)

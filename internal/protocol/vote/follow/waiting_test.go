@@ -22,7 +22,7 @@ func TestFollowerGetsEachTallyOfAWaitingHandoverWhileItIsInForce(t *testing.T) {
 		r.amend(func(b *manifest.Body) { b.Authorities[0].Voters = voters })
 		r.want("e")
 		r.wantEachInForce("e")
-		if !r.Host("a").Node.Rounds.HandoverWaits(0) {
+		if !r.Host("a").Node.Rounds.Terms.HandoverWaits(0) {
 			t.Fatal("no handover waits")
 		}
 	}
@@ -44,7 +44,7 @@ func (r *roamer) wantEachInForce(host string) {
 	r.t.Helper()
 	for i := range 12 {
 		slot := r.open("a", tally.Dated(fmt.Sprint(i), r.Chain.Latest().Authorities[0].SlotAt(sim.Epoch.Add(r.Now()))), 0)
-		result, _ := r.Host("a").Node.Rounds.Log(0).Held(slot)
+		result, _ := r.Host("a").Node.Rounds.History.Log(0).Held(slot)
 		for range 21 + 7*(i%3) {
 			if err := r.poll(host); err != nil {
 				r.t.Fatal(err)

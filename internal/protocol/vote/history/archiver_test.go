@@ -46,10 +46,10 @@ func TestHostsPruneWhatTwoArchiversHold(t *testing.T) {
 	w.wantHolders(old, 4, 5)
 	w.wantHolders(recent, 0, 1, 2, 3, 4, 5)
 	w.want(history.Saved, old)
-	if left := w.Hosts[0].Node.Rounds.Usage().DaysLeft(1 << 20); !math.IsInf(left, 1) {
+	if left := w.Hosts[0].Node.Rounds.History.Usage().DaysLeft(1 << 20); !math.IsInf(left, 1) {
 		t.Errorf("a voter has %v days left", left)
 	}
-	if left := w.Hosts[4].Node.Rounds.Usage().DaysLeft(1 << 20); math.IsInf(left, 1) {
+	if left := w.Hosts[4].Node.Rounds.History.Usage().DaysLeft(1 << 20); math.IsInf(left, 1) {
 		t.Error("an archiver's disk lasts for ever")
 	}
 
@@ -81,7 +81,7 @@ func TestOneArchiverAndOneVoterCannotMakeTheMeshDelete(t *testing.T) {
 	w.Hosts[5].Crash()
 	w.age()
 	for _, host := range []int{3, 4} {
-		w.Hosts[host].Do(func(n *node.Node) { n.Rounds.Log(0).GiveReceipt(w.slot() - 5) })
+		w.Hosts[host].Do(func(n *node.Node) { n.Rounds.History.Log(0).GiveReceipt(w.slot() - 5) })
 		w.Run(time.Minute)
 	}
 	w.prune(old+1, 3)
@@ -97,7 +97,7 @@ func TestTwoArchiversCannotBarSlotsThatAreStillToCome(t *testing.T) {
 	w := newWorld(t, withArchivers())
 	w.save()
 	for _, host := range []int{4, 5} {
-		w.Hosts[host].Do(func(n *node.Node) { n.Rounds.Log(0).GiveReceipt(w.slot() + 1000) })
+		w.Hosts[host].Do(func(n *node.Node) { n.Rounds.History.Log(0).GiveReceipt(w.slot() + 1000) })
 		w.Run(period)
 	}
 	w.save()
@@ -121,7 +121,7 @@ func TestArchiversGoOnAfterAWholeElectorateIsRevoked(t *testing.T) {
 }
 
 func TestArchivingGoesOnWithAVoterThatNeverComes(t *testing.T) {
-	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.KeepFor = time.Minute }}).start(withArchivers())
+	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = time.Minute }}).start(withArchivers())
 	for _, h := range w.Hosts {
 		h.Crash()
 	}
@@ -146,12 +146,12 @@ func TestArchiverWithANewDiskWaitsForTheOtherToRefillIt(t *testing.T) {
 	w.Hosts[5].Crash()
 	w.restart(4, sim.NewDisk())
 	w.Run(5 * time.Minute)
-	if a, _ := w.Hosts[4].Node.Rounds.Archiving(); !a.Refilling || a.Behind > 2*time.Minute {
+	if a, _ := w.Hosts[4].Node.Rounds.History.Archiving(); !a.Refilling || a.Behind > 2*time.Minute {
 		t.Errorf("alone, it says %+v", a)
 	}
 	w.Hosts[5].Start()
 	w.Run(20 * time.Second)
-	if a, _ := w.Hosts[4].Node.Rounds.Archiving(); a.Refilling || w.count(4) != len(slots) {
+	if a, _ := w.Hosts[4].Node.Rounds.History.Archiving(); a.Refilling || w.count(4) != len(slots) {
 		t.Errorf("it says %+v, and holds %d outcomes", a, w.count(4))
 	}
 }
@@ -172,7 +172,7 @@ func (d inReserve) Err() error {
 func TestArchivingAndPruningWorkWhenEveryVotersDiskIsFull(t *testing.T) {
 	full := false
 	w := (&world{t: t, prepare: func(n *node.Node) {
-		n.Rounds.KeepFor = 2 * time.Minute
+		n.Rounds.History.KeepFor = 2 * time.Minute
 		if n.Env.Self < 4 {
 			n.Env.Disk = inReserve{n.Env.Disk, &full}
 		}
@@ -193,7 +193,7 @@ func TestArchivingAndPruningWorkWhenEveryVotersDiskIsFull(t *testing.T) {
 }
 
 func TestVotersDoNotAllAskTheArchiversAtOnce(t *testing.T) {
-	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.KeepFor = time.Minute }}).start(withArchivers())
+	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = time.Minute }}).start(withArchivers())
 	old := w.save()
 	began := w.RunUntil(5*time.Minute, func() bool { return len(w.holders(old)) == 6 }) && w.RunUntil(5*time.Minute, func() bool { return len(w.holders(old)) < 6 })
 	w.Run(time.Second)

@@ -9,7 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
 // Host 2 is a standby. Once it is removed, it invents a motion for each past slot, which some host shows to the others.
@@ -30,7 +30,7 @@ func TestRemovedOpenerWritesNoHistory(t *testing.T) {
 				a, _ := tally.Of(w.Chain, tally.Slot{Term: 1, Number: unused - i})
 				m := &tally.Motion{Slot: a.Slot, Question: question("never proposed"), Opened: a.Start(), VoteWithin: period / 2}
 				m.Sign(culprit.Sign)
-				notice := round.Notice(sender.Node.Env, &round.Call{Kind: round.CallOverdue, Slot: a.Slot, Value: &tally.Value{Slot: a.Slot, Motion: m}})
+				notice := quorum.Notice(sender.Node.Env, &quorum.Call{Kind: quorum.CallOverdue, Slot: a.Slot, Value: &tally.Value{Slot: a.Slot, Motion: m}})
 				sender.Do(func(n *node.Node) {
 					for _, to := range []core.HostID{3, 4, 5} {
 						n.Env.Net.Send(core.Path{sender.ID, to}, core.PortRound, core.ClassProof, notice)

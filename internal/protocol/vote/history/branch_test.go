@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/term"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -122,7 +123,7 @@ func TestVoterThatHasOnlyTheLeftTermsCertificateKeepsItsBranch(t *testing.T) {
 	w.amend(winning(600))
 	w.replaceDisk(1, sim.NewDisk())
 	h := w.Hosts[1]
-	if _, err := round.NewParting(offline{h.Disk}, h.ID, h.Chain, common.Latest(), slog.Default()); !errors.Is(err, round.ErrOnlyLeftCertificate) {
+	if _, err := round.NewParting(offline{h.Disk}, h.ID, h.Chain, common.Latest(), slog.Default()); !errors.Is(err, term.ErrOnlyLeftCertificate) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -166,7 +167,7 @@ func TestWhatHostsDidForALeftTermCountsForNoneWithItsNumber(t *testing.T) {
 	unmute := w.muteHistory(4, 5, 6, 7)
 	w.Heal()
 	w.Run(time.Minute)
-	if w.Hosts[5].Node.Rounds.Log(0).Recall("any", 2).Kept {
+	if w.Hosts[5].Node.Rounds.History.Log(0).Recall("any", 2).Kept {
 		t.Error("host 5 has heard nobody, and takes itself to have the ids")
 	}
 	unmute()
@@ -201,7 +202,7 @@ func TestIDOfALeftTermHidesNoneThatTheKeptBranchSavedInItsSlot(t *testing.T) {
 	w.restart(1, disk)
 	w.Run(5 * period)
 	for _, id := range []string{"motion 1", "left"} {
-		if _, known := w.Hosts[1].Node.Rounds.Log(0).RoundOf(id); !known {
+		if _, known := w.Hosts[1].Node.Rounds.History.Log(0).RoundOf(id); !known {
 			t.Errorf("the index that was built anew lacks %q", id)
 		}
 	}

@@ -40,7 +40,7 @@ func TestVoterWithANewDiskDoesNotWaitForEachPeerInTurn(t *testing.T) {
 		w.Link(peer, voters-1).Delay = delay
 	}
 	w.restart(voters-1, sim.NewDisk())
-	if !w.RunUntil(10*2*delay, func() bool { return w.Hosts[voters-1].Node.Rounds.Log(0).Recall("any", w.spec().Term).Kept }) {
+	if !w.RunUntil(10*2*delay, func() bool { return w.Hosts[voters-1].Node.Rounds.History.Log(0).Recall("any", w.spec().Term).Kept }) {
 		t.Error("it cannot vote after ten round trips")
 	}
 }
@@ -66,7 +66,7 @@ func TestOverloadedVoterOfSeveralAuthoritiesCatchesUpInSeconds(t *testing.T) {
 	w.restart(voters-1, nil)
 	began := w.Now()
 	for id := range manifest.AuthorityID(authorities) {
-		w.RunUntil(time.Minute, func() bool { return !h.Node.Rounds.Log(id).CatchingUp() })
+		w.RunUntil(time.Minute, func() bool { return !h.Node.Rounds.History.Log(id).CatchingUp() })
 	}
 	if took := w.Now() - began; took > 15*time.Second {
 		t.Errorf("it took %v", took)

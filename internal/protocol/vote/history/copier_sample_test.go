@@ -57,7 +57,7 @@ func TestVotersThatLostTheirDisksTogetherCatchUpFromTheOthers(t *testing.T) {
 				}
 				fault.then(w)
 				for host := 12; host < 16; host++ {
-					caughtUp := w.RunUntil(time.Minute, func() bool { return !w.Hosts[host].Node.Rounds.Log(0).CatchingUp() })
+					caughtUp := w.RunUntil(time.Minute, func() bool { return !w.Hosts[host].Node.Rounds.History.Log(0).CatchingUp() })
 					if count := w.count(host); !caughtUp || count != 6 {
 						t.Fatalf("host %d holds %d of 6 tallies, and says that it has caught up: %t", host, count, caughtUp)
 					}

@@ -32,9 +32,9 @@ func TestDeadVoterDelaysEachLaterCopyByOneWait(t *testing.T) {
 	slot := w.save()
 	w.replaceDisk(0, nil)
 	w.Hosts[3].Crash()
-	w.Hosts[0].Do(func(n *node.Node) { n.Rounds.Log(0).Fetch(slot) })
+	w.Hosts[0].Do(func(n *node.Node) { n.Rounds.History.Log(0).Fetch(slot) })
 	w.Run(time.Minute)
-	log := w.Hosts[0].Node.Rounds.Log(0)
+	log := w.Hosts[0].Node.Rounds.History.Log(0)
 	w.Hosts[0].Do(func(*node.Node) { log.Fetch(slot) })
 	if !log.CatchingUp() || !w.RunUntil(3*time.Second, func() bool { return !log.CatchingUp() }) {
 		t.Error("host 0 has not begun and ended its copy")
@@ -59,7 +59,7 @@ func TestStartingHostLeavesADeadPathToAVoterThatHasAnswered(t *testing.T) {
 			w.save()
 			w.restart(0, sim.NewDisk())
 			w.Run(0)
-			log := w.Hosts[0].Node.Rounds.Log(0)
+			log := w.Hosts[0].Node.Rounds.History.Log(0)
 			if !w.RunUntil(time.Second, func() bool { return begun(log) }) {
 				t.Fatal("host 0 has not begun")
 			}

@@ -51,7 +51,9 @@ func firstSiteAlone(count int) manifest.Body {
 	return body
 }
 
-func (w *world) catchingUp(host int) bool { return w.Hosts[host].Node.Rounds.Log(0).CatchingUp() }
+func (w *world) catchingUp(host int) bool {
+	return w.Hosts[host].Node.Rounds.History.Log(0).CatchingUp()
+}
 
 // wantWhole waits until the hosts say that they have caught up, and then looks into their stores.
 func (w *world) wantWhole(slot uint64, hosts ...int) {
@@ -104,7 +106,7 @@ func TestNewVotersTakeNoOtherNewVotersWordForTheHistory(t *testing.T) {
 	w.amend(moveTo(1, true))
 	w.Run(time.Minute)
 	for host := 4; host < 8; host++ {
-		if copying := w.Hosts[host].Node.Rounds.Copying(); !w.catchingUp(host) || len(copying) != 1 || len(copying[0].Silent) != 4 {
+		if copying := w.Hosts[host].Node.Rounds.History.Copying(); !w.catchingUp(host) || len(copying) != 1 || len(copying[0].Silent) != 4 {
 			t.Fatalf("host %d has heard no old voter, and says %+v", host, copying)
 		}
 	}
@@ -207,7 +209,7 @@ func TestNewDiskVotesPastADeadVoterButWaitsForItToBeWhole(t *testing.T) {
 	w.Run(time.Minute)
 	w.dated = true
 	w.save()
-	if copying := w.Hosts[1].Node.Rounds.Copying(); len(copying) != 1 || !slices.Equal(copying[0].Silent, []core.HostID{3}) {
+	if copying := w.Hosts[1].Node.Rounds.History.Copying(); len(copying) != 1 || !slices.Equal(copying[0].Silent, []core.HostID{3}) {
 		t.Fatalf("host 1 says %+v", copying)
 	}
 	w.Hosts[3].Start()
@@ -262,7 +264,7 @@ func TestTwoNewDisksWaitForADeadVoterAndNameItUntilItIsBackOrRevoked(t *testing.
 			w.dated = true
 			w.save()
 			w.dated = false
-			if copying := w.Hosts[0].Node.Rounds.Copying(); len(copying) != 1 || copying[0].HasIDs || !slices.Equal(copying[0].Silent, []core.HostID{3}) {
+			if copying := w.Hosts[0].Node.Rounds.History.Copying(); len(copying) != 1 || copying[0].HasIDs || !slices.Equal(copying[0].Silent, []core.HostID{3}) {
 				t.Fatalf("host 0 says %+v", copying)
 			}
 			if savesUnseen {
@@ -359,7 +361,7 @@ func TestRotatedVoterStrandsNoSlot(t *testing.T) {
 		b.Hosts[1] = setup.Enrol(b.Hosts[1].Name, "sim:0", sim.Cheap.NewSigner(keys.Seed{4}), len(b.Hosts[1].Seats))
 		b.SetRotations(w.Chain.Latest())
 	})
-	if w.Hosts[0].Node.Rounds.Log(0).Stranded(slot) {
+	if w.Hosts[0].Node.Rounds.History.Log(0).Stranded(slot) {
 		t.Error("the slot counts as stranded, though all its voters are there")
 	}
 }
@@ -374,7 +376,7 @@ func TestArchiverSaysThatItRefillsThoughItKnowsNoMark(t *testing.T) {
 	unmute := w.muteHistory(5)
 	w.restart(4, sim.NewDisk())
 	w.Run(time.Minute)
-	if a, _ := w.Hosts[4].Node.Rounds.Archiving(); !a.Refilling {
+	if a, _ := w.Hosts[4].Node.Rounds.History.Archiving(); !a.Refilling {
 		t.Fatal("an empty archiver that has heard nobody does not say that it is refilling")
 	}
 	unmute()
@@ -389,7 +391,7 @@ func TestArchiverRefillsWhatItsStoreHasLost(t *testing.T) {
 	w.Hosts[4].Do(func(n *node.Node) {
 		n.Env.Disk.Delete("outcomes", rowKey(old))
 		n.Env.RowsLost.Fire("outcomes")
-		if a, _ := n.Rounds.Archiving(); !a.Refilling {
+		if a, _ := n.Rounds.History.Archiving(); !a.Refilling {
 			t.Error("the archiver does not say that it is refilling")
 		}
 	})
@@ -422,7 +424,7 @@ func TestStepOfAllClocksDeletesNoTallyInForceAndForgetsNoID(t *testing.T) {
 	w.Run(5 * period)
 	w.setClocks(48 * time.Hour)
 	w.Run(period)
-	if unshown := w.Hosts[1].Node.Rounds.Unshown(0, 10); len(unshown) != 1 {
+	if unshown := w.Hosts[1].Node.Rounds.History.Unshown(0, 10); len(unshown) != 1 {
 		t.Errorf("%d rounds may be pruned, want only the one that has expired", len(unshown))
 	}
 	w.prune(expired+1, 0, 1, 2, 3)
@@ -506,7 +508,7 @@ func TestHostThatStartedBeforeTheFirstTallyVotesOnItsGreetings(t *testing.T) {
 	w.save()
 	unmute()
 	w.tap = func(to core.HostID, p core.Packet) bool { return p.Origin != 29 || to == 29 || !history.AsksForPage(p) }
-	if !w.RunUntil(time.Minute, func() bool { return w.Hosts[29].Node.Rounds.Log(0).Recall("any", 1).Kept }) {
+	if !w.RunUntil(time.Minute, func() bool { return w.Hosts[29].Node.Rounds.History.Log(0).Recall("any", 1).Kept }) {
 		t.Error("it never votes")
 	}
 }

@@ -30,7 +30,7 @@ func TestDamagedRowOfMarksDeletesNothingAndReopensNoSlot(t *testing.T) {
 			w.restart(host, disk)
 		}
 		w.Run(3 * time.Minute)
-		if archived := w.Hosts[1].Node.Rounds.Log(0).Archived(old); !archived || len(w.holders(old)) != 2 {
+		if archived := w.Hosts[1].Node.Rounds.History.Log(0).Archived(old); !archived || len(w.holders(old)) != 2 {
 			t.Errorf("without row %d: the voter takes the slot for archived: %v; hosts %v hold it", row, archived, w.holders(old))
 		}
 	}

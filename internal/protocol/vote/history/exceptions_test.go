@@ -36,7 +36,7 @@ func TestOpenSlotHoldsUpNoPruningAndStillCloses(t *testing.T) {
 	w.restart(1, nil)
 	w.Run(time.Minute)
 	w.want(history.Overdue, open, 1, 2)
-	if log := w.Hosts[1].Node.Rounds.Log(0); log.SkipArchived(before) != open || log.SkipArchived(open+1) != after+1 {
+	if log := w.Hosts[1].Node.Rounds.History.Log(0); log.SkipArchived(before) != open || log.SkipArchived(open+1) != after+1 {
 		t.Errorf("a follower would look next at slots %d and %d, not %d and %d", log.SkipArchived(before), log.SkipArchived(open+1), open, after+1)
 	}
 
@@ -55,11 +55,11 @@ func TestHostThatAsksAgainForAnOpenSlotDoesNotSayThatItIsCopying(t *testing.T) {
 	w := newWorld(t, layout(4, 4))
 	w.save()
 	open, rounds := w.leaveOpen(), w.Hosts[1].Node.Rounds
-	rounds.Log(0).Fetch(open)
+	rounds.History.Log(0).Fetch(open)
 	if rounds.Status()[0].CatchingUp {
 		t.Error("it does")
 	}
-	if rounds.Log(0).Fetch(open + 1); !rounds.Status()[0].CatchingUp {
+	if rounds.History.Log(0).Fetch(open + 1); !rounds.Status()[0].CatchingUp {
 		t.Error("nor does it for a slot of which it knows nothing")
 	}
 }
@@ -90,7 +90,7 @@ func TestNewDiskLearnsOfAnOpenSlotBelowTheMark(t *testing.T) {
 	w.prune(after+1, 0, 1, 2)
 	w.restart(1, sim.NewDisk())
 	w.Run(time.Minute)
-	if got := w.held(1, open).State; got != history.Overdue || w.Hosts[1].Node.Rounds.Log(0).Archived(open) {
+	if got := w.held(1, open).State; got != history.Overdue || w.Hosts[1].Node.Rounds.History.Log(0).Archived(open) {
 		t.Errorf("the new disk holds the slot as %v", got)
 	}
 }

@@ -17,7 +17,7 @@ func TestForcedVotersThatRestartBeforeTheyHaveTheIDsStillVote(t *testing.T) {
 		moveTo(1, true)(b)
 		b.Authorities[0].ForcedFrom = w.slot() + 2
 	})
-	if len(w.Hosts[4].Node.Rounds.Boundaries()) == 0 {
+	if len(w.Hosts[4].Node.Rounds.Terms.Boundaries()) == 0 {
 		t.Fatal("the term has not begun")
 	}
 	for host := 4; host < 7; host++ {
@@ -44,7 +44,7 @@ func TestTermWhoseHostsNeverCameHoldsUpNoArchive(t *testing.T) {
 	})
 	w.Run(time.Minute)
 	w.want(history.Empty, before, 1)
-	if log := w.Hosts[1].Node.Rounds.Log(0); log.Stranded(before) || !log.Stranded(during) || log.Stranded(w.save()) {
+	if log := w.Hosts[1].Node.Rounds.History.Log(0); log.Stranded(before) || !log.Stranded(during) || log.Stranded(w.save()) {
 		t.Error("it does not name just those slots as stranded that the lost term may have held")
 	}
 }

@@ -20,10 +20,10 @@ func TestOutsiderLearnsARetiredAuthoritysLastRoundOnlyFromAllWhoMayHoldIt(t *tes
 	})
 	ask := func() (slot uint64, known bool) {
 		w.Hosts[4].Do(func(n *node.Node) {
-			if !n.Rounds.Log(0).EndsElsewhere() {
+			if !n.Rounds.History.Log(0).EndsElsewhere() {
 				t.Error("it would take its own word for the end")
 			}
-			n.Rounds.LastRound(0, func(said uint64, all bool) { slot, known = said, all })
+			n.Rounds.History.LastRound(0, func(said uint64, all bool) { slot, known = said, all })
 		})
 		w.Run(time.Minute)
 		return slot, known

@@ -49,7 +49,7 @@ func (w *world) mayPublish(at int, change func(*manifest.Body)) bool {
 	safe := true
 	for _, risk := range risks {
 		w.Hosts[at].Do(func(n *node.Node) {
-			n.Rounds.Outlives(risk, longer.Latest(), func(outlives bool) { safe = safe && outlives })
+			n.Rounds.History.Outlives(risk, longer.Latest(), func(outlives bool) { safe = safe && outlives })
 		})
 		w.Run(10 * time.Second)
 	}

@@ -60,7 +60,7 @@ func TestIDsOfAnAuthorityThatALeftBranchFoundedGoToItsNamesake(t *testing.T) {
 				t.Errorf("the opener says %v", err)
 			}
 			for _, h := range w.Hosts {
-				if _, refused := h.Node.Rounds.Log(south).Repeats(&tally.Motion{Question: shed}); !refused {
+				if _, refused := h.Node.Rounds.History.Log(south).Repeats(&tally.Motion{Question: shed}); !refused {
 					t.Errorf("host %d would endorse the id again", h.ID)
 				}
 			}
@@ -81,7 +81,7 @@ func TestIDOfALeftBranchIsForgottenWhenItsTimeIsUp(t *testing.T) {
 		t.Fatalf("%d ids are remembered", rows)
 	}
 	for _, h := range w.Hosts {
-		h.Node.Rounds.RememberFor = time.Minute
+		h.Node.Rounds.History.RememberFor = time.Minute
 	}
 	slot := w.save()
 	w.Run(2 * time.Minute)

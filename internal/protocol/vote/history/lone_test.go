@@ -73,7 +73,7 @@ func TestOnlyVoterCallsNoSlotEmptyThatItsDiskHasLost(t *testing.T) {
 			next := w.save()
 			w.want(history.CatchingUp, lost)
 			w.want(history.CatchingUp, last)
-			if log := w.Hosts[0].Node.Rounds.Log(0); !log.Stranded(lost) || log.Record(next).Motion.Previous < last {
+			if log := w.Hosts[0].Node.Rounds.History.Log(0); !log.Stranded(lost) || log.Record(next).Motion.Previous < last {
 				t.Error("an archive would stop at the lost rounds, or pass them as empty")
 			}
 			w.Run(5 * period)
@@ -141,7 +141,7 @@ func TestOnlyVoterSavesNothingThatMostOfItsNeighboursCouldDeny(t *testing.T) {
 	if _, err := w.try(0, question("early")); err == nil {
 		t.Fatal("it opens an id with no date, though most of its neighbours have not said that it never voted")
 	}
-	if copying := w.Hosts[0].Node.Rounds.Copying(); len(copying) != 1 || !slices.Equal(copying[0].Silent, []core.HostID{2, 3, 4}) {
+	if copying := w.Hosts[0].Node.Rounds.History.Copying(); len(copying) != 1 || !slices.Equal(copying[0].Silent, []core.HostID{2, 3, 4}) {
 		t.Errorf("it says %+v", copying)
 	}
 	w.Hosts[2].Start()
@@ -207,7 +207,7 @@ func TestRestoredOnlyVoterWaitsForTheNeighbourThatWasUpWhenItLastSaved(t *testin
 			w.Heal()
 			w.restart(0, backup)
 			w.Run(time.Minute)
-			if copying := w.Hosts[0].Node.Rounds.Copying(); len(copying) != 1 || copying[0].HasIDs || !slices.Equal(copying[0].Silent, []core.HostID{1, 2}) {
+			if copying := w.Hosts[0].Node.Rounds.History.Copying(); len(copying) != 1 || copying[0].HasIDs || !slices.Equal(copying[0].Silent, []core.HostID{1, 2}) {
 				t.Errorf("it says %+v", copying)
 			}
 			for _, host := range []int{back, 3 - back} {

@@ -67,8 +67,8 @@ func TestVotersStoreStopsGrowing(t *testing.T) {
 	body := withArchivers()
 	body.Authorities[0].Period, body.Authorities[0].Deadline = every, time.Second
 	w := &world{t: t, suite: noisy{sim.Cheap}, prepare: func(n *node.Node) {
-		n.Rounds.KeepFor = time.Duration(*perDay) * every
-		n.Rounds.RememberFor = 43_200 * every
+		n.Rounds.History.KeepFor = time.Duration(*perDay) * every
+		n.Rounds.History.RememberFor = 43_200 * every
 		if n.Env.Self == 1 {
 			m.Disk, n.Env.Disk = n.Env.Disk, m
 		}

@@ -30,7 +30,7 @@ func TestHostTakesSlowAnswersAndCatchesUp(t *testing.T) {
 	}
 	far.Crash()
 	far.Start()
-	if !w.RunUntil(20*time.Second, func() bool { return !far.Node.Rounds.Log(0).CatchingUp() }) {
+	if !w.RunUntil(20*time.Second, func() bool { return !far.Node.Rounds.History.Log(0).CatchingUp() }) {
 		t.Error("the host has not caught up")
 	}
 }

@@ -134,7 +134,7 @@ func TestNoHostDeletesUntilAQuorumHasSyncedTheMark(t *testing.T) {
 	slot := w.save()
 	w.Run(period)
 	for _, h := range w.Hosts {
-		h.Do(func(n *node.Node) { n.Rounds.Show(0, slot+1) })
+		h.Do(func(n *node.Node) { n.Rounds.History.Show(0, slot+1) })
 	}
 	w.Hosts[2].Disk.Full, w.Hosts[3].Disk.Full = true, true
 	w.prune(slot+1, 0)
@@ -178,8 +178,8 @@ func TestKeysOfAnEndedTermDeleteNothingAndBarNoLaterSlot(t *testing.T) {
 	w.amend(func(b *manifest.Body) { b.Authorities[0].Voters = []manifest.AgentID{4, 5, 6, 7} })
 	late := w.save()
 	w.Hosts[1].Do(func(n *node.Node) {
-		n.Rounds.Log(0).ShowMark(w.markBy(history.Claimed, late+1000))
-		n.Rounds.Log(0).ShowMark(w.markBy(history.Synced, late+1000))
+		n.Rounds.History.Log(0).ShowMark(w.markBy(history.Claimed, late+1000))
+		n.Rounds.History.Log(0).ShowMark(w.markBy(history.Synced, late+1000))
 	})
 	w.Run(5 * period)
 	w.replaceDisk(5, sim.NewDisk())
@@ -310,7 +310,7 @@ func TestHostThatMissedTheEndOfAPrunedRoundLearnsItsID(t *testing.T) {
 	w.prune(slot+1, 0, 1, 2, 3)
 	w.Heal()
 	w.Run(10 * period)
-	if first, taken := w.Hosts[4].Node.Rounds.Log(0).RoundOf("motion 1"); !taken || first.State != history.Archived {
+	if first, taken := w.Hosts[4].Node.Rounds.History.Log(0).RoundOf("motion 1"); !taken || first.State != history.Archived {
 		t.Errorf("the id's round is %v, and taken: %v", first.State, taken)
 	}
 }
@@ -347,11 +347,11 @@ func TestStartingVoterIsNotInformedByAFewThatARelayPicks(t *testing.T) {
 	w.tap = func(to core.HostID, p core.Packet) bool { return to != 39 || p.Origin < 13 }
 	w.restart(39, sim.NewDisk())
 	w.Run(15 * period)
-	if w.Hosts[39].Node.Rounds.Log(0).Informed() {
+	if w.Hosts[39].Node.Rounds.History.Log(0).Informed() {
 		t.Error("13 of 40 voters were enough")
 	}
 	w.tap = nil
-	if !w.RunUntil(time.Minute, w.Hosts[39].Node.Rounds.Log(0).Informed) {
+	if !w.RunUntil(time.Minute, w.Hosts[39].Node.Rounds.History.Log(0).Informed) {
 		t.Error("all were not enough")
 	}
 }

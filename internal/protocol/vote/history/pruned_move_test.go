@@ -69,7 +69,7 @@ func TestPrunedTallyIsReadThoughTheNewestVotersHaveNoQuorum(t *testing.T) {
 func TestFormerArchiversThatBecomeVotersKnowTheIDsThatTheyHavePruned(t *testing.T) {
 	body := firstSiteAlone(3)
 	body.Archivers = []manifest.HostID{4, 5, 6, 7}
-	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.KeepFor = 2 * period }}).start(body)
+	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = 2 * period }}).start(body)
 	slot := w.save()
 	w.amend(func(b *manifest.Body) { b.Authorities[0].Deadline += period })
 	w.Run(2 * time.Minute)
@@ -83,7 +83,7 @@ func TestFormerArchiversThatBecomeVotersKnowTheIDsThatTheyHavePruned(t *testing.
 func TestPrunedTallyIsReadFromAFormerArchiverUntilTheNewOnesHaveIt(t *testing.T) {
 	body := layout(8, 4)
 	body.Archivers = []manifest.HostID{4, 5}
-	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.KeepFor = 2 * period }}).start(body)
+	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = 2 * period }}).start(body)
 	slot := w.save()
 	w.Run(3 * time.Minute)
 	w.wantHolders(slot, 4, 5)
@@ -94,7 +94,7 @@ func TestPrunedTallyIsReadFromAFormerArchiverUntilTheNewOnesHaveIt(t *testing.T)
 }
 
 func TestVoterThatWasCutOffThroughARoundAndItsPruningLearnsItsID(t *testing.T) {
-	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.KeepFor = time.Minute }}).start(withArchivers())
+	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = time.Minute }}).start(withArchivers())
 	w.save()
 	w.Run(5 * period)
 	w.Partition(3)
@@ -105,7 +105,7 @@ func TestVoterThatWasCutOffThroughARoundAndItsPruningLearnsItsID(t *testing.T) {
 	w.Run(time.Minute)
 	w.save()
 	w.Run(5 * time.Minute)
-	if first, known := w.Hosts[3].Node.Rounds.Log(0).RoundOf("motion 2"); !known || first.Slot != slot {
+	if first, known := w.Hosts[3].Node.Rounds.History.Log(0).RoundOf("motion 2"); !known || first.Slot != slot {
 		t.Error("host 3 does not know the id")
 	}
 }

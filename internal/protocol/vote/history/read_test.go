@@ -45,7 +45,7 @@ func TestVoterWhoseClockAloneIsAheadPledgesNoSlotThatIsStillToCome(t *testing.T)
 	w.Run(20 * period)
 	lived := w.slot() + uint64(ahead/period) - 5
 	w.read(4, lived)
-	if w.Hosts[1].Node.Rounds.Log(0).Pledged(lived) {
+	if w.Hosts[1].Node.Rounds.History.Log(0).Pledged(lived) {
 		t.Error("it pledged a slot that no other voter has reached")
 	}
 }
@@ -95,7 +95,7 @@ func TestEachAskerHasItsOwnShare(t *testing.T) {
 		for _, host := range []int{4, 5} {
 			w.Hosts[host].Do(func(n *node.Node) {
 				for voter := range core.HostID(4) {
-					n.Rounds.Log(0).Pester(voter, func() { served++ })
+					n.Rounds.History.Log(0).Pester(voter, func() { served++ })
 				}
 			})
 		}
@@ -167,7 +167,7 @@ func TestFalsePreviousCostsOnlyEmptyPages(t *testing.T) {
 	}
 	bytes := w.traffic(1, func() {
 		w.Hosts[1].Do(func(n *node.Node) {
-			n.Rounds.Log(0).Expect(&tally.Motion{Slot: tally.Slot{Number: w.slot()}, Previous: 1})
+			n.Rounds.History.Log(0).Expect(&tally.Motion{Slot: tally.Slot{Number: w.slot()}, Previous: 1})
 		})
 		w.Run(period)
 	})
@@ -200,7 +200,7 @@ func TestNewDiskVotesOnAThirdsWordAndIsWholeOnAQuorums(t *testing.T) {
 	}{{9, false, false}, {20, true, false}, {21, true, true}} {
 		answering = step.answering
 		w.Run(40 * time.Second)
-		if log := w.Hosts[29].Node.Rounds.Log(0); log.Recall("any", 1).Kept != step.votes || log.CatchingUp() == step.whole {
+		if log := w.Hosts[29].Node.Rounds.History.Log(0); log.Recall("any", 1).Kept != step.votes || log.CatchingUp() == step.whole {
 			t.Errorf("with %d of 29 answering, it votes: %t, and is catching up: %t", answering, log.Recall("any", 1).Kept, log.CatchingUp())
 		}
 	}
@@ -244,7 +244,7 @@ func TestUsageGivesTheBytesOfADay(t *testing.T) {
 	}
 	_, bytes := w.stored(1, "outcomes", "outcome-blocks", "motion-ids")
 	least := float64(bytes) / 40 * 43_200
-	usage := w.Hosts[1].Node.Rounds.Usage()
+	usage := w.Hosts[1].Node.Rounds.History.Usage()
 	if usage.BytesPerDay < least || usage.BytesPerDay > 1.6*least || usage.DaysLeft(uint64(10*usage.BytesPerDay)+1)-10 > 0.01 {
 		t.Errorf("got %+v, where the rows alone come to %.0f", usage, least)
 	}
@@ -318,9 +318,9 @@ func TestFalseMarkGetsItsSenderIgnored(t *testing.T) {
 	slot, served := w.save(), 0
 	mark := w.markBy(history.Synced, slot)
 	mark.Slot.Number += 1000
-	w.Hosts[4].Do(func(n *node.Node) { n.Rounds.Log(0).ShowMark(mark) })
+	w.Hosts[4].Do(func(n *node.Node) { n.Rounds.History.Log(0).ShowMark(mark) })
 	w.Run(period)
-	w.Hosts[4].Do(func(n *node.Node) { n.Rounds.Log(0).Pester(1, func() { served++ }) })
+	w.Hosts[4].Do(func(n *node.Node) { n.Rounds.History.Log(0).Pester(1, func() { served++ }) })
 	w.save()
 	if served > 0 {
 		t.Error("the forger was served")
@@ -403,7 +403,9 @@ func TestHostFindsARoundThatNoLaterMotionNamesBeforeItCallsItSettled(t *testing.
 	w.tap = func(to core.HostID, _ core.Packet) bool { return to != 3 }
 	w.Run((history.MaxSpan + 4) * period)
 	w.tap = nil
-	settled := func() bool { return w.Hosts[3].Node.Rounds.Log(0).Settled(history.Span{From: first + 1, Below: next}) }
+	settled := func() bool {
+		return w.Hosts[3].Node.Rounds.History.Log(0).Settled(history.Span{From: first + 1, Below: next})
+	}
 	if !w.RunUntil(period, settled) || w.held(3, missed).State != history.Saved {
 		t.Errorf("the slots are settled: %t; it holds slot %d as %v", settled(), missed, w.held(3, missed).State)
 	}
@@ -435,7 +437,7 @@ func TestHostWithANewKeyIsNotIgnoredForWhatTheOldOneSigned(t *testing.T) {
 	mark, served := w.markBy(history.Synced, w.save()), false
 	mark.Slot.Number--
 	h := w.Hosts[4]
-	h.Do(func(n *node.Node) { n.Rounds.Log(0).ShowMark(mark) })
+	h.Do(func(n *node.Node) { n.Rounds.History.Log(0).ShowMark(mark) })
 	w.Run(period)
 	h.Crash()
 	h.Signer = sim.Cheap.NewSigner(keys.Seed{4})
@@ -443,7 +445,7 @@ func TestHostWithANewKeyIsNotIgnoredForWhatTheOldOneSigned(t *testing.T) {
 	h.Chain = w.Hosts[0].Chain
 	h.Start()
 	w.Run(period)
-	h.Do(func(n *node.Node) { n.Rounds.Log(0).Pester(1, func() { served = true }) })
+	h.Do(func(n *node.Node) { n.Rounds.History.Log(0).Pester(1, func() { served = true }) })
 	if !w.RunUntil(period, func() bool { return served }) {
 		t.Error("it is not served")
 	}

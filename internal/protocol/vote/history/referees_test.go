@@ -57,7 +57,7 @@ func TestRestoredVoterLetsNoOtherDiskBeReplacedUntilItHasHeardItsReferees(t *tes
 	w := newWorld(t, layout(4, 4))
 	w.save()
 	slot, _ := hiddenTally(w, false)
-	if !w.catchingUp(1) || len(w.Hosts[1].Node.Rounds.Copying()) == 0 {
+	if !w.catchingUp(1) || len(w.Hosts[1].Node.Rounds.History.Copying()) == 0 {
 		t.Fatal("it says that it has copied its history, and the only holder has not answered")
 	}
 	w.Heal()
@@ -136,7 +136,7 @@ func TestIDIsNotOpenedBeforeItsDate(t *testing.T) {
 
 func TestIDsThatMayLieInLostHistoryAreRefusedForADayByNewDisksToo(t *testing.T) {
 	const day = 10 * time.Minute
-	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.RememberFor = day }}).start(firstSiteAlone(2))
+	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.RememberFor = day }}).start(firstSiteAlone(2))
 	old := w.save()
 	for _, h := range w.Hosts[:4] {
 		h.Crash()
@@ -160,7 +160,7 @@ func TestVersion4sDiskKeepsWhatItsRefereesHadShown(t *testing.T) {
 	slot := w.save()
 	w.amend(moveTo(1, true))
 	w.wantWhole(slot, 4, 5, 6, 7)
-	start := sure(tally.Decode(w.Hosts[4].Node.Rounds.Boundaries()[0], tally.ReadBoundaries)).Last().Start
+	start := sure(tally.Decode(w.Hosts[4].Node.Rounds.Terms.Boundaries()[0], tally.ReadBoundaries)).Last().Start
 	for _, h := range w.Hosts {
 		disk := h.Disk.Copy()
 		h.Crash()

@@ -15,7 +15,7 @@ func (w *world) timeRefill(archiver int) time.Duration {
 	began := w.Now()
 	w.Run(time.Second / 10)
 	w.RunUntil(5*time.Minute, func() bool {
-		a, _ := w.Hosts[archiver].Node.Rounds.Archiving()
+		a, _ := w.Hosts[archiver].Node.Rounds.History.Archiving()
 		return !a.Refilling
 	})
 	return w.Now() - began

@@ -36,7 +36,7 @@ func TestDeadVoterDelaysACopyOntoANewDiskByOneWait(t *testing.T) {
 	slot := w.save()
 	w.Hosts[3].Crash()
 	w.replaceDisk(0, sim.NewDisk())
-	log := w.Hosts[0].Node.Rounds.Log(0)
+	log := w.Hosts[0].Node.Rounds.History.Log(0)
 	w.Hosts[0].Do(func(*node.Node) { log.Fetch(slot) })
 	if !log.CatchingUp() || !w.RunUntil(3*time.Second, func() bool { return !log.CatchingUp() }) {
 		t.Error("host 0 has not begun and ended its copy")

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -49,7 +50,7 @@ func TestFormerArchiverKeepsAllUntilTwoPresentOnesHoldIt(t *testing.T) {
 		w.Hosts[host].Crash()
 	}
 	name(6, 7)
-	if a, _ := w.Hosts[6].Node.Rounds.Archiving(); !a.Refilling {
+	if a, _ := w.Hosts[6].Node.Rounds.History.Archiving(); !a.Refilling {
 		t.Error("with both former archivers down, a new one does not say that it is refilling")
 	}
 	w.restart(4, nil)
@@ -63,7 +64,7 @@ func TestFormerArchiverKeepsAllUntilTwoPresentOnesHoldIt(t *testing.T) {
 		for _, slot := range slots {
 			w.wantHolders(slot, back...)
 		}
-		if a, _ := w.Hosts[back[0]].Node.Rounds.Archiving(); a.Refilling {
+		if a, _ := w.Hosts[back[0]].Node.Rounds.History.Archiving(); a.Refilling {
 			t.Errorf("host %d still says that it is refilling", back[0])
 		}
 	}
@@ -118,7 +119,7 @@ func TestTwoArchiversStopNoRound(t *testing.T) {
 			slot := w.slot()
 			for _, host := range []int{4, 5} {
 				if attack {
-					w.Hosts[host].Do(func(n *node.Node) { n.Rounds.Log(0).GiveReceipt(slot + 1) })
+					w.Hosts[host].Do(func(n *node.Node) { n.Rounds.History.Log(0).GiveReceipt(slot + 1) })
 				}
 			}
 			_, _ = w.Hosts[0].Propose(0, question(string(rune('a'+i))))
@@ -152,7 +153,7 @@ func TestEndedTermBarsNoSlotThroughARestoredVoter(t *testing.T) {
 		w.restart(2, nil)
 		w.restart(3, backup)
 		w.Run(time.Second)
-		w.Hosts[2].Do(func(n *node.Node) { n.Rounds.Log(0).ShowMark(w.markBy(history.Synced, far)) })
+		w.Hosts[2].Do(func(n *node.Node) { n.Rounds.History.Log(0).ShowMark(w.markBy(history.Synced, far)) })
 		w.Run(time.Second)
 		w.Hosts[2].Crash()
 		w.Heal()
@@ -161,12 +162,12 @@ func TestEndedTermBarsNoSlotThroughARestoredVoter(t *testing.T) {
 			t.Fatal("the restored voter has not learned of the change")
 		}
 		if liar { // It signs what it is asked to, and asks the others to.
-			w.Hosts[4].Do(func(n *node.Node) { n.Rounds.Log(0).Lie(far) })
+			w.Hosts[4].Do(func(n *node.Node) { n.Rounds.History.Log(0).Lie(far) })
 		}
 		w.Run(10 * time.Minute)
 		var barred []int
 		for _, host := range []int{0, 3, 5, 6} {
-			if w.Hosts[host].Node.Rounds.Log(0).Archived(w.slot() + 1000) {
+			if w.Hosts[host].Node.Rounds.History.Log(0).Archived(w.slot() + 1000) {
 				barred = append(barred, host)
 			}
 		}
@@ -201,7 +202,7 @@ func TestVoterThatWasShownAnArchiveAloneStillHelpsToClose(t *testing.T) {
 			m := &tally.Motion{Slot: a.Slot, Question: question("old"), Opened: a.Start(), VoteWithin: a.Deadline / 2}
 			m.Sign(n.Env.Sign)
 			for _, to := range []core.HostID{0, 2} {
-				n.Env.Routes.Send(to, core.PortRound, core.ClassRound, round.Notice(n.Env, &round.Call{Kind: round.CallOverdue, Slot: a.Slot, Value: &tally.Value{Slot: a.Slot, Motion: m}}))
+				n.Env.Routes.Send(to, core.PortRound, core.ClassRound, quorum.Notice(n.Env, &quorum.Call{Kind: quorum.CallOverdue, Slot: a.Slot, Value: &tally.Value{Slot: a.Slot, Motion: m}}))
 			}
 		})
 		w.Run(50 * time.Millisecond)
@@ -216,7 +217,7 @@ func TestVoterThatWasShownAnArchiveAloneStillHelpsToClose(t *testing.T) {
 func TestMarkOverSlotsThatAreStillToComeIsNotTaken(t *testing.T) {
 	w := newWorld(t, layout(4, 4))
 	slot := w.save()
-	w.Hosts[3].Do(func(n *node.Node) { n.Rounds.Log(0).ShowMark(w.markBy(history.Synced, slot+1000)) })
+	w.Hosts[3].Do(func(n *node.Node) { n.Rounds.History.Log(0).ShowMark(w.markBy(history.Synced, slot+1000)) })
 	w.Run(5 * period)
 	w.save()
 }
@@ -236,9 +237,9 @@ func TestEndedTermsMarkStopsWhereTheNextTermBegan(t *testing.T) {
 	w.restart(2, nil)
 	w.restart(3, backup)
 	w.Run(2 * period)
-	w.Hosts[2].Do(func(n *node.Node) { n.Rounds.Log(0).ShowMark(w.markBy(history.Synced, late+1)) })
+	w.Hosts[2].Do(func(n *node.Node) { n.Rounds.History.Log(0).ShowMark(w.markBy(history.Synced, late+1)) })
 	w.Run(time.Second)
-	if !w.Hosts[3].Node.Rounds.Log(0).Archived(late) {
+	if !w.Hosts[3].Node.Rounds.History.Log(0).Archived(late) {
 		t.Fatal("the restored voter has not taken the mark")
 	}
 	w.Hosts[2].Crash()
@@ -246,10 +247,10 @@ func TestEndedTermsMarkStopsWhereTheNextTermBegan(t *testing.T) {
 	w.Run(5 * period)
 	w.restart(3, nil)
 	w.Run(5 * period)
-	w.Hosts[4].Do(func(n *node.Node) { n.Rounds.Log(0).Lie(late + 1) })
+	w.Hosts[4].Do(func(n *node.Node) { n.Rounds.History.Log(0).Lie(late + 1) })
 	w.Run(10 * time.Minute)
 	for _, host := range []int{3, 5, 6} {
-		if w.Hosts[host].Node.Rounds.Log(0).Archived(late) || w.held(host, late).State != history.Saved {
+		if w.Hosts[host].Node.Rounds.History.Log(0).Archived(late) || w.held(host, late).State != history.Saved {
 			t.Errorf("host %d takes a slot of the new term for archived, or lacks its tally", host)
 		}
 	}

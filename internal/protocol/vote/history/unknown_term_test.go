@@ -73,7 +73,7 @@ func TestForcedTermListsAndCopiesTheTermThatItReplaces(t *testing.T) {
 	w.forceThirdSite()
 	w.wantWhole(slot, 8, 9, 10, 11)
 	w.wantSavedOnce(8, "shed", slot)
-	b, err := tally.Decode(w.Hosts[8].Node.Rounds.Boundaries()[0], tally.ReadBoundaries)
+	b, err := tally.Decode(w.Hosts[8].Node.Rounds.Terms.Boundaries()[0], tally.ReadBoundaries)
 	if err != nil || b.TermAt(slot) != 2 {
 		t.Errorf("the boundaries give the slot to term %d: %v", b.TermAt(slot), err)
 	}
@@ -196,7 +196,7 @@ func TestHandoverGoesOnAsSoonAsANewDiskHasTheIDs(t *testing.T) {
 		w.Hosts[3].Crash()
 		unmute := w.muteHistory(2)
 		w.restart(2, sim.NewDisk())
-		log := w.Hosts[2].Node.Rounds.Log(0)
+		log := w.Hosts[2].Node.Rounds.History.Log(0)
 		if !w.RunUntil(time.Minute, w.Hosts[2].Node.Env.CatchUp.Complete) || log.ReadyForTerm() {
 			t.Fatal("it has not started, or has the ids already")
 		}
@@ -204,7 +204,7 @@ func TestHandoverGoesOnAsSoonAsANewDiskHasTheIDs(t *testing.T) {
 		w.Run(muted)
 		unmute()
 		w.RunUntil(time.Minute, log.ReadyForTerm)
-		if !w.RunUntil(period/8, func() bool { return len(w.Hosts[0].Node.Rounds.Boundaries()) > 0 }) {
+		if !w.RunUntil(period/8, func() bool { return len(w.Hosts[0].Node.Rounds.Terms.Boundaries()) > 0 }) {
 			t.Errorf("after %v, the handover waits for another attempt", muted)
 		}
 	}

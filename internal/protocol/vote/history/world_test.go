@@ -143,7 +143,7 @@ func (w *world) save() uint64 {
 
 // held returns what a host's own store says of a slot. Its State is 0 if that is nothing.
 func (w *world) held(host int, slot uint64) history.Result {
-	result, _ := w.Hosts[host].Node.Rounds.Log(0).Held(slot)
+	result, _ := w.Hosts[host].Node.Rounds.History.Log(0).Held(slot)
 	return result
 }
 
@@ -195,7 +195,7 @@ func (w *world) prune(below uint64, hosts ...int) (deleted int) {
 	for _, host := range hosts {
 		done := false
 		w.Hosts[host].Do(func(n *node.Node) {
-			n.Rounds.Prune(0, below, func(n int) { deleted, done = deleted+n, true })
+			n.Rounds.History.Prune(0, below, func(n int) { deleted, done = deleted+n, true })
 		})
 		if !w.RunUntil(time.Minute, func() bool { return done }) {
 			w.t.Fatal("pruning never ended")
@@ -219,7 +219,7 @@ func (w *world) replaceDisk(host int, disk *sim.Disk) {
 	w.t.Helper()
 	w.restart(host, disk)
 	w.Run(period)
-	if !w.RunUntil(time.Minute, func() bool { return !w.Hosts[host].Node.Rounds.Log(0).CatchingUp() }) {
+	if !w.RunUntil(time.Minute, func() bool { return !w.Hosts[host].Node.Rounds.History.Log(0).CatchingUp() }) {
 		w.t.Fatalf("host %d never caught up", host)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -28,7 +29,7 @@ func (w *world) leftOut(slots int) (count int) {
 // starve has every round miss its deadline and stay overdue, on overloaded hosts.
 func starve(t *testing.T, saturated bool) *world {
 	w := newWorld(t, 4)
-	w.tap = func(host core.HostID, call *round.Call) bool { return host == 0 || call.Kind == round.CallMotion }
+	w.tap = func(host core.HostID, call *quorum.Call) bool { return host == 0 || call.Kind == quorum.CallMotion }
 	for _, host := range w.Hosts {
 		host.Overload, host.Saturated = pace.MaxOverload, saturated
 	}
@@ -127,11 +128,11 @@ func TestStandbyOfAStarvedMeshGetsToClaimInTheEnd(t *testing.T) {
 func TestSlowClosersOfAnOverloadedMeshGetFewRivals(t *testing.T) {
 	w := newWorld(t, 16)
 	closers := map[[2]uint64]bool{}
-	w.tap = func(_ core.HostID, call *round.Call) bool {
+	w.tap = func(_ core.HostID, call *quorum.Call) bool {
 		if call.View > 0 {
 			closers[[2]uint64{call.Slot.Number, call.Turn}] = true
 		}
-		return call.View > 0 || call.Kind != round.CallEndorse
+		return call.View > 0 || call.Kind != quorum.CallEndorse
 	}
 	const slots = 5
 	for range slots {
@@ -159,11 +160,11 @@ func TestOverloadedVotersAwaitARecordThatIsALittleLate(t *testing.T) {
 		deliver := h.Node.Env.Ports[core.PortHistory]
 		h.Node.Env.Ports[core.PortHistory] = func(p core.Packet) { asked++; deliver(p) }
 	}
-	w.tap = func(host core.HostID, call *round.Call) bool {
+	w.tap = func(host core.HostID, call *quorum.Call) bool {
 		if call.View > 0 {
 			asked++
 		}
-		return host == 0 || call.Kind != round.CallOutcome
+		return host == 0 || call.Kind != quorum.CallOutcome
 	}
 	slot := w.propose(0)
 	w.Run(period + 900*time.Millisecond)

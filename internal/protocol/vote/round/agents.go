@@ -16,7 +16,7 @@ type Open struct {
 }
 
 func (sl *slot) open() Open {
-	return Open{sl.voting.followed, sl.Members[sl.member].Agents}
+	return Open{sl.voting.followed, sl.Members[sl.Place].Agents}
 }
 
 // OpenMotions returns the motions that still wait for an agent's vote.
@@ -26,7 +26,7 @@ func (s *Service) OpenMotions(agent manifest.AgentID) (open []Open) {
 			if sl.voting.choices == nil || sl.voting.ballotCast {
 				continue
 			}
-			if seat := slices.Index(sl.Members[sl.member].Agents, agent); seat >= 0 && sl.voting.choices[seat] == tally.Silent {
+			if seat := slices.Index(sl.Members[sl.Place].Agents, agent); seat >= 0 && sl.voting.choices[seat] == tally.Silent {
 				open = append(open, sl.open())
 			}
 		}
@@ -39,7 +39,7 @@ func (s *Service) OpenMotions(agent manifest.AgentID) (open []Open) {
 func (s *Service) Shown(id manifest.AuthorityID, number uint64) *tally.Motion {
 	a := s.authorities[id]
 	if a == nil || a.slots[number] == nil {
-		result, _ := s.Log(id).Held(number)
+		result, _ := s.History.Log(id).Held(number)
 		return cmp.Or(result.Rival, result.Motion)
 	}
 	if own := a.slots[number].opening; own != nil {
@@ -51,7 +51,7 @@ func (s *Service) Shown(id manifest.AuthorityID, number uint64) *tally.Motion {
 // MayShow reports whether this host's agents can vote on no other motion in m's slot.
 func (s *Service) MayShow(m *tally.Motion) bool {
 	a := s.authorities[m.Slot.Authority]
-	if a == nil || a.slots[m.Slot.Number] == nil || a.slots[m.Slot.Number].member < 0 {
+	if a == nil || a.slots[m.Slot.Number] == nil || a.slots[m.Slot.Number].Place < 0 {
 		return true
 	}
 	shown := s.Shown(m.Slot.Authority, m.Slot.Number)
@@ -107,8 +107,8 @@ func (s *Service) vote(voter Voter, number uint64, choice int, asAmount bool) (v
 		return a.voteAfterwards(agent, number, choice)
 	}
 	seat := -1
-	if sl.member >= 0 {
-		seat = slices.Index(sl.Members[sl.member].Agents, agent)
+	if sl.Place >= 0 {
+		seat = slices.Index(sl.Members[sl.Place].Agents, agent)
 	}
 	v := &sl.voting
 	switch {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
 // closerOverloads is how many times its overload a host adds to a closer's time. A step passes several hosts, which are likely to be as late.
@@ -24,25 +25,9 @@ type attendance struct {
 	leading map[int]time.Duration
 }
 
-// stage orders the calls of all closers by how far they have got. That of a first poll is 0.
-func (c *Call) stage() uint64 {
-	step := uint64(0)
-	switch {
-	case c.Kind == CallCommit:
-		step = 4
-	case c.Kind == CallEndorse:
-		step = 3
-	case c.Answers != nil:
-		step = 2
-	case len(c.Nonces) > 0:
-		step = 1
-	}
-	return 8*(c.View-1) + step
-}
-
 // attend notes a closer's verified call, and reports whether the slot is now that closer's.
 func (sl *slot) attend(member int, stage uint64) bool {
-	t, now, pace := &sl.closing.attendance, sl.env.Now(), pace(sl.Agreement)
+	t, now, pace := &sl.closing.attendance, sl.env.Now(), quorum.Pace(sl.Agreement)
 	hold := pace / 2
 	switch {
 	case stage > t.stage:

@@ -29,10 +29,10 @@ func (a *authority) due(term uint64) (count int) {
 // reload takes up each term's newest slots that wait on disk, those that have begun first.
 func (a *authority) reload() {
 	for number := a.lastPending(a.id, a.currentSlot()+1); number > 0 && len(a.overdue()) < 3*maxLive/2; number = a.lastPending(a.id, number) {
-		if a.due(a.terms.at(number)) < maxLive/2 {
+		if a.due(a.terms.At(number)) < maxLive/2 {
 			a.slot(number)
 		} else {
-			start, _ := a.terms.starts.Start(a.terms.from(number))
+			start, _ := a.terms.Starts().Start(a.terms.From(number))
 			number = min(number, start)
 		}
 	}

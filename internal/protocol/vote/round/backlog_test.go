@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -72,7 +73,7 @@ func TestSlotClosesLongBeforeALongPeriodEnds(t *testing.T) {
 	body.Authorities[0].Period, body.Authorities[0].Deadline = time.Minute, period
 	w := worldOf(t, sim.Options{Body: body})
 	w.Run(time.Minute - w.Now())
-	w.tap = func(host core.HostID, _ *round.Call) bool { return host < 2 }
+	w.tap = func(host core.HostID, _ *quorum.Call) bool { return host < 2 }
 	slot := sure(w.try(0, question("m"))).Motion.Slot.Number
 	w.Run(3 * period)
 	w.tap = nil
@@ -99,7 +100,7 @@ func TestFalseSignatureOnAPresentRoundIsChargedToItsSender(t *testing.T) {
 	forged := r.motion("m")
 	forged.Statement.Signature[0]++
 	r.ballots(forged, 1)
-	checked := r.ask(&round.Call{Kind: round.CallMotion, Value: &tally.Value{Slot: r.Slot, Motion: r.motion("m")}}, 1, 2)
+	checked := r.ask(&quorum.Call{Kind: quorum.CallMotion, Value: &tally.Value{Slot: r.Slot, Motion: r.motion("m")}}, 1, 2)
 	if len(checked) != 1 {
 		t.Errorf("%d of two voters checked its next motion, where one had seen the forgery", len(checked))
 	}

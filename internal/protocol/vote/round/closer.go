@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
 // maxRepeats is in how many of its turns a closer keeps a step's replies, before it begins again.
@@ -19,7 +20,7 @@ const maxRepeats = 3
 type closer struct {
 	sl    *slot
 	turn  uint64
-	calls caller
+	calls quorum.Caller
 	// began is when it last took the slot up.
 	began time.Duration
 	// callsEnd is when the retries of calls end.
@@ -31,8 +32,8 @@ type closer struct {
 	// recovered is set once it has fetched answers for restarted voters.
 	recovered bool
 
-	call *Call
-	step *signedShares
+	call *quorum.Call
+	step *quorum.Shares
 	// repeats counts the later turns in which the call was made again.
 	repeats int
 	// refusers holds the members that will not sign this step, and doubt the timer that gives the step up for that.
@@ -43,7 +44,7 @@ type closer struct {
 // close takes the slot up in a turn of this host's, unless another closer is at work on it. A turn that it took under a clock that was ahead does not count.
 func (sl *slot) close(turn uint64) {
 	c := sl.closer
-	if sl.gone || (c != nil && c.turn >= turn && sl.turnIsNear(c.turn)) || sl.member < 0 || sl.beyondRecovery() ||
+	if sl.gone || (c != nil && c.turn >= turn && sl.turnIsNear(c.turn)) || sl.Place < 0 || sl.beyondRecovery() ||
 		!sl.env.CatchUp.Complete() || sl.attended() || sl.auth.room() == 0 {
 		return
 	}
@@ -51,15 +52,15 @@ func (sl *slot) close(turn uint64) {
 		sl.withCheckedLock(func() { sl.close(turn) })
 		return
 	}
-	if c != nil && c.repeats < maxRepeats && c.call.View >= sl.View && c.call.stage() >= sl.closing.attendance.stage {
+	if c != nil && c.repeats < maxRepeats && c.call.View >= sl.View && c.call.Stage() >= sl.closing.attendance.stage {
 		// The replies so far still count, and so do those that are on their way.
 		c.turn = turn
 		c.repeats++
-		c.step.relax()
+		c.step.Relax()
 		c.address(c.call)
-		c.step.caller = c.calls
-		c.step.ask(c.call)
-		c.step.sumUp()
+		c.step.Caller = c.calls
+		c.step.Ask(c.call)
+		c.step.SumUp()
 	} else {
 		c.stop()
 		c = &closer{sl: sl, turn: turn, evidence: sl.Evidence}
@@ -67,7 +68,7 @@ func (sl *slot) close(turn uint64) {
 		c.resume()
 	}
 	c.began = sl.env.Now()
-	sl.attend(sl.member, 0)
+	sl.attend(sl.Place, 0)
 }
 
 // justBegan reports whether the attempt, which may be nil, still takes up room. It goes by the time, since a notice can name any turn that is near.
@@ -83,14 +84,14 @@ func (c *closer) stop() {
 }
 
 // yield gives way to a closer that has got further.
-func (c *closer) yield(other *Call) {
-	if c != nil && other.stage() > c.call.stage() {
+func (c *closer) yield(other *quorum.Call) {
+	if c != nil && other.Stage() > c.call.Stage() {
 		c.stop()
 	}
 }
 
 func (c *closer) endStep() {
-	c.step.stop()
+	c.step.Stop()
 	if c.doubt != nil {
 		c.doubt.Stop()
 	}
@@ -98,18 +99,18 @@ func (c *closer) endStep() {
 }
 
 // next ends the last step, and makes call the present one.
-func (c *closer) next(call *Call) {
+func (c *closer) next(call *quorum.Call) {
 	c.endStep()
 	c.address(call)
 	c.call, c.repeats = call, 0
 }
 
-func (c *closer) address(call *Call) {
+func (c *closer) address(call *quorum.Call) {
 	sl := c.sl
 	// Replies that come after the retries have ended are lost, so the retries last longer as the slot grows older.
-	lasting := min(max(2*pace(sl.Agreement), 2*(sl.env.Now()-sl.closing.leftAt)), turnsBehind*turnLength(sl.Agreement))
+	lasting := min(max(2*quorum.Pace(sl.Agreement), 2*(sl.env.Now()-sl.closing.leftAt)), turnsBehind*turnLength(sl.Agreement))
 	if c.callsEnd-sl.env.Now() < lasting*3/4 {
-		c.calls, c.callsEnd = sl.auth.newCaller(sl.Agreement, lasting), sl.env.Now()+lasting
+		c.calls, c.callsEnd = sl.auth.desk.NewCaller(sl.Agreement, lasting), sl.env.Now()+lasting
 	}
 	call.Slot, call.Turn = sl.Slot, c.turn
 	sl.auth.address(call)
@@ -133,7 +134,7 @@ func (c *closer) changeView() { c.poll(nil, nil, nil, c.propose) }
 // to their nonces. With their second answers instead, it hands both sets over.
 func (c *closer) poll(askers wire.Bits, nonces []uint64, answers *tally.ViewChange, done func(*tally.ViewChange)) {
 	cause := c.sl.cause
-	call := &Call{Kind: CallPoll, Value: &cause, View: 1, ViewChange: c.evidence, Nonces: nonces, Answers: answers}
+	call := &quorum.Call{Kind: quorum.CallPoll, Value: &cause, View: 1, ViewChange: c.evidence, Nonces: nonces, Answers: answers}
 	if c.evidence != nil {
 		call.View = c.evidence.View + 1
 	}
@@ -147,17 +148,17 @@ func (c *closer) poll(askers wire.Bits, nonces []uint64, answers *tally.ViewChan
 	call.Holds = own.Rank()
 	c.next(call)
 	p := &polling{closer: c, own: own, askers: askers, ranks: map[keys.Hash]uint64{}, restarted: map[int]uint64{}}
-	p.signedShares = c.calls.newSignedShares(p.onReply, func(certificates map[keys.Hash]tally.Certificate) {
-		certified := &tally.ViewChange{View: call.View, Asked: call.asks()}
+	p.Shares = c.calls.NewShares(p.onReply, func(certificates map[keys.Hash]tally.Certificate) {
+		certified := &tally.ViewChange{View: call.View, Asked: call.Asks()}
 		for digest, certificate := range certificates {
 			certified.Groups = append(certified.Groups, tally.Group{Rank: p.ranks[digest], Certificate: certificate})
 		}
 		slices.SortFunc(certified.Groups, func(a, b tally.Group) int { return cmp.Compare(a.Rank, b.Rank) })
 		done(certified)
 	})
-	p.enough, p.expect = p.suffice, c.calls.expecting(tally.PurposeSignedShare, c.sl.ViewChangeDigest(call.View, call.asks(), call.Holds))
-	c.step = p.signedShares
-	p.ask(call)
+	p.Enough, p.Expect = p.suffice, c.calls.Expecting(tally.PurposeSignedShare, c.sl.ViewChangeDigest(call.View, call.Asks(), call.Holds))
+	c.step = p.Shares
+	p.Ask(call)
 }
 
 // propose has the voters endorse the highest lock that is known, or else a failure.
@@ -171,7 +172,7 @@ func (c *closer) propose(certified *tally.ViewChange) {
 	// If a failure has not got through by now, too many others may have stopped.
 	promised := sl.promised()
 	failure.Ceded = promised.MayCede && (promised.Stopped || certified.View > 2)
-	call := &Call{Kind: CallEndorse, Value: &failure, View: certified.View, ViewChange: certified}
+	call := &quorum.Call{Kind: quorum.CallEndorse, Value: &failure, View: certified.View, ViewChange: certified}
 	if c.best != nil {
 		call.Carry(c.best)
 	}
@@ -179,17 +180,17 @@ func (c *closer) propose(certified *tally.ViewChange) {
 }
 
 // vote collects endorsements or commitments, and goes on to the outcome.
-func (c *closer) vote(call *Call) {
+func (c *closer) vote(call *quorum.Call) {
 	sl := c.sl
 	c.next(call)
-	if call.Kind == CallCommit {
+	if call.Kind == quorum.CallCommit {
 		lock := call.Lock()
-		c.step = c.calls.certify(call, sl.ClosingDigest(sl.env.Chain, lock), c.onRefusal, func(committed tally.Certificate) { c.finish(lock, committed) })
+		c.step = c.calls.Certify(call, sl.ClosingDigest(sl.env.Chain, lock), c.onRefusal, func(committed tally.Certificate) { c.finish(lock, committed) })
 		return
 	}
-	c.step = c.calls.certify(call, sl.EndorseDigest(call.View, call.Value.Hash()), c.onRefusal, func(endorsed tally.Certificate) {
+	c.step = c.calls.Certify(call, sl.EndorseDigest(call.View, call.Value.Hash()), c.onRefusal, func(endorsed tally.Certificate) {
 		lock := &tally.Lock{Value: *call.Value, View: call.View, Endorsed: endorsed}
-		c.vote((&Call{Kind: CallCommit, View: call.View, ViewChange: call.ViewChange}).Carry(lock))
+		c.vote((&quorum.Call{Kind: quorum.CallCommit, View: call.View, ViewChange: call.ViewChange}).Carry(lock))
 	})
 }
 
@@ -200,12 +201,12 @@ func (c *closer) finish(lock *tally.Lock, committed tally.Certificate) {
 		sl.publish(c.calls, &tally.Record{Lock: *lock, Committed: committed})
 		return
 	}
-	t.cede(&tally.Handover{Slot: sl.Slot, Successor: t.next(sl.Slot.Term), Stopped: committed, Only: lock}, sl.Slot.Number)
-	c.calls.announce(t.news(CallTerms, sl.Slot.Number), sl.auth.concerned(t.next(sl.Slot.Term))...)
+	t.Cede(&tally.Handover{Slot: sl.Slot, Successor: t.Next(sl.Slot.Term), Stopped: committed, Only: lock}, sl.Slot.Number)
+	c.calls.Announce(t.News(quorum.CallTerms, sl.Slot.Number), sl.auth.terms.Concerned(t.Next(sl.Slot.Term))...)
 }
 
 // onRefusal changes the view if those who refuse leave no quorum. If they are fewer, the silent get some time, and more in each view.
-func (c *closer) onRefusal(member int, report *Report) {
+func (c *closer) onRefusal(member int, report *quorum.Report) {
 	sl := c.sl
 	if report.Record != nil {
 		c.onRecord(member, report.Record)
@@ -217,7 +218,7 @@ func (c *closer) onRefusal(member int, report *Report) {
 			others.Add(other)
 		}
 	}
-	wait := pace(sl.Agreement) / 2 << min(c.call.View-1, maxDoublings)
+	wait := quorum.Pace(sl.Agreement) / 2 << min(c.call.View-1, maxDoublings)
 	if !sl.IsQuorum(others) {
 		wait = 0
 	} else if c.doubt != nil {

@@ -65,14 +65,14 @@ func (o *opening) age() time.Duration { return o.env.Now() - o.wait.openedAt }
 // firstHalfIn returns when the votes that were cast in the first half of the round have had time to come. That is
 // later where steps are too slow to end in time anyway. The round may then fail, which is never wrong.
 func (o *opening) firstHalfIn() time.Duration {
-	return o.Deadline*5/8 + 2*max(0, o.ballots.call.NextStep()-o.Deadline/5)
+	return o.Deadline*5/8 + 2*max(0, o.ballots.Call.NextStep()-o.Deadline/5)
 }
 
 // awaitsTheLiving reports whether a ballot is missing from a host that replied in the last round.
 func (o *opening) awaitsTheLiving() bool {
 	heard := o.auth.lately.heard
 	for at, member := range o.Members {
-		if !o.ballots.answered.Has(at) && o.eligible(at) && (heard == nil || heard.Has(int(member.Host))) {
+		if !o.ballots.Answered.Has(at) && o.eligible(at) && (heard == nil || heard.Has(int(member.Host))) {
 			return true
 		}
 	}
@@ -88,26 +88,26 @@ func (o *opening) keepWaiting() {
 		return
 	}
 	// Hosts that were slow to vote may be quick in the next step, so each ballot can only shorten the guess.
-	step := max(o.ballots.call.NextStep(), o.auth.lately.steps/2)
+	step := max(o.ballots.Call.NextStep(), o.auth.lately.steps/2)
 	w.latest = max(w.latest, latestClose(o.Deadline, step))
-	until, ambushed := min(w.within, w.latest), o.ballots.call.IfAmbushed(2)+o.auth.lately.steps
+	until, ambushed := min(w.within, w.latest), o.ballots.Call.IfAmbushed(2)+o.auth.lately.steps
 	if o.awaitsTheLiving() {
 		until = max(until, latestClose(o.Deadline, ambushed/2))
 		until = max(until, min(w.quorumAfter+lull, w.latest)) // They may be just behind a quorum that was itself late.
 		// A host that got the motion late gives its agents half of what was left.
-		if late := o.ballots.call.HeardBy(); late > 0 {
-			until = max(until, min((o.Deadline+late)/2+o.ballots.call.NextStep(), w.latest))
+		if late := o.ballots.Call.HeardBy(); late > 0 {
+			until = max(until, min((o.Deadline+late)/2+o.ballots.Call.NextStep(), w.latest))
 		}
 	} else { // Those who are missing were so a round ago. They get no time that slow steps may need.
 		until = min(until, latestClose(o.Deadline, step*3/2))
 	}
-	if o.env.Now()-w.ballotAt < lull || o.ballots.checking {
+	if o.env.Now()-w.ballotAt < lull || o.ballots.Checking {
 		until = max(until, min(max(o.firstHalfIn(), w.latest), w.within+maxLulls*lull))
 	}
 	w.over = w.over || age >= until
 	if w.over {
 		until = o.firstHalfIn()
-		o.ballots.call.Brace(ambushed)
+		o.ballots.Call.Brace(ambushed)
 		o.tryToClose()
 	}
 	if age < until {
@@ -141,7 +141,7 @@ func (o *opening) noteBallot(choices []int) {
 
 // noteVoters remembers at the deadline who took part, and whether any agent was silent.
 func (o *opening) noteVoters() {
-	o.auth.lately.heard, o.auth.lately.silent = o.calls.heard, false
+	o.auth.lately.heard, o.auth.lately.silent = o.calls.Heard, false
 	for _, choices := range o.choices {
 		o.auth.lately.silent = o.auth.lately.silent || slices.Contains(choices, tally.Silent)
 	}

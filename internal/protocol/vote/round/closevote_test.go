@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -318,9 +319,9 @@ func TestNearVotersThatWereSlowShortenTheGuessOfTheNextStep(t *testing.T) {
 func TestPausedOpenerCutsNoLaterVoteShort(t *testing.T) {
 	w := newWorld(t, 10)
 	w.delayLinks(40 * time.Millisecond)
-	w.tap = func(host core.HostID, call *round.Call) bool {
-		if host == 1 && call.Kind == round.CallCommit {
-			w.tap = func(_ core.HostID, call *round.Call) bool { return call.View == 0 }
+	w.tap = func(host core.HostID, call *quorum.Call) bool {
+		if host == 1 && call.Kind == quorum.CallCommit {
+			w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.View == 0 }
 			w.stall(0, 3*period)
 		}
 		return true

@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
 // maxRaises is how often one closer may raise a voter's view in two paces.
@@ -41,7 +42,7 @@ type closing struct {
 	lockChecked bool
 	raises      map[core.HostID][]time.Duration
 	// last is the last call to endorse or commit that this host has obeyed.
-	last *Call
+	last *quorum.Call
 
 	attendance attendance
 	// notified is the last turn whose closer was told of the slot.
@@ -75,15 +76,15 @@ func (sl *slot) jobDone() {
 }
 
 // onCloserCall verifies all that a call rests on, so that the state then changes in one step.
-func (sl *slot) onCloserCall(req request, c *Call) {
-	if sl.gone || sl.Members[closerOf(sl.Agreement, c.Turn)].Host != req.Caller || !sl.turnIsNear(c.Turn) || !sl.auth.charge(req.Caller, signingCost) {
+func (sl *slot) onCloserCall(req request, c *quorum.Call) {
+	if sl.gone || sl.Members[closerOf(sl.Agreement, c.Turn)].Host != req.Caller || !sl.turnIsNear(c.Turn) || !sl.auth.desk.Charge(req.Caller, quorum.SigningCost) {
 		return
 	}
 	sl.verifyCall(req, c)
 }
 
 // verifyCall takes one call at a time, so that closers who ask for the same cost one check between them.
-func (sl *slot) verifyCall(req request, c *Call) {
+func (sl *slot) verifyCall(req request, c *quorum.Call) {
 	if sl.gone || sl.barred() != "" {
 		return
 	}
@@ -98,7 +99,7 @@ func (sl *slot) verifyCall(req request, c *Call) {
 		return
 	}
 	sl.busy++
-	sl.auth.checkFor(req.Caller, checks, sums, func(err error) {
+	sl.auth.desk.CheckFor(req.Caller, checks, sums, func(err error) {
 		sl.jobDone()
 		if err == nil && !sl.gone {
 			obey()
@@ -107,18 +108,18 @@ func (sl *slot) verifyCall(req request, c *Call) {
 }
 
 // unverified returns the checks that a call needs, and how many sums they hold. It leaves out what this host has checked before.
-func (sl *slot) unverified(c *Call) (checks []claimer, sums int) {
-	if last := sl.closing.last; last != nil && last.Kind == CallEndorse && last.stage() == c.stage() && last.Value.Hash() == c.Value.Hash() {
+func (sl *slot) unverified(c *quorum.Call) (checks []quorum.Claimer, sums int) {
+	if last := sl.closing.last; last != nil && last.Kind == quorum.CallEndorse && last.Stage() == c.Stage() && last.Value.Hash() == c.Value.Hash() {
 		return nil, 0
 	}
 	add := func(certificate *tally.ViewChange) {
-		checks = append(checks, viewChangeClaims(sl.Agreement, certificate))
+		checks = append(checks, quorum.ViewChangeClaims(sl.Agreement, certificate))
 		sums += len(certificate.Groups)
 	}
 	recovers := c.Answers != nil && sl.recovering()
 	if shown, held := c.ViewChange, sl.Evidence; shown != nil {
 		// A certificate that only shows a quorum in some view is no news to a host that has seen one there.
-		old := held != nil && shown.View <= held.View && c.Kind != CallEndorse && !recovers
+		old := held != nil && shown.View <= held.View && c.Kind != quorum.CallEndorse && !recovers
 		if !old && (held == nil || !slices.Equal(tally.Encode(shown), tally.Encode(held))) {
 			add(shown)
 		}
@@ -132,12 +133,12 @@ func (sl *slot) unverified(c *Call) (checks []claimer, sums int) {
 	return checks, sums
 }
 
-func (sl *slot) lockClaims(lock *tally.Lock) claimer {
-	return valueClaims(&lock.Value, sl.knows(&lock.Value), lock.Claims)
+func (sl *slot) lockClaims(lock *tally.Lock) quorum.Claimer {
+	return quorum.ValueClaims(&lock.Value, sl.knows(&lock.Value), lock.Claims)
 }
 
 // knowsLock reports whether this host has verified a lock that is as good as the call's.
-func (sl *slot) knowsLock(c *Call) bool { return sl.closing.lockChecked && sl.HasLock(c.Lock()) }
+func (sl *slot) knowsLock(c *quorum.Call) bool { return sl.closing.lockChecked && sl.HasLock(c.Lock()) }
 
 // withCheckedLock calls then once this host's own lock is known to be true, or has been discarded.
 func (sl *slot) withCheckedLock(then func()) {
@@ -147,7 +148,7 @@ func (sl *slot) withCheckedLock(then func()) {
 		return
 	}
 	sl.busy++
-	sl.auth.checkFor(sl.env.Self, []claimer{sl.lockClaims(own)}, 0, func(err error) {
+	sl.auth.desk.CheckFor(sl.env.Self, []quorum.Claimer{sl.lockClaims(own)}, 0, func(err error) {
 		sl.jobDone()
 		if sl.gone || errors.Is(err, manifest.ErrCannotJudge) {
 			return
@@ -161,7 +162,7 @@ func (sl *slot) withCheckedLock(then func()) {
 }
 
 // obey puts a closer's verified call to the agreement, and sends what that allows.
-func (sl *slot) obey(req request, c *Call) {
+func (sl *slot) obey(req request, c *quorum.Call) {
 	// A certificate shows that a quorum has left the opener's view, whatever this host's clock says.
 	sl.leave()
 	sl.closing.lockChecked = true
@@ -169,24 +170,24 @@ func (sl *slot) obey(req request, c *Call) {
 		return
 	}
 	var out agreement.Output
-	var wrap *Report
+	var wrap *quorum.Report
 	switch c.Kind {
-	case CallPoll:
+	case quorum.CallPoll:
 		if c.Answers != nil && !sl.beyondRecovery() {
-			sl.Recover(c.answers(), sl.liars())
+			sl.Recover(c.AsAnswers(), sl.liars())
 		}
-		out = sl.AnswerPoll(c.View, c.ViewChange, c.asks())
-		wrap = &Report{Slot: sl.Slot}
+		out = sl.AnswerPoll(c.View, c.ViewChange, c.Asks())
+		wrap = &quorum.Report{Slot: sl.Slot}
 		if sl.Lock.Rank() != c.Holds {
 			wrap.Lock = sl.Lock
 		}
-	case CallEndorse:
-		out = sl.Endorse(c.proposal(), sl.promised())
+	case quorum.CallEndorse:
+		out = sl.Endorse(c.AsProposal(), sl.promised())
 	default:
 		out = sl.Commit(c.Lock(), c.ViewChange)
 		out.Sign = sl.ClosingDigest(sl.env.Chain, c.Lock())
 	}
-	if c.View == sl.View && sl.attend(closerOf(sl.Agreement, c.Turn), c.stage()) && req.Caller != sl.env.Self {
+	if c.View == sl.View && sl.attend(closerOf(sl.Agreement, c.Turn), c.Stage()) && req.Caller != sl.env.Self {
 		sl.closer.yield(c)
 	}
 	switch out.Refusal {
@@ -194,20 +195,20 @@ func (sl *slot) obey(req request, c *Call) {
 		sl.remember(c)
 		sl.promise(req, out, wrap)
 	case agreement.Restarted:
-		sl.refuse(req, &Report{Nonce: sl.Nonce()})
+		sl.refuse(req, &quorum.Report{Nonce: sl.Nonce()})
 	case agreement.Overtaken, agreement.Forbidden:
-		sl.refuse(req, &Report{Evidence: sl.Evidence})
+		sl.refuse(req, &quorum.Report{Evidence: sl.Evidence})
 	}
 }
 
 // remember keeps a call that a later closer can repeat. It puts in this host's own certificates wherever the call's may be unchecked.
-func (sl *slot) remember(c *Call) {
-	if c.Kind == CallPoll || (sl.closing.last != nil && sl.closing.last.stage() >= c.stage()) {
+func (sl *slot) remember(c *quorum.Call) {
+	if c.Kind == quorum.CallPoll || (sl.closing.last != nil && sl.closing.last.Stage() >= c.Stage()) {
 		return
 	}
 	kept := *c
 	kept.Answers, kept.Nonces = nil, nil
-	if c.Kind == CallCommit {
+	if c.Kind == quorum.CallCommit {
 		kept.ViewChange = sl.Evidence
 	}
 	if c.Rank > 0 && sl.HasLock(c.Lock()) {
@@ -218,7 +219,7 @@ func (sl *slot) remember(c *Call) {
 
 func (sl *slot) mayRaise(closer core.HostID) bool {
 	now := sl.env.Now()
-	recent := slices.DeleteFunc(sl.closing.raises[closer], func(at time.Duration) bool { return now-at > 2*pace(sl.Agreement) })
+	recent := slices.DeleteFunc(sl.closing.raises[closer], func(at time.Duration) bool { return now-at > 2*quorum.Pace(sl.Agreement) })
 	if sl.closing.raises == nil {
 		sl.closing.raises = map[core.HostID][]time.Duration{}
 	}
@@ -245,7 +246,7 @@ func (sl *slot) liars() (liars wire.Bits) {
 // So does an earlier term's round from before this one's start, where it can have saved nothing.
 func (sl *slot) beyondRecovery() bool {
 	gaveUp := sl.cause.Tally != nil && sl.cause.Tally.Failed()
-	start, _ := sl.auth.terms.certified.Start(sl.Slot.Term)
+	start, _ := sl.auth.terms.Certified().Start(sl.Slot.Term)
 	ceded := sl.cause.Motion.Slot.Term < sl.Slot.Term && sl.Slot.Number < start
 	return len(sl.Members) == 1 && sl.recovering() && sl.Lock == nil && !gaveUp && !ceded
 }

@@ -8,18 +8,19 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // watchReports collects the reports that voters send from now on.
-func (w *world) watchReports() *[]*round.Report {
-	var reports []*round.Report
+func (w *world) watchReports() *[]*quorum.Report {
+	var reports []*quorum.Report
 	for _, h := range w.Hosts {
 		send := h.Node.Gather.Reply
 		h.Node.Gather.Reply = func(in *gather.Incoming, payload []byte) {
-			if report := sure(round.DecodeReply(payload)).Report; report != nil {
+			if report := sure(quorum.DecodeReply(payload)).Report; report != nil {
 				reports = append(reports, report)
 			}
 			send(in, payload)
@@ -32,7 +33,7 @@ func (w *world) watchReports() *[]*round.Report {
 func TestVotersDoNotShowACloserTheLockThatItHolds(t *testing.T) {
 	w := newWorld(t, 7)
 	reports := w.watchReports()
-	w.swallow(round.CallOutcome)
+	w.swallow(quorum.CallOutcome)
 	slot := w.propose(0)
 	w.Run(period / 2)
 	w.Hosts[0].Crash()
@@ -52,7 +53,7 @@ func TestOnlySomeVotersSendACloserTheRecord(t *testing.T) {
 	for host := range core.HostID(hosts) {
 		voters = append(voters, host)
 	}
-	poll := &round.Call{Kind: round.CallPoll, Slot: record.Slot, Value: &record.Value, View: 1}
+	poll := &quorum.Call{Kind: quorum.CallPoll, Slot: record.Slot, Value: &record.Value, View: 1}
 	closer := w.Hosts[1].Node
 	closer.Env.After(0, func() {
 		closer.Gather.NewSeries(0, closer.Env.Now()+period).Call(gather.Request{Payload: poll.Encode(), Voters: voters})
@@ -80,7 +81,7 @@ func TestSlotClosesThoughOnlyOneVoterOfABareQuorumHasTheRecord(t *testing.T) {
 		a := &options.Body.Authorities[0]
 		options.Seed, a.Openers, a.Proposers = seed, []core.HostID{opener}, nil
 		w := worldOf(t, options)
-		w.swallow(round.CallOutcome)
+		w.swallow(quorum.CallOutcome)
 		slot := w.propose(opener)
 		w.want(round.Saved, slot, period, opener)
 		for _, h := range w.Hosts[hosts-hosts/3:] {

@@ -12,19 +12,20 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // overdueSlot opens a round that gets no further than its ballots, and runs to just before its deadline.
-func (w *world) overdueSlot(watch func(core.HostID, *round.Call) bool) (tally.Agreement, *tally.Value) {
+func (w *world) overdueSlot(watch func(core.HostID, *quorum.Call) bool) (tally.Agreement, *tally.Value) {
 	var value *tally.Value
-	w.tap = func(host core.HostID, call *round.Call) bool {
-		if call.Kind == round.CallMotion {
+	w.tap = func(host core.HostID, call *quorum.Call) bool {
+		if call.Kind == quorum.CallMotion {
 			value = call.Value
 		}
 		if call.View == 0 {
-			return call.Kind != round.CallEndorse
+			return call.Kind != quorum.CallEndorse
 		}
 		return watch(host, call)
 	}
@@ -43,7 +44,7 @@ func TestHonestClosersDoNotContestASlot(t *testing.T) {
 	for _, delay := range []time.Duration{2 * time.Millisecond, period / 8} {
 		w := newWorld(t, 7)
 		turns := map[uint64]bool{}
-		a, _ := w.overdueSlot(func(_ core.HostID, call *round.Call) bool {
+		a, _ := w.overdueSlot(func(_ core.HostID, call *quorum.Call) bool {
 			turns[call.Turn] = true
 			return true
 		})
@@ -56,11 +57,11 @@ func TestHonestClosersDoNotContestASlot(t *testing.T) {
 }
 
 func TestNextCloserGoesOnWhereADeadOneLeftOff(t *testing.T) {
-	for _, last := range []round.CallKind{round.CallEndorse, round.CallCommit} {
+	for _, last := range []quorum.CallKind{quorum.CallEndorse, quorum.CallCommit} {
 		w := newWorld(t, 7)
 		var a tally.Agreement
 		killed := false
-		a, _ = w.overdueSlot(func(_ core.HostID, call *round.Call) bool {
+		a, _ = w.overdueSlot(func(_ core.HostID, call *quorum.Call) bool {
 			for member := range a.Members {
 				if !killed && call.Kind == last && round.NextTurn(a, member, sim.Epoch.Add(w.Now()-period/10)) == call.Turn {
 					killed = true
@@ -78,21 +79,21 @@ func TestNextCloserGoesOnWhereADeadOneLeftOff(t *testing.T) {
 }
 
 // lyingCloser returns an overdue slot, and a way for host 3 to poll in it. That host's own closer gets no further than a poll.
-func lyingCloser(t *testing.T) (*world, tally.Agreement, func(previous *tally.ViewChange, onReply func(round.Reply))) {
+func lyingCloser(t *testing.T) (*world, tally.Agreement, func(previous *tally.ViewChange, onReply func(quorum.Reply))) {
 	w := newWorld(t, 4)
 	w.guilty[3] = true
 	var a tally.Agreement
-	a, value := w.overdueSlot(func(_ core.HostID, call *round.Call) bool {
-		return call.Kind == round.CallPoll || call.Turn%4 != round.NextTurn(a, 3, sim.Epoch)%4
+	a, value := w.overdueSlot(func(_ core.HostID, call *quorum.Call) bool {
+		return call.Kind == quorum.CallPoll || call.Turn%4 != round.NextTurn(a, 3, sim.Epoch)%4
 	})
-	return w, a, func(previous *tally.ViewChange, onReply func(round.Reply)) {
-		poll := &round.Call{Kind: round.CallPoll, Slot: a.Slot, Value: value, View: 1, ViewChange: previous, Turn: round.NextTurn(a, 3, sim.Epoch.Add(w.Now()))}
+	return w, a, func(previous *tally.ViewChange, onReply func(quorum.Reply)) {
+		poll := &quorum.Call{Kind: quorum.CallPoll, Slot: a.Slot, Value: value, View: 1, ViewChange: previous, Turn: round.NextTurn(a, 3, sim.Epoch.Add(w.Now()))}
 		if previous != nil {
 			poll.View = previous.View + 1
 		}
 		w.Hosts[3].Do(func(n *node.Node) {
 			n.Gather.NewSeries(0, n.Env.Now()+period/20).Call(gather.Request{Payload: poll.Encode(), Voters: span(0, 3), OnReply: func(_ core.HostID, data []byte) {
-				onReply(sure(round.DecodeReply(data)))
+				onReply(sure(quorum.DecodeReply(data)))
 			}})
 		})
 	}
@@ -101,7 +102,7 @@ func lyingCloser(t *testing.T) (*world, tally.Agreement, func(previous *tally.Vi
 func TestCloserThatOnlyLooksBusyHoldsUpNoSlot(t *testing.T) {
 	w, a, poll := lyingCloser(t)
 	for at := time.Duration(0); at < 10*time.Second; at += 5 * time.Millisecond {
-		w.After(at, func() { poll(nil, func(round.Reply) {}) })
+		w.After(at, func() { poll(nil, func(quorum.Reply) {}) })
 	}
 	w.want(round.Failed, a.Slot.Number, 5*time.Second)
 }
@@ -120,7 +121,7 @@ func TestCloserThatRunsThroughViewsHoldsUpNoSlot(t *testing.T) {
 	raise = func() {
 		var shares []*tally.SignedShare
 		previous := reached
-		poll(previous, func(reply round.Reply) {
+		poll(previous, func(reply quorum.Reply) {
 			if reply.Report != nil && viewOf(reply.Report.Evidence) > viewOf(reached) {
 				reached = reply.Report.Evidence
 			}
@@ -143,8 +144,8 @@ func TestCloserThatRunsThroughViewsHoldsUpNoSlot(t *testing.T) {
 func TestStepThatSomeRefuseAndTheRestCannotFinishIsGivenUp(t *testing.T) {
 	w := newWorld(t, 10)
 	struck := false
-	a, _ := w.overdueSlot(func(_ core.HostID, call *round.Call) bool {
-		if call.Kind == round.CallEndorse && !struck {
+	a, _ := w.overdueSlot(func(_ core.HostID, call *quorum.Call) bool {
+		if call.Kind == quorum.CallEndorse && !struck {
 			struck = true
 			w.After(0, func() {
 				closer := slices.IndexFunc(span(0, 10), func(host core.HostID) bool {
@@ -208,8 +209,8 @@ func TestFalseViewChangesCostTheirSenderAndStopNoRound(t *testing.T) {
 	calm := tenRounds()
 	victim := w.Hosts[1].Node.Env
 	victim.Loop = urgentChecks{victim.Loop, &sums, &urgent}
-	w.tap = func(_ core.HostID, call *round.Call) bool {
-		if call.Kind != round.CallMotion {
+	w.tap = func(_ core.HostID, call *quorum.Call) bool {
+		if call.Kind != quorum.CallMotion {
 			return true
 		}
 		a := sure(tally.Of(w.Chain, call.Slot))
@@ -219,7 +220,7 @@ func TestFalseViewChangesCostTheirSenderAndStopNoRound(t *testing.T) {
 			lie.Groups[member].Members.Add(member)
 		}
 		for i := range 5 {
-			poll := &round.Call{Kind: round.CallPoll, Slot: a.Slot, Value: call.Value, View: 41, ViewChange: lie, Turn: round.NextTurn(a, 12, a.Start())}
+			poll := &quorum.Call{Kind: quorum.CallPoll, Slot: a.Slot, Value: call.Value, View: 41, ViewChange: lie, Turn: round.NextTurn(a, 12, a.Start())}
 			w.After(time.Duration(i)*time.Millisecond, func() { w.tell(12, poll, 0, 1) })
 		}
 		return true
@@ -261,11 +262,11 @@ func TestEachFailedRoundCostsOneClosersTurnHoweverBusyTheHostsAre(t *testing.T) 
 		h.Overload = 500 * time.Millisecond
 	}
 	turns := map[uint64]bool{}
-	w.tap = func(_ core.HostID, call *round.Call) bool {
+	w.tap = func(_ core.HostID, call *quorum.Call) bool {
 		if call.View > 0 {
 			turns[call.Turn] = true
 		}
-		return call.View > 0 || call.Kind != round.CallEndorse // So a round is always in flight.
+		return call.View > 0 || call.Kind != quorum.CallEndorse // So a round is always in flight.
 	}
 	var slots []uint64
 	for range 60 {
@@ -284,11 +285,11 @@ func TestCallsThatComeAfterTheirDeadlineAreDroppedUnchecked(t *testing.T) {
 	r := newWorld(t, 4).rogue()
 	m := r.motion("open")
 	value := r.tally(m, r.ballots(m, 0, 2, 3))
-	r.tap = func(_ core.HostID, call *round.Call) bool { return call.View == 0 }
+	r.tap = func(_ core.HostID, call *quorum.Call) bool { return call.View == 0 }
 	r.world.Hosts[1].Overload = time.Millisecond
 	r.world.Hosts[1].Node.Env.Ports[core.PortRound] = func(core.Packet) {}
 	r.Run(period)
-	replies := append(r.ask(&round.Call{Kind: round.CallMotion, Value: value}, 1), r.ask(&round.Call{Kind: round.CallEndorse, Value: value}, 1)...)
+	replies := append(r.ask(&quorum.Call{Kind: quorum.CallMotion, Value: value}, 1), r.ask(&quorum.Call{Kind: quorum.CallEndorse, Value: value}, 1)...)
 	if state := r.known(1, r.Slot.Number).State; len(replies) > 0 || state != 0 {
 		t.Errorf("%d replies, and the slot is %v", len(replies), state)
 	}
@@ -302,7 +303,7 @@ func TestOneHostsNoticesUseUpOnlyItsOwnAllowance(t *testing.T) {
 		w.Host(name).Do(func(n *node.Node) {
 			n.Env.Ports[core.PortRound] = func(core.Packet) { answers[n.Env.Self]++ }
 			for turn := range uint64(times) {
-				notice := round.Notice(n.Env, &round.Call{Kind: round.CallOverdue, Slot: value.Slot, Value: value, Turn: turn})
+				notice := quorum.Notice(n.Env, &quorum.Call{Kind: quorum.CallOverdue, Slot: value.Slot, Value: value, Turn: turn})
 				n.Env.Net.Send(core.Path{n.Env.Self, 1, 0}, core.PortRound, core.ClassRound, notice)
 			}
 		})
@@ -321,7 +322,7 @@ func TestOneHostsNoticesUseUpOnlyItsOwnAllowance(t *testing.T) {
 func TestOverdueSlotWaitsForTheRoundInFlightButNotForEver(t *testing.T) {
 	w := newWorld(t, 4)
 	var began time.Duration
-	a, _ := w.overdueSlot(func(core.HostID, *round.Call) bool {
+	a, _ := w.overdueSlot(func(core.HostID, *quorum.Call) bool {
 		began = cmp.Or(began, w.Now())
 		return true
 	})
@@ -338,7 +339,7 @@ func TestOverdueSlotWaitsForTheRoundInFlightButNotForEver(t *testing.T) {
 
 func TestSlotClosesThoughEachStepOutlastsATurnOfEveryCloser(t *testing.T) {
 	w := newWorld(t, 4)
-	a, _ := w.overdueSlot(func(core.HostID, *round.Call) bool { return true })
+	a, _ := w.overdueSlot(func(core.HostID, *quorum.Call) bool { return true })
 	w.delayLinks(3 * time.Second)
 	w.want(round.Failed, a.Slot.Number, time.Minute)
 }
@@ -346,7 +347,7 @@ func TestSlotClosesThoughEachStepOutlastsATurnOfEveryCloser(t *testing.T) {
 func TestHostsThatWakeFromAStallGiveTheNextRoundTimeToArrive(t *testing.T) {
 	w := newWorld(t, 7)
 	var began time.Duration
-	a, _ := w.overdueSlot(func(core.HostID, *round.Call) bool {
+	a, _ := w.overdueSlot(func(core.HostID, *quorum.Call) bool {
 		began = cmp.Or(began, w.Now())
 		return true
 	})
@@ -370,7 +371,7 @@ func TestOneOpenersOverdueSlotDoesNotWaitLongWhileOtherAuthoritiesKeepUp(t *test
 	other.Name = "other"
 	body.Authorities = append(body.Authorities, other)
 	w := worldOf(t, sim.Options{Body: body})
-	a, _ := w.overdueSlot(func(core.HostID, *round.Call) bool { return true })
+	a, _ := w.overdueSlot(func(core.HostID, *quorum.Call) bool { return true })
 	w.choose = func(manifest.AgentID) int { return silent }
 	w.propose(0)
 	w.want(round.Failed, a.Slot.Number, period/2)
@@ -378,7 +379,7 @@ func TestOneOpenersOverdueSlotDoesNotWaitLongWhileOtherAuthoritiesKeepUp(t *test
 
 func TestClosersThatTookATurnWithTheirClocksAheadTakeTheNextTrueOne(t *testing.T) {
 	w := newWorld(t, 4)
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind == round.CallMotion }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind == quorum.CallMotion }
 	slot := w.propose(0)
 	w.Run(2 * period)
 	w.setClocks(4 * time.Hour)
@@ -392,7 +393,7 @@ func TestClosersThatTookATurnWithTheirClocksAheadTakeTheNextTrueOne(t *testing.T
 // Relays drop host 4's notices on every path that it tries, so only those that ride on its searches arrive.
 func TestNoticeThatOnlyASearchBringsIsAnswered(t *testing.T) {
 	w := newWorld(t, 5)
-	w.swallow(round.CallEndorse, 4)
+	w.swallow(quorum.CallEndorse, 4)
 	slot := w.propose(0)
 	w.Run(period / 4)
 	ports := &w.Hosts[4].Node.Env.Ports

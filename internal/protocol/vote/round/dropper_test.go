@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -25,7 +26,7 @@ func TestVoterThatOnlyARetryReachesStillCommitsByAShortDeadline(t *testing.T) {
 			for _, link := range body.Links {
 				w.Link(link.A, link.B).Delay = delay
 			}
-			w.tap = func(host core.HostID, call *round.Call) bool { return host != 0 || call.Kind != round.CallCommit }
+			w.tap = func(host core.HostID, call *quorum.Call) bool { return host != 0 || call.Kind != quorum.CallCommit }
 			// Host 5 could decide the result, so the opener waits for it as long as it may.
 			w.choose = func(agent manifest.AgentID) int { return []int{no, yes, yes, no, yes, yes, no}[agent] }
 			w.nextSlot()
@@ -50,7 +51,7 @@ func TestHostThatMissedAnOutcomeGetsItAroundARelayThatDropsItsNotices(t *testing
 	a.Voters, a.Openers, a.Proposers = a.Voters[:2], []manifest.HostID{0, 2}, nil
 	w := worldOf(t, sim.Options{Body: body})
 	w.Run(10 * period) // Its questions at the start are over, whose loss would move its paths too.
-	w.swallow(round.CallOutcome, 2)
+	w.swallow(quorum.CallOutcome, 2)
 	relay := w.Hosts[3].Node.Relay
 	castBallot := relay.Build
 	relay.Build = func(draft *block.Draft) block.Built {
@@ -69,7 +70,7 @@ func TestVoterThatMissedAStartGetsItAroundARelayThatDropsItsQuestions(t *testing
 	a.Voters, a.Openers, a.Proposers = []manifest.AgentID{0, 1, 2, 6}, []manifest.HostID{0}, nil
 	w := worldOf(t, sim.Options{Body: body})
 	w.Run(10 * period)
-	w.tap = func(host core.HostID, call *round.Call) bool { return host != 2 || call.Kind != round.CallTerms }
+	w.tap = func(host core.HostID, call *quorum.Call) bool { return host != 2 || call.Kind != quorum.CallTerms }
 	w.Hosts[2].Node.Env.Ports[core.PortHistory] = func(core.Packet) {}
 	relay := w.Hosts[3].Node.Relay
 	castBallot := relay.Build
@@ -82,8 +83,8 @@ func TestVoterThatMissedAStartGetsItAroundARelayThatDropsItsQuestions(t *testing
 	w.publish(0, changeRules)
 	w.Run(period / 4)
 	// In a large electorate, its own turn to collect stops would be minutes away.
-	w.tap = func(_ core.HostID, call *round.Call) bool {
-		return call.Kind != round.CallStop && call.Kind != round.CallTerms
+	w.tap = func(_ core.HostID, call *quorum.Call) bool {
+		return call.Kind != quorum.CallStop && call.Kind != quorum.CallTerms
 	}
 	w.Run(period)
 	for range 3 {

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -135,9 +136,9 @@ func (w *world) forgetLock() (slot uint64, lock *tally.Lock) {
 		disk.Put("round-marks", []byte("lease\x00\x00\x00\x00"), disk.Get("round-marks", []byte("voting-lease\x00\x00\x00\x00")))
 		synced = append(synced, disk)
 	}
-	w.tap = func(_ core.HostID, call *round.Call) bool {
+	w.tap = func(_ core.HostID, call *quorum.Call) bool {
 		lock = cmp.Or(lock, call.Lock())
-		return call.Kind != round.CallCommit
+		return call.Kind != quorum.CallCommit
 	}
 	slot = w.propose(0)
 	w.Run(period / 8)
@@ -169,7 +170,7 @@ func TestLockThatComesToLightAfterItsSlotWasListedAsEmptySavesNothing(t *testing
 	w.Run(10 * period)
 	wantStates(t, w.slots(2, slot, 1), round.Empty)
 	shown := 0
-	w.tap = func(_ core.HostID, call *round.Call) bool {
+	w.tap = func(_ core.HostID, call *quorum.Call) bool {
 		shown += int(call.Rank)
 		return true
 	}

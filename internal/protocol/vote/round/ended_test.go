@@ -26,7 +26,7 @@ func retire(b *manifest.Body) { b.Authorities[0].Retired = true }
 // export returns a record's evidence, and the network as a verifier of the host's export would open it.
 func (w *world) export(host int, record *tally.Record) (*verify.Network, []byte) {
 	h := w.Hosts[host]
-	evidence := h.Node.Rounds.Evidence(record)
+	evidence := h.Node.Rounds.Terms.Evidence(record)
 	files := sure(sure(tally.DecodeEvidence(evidence)).Excerpt(h.Chain))
 	return sure(verify.Open(h.Chain.Latest().NetworkID().String(), files...)), evidence
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -86,7 +87,7 @@ func TestNewElectorateWaitsForTheOldQuorumToStop(t *testing.T) {
 
 func TestOldElectorateStillClosesEarlierSlots(t *testing.T) {
 	w := twoElectorates(t)
-	w.swallow(round.CallEndorse)
+	w.swallow(quorum.CallEndorse)
 	slot := w.propose(0)
 	w.amend(0, toSecondElectorate)
 	if result := w.want(round.Failed, slot, 2*period, 0, 1, 2, 3); result.Record.Slot.Term != 1 {
@@ -216,8 +217,8 @@ func TestVoterThatHasLeftStillGetsAnOutcomeForARoundThatOnlyItHeard(t *testing.T
 	w.Hosts[3].Do(func(n *node.Node) {
 		sender := &core.Env{Self: 0, Incarnation: r.env.Incarnation, Signer: r.env.Signer, Chain: n.Env.Chain}
 		m.Sign(sender.Sign)
-		call := &round.Call{Kind: round.CallOverdue, Slot: m.Slot, Value: &tally.Value{Slot: m.Slot, Motion: m}}
-		n.Env.Ports[core.PortRound](core.Packet{Origin: 0, Path: core.Path{0, 3}, Payload: round.Notice(sender, call)})
+		call := &quorum.Call{Kind: quorum.CallOverdue, Slot: m.Slot, Value: &tally.Value{Slot: m.Slot, Motion: m}}
+		n.Env.Ports[core.PortRound](core.Packet{Origin: 0, Path: core.Path{0, 3}, Payload: quorum.Notice(sender, call)})
 	})
 	w.Heal()
 	w.want(round.Failed, m.Slot.Number, 10*period, 3)
@@ -265,7 +266,7 @@ func TestVoterThatIsCatchingUpAnswersADriverOnceItMay(t *testing.T) {
 func TestTermVotesOnWhileHalfOfItsVotersCannotStop(t *testing.T) {
 	const ahead = 2 * time.Minute
 	w := newWorld(t, 4)
-	w.tap = func(host core.HostID, call *round.Call) bool { return host < 2 || call.Kind == round.CallMotion }
+	w.tap = func(host core.HostID, call *quorum.Call) bool { return host < 2 || call.Kind == quorum.CallMotion }
 	w.setClocks(ahead)
 	w.Partition(3)
 	w.propose(0)
@@ -288,8 +289,8 @@ func TestDriverCompletesAnEarlierStopInEachOfTwoTermsWithinOneSlot(t *testing.T)
 	w := worldOf(t, sim.Options{Body: body})
 	r := w.rogue()
 	at, allowed, stopping := w.slot()+2, uint64(0), false
-	w.tap = func(_ core.HostID, call *round.Call) bool {
-		return call.Kind != round.CallMayStart || call.Slot.Term <= allowed || (stopping && call.Slot.Number == at)
+	w.tap = func(_ core.HostID, call *quorum.Call) bool {
+		return call.Kind != quorum.CallMayStart || call.Slot.Term <= allowed || (stopping && call.Slot.Number == at)
 	}
 	stopDriver := func(term uint64) {
 		stopping = true

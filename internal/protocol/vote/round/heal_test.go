@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -117,7 +118,7 @@ func TestRogueMotionUnderTheSameIDDoesNotKeepAHostFromItsSlot(t *testing.T) {
 	w.Hosts[2].Crash() // So host 1 waits for an answer, and hears the rogue first.
 	w.Hosts[1].Node.Env.Ports[core.PortClaim] = func(core.Packet) {}
 	w.eachSlot(0, func(n *node.Node, number uint64) {
-		sendStep(n, number, round.CallMotion, question(fmt.Sprint(1, " in ", number)))
+		sendStep(n, number, quorum.CallMotion, question(fmt.Sprint(1, " in ", number)))
 	})
 	w.want(round.Saved, slot, 2*period, 1)
 }
@@ -186,7 +187,7 @@ func TestRogueThatShowsATallyAndStallsDoesNotKeepTheNextSlot(t *testing.T) {
 	stalled := w.slot()
 	w.guilty[0] = true
 	w.Hosts[0].Node.Env.Ports[core.PortClaim] = func(core.Packet) {}
-	w.Hosts[0].Do(func(n *node.Node) { sendStep(n, stalled, round.CallEndorse, question("stalled")) })
+	w.Hosts[0].Do(func(n *node.Node) { sendStep(n, stalled, quorum.CallEndorse, question("stalled")) })
 	if slot := w.propose(1); slot != stalled+1 {
 		t.Errorf("the host that saved last opened %d slots later", slot-stalled)
 	}
@@ -199,7 +200,7 @@ func TestHostThatAsksOutOfTurnWaitsForAFarActingHost(t *testing.T) {
 	for _, other := range w.Hosts[1:] {
 		w.Link(0, other.ID).Delay = 300 * time.Millisecond
 	}
-	w.swallow(round.CallCommit)
+	w.swallow(quorum.CallCommit)
 	next := w.propose(1) + 1
 	w.nextSlot()
 	w.proposeIn(1, next)
@@ -229,7 +230,7 @@ func TestHostsThatLackedAQuorumWaitForLinksThatComeBackLate(t *testing.T) {
 		w.nextSlot()
 	}
 	w.want(round.Saved, w.propose(0), period/2)
-	w.tap = func(host core.HostID, call *round.Call) bool { return host < 2 && call.View == 0 }
+	w.tap = func(host core.HostID, call *quorum.Call) bool { return host < 2 && call.View == 0 }
 	slot, hear := w.propose(0)+1, w.deafToClaims(0, 1, 2) // Host 1 owns the next slot.
 	w.proposeIn(1, slot)
 	w.nextSlot()
@@ -271,7 +272,7 @@ func TestOpenerThatIsNoVoterLeavesASlotToAMotionThatItHasHeard(t *testing.T) {
 	w.want(round.Saved, w.propose(1), period/2)
 	w.nextSlot()
 	w.guilty[0] = true
-	w.Hosts[0].Do(func(n *node.Node) { sendStep(n, w.slot(), round.CallMotion, question("first")) })
+	w.Hosts[0].Do(func(n *node.Node) { sendStep(n, w.slot(), quorum.CallMotion, question("first")) })
 	w.Run(50 * time.Millisecond)
 	if _, err := w.try(1, question("second")); err == nil {
 		t.Error("it opened a slot whose voters follow another")

@@ -44,7 +44,7 @@ func (a *authority) heldUp(earlier Result) error {
 		a.holdUps[by] = held
 	}
 	// A slot of a term whose voters are gone never closes, so one round is enough for that.
-	stuck := a.rota.saved != nil && a.spec().SlotAt(earlier.Deadline)+standby.Reach <= a.rota.saved.Slot.Number
+	stuck := a.rota.LastSaved() != nil && a.spec().SlotAt(earlier.Deadline)+standby.Reach <= a.rota.LastSaved().Slot.Number
 	if held.rounds <= maxHoldUps && !stuck {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -22,9 +23,9 @@ func TestProposerIsToldOfAHostThatKeepsItsIDTaken(t *testing.T) {
 			w.Run(40 * period)
 			r, q, rounds := w.rogue(), question("shed-41"), uint64(0)
 			for end := w.Now() + 6*period; w.Now() < end; w.Run(tick) {
-				if _, taken := w.Hosts[1].Node.Rounds.Log(0).RoundOf(q.ID); !taken {
+				if _, taken := w.Hosts[1].Node.Rounds.History.Log(0).RoundOf(q.ID); !taken {
 					call := r.madeUp(slotOf(w.slot(), rounds), q.ID)
-					call.Kind = round.CallOverdue
+					call.Kind = quorum.CallOverdue
 					w.tell(0, call, 1)
 					w.Run(10 * time.Millisecond)
 					rounds++
@@ -53,7 +54,7 @@ func TestProposerIsToldOfARoundThatNobodyCanClose(t *testing.T) {
 	w.Partition(1, 2, 3)
 	w.want(round.Saved, w.propose(4), period, 4)
 	call := w.rogue().madeUp(old, "shed-41")
-	call.Kind = round.CallOverdue
+	call.Kind = quorum.CallOverdue
 	w.tell(0, call, core.HostID(4))
 	w.Run(tick)
 	if _, err := w.try(4, question("shed-41")); !errors.Is(err, round.ErrIDInUse) {

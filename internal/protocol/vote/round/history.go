@@ -48,7 +48,7 @@ func (o openSlots) Wants(round *history.OpenRound) bool {
 
 func (o openSlots) Hear(from core.HostID, round *history.OpenRound) {
 	if round.Lock != nil {
-		o.a.lockedIn(round.Slot)
+		o.a.part.LockedIn(round.Slot)
 	}
 	sl, _ := o.a.hear(from, round.Value)
 	if sl != nil && sl.Slot == round.Slot && sl.Wants(round.Lock) {
@@ -59,10 +59,10 @@ func (o openSlots) Hear(from core.HostID, round *history.OpenRound) {
 
 func (o openSlots) Decide(record *tally.Record) { o.a.decide(record) }
 
-func (o openSlots) PromiseNoStop(slot tally.Slot, done func()) { o.a.promiseNoStop(slot, done) }
+func (o openSlots) PromiseNoStop(slot tally.Slot, done func()) { o.a.part.PromiseNoStop(slot, done) }
 
 func (o openSlots) GoesOn(slot tally.Slot) bool {
-	return o.a.takesPartIn(slot) && !o.a.overridden(slot)
+	return o.a.part.TakesPartIn(slot) && !o.a.part.Overridden(slot)
 }
 
 func (o openSlots) Forget(slots history.Span) {
@@ -76,46 +76,6 @@ func (o openSlots) Forget(slots history.Span) {
 		}
 		o.a.forgetPending(cause)
 	}
-}
-
-// TermAt goes by the starts alone. Were a ceded slot to count, the next term's voters would wait for its ids before they began it.
-func (j judgedTerms) TermAt(id manifest.AuthorityID, number uint64) uint64 {
-	return j.termsOf(id).from(number)
-}
-
-func (j judgedTerms) End(id manifest.AuthorityID, term uint64) (slot uint64, known bool) {
-	t := j.termsOf(id)
-	for term = t.next(term); term != 0 && !known; term = t.next(term) {
-		slot, known = t.certified.Start(term)
-	}
-	return slot, known
-}
-
-func (j judgedTerms) Start(id manifest.AuthorityID, term uint64) (slot uint64, known bool) {
-	return j.termsOf(id).starts.Start(term)
-}
-
-func (j judgedTerms) StoppedForNonePassed(id manifest.AuthorityID, since uint64) (gap bool) {
-	t := j.termsOf(id)
-	if t.certified == nil {
-		return false
-	}
-	last := t.first()
-	for _, listed := range t.certified.Starts {
-		if t.next(last) != listed.Term {
-			passed, err := tally.Of(j.env.Chain, tally.Slot{Authority: id, Term: t.next(last), Number: since})
-			if _, stopped := j.env.GetNumber(stopTable, core.RowKey(id, last)); stopped || err != nil || passed.Start().After(passed.Manifest.Issued) {
-				return false
-			}
-			gap = true
-		}
-		last = listed.Term
-	}
-	return gap
-}
-
-func (j judgedTerms) TakeUp(id manifest.AuthorityID, number uint64) {
-	j.called(tally.Slot{Authority: id, Term: j.TermAt(id, number)})
 }
 
 // leased returns the times at which an earlier release may have endorsed with no note on disk, those that are too old to be kept included.

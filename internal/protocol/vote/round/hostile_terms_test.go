@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -28,14 +29,14 @@ func (r *rogue) at(term, number uint64) *rogue {
 // readiness returns as much as the voters will sign of what a stop at the rogue's slot needs.
 func (r *rogue) readiness() *tally.Readiness {
 	ready, next, all := &tally.Readiness{Number: r.Slot.Number}, r.at(r.Slot.Term+1, r.Slot.Number), span(0, core.HostID(len(r.world.Hosts)))
-	ready.Old, _ = r.AddSignedShares(r.signedShares(&round.Call{Kind: round.CallMayStop}, all...))
-	ready.Next, _ = next.AddSignedShares(next.signedShares(&round.Call{Kind: round.CallMayStart}, all...))
+	ready.Old, _ = r.AddSignedShares(r.signedShares(&quorum.Call{Kind: quorum.CallMayStop}, all...))
+	ready.Next, _ = next.AddSignedShares(next.signedShares(&quorum.Call{Kind: quorum.CallMayStart}, all...))
 	return ready
 }
 
 // stop asks some hosts to stop the rogue's term at its slot.
 func (r *rogue) stop(hosts ...core.HostID) []*tally.Handover {
-	stopped, _ := r.AddSignedShares(r.signedShares(&round.Call{Kind: round.CallStop, Ready: r.readiness()}, hosts...))
+	stopped, _ := r.AddSignedShares(r.signedShares(&quorum.Call{Kind: quorum.CallStop, Ready: r.readiness()}, hosts...))
 	return []*tally.Handover{{Slot: r.Slot, Successor: r.Slot.Term + 1, Stopped: stopped}}
 }
 
@@ -54,7 +55,7 @@ func TestVoterThatKeepsAskingForALaterStartHoldsUpNoTerm(t *testing.T) {
 			w.Run(20 * time.Millisecond)
 			for slot := range 12 {
 				last := w.slot() + uint64(deadline/period) + 1
-				r.at(2, last).ask(&round.Call{Kind: round.CallStart, Handovers: r.at(1, last).stop(span(0, 4)...)}, span(1, 4)...)
+				r.at(2, last).ask(&quorum.Call{Kind: quorum.CallStart, Handovers: r.at(1, last).stop(span(0, 4)...)}, span(1, 4)...)
 				if slot == 0 {
 					w.Hosts[1].Resume()
 				}
@@ -81,15 +82,15 @@ func TestSecondStartUndoesNoTallyAtTheNextHandover(t *testing.T) {
 
 	r := w.rogue()
 	next := w.slot() + 1
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Slot.Number == next+1 } // No honest driver gets through.
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Slot.Number == next+1 } // No honest driver gets through.
 	w.Run(period / 20)
 	w.publish(1, changeRules)
 	w.Run(20 * time.Millisecond)
-	start := &round.Call{Kind: round.CallStart, Boundaries: second, Handovers: r.at(2, next+1).stop(span(0, 4)...)}
+	start := &quorum.Call{Kind: quorum.CallStart, Boundaries: second, Handovers: r.at(2, next+1).stop(span(0, 4)...)}
 	if shares := r.at(3, next+1).signedShares(start, span(1, 4)...); len(shares) > 0 {
 		t.Errorf("%d voters signed that term 2 began after a tally of its own", len(shares))
 	}
-	start.Boundaries = sure(tally.Decode(w.Hosts[1].Node.Rounds.Boundaries()[0], tally.ReadBoundaries))
+	start.Boundaries = sure(tally.Decode(w.Hosts[1].Node.Rounds.Terms.Boundaries()[0], tally.ReadBoundaries))
 	if shares := r.at(3, next+1).signedShares(start, span(1, 4)...); len(shares) != 3 {
 		t.Errorf("%d voters signed the true boundaries", len(shares))
 	}
@@ -105,7 +106,7 @@ func TestStolenKeysCedeNoSlotFromBeforeTheNextTermsDate(t *testing.T) {
 		a := sure(tally.Of(w.Chain, tally.Slot{Term: 1, Number: number}))
 		lock := &tally.Lock{Value: tally.Value{Slot: a.Slot, Ceded: true}, View: 1}
 		ceded := &tally.Handover{Slot: a.Slot, Successor: 2, Only: lock, Stopped: w.thief().certify(a, a.ClosingDigest(w.Hosts[5].Chain, lock))}
-		w.tell(0, &round.Call{Kind: round.CallTerms, Slot: a.Slot, Cession: ceded}, 5)
+		w.tell(0, &quorum.Call{Kind: quorum.CallTerms, Slot: a.Slot, Cession: ceded}, 5)
 		w.Run(50 * time.Millisecond)
 	}
 	w.Hosts[5].Disk.Scan("ceded", nil, func(key, _ []byte) bool {
@@ -129,7 +130,7 @@ func TestHandoversThatAreNoNewsCostTheirSenderToo(t *testing.T) {
 	w := newWorld(t, 4)
 	w.want(round.Saved, w.propose(0), period)
 	w.guilty[3] = true
-	lie := &round.Call{Kind: round.CallTerms, Slot: tally.Slot{Term: 1}}
+	lie := &quorum.Call{Kind: quorum.CallTerms, Slot: tally.Slot{Term: 1}}
 	for range 128 {
 		lie.Handovers = append(lie.Handovers, &tally.Handover{Slot: lie.Slot, Successor: 9, FirstRelease: true})
 	}
@@ -204,8 +205,8 @@ func TestOldTermVotesOnWhileTheNextHasNoQuorum(t *testing.T) {
 func TestOverrideEndsTheWaitForATermThatLostItsQuorumAfterTheStop(t *testing.T) {
 	w := twoElectorates(t)
 	first := w.Chain.Latest().Authorities[0].Voters
-	w.tap = func(_ core.HostID, call *round.Call) bool {
-		if call.Kind == round.CallStop {
+	w.tap = func(_ core.HostID, call *quorum.Call) bool {
+		if call.Kind == quorum.CallStop {
 			w.Partition(5, 6, 7)
 		}
 		return true
@@ -245,7 +246,7 @@ func TestOldManifestsAreRebuiltAtTheCostOfWhoeverNamesThem(t *testing.T) {
 	}
 	before := inMemory()
 	for term := range uint64(120) {
-		w.tell(3, &round.Call{Kind: round.CallStart, Slot: tally.Slot{Term: term + 1}}, 1)
+		w.tell(3, &quorum.Call{Kind: quorum.CallStart, Slot: tally.Slot{Term: term + 1}}, 1)
 		w.Run(10 * time.Millisecond)
 	}
 	if rebuilt := inMemory() - before; before > 10 || rebuilt > 50 {
@@ -259,10 +260,12 @@ func TestVoterThatHasLostItsDiskSignsNoStartThatWasOnOfferBefore(t *testing.T) {
 	w := newWorld(t, 4)
 	r := w.rogue()
 	late := w.slot() + 2
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Slot.Number != late-1 || call.Handovers != nil } // No honest driver gets a stop.
+	w.tap = func(_ core.HostID, call *quorum.Call) bool {
+		return call.Slot.Number != late-1 || call.Handovers != nil
+	} // No honest driver gets a stop.
 	w.publish(1, changeRules)
 	w.Run(20 * time.Millisecond)
-	start := &round.Call{Kind: round.CallStart, Handovers: r.at(1, late).stop(span(0, 4)...)}
+	start := &quorum.Call{Kind: quorum.CallStart, Handovers: r.at(1, late).stop(span(0, 4)...)}
 	if len(r.at(2, late).signedShares(start, 1)) != 1 {
 		t.Fatal("the voter did not sign the true start")
 	}
@@ -282,9 +285,9 @@ func TestRecordsOfAnEndedTermCostTheirSenderAndHoldUpNoCloser(t *testing.T) {
 	w, grow := pilot(t)
 	w.publish(4, grow)
 	w.Run(3 * period)
-	w.swallow(round.CallEndorse)
+	w.swallow(quorum.CallEndorse)
 	slot := w.propose(4)
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.View > 0 || call.Kind != round.CallEndorse }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.View > 0 || call.Kind != quorum.CallEndorse }
 	w.Run(period / 4)
 	forged := w.thief().record(slot)
 	forged.Tally = nil
@@ -299,7 +302,7 @@ func TestRecordsOfAnEndedTermCostTheirSenderAndHoldUpNoCloser(t *testing.T) {
 		forged.Committed = w.thief().certify(term, term.CommitDigest(&forged.Lock))
 		w.Hosts[0].Do(func(n *node.Node) {
 			for _, host := range span(1, 13) {
-				n.Env.Net.Send(core.Path{0, host}, core.PortRound, core.ClassRound, round.Notice(n.Env, round.OutcomeCall(forged)))
+				n.Env.Net.Send(core.Path{0, host}, core.PortRound, core.ClassRound, quorum.Notice(n.Env, quorum.OutcomeCall(forged)))
 			}
 		})
 		w.After(11*time.Millisecond, send)
@@ -316,18 +319,18 @@ func TestSlotBetweenTwoStartsClosesAlthoughTheVotersDisagreeOnItsTerm(t *testing
 	w := newWorld(t, 4)
 	r := w.rogue()
 	between := w.slot() + 2
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Slot.Number == between } // No honest driver gets through.
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Slot.Number == between } // No honest driver gets through.
 	w.publish(1, changeRules)
 	w.Run(20 * time.Millisecond)
-	r.at(2, between).ask(&round.Call{Kind: round.CallStart, Handovers: r.at(1, between).stop(span(0, 4)...)}, span(1, 4)...)
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind != round.CallStop }
+	r.at(2, between).ask(&quorum.Call{Kind: quorum.CallStart, Handovers: r.at(1, between).stop(span(0, 4)...)}, span(1, 4)...)
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind != quorum.CallStop }
 	w.publish(1, changeRules)
 	w.Run(20 * time.Millisecond)
 	for host, start := range []uint64{between, between + 1, between + 1} {
 		b := &tally.Boundaries{Starts: []tally.Boundary{{Term: 2, Start: start}}}
 		term := sure(tally.Of(w.Hosts[0].Chain, b.Slot()))
 		b.Signed = w.thief().certify(term, term.BoundariesDigest(b))
-		w.tell(0, &round.Call{Kind: round.CallTerms, Slot: b.Slot(), Boundaries: b}, core.HostID(1+host))
+		w.tell(0, &quorum.Call{Kind: quorum.CallTerms, Slot: b.Slot(), Boundaries: b}, core.HostID(1+host))
 	}
 	w.nextSlot()
 	w.nextSlot()
@@ -344,7 +347,7 @@ func TestCopiedLockLendsStolenKeysNoSay(t *testing.T) {
 	w.publish(0, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
 	w.Run(4 * period)
 	forged := w.thief().record(w.slot() - 2)
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.View == 0 }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.View == 0 }
 	var row wire.Writer
 	forged.Value.Put(&row)
 	row.Raw([]byte{0, 1, 0, 1}) // Not given up, view 1, no evidence, and a lock.
@@ -354,7 +357,7 @@ func TestCopiedLockLendsStolenKeysNoSay(t *testing.T) {
 	}
 	w.restart(3, nil)
 	w.RunUntil(time.Minute, func() bool { return w.known(3, forged.Slot.Number).State != 0 })
-	w.tell(0, round.OutcomeCall(forged), 3)
+	w.tell(0, quorum.OutcomeCall(forged), 3)
 	w.Run(period / 4)
 	if state := w.known(3, forged.Slot.Number).State; state != round.Overdue {
 		t.Errorf("the host holds the forged round as %v", state)

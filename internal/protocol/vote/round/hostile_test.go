@@ -9,12 +9,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // madeUp returns a round that the rogue claims to have opened in a slot that has passed, with a tally whose sums are false.
-func (r *rogue) madeUp(number uint64, id string) *round.Call {
+func (r *rogue) madeUp(number uint64, id string) *quorum.Call {
 	a := r.at(1, number)
 	m := &tally.Motion{Slot: a.Slot, Question: question(id), Opened: a.Start(), VoteWithin: period / 2}
 	m.Sign(r.env.Sign)
@@ -22,14 +23,14 @@ func (r *rogue) madeUp(number uint64, id string) *round.Call {
 	for member := range a.Members {
 		ballots = append(ballots, a.NewBallot(r.env.Signer, member, m, []int{yes}))
 	}
-	return &round.Call{Kind: round.CallGaveUp, Slot: a.Slot, Value: a.tally(m, ballots)}
+	return &quorum.Call{Kind: quorum.CallGaveUp, Slot: a.Slot, Value: a.tally(m, ballots)}
 }
 
 func TestMadeUpRoundsStarveNoOverdueSlot(t *testing.T) {
 	body := sim.Layout(complete(5))
 	body.Authorities[0].Voters = body.Authorities[0].Voters[1:]
 	w := worldOf(t, sim.Options{Body: body})
-	w.swallow(round.CallEndorse)
+	w.swallow(quorum.CallEndorse)
 	slot := w.propose(1)
 	r, past := &rogue{world: w, env: w.Hosts[0].Node.Env}, slot
 	w.guilty[0] = true
@@ -44,7 +45,7 @@ func TestMadeUpRoundsStarveNoOverdueSlot(t *testing.T) {
 		w.tell(0, r.madeUp(past, "noise"), 1, 2, 3, 4)
 		w.After(30*time.Millisecond, send)
 	}
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.View > 0 || call.Kind != round.CallEndorse }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.View > 0 || call.Kind != quorum.CallEndorse }
 	send()
 	w.want(round.Failed, slot, 5*period, 2)
 }
@@ -64,7 +65,7 @@ func TestMadeUpRoundBlocksNoMotionID(t *testing.T) {
 	w := newWorld(t, 4)
 	w.want(round.Saved, w.propose(1), period)
 	r := w.rogue()
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.View == 0 }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.View == 0 }
 	r.tell(0, r.madeUp(w.slot()-2, "guessed"), 2, 3)
 	w.Run(20 * time.Millisecond)
 	opened, err := w.try(1, question("guessed"))
@@ -78,7 +79,7 @@ func TestMadeUpRoundBlocksNoMotionID(t *testing.T) {
 func TestMadeUpRoundLetsNoMotionIDBeSavedTwice(t *testing.T) {
 	w := newWorld(t, 4)
 	r := w.rogue()
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.View == 0 }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.View == 0 }
 	decoy := r.madeUp(w.slot()-1, "once")
 	decoy.Value.Tally = nil
 	r.tell(0, decoy, 1, 2, 3)
@@ -130,7 +131,7 @@ func TestForgedRivalOfADecidedRoundIsNoFindingOfTheVoters(t *testing.T) {
 		s.Body = body
 		return s
 	})
-	w.tell(3, &round.Call{Kind: round.CallGaveUp, Slot: saved.Slot, Value: &tally.Value{Slot: saved.Slot, Motion: &forged}}, 1)
+	w.tell(3, &quorum.Call{Kind: quorum.CallGaveUp, Slot: saved.Slot, Value: &tally.Value{Slot: saved.Slot, Motion: &forged}}, 1)
 	w.Run(period / 4)
 	if reports > 0 {
 		t.Errorf("the voter queued %d false proofs among its own", reports)
@@ -152,7 +153,7 @@ func TestFalseProofsInRefusalsCostTheirSenderAndHideNoTrueOne(t *testing.T) {
 		n.Gather.Reply = func(in *gather.Incoming, _ []byte) {
 			for range 4 {
 				p := proof()
-				send(in, (&round.Report{Slot: sure(round.DecodeCall(in.Payload)).Slot, Refusal: "see the proof", Proof: &p}).Sign(n.Env.Sign))
+				send(in, (&quorum.Report{Slot: sure(quorum.DecodeCall(in.Payload)).Slot, Refusal: "see the proof", Proof: &p}).Sign(n.Env.Sign))
 			}
 		}
 	}
@@ -186,10 +187,10 @@ func TestVoterThatAlwaysSaysThatItRestartedHoldsUpNoSlot(t *testing.T) {
 	w.Link(1, 3).Delay, w.Link(2, 3).Delay, w.Link(0, 3).Delay = 70*time.Millisecond, 140*time.Millisecond, 70*time.Millisecond
 	liar := w.Hosts[3].Node
 	liar.Gather.Handle(func(in *gather.Incoming) {
-		if call := sure(round.DecodeCall(in.Payload)); call.Kind == round.CallPoll {
-			in.Reply((&round.Report{Slot: call.Slot, Nonce: liar.Env.Rand.Uint64() | 1}).Sign(liar.Env.Sign))
+		if call := sure(quorum.DecodeCall(in.Payload)); call.Kind == quorum.CallPoll {
+			in.Reply((&quorum.Report{Slot: call.Slot, Nonce: liar.Env.Rand.Uint64() | 1}).Sign(liar.Env.Sign))
 		}
 	})
-	w.swallow(round.CallEndorse)
+	w.swallow(quorum.CallEndorse)
 	w.want(round.Failed, w.propose(0), 10*period)
 }

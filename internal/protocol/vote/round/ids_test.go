@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -72,7 +73,7 @@ func TestNoEndorsementLeavesBeforeItIsOnDisk(t *testing.T) {
 // Only ballots were cast while the clocks were ahead, and those decide nothing.
 func TestLeaseFromAFastClockPutsOffNoHandover(t *testing.T) {
 	w := newWorld(t, 4)
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind == round.CallMotion }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind == quorum.CallMotion }
 	w.setClocks(4 * time.Hour)
 	r := w.rogue().at(1, w.slot()+uint64(4*time.Hour/period))
 	r.ballots(r.motion("m"), 1, 2, 3)
@@ -88,7 +89,7 @@ func TestLeaseFromAFastClockPutsOffNoHandover(t *testing.T) {
 func TestFailedRoundLeavesItsIDWithItsRetry(t *testing.T) {
 	w := slowRounds(t)
 	w.choose = func(manifest.AgentID) int { return silent }
-	w.tap = func(host core.HostID, call *round.Call) bool { return host < 2 && call.View == 0 }
+	w.tap = func(host core.HostID, call *quorum.Call) bool { return host < 2 && call.View == 0 }
 	w.nextSlot()
 	first := sure(w.try(0, question("shed"))).Motion.Slot.Number
 	w.Run(10*period + period/4)
@@ -96,7 +97,7 @@ func TestFailedRoundLeavesItsIDWithItsRetry(t *testing.T) {
 	w.Run(period / 4)
 	w.tap = nil
 	w.want(round.Failed, first, 4*period)
-	if result, taken := w.Hosts[1].Node.Rounds.Log(0).RoundOf("shed"); !taken || result.Slot != retry {
+	if result, taken := w.Hosts[1].Node.Rounds.History.Log(0).RoundOf("shed"); !taken || result.Slot != retry {
 		t.Errorf("the id is taken: %t, by slot %d; the retry runs in %d", taken, result.Slot, retry)
 	}
 }

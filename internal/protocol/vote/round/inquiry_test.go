@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -22,7 +23,7 @@ func TestForgedRepliesDoNotCrowdOutGenuineOnes(t *testing.T) {
 	w.Hosts[3].Node.Gather.Reply = func(in *gather.Incoming, _ []byte) {
 		asked, spam = in, nil
 		for i := range 32 {
-			forged := &tally.SignedShare{Slot: sure(round.DecodeCall(in.Payload)).Slot, Digest: keys.Hash{byte(i)}}
+			forged := &tally.SignedShare{Slot: sure(quorum.DecodeCall(in.Payload)).Slot, Digest: keys.Hash{byte(i)}}
 			forged.Sign(env.Sign)
 			forged.Statement.Host = core.HostID(1 + i%2)
 			spam = append(spam, tally.Encode(forged))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -18,9 +18,9 @@ func timeToLearn(t *testing.T, besideAnother bool) time.Duration {
 	body.Authorities = append(body.Authorities, other)
 	w, voter := worldOf(t, sim.Options{Body: body, Seed: 1}), 3
 	heard := false
-	w.tap = func(host core.HostID, call *round.Call) bool {
-		heard = heard || (int(host) == voter && call.Kind == round.CallOutcome)
-		return call.Slot.Authority == 0 || call.Kind == round.CallMotion // The other round never ends.
+	w.tap = func(host core.HostID, call *quorum.Call) bool {
+		heard = heard || (int(host) == voter && call.Kind == quorum.CallOutcome)
+		return call.Slot.Authority == 0 || call.Kind == quorum.CallMotion // The other round never ends.
 	}
 	slot := w.propose(0)
 	if besideAnother {

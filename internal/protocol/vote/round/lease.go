@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/term"
 )
 
 const (
@@ -49,7 +50,7 @@ func (s *Service) leaseOf(id manifest.AuthorityID) *lease {
 // storedLeases reads the first of some rows that exists.
 func (s *Service) storedLeases(keys ...[]byte) []interval.Span {
 	for _, key := range keys {
-		if row := s.env.Disk.Get(markTable, key); row != nil {
+		if row := s.env.Disk.Get(term.MarkTable, key); row != nil {
 			stored, _ := tally.Decode(row, func(r *wire.Reader) []interval.Span { return wire.List(r, len(row), interval.ReadSpan) })
 			return stored[max(0, len(stored)-maxInherited):]
 		}
@@ -80,7 +81,7 @@ func (l *lease) extend(a tally.Agreement) {
 		want.From = min(want.From, max(l.written.From, want.Below-1-behind))
 	}
 	l.written = want
-	l.env.Disk.Put(markTable, l.key, tally.Encode(interval.Set(append(slices.Clip(l.inherited), want))))
+	l.env.Disk.Put(term.MarkTable, l.key, tally.Encode(interval.Set(append(slices.Clip(l.inherited), want))))
 }
 
 // covers reports whether a crash now would keep the next incarnation out of a slot with this start.

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -20,7 +21,7 @@ func (w *world) dropRecordsAtH1(notices bool) {
 			draft.Slices[i].Packets = slices.DeleteFunc(draft.Slices[i].Packets, func(p block.Packet) bool {
 				if p.Entry.Port() == core.PortGather && p.Flooded {
 					call := callIn(sure(block.ReadFlood(p.Raw)).Payload)
-					return call != nil && call.Kind == round.CallOutcome
+					return call != nil && call.Kind == quorum.CallOutcome
 				}
 				return notices && p.Entry.Port() == core.PortRound
 			})
@@ -69,7 +70,7 @@ func TestVoterThatNoRecordReachesLearnsItJustAfterTheDeadline(t *testing.T) {
 
 func TestVoterThatMissesTheRecordFetchesItBeforeTheDeadline(t *testing.T) {
 	w := newWorld(t, 4)
-	w.swallow(round.CallOutcome, 2)
+	w.swallow(quorum.CallOutcome, 2)
 	w.want(round.Saved, w.propose(0), period*3/4, 2)
 }
 

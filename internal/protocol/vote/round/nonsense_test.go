@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -82,11 +83,11 @@ func (b *babbler) babble() {
 		return
 	}
 	if call.Value != nil && b.random.IntN(2) == 0 {
-		call.Kind = round.CallKind(1 + b.random.IntN(int(round.CallMayStart)))
+		call.Kind = quorum.CallKind(1 + b.random.IntN(int(quorum.CallMayStart)))
 	}
 	payload := b.mutate(call.Encode())
 	if b.random.IntN(3) == 0 {
-		notice := env.Sign(round.PurposeNotice, payload)
+		notice := env.Sign(quorum.PurposeNotice, payload)
 		b.node.Relay.Send(env.Routes.Path(to), core.PortRound, core.ClassRound, notice.Encode())
 		return
 	}
@@ -125,7 +126,7 @@ func TestSignedNonsensePanicsNobodyAndConvictsNoHonestHost(t *testing.T) {
 			}
 			w.tap = nil
 			if b.random.IntN(2) == 0 {
-				w.swallow(round.CallEndorse + round.CallKind(b.random.IntN(3)))
+				w.swallow(quorum.CallEndorse + quorum.CallKind(b.random.IntN(3)))
 			}
 			_, _ = w.try(1, question(string(rune('a'+i)))) // It need not be that host's turn.
 			victim := 2 + b.random.IntN(6)

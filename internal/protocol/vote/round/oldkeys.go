@@ -6,18 +6,14 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	pacing "github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 // forgetKey drops what this host remembers of one that has a new key. It may be an intruder's doing.
 func (s *Service) forgetKey(host core.HostID) {
-	delete(s.budgets, host)
-	maps.DeleteFunc(s.inlets, func(from core.Inlet, _ pacing.Allowance) bool { return from.Origin == host })
+	s.desk.ForgetKey(host)
 	s.each(func(a *authority) {
-		delete(a.rota.claims, host)
-		delete(a.rota.timely, host)
+		a.rota.ForgetKey(host)
 		delete(a.orphans, host)
-		delete(a.omissions.byOpener, host)
 		maps.DeleteFunc(a.holdUps, func(by holder, _ holdUp) bool { return by.opener == host })
 	})
 }
@@ -47,14 +43,14 @@ func (s *Service) needsOldKeys() bool {
 	for i := range s.env.Manifest().Authorities {
 		// A voter that has left takes no part after a restart, though its term may still need its stop. Taken up, it finds out.
 		id := manifest.AuthorityID(i)
-		if _, tookPart := s.env.GetNumber(markTable, core.RowKey(id, markWaiting)); tookPart && s.authorities[id] == nil && s.termsOf(id).uncertified() {
+		if t := s.Terms.Of(id); s.authorities[id] == nil && t.TookPart() && t.Uncertified() {
 			s.takeUp(id)
 		}
 	}
 	needed := false
 	s.each(func(a *authority) {
-		start := a.terms.certified.Last().Start
-		needed = needed || a.terms.uncertified() || a.lastPending(a.id, start) != 0 || (start != 0 && a.history.Age(start) < oldKeysKeptFor)
+		start := a.terms.Certified().Last().Start
+		needed = needed || a.terms.Uncertified() || a.lastPending(a.id, start) != 0 || (start != 0 && a.history.Age(start) < oldKeysKeptFor)
 	})
 	return needed
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 )
@@ -43,11 +44,11 @@ func TestClaimOfAReplacedKeyStarvesNoHost(t *testing.T) {
 func TestDebtEndsWithTheKeyThatRanItUp(t *testing.T) {
 	w := newWorld(t, 4)
 	w.guilty[0] = true
-	lie := &round.Call{Kind: round.CallTerms, Slot: tally.Slot{Term: 1}, Boundaries: &tally.Boundaries{Starts: []tally.Boundary{{Term: 1}}}}
+	lie := &quorum.Call{Kind: quorum.CallTerms, Slot: tally.Slot{Term: 1}, Boundaries: &tally.Boundaries{Starts: []tally.Boundary{{Term: 1}}}}
 	w.tell(0, lie, 1, 2, 3)
 	w.Run(period)
 	answers := func(term uint64) int {
-		return len(w.rogue().at(term, w.slot()).signedShares(&round.Call{Kind: round.CallMayStart}, 1, 2, 3))
+		return len(w.rogue().at(term, w.slot()).signedShares(&quorum.Call{Kind: quorum.CallMayStart}, 1, 2, 3))
 	}
 	if got := answers(1); got != 0 {
 		t.Fatalf("%d hosts still work for the liar", got)

@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -35,7 +36,7 @@ func TestOrderStaysInForceThoughTheLastQueuedTermKeepsNoVoter(t *testing.T) {
 	w.Heal()
 	w.Run(10 * period)
 	w.wantTerm(2)
-	if !w.Hosts[0].Node.Rounds.Confirmed(record) {
+	if !w.Hosts[0].Node.Rounds.Terms.Confirmed(record) {
 		t.Error("bug: it is unconfirmed")
 	}
 }
@@ -53,7 +54,7 @@ func TestCutOffVoterThatStaysHelpsNoFormerQuorumToAnOrder(t *testing.T) {
 		shares[len(shares)-1].Sign(env.Sign)
 	}
 	forged.Committed = sure(r.AddSignedShares(shares))
-	if w.Hosts[3].Node.Rounds.Confirmed(forged) {
+	if w.Hosts[3].Node.Rounds.Terms.Confirmed(forged) {
 		t.Error("bug: its actuators obey")
 	}
 }
@@ -123,16 +124,16 @@ func TestSlotOfABlackoutIsSoonEmpty(t *testing.T) {
 func TestLiarThatWithholdsItsStopHaltsNoAuthority(t *testing.T) {
 	tooltest.ExpectFailure(t, "KH6", "bug: ")
 	w := worldWithOpeners(t, 0, 2)
-	w.tap = func(host core.HostID, call *round.Call) bool { return host == 1 || call.Kind == round.CallMotion }
+	w.tap = func(host core.HostID, call *quorum.Call) bool { return host == 1 || call.Kind == quorum.CallMotion }
 	w.setClocks(4 * time.Hour)
 	r := w.rogue().at(1, w.slot()+uint64(4*time.Hour/period))
 	m := r.motion("far")
 	r.endorsements(r.tally(m, r.ballots(m, 1, 2, 3)), 1)
 	w.setClocks(0)
-	w.tap = func(host core.HostID, call *round.Call) bool { return host != 0 || call.Kind != round.CallStop }
+	w.tap = func(host core.HostID, call *quorum.Call) bool { return host != 0 || call.Kind != quorum.CallStop }
 	w.Hosts[0].Node.Gather.Reply = func(reply func(*gather.Incoming, []byte)) func(*gather.Incoming, []byte) {
 		return func(in *gather.Incoming, payload []byte) {
-			if kind := sure(round.DecodeCall(in.Payload)).Kind; kind == round.CallMayStop || kind == round.CallMayStart {
+			if kind := sure(quorum.DecodeCall(in.Payload)).Kind; kind == quorum.CallMayStop || kind == quorum.CallMayStart {
 				reply(in, payload)
 			}
 		}

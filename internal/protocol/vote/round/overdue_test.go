@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -23,13 +24,13 @@ func slotsPolledAtOnce(t *testing.T, authorities int) (most int) {
 		body.Authorities[i].Name = fmt.Sprint("idle-", i)
 	}
 	w := worldOf(t, sim.Options{Body: body})
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind == round.CallMotion }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind == quorum.CallMotion }
 	for range 20 {
 		w.propose(0)
 	}
 	w.Run(10 * period)
 	polled := map[uint64]map[uint64]bool{}
-	w.tap = func(_ core.HostID, call *round.Call) bool {
+	w.tap = func(_ core.HostID, call *quorum.Call) bool {
 		if polled[call.Turn] == nil {
 			polled[call.Turn] = map[uint64]bool{}
 		}
@@ -51,7 +52,7 @@ func TestNoticesGetNoCloserPastItsShare(t *testing.T) {
 	w := newWorld(t, 4)
 	w.Run(30 * period)
 	r, polled := w.rogue(), map[uint64]bool{}
-	w.tap = func(_ core.HostID, call *round.Call) bool {
+	w.tap = func(_ core.HostID, call *quorum.Call) bool {
 		polled[call.Slot.Number] = true
 		return false
 	}
@@ -61,8 +62,8 @@ func TestNoticesGetNoCloserPastItsShare(t *testing.T) {
 		clear(polled)
 		for back := range uint64(20) {
 			call := r.madeUp(r.Slot.Number-3-back, "noise")
-			call.Kind, call.Turn = round.CallOverdue, round.NextTurn(r.Agreement, 1, r.env.Wall())
-			r.env.Net.Send(core.Path{0, 1}, core.PortRound, core.ClassRound, round.Notice(r.env, call))
+			call.Kind, call.Turn = quorum.CallOverdue, round.NextTurn(r.Agreement, 1, r.env.Wall())
+			r.env.Net.Send(core.Path{0, 1}, core.PortRound, core.ClassRound, quorum.Notice(r.env, call))
 		}
 		w.Hosts[0].Do(func(*node.Node) {})
 		// Host 0's own closer may have its share too.
@@ -76,7 +77,7 @@ func TestVotersSendNoNoticeToACloserThatHasBegunByItself(t *testing.T) {
 	body := sim.Layout(complete(7))
 	body.Authorities[0].Deadline = period / 2
 	w, notices := worldOf(t, sim.Options{Body: body}), 0
-	w.swallow(round.CallEndorse)
+	w.swallow(quorum.CallEndorse)
 	for _, h := range w.Hosts {
 		h.Node.Env.Ports[core.PortRound] = func(core.Packet) { notices++ }
 	}
@@ -89,12 +90,12 @@ func TestVotersSendNoNoticeToACloserThatHasBegunByItself(t *testing.T) {
 func TestCloserMayNotCallInATurnThatIsFarOff(t *testing.T) {
 	w := newWorld(t, 4)
 	var far uint64
-	a, value := w.overdueSlot(func(_ core.HostID, call *round.Call) bool { return call.Turn == far })
+	a, value := w.overdueSlot(func(_ core.HostID, call *quorum.Call) bool { return call.Turn == far })
 	far = round.NextTurn(a, 3, sim.Epoch.Add(w.Now()+time.Hour))
 	w.Run(period)
 	w.guilty[3] = true
 	replies := 0
-	poll := &round.Call{Kind: round.CallPoll, Slot: a.Slot, Value: value, View: 1, Turn: far}
+	poll := &quorum.Call{Kind: quorum.CallPoll, Slot: a.Slot, Value: value, View: 1, Turn: far}
 	w.Hosts[3].Do(func(n *node.Node) {
 		n.Gather.NewSeries(0, n.Env.Now()+period/20).Call(gather.Request{Payload: poll.Encode(), Voters: span(0, 3), OnReply: func(core.HostID, []byte) { replies++ }})
 	})
@@ -109,7 +110,7 @@ func TestLongDeadlineDoesNotMakeADeadCloserCostMore(t *testing.T) {
 		body := sim.Layout(complete(4))
 		body.Authorities[0].Deadline = 10 * period
 		w := worldOf(t, sim.Options{Body: body})
-		w.swallow(round.CallEndorse)
+		w.swallow(quorum.CallEndorse)
 		slot := w.propose(0)
 		w.Run(10*period - time.Second)
 		w.Hosts[dead].Crash()
@@ -123,7 +124,7 @@ func TestStandbyThatMissedARecordAndHearsNoCloserFetchesIt(t *testing.T) {
 	body.Authorities[0].Voters = body.Authorities[0].Voters[:4]
 	w := worldOf(t, sim.Options{Body: body})
 	w.Hosts[4].Node.Env.Ports[core.PortRound] = func(core.Packet) {}
-	w.swallow(round.CallEndorse, 4)
+	w.swallow(quorum.CallEndorse, 4)
 	w.want(round.Saved, w.propose(0), 15*time.Second)
 }
 
@@ -133,10 +134,10 @@ func TestStandbyAsksAgainForAnOutcomeThatItsPeersLackedAtFirst(t *testing.T) {
 	body.Authorities[0].Voters = body.Authorities[0].Voters[:4]
 	w := worldOf(t, sim.Options{Body: body})
 	w.Hosts[4].Node.Env.Ports[core.PortRound] = func(core.Packet) {}
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind == round.CallMotion }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind == quorum.CallMotion }
 	slot := w.propose(0)
 	w.Run(15 * time.Second)
-	w.tap = func(host core.HostID, _ *round.Call) bool { return host != 4 }
+	w.tap = func(host core.HostID, _ *quorum.Call) bool { return host != 4 }
 	w.want(round.Failed, slot, 20*time.Second)
 }
 
@@ -149,7 +150,7 @@ func TestOneAuthoritysOverdueSlotGivesTheNextRoundsAShortStart(t *testing.T) {
 	}
 	w := worldOf(t, sim.Options{Body: body})
 	var began time.Duration
-	w.overdueSlot(func(core.HostID, *round.Call) bool {
+	w.overdueSlot(func(core.HostID, *quorum.Call) bool {
 		began = cmp.Or(began, w.Now())
 		return true
 	})
@@ -171,7 +172,7 @@ func TestAgentsGetMoreTimeOnceStepsHaveProvedQuick(t *testing.T) {
 // closersOf counts the turns in which closers call about one overdue slot, on links with the given delay.
 func closersOf(t *testing.T, delay time.Duration) int {
 	w, turns := newWorld(t, 7), map[uint64]bool{}
-	a, _ := w.overdueSlot(func(_ core.HostID, call *round.Call) bool {
+	a, _ := w.overdueSlot(func(_ core.HostID, call *quorum.Call) bool {
 		turns[call.Turn] = true
 		return true
 	})
@@ -200,7 +201,7 @@ func TestSlotsThatCannotCloseKeepNoOtherFromItsFirstCloser(t *testing.T) {
 			body.Authorities[1+i].Name = fmt.Sprint("idle-", i)
 		}
 		w := worldOf(t, sim.Options{Body: body})
-		w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind == round.CallMotion }
+		w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind == quorum.CallMotion }
 		stuck := w.propose(4)
 		w.propose(4)
 		w.Run(period)
@@ -208,8 +209,8 @@ func TestSlotsThatCannotCloseKeepNoOtherFromItsFirstCloser(t *testing.T) {
 		for host := range 3 {
 			w.restart(host, nil)
 		}
-		w.tap = func(_ core.HostID, call *round.Call) bool {
-			return call.Kind != round.CallMotion && call.Kind != round.CallGaveUp
+		w.tap = func(_ core.HostID, call *quorum.Call) bool {
+			return call.Kind != quorum.CallMotion && call.Kind != quorum.CallGaveUp
 		}
 		var pester func()
 		pester = func() {
@@ -217,8 +218,8 @@ func TestSlotsThatCannotCloseKeepNoOtherFromItsFirstCloser(t *testing.T) {
 				m := w.known(4, stuck).Motion
 				for closer := range 3 {
 					turn := round.NextTurn(sure(tally.Of(w.Chain, m.Slot)), closer, n.Env.Wall())
-					call := &round.Call{Kind: round.CallOverdue, Slot: m.Slot, Value: &tally.Value{Slot: m.Slot, Motion: m}, Turn: turn}
-					n.Env.Net.Send(core.Path{4, core.HostID(closer)}, core.PortRound, core.ClassRound, round.Notice(n.Env, call))
+					call := &quorum.Call{Kind: quorum.CallOverdue, Slot: m.Slot, Value: &tally.Value{Slot: m.Slot, Motion: m}, Turn: turn}
+					n.Env.Net.Send(core.Path{4, core.HostID(closer)}, core.PortRound, core.ClassRound, quorum.Notice(n.Env, call))
 				}
 			})
 			w.After(period/50, pester)

@@ -6,6 +6,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -24,7 +25,7 @@ func TestOverrideThatComesLateUndoesNoTally(t *testing.T) {
 	w.Heal()
 	w.Run(5 * period)
 	w.want(round.Saved, saved, 5*period, 4, 5, 6, 7)
-	if !w.Hosts[5].Node.Rounds.Confirmed(record) {
+	if !w.Hosts[5].Node.Rounds.Terms.Confirmed(record) {
 		t.Error("the new term's boundaries leave the tally out")
 	}
 	w.wantTerm(2)
@@ -61,10 +62,10 @@ func TestForcedTermStartsInNoSlotThatHasBegun(t *testing.T) {
 	w := newWorld(t, 4)
 	r := w.rogue()
 	saved := w.slot()
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Slot.Number == saved } // No honest driver gets through.
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Slot.Number == saved } // No honest driver gets through.
 	w.publish(1, func(b *manifest.Body) { b.Authorities[0].ForcedFrom = saved - 1 })
 	w.Run(period / 4)
-	if len(r.at(2, saved).signedShares(&round.Call{Kind: round.CallStart}, 1)) > 0 {
+	if len(r.at(2, saved).signedShares(&quorum.Call{Kind: quorum.CallStart}, 1)) > 0 {
 		t.Error("a voter signed that start")
 	}
 }
@@ -73,11 +74,11 @@ func TestTallyIsFoundBehindAnyNumberOfFailedRounds(t *testing.T) {
 	w := newWorld(t, 4)
 	saved := w.propose(0)
 	w.Run(period / 2)
-	w.swallow(round.CallEndorse)
+	w.swallow(quorum.CallEndorse)
 	for range 40 {
 		w.propose(0)
 	}
-	if got := w.Hosts[1].Node.Rounds.SavedSince(0, saved); got != saved {
+	if got := w.Hosts[1].Node.Rounds.Terms.SavedSince(0, saved); got != saved {
 		t.Errorf("got slot %d", got)
 	}
 }

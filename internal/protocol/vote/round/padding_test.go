@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -53,7 +54,7 @@ func paddingRogue(t *testing.T) (*rogue, *tally.Lock) {
 
 // commitments also tries to turn each one into a proof against the honest host that gave it.
 func (r *rogue) commitments(lock *tally.Lock, hosts ...core.HostID) []*tally.SignedShare {
-	signedShares := r.signedShares((&round.Call{Kind: round.CallCommit}).Carry(lock), hosts...)
+	signedShares := r.signedShares((&quorum.Call{Kind: quorum.CallCommit}).Carry(lock), hosts...)
 	for _, signedShare := range signedShares {
 		r.wantNoProof(tally.Forgery(&signedShare.Statement))
 	}
@@ -80,7 +81,7 @@ func (r *rogue) wantRefused(record *tally.Record) {
 	if record.Verify(r.env.Chain) == nil {
 		r.t.Error("the padded record verifies")
 	}
-	r.ask(round.OutcomeCall(record), 1, 2, 3)
+	r.ask(quorum.OutcomeCall(record), 1, 2, 3)
 	for host := 1; host <= 3; host++ {
 		if r.known(host, r.Slot.Number).Record != nil {
 			r.t.Errorf("host %d took the padded record", host)

@@ -9,12 +9,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
 // polling is one of a closer's polls.
 type polling struct {
 	*closer
-	*signedShares
+	*quorum.Shares
 	// own is the lock whose rank the poll names, or nil.
 	own *tally.Lock
 	// askers are the restarted members that an asking poll is for.
@@ -33,14 +34,14 @@ type polling struct {
 
 type heldReport struct {
 	member int
-	*Report
+	*quorum.Report
 }
 
-func (p *polling) onReply(member int, reply Reply) {
+func (p *polling) onReply(member int, reply quorum.Reply) {
 	report := reply.Report
 	if share := reply.SignedShare; share != nil { // The answer of a voter with no lock, or with one like the closer's.
-		report = &Report{SignedShare: share, Statement: share.Statement}
-		if share.Digest == p.ViewChangeDigest(p.call.View, p.call.asks(), p.own.Rank()) {
+		report = &quorum.Report{SignedShare: share, Statement: share.Statement}
+		if share.Digest == p.ViewChangeDigest(p.call.View, p.call.Asks(), p.own.Rank()) {
 			report.Lock = p.own
 		}
 	}
@@ -48,7 +49,7 @@ func (p *polling) onReply(member int, reply Reply) {
 		return
 	}
 	if report.Nonce != 0 {
-		p.answer(member)
+		p.MarkAnswered(member)
 		p.restarted[member] = report.Nonce
 		p.awaitStragglers()
 		return
@@ -59,10 +60,10 @@ func (p *polling) onReply(member int, reply Reply) {
 		return
 	}
 	fits := report.SignedShare != nil && tally.SameSigner(&report.SignedShare.Statement, &report.Statement) && report.Lock.Rank() <= p.call.View &&
-		report.SignedShare.Digest == p.ViewChangeDigest(p.call.View, p.call.asks(), report.Lock.Rank()) && (report.Lock == nil || report.Lock.Slot == p.Slot)
+		report.SignedShare.Digest == p.ViewChangeDigest(p.call.View, p.call.Asks(), report.Lock.Rank()) && (report.Lock == nil || report.Lock.Slot == p.Slot)
 	if fits || (report.Evidence != nil && report.Evidence.View >= p.call.View) {
 		p.tried.Add(member)
-		p.answer(member)
+		p.MarkAnswered(member)
 		p.held = append(p.held, heldReport{member, report})
 		p.release()
 	}
@@ -70,7 +71,7 @@ func (p *polling) onReply(member int, reply Reply) {
 
 // release counts the held reports. A report counts only once the closer can show a lock as high as it claims.
 func (p *polling) release() {
-	for len(p.held) > 0 && !p.verifying && !p.stopped {
+	for len(p.held) > 0 && !p.verifying && !p.Stopped {
 		report := p.held[0]
 		p.held = p.held[1:]
 		if report.Evidence == nil && report.Lock.Rank() <= p.best.Rank() {
@@ -78,17 +79,17 @@ func (p *polling) release() {
 			continue
 		}
 		p.verifying = true
-		var claims claimer
+		var claims quorum.Claimer
 		sums := 1
 		if report.Evidence != nil {
-			claims, sums = viewChangeClaims(p.Agreement, report.Evidence), len(report.Evidence.Groups)
+			claims, sums = quorum.ViewChangeClaims(p.Agreement, report.Evidence), len(report.Evidence.Groups)
 		} else {
 			claims = p.sl.lockClaims(report.Lock)
 		}
-		p.checkFor(p.Members[report.member].Host, []claimer{claims}, sums, func(err error) {
+		p.sl.auth.desk.CheckFor(p.Members[report.member].Host, []quorum.Claimer{claims}, sums, func(err error) {
 			p.verifying = false
 			switch {
-			case err != nil || p.stopped:
+			case err != nil || p.Stopped:
 			case report.Evidence != nil:
 				p.overtaken(report.Evidence)
 			default:
@@ -96,7 +97,7 @@ func (p *polling) release() {
 				p.count(report)
 			}
 			p.release()
-			p.sumUp()
+			p.SumUp()
 		})
 	}
 }
@@ -104,7 +105,7 @@ func (p *polling) release() {
 // overtaken leaves the slot to the closer that has got further, or goes on from there if that one has fallen silent.
 func (p *polling) overtaken(evidence *tally.ViewChange) {
 	c := p.closer
-	if at := &c.sl.closing.attendance; at.member != c.sl.member && p.env.Now() < at.until {
+	if at := &c.sl.closing.attendance; at.member != c.sl.Place && p.sl.env.Now() < at.until {
 		c.stop()
 		return
 	}
@@ -114,7 +115,7 @@ func (p *polling) overtaken(evidence *tally.ViewChange) {
 
 func (p *polling) count(report heldReport) {
 	p.ranks[report.SignedShare.Digest] = report.Lock.Rank()
-	p.add(report.member, report.SignedShare)
+	p.Add(report.member, report.SignedShare)
 	p.awaitStragglers()
 }
 
@@ -141,12 +142,12 @@ func (p *polling) awaitStragglers() {
 	if p.waited {
 		p.helpRestarted()
 	}
-	if p.stragglers != nil || !p.IsQuorum(p.answered) {
+	if p.stragglers != nil || !p.IsQuorum(p.Answered) {
 		return
 	}
-	p.stragglers = p.env.After(pace(p.Agreement)/20, func() {
+	p.stragglers = p.sl.env.After(quorum.Pace(p.Agreement)/20, func() {
 		p.waited = true
-		p.sumUp()
+		p.SumUp()
 		p.helpRestarted()
 	})
 }
@@ -155,7 +156,7 @@ func (p *polling) awaitStragglers() {
 // each to ask for itself, a blackout would cost the square of the electorate in replies.
 // A closer does so again only if no quorum can do without them, since a liar can say for ever that it has restarted.
 func (p *polling) helpRestarted() {
-	if p.stopped || p.summing || len(p.restarted) == 0 || len(p.askers) > 0 {
+	if p.Stopped || p.Summing || len(p.restarted) == 0 || len(p.askers) > 0 {
 		return
 	}
 	var steady wire.Bits
@@ -171,7 +172,7 @@ func (p *polling) helpRestarted() {
 	var askers wire.Bits
 	var nonces []uint64
 	for _, member := range slices.Sorted(maps.Keys(p.restarted)) {
-		if len(nonces) < maxNonces {
+		if len(nonces) < quorum.MaxNonces {
 			askers.Add(member)
 			nonces = append(nonces, p.restarted[member])
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -71,7 +72,7 @@ func TestOrderStaysInForceWhenAQueuedTermBeginsAndAnotherWaits(t *testing.T) {
 	for _, host := range []int{0, 5} {
 		actuator := w.verifier(host)
 		actuator.Remember("main", 2)
-		if err := w.allows(actuator, record.Encode()); err != nil || w.known(host, slot).Record == nil || !w.Hosts[host].Node.Rounds.Confirmed(record) {
+		if err := w.allows(actuator, record.Encode()); err != nil || w.known(host, slot).Record == nil || !w.Hosts[host].Node.Rounds.Terms.Confirmed(record) {
 			t.Errorf("host %d lacks the order, or it is none: %v", host, err)
 		}
 		if w.allows(actuator, w.thief().record(w.slot()).Encode()) == nil {
@@ -90,7 +91,7 @@ func TestTallyOfAnAuthorityThatCameBackVerifiesAfterItsKeysAreRotated(t *testing
 	w.Run(3 * period)
 	between := w.thief().record(w.slot())
 	w.Run(3 * period)
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind != round.CallMayStop }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind != quorum.CallMayStop }
 	w.publish(0, func(b *manifest.Body) { b.Authorities[0].Retired = false })
 	w.Run(2 * period)
 	record := w.want(round.Saved, w.propose(0), period, 0).Record
@@ -146,7 +147,7 @@ func TestEvidenceOfAConfirmedTallyNeedsNoOtherBoundariesWhileTermsAreQueued(t *t
 	w.Run(10 * period)
 	w.wantTerm(2)
 	h := w.Hosts[0]
-	evidence := h.Node.Rounds.Evidence(record)
+	evidence := h.Node.Rounds.Terms.Evidence(record)
 	network := sure(verify.OpenTrusting([][]byte{h.Chain.Latest().File()}, h.Chain.Files()))
 	if _, err := network.Outcome(evidence); !errors.Is(err, verify.ErrNoBoundary) {
 		t.Errorf("a verifier with no memory says %v", err)
@@ -157,7 +158,7 @@ func TestEvidenceOfAConfirmedTallyNeedsNoOtherBoundariesWhileTermsAreQueued(t *t
 	}
 	network = sure(verify.OpenTrusting([][]byte{h.Chain.Latest().File()}, h.Chain.Files()))
 	network.Remember("main", 1)
-	if _, err := network.Outcome(evidence); err != nil || !h.Node.Rounds.Confirmed(record) {
+	if _, err := network.Outcome(evidence); err != nil || !h.Node.Rounds.Terms.Confirmed(record) {
 		t.Errorf("the tally is not confirmed: %v", err)
 	}
 	if _, err := network.Outcome(w.thief().record(w.slot()).Encode()); err == nil {

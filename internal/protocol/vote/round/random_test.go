@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -71,9 +72,9 @@ func (w *world) accident(backup *sim.Disk) {
 	case 6:
 		h.Disk.Full = true
 	case 7:
-		w.tap = func(core.HostID, *round.Call) bool { return w.Rand.IntN(3) > 0 }
+		w.tap = func(core.HostID, *quorum.Call) bool { return w.Rand.IntN(3) > 0 }
 	case 8:
-		w.swallow(round.CallEndorse + round.CallKind(w.Rand.IntN(3)))
+		w.swallow(quorum.CallEndorse + quorum.CallKind(w.Rand.IntN(3)))
 	case 9:
 		for host := range w.Hosts {
 			w.restart(host, nil)

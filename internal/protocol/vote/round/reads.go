@@ -32,13 +32,8 @@ func (s *Service) hedgeAll(results []Result) []Result {
 // hedge calls no round overdue whose outcome this host has been shown and cannot judge yet.
 // An overdue round waits for a quorum, and that one waits for a handover.
 func (s *Service) hedge(r Result) Result {
-	if r.State == Overdue && s.cannotJudgeYet(r.Authority, r.Slot) {
+	if r.State == Overdue && s.Terms.Of(r.Authority).CannotJudgeYet(r.Slot) {
 		r.State, r.Reason = CatchingUp, "this host has been shown an outcome that it cannot judge until the handover has ended"
 	}
 	return r
-}
-
-func (s *Service) cannotJudgeYet(id manifest.AuthorityID, slot uint64) bool {
-	t := s.termsOf(id)
-	return t.unjudged.Has(slot) && t.uncertified()
 }

@@ -7,7 +7,7 @@ import "slices"
 func (s *Service) SitsOut() (out bool) {
 	s.each(func(a *authority) {
 		start := a.spec().SlotStart(a.currentSlot())
-		out = out || (!a.spec().Retired && (a.lease.bars(start) || !s.env.Presence.MayVote(start) || a.currentSlot() < a.forgottenStarts(a.spec().Term)))
+		out = out || (!a.spec().Retired && (a.lease.bars(start) || !s.env.Presence.MayVote(start) || a.currentSlot() < a.part.ForgottenStarts(a.spec().Term)))
 	})
 	return out
 }
@@ -16,7 +16,7 @@ func (s *Service) SitsOut() (out bool) {
 // Catching up does not wait for those, or one authority without a quorum would keep the host out of all the others.
 func (s *Service) AwaitsIDs() (names []string) {
 	s.each(func(a *authority) {
-		present, err := a.agreement(a.currentSlot())
+		present, err := a.terms.Agreement(a.currentSlot())
 		if err != nil || a.spec().Retired {
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -33,7 +34,7 @@ func TestTermOfFourVotesOnWhileItsHandoverWaitsForADeadRefereeToBeRevoked(t *tes
 			w.dated = true
 			w.publish(0, changeRules)
 			w.wantTerm(1)
-			if copying := w.Hosts[1].Node.Rounds.Copying(); len(copying) != 1 || copying[0].HasIDs || !slices.Equal(copying[0].Silent, []core.HostID{2}) {
+			if copying := w.Hosts[1].Node.Rounds.History.Copying(); len(copying) != 1 || copying[0].HasIDs || !slices.Equal(copying[0].Silent, []core.HostID{2}) {
 				t.Errorf("the restarted voter says %+v", copying)
 			}
 			w.publish(0, func(b *manifest.Body) { b.Drop(2); b.Hosts[2].Revoked = true })
@@ -60,8 +61,8 @@ func TestRotationIsNoRestartButARestartAfterItIs(t *testing.T) {
 // Only host 2 keeps the lock, and it goes down once host 1 has seen it.
 func TestVoterKeepsALockThatItWasShownOverARestart(t *testing.T) {
 	w := newWorld(t, 4)
-	w.tap = func(host core.HostID, call *round.Call) bool {
-		return host != 3 && call.Kind != round.CallOutcome && call.View == 0
+	w.tap = func(host core.HostID, call *quorum.Call) bool {
+		return host != 3 && call.Kind != quorum.CallOutcome && call.View == 0
 	}
 	w.setClocks(4 * time.Hour)
 	w.want(round.Saved, w.propose(0), period/8, 0)
@@ -72,10 +73,10 @@ func TestVoterKeepsALockThatItWasShownOverARestart(t *testing.T) {
 	w.Hosts[2].Crash()
 	w.restart(1, nil)
 	w.Run(5 * period)
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind != round.CallStop }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind != quorum.CallStop }
 	w.publish(0, changeRules)
 	w.Run(period)
-	if ready := w.rogue().at(1, w.slot()+1).signedShares(&round.Call{Kind: round.CallMayStop}, 1); len(ready) > 0 {
+	if ready := w.rogue().at(1, w.slot()+1).signedShares(&quorum.Call{Kind: quorum.CallMayStop}, 1); len(ready) > 0 {
 		t.Error("the voter is ready to stop")
 	}
 }
@@ -121,13 +122,13 @@ func twoStarts(t *testing.T) (first, second uint64) {
 	backup := w.Hosts[0].Disk.Copy()
 	w.publish(0, changeRules)
 	w.wantTerm(2)
-	first = sure(tally.Decode(w.Hosts[1].Node.Rounds.Boundaries()[0], tally.ReadBoundaries)).Last().Start
+	first = sure(tally.Decode(w.Hosts[1].Node.Rounds.Terms.Boundaries()[0], tally.ReadBoundaries)).Last().Start
 	w.Hosts[2].Crash()
 	w.restart(0, backup)
 	w.restart(1, sim.NewDisk())
 	w.Heal()
 	w.Run(10 * period)
-	for _, b := range w.Hosts[3].Node.Rounds.Boundaries() {
+	for _, b := range w.Hosts[3].Node.Rounds.Terms.Boundaries() {
 		second = sure(tally.Decode(b, tally.ReadBoundaries)).Last().Start
 	}
 	return first, second
@@ -137,11 +138,11 @@ func twoStarts(t *testing.T) (first, second uint64) {
 func TestEmptiedVoterOfAnotherElectorateHelpsToCertifyNoSecondStart(t *testing.T) {
 	w := twoElectorates(t)
 	backup := w.Hosts[4].Disk.Copy()
-	w.tap = func(host core.HostID, call *round.Call) bool { return host >= 4 || call.Kind != round.CallTerms }
+	w.tap = func(host core.HostID, call *quorum.Call) bool { return host >= 4 || call.Kind != quorum.CallTerms }
 	w.Hosts[7].Crash()
 	w.amend(4, func(a *manifest.Authority) { toSecondElectorate(a); a.Openers, a.Proposers = []manifest.HostID{4}, nil })
-	w.RunUntil(5*period, func() bool { return len(w.Hosts[6].Node.Rounds.Boundaries()) > 0 })
-	if len(w.Hosts[6].Node.Rounds.Boundaries()) == 0 {
+	w.RunUntil(5*period, func() bool { return len(w.Hosts[6].Node.Rounds.Terms.Boundaries()) > 0 })
+	if len(w.Hosts[6].Node.Rounds.Terms.Boundaries()) == 0 {
 		t.Fatal("the term has not begun")
 	}
 	w.Hosts[6].Crash()
@@ -149,7 +150,7 @@ func TestEmptiedVoterOfAnotherElectorateHelpsToCertifyNoSecondStart(t *testing.T
 	w.restart(5, sim.NewDisk())
 	w.Hosts[7].Start()
 	w.Run(20 * period)
-	if len(w.Hosts[7].Node.Rounds.Boundaries()) > 0 {
+	if len(w.Hosts[7].Node.Rounds.Terms.Boundaries()) > 0 {
 		t.Error("the term has begun a second time")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
 // A voter that may have forgotten an id endorses it only on its referees' word. They give that with their history, or else with
@@ -23,7 +24,7 @@ var (
 
 // refereed reports whether the ballots of some members speak for a host that doubts all terms from a given one on.
 func (a *authority) refereed(slot tally.Agreement, ballots wire.Bits, host core.HostID, doubts uint64) bool {
-	for term := doubts; term != 0 && term <= slot.Slot.Term; term = a.terms.next(term) {
+	for term := doubts; term != 0 && term <= slot.Slot.Term; term = a.terms.Next(term) {
 		doubted, err := tally.Of(a.env.Chain, tally.Slot{Authority: a.id, Term: term})
 		if err != nil {
 			return false
@@ -85,13 +86,13 @@ func (a *authority) mayAsk(id string, slot tally.Agreement) error {
 }
 
 // sureOf reports whether this host may act on an opener's call now. If not, it takes the call up again, or says why it will not.
-func (sl *slot) sureOf(req request, c *Call, again func()) bool {
+func (sl *slot) sureOf(req request, c *quorum.Call, again func()) bool {
 	a, id := sl.auth, c.Value.Motion.ID
 	recall := a.history.Recall(id, sl.Slot.Term)
-	if c.Kind == CallCommit || (recall.Kept && recall.Doubts == 0) {
+	if c.Kind == quorum.CallCommit || (recall.Kept && recall.Doubts == 0) {
 		return true
 	}
-	if c.Kind == CallEndorse {
+	if c.Kind == quorum.CallEndorse {
 		if recall.Kept && a.refereed(sl.Agreement, sl.Count(c.Value.Tally, c.Value.Motion).Members, a.env.Self, recall.Doubts) {
 			return true
 		}
@@ -99,7 +100,7 @@ func (sl *slot) sureOf(req request, c *Call, again func()) bool {
 		return true
 	}
 	if why, _ := a.history.Hindrance(id); why != "" {
-		sl.refuse(req, &Report{Refusal: refusedForDoubt})
+		sl.refuse(req, &quorum.Report{Refusal: refusedForDoubt})
 	} else {
 		sl.putOff(again)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -119,8 +120,8 @@ func TestRecoveryWaitsForAVoterThatIsRevokedOrReplaced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 4)
 			backup := w.Hosts[1].Disk.Copy()
-			w.tap = func(host core.HostID, call *round.Call) bool {
-				return call.Kind != round.CallOutcome && (host != 3 || call.Kind == round.CallMotion)
+			w.tap = func(host core.HostID, call *quorum.Call) bool {
+				return call.Kind != quorum.CallOutcome && (host != 3 || call.Kind == quorum.CallMotion)
 			}
 			slot := w.propose(0)
 			w.want(round.Saved, slot, period/2, 0)
@@ -138,7 +139,7 @@ func TestRecoveryWaitsForAVoterThatIsRevokedOrReplaced(t *testing.T) {
 func TestRecoveryStillWaitsForAVoterThatHasOnlyRotated(t *testing.T) {
 	w := newWorld(t, 4)
 	backup := w.Hosts[1].Disk.Copy()
-	w.tap = func(host core.HostID, call *round.Call) bool { return host != 3 && call.Kind != round.CallOutcome }
+	w.tap = func(host core.HostID, call *quorum.Call) bool { return host != 3 && call.Kind != quorum.CallOutcome }
 	slot := w.propose(0)
 	w.want(round.Saved, slot, period/2, 0)
 	w.Run(period / 20)
@@ -159,7 +160,7 @@ func TestFalseHandoversHoldUpNoTerm(t *testing.T) {
 	sums := 0
 	w := worldOf(t, sim.Options{Body: body, Suite: countingSuite{sim.Cheap, &sums}})
 	w.guilty[7] = true
-	lie := &round.Call{Kind: round.CallTerms, Slot: tally.Slot{Term: 1}, Boundaries: &tally.Boundaries{Starts: []tally.Boundary{{Term: 2, Start: 1}}}}
+	lie := &quorum.Call{Kind: quorum.CallTerms, Slot: tally.Slot{Term: 1}, Boundaries: &tally.Boundaries{Starts: []tally.Boundary{{Term: 2, Start: 1}}}}
 	lie.Boundaries.Signed.Members = []byte{0x7f}
 	var send func()
 	send = func() {
@@ -188,7 +189,7 @@ func TestOustedOpenerFailsFewEmptySlots(t *testing.T) {
 	for past := range uint64(200) {
 		forged := w.thief().record(w.slot() - 10 - past)
 		forged.Tally = nil
-		w.tell(1, &round.Call{Kind: round.CallOverdue, Slot: forged.Slot, Value: &forged.Value}, 2)
+		w.tell(1, &quorum.Call{Kind: quorum.CallOverdue, Slot: forged.Slot, Value: &forged.Value}, 2)
 		w.Run(50 * time.Millisecond)
 	}
 	w.Run(5 * period)
@@ -210,7 +211,7 @@ func TestManifestThatIsDatedAheadGivesReplacedKeysNoSay(t *testing.T) {
 
 	w.nextSlot()
 	forged := w.thief().record(w.slot())
-	w.tell(0, round.OutcomeCall(forged), 3)
+	w.tell(0, quorum.OutcomeCall(forged), 3)
 	w.Run(period / 4)
 	if state := w.known(3, forged.Slot.Number).State; state != 0 {
 		t.Errorf("a host says that the slot is %v", state)

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -39,7 +40,7 @@ func TestSavedTallySurvivesABlackoutBeforeAnyVoterLearnedOfIt(t *testing.T) {
 		body := sim.Layout(complete(max(hosts, 2)))
 		body.Authorities[0].Voters = body.Authorities[0].Voters[:hosts]
 		w := worldOf(t, sim.Options{Body: body})
-		w.swallow(round.CallOutcome)
+		w.swallow(quorum.CallOutcome)
 		slot := w.propose(0)
 		w.want(round.Saved, slot, period/2, 0)
 		for _, h := range w.Hosts {
@@ -58,7 +59,7 @@ func TestSavedTallySurvivesABlackoutBeforeAnyVoterLearnedOfIt(t *testing.T) {
 
 func TestRoundCutShortByABlackoutIsClosed(t *testing.T) {
 	w := newWorld(t, 7)
-	w.swallow(round.CallEndorse)
+	w.swallow(quorum.CallEndorse)
 	slot := w.propose(0)
 	w.Run(50 * time.Millisecond)
 	w.tap = nil
@@ -72,7 +73,7 @@ func TestRoundCutShortByABlackoutIsClosed(t *testing.T) {
 func TestRolledBackVoterRecoversTheLockBeforeItHelpsToClose(t *testing.T) {
 	w := newWorld(t, 4)
 	backup := w.Hosts[1].Disk.Copy()
-	w.tap = func(host core.HostID, call *round.Call) bool { return host != 3 && call.Kind != round.CallOutcome }
+	w.tap = func(host core.HostID, call *quorum.Call) bool { return host != 3 && call.Kind != quorum.CallOutcome }
 	slot := w.propose(0)
 	w.want(round.Saved, slot, period/2, 0)
 	w.Hosts[0].Crash()
@@ -161,7 +162,7 @@ func TestFullDiskCostsOnlyThatHostsVote(t *testing.T) {
 // A motion that the opener could forget might be followed by a second in the same slot, which is what a twin sends.
 func TestNoMotionLeavesAHostThatCannotWriteItDown(t *testing.T) {
 	w := newWorld(t, 4)
-	w.tap = func(host core.HostID, call *round.Call) bool {
+	w.tap = func(host core.HostID, call *quorum.Call) bool {
 		t.Errorf("host %d got a call of kind %d", host, call.Kind)
 		return true
 	}
@@ -237,7 +238,7 @@ func TestAnyHostListsSlotsAsSavedFailedOrEmpty(t *testing.T) {
 	w := watcher(t)
 	first := w.propose(0)
 	w.nextSlot()
-	w.swallow(round.CallEndorse)
+	w.swallow(quorum.CallEndorse)
 	w.want(round.Failed, w.propose(0), 2*period, 0, 1, 2, 3)
 	w.Hosts[0].Crash()
 	wantStates(t, w.slots(4, first, 5), round.Saved, round.Empty, round.Failed, round.InProgress, round.InProgress)
@@ -261,7 +262,7 @@ func TestPrunedSlotsAreArchivedAndNotCopiedBack(t *testing.T) {
 	w.Run(3 * period)
 	deleted := 0
 	for _, h := range w.Hosts[:3] {
-		h.Do(func(n *node.Node) { n.Rounds.Prune(0, kept, func(n int) { deleted += n }) })
+		h.Do(func(n *node.Node) { n.Rounds.History.Prune(0, kept, func(n int) { deleted += n }) })
 	}
 	w.Run(period)
 	w.restart(0, nil)
@@ -269,7 +270,7 @@ func TestPrunedSlotsAreArchivedAndNotCopiedBack(t *testing.T) {
 	if deleted != 3 || w.known(0, old).State != 0 {
 		t.Fatalf("%d records deleted, and the old slot is %v", deleted, w.known(0, old).State)
 	}
-	w.Hosts[3].Do(func(n *node.Node) { n.Rounds.Prune(0, kept, func(int) {}) })
+	w.Hosts[3].Do(func(n *node.Node) { n.Rounds.History.Prune(0, kept, func(int) {}) })
 	wantStates(t, w.slots(4, old, 2), round.Archived, round.Saved)
 }
 
@@ -334,7 +335,7 @@ func TestHeavyVoterThatLostItsDiskNeverFailsASavedRound(t *testing.T) {
 		body.Agents = append(body.Agents, manifest.Agent{Name: fmt.Sprint("extra", i), Host: host})
 	}
 	w := worldOf(t, sim.Options{Body: body})
-	w.tap = func(host core.HostID, call *round.Call) bool { return host != 1 || call.Kind == round.CallMotion }
+	w.tap = func(host core.HostID, call *quorum.Call) bool { return host != 1 || call.Kind == quorum.CallMotion }
 	slot := w.propose(0)
 	w.want(round.Saved, slot, period/2, 0)
 	w.Run(period / 20)
@@ -404,8 +405,8 @@ func TestNoMotionLeavesAHostWhoseSyncOutlastsTheDeadline(t *testing.T) {
 func TestLockOutlivesItsHoldersDisksWhenTheyAreReplacedInTurn(t *testing.T) {
 	for _, old := range []bool{false, true} {
 		w := newWorld(t, 4)
-		w.tap = func(host core.HostID, call *round.Call) bool {
-			return call.View == 0 && call.Kind != round.CallOutcome && (host != 3 || call.Kind == round.CallMotion)
+		w.tap = func(host core.HostID, call *quorum.Call) bool {
+			return call.View == 0 && call.Kind != quorum.CallOutcome && (host != 3 || call.Kind == quorum.CallMotion)
 		}
 		disks := []*sim.Disk{sim.NewDisk(), sim.NewDisk(), sim.NewDisk()}
 		for host := 0; old && host < 3; host++ {
@@ -428,16 +429,16 @@ func TestLockOutlivesItsHoldersDisksWhenTheyAreReplacedInTurn(t *testing.T) {
 
 func TestOnlyVoterClosesNoSlotWhoseOutcomeItsDiskMayLack(t *testing.T) {
 	for name, c := range map[string]struct {
-		backupAt round.CallKind
+		backupAt quorum.CallKind
 		want     round.State
-	}{"before its endorsement": {round.CallEndorse, round.Overdue}, "with its lock": {round.CallOutcome, round.Saved}} {
+	}{"before its endorsement": {quorum.CallEndorse, round.Overdue}, "with its lock": {quorum.CallOutcome, round.Saved}} {
 		t.Run(name, func(t *testing.T) {
 			body := sim.Layout(complete(3))
 			a := &body.Authorities[0]
 			a.Voters, a.Openers, a.Proposers = a.Voters[1:2], []manifest.HostID{0}, nil
 			w := worldOf(t, sim.Options{Body: body})
 			var backup *sim.Disk
-			w.tap = func(_ core.HostID, call *round.Call) bool {
+			w.tap = func(_ core.HostID, call *quorum.Call) bool {
 				if call.Kind == c.backupAt && backup == nil {
 					backup = w.Hosts[1].Disk.Copy()
 				}
@@ -462,7 +463,7 @@ func TestOnlyVoterClosesACededSlotFromBeforeItsTermThoughItHasRestarted(t *testi
 	body := sim.Layout(complete(5))
 	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{0, 1}, nil
 	w := worldOf(t, sim.Options{Body: body})
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind == round.CallMotion }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind == quorum.CallMotion }
 	w.publish(0, func(b *manifest.Body) { b.Authorities[0].Voters = []manifest.AgentID{1} })
 	slot := w.propose(0)
 	w.Run(period / 8)

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -39,7 +40,7 @@ func (r *rogue) motion(id string) *tally.Motion {
 }
 
 // ask sends a call to some hosts, and returns their replies.
-func (r *rogue) ask(call *round.Call, hosts ...core.HostID) (replies []round.Reply) {
+func (r *rogue) ask(call *quorum.Call, hosts ...core.HostID) (replies []quorum.Reply) {
 	call.Slot = r.Slot
 	got := map[core.HostID][]byte{}
 	r.world.Hosts[0].Do(func(n *node.Node) {
@@ -49,7 +50,7 @@ func (r *rogue) ask(call *round.Call, hosts ...core.HostID) (replies []round.Rep
 	})
 	r.Run(60 * time.Millisecond)
 	for _, host := range hosts {
-		if reply, err := round.DecodeReply(got[host]); err == nil {
+		if reply, err := quorum.DecodeReply(got[host]); err == nil {
 			replies = append(replies, reply)
 		}
 	}
@@ -57,7 +58,7 @@ func (r *rogue) ask(call *round.Call, hosts ...core.HostID) (replies []round.Rep
 }
 
 func (r *rogue) ballots(m *tally.Motion, hosts ...core.HostID) (ballots []*tally.Ballot) {
-	for _, reply := range r.ask(&round.Call{Kind: round.CallMotion, Value: &tally.Value{Slot: r.Slot, Motion: m}}, hosts...) {
+	for _, reply := range r.ask(&quorum.Call{Kind: quorum.CallMotion, Value: &tally.Value{Slot: r.Slot, Motion: m}}, hosts...) {
 		ballots = append(ballots, reply.Ballot)
 	}
 	return ballots
@@ -73,7 +74,7 @@ func (r *rogue) tally(m *tally.Motion, ballots []*tally.Ballot) *tally.Value {
 	return &tally.Value{Slot: r.Slot, Motion: m, Tally: signed}
 }
 
-func (r *rogue) signedShares(call *round.Call, hosts ...core.HostID) (signedShares []*tally.SignedShare) {
+func (r *rogue) signedShares(call *quorum.Call, hosts ...core.HostID) (signedShares []*tally.SignedShare) {
 	for _, reply := range r.ask(call, hosts...) {
 		if reply.SignedShare != nil {
 			signedShares = append(signedShares, reply.SignedShare)
@@ -83,7 +84,7 @@ func (r *rogue) signedShares(call *round.Call, hosts ...core.HostID) (signedShar
 }
 
 func (r *rogue) endorsements(v *tally.Value, hosts ...core.HostID) []*tally.SignedShare {
-	return r.signedShares(&round.Call{Kind: round.CallEndorse, Value: v}, hosts...)
+	return r.signedShares(&quorum.Call{Kind: quorum.CallEndorse, Value: v}, hosts...)
 }
 
 func (w *world) wantQuarantined(culprit core.HostID) {
@@ -118,7 +119,7 @@ func TestNothingIsEndorsedAfterTheDeadline(t *testing.T) {
 	r := newWorld(t, 4).rogue()
 	m := r.motion("open")
 	value := r.tally(m, r.ballots(m, 1, 2, 3))
-	r.tap = func(_ core.HostID, call *round.Call) bool { return call.View == 0 }
+	r.tap = func(_ core.HostID, call *quorum.Call) bool { return call.View == 0 }
 	r.Run(m.Opened.Add(period).Sub(r.env.Wall()))
 	if late := r.endorsements(value, 1, 2, 3); len(late) > 0 {
 		t.Errorf("%d voters endorsed after the deadline", len(late))
@@ -133,11 +134,11 @@ func TestInventedVotesAreNeverSaved(t *testing.T) {
 	ballots[0].Sums[0].Choice = no
 	lock := &tally.Lock{Value: *r.tally(m, ballots)}
 	lock.Endorsed, _ = r.AddSignedShares(r.endorsements(&lock.Value, 1, 2, 3))
-	committed, err := r.AddSignedShares(r.signedShares((&round.Call{Kind: round.CallCommit}).Carry(lock), 1, 2, 3))
+	committed, err := r.AddSignedShares(r.signedShares((&quorum.Call{Kind: quorum.CallCommit}).Carry(lock), 1, 2, 3))
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.ask(round.OutcomeCall(&tally.Record{Lock: *lock, Committed: committed}), 1, 2, 3)
+	r.ask(quorum.OutcomeCall(&tally.Record{Lock: *lock, Committed: committed}), 1, 2, 3)
 	r.want(round.Failed, r.Slot.Number, 5*time.Second)
 }
 
@@ -148,7 +149,7 @@ func TestCommitmentsToAFalseCertificateCannotBeUsedWithTheTrueOne(t *testing.T) 
 	lock.Endorsed, _ = r.AddSignedShares(r.endorsements(&lock.Value, 1, 2, 3))
 	spoiled := lock
 	spoiled.Endorsed.Sum[0]++
-	committed, err := r.AddSignedShares(r.signedShares((&round.Call{Kind: round.CallCommit}).Carry(&spoiled), 1, 2, 3))
+	committed, err := r.AddSignedShares(r.signedShares((&quorum.Call{Kind: quorum.CallCommit}).Carry(&spoiled), 1, 2, 3))
 	if err != nil || (&tally.Record{Lock: lock, Committed: committed}).Verify(r.env.Chain) == nil {
 		t.Fatalf("the record verifies although no voter holds its lock (%v)", err)
 	}
@@ -158,12 +159,12 @@ func TestCommitmentsToAFalseCertificateCannotBeUsedWithTheTrueOne(t *testing.T) 
 func TestCloserCannotProposeFailureOverALock(t *testing.T) {
 	r := newWorld(t, 4).rogue()
 	viewChange := &tally.ViewChange{View: 1, Groups: []tally.Group{{Rank: 0}, {Rank: 1}}}
-	call := &round.Call{Kind: round.CallEndorse, Slot: r.Slot, Value: &tally.Value{Slot: r.Slot, Motion: r.motion("open")}, View: 1, ViewChange: viewChange}
-	if _, err := round.DecodeCall(call.Encode()); err == nil {
+	call := &quorum.Call{Kind: quorum.CallEndorse, Slot: r.Slot, Value: &tally.Value{Slot: r.Slot, Motion: r.motion("open")}, View: 1, ViewChange: viewChange}
+	if _, err := quorum.DecodeCall(call.Encode()); err == nil {
 		t.Error("a failure was proposed although the view-change certificate shows a lock")
 	}
 	viewChange.Groups = viewChange.Groups[:1]
-	if _, err := round.DecodeCall(call.Encode()); err != nil {
+	if _, err := quorum.DecodeCall(call.Encode()); err != nil {
 		t.Errorf("with no lock shown: %v", err)
 	}
 	viewChange.Asked[0] = 1
@@ -263,21 +264,21 @@ func TestFalseRecordsCostAVoterLittleAndHideNoTrueOne(t *testing.T) {
 	m := r.motion("open")
 	record := &tally.Record{Lock: tally.Lock{Value: *r.tally(m, r.ballots(m, 1, 2, 3))}}
 	record.Endorsed, _ = r.AddSignedShares(r.endorsements(&record.Value, 1, 2, 3))
-	record.Committed, _ = r.AddSignedShares(r.signedShares((&round.Call{Kind: round.CallCommit}).Carry(&record.Lock), 1, 2, 3))
+	record.Committed, _ = r.AddSignedShares(r.signedShares((&quorum.Call{Kind: quorum.CallCommit}).Carry(&record.Lock), 1, 2, 3))
 	jobs, victim := 0, r.world.Hosts[1].Node.Env
 	victim.Loop = countingWork{victim.Loop, &jobs}
 	for i := range 200 {
 		spoiled := *record
 		spoiled.Committed.Sum[1] += byte(1 + i)
 		r.world.Hosts[3].Do(func(n *node.Node) {
-			n.Env.Net.Send(core.Path{3, 1}, core.PortRound, core.ClassRound, round.Notice(n.Env, round.OutcomeCall(&spoiled)))
+			n.Env.Net.Send(core.Path{3, 1}, core.PortRound, core.ClassRound, quorum.Notice(n.Env, quorum.OutcomeCall(&spoiled)))
 		})
 		r.Run(2 * time.Millisecond)
 	}
 	if jobs > 10 {
 		t.Errorf("200 false records cost %d checks", jobs)
 	}
-	r.ask(round.OutcomeCall(record), 1)
+	r.ask(quorum.OutcomeCall(record), 1)
 	r.want(round.Saved, r.Slot.Number, 0, 1)
 }
 

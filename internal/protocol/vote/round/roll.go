@@ -17,7 +17,7 @@ func (o *opening) roll() *tally.Roll {
 	for at, member := range o.Members {
 		switch {
 		case o.valid.Has(at) && (o.counted.Has(at) || o.eligible(at)):
-		case !o.calls.heard.Has(int(member.Host)):
+		case !o.calls.Heard.Has(int(member.Host)):
 			roll.Silent.Add(at)
 		case o.refusals[at] != "" || !o.eligible(at) || len(o.counted) == 0:
 			roll.Refused.Add(at)

@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -68,15 +69,15 @@ func TestQuorumNeedsAgentsAsWellAsHosts(t *testing.T) {
 
 func TestClosersFinishWhatADeadOpenerLeft(t *testing.T) {
 	for name, c := range map[string]struct {
-		lost round.CallKind
+		lost quorum.CallKind
 		by   []core.HostID
 		want round.State
 	}{
-		"no endorsement":        {round.CallEndorse, nil, round.Failed},
-		"no voter has the lock": {round.CallCommit, nil, round.Failed},
-		"one has the lock":      {round.CallCommit, []core.HostID{1, 2}, round.Saved},
-		"nobody was told":       {round.CallOutcome, nil, round.Saved},
-		"one was told":          {round.CallOutcome, []core.HostID{1, 2}, round.Saved},
+		"no endorsement":        {quorum.CallEndorse, nil, round.Failed},
+		"no voter has the lock": {quorum.CallCommit, nil, round.Failed},
+		"one has the lock":      {quorum.CallCommit, []core.HostID{1, 2}, round.Saved},
+		"nobody was told":       {quorum.CallOutcome, nil, round.Saved},
+		"one was told":          {quorum.CallOutcome, []core.HostID{1, 2}, round.Saved},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 4)
@@ -100,7 +101,7 @@ func TestClosersFinishWhatADeadOpenerLeft(t *testing.T) {
 
 func TestMotionIDIsOpenedAgainOnlyAfterItFailed(t *testing.T) {
 	w := newWorld(t, 4)
-	w.swallow(round.CallEndorse)
+	w.swallow(quorum.CallEndorse)
 	failed := w.propose(0)
 	w.nextSlot()
 	if again, err := w.try(1, question("motion 1")); err != nil || !again.Repeated || again.Motion.Slot.Number != failed {

@@ -6,6 +6,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 )
 
 // Status is this host's view of one authority for which it votes or opens.
@@ -18,7 +19,7 @@ type Status struct {
 	// CatchingUp is set while its history may be incomplete.
 	CatchingUp bool
 	// LeftOut lists the openers that keep leaving out this host's ballot.
-	LeftOut []LeftOut
+	LeftOut []standby.LeftOut
 	// Overdue counts the slots that wait for closers, and not those opened under a clock that was ahead. Last is the newest result, or nil.
 	Overdue int
 	Last    *Result
@@ -40,22 +41,22 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 	if a == nil || a.spec().Retired {
 		return Status{}, false
 	}
-	agreement, err := a.agreement(a.currentSlot())
+	agreement, err := a.terms.Agreement(a.currentSlot())
 	if err != nil {
 		return Status{}, false
 	}
 	status := Status{
 		Term: agreement.Slot.Term, HandingOver: agreement.Slot.Term != a.spec().Term,
-		CatchingUp: a.history.LacksRounds(), LeftOut: a.leftOut(),
+		CatchingUp: a.history.LacksRounds(), LeftOut: a.rota.LeftOut(),
 	}
 	if last := s.Latest(a.id, 1); len(last) > 0 && s.Follows(id) {
 		status.Last = &last[0]
 	}
 	if last := status.Last; status.HandingOver {
-		status.Unconfirmed = !(tally.Word{Slot: agreement.Slot, Members: agreement.Everyone()}).Stands(s.env.Chain) || (last != nil && last.State == Saved && !s.Confirmed(last.Record))
+		status.Unconfirmed = !(tally.Word{Slot: agreement.Slot, Members: agreement.Everyone()}).Stands(s.env.Chain) || (last != nil && last.State == Saved && !s.Terms.Confirmed(last.Record))
 	}
 	for _, sl := range a.slots {
-		if sl.closing.left && sl.Slot.Number <= a.currentSlot() && !s.cannotJudgeYet(id, sl.Slot.Number) {
+		if sl.closing.left && sl.Slot.Number <= a.currentSlot() && !s.Terms.Of(id).CannotJudgeYet(sl.Slot.Number) {
 			status.Overdue++
 		}
 	}
@@ -71,7 +72,7 @@ func (s *Service) Follows(id manifest.AuthorityID) bool {
 	if !s.Serves(id) || m.Authorities[id].Retired {
 		return s.Serves(id)
 	}
-	if term := s.termsOf(id).inForce(); term != m.Authorities[id].Term {
+	if term := s.Terms.Of(id).InForce(); term != m.Authorities[id].Term {
 		m, err = s.env.Chain.At(term)
 	}
 	return err == nil && (m.VotesIn(s.env.Self, id) || slices.Contains(m.Authorities[id].Openers, s.env.Self))
@@ -79,5 +80,5 @@ func (s *Service) Follows(id manifest.AuthorityID) bool {
 
 // LeftOutBy reports whether an opener keeps leaving this host's ballot out of tallies that it could have changed.
 func (s *Service) LeftOutBy(id manifest.AuthorityID, opener core.HostID) bool {
-	return s.Serves(id) && s.authorities[id].omissions.byOpener[opener] >= leftOutAfter
+	return s.Serves(id) && s.authorities[id].rota.LeftOutBy(opener)
 }

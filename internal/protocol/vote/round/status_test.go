@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -26,7 +27,7 @@ func TestRoundsOpenedUnderAClockThatWasAheadAreNotReportedAsWaiting(t *testing.T
 			t.Errorf("%d rounds are said to wait, and the last is %v", status.Overdue, status.Last.State)
 		}
 		w.Hosts[1].Crash() // So the next slots cannot close without host 0, which has to remember them.
-		w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind == round.CallMotion }
+		w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind == quorum.CallMotion }
 		first, _ := w.propose(0), w.propose(0)
 		if w.Run(2 * period); w.Hosts[0].Node.Rounds.Status()[0].Overdue != 2 {
 			t.Errorf("after %d rounds ahead, the two that do wait are not reported", rounds)
@@ -47,6 +48,6 @@ func TestRoundsAheadOfTheClockKeepNoHostFromClosingASlot(t *testing.T) {
 	}
 	w.Hosts[0].ClockError = 0
 	w.Hosts[3].Crash()
-	w.tap = func(host core.HostID, call *round.Call) bool { return host != 0 || call.View > 0 } // It first hears of the round from a closer.
+	w.tap = func(host core.HostID, call *quorum.Call) bool { return host != 0 || call.View > 0 } // It first hears of the round from a closer.
 	w.want(round.Failed, w.propose(1), 5*period)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/verify"
@@ -116,10 +117,10 @@ func (th thief) recordValidFor(number uint64, validity time.Duration) *tally.Rec
 }
 
 // tell has a host send a call to others, both as a notice and through gather.
-func (w *world) tell(from int, call *round.Call, hosts ...core.HostID) {
+func (w *world) tell(from int, call *quorum.Call, hosts ...core.HostID) {
 	w.Hosts[from].Do(func(n *node.Node) {
 		for _, host := range hosts {
-			n.Env.Net.Send(core.Path{n.Env.Self, host}, core.PortRound, core.ClassRound, round.Notice(n.Env, call))
+			n.Env.Net.Send(core.Path{n.Env.Self, host}, core.PortRound, core.ClassRound, quorum.Notice(n.Env, call))
 		}
 		n.Gather.NewSeries(0, n.Env.Now()).Call(gather.Request{Payload: call.Encode(), Listeners: hosts})
 	})
@@ -140,7 +141,7 @@ func TestEndedTermGivesNoSecondOutcome(t *testing.T) {
 	for name, victim := range map[string]func(w *world, handOver func()){
 		"a host that saw the handover": func(_ *world, handOver func()) { handOver() },
 		"a host that has only the manifest": func(w *world, handOver func()) {
-			w.tap = func(host core.HostID, call *round.Call) bool { return host != 12 || call.Kind != round.CallTerms }
+			w.tap = func(host core.HostID, call *quorum.Call) bool { return host != 12 || call.Kind != quorum.CallTerms }
 			env := w.Hosts[12].Node.Env
 			notices, pages := env.Ports[core.PortRound], env.Ports[core.PortHistory]
 			env.Ports[core.PortRound] = func(p core.Packet) {
@@ -168,7 +169,7 @@ func TestEndedTermGivesNoSecondOutcome(t *testing.T) {
 				w.Run(3 * period)
 			})
 			for ahead := range uint64(3) {
-				w.tell(0, round.OutcomeCall(w.thief().record(w.slot()+ahead)), 12)
+				w.tell(0, quorum.OutcomeCall(w.thief().record(w.slot()+ahead)), 12)
 			}
 			w.Run(50 * time.Millisecond)
 			if got := w.Hosts[12].Node.Rounds.Latest(0, 1); len(got) > 0 {
@@ -192,10 +193,10 @@ func TestEndedTermUndoesNoTally(t *testing.T) {
 	old := sure(tally.Of(w.Chain, tally.Slot{Term: 1, Number: saved}))
 	early := []*tally.Handover{{Slot: old.Slot, Successor: 2, Stopped: w.thief().certify(old, old.StopDigest(w.Hosts[1].Chain, 2))}}
 	r := &rogue{w, sure(tally.Of(w.Hosts[0].Chain, tally.Slot{Term: 2, Number: saved})), w.Hosts[0].Node.Env}
-	if shares := r.signedShares(&round.Call{Kind: round.CallStart, Handovers: early}, span(3, 13)...); len(shares) > 0 {
+	if shares := r.signedShares(&quorum.Call{Kind: quorum.CallStart, Handovers: early}, span(3, 13)...); len(shares) > 0 {
 		t.Errorf("%d voters signed a start before the old term's last tally", len(shares))
 	}
-	w.tell(0, &round.Call{Kind: round.CallTerms, Slot: r.Slot, Handovers: early}, span(3, 13)...)
+	w.tell(0, &quorum.Call{Kind: quorum.CallTerms, Slot: r.Slot, Handovers: early}, span(3, 13)...)
 	w.restart(12, sim.NewDisk())
 	if copied := w.want(round.Saved, saved, 5*period, 12); copied.Record.Hash() != genuine.Hash() {
 		t.Error("a host with a new disk holds another tally")
@@ -220,16 +221,16 @@ func TestVerifierTakesAnEndedTermsWordOnlyForItsOwnSlots(t *testing.T) {
 	}
 	now := sim.Epoch.Add(w.Now())
 
-	if evidence := host.Node.Rounds.Evidence(before); !slices.Equal(evidence, before.Encode()) {
+	if evidence := host.Node.Rounds.Terms.Evidence(before); !slices.Equal(evidence, before.Encode()) {
 		t.Error("a record that the dates vouch for has grown")
 	}
 	for _, record := range []*tally.Record{before, afterTheDate} {
-		if _, err := open().Outcome(host.Node.Rounds.Evidence(record)); err != nil {
+		if _, err := open().Outcome(host.Node.Rounds.Terms.Evidence(record)); err != nil {
 			t.Errorf("slot %d, four terms on: %v", record.Slot.Number, err)
 		}
 	}
 	forged, informed := w.thief().record(w.slot()).Encode(), open()
-	if err := informed.Learn(host.Node.Rounds.Boundaries()...); err != nil {
+	if err := informed.Learn(host.Node.Rounds.Terms.Boundaries()...); err != nil {
 		t.Fatal(err)
 	}
 	for _, c := range []struct {
@@ -239,7 +240,7 @@ func TestVerifierTakesAnEndedTermsWordOnlyForItsOwnSlots(t *testing.T) {
 		want     error
 	}{
 		{"a forged record", open(), forged, verify.ErrCannotJudge},
-		{"a forged record with the true boundaries", open(), append(slices.Clip(forged), host.Node.Rounds.Boundaries()[0]...), verify.ErrInvalid},
+		{"a forged record with the true boundaries", open(), append(slices.Clip(forged), host.Node.Rounds.Terms.Boundaries()[0]...), verify.ErrInvalid},
 		{"a forged record, once the boundaries are known", informed, forged, verify.ErrInvalid},
 		{"a bare record from after the date", open(), afterTheDate.Encode(), verify.ErrCannotJudge},
 		{"the same, once the boundaries are known", informed, afterTheDate.Encode(), nil},
@@ -262,18 +263,18 @@ func TestHostShowsOneMotionInASlotAcrossTerms(t *testing.T) {
 		return silent
 	}
 	r, honest := w.rogue(), span(1, 7)
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Slot.Number == r.Slot.Number } // No honest driver gets through.
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Slot.Number == r.Slot.Number } // No honest driver gets through.
 	chain := w.publish(1, func(b *manifest.Body) { b.Drop(7) })
 	w.Run(15 * time.Millisecond)
 	r.ballots(r.motion("test the lamps"), honest...)
 
 	stop := r.stop(honest...)
 	r.Agreement = sure(tally.Of(chain, tally.Slot{Term: 2, Number: r.Slot.Number}))
-	start := &round.Call{Kind: round.CallStart, Handovers: stop}
+	start := &quorum.Call{Kind: quorum.CallStart, Handovers: stop}
 	signed := sure(r.AddSignedShares(r.signedShares(start, honest...)))
 	boundaries := sure(start.Starts(chain))
 	boundaries.Signed = signed
-	r.ask(&round.Call{Kind: round.CallTerms, Boundaries: boundaries}, honest...)
+	r.ask(&quorum.Call{Kind: quorum.CallTerms, Boundaries: boundaries}, honest...)
 	if status := w.Hosts[1].Node.Rounds.Status()[0]; status.Term != 2 {
 		t.Fatalf("the rogue has not begun the new term: %+v", status)
 	}

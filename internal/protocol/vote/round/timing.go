@@ -4,13 +4,13 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
 const (
 	// motionSyncWait is how long a slow disk may hold up an opening in a slot that the lease covers.
 	motionSyncWait = 25 * time.Millisecond
 
-	minPace, maxPace = 500 * time.Millisecond, 4 * time.Second
 	// turnsPerPace closers take a turn in one pace.
 	turnsPerPace = 5
 	// turnsBehind is how long a closer may go on after its turn, and turnsAhead allows for clocks and for closers that are skipped.
@@ -19,13 +19,7 @@ const (
 	maxDoublings = 3
 )
 
-// pace scales the timeouts of closing. It follows the deadline, which the operator
-// has fitted to the mesh, but a long deadline must not make closing slow.
-func pace(a tally.Agreement) time.Duration {
-	return min(max(a.Deadline, minPace), maxPace)
-}
-
-func turnLength(a tally.Agreement) time.Duration { return pace(a) / turnsPerPace }
+func turnLength(a tally.Agreement) time.Duration { return quorum.Pace(a) / turnsPerPace }
 
 func turnAt(a tally.Agreement, t time.Time) uint64 {
 	return uint64(max(0, t.UnixNano()) / int64(turnLength(a)))

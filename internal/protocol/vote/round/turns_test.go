@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -69,15 +70,15 @@ func claimTo(n *node.Node, slot uint64, hosts ...int) {
 }
 
 // sendStep sends a motion, or an invented tally of it, whoever's turn it is.
-func sendStep(n *node.Node, number uint64, kind round.CallKind, q tally.Question) {
+func sendStep(n *node.Node, number uint64, kind quorum.CallKind, q tally.Question) {
 	a, _ := tally.Of(n.Env.Chain, tally.Slot{Term: 1, Number: number})
 	v := &tally.Value{Slot: a.Slot, Motion: &tally.Motion{Slot: a.Slot, Question: q, Opened: a.Start(), VoteWithin: a.Deadline / 2}}
 	v.Motion.Sign(n.Env.Sign)
-	if kind == round.CallEndorse {
+	if kind == quorum.CallEndorse {
 		v.Tally = &tally.Tally{Slot: a.Slot, Motion: v.Motion.Hash, Sums: []tally.Sum{{Seats: wire.Bits{0x7f}}}}
 		v.Tally.Sign(n.Env.Sign)
 	}
-	call := &round.Call{Kind: kind, Slot: a.Slot, Value: v}
+	call := &quorum.Call{Kind: kind, Slot: a.Slot, Value: v}
 	n.Gather.NewSeries(0, n.Env.Now()+period/2).Call(gather.Request{Payload: call.Encode(), Listeners: []core.HostID{1, 2, 3, 4, 5, 6}})
 }
 
@@ -85,7 +86,7 @@ func TestHonestHostGetsASlotWithinTwoTurnsWhateverARogueDoes(t *testing.T) {
 	tooltest.Heavy(t)
 	mine := func(slot uint64) tally.Question { return question(fmt.Sprint("mine ", slot)) }
 	claimAll := func(w *world) { w.eachSlot(-period*3/4, func(n *node.Node, slot uint64) { claimTo(n, slot) }) }
-	steps := func(kind round.CallKind) func(*world) {
+	steps := func(kind quorum.CallKind) func(*world) {
 		return func(w *world) {
 			w.eachSlot(-10*time.Millisecond, func(n *node.Node, slot uint64) { sendStep(n, slot, kind, mine(slot)) })
 		}
@@ -99,10 +100,10 @@ func TestHonestHostGetsASlotWithinTwoTurnsWhateverARogueDoes(t *testing.T) {
 	for name, attacks := range map[string][]func(*world){
 		"saves its own motions":           {squat},
 		"claims and never opens":          {claimAll},
-		"opens first without a claim":     {steps(round.CallMotion)},
-		"claims and stalls":               {claimAll, steps(round.CallMotion)},
-		"sends tallies it has not earned": {steps(round.CallEndorse)},
-		"claims and invents tallies":      {claimAll, steps(round.CallEndorse)},
+		"opens first without a claim":     {steps(quorum.CallMotion)},
+		"claims and stalls":               {claimAll, steps(quorum.CallMotion)},
+		"sends tallies it has not earned": {steps(quorum.CallEndorse)},
+		"claims and invents tallies":      {claimAll, steps(quorum.CallEndorse)},
 		"hides its claims from the host":  {hide},
 	} {
 		for _, openers := range [][]manifest.HostID{{1, 0}, {0, 1}, {1, 0, 2}, {0, 2, 1}}[:tooltest.Sweep(1, 4)] {
@@ -187,7 +188,7 @@ func TestContestForASlotDoesNotCarryOverToTheNext(t *testing.T) {
 	w.choose = func(manifest.AgentID) int { return silent }
 	slot := w.propose(2)
 	w.guilty[0] = true
-	w.Hosts[0].Do(func(n *node.Node) { sendStep(n, slot, round.CallMotion, question("rival")) })
+	w.Hosts[0].Do(func(n *node.Node) { sendStep(n, slot, quorum.CallMotion, question("rival")) })
 	w.Hosts[2].Do(func(n *node.Node) { n.Rounds.Release(0) })
 	w.nextSlot()
 	if _, err := w.try(1, question("next")); err != nil {
@@ -206,7 +207,7 @@ func TestHostThatHasSeenARivalsRoundAsksBeforeItOpensTheNextSlot(t *testing.T) {
 	// Host 0 misses a claim, so the voters follow host 1, whose round is not yet saved when the next slot begins.
 	deliver := w.Hosts[0].Node.Env.Ports[core.PortClaim]
 	w.Hosts[0].Node.Env.Ports[core.PortClaim] = func(core.Packet) {}
-	w.swallow(round.CallCommit)
+	w.swallow(quorum.CallCommit)
 	_, _ = w.try(1, question("standby"))
 	w.nextSlot()
 	if _, err := w.try(0, question("acting")); err != nil {
@@ -275,7 +276,7 @@ func TestStandbyWhoseFirstRoundIsOnlySlowOpensTheNextSlot(t *testing.T) {
 	for w.nextSlot(); w.slot()%3 != 0; {
 		w.nextSlot()
 	}
-	w.swallow(round.CallCommit)
+	w.swallow(quorum.CallCommit)
 	if slow := w.propose(1); w.propose(1) != slow+1 {
 		t.Errorf("after slot %d it opened slot %d", slow, w.slot())
 	}
@@ -376,14 +377,14 @@ func TestVotersRefuseAMotionThatAsksForMoreValidityThanTheManifestAllows(t *test
 		t.Errorf("the opener's own host said %v", err)
 	}
 	w.guilty[0] = true
-	w.Hosts[0].Do(func(n *node.Node) { sendStep(n, w.slot(), round.CallMotion, long) })
+	w.Hosts[0].Do(func(n *node.Node) { sendStep(n, w.slot(), quorum.CallMotion, long) })
 	w.want(round.Failed, w.slot(), 3*period)
 }
 
 func TestVoterThatAnOpenerKeepsLeavingOutSaysSo(t *testing.T) {
 	w := worldWithOpeners(t, 0, 1, 2)
 	w.choose = func(agent manifest.AgentID) int { return []int{no, no, no, yes, yes, yes, yes}[agent] }
-	leftOut := func(host int) []round.LeftOut { return w.Hosts[host].Node.Rounds.Status()[0].LeftOut }
+	leftOut := func(host int) []standby.LeftOut { return w.Hosts[host].Node.Rounds.Status()[0].LeftOut }
 	censoring, deliver := true, w.Hosts[0].Node.Gather.Deliver
 	w.Hosts[0].Node.Gather.Deliver = func(c *gather.Call, from core.HostID, payload []byte) {
 		if !censoring || from != 6 {
@@ -396,7 +397,7 @@ func TestVoterThatAnOpenerKeepsLeavingOutSaysSo(t *testing.T) {
 		}
 		w.want(round.Saved, w.propose(0), period)
 	}
-	if got := leftOut(6); !slices.Equal(got, []round.LeftOut{{Opener: 0, Rounds: 3}}) || leftOut(5) != nil {
+	if got := leftOut(6); !slices.Equal(got, []standby.LeftOut{{Opener: 0, Rounds: 3}}) || leftOut(5) != nil {
 		t.Errorf("the voter reports %v, and one that was counted %v", got, leftOut(5))
 	}
 	censoring = false

@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -53,13 +54,13 @@ func TestHandoversOfTheFirstReleaseGetTheirCertificateWithNoNewManifest(t *testi
 	w.wantTerm(3)
 
 	for _, h := range w.Hosts {
-		b := sure(tally.Decode(h.Node.Rounds.Boundaries()[0], tally.ReadBoundaries))
+		b := sure(tally.Decode(h.Node.Rounds.Terms.Boundaries()[0], tally.ReadBoundaries))
 		if len(b.Starts) != 2 || b.Starts[0] != (tally.Boundary{Term: 2, Start: second}) || b.Last().Start != third {
 			t.Errorf("%s holds %+v, want terms from slots %d and %d", h.Name, b.Starts, second, third)
 		}
 	}
 	w.restart(3, sim.NewDisk())
-	w.tell(0, round.OutcomeCall(w.thief().record(second)), 3)
+	w.tell(0, quorum.OutcomeCall(w.thief().record(second)), 3)
 	w.want(round.Saved, saved, 3*period, 3)
 	if state := w.known(3, second).State; state != 0 {
 		t.Errorf("a slot of the second term is %v by the first term's keys", state)

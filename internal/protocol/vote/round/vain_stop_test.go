@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -31,7 +32,7 @@ func TestLiarStopsNoTermWhileTheNextHasNoQuorum(t *testing.T) {
 			a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{1}, nil
 			w := worldOf(t, sim.Options{Body: body})
 			r := w.rogue()
-			w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind != round.CallStop }
+			w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind != quorum.CallStop }
 			w.Hosts[1].Pause() // The honest driver.
 			w.publish(2, func(b *manifest.Body) { b.Authorities[0].Voters = []manifest.AgentID{0, 5, 6, 7} })
 			w.Run(20 * time.Millisecond)
@@ -44,7 +45,7 @@ func TestLiarStopsNoTermWhileTheNextHasNoQuorum(t *testing.T) {
 			w.Hosts[1].Resume()
 			w.Run(9 * period)
 			w.tap, r = nil, r.at(1, later)
-			if stops := r.signedShares(&round.Call{Kind: round.CallStop, Ready: show(r, earlier, postdated)}, 1, 2, 3); len(stops) > 0 {
+			if stops := r.signedShares(&quorum.Call{Kind: quorum.CallStop, Ready: show(r, earlier, postdated)}, 1, 2, 3); len(stops) > 0 {
 				t.Errorf("%d voters stopped", len(stops))
 			}
 			w.Run(5 * period)
@@ -56,8 +57,8 @@ func TestLiarStopsNoTermWhileTheNextHasNoQuorum(t *testing.T) {
 // Hosts 1 and 2 voted with their clocks ahead, and cannot stop. If host 3 did, the term would need the liar for its rounds.
 func TestLiarStopsNoVoterWhileTooManyOthersCannotStop(t *testing.T) {
 	w := newWorld(t, 4)
-	w.tap = func(host core.HostID, call *round.Call) bool {
-		return host == 1 || host == 2 || call.Kind == round.CallMotion
+	w.tap = func(host core.HostID, call *quorum.Call) bool {
+		return host == 1 || host == 2 || call.Kind == quorum.CallMotion
 	}
 	w.setClocks(2 * time.Minute)
 	w.propose(0)
@@ -102,8 +103,8 @@ func TestVoterThatForgotItsStopIsNotReleasedWhileTheStopCouldBeCertified(t *test
 	w := twoElectorates(t)
 	r := w.rogue()
 	at := w.slot() + 2
-	w.tap = func(_ core.HostID, call *round.Call) bool {
-		return call.Slot.Number == at || call.Kind <= round.CallOverdue
+	w.tap = func(_ core.HostID, call *quorum.Call) bool {
+		return call.Slot.Number == at || call.Kind <= quorum.CallOverdue
 	} // No honest driver gets through.
 	w.Hosts[4].Crash()
 	w.publish(1, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
@@ -149,7 +150,7 @@ func TestLiarBarsNoStopOfAVoterThatOnceStartedWithItsClockAhead(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 5)
 			asked := sure(tally.Of(w.Chain, tally.Slot{Term: 1, Number: w.slot() + 1000}))
-			w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind <= round.CallOverdue }
+			w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind <= quorum.CallOverdue }
 			if waits {
 				w.publish(0, changeRules)
 				w.Run(period)
@@ -159,7 +160,7 @@ func TestLiarBarsNoStopOfAVoterThatOnceStartedWithItsClockAhead(t *testing.T) {
 			w.Hosts[1].ClockError = 4 * time.Hour
 			w.restart(1, nil)
 			w.Run(period)
-			w.Hosts[3].Do(func(n *node.Node) { n.Rounds.Log(0).AskUnstopped(asked, func() {}) })
+			w.Hosts[3].Do(func(n *node.Node) { n.Rounds.History.Log(0).AskUnstopped(asked, func() {}) })
 			w.Run(period)
 			w.Hosts[3].Crash()
 			w.Hosts[1].ClockError, w.tap = 0, nil
@@ -199,20 +200,22 @@ func TestOldTermVotesOnThoughAllVotersStartedWithTheirClocksBeforeTheManifest(t 
 
 // Hosts 0 to 2 save a tally under clocks that are hours ahead. Host 1 then loses its disk, and the liar needs its stop.
 func TestVoterWithANewDiskSignsNoStopBeforeASlotThatOthersShowItWasUsed(t *testing.T) {
-	for name, lost := range map[string]round.CallKind{"as a record": round.CallGaveUp, "as a lock": round.CallOutcome} {
+	for name, lost := range map[string]quorum.CallKind{"as a record": quorum.CallGaveUp, "as a lock": quorum.CallOutcome} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 4)
-			w.tap = func(host core.HostID, call *round.Call) bool { return host != 3 && call.Kind != lost && call.View == 0 }
+			w.tap = func(host core.HostID, call *quorum.Call) bool {
+				return host != 3 && call.Kind != lost && call.View == 0
+			}
 			w.setClocks(4 * time.Hour)
 			w.want(round.Saved, w.propose(0), period/8, 0)
 			w.setClocks(0)
 			w.restart(0, sim.NewDisk()) // As a liar would, it shows nothing.
 			w.restart(1, sim.NewDisk())
 			w.Run(5 * period)
-			w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind != round.CallStop }
+			w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind != quorum.CallStop }
 			w.publish(0, changeRules)
 			w.Run(period)
-			if ready := w.rogue().at(1, w.slot()+1).signedShares(&round.Call{Kind: round.CallMayStop}, 1); len(ready) > 0 {
+			if ready := w.rogue().at(1, w.slot()+1).signedShares(&quorum.Call{Kind: quorum.CallMayStop}, 1); len(ready) > 0 {
 				t.Error("the voter is ready to stop")
 			}
 		})
@@ -221,16 +224,16 @@ func TestVoterWithANewDiskSignsNoStopBeforeASlotThatOthersShowItWasUsed(t *testi
 
 func TestVoterIsReadyForATermToWhichARecentSlotWasCeded(t *testing.T) {
 	w := newWorld(t, 4)
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind != round.CallStop }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind != quorum.CallStop }
 	w.publish(0, changeRules)
 	w.Run(3 * period)
 	r := w.rogue()
 	old := r.at(1, w.slot()-2).Agreement
 	lock := &tally.Lock{Value: tally.Value{Slot: old.Slot, Ceded: true}, View: 1}
 	ceded := &tally.Handover{Slot: old.Slot, Successor: 2, Only: lock, Stopped: w.thief().certify(old, old.ClosingDigest(w.Hosts[1].Chain, lock))}
-	w.tell(0, &round.Call{Kind: round.CallTerms, Slot: old.Slot, Cession: ceded}, 1)
+	w.tell(0, &quorum.Call{Kind: quorum.CallTerms, Slot: old.Slot, Cession: ceded}, 1)
 	w.Run(50 * time.Millisecond)
-	if len(r.at(2, w.slot()+1).signedShares(&round.Call{Kind: round.CallMayStart}, 1)) == 0 {
+	if len(r.at(2, w.slot()+1).signedShares(&quorum.Call{Kind: quorum.CallMayStart}, 1)) == 0 {
 		t.Error("it signs no readiness")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/verify"
@@ -42,8 +43,8 @@ func TestOpenerWinsNoVoteByCallingItAnAmount(t *testing.T) {
 		m.Sign(r.env.Sign)
 		lock := &tally.Lock{Value: *r.tally(m, r.ballots(m, 0, 1, 2, 3, 4, 5, 6)[:5])}
 		lock.Endorsed = sure(r.AddSignedShares(r.endorsements(&lock.Value, 1, 2, 3, 4, 5, 6)))
-		committed := sure(r.AddSignedShares(r.signedShares((&round.Call{Kind: round.CallCommit}).Carry(lock), 1, 2, 3, 4, 5, 6)))
-		r.ask(round.OutcomeCall(&tally.Record{Lock: *lock, Committed: committed}), 1, 2, 3, 4, 5, 6)
+		committed := sure(r.AddSignedShares(r.signedShares((&quorum.Call{Kind: quorum.CallCommit}).Carry(lock), 1, 2, 3, 4, 5, 6)))
+		r.ask(quorum.OutcomeCall(&tally.Record{Lock: *lock, Committed: committed}), 1, 2, 3, 4, 5, 6)
 
 		o := w.verified(w.want(round.Saved, r.Slot.Number, period))
 		least, _ := o.AllowsAtLeast("main", q.Options, o.Opened)
@@ -80,7 +81,7 @@ func TestNoHostVotesUnderTheCountingRuleOfAnEarlierRelease(t *testing.T) {
 	r := w.rogue()
 	m := &tally.Motion{Slot: r.Slot, Question: question("m"), Opened: r.env.Wall(), VoteWithin: period / 2, Legacy: true}
 	m.Sign(r.env.Sign)
-	for _, reply := range r.ask(&round.Call{Kind: round.CallMotion, Slot: m.Slot, Value: &tally.Value{Slot: m.Slot, Motion: m}}, 1, 2, 3, 4, 5, 6) {
+	for _, reply := range r.ask(&quorum.Call{Kind: quorum.CallMotion, Slot: m.Slot, Value: &tally.Value{Slot: m.Slot, Motion: m}}, 1, 2, 3, 4, 5, 6) {
 		if reply.Ballot != nil {
 			t.Errorf("host %d gave a ballot", reply.Ballot.Statement.Host)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -15,7 +16,7 @@ func TestOpenerWithNoVoteGivesClosersTheTallyThatOnlyItHolds(t *testing.T) {
 	body.Authorities[0].Voters, body.Authorities[0].Openers = body.Authorities[0].Voters[:4], []core.HostID{4}
 	body.Authorities[0].Proposers = nil
 	w := worldOf(t, sim.Options{Body: body})
-	w.swallow(round.CallOutcome)
+	w.swallow(quorum.CallOutcome)
 	slot := w.propose(4)
 	w.want(round.Saved, slot, period/8, 4)
 	w.Hosts[3].Crash()

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/verify"
@@ -38,7 +39,7 @@ func nothingElse(*manifest.Authority) {}
 func (w *world) verifier(host int) *verify.Network {
 	h := w.Hosts[host]
 	network := sure(verify.OpenTrusting([][]byte{h.Chain.Latest().File()}, h.Chain.Files()))
-	if err := network.Learn(h.Node.Rounds.Boundaries()...); err != nil {
+	if err := network.Learn(h.Node.Rounds.Terms.Boundaries()...); err != nil {
 		w.t.Fatal(err)
 	}
 	return network
@@ -55,19 +56,19 @@ func (w *world) allows(network *verify.Network, evidence []byte) error {
 func TestTallyOfAWaitIsAnOrderUntilALaterTermIsSeenToBegin(t *testing.T) {
 	w := growing(t, keys.Standard, nothingElse)
 	record := w.want(round.Saved, w.propose(0), period, 0).Record
-	evidence, actuator := w.Hosts[0].Node.Rounds.Evidence(record), w.verifier(0)
+	evidence, actuator := w.Hosts[0].Node.Rounds.Terms.Evidence(record), w.verifier(0)
 	if err := w.allows(actuator, evidence); !errors.Is(err, verify.ErrNoBoundary) {
 		t.Errorf("a verifier with no memory says %v", err)
 	}
 	actuator.Remember("main", 1)
-	if err := w.allows(actuator, evidence); err != nil || !actuator.Waiting("main") || !w.Hosts[0].Node.Rounds.Confirmed(record) {
+	if err := w.allows(actuator, evidence); err != nil || !actuator.Waiting("main") || !w.Hosts[0].Node.Rounds.Terms.Confirmed(record) {
 		t.Fatalf("the tally is no order (%v), or the wait is not seen", err)
 	}
 
 	w.Heal()
 	w.Run(5 * period)
 	w.wantTerm(2)
-	w.Hosts[7].Do(func(n *node.Node) { n.Rounds.Boundaries() })
+	w.Hosts[7].Do(func(n *node.Node) { n.Rounds.Terms.Boundaries() })
 	w.Run(period)
 	begun := w.verifier(7).Begun("main")
 	if begun != 2 {
@@ -88,11 +89,11 @@ func handedOverWithoutHost3(t *testing.T, voters ...manifest.AgentID) *world {
 	a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{0, 4}, nil
 	w := worldOf(t, sim.Options{Body: body, Suite: keys.Standard})
 	w.publish(3, func(b *manifest.Body) { b.Authorities[0].Voters = voters })
-	w.tap = func(host core.HostID, call *round.Call) bool { return host != 3 || call.Kind <= round.CallOverdue }
+	w.tap = func(host core.HostID, call *quorum.Call) bool { return host != 3 || call.Kind <= quorum.CallOverdue }
 	ports := &w.Hosts[3].Node.Env.Ports
 	ports[core.PortRound], ports[core.PortHistory] = func(core.Packet) {}, func(core.Packet) {}
 	w.Run(5 * period)
-	if len(w.Hosts[4].Node.Rounds.Boundaries()) == 0 || len(w.Hosts[3].Node.Rounds.Boundaries()) > 0 {
+	if len(w.Hosts[4].Node.Rounds.Terms.Boundaries()) == 0 || len(w.Hosts[3].Node.Rounds.Terms.Boundaries()) > 0 {
 		t.Fatal("the handover has not ended, or host 3 has heard of that")
 	}
 	return w
@@ -103,9 +104,9 @@ func TestFormerQuorumMakesNoOrderWhereTheHandoverIsNotSeen(t *testing.T) {
 	for _, voters := range [][]manifest.AgentID{{4, 5, 6, 7}, {2, 4, 5, 6}} {
 		w := handedOverWithoutHost3(t, voters...)
 		forged, rounds := w.thief().record(w.slot()), w.Hosts[3].Node.Rounds
-		w.tell(0, round.OutcomeCall(forged), 3)
+		w.tell(0, quorum.OutcomeCall(forged), 3)
 		w.Run(period / 4)
-		if rounds.Confirmed(forged) || !rounds.Status()[0].Unconfirmed {
+		if rounds.Terms.Confirmed(forged) || !rounds.Status()[0].Unconfirmed {
 			t.Errorf("with voters %v, a host that is cut off does not say that no actuator may act", voters)
 		}
 		actuator := w.verifier(3)
@@ -120,7 +121,7 @@ func TestFormerQuorumMakesNoOrderWhereTheHandoverIsNotSeen(t *testing.T) {
 func TestOpenerOfAWaitCollectsTheVotersThatStay(t *testing.T) {
 	w := growing(t, keys.Standard, func(a *manifest.Authority) { a.Voters = []manifest.AgentID{2, 3, 4, 5} })
 	w.Hosts[3].SyncTime = 50 * time.Millisecond
-	if record := w.want(round.Saved, w.propose(0), period, 0).Record; !w.Hosts[0].Node.Rounds.Confirmed(record) {
+	if record := w.want(round.Saved, w.propose(0), period, 0).Record; !w.Hosts[0].Node.Rounds.Terms.Confirmed(record) {
 		t.Errorf("the tally is no order, with commitments of %v", record.Committed.Members)
 	}
 }
@@ -134,7 +135,7 @@ func TestOnlyVoterGivesOrdersWhileItWaitsForASecond(t *testing.T) {
 	w.Partition(1)
 	w.publish(0, func(b *manifest.Body) { b.Authorities[0].Voters = both })
 	w.Run(2 * period)
-	if record := w.want(round.Saved, w.propose(0), period, 0).Record; !w.Hosts[0].Node.Rounds.Confirmed(record) {
+	if record := w.want(round.Saved, w.propose(0), period, 0).Record; !w.Hosts[0].Node.Rounds.Terms.Confirmed(record) {
 		t.Error("its tally is no order")
 	}
 }
@@ -156,12 +157,12 @@ func TestReplacedKeysMakeNoOrderWhileAHandoverWaits(t *testing.T) {
 	w.rekey(3, true, 2)
 	w.Run(5 * period)
 	record, rounds := w.want(round.Saved, w.propose(0), period, 0).Record, w.Hosts[0].Node.Rounds
-	if rounds.Confirmed(record) || !rounds.Status()[0].Unconfirmed {
+	if rounds.Terms.Confirmed(record) || !rounds.Status()[0].Unconfirmed {
 		t.Error("with two of four keys replaced, the host does not say that no actuator may act")
 	}
 	w.Heal()
 	w.Run(10 * period)
-	if !rounds.Confirmed(record) || rounds.Status()[0].Unconfirmed {
+	if !rounds.Terms.Confirmed(record) || rounds.Status()[0].Unconfirmed {
 		t.Error("the handover has not confirmed the tally")
 	}
 }
@@ -197,7 +198,7 @@ func TestNoTallyOfAWaitCountsAHostThatIsProvedUnderItsNextKey(t *testing.T) {
 	ballot := r.NewBallot(culprit.OldSigners[0], 3, m, []int{yes})
 	ballot.Sign(culprit.Node.Env.Sign)
 	counted := r.tally(m, append(r.ballots(m, 1, 2), ballot))
-	for _, reply := range r.ask(&round.Call{Kind: round.CallEndorse, Value: counted}, 1, 2) {
+	for _, reply := range r.ask(&quorum.Call{Kind: quorum.CallEndorse, Value: counted}, 1, 2) {
 		if reply.Report != nil && reply.Report.Proof != nil {
 			return
 		}
@@ -210,7 +211,7 @@ func TestNoTallyOfAWaitCountsARevokedHost(t *testing.T) {
 	w := newWorld(t, 4)
 	stolen := w.Hosts[3].Node.Env
 	w.Hosts[3].Crash()
-	w.tap = func(_ core.HostID, call *round.Call) bool { return call.Kind != round.CallMayStop }
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind != quorum.CallMayStop }
 	w.publish(1, func(b *manifest.Body) { b.Drop(3) })
 	w.Run(2 * period)
 	for _, counts := range []bool{false, true} {
@@ -299,7 +300,7 @@ func TestHostOutsideAnElectorateTellsWhetherItsHandoverWaits(t *testing.T) {
 	for _, want := range []bool{true, false} {
 		var waits bool
 		for range 10 {
-			w.Hosts[7].Do(func(n *node.Node) { waits = n.Rounds.HandoverWaits(0) })
+			w.Hosts[7].Do(func(n *node.Node) { waits = n.Rounds.Terms.HandoverWaits(0) })
 			w.Run(period)
 		}
 		if waits != want {
@@ -328,8 +329,8 @@ func TestUnusedSlotOfAWaitIsSoonEmpty(t *testing.T) {
 // The old voters have stopped, and hear nothing of the new term, which saves a tally.
 func TestTermThatHasStoppedCallsNoSlotEmpty(t *testing.T) {
 	w := twoElectorates(t)
-	w.tap = func(host core.HostID, call *round.Call) bool {
-		return host >= 4 || call.Kind == round.CallMayStop || call.Kind == round.CallStop
+	w.tap = func(host core.HostID, call *quorum.Call) bool {
+		return host >= 4 || call.Kind == quorum.CallMayStop || call.Kind == quorum.CallStop
 	}
 	for _, h := range w.Hosts[:4] {
 		h.Node.Env.Ports[core.PortRound] = func(core.Packet) {}
@@ -338,9 +339,9 @@ func TestTermThatHasStoppedCallsNoSlotEmpty(t *testing.T) {
 		toSecondElectorate(&b.Authorities[0])
 		b.Authorities[0].Openers, b.Authorities[0].Proposers = []manifest.HostID{4}, nil
 	})
-	w.RunUntil(time.Minute, func() bool { return len(w.Hosts[4].Node.Rounds.Boundaries()) > 0 })
+	w.RunUntil(time.Minute, func() bool { return len(w.Hosts[4].Node.Rounds.Terms.Boundaries()) > 0 })
 	w.Partition(0, 1, 2, 3)
-	if len(w.Hosts[1].Node.Rounds.Boundaries()) > 0 {
+	if len(w.Hosts[1].Node.Rounds.Terms.Boundaries()) > 0 {
 		t.Fatal("an old voter has heard of the new term")
 	}
 	w.Run(2 * period)

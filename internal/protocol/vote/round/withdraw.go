@@ -8,7 +8,7 @@ import (
 
 // unannounced reports whether this host has opened a round whose motion still waits for the disk. No other host may hear of it.
 func (o *opening) unannounced() bool {
-	return o != nil && o.ballots.call == nil && !o.signed && !o.gone
+	return o != nil && o.ballots.Call == nil && !o.signed && !o.gone
 }
 
 // withdraw fails an unannounced round. The slot stays on this host's books only if another round is known in it.

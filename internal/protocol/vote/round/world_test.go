@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -30,7 +31,7 @@ type world struct {
 	t *testing.T
 	// choose gives each agent's vote. tap, if set, sees each call before a host does, and may swallow it.
 	choose func(agent manifest.AgentID) int
-	tap    func(host core.HostID, call *round.Call) (deliver bool)
+	tap    func(host core.HostID, call *quorum.Call) (deliver bool)
 
 	outcomes map[uint64]keys.Hash
 	failed   map[keys.Hash]bool
@@ -191,13 +192,13 @@ func (w *world) want(state round.State, slot uint64, within time.Duration, hosts
 }
 
 // swallow keeps the opener's calls of some kinds from the given hosts, or from all.
-func (w *world) swallow(from round.CallKind, hosts ...core.HostID) {
-	w.tap = func(host core.HostID, call *round.Call) bool {
+func (w *world) swallow(from quorum.CallKind, hosts ...core.HostID) {
+	w.tap = func(host core.HostID, call *quorum.Call) bool {
 		chosen := len(hosts) == 0
 		for _, h := range hosts {
 			chosen = chosen || h == host
 		}
-		return !chosen || call.View > 0 || call.Rank > 1 || call.Kind < from || call.Kind > round.CallGaveUp
+		return !chosen || call.View > 0 || call.Rank > 1 || call.Kind < from || call.Kind > quorum.CallGaveUp
 	}
 }
 
@@ -214,7 +215,7 @@ func (w *world) slots(host int, from uint64, count int) (results []round.Result)
 	return results
 }
 
-func callIn(packet []byte) *round.Call {
+func callIn(packet []byte) *quorum.Call {
 	if len(packet) == 0 || packet[0] != gather.KindCall {
 		return nil
 	}
@@ -222,7 +223,7 @@ func callIn(packet []byte) *round.Call {
 	if err != nil {
 		return nil
 	}
-	call, _ := round.DecodeCall(message.Payload)
+	call, _ := quorum.DecodeCall(message.Payload)
 	return call
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
 // trustedAfter is for how many periods an ambusher must see no reply flooded before it takes itself to be trusted.
@@ -43,7 +43,7 @@ func (a *ambusher) lets(to core.HostID, packet *block.Packet) bool {
 	}
 	payload, now := payloadOf(packet), a.env.Now()
 	if _, call := CallIn(packet.Entry.Port(), payload); call != nil {
-		a.lastStep[packet.Entry.Origin()] = call.Kind == round.CallCommit
+		a.lastStep[packet.Entry.Origin()] = call.Kind == quorum.CallCommit
 		return true
 	}
 	flooded := packet.Flooded || isBundles(packet)

@@ -8,7 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
@@ -58,7 +58,7 @@ func equivocateTally(c *campaign) {
 		if face.ballots == nil {
 			face.ballots = map[core.HostID]*tally.Ballot{}
 		}
-		if s.Kind != []round.CallKind{round.CallMotion, round.CallEndorse}[number%2] {
+		if s.Kind != []quorum.CallKind{quorum.CallMotion, quorum.CallEndorse}[number%2] {
 			s.show(s.Call, everyone)
 			return
 		}
@@ -102,7 +102,7 @@ func (c *campaign) otherValue(v *tally.Value, heard map[core.HostID]*tally.Ballo
 
 // stall is how one round is spoilt: from step on, its calls reach only the favoured hosts, or all of them late.
 type stall struct {
-	step     round.CallKind
+	step     quorum.CallKind
 	favoured []core.HostID
 	late     bool
 }
@@ -116,7 +116,7 @@ func stallRound(c *campaign) {
 	c.onOwnAnswers(func(answer *Answer) bool { return answer.Report == nil || !stalled(answer.Report.Slot) })
 	Tap(c.env, func(p Parcel) bool {
 		if p.Port == core.PortRound && !c.stopped {
-			if call, err := round.DecodeCall(p.Payload); err == nil && stalled(call.Slot) {
+			if call, err := quorum.DecodeCall(p.Payload); err == nil && stalled(call.Slot) {
 				return true
 			}
 		}
@@ -125,9 +125,9 @@ func stallRound(c *campaign) {
 	c.onOpenersCalls(func(s showing) {
 		plan := stalls.of(s.Slot)
 		if c.Only == scenario.OnlyMotions {
-			plan.step = round.CallEndorse
+			plan.step = quorum.CallEndorse
 		} else if plan.step == 0 {
-			plan.step = round.CallEndorse + round.CallKind(c.env.Rand.IntN(3))
+			plan.step = quorum.CallEndorse + quorum.CallKind(c.env.Rand.IntN(3))
 			switch audience := slices.Collect(s.message.Audience.All()); c.env.Rand.IntN(3) {
 			case 0:
 				plan.late = true

@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -135,8 +136,8 @@ func (e *exhauster) falseClosing() {
 		certificate.Groups = append(certificate.Groups, group)
 	}
 	member, _ := a.Member(e.env.Self)
-	e.tell(a, &round.Call{
-		Kind: round.CallPoll, Slot: a.Slot, Value: &tally.Value{Slot: a.Slot, Motion: motion},
+	e.tell(a, &quorum.Call{
+		Kind: quorum.CallPoll, Slot: a.Slot, Value: &tally.Value{Slot: a.Slot, Motion: motion},
 		View: e.view + 1, ViewChange: certificate, Turn: round.NextTurn(a, member, e.env.Wall().Add(-a.Deadline)),
 	})
 }
@@ -152,8 +153,8 @@ func (e *exhauster) falseHandover() {
 		return
 	}
 	handover := &tally.Handover{Slot: a.Slot, Successor: e.env.Manifest().Number + e.env.Rand.Uint64N(2), FirstRelease: true}
-	call := &round.Call{Kind: round.CallTerms, Slot: a.Slot, Handovers: []*tally.Handover{handover}}
-	e.sendTo(pick(e.Foothold, a.Members).Host, core.PortRound, core.ClassRound, round.Notice(e.env, call))
+	call := &quorum.Call{Kind: quorum.CallTerms, Slot: a.Slot, Handovers: []*tally.Handover{handover}}
+	e.sendTo(pick(e.Foothold, a.Members).Host, core.PortRound, core.ClassRound, quorum.Notice(e.env, call))
 }
 
 // announce sends announcements, and statements of the largest size, from ever later incarnations.

@@ -8,7 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
@@ -43,7 +43,7 @@ func smother(c *campaign) {
 	env.Ports[core.PortRelay] = s.smuggle
 	receive := env.Ports[core.PortGather]
 	env.Ports[core.PortGather] = func(p core.Packet) {
-		if message, call := CallIn(p.Port, p.Payload); call != nil && call.Kind <= round.CallCommit && !c.stopped && !c.colludes(p.Origin) {
+		if message, call := CallIn(p.Port, p.Payload); call != nil && call.Kind <= quorum.CallCommit && !c.stopped && !c.colludes(p.Origin) {
 			s.answerForAll(p.Origin, message, call)
 		}
 		receive(p)
@@ -64,7 +64,7 @@ func (s *smotherer) smuggle(p core.Packet) {
 	}
 }
 
-func (s *smotherer) answerForAll(opener core.HostID, message gather.CallMessage, call *round.Call) {
+func (s *smotherer) answerForAll(opener core.HostID, message gather.CallMessage, call *quorum.Call) {
 	a, err := tally.Of(s.env.Chain, call.Slot)
 	graph, self := s.env.Manifest().Graph(), int(s.env.Self)
 	toOpener := graph.Without(func(v int) bool { return v == self }).BFS(int(opener))
@@ -100,7 +100,7 @@ func (s *smotherer) answerForAll(opener core.HostID, message gather.CallMessage,
 
 // falseReplies returns well-formed replies to a call: the voter's answer to an earlier one if this
 // host has seen any, as it was and under this call's tag, and reports in its name that it never signed.
-func (s *smotherer) falseReplies(voter, opener core.HostID, message gather.CallMessage, call *round.Call) (replies [][]byte) {
+func (s *smotherer) falseReplies(voter, opener core.HostID, message gather.CallMessage, call *quorum.Call) (replies [][]byte) {
 	heard := s.overheard[voter]
 	if earlier, err := gather.DecodeLoneReply(heard[:max(0, len(heard)-gather.MACSize)]); err == nil {
 		earlier.Caller, earlier.Tag = opener, message.Tag()
@@ -109,7 +109,7 @@ func (s *smotherer) falseReplies(voter, opener core.HostID, message gather.CallM
 	pretender := &core.Env{Self: voter, Signer: s.env.Signer, Chain: s.env.Chain}
 	pretender.Incarnation, _ = s.env.Presence.Newest(voter)
 	for len(replies) < junkPerVoter {
-		report := (&round.Report{Slot: call.Slot}).Sign(pretender.Sign)
+		report := (&quorum.Report{Slot: call.Slot}).Sign(pretender.Sign)
 		junk := gather.LoneReply{Entry: gather.Entry{Caller: opener, Tag: message.Tag(), Data: report}}
 		replies = append(replies, append(junk.Encode(), make([]byte, gather.MACSize)...))
 		pretender.Incarnation.Nonce++

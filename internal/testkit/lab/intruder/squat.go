@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 )
@@ -64,20 +65,20 @@ func (c *campaign) open(a tally.Agreement) {
 	}
 	motion := &tally.Motion{Slot: a.Slot, Question: question, Opened: c.env.Wall(), VoteWithin: a.Deadline / 2}
 	motion.Sign(c.env.Sign)
-	call := &round.Call{Kind: round.CallMotion, Slot: a.Slot, Value: &tally.Value{Slot: a.Slot, Motion: motion}}
+	call := &quorum.Call{Kind: quorum.CallMotion, Slot: a.Slot, Value: &tally.Value{Slot: a.Slot, Motion: motion}}
 	if c.env.Rand.IntN(2) == 0 {
 		var seats wire.Bits
 		for seat := range a.Voters {
 			seats.Add(seat)
 		}
-		call.Kind, call.Value.Tally = round.CallEndorse, &tally.Tally{Slot: a.Slot, Motion: motion.Hash, Sums: []tally.Sum{{Seats: seats}}}
+		call.Kind, call.Value.Tally = quorum.CallEndorse, &tally.Tally{Slot: a.Slot, Motion: motion.Hash, Sums: []tally.Sum{{Seats: seats}}}
 		call.Value.Tally.Sign(c.env.Sign)
 	}
 	c.tell(a, call)
 }
 
 // tell sends a call to all of an electorate, past this host's own rules.
-func (c *campaign) tell(a tally.Agreement, call *round.Call) {
+func (c *campaign) tell(a tally.Agreement, call *quorum.Call) {
 	var voters []core.HostID
 	for _, m := range a.Members {
 		if m.Host != c.env.Self {

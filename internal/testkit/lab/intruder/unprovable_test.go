@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
@@ -103,11 +104,11 @@ func TestSquatCallsInEverySlotAndSkipsSteps(t *testing.T) {
 	slots, unearned, seen := map[uint64]bool{}, 0, map[uint64]bool{}
 	p.listen("c", core.PortGather, func(packet core.Packet) {
 		_, call := intruder.CallIn(packet.Port, packet.Payload)
-		if call == nil || packet.Origin != p.Host("x").ID || call.Kind > round.CallEndorse || !strings.HasPrefix(call.Value.Motion.ID, "squat") {
+		if call == nil || packet.Origin != p.Host("x").ID || call.Kind > quorum.CallEndorse || !strings.HasPrefix(call.Value.Motion.ID, "squat") {
 			return
 		}
 		slots[call.Slot.Number] = true
-		if call.Kind == round.CallEndorse && !seen[call.Slot.Number] {
+		if call.Kind == quorum.CallEndorse && !seen[call.Slot.Number] {
 			unearned++
 		}
 		seen[call.Slot.Number] = true

@@ -8,7 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
 // Parcel is a packet of a host's own that is about to leave.
@@ -42,7 +42,7 @@ func (w wiretap) Cast(course block.Course, port core.Port, class core.Class, pay
 }
 
 // CallIn returns the round's call in a packet, with its wrapping, or nil.
-func CallIn(port core.Port, payload []byte) (gather.CallMessage, *round.Call) {
+func CallIn(port core.Port, payload []byte) (gather.CallMessage, *quorum.Call) {
 	if port != core.PortGather {
 		return gather.CallMessage{}, nil
 	}
@@ -50,13 +50,13 @@ func CallIn(port core.Port, payload []byte) (gather.CallMessage, *round.Call) {
 	if err != nil {
 		return message, nil
 	}
-	call, _ := round.DecodeCall(message.Payload)
+	call, _ := quorum.DecodeCall(message.Payload)
 	return message, call
 }
 
 // Answer is a voter's reply.
 type Answer struct {
-	round.Reply
+	quorum.Reply
 	// Payload is what is sent. To is the call that it answers, and nil at the caller.
 	Payload []byte
 	To      *gather.Incoming
@@ -66,7 +66,7 @@ type Answer struct {
 func TapAnswers(n *node.Node, edit func(*Answer) (keep bool)) {
 	send := n.Gather.Reply
 	n.Gather.Reply = func(in *gather.Incoming, payload []byte) {
-		reply, err := round.DecodeReply(payload)
+		reply, err := quorum.DecodeReply(payload)
 		answer := Answer{reply, payload, in}
 		if err != nil || in.Caller == n.Env.Self || edit(&answer) {
 			send(in, answer.Payload)
@@ -82,7 +82,7 @@ func (c *campaign) onOwnAnswers(edit func(*Answer) (keep bool)) {
 func (c *campaign) onAnswers(keep func(*Answer) bool) {
 	deliver := c.Node.Gather.Deliver
 	c.Node.Gather.Deliver = func(call *gather.Call, from core.HostID, payload []byte) {
-		reply, err := round.DecodeReply(payload)
+		reply, err := quorum.DecodeReply(payload)
 		if c.stopped || err != nil || from == c.env.Self || keep(&Answer{Reply: reply, Payload: payload}) {
 			deliver(call, from, payload)
 		}
@@ -91,13 +91,13 @@ func (c *campaign) onAnswers(keep func(*Answer) bool) {
 
 // showing is one of this host's calls as an opener, held at the door.
 type showing struct {
-	*round.Call
+	*quorum.Call
 	message gather.CallMessage
 	parcel  Parcel
 }
 
 // show sends a call in this one's place, to those of its audience that are chosen, and returns them.
-func (s showing) show(call *round.Call, chosen func(core.HostID) bool) (shown []core.HostID) {
+func (s showing) show(call *quorum.Call, chosen func(core.HostID) bool) (shown []core.HostID) {
 	message := s.message
 	message.Payload, message.Audience = call.Encode(), nil
 	for host := range s.message.Audience.All() {
@@ -118,7 +118,7 @@ func everyone(core.HostID) bool { return true }
 func (c *campaign) onOpenersCalls(handle func(showing)) {
 	Tap(c.env, func(p Parcel) bool {
 		message, call := CallIn(p.Port, p.Payload)
-		if c.stopped || call == nil || call.Kind > round.CallGaveUp || call.View > 0 || call.Rank > 1 || call.Value.Motion.Opener() != c.env.Self {
+		if c.stopped || call == nil || call.Kind > quorum.CallGaveUp || call.View > 0 || call.Rank > 1 || call.Value.Motion.Opener() != c.env.Self {
 			return p.Send(p.Payload)
 		}
 		handle(showing{call, message, p})

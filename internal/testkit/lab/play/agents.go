@@ -50,7 +50,7 @@ func (p *play) scheduleRounds() {
 func (m *member) review(who proposer, r plan.Round) {
 	ahead := who.ProposesAhead(m.slotOf(r), func() (unopened bool) {
 		m.main.Do(func(n *node.Node) {
-			_, held := n.Rounds.Log(manifest.AuthorityID(r.Authority)).Held(m.slotOf(r))
+			_, held := n.Rounds.History.Log(manifest.AuthorityID(r.Authority)).Held(m.slotOf(r))
 			unopened = !held
 		})
 		return unopened

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 )
 
@@ -56,7 +56,7 @@ func (s spent) total() (sum time.Duration) {
 
 // leg is the time that a round spent on its way to one host, and there.
 type leg struct {
-	step round.CallKind
+	step quorum.CallKind
 	// what says which packet came, or is empty for a wait at the opener.
 	what string
 	host int
@@ -84,11 +84,11 @@ func (t *traces) accounts(zero time.Duration) (all []account) {
 	for id, calls := range t.rounds {
 		phase := (t.plan.Opens(plan.Round{Authority: id.authority})%s.Voting.Period + s.Voting.Period) % s.Voting.Period
 		opens := time.Duration(id.slot)*s.Voting.Period + phase
-		if calls[round.CallMotion] == nil || opens < zero || opens >= zero+s.Duration {
+		if calls[quorum.CallMotion] == nil || opens < zero || opens >= zero+s.Duration {
 			continue
 		}
 		a := account{roundID: id, opens: opens - zero}
-		a.legs = []leg{{step: round.CallMotion, host: id.opener, spent: spent{opening: calls[round.CallMotion].calls[0].at - opens}}}
+		a.legs = []leg{{step: quorum.CallMotion, host: id.opener, spent: spent{opening: calls[quorum.CallMotion].calls[0].at - opens}}}
 		for i, kind := range steps[:len(steps)-1] {
 			this, next := calls[kind], calls[steps[i+1]]
 			if next == nil {

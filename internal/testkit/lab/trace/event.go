@@ -8,7 +8,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
 type kind byte
@@ -46,7 +46,7 @@ type event struct {
 type call struct {
 	authority int
 	slot      uint64
-	step      round.CallKind
+	step      quorum.CallKind
 	// A list asks the missing to flood their replies. floods says that a call asked that of all.
 	list, floods bool
 }
@@ -77,7 +77,7 @@ func (e *event) read(r *wire.Reader) {
 	}
 	if e.kind >= called {
 		r.Fill(e.tag[:])
-		e.call = call{authority: int(r.Uint()), slot: r.Uint(), step: round.CallKind(r.Byte()), list: r.Bool(), floods: r.Bool()}
+		e.call = call{authority: int(r.Uint()), slot: r.Uint(), step: quorum.CallKind(r.Byte()), list: r.Bool(), floods: r.Bool()}
 	}
 }
 

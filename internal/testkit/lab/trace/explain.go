@@ -10,14 +10,14 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 )
 
 // The explanation lists so many hosts, and so many rounds hop by hop.
 const hostsShown, roundsShown = 10, 5
 
-var stepNames = map[round.CallKind]string{round.CallMotion: "ballots", round.CallEndorse: "endorse", round.CallCommit: "commit"}
+var stepNames = map[quorum.CallKind]string{quorum.CallMotion: "ballots", quorum.CallEndorse: "endorse", quorum.CallCommit: "commit"}
 
 // Explain reads the file of each host, and returns tables for people. The run's measured part began at zero.
 func Explain(p *plan.Plan, zero time.Time, path func(host int) string) (string, error) {

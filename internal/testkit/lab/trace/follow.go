@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/plan"
 )
 
 // steps are an opener's calls, in order. The last ends the round.
-var steps = [...]round.CallKind{round.CallMotion, round.CallEndorse, round.CallCommit, round.CallOutcome}
+var steps = [...]quorum.CallKind{quorum.CallMotion, quorum.CallEndorse, quorum.CallCommit, quorum.CallOutcome}
 
 // origin is a packet, and where and when it first left.
 type origin struct {
@@ -59,7 +59,7 @@ type traces struct {
 	path func(host int) string
 	// takings holds the frames taken from each link, by its two ends, in order.
 	takings map[[2]int][]taking
-	rounds  map[roundID]map[round.CallKind]*step
+	rounds  map[roundID]map[quorum.CallKind]*step
 	// replies holds the steps that each reply answers. A bundle may answer many.
 	replies map[key][]answer
 	// crossings holds the ways of the packets that decided a step.
@@ -73,7 +73,7 @@ type answer struct {
 
 func load(p *plan.Plan, path func(host int) string) (*traces, error) {
 	t := &traces{
-		plan: p, path: path, takings: map[[2]int][]taking{}, rounds: map[roundID]map[round.CallKind]*step{},
+		plan: p, path: path, takings: map[[2]int][]taking{}, rounds: map[roundID]map[quorum.CallKind]*step{},
 		replies: map[key][]answer{}, crossings: map[key][]crossing{},
 	}
 	for _, pass := range []func() error{t.readOrigins, t.readArrivals, t.readCrossings} {
@@ -131,7 +131,7 @@ func (t *traces) addCall(s *step, host int, e *event) {
 		s.call, s.opener = e.call, host
 		id := roundID{s.authority, host, s.slot}
 		if t.rounds[id] == nil {
-			t.rounds[id] = map[round.CallKind]*step{}
+			t.rounds[id] = map[quorum.CallKind]*step{}
 		}
 		t.rounds[id][s.step] = cmp.Or(t.rounds[id][s.step], s)
 	}

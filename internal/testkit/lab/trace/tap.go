@@ -14,7 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
 // WriteEvery is how long a host keeps events before it writes them.
@@ -113,7 +113,7 @@ func (t *tap) noteOwn(p *block.Packet) {
 	if err != nil {
 		return
 	}
-	c, err := round.DecodeCall(message.Payload)
+	c, err := quorum.DecodeCall(message.Payload)
 	if err == nil && c.View == 0 && slices.Contains(steps[:], c.Kind) {
 		t.note(event{kind: called, tag: message.Tag(), keys: t.lastKey(), call: call{
 			authority: int(c.Slot.Authority), slot: c.Slot.Number, step: c.Kind, list: message.Attempt > 0, floods: message.FloodAll,

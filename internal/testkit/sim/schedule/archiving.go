@@ -33,7 +33,7 @@ func (a authority) mayBeArchived(slot uint64) bool {
 // demandUnbarred sees that no host takes a slot for archived that cannot be.
 func (a authority) demandUnbarred(hosts []core.HostID, slot uint64) {
 	for _, host := range hosts {
-		if n := a.Hosts[host].Node; n != nil && n.Rounds.Log(a.id).Archived(slot) && !a.mayBeArchived(slot) {
+		if n := a.Hosts[host].Node; n != nil && n.Rounds.History.Log(a.id).Archived(slot) && !a.mayBeArchived(slot) {
 			a.broke("T2", "host %d bars slot %d of authority %d, which is in no archive and too young for one", host, slot, a.id)
 		}
 	}
@@ -41,7 +41,7 @@ func (a authority) demandUnbarred(hosts []core.HostID, slot uint64) {
 
 func (a authority) holders(hosts []core.HostID, slot uint64) []core.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(h core.HostID) bool {
-		return a.Hosts[h].Node == nil || !a.Hosts[h].Node.Rounds.Log(a.id).Decided(slot)
+		return a.Hosts[h].Node == nil || !a.Hosts[h].Node.Rounds.History.Log(a.id).Decided(slot)
 	})
 }
 
@@ -112,7 +112,7 @@ func (a authority) stealArchivers(healthy []core.HostID) {
 	a.count("archivers stolen")
 	for range 4 {
 		for _, host := range stolen {
-			a.Hosts[host].Do(func(n *node.Node) { n.Rounds.Log(a.id).GiveReceipt(a.slotNow() + 1 - a.Rand.Uint64N(2)) })
+			a.Hosts[host].Do(func(n *node.Node) { n.Rounds.History.Log(a.id).GiveReceipt(a.slotNow() + 1 - a.Rand.Uint64N(2)) })
 		}
 		a.Run(a.spec().Period / 2)
 		a.demandUnbarred(healthy, a.slotNow()-2)
@@ -150,7 +150,7 @@ func (a authority) robRestoredVoter(healthy []core.HostID) {
 	}
 	mark.Certificate.Sum, _ = sim.Cheap.Add(shares...) // They are well formed.
 	a.count("marks forged with stolen keys")
-	victim.Do(func(n *node.Node) { n.Rounds.Log(a.id).HearMark(mark) })
+	victim.Do(func(n *node.Node) { n.Rounds.History.Log(a.id).HearMark(mark) })
 	a.Run(time.Second)
 	a.Heal()
 	a.Run(2 * settleTime)
@@ -172,7 +172,7 @@ func (a authority) pruneAlone(healthy []core.HostID) {
 	if m != nil {
 		a.count("voters pruned alone")
 		a.archives[a.id] = m.Slot.Number + 1
-		a.Hosts[others[0]].Do(func(n *node.Node) { n.Rounds.Prune(a.id, m.Slot.Number+1, func(int) {}) })
+		a.Hosts[others[0]].Do(func(n *node.Node) { n.Rounds.History.Prune(a.id, m.Slot.Number+1, func(int) {}) })
 		a.Run(time.Second)
 		a.Hosts[others[1]].Crash()
 		a.Heal()

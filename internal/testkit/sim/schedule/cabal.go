@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
@@ -44,7 +45,7 @@ func (c *cabal) enter(env *core.Env) *node.Node {
 	if !c.w.oneIn(4) {
 		ballots := map[tally.Slot][]byte{}
 		foothold.Node.Gather.Handle(func(in *gather.Incoming) { c.answer(env, in, ballots) })
-		foothold.Node.Rounds.Reporting.Watch(func(report *history.Report) {
+		foothold.Node.Rounds.History.Reporting.Watch(func(report *history.Report) {
 			report.Used, report.Started = nil, 0
 			for i := range history.MaxSpan {
 				report.Pledged.Add(i)
@@ -129,7 +130,7 @@ func (c *cabal) start(host core.HostID, attack intruder.Attack) (stop func()) {
 
 // answer signs whatever is asked, and denies all locks and all history.
 func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slot][]byte) {
-	call, err := round.DecodeCall(in.Payload)
+	call, err := quorum.DecodeCall(in.Payload)
 	if err != nil || c.w.oneIn(8) {
 		return
 	}
@@ -137,25 +138,25 @@ func (c *cabal) answer(env *core.Env, in *gather.Incoming, ballots map[tally.Slo
 	if b == nil || !c.votes(b, env.Self) {
 		return
 	}
-	report := &round.Report{Slot: call.Slot}
+	report := &quorum.Report{Slot: call.Slot}
 	var signedShare *tally.SignedShare
 	switch call.Kind {
-	case round.CallMotion:
+	case quorum.CallMotion:
 		if ballots[call.Slot] == nil || c.reckless {
 			ballot := c.ballot(b, env.Self, call.Value.Motion)
 			ballot.Sign(env.Sign)
 			ballots[call.Slot] = tally.Encode(ballot)
 		}
 		in.Reply(ballots[call.Slot])
-	case round.CallEndorse:
+	case quorum.CallEndorse:
 		signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.EndorseDigest(call.View, call.Value.Hash()))
-	case round.CallCommit:
+	case quorum.CallCommit:
 		signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), b.ClosingDigest(c.w.chain, call.Lock()))
-	case round.CallMayStop, round.CallMayStart, round.CallMayVote, round.CallStop, round.CallStart:
+	case quorum.CallMayStop, quorum.CallMayStart, quorum.CallMayVote, quorum.CallStop, quorum.CallStart:
 		if digest, ok := b.handoverDigest(c.w.chain, call); ok {
 			signedShare = b.NewSignedShare(c.w.signerIn(b, env.Self), digest)
 		}
-	case round.CallPoll:
+	case quorum.CallPoll:
 		if call.Answers != nil {
 			call.Nonces = nil
 		}

@@ -92,7 +92,7 @@ func (f *follower) demand(healthy []core.HostID) {
 	for _, a := range w.authorities() {
 		for slot := max(f.first[a.id], a.spec().SlotAt(sim.Epoch)); slot <= a.slotNow() && a.live(healthy); slot++ {
 			holds := func(h core.HostID) bool {
-				return a.chain.Latest().VotesIn(h, a.id) && a.Hosts[h].Node.Rounds.Log(a.id).Decided(slot)
+				return a.chain.Latest().VotesIn(h, a.id) && a.Hosts[h].Node.Rounds.History.Log(a.id).Decided(slot)
 			}
 			if slices.ContainsFunc(healthy, holds) {
 				owed[place{a.id, slot}] = a.spec().Name

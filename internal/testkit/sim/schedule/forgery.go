@@ -10,7 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -57,9 +57,9 @@ func (s workshop) certify(q *question) (tally.Certificate, bool) {
 // locks returns those that have been shown, and those that only the cabal can make.
 func (s workshop) locks() (locks []*tally.Lock) {
 	for _, q := range s.questions {
-		if q.kind == round.CallCommit {
+		if q.kind == quorum.CallCommit {
 			locks = append(locks, q.call.Lock())
-		} else if q.kind != round.CallEndorse {
+		} else if q.kind != quorum.CallEndorse {
 			continue
 		} else if endorsed, ok := s.certify(q); ok {
 			locks = append(locks, &tally.Lock{Value: *q.call.Value, View: q.view, Endorsed: endorsed})
@@ -77,7 +77,7 @@ type viewChange struct {
 // lowestViewChanges returns, for each poll, the quorum that shows the lowest locks.
 func (s workshop) lowestViewChanges() (made []viewChange) {
 	for at, first := range s.questions {
-		if first.kind != round.CallPoll || first.rank > 0 {
+		if first.kind != quorum.CallPoll || first.rank > 0 {
 			continue
 		}
 		c := &tally.ViewChange{View: first.view, Asked: agreement.Asked(first.nonces)}
@@ -176,8 +176,8 @@ func (c *cabal) forgeRecord(b *book, robbed []core.HostID) {
 	c.forged[record.Hash()] = true
 	for _, colluder := range w.colluders {
 		announce := func(n *node.Node) {
-			n.Rounds.Log(b.Slot.Authority).Keep(record, nil)
-			n.Gather.NewSeries(b.Slot.Authority, n.Env.Now()).Call(gather.Request{Payload: round.OutcomeCall(record).Encode(), Listeners: robbed})
+			n.Rounds.History.Log(b.Slot.Authority).Keep(record, nil)
+			n.Gather.NewSeries(b.Slot.Authority, n.Env.Now()).Call(gather.Request{Payload: quorum.OutcomeCall(record).Encode(), Listeners: robbed})
 		}
 		w.Hosts[colluder].Do(announce)
 		w.After(b.Start().Sub(sim.Epoch)-w.Now(), func() { w.Hosts[colluder].Do(announce) })

@@ -7,22 +7,22 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
 func (q *question) handsOver() bool {
-	return slices.Contains([]round.CallKind{round.CallMayStop, round.CallMayStart, round.CallMayVote, round.CallStop, round.CallStart}, q.kind)
+	return slices.Contains([]quorum.CallKind{quorum.CallMayStop, quorum.CallMayStart, quorum.CallMayVote, quorum.CallStop, quorum.CallStart}, q.kind)
 }
 
 // handoverDigest returns what a call of a handover asks voters to sign.
-func (b *book) handoverDigest(chain *manifest.Chain, c *round.Call) (keys.Hash, bool) {
+func (b *book) handoverDigest(chain *manifest.Chain, c *quorum.Call) (keys.Hash, bool) {
 	successor := tally.NextTerm(chain, c.Slot.Authority, c.Slot.Term)
 	switch c.Kind {
-	case round.CallMayStop:
+	case quorum.CallMayStop:
 		return b.ReadyDigest(chain, successor), true
-	case round.CallMayStart, round.CallMayVote:
+	case quorum.CallMayStart, quorum.CallMayVote:
 		return b.ReadyDigest(chain, c.Slot.Term), true
-	case round.CallStop:
+	case quorum.CallStop:
 		return b.StopDigest(chain, successor), true
 	}
 	starts, err := c.Starts(chain)
@@ -35,7 +35,7 @@ func (b *book) handoverDigest(chain *manifest.Chain, c *round.Call) (keys.Hash, 
 // checkReadiness sees that a host stops its term only after a quorum of the next has said that it is there.
 func (l *ledger) checkReadiness(host core.HostID, b *book, q *question) {
 	successor := tally.NextTerm(l.w.chain, b.Slot.Authority, b.Slot.Term)
-	if q.kind != round.CallStop {
+	if q.kind != quorum.CallStop {
 		return
 	}
 	// A driver's call to itself is not overheard, nor is its answer, and it may be the next term's only voter. That term then needs a book too.
@@ -65,27 +65,27 @@ func (s workshop) readiness(first tally.Slot) *tally.Readiness {
 }
 
 // handovers lists the steps by which the slot's term could end there, or begin there.
-func (s workshop) handovers(env *core.Env) (calls []*round.Call) {
+func (s workshop) handovers(env *core.Env) (calls []*quorum.Call) {
 	base := s.w.ledger.boundaries[tally.Slot{Authority: s.Slot.Authority, Term: s.Slot.Term}]
 	if successor := tally.NextTerm(env.Chain, s.Slot.Authority, s.Slot.Term); successor != 0 {
 		first := tally.Slot{Authority: s.Slot.Authority, Term: successor, Number: s.Slot.Number}
-		calls = append(calls, &round.Call{Kind: round.CallMayStop}, &round.Call{Kind: round.CallMayStart, Slot: first},
-			&round.Call{Kind: round.CallStop, Boundaries: base, Ready: s.readiness(first)})
+		calls = append(calls, &quorum.Call{Kind: quorum.CallMayStop}, &quorum.Call{Kind: quorum.CallMayStart, Slot: first},
+			&quorum.Call{Kind: quorum.CallStop, Boundaries: base, Ready: s.readiness(first)})
 		if q := s.byDigest[s.StopDigest(s.w.chain, successor)]; q != nil {
 			if stopped, ok := s.certify(q); ok {
 				handover := &tally.Handover{Slot: s.Slot, Successor: successor, Stopped: stopped}
-				calls = append(calls, &round.Call{Kind: round.CallStart, Slot: first, Boundaries: base, Handovers: []*tally.Handover{handover}})
+				calls = append(calls, &quorum.Call{Kind: quorum.CallStart, Slot: first, Boundaries: base, Handovers: []*tally.Handover{handover}})
 			}
 		}
 	}
 	for _, q := range s.questions {
-		if q.kind != round.CallStart {
+		if q.kind != quorum.CallStart {
 			continue
 		}
 		starts, _ := q.call.Starts(s.w.chain) // It was asked, so it fits.
 		if signed, ok := s.certify(q); ok {
 			starts.Signed = signed
-			calls = append(calls, &round.Call{Kind: round.CallTerms, Boundaries: starts})
+			calls = append(calls, &quorum.Call{Kind: quorum.CallTerms, Boundaries: starts})
 		}
 	}
 	return calls

@@ -12,7 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -55,11 +55,11 @@ type book struct {
 // question is a digest that a call asked voters to sign, with its meaning and those who did.
 type question struct {
 	// kind is CallEndorse, CallCommit, CallPoll, or a call of a handover.
-	kind   round.CallKind
+	kind   quorum.CallKind
 	digest keys.Hash
 	view   uint64
 	// call asked it first. rank and nonces are a poll's, and nonces is empty for a view change.
-	call   *round.Call
+	call   *quorum.Call
 	rank   uint64
 	nonces []uint64
 
@@ -80,15 +80,15 @@ type question struct {
 
 func (q *question) String() string {
 	switch q.kind {
-	case round.CallEndorse:
+	case quorum.CallEndorse:
 		return fmt.Sprintf("an endorsement of %s in view %d", describe(q.call.Value), q.view)
-	case round.CallCommit:
+	case quorum.CallCommit:
 		return fmt.Sprintf("a commitment to %s in view %d", describe(q.call.Value), q.view)
-	case round.CallStop:
+	case quorum.CallStop:
 		return "a stop"
-	case round.CallStart:
+	case quorum.CallStart:
 		return "a start"
-	case round.CallMayStop, round.CallMayStart, round.CallMayVote:
+	case quorum.CallMayStop, quorum.CallMayStart, quorum.CallMayVote:
 		return "its readiness"
 	}
 	return fmt.Sprintf("a report of view %d and rank %d for %d restarted hosts", q.view, q.rank, len(q.nonces))
@@ -169,7 +169,7 @@ func (l *ledger) noteStatement(s *core.Statement) bool {
 	return true
 }
 
-func (l *ledger) noteCall(env *core.Env, c *round.Call) {
+func (l *ledger) noteCall(env *core.Env, c *quorum.Call) {
 	b := l.book(c.Slot)
 	if b == nil {
 		return
@@ -191,16 +191,16 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 		}
 	}
 	switch c.Kind {
-	case round.CallEndorse:
+	case quorum.CallEndorse:
 		q := b.ask(c, question{digest: b.EndorseDigest(c.View, c.Value.Hash())})
 		q.justified = q.justified || b.allows(c)
-	case round.CallCommit:
+	case quorum.CallCommit:
 		b.ask(c, question{digest: b.ClosingDigest(l.w.chain, c.Lock())})
-	case round.CallMayStop, round.CallMayStart, round.CallMayVote, round.CallStop, round.CallStart:
+	case quorum.CallMayStop, quorum.CallMayStart, quorum.CallMayVote, quorum.CallStop, quorum.CallStart:
 		if digest, ok := b.handoverDigest(l.w.chain, c); ok {
 			b.ask(c, question{digest: digest}).callers.Add(int(env.Self))
 		}
-	case round.CallPoll:
+	case quorum.CallPoll:
 		nonces := c.Nonces
 		if c.Answers != nil {
 			nonces = nil
@@ -212,12 +212,12 @@ func (l *ledger) noteCall(env *core.Env, c *round.Call) {
 	}
 }
 
-func (l *ledger) noteValue(env *core.Env, b *book, c *round.Call) {
+func (l *ledger) noteValue(env *core.Env, b *book, c *quorum.Call) {
 	v := c.Value
 	news := l.noteStatement(&v.Motion.Statement)
 	if v.Tally != nil && l.noteStatement(&v.Tally.Statement) {
 		news = true
-		if c.Kind == round.CallEndorse && c.View == 0 && !l.w.colludes(env.Self) {
+		if c.Kind == quorum.CallEndorse && c.View == 0 && !l.w.colludes(env.Self) {
 			l.w.outcomes.signed(env, b, v)
 		}
 	}
@@ -226,7 +226,7 @@ func (l *ledger) noteValue(env *core.Env, b *book, c *round.Call) {
 	}
 }
 
-func (b *book) ask(c *round.Call, q question) *question {
+func (b *book) ask(c *quorum.Call, q question) *question {
 	if b.byDigest[q.digest] == nil {
 		q.kind, q.view, q.call = c.Kind, c.View, c
 		b.byDigest[q.digest], b.questions = &q, append(b.questions, &q)
@@ -240,14 +240,14 @@ func (l *ledger) arrives(env *core.Env, p core.Packet) {
 	if c != nil {
 		l.noteIfFar(env, placeOf(c.Slot))
 	}
-	if c != nil && c.Kind == round.CallEndorse && c.View == 0 {
+	if c != nil && c.Kind == quorum.CallEndorse && c.View == 0 {
 		if b := l.book(c.Slot); b != nil && env.Wall().Before(c.Value.Motion.Opened.Add(b.Deadline)) {
 			b.ask(c, question{digest: b.EndorseDigest(0, c.Value.Hash())}).inTime.Add(int(env.Self))
 		}
 	}
 }
 
-func (l *ledger) noteReply(env *core.Env, reply round.Reply) {
+func (l *ledger) noteReply(env *core.Env, reply quorum.Reply) {
 	b, signedShare := l.book(tally.ReadSlot(wire.NewReader(reply.Statement().Body))), reply.SignedShare
 	if report := reply.Report; report != nil {
 		signedShare = report.SignedShare

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -64,14 +65,14 @@ func (w *world) pruneAny() {
 func (a authority) prune(h *sim.Host) {
 	h.Do(func(n *node.Node) {
 		var below uint64
-		for _, held := range n.Rounds.Unshown(a.id, listedSlots) {
+		for _, held := range n.Rounds.History.Unshown(a.id, listedSlots) {
 			if held.Record == nil || held.Slot >= a.archives[a.id] {
 				break
 			}
 			below = held.Slot + 1
 		}
 		a.tell("host %d prunes authority %d below slot %d", h.ID, a.id, below)
-		n.Rounds.Prune(a.id, below, func(deleted int) { a.report.Counts["tallies pruned"] += deleted })
+		n.Rounds.History.Prune(a.id, below, func(deleted int) { a.report.Counts["tallies pruned"] += deleted })
 	})
 }
 
@@ -208,7 +209,7 @@ func (a authority) backfill(healthy []core.HostID) {
 			m.Sign(n.Env.Sign)
 			a.count("motions signed in quarantine")
 			a.cabal.belated[m.Hash] = true
-			notice := round.Notice(n.Env, &round.Call{Kind: round.CallOverdue, Slot: b.Slot, Value: &tally.Value{Slot: b.Slot, Motion: m}})
+			notice := quorum.Notice(n.Env, &quorum.Call{Kind: quorum.CallOverdue, Slot: b.Slot, Value: &tally.Value{Slot: b.Slot, Motion: m}})
 			for _, neighbour := range healthy {
 				n.Env.Net.Send(core.Path{n.Env.Self, neighbour}, core.PortRound, core.ClassProof, notice)
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -34,7 +35,7 @@ func (c *cabal) move() {
 	})
 }
 
-func (s workshop) send(n *node.Node, call *round.Call, leftOutOneIn int) {
+func (s workshop) send(n *node.Node, call *quorum.Call, leftOutOneIn int) {
 	w := s.w
 	if call.Slot.Term == 0 {
 		call.Slot, call.Cession = s.Slot, s.cession
@@ -61,10 +62,10 @@ func (c *cabal) straddle(a authority, oldTerm uint64) {
 	rogue.Install(w.chain)
 	for i, step := range []struct {
 		term uint64
-		kind round.CallKind
+		kind quorum.CallKind
 	}{
-		{oldTerm, round.CallMotion}, {oldTerm, round.CallMayStop}, {oldTerm, round.CallMayStart}, {oldTerm, round.CallStop},
-		{oldTerm, round.CallStart}, {newTerm, round.CallTerms}, {newTerm, round.CallMotion},
+		{oldTerm, quorum.CallMotion}, {oldTerm, quorum.CallMayStop}, {oldTerm, quorum.CallMayStart}, {oldTerm, quorum.CallStop},
+		{oldTerm, quorum.CallStart}, {newTerm, quorum.CallTerms}, {newTerm, quorum.CallMotion},
 	} {
 		w.After(time.Duration(i)*25*time.Millisecond, func() {
 			rogue.Do(func(n *node.Node) {
@@ -91,7 +92,7 @@ func (c *cabal) target(env *core.Env) *book {
 }
 
 // asOpener lists the calls of the opener's view, and of a handover.
-func (s workshop) asOpener(env *core.Env) (calls []*round.Call) {
+func (s workshop) asOpener(env *core.Env) (calls []*quorum.Call) {
 	w := s.w
 	if !slices.Contains(s.Openers, env.Self) || s.Slot.Term > env.Manifest().Number {
 		return nil
@@ -107,10 +108,10 @@ func (s workshop) asOpener(env *core.Env) (calls []*round.Call) {
 		m := &tally.Motion{Slot: s.Slot, Question: w.question(), Opened: s.Start().Add(pick(w.Rand, 0, w.upTo(s.Period-1))), VoteWithin: s.Deadline / 2}
 		s.rig(m)
 		m.Sign(env.Sign)
-		return append(calls, &round.Call{Kind: round.CallMotion, Value: &tally.Value{Slot: s.Slot, Motion: m}})
+		return append(calls, &quorum.Call{Kind: quorum.CallMotion, Value: &tally.Value{Slot: s.Slot, Motion: m}})
 	}
 	m := pick(w.Rand, own...).Motion
-	calls = append(calls, &round.Call{Kind: round.CallMotion, Value: &tally.Value{Slot: s.Slot, Motion: m}})
+	calls = append(calls, &quorum.Call{Kind: quorum.CallMotion, Value: &tally.Value{Slot: s.Slot, Motion: m}})
 	if !slices.ContainsFunc(own, func(v *tally.Value) bool { return v.Tally != nil }) || s.reckless && w.oneIn(2) {
 		if v := s.tally(env, m); v != nil {
 			own = append(own, v)
@@ -118,19 +119,19 @@ func (s workshop) asOpener(env *core.Env) (calls []*round.Call) {
 	}
 	for _, v := range own {
 		if v.Saved() {
-			calls = append(calls, &round.Call{Kind: round.CallEndorse, Value: v})
+			calls = append(calls, &quorum.Call{Kind: quorum.CallEndorse, Value: v})
 		}
 	}
 	for _, lock := range s.locks() {
 		if lock.View == 0 && lock.Motion.Opener() == env.Self {
-			calls = append(calls, (&round.Call{Kind: round.CallCommit}).Carry(lock))
+			calls = append(calls, (&quorum.Call{Kind: quorum.CallCommit}).Carry(lock))
 		}
 	}
 	return calls
 }
 
 // asCloser lists the calls of later views, and the outcomes that the cabal could reveal.
-func (s workshop) asCloser(env *core.Env) (calls []*round.Call) {
+func (s workshop) asCloser(env *core.Env) (calls []*quorum.Call) {
 	w := s.w
 	member, _ := s.Member(env.Self)
 	if !s.votes(s.book, env.Self) || len(s.values) == 0 {
@@ -150,13 +151,13 @@ func (s workshop) asCloser(env *core.Env) (calls []*round.Call) {
 			continue
 		}
 		if c.Highest() == 0 || w.oneIn(10) {
-			calls = append(calls, &round.Call{Kind: round.CallEndorse, Value: failure, View: c.View, ViewChange: c.ViewChange})
+			calls = append(calls, &quorum.Call{Kind: quorum.CallEndorse, Value: failure, View: c.View, ViewChange: c.ViewChange})
 		}
 		for _, lock := range locks {
 			if lock.View == c.View {
-				calls = append(calls, (&round.Call{Kind: round.CallCommit, View: c.View, ViewChange: c.ViewChange}).Carry(lock))
+				calls = append(calls, (&quorum.Call{Kind: quorum.CallCommit, View: c.View, ViewChange: c.ViewChange}).Carry(lock))
 			} else if lock.View < c.View && (lock.Rank() >= c.Highest() || w.oneIn(10)) {
-				calls = append(calls, (&round.Call{Kind: round.CallEndorse, View: c.View, ViewChange: c.ViewChange}).Carry(lock))
+				calls = append(calls, (&quorum.Call{Kind: quorum.CallEndorse, View: c.View, ViewChange: c.ViewChange}).Carry(lock))
 			}
 		}
 	}
@@ -164,9 +165,9 @@ func (s workshop) asCloser(env *core.Env) (calls []*round.Call) {
 		call.Turn = round.NextTurn(s.Agreement, member, env.Wall())
 	}
 	for _, q := range s.questions {
-		if q.kind == round.CallCommit && w.oneIn(8) {
+		if q.kind == quorum.CallCommit && w.oneIn(8) {
 			if committed, ok := s.certify(q); ok {
-				calls = append(calls, round.OutcomeCall(&tally.Record{Lock: *q.call.Lock(), Committed: committed}))
+				calls = append(calls, quorum.OutcomeCall(&tally.Record{Lock: *q.call.Lock(), Committed: committed}))
 			}
 		}
 	}
@@ -174,9 +175,9 @@ func (s workshop) asCloser(env *core.Env) (calls []*round.Call) {
 }
 
 // polls lists the view changes and the steps of recovery that the viewChanges allow, for nonces old and new.
-func (s workshop) polls(cause *tally.Value, viewChanges []viewChange, locks []*tally.Lock) (calls []*round.Call) {
+func (s workshop) polls(cause *tally.Value, viewChanges []viewChange, locks []*tally.Lock) (calls []*quorum.Call) {
 	for _, first := range append([]viewChange{{}}, viewChanges...) {
-		poll := round.Call{Kind: round.CallPoll, Value: cause, View: 1, ViewChange: first.ViewChange}
+		poll := quorum.Call{Kind: quorum.CallPoll, Value: cause, View: 1, ViewChange: first.ViewChange}
 		if first.ViewChange != nil {
 			poll.View = first.View + 1
 		}

@@ -58,7 +58,7 @@ func (o *oblivion) play() {
 		o.Run(o.spec().Period)
 	}
 	for _, next := range holders {
-		if o.Hosts[loser].Node.Rounds.Log(o.id).CatchingUp() {
+		if o.Hosts[loser].Node.Rounds.History.Log(o.id).CatchingUp() {
 			break
 		}
 		loser = next

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -108,7 +109,7 @@ func (a authority) keepIDTaken(rogue, honest *sim.Host) {
 	const patience = 6
 	q, past := a.question(), a.slotNow()
 	for taken, end := 0, a.Now()+backlogTime; a.Now() < end; a.Run(20 * time.Millisecond) {
-		if _, held := honest.Node.Rounds.Log(a.id).RoundOf(q.ID); !held {
+		if _, held := honest.Node.Rounds.History.Log(a.id).RoundOf(q.ID); !held {
 			past, taken = past-1, taken+1
 			a.makeUpRound(rogue, honest, past, q)
 		}
@@ -133,7 +134,7 @@ func (a authority) makeUpRound(rogue, victim *sim.Host, number uint64, q tally.Q
 		b := a.ledger.book(tally.Slot{Authority: a.id, Term: a.spec().Term, Number: number})
 		m := &tally.Motion{Slot: b.Slot, Question: q, Opened: b.Start(), VoteWithin: b.Deadline / 2}
 		m.Sign(n.Env.Sign)
-		notice := round.Notice(n.Env, &round.Call{Kind: round.CallOverdue, Slot: b.Slot, Value: &tally.Value{Slot: b.Slot, Motion: m}})
+		notice := quorum.Notice(n.Env, &quorum.Call{Kind: quorum.CallOverdue, Slot: b.Slot, Value: &tally.Value{Slot: b.Slot, Motion: m}})
 		n.Env.Routes.Send(victim.ID, core.PortRound, core.ClassRound, notice)
 	})
 	a.Run(50 * time.Millisecond)

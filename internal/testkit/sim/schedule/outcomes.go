@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -55,7 +56,7 @@ func newOutcomes(w *world) *outcomes {
 
 // watch puts the checkers on an honest host.
 func (w *world) watch(n *node.Node) {
-	n.Rounds.Reporting.Watch(func(report *history.Report) {
+	n.Rounds.History.Reporting.Watch(func(report *history.Report) {
 		w.ledger.notePledges(n.Env.Self, report)
 		w.ledger.noteIfFar(n.Env, place{report.Authority, report.From + history.MaxSpan})
 	})
@@ -115,7 +116,7 @@ func (o *outcomes) signed(opener *core.Env, b *book, v *tally.Value) {
 // signedFor takes a value as decided once the faulty hosts could complete its
 // record, since they may keep that record to themselves until it does most harm.
 func (o *outcomes) signedFor(b *book, q *question) {
-	if q.kind == round.CallCommit && b.share(func(h core.HostID) bool { return o.w.faulty(h) || q.signedBy(h) }).quorum() &&
+	if q.kind == quorum.CallCommit && b.share(func(h core.HostID) bool { return o.w.faulty(h) || q.signedBy(h) }).quorum() &&
 		!o.w.overrun && q.call.Lock().Verify(o.w.chain) == nil {
 		q.decisive = true
 		o.decide(b, q.call.Value, q.view)

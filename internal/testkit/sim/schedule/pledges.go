@@ -9,7 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -58,7 +58,7 @@ func (l *ledger) checkSignedShare(env *core.Env, b *book, q *question) {
 	switch {
 	case q.handsOver():
 		return
-	case q.kind != round.CallEndorse:
+	case q.kind != quorum.CallEndorse:
 	case q.view == 0:
 		l.checkEndorsement(env, b, q)
 	case !q.justified:
@@ -73,8 +73,8 @@ func (l *ledger) checkSignedShare(env *core.Env, b *book, q *question) {
 		case q.view < earlier.view:
 			wrong = !forgetful || len(q.nonces) == 0
 		case q.view == earlier.view:
-			wrong = q.kind == earlier.kind && q.kind != round.CallPoll && q.call.Value.Hash() != earlier.call.Value.Hash()
-		case q.kind == round.CallPoll && earlier.kind == round.CallCommit && q.rank <= earlier.view:
+			wrong = q.kind == earlier.kind && q.kind != quorum.CallPoll && q.call.Value.Hash() != earlier.call.Value.Hash()
+		case q.kind == quorum.CallPoll && earlier.kind == quorum.CallCommit && q.rank <= earlier.view:
 			wrong = (!forgetful || len(q.nonces) == 0 && earlier.decisive) && earlier.call.Lock().Verify(l.w.chain) == nil
 		}
 		if wrong {
@@ -84,7 +84,7 @@ func (l *ledger) checkSignedShare(env *core.Env, b *book, q *question) {
 }
 
 // allows reports whether a closer's call has a quorum's view changes, and a lock as high as any of theirs.
-func (b *book) allows(c *round.Call) bool {
+func (b *book) allows(c *quorum.Call) bool {
 	if c.ViewChange == nil || c.ViewChange.View != c.View || c.ViewChange.Asked != (keys.Hash{}) || !b.isQuorum(c.ViewChange.Members()) {
 		return false
 	}
@@ -101,17 +101,17 @@ func (b *book) isQuorum(members wire.Bits) bool {
 // checkStops sees that a host endorses no opener's tally from the slot at which it stops its term, before the stop or after.
 // One that has lost its disk may go back on a stop only if that is never certified.
 func (l *ledger) checkStops(host core.HostID, b *book, q *question) {
-	opens := func(q *question) bool { return q.kind == round.CallEndorse && q.view == 0 }
+	opens := func(q *question) bool { return q.kind == quorum.CallEndorse && q.view == 0 }
 	for _, other := range l.books {
 		if other.Slot.Authority != b.Slot.Authority || other.Slot.Term != b.Slot.Term {
 			continue
 		}
 		for _, earlier := range other.pledged[host] {
-			undoes := earlier.kind == round.CallStop && opens(q) && b.Slot.Number >= other.Slot.Number
+			undoes := earlier.kind == quorum.CallStop && opens(q) && b.Slot.Number >= other.Slot.Number
 			if undoes && l.w.post.lostWholeDisk(host) {
 				earlier.undone = true
 				l.checkUndone(other, earlier, host)
-			} else if undoes || q.kind == round.CallStop && opens(earlier) && other.Slot.Number >= b.Slot.Number && !earlier.forgotten.Has(int(host)) {
+			} else if undoes || q.kind == quorum.CallStop && opens(earlier) && other.Slot.Number >= b.Slot.Number && !earlier.forgotten.Has(int(host)) {
 				l.w.broke("pledge", "host %d sent %v in slot %d, and later %v in slot %d", host, earlier, other.Slot.Number, q, b.Slot.Number)
 			}
 		}
@@ -122,7 +122,7 @@ func (l *ledger) checkStops(host core.HostID, b *book, q *question) {
 
 // checkVoids sees that no quorum, with the faulty hosts and one more signer, stops a term at or before a tally that it has saved.
 func (l *ledger) checkVoids(b *book, stop *question, signer core.HostID) {
-	if stop.kind != round.CallStop || !l.certifiable(b, stop, signer) {
+	if stop.kind != quorum.CallStop || !l.certifiable(b, stop, signer) {
 		return
 	}
 	for _, other := range l.books {

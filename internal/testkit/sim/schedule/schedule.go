@@ -180,7 +180,7 @@ func (w *world) build(env *core.Env) *node.Node {
 		w.watch(n)
 		w.post.attach(n)
 	}
-	n.Rounds.KeepFor = w.keepFor
+	n.Rounds.History.KeepFor = w.keepFor
 	if w.watched() {
 		env.Started.Watch(n.Watch.Start)
 	}

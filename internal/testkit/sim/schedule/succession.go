@@ -114,7 +114,7 @@ func (s *succession) rotateOne() {
 	s.restart(h)
 	s.Run(settleTime)
 	for _, m := range s.saved {
-		if m.Slot.Term == last.Authorities[s.id].Term && h.Node.Rounds.Log(s.id).Stranded(m.Slot.Number) {
+		if m.Slot.Term == last.Authorities[s.id].Term && h.Node.Rounds.History.Log(s.id).Stranded(m.Slot.Number) {
 			s.broke("T2", "host %d takes slot %d for stranded, although all of its voters are there", h.ID, m.Slot.Number)
 		}
 	}
@@ -131,7 +131,7 @@ func (s *succession) nameNewArchivers() {
 	other.Pause()
 	s.newDisk(h)
 	s.Run(settleTime)
-	if archiving, _ := h.Node.Rounds.Archiving(); !archiving.Refilling {
+	if archiving, _ := h.Node.Rounds.History.Archiving(); !archiving.Refilling {
 		s.broke("T2", "archiver %d has a new disk and has not heard the other, but does not say that it is refilling", h.ID)
 	}
 	other.Resume()
@@ -170,7 +170,7 @@ func (s *succession) retire() {
 // demandHistory waits for each host to say that it has caught up, and then looks into its store.
 func (s *succession) demandHistory(hosts ...core.HostID) {
 	for _, host := range hosts {
-		log := s.Hosts[host].Node.Rounds.Log(s.id)
+		log := s.Hosts[host].Node.Rounds.History.Log(s.id)
 		if !s.await(func() bool { return !log.CatchingUp() || !s.Hosts[host].Node.Rounds.Serves(s.id) }) {
 			s.broke("T2", "host %d never catches up, although all hosts are well", host)
 		}

@@ -69,7 +69,7 @@ func (t *tenure) broke(promise, format string, args ...any) {
 
 func (t *tenure) build(env *core.Env) *node.Node {
 	n := node.New(env)
-	n.Rounds.KeepFor = shortKeep
+	n.Rounds.History.KeepFor = shortKeep
 	env.Started.Watch(n.Watch.Start)
 	n.Rounds.Motions.Watch(func(open round.Open) {
 		for _, agent := range open.Agents {
@@ -118,7 +118,7 @@ func (t *tenure) votes(h *sim.Host) bool { return t.Chain.Latest().VotesIn(h.ID,
 func (t *tenure) unheld() []uint64 {
 	hosts := t.members(running)
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.saved)), func(slot uint64) bool {
-		return t.givenUp[slot] || slices.ContainsFunc(hosts, func(host core.HostID) bool { return t.Hosts[host].Node.Rounds.Log(0).Decided(slot) })
+		return t.givenUp[slot] || slices.ContainsFunc(hosts, func(host core.HostID) bool { return t.Hosts[host].Node.Rounds.History.Log(0).Decided(slot) })
 	})
 }
 

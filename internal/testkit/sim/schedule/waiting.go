@@ -7,7 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -25,7 +25,7 @@ func (a authority) termInForce(hosts []core.HostID) uint64 {
 func (a authority) startsFarAhead(term uint64) bool {
 	return slices.ContainsFunc(a.ledger.books, func(b *book) bool {
 		return b.Slot.Authority == a.id && b.Slot.Term == term && b.Start().After(sim.Epoch.Add(a.Now()+time.Hour)) &&
-			slices.ContainsFunc(b.questions, func(q *question) bool { return q.kind == round.CallStart })
+			slices.ContainsFunc(b.questions, func(q *question) bool { return q.kind == quorum.CallStart })
 	})
 }
 
@@ -57,7 +57,7 @@ func (a authority) stopping() bool {
 func (a authority) hasStopped(host core.HostID) bool {
 	return slices.ContainsFunc(a.ledger.books, func(b *book) bool {
 		return b.Slot.Authority == a.id && b.Slot.Term == a.since && slices.ContainsFunc(b.questions, func(q *question) bool {
-			return q.kind == round.CallStop && (q.signedBy(host) || q.callers.Has(int(host)))
+			return q.kind == quorum.CallStop && (q.signedBy(host) || q.callers.Has(int(host)))
 		})
 	})
 }

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 )
 
@@ -26,7 +26,7 @@ func (w *world) changeWeather() {
 	now.loss, now.hold = pick(w.Rand, 0, 0, 0.1, 0.4), pick(w.Rand, 0, 0.1, 0.5)
 	now.longestHold = pick(w.Rand, 20*time.Millisecond, 300*time.Millisecond, 2*time.Second)
 	now.deaf = pick(w.Rand, 0, w.Rand.Uint64(), ^uint64(0))
-	now.unheard = pick(w.Rand, uint64(1)<<round.CallOutcome, 1<<round.CallOutcome|1<<round.CallCommit, w.Rand.Uint64()&w.Rand.Uint64())
+	now.unheard = pick(w.Rand, uint64(1)<<quorum.CallOutcome, 1<<quorum.CallOutcome|1<<quorum.CallCommit, w.Rand.Uint64()&w.Rand.Uint64())
 	w.tell("weather %+v", *now)
 }
 
@@ -65,5 +65,5 @@ func (w *world) swallows(at core.HostID, p core.Packet) bool {
 	if call == nil {
 		return now.hushed && (p.Port == core.PortRound || p.Port == core.PortHistory)
 	}
-	return deaf && now.unheard>>call.Kind&1 == 1 || now.hushed && (call.Kind == round.CallOutcome || call.View > 0 && !w.colludes(p.Origin))
+	return deaf && now.unheard>>call.Kind&1 == 1 || now.hushed && (call.Kind == quorum.CallOutcome || call.View > 0 && !w.colludes(p.Origin))
 }

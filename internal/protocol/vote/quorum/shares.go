@@ -1,4 +1,4 @@
-package round
+package quorum
 
 import (
 	"slices"
@@ -10,44 +10,44 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// signedShares gathers members' signed shares until they make a quorum whose sums are right.
-type signedShares struct {
-	*inquiry
+// Shares gathers members' signed shares until they make a quorum whose sums are right.
+type Shares struct {
+	*Inquiry
 	byMember map[int]*tally.SignedShare
 	members  wire.Bits
-	// enough says when to sum up. certified gets a certificate for each digest, once, and the inquiry stops.
-	enough    func(members wire.Bits) bool
+	// Enough says when to sum up. certified gets a certificate for each digest, once, and the inquiry stops.
+	Enough    func(members wire.Bits) bool
 	certified func(map[keys.Hash]tally.Certificate)
-	summing   bool
+	Summing   bool
 }
 
-// newSignedShares returns a collection to which onReply adds what it accepts.
-func (from caller) newSignedShares(onReply func(int, Reply), certified func(map[keys.Hash]tally.Certificate)) *signedShares {
-	c := &signedShares{byMember: map[int]*tally.SignedShare{}, enough: from.IsQuorum, certified: certified}
-	c.inquiry = from.newInquiry(onReply, c.sumUp)
+// NewShares returns a collection to which onReply adds what it accepts.
+func (from Caller) NewShares(onReply func(int, Reply), certified func(map[keys.Hash]tally.Certificate)) *Shares {
+	c := &Shares{byMember: map[int]*tally.SignedShare{}, Enough: from.IsQuorum, certified: certified}
+	c.Inquiry = from.NewInquiry(onReply, c.SumUp)
 	return c
 }
 
-// certify calls for signed shares to one digest. Reports go to onReport.
-func (from caller) certify(c *Call, digest keys.Hash, onReport func(int, *Report), done func(tally.Certificate)) *signedShares {
-	var collected *signedShares
-	collected = from.newSignedShares(func(member int, reply Reply) {
+// Certify calls for signed shares to one digest. Reports go to onReport.
+func (from Caller) Certify(c *Call, digest keys.Hash, onReport func(int, *Report), done func(tally.Certificate)) *Shares {
+	var collected *Shares
+	collected = from.NewShares(func(member int, reply Reply) {
 		if reply.Report != nil {
-			collected.answer(member)
+			collected.MarkAnswered(member)
 			onReport(member, reply.Report)
 		} else if reply.SignedShare != nil && reply.SignedShare.Digest == digest {
-			collected.add(member, reply.SignedShare)
+			collected.Add(member, reply.SignedShare)
 		}
 	}, func(certificates map[keys.Hash]tally.Certificate) { done(certificates[digest]) })
-	collected.expect = from.expecting(tally.PurposeSignedShare, digest)
-	collected.ask(c)
+	collected.Expect = from.Expecting(tally.PurposeSignedShare, digest)
+	collected.Ask(c)
 	return collected
 }
 
-// preferTrusted waits a little for a quorum whose word stands, since an actuator takes no other while a handover waits.
+// PreferTrusted waits a little for a quorum whose word stands, since an actuator takes no other while a handover waits.
 // If there is none, it waits for one whose keys no manifest has replaced, which the other hosts of the term can read.
 // The wait takes at most half of the time that is left.
-func (c *signedShares) preferTrusted(left time.Duration) {
+func (c *Shares) PreferTrusted(left time.Duration) {
 	trusted := func(members wire.Bits) bool { return tally.Word{Slot: c.Slot, Members: members}.Stands(c.env.Chain) }
 	if tally.InOffice(c.env.Chain, c.Slot.Authority, c.Slot.Term) {
 		return
@@ -58,33 +58,35 @@ func (c *signedShares) preferTrusted(left time.Duration) {
 	if !trusted(c.Everyone()) {
 		return
 	}
-	c.enough = trusted
-	c.env.After(min(pace(c.Agreement)/8, max(0, left/2)), func() {
-		c.enough = c.IsQuorum
-		c.sumUp()
+	c.Enough = trusted
+	c.env.After(min(Pace(c.Agreement)/8, max(0, left/2)), func() {
+		c.Enough = c.IsQuorum
+		c.SumUp()
 	})
 }
 
-func (c *signedShares) stop() {
+// Stop ends the inquiry, if there is one.
+func (c *Shares) Stop() {
 	if c != nil {
-		c.inquiry.stop()
+		c.Inquiry.Stop()
 	}
 }
 
-func (c *signedShares) add(member int, signedShare *tally.SignedShare) {
-	c.answer(member)
-	if c.byMember[member] == nil && !c.spoilers[c.term()].Has(member) {
+// Add takes a member's first share.
+func (c *Shares) Add(member int, signedShare *tally.SignedShare) {
+	c.MarkAnswered(member)
+	if c.byMember[member] == nil && !c.desk.spoilers[c.term()].Has(member) {
 		c.byMember[member] = signedShare
 		c.members.Add(member)
 	}
 }
 
-// sumUp adds the shares first and checks once. Only if that fails does it hunt for the bad ones.
-func (c *signedShares) sumUp() {
-	if c.stopped || c.summing || !c.enough(c.members) {
+// SumUp adds the shares first and checks once. Only if that fails does it hunt for the bad ones.
+func (c *Shares) SumUp() {
+	if c.Stopped || c.Summing || !c.Enough(c.members) {
 		return
 	}
-	c.summing = true
+	c.Summing = true
 	var all, bad []*tally.SignedShare
 	for member := range c.members.All() {
 		all = append(all, c.byMember[member])
@@ -94,38 +96,38 @@ func (c *signedShares) sumUp() {
 	c.env.Work(core.Urgent, func() {
 		certificates = sumSignedShares(a, all)
 		if certificates == nil {
-			bad = hunt(all, func(some []*tally.SignedShare) bool { return sumSignedShares(a, some) != nil })
+			bad = Hunt(all, func(some []*tally.SignedShare) bool { return sumSignedShares(a, some) != nil })
 		}
 	}, func() {
-		c.summing = false
+		c.Summing = false
 		for _, signedShare := range bad {
 			member, _ := c.Member(signedShare.Statement.Host)
 			c.members.Remove(member)
 			c.noteSpoiler(member, signedShare)
 		}
 		switch {
-		case c.stopped:
+		case c.Stopped:
 		case certificates == nil:
-			c.sumUp()
+			c.SumUp()
 		default:
-			c.stop()
+			c.Stop()
 			c.certified(certificates)
 		}
 	})
 }
 
 // term names the electorate, as a slot without a number.
-func (from caller) term() tally.Slot {
+func (from Caller) term() tally.Slot {
 	return tally.Slot{Authority: from.Slot.Authority, Term: from.Slot.Term}
 }
 
 // noteSpoiler does without a member's shares for the rest of the term. A share that came without a signature
 // proves nothing to others, but this host knows who sent it, and hunts for each such member only once.
-func (c *signedShares) noteSpoiler(member int, signedShare *tally.SignedShare) {
-	spoilers := c.spoilers[c.term()]
+func (c *Shares) noteSpoiler(member int, signedShare *tally.SignedShare) {
+	spoilers := c.desk.spoilers[c.term()]
 	spoilers.Add(member)
-	c.spoilers[c.term()] = spoilers
-	c.env.Log.Warn("a voter sent a false signature share", "authority", c.Name, "host", c.hostName(signedShare.Statement.Host))
+	c.desk.spoilers[c.term()] = spoilers
+	c.env.Log.Warn("a voter sent a false signature share", "authority", c.Name, "host", c.env.Manifest().Hosts[signedShare.Statement.Host].Name)
 	if signedShare.Statement.Signature != (keys.Signature{}) {
 		c.env.Standing.Report(tally.Forgery(&signedShare.Statement))
 	}
@@ -153,15 +155,15 @@ func sumSignedShares(a tally.Agreement, all []*tally.SignedShare) map[keys.Hash]
 	return certificates
 }
 
-// hunt finds what spoils a set that is known to be bad, by halving it. It names only what
+// Hunt finds what spoils a set that is known to be bad, by halving it. It names only what
 // has failed alone, and takes at most two checks an item.
-func hunt[T any](items []T, good func([]T) bool) (bad []T) {
+func Hunt[T any](items []T, good func([]T) bool) (bad []T) {
 	if len(items) == 1 {
 		return slices.Clone(items)
 	}
 	for _, half := range [][]T{items[:len(items)/2], items[len(items)/2:]} {
 		if !good(half) {
-			bad = append(bad, hunt(half, good)...)
+			bad = append(bad, Hunt(half, good)...)
 		}
 	}
 	return bad

@@ -1,4 +1,4 @@
-package round
+package quorum
 
 import (
 	"github.com/quarantine-mesh/qmesh/internal/format/blame"
@@ -10,6 +10,9 @@ import (
 
 // PurposeReport marks the replies that are neither ballots nor signed shares.
 const PurposeReport keys.Purpose = "report"
+
+// MaxRefusal bounds the words of a refusal, in bytes.
+const MaxRefusal = 256
 
 // Reply is a voter's reply to a call: one signed statement. Exactly one field is set.
 type Reply struct {
@@ -86,7 +89,7 @@ func (r *Report) Sign(sign tally.Sign) []byte {
 func readReport(r *wire.Reader) *Report {
 	report := &Report{}
 	report.Statement = tally.ReadBody(r, PurposeReport, func(r *wire.Reader) {
-		report.Slot, report.Refusal = tally.ReadSlot(r), r.Text(maxRefusal)
+		report.Slot, report.Refusal = tally.ReadSlot(r), r.Text(MaxRefusal)
 		if r.Bool() {
 			report.Proof = &core.Proof{Kind: blame.ProofKind(r.Byte()), Evidence: r.Bytes(blame.MaxEvidence)}
 		}

@@ -1,4 +1,4 @@
-package round
+package quorum
 
 import (
 	"slices"
@@ -12,34 +12,36 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 )
 
-// caller makes a run of calls to one electorate, such as the steps of a round.
-type caller struct {
-	*Service
+// Caller makes a run of calls to one electorate, such as the steps of a round.
+type Caller struct {
 	tally.Agreement
+	env    *core.Env
+	desk   *Desk
 	series *gather.Series
-	// heard holds the hosts that have replied to any of the calls, in time or not.
-	heard *wire.Bits
+	// Heard holds the hosts that have replied to any of the calls, in time or not.
+	Heard *wire.Bits
 }
 
-// newCaller returns a caller whose calls are retried for at most the given time.
-func (s *Service) newCaller(a tally.Agreement, lasting time.Duration) caller {
-	return caller{s, a, s.gatherer.NewSeries(a.Slot.Authority, s.env.Now()+lasting), new(wire.Bits)}
+// NewCaller returns a caller whose calls are retried for at most the given time.
+func (d *Desk) NewCaller(a tally.Agreement, lasting time.Duration) Caller {
+	return Caller{a, d.env, d, d.gatherer.NewSeries(a.Slot.Authority, d.env.Now()+lasting), new(wire.Bits)}
 }
 
-// announce tells the voters, the openers and any others something that needs no reply.
-func (from caller) announce(call *Call, others ...core.HostID) {
-	listeners := slices.Concat(from.HostIDs(), from.Openers, from.termsOf(from.Slot.Authority).openers(), others)
+// Announce tells the voters, the openers and any others something that needs no reply.
+func (from Caller) Announce(call *Call, others ...core.HostID) {
+	listeners := slices.Concat(from.HostIDs(), from.Openers, from.desk.openers(from.Slot.Authority), others)
 	from.series.Call(gather.Request{Payload: call.Encode(), Listeners: listeners})
 }
 
-// inquiry is one call to an electorate, and the checking of its replies.
-type inquiry struct {
-	caller
-	call *gather.Call
-	// expect describes the usual reply.
-	expect gather.Template
-	// answered holds the members that need no further retry.
-	answered wire.Bits
+// Inquiry is one call to an electorate, and the checking of its replies.
+type Inquiry struct {
+	Caller
+	// Call is nil until Ask.
+	Call *gather.Call
+	// Expect describes the usual reply.
+	Expect gather.Template
+	// Answered holds the members that need no further retry.
+	Answered wire.Bits
 	// onReply gets each distinct reply of a member. afterReplies follows each batch of them.
 	onReply      func(member int, reply Reply)
 	afterReplies func()
@@ -47,54 +49,56 @@ type inquiry struct {
 	// queue holds replies that wait to be checked, and unchecked the hosts that they are from.
 	queue     []Reply
 	unchecked map[core.HostID]int
-	checking  bool
-	stopped   bool
+	Checking  bool
+	Stopped   bool
 }
 
-func (from caller) newInquiry(onReply func(int, Reply), afterReplies func()) *inquiry {
-	return &inquiry{caller: from, onReply: onReply, afterReplies: afterReplies, unchecked: map[core.HostID]int{}}
+// NewInquiry returns an inquiry that has not asked yet.
+func (from Caller) NewInquiry(onReply func(int, Reply), afterReplies func()) *Inquiry {
+	return &Inquiry{Caller: from, onReply: onReply, afterReplies: afterReplies, unchecked: map[core.HostID]int{}}
 }
 
-// expecting returns the template of the statements about this slot whose bodies go on with a hash.
-func (from caller) expecting(purpose keys.Purpose, hash keys.Hash) gather.Template {
+// Expecting returns the template of the statements about this slot whose bodies go on with a hash.
+func (from Caller) Expecting(purpose keys.Purpose, hash keys.Hash) gather.Template {
 	var w wire.Writer
 	from.Slot.Put(&w)
 	w.Raw(hash[:])
 	return gather.Template{Purpose: purpose, Prefix: w}
 }
 
-func (q *inquiry) ask(c *Call) {
+// Ask makes the call, and repeats it for those that do not answer.
+func (q *Inquiry) Ask(c *Call) {
 	if c.Kind == CallMotion {
-		q.expect = q.expecting(tally.PurposeBallot, c.Value.Motion.Hash)
+		q.Expect = q.Expecting(tally.PurposeBallot, c.Value.Motion.Hash)
 	}
-	q.call = q.series.Call(gather.Request{
-		Payload: c.Encode(), Voters: q.HostIDs(), Listeners: q.termsOf(q.Slot.Authority).openers(), Slow: c.Kind == CallMotion, Expect: q.expect, OnReply: q.receive,
+	q.Call = q.series.Call(gather.Request{
+		Payload: c.Encode(), Voters: q.HostIDs(), Listeners: q.desk.openers(q.Slot.Authority), Slow: c.Kind == CallMotion, Expect: q.Expect, OnReply: q.receive,
 		Wanted: func(voter core.HostID) bool {
 			member, _ := q.Member(voter)
-			return !q.answered.Has(member) && q.unchecked[voter] == 0
+			return !q.Answered.Has(member) && q.unchecked[voter] == 0
 		},
 	})
 }
 
-// relax ends retries, but still takes replies.
-func (q *inquiry) relax() {
-	if q.call != nil {
-		q.call.Stop()
+// Relax ends retries, but still takes replies.
+func (q *Inquiry) Relax() {
+	if q.Call != nil {
+		q.Call.Stop()
 	}
 }
 
-// stop ends retries, and ignores replies from now on.
-func (q *inquiry) stop() {
-	if q != nil && !q.stopped {
-		q.stopped = true
-		q.relax()
+// Stop ends retries, and ignores replies from now on.
+func (q *Inquiry) Stop() {
+	if q != nil && !q.Stopped {
+		q.Stopped = true
+		q.Relax()
 	}
 }
 
 // receive takes a reply, or queues it for its check. Gather has shown who sent it, and bounds how many each voter sends.
-func (q *inquiry) receive(from core.HostID, data []byte) {
-	q.heard.Add(int(from))
-	if q.stopped {
+func (q *Inquiry) receive(from core.HostID, data []byte) {
+	q.Heard.Add(int(from))
+	if q.Stopped {
 		return
 	}
 	reply, err := DecodeReply(data)
@@ -119,22 +123,22 @@ func (q *inquiry) receive(from core.HostID, data []byte) {
 }
 
 // checkQueue checks all waiting replies as one batch. Those that come meanwhile make the next.
-func (q *inquiry) checkQueue() {
-	if q.checking || len(q.queue) == 0 {
+func (q *Inquiry) checkQueue() {
+	if q.Checking || len(q.queue) == 0 {
 		return
 	}
 	replies, chain, a := q.queue, q.env.Chain, q.Agreement
-	q.queue, q.checking = nil, true
+	q.queue, q.Checking = nil, true
 	var genuine []Reply
 	q.env.Work(core.Urgent, func() { genuine = checkReplies(chain, a, replies) }, func() {
-		q.checking = false
+		q.Checking = false
 		for _, reply := range replies {
 			q.unchecked[reply.Statement().Host]--
 		}
 		for _, reply := range genuine {
 			q.accept(reply)
 		}
-		if !q.stopped {
+		if !q.Stopped {
 			q.afterReplies()
 			q.checkQueue()
 		}
@@ -167,8 +171,8 @@ func checkReplies(chain *manifest.Chain, a tally.Agreement, replies []Reply) (ge
 }
 
 // accept passes a reply on, unless its incarnation is shut out.
-func (q *inquiry) accept(reply Reply) {
-	if q.stopped {
+func (q *Inquiry) accept(reply Reply) {
+	if q.Stopped {
 		return
 	}
 	statement := reply.Statement()
@@ -185,5 +189,5 @@ func (q *inquiry) accept(reply Reply) {
 	}
 }
 
-// answer ends the retries for one member.
-func (q *inquiry) answer(member int) { q.answered.Add(member) }
+// MarkAnswered ends the retries for one member.
+func (q *Inquiry) MarkAnswered(member int) { q.Answered.Add(member) }

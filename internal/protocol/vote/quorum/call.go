@@ -1,4 +1,4 @@
-package round
+package quorum
 
 import (
 	"fmt"
@@ -33,11 +33,11 @@ const (
 	numCallKinds
 )
 
-// maxNonces is how many restarted hosts one closer helps at a time.
-const maxNonces = 256
+// MaxNonces is how many restarted hosts one closer helps at a time.
+const MaxNonces = 256
 
-// maxHandovers is how many of the first release's handovers fit in a call, at up to 200 bytes each.
-const maxHandovers = 128
+// MaxHandovers is how many of the first release's handovers fit in a call, at up to 200 bytes each.
+const MaxHandovers = 128
 
 // Call is a message from an opener or a closer. Each call about a
 // round stands alone, so a voter that missed one step can take part in the next.
@@ -69,7 +69,8 @@ type Call struct {
 	Holds uint64
 }
 
-func (c *Call) aboutRound() bool { return c.Kind <= CallOverdue }
+// AboutRound reports whether the call is about a round, and not about terms.
+func (c *Call) AboutRound() bool { return c.Kind <= CallOverdue }
 
 // Carry makes the call carry a lock.
 func (c *Call) Carry(lock *tally.Lock) *Call {
@@ -96,7 +97,7 @@ func OutcomeCall(record *tally.Record) *Call {
 // Starts returns the unsigned boundaries that a CallStart asks for. A forced term may start in any slot from the operator's on.
 func (c *Call) Starts(chain *manifest.Chain) (*tally.Boundaries, error) {
 	b, err := c.Boundaries.Extend(chain, c.Slot.Authority, c.Slot.Term, c.Handovers)
-	if term, unknown := tally.Of(chain, c.Slot); err == nil && unknown == nil && awaitsStart(term) {
+	if term, unknown := tally.Of(chain, c.Slot); err == nil && unknown == nil && AwaitsStart(term) {
 		b.Starts[len(b.Starts)-1].Start = max(term.ForcedFrom, c.Slot.Number)
 	}
 	if err == nil && b.Slot() != c.Slot {
@@ -105,16 +106,18 @@ func (c *Call) Starts(chain *manifest.Chain) (*tally.Boundaries, error) {
 	return b, err
 }
 
-func (c *Call) proposal() agreement.Proposal {
+// AsProposal returns what a call to endorse proposes.
+func (c *Call) AsProposal() agreement.Proposal {
 	return agreement.Proposal{View: c.View, Value: c.Value, Rank: c.Rank, ViewChange: c.ViewChange}
 }
 
-func (c *Call) answers() agreement.Answers {
+// AsAnswers returns the answers that a poll carries.
+func (c *Call) AsAnswers() agreement.Answers {
 	return agreement.Answers{Nonces: c.Nonces, First: c.ViewChange, Second: c.Answers, Lock: c.Lock()}
 }
 
-// asks returns what replies to a poll must be bound to: zero for view changes.
-func (c *Call) asks() keys.Hash {
+// Asks returns what replies to a poll must be bound to: zero for view changes.
+func (c *Call) Asks() keys.Hash {
 	if c.Answers != nil {
 		return keys.Hash{}
 	}
@@ -126,7 +129,7 @@ func (c *Call) Put(w *wire.Writer) {
 	w.Byte(byte(c.Kind))
 	c.Slot.Put(w)
 	tally.PutOptional(w, c.Cession)
-	if !c.aboutRound() {
+	if !c.AboutRound() {
 		tally.PutOptional(w, c.Boundaries)
 		wire.PutList(w, c.Handovers, func(w *wire.Writer, h *tally.Handover) { h.Put(w) })
 		tally.PutOptional(w, c.Ready)
@@ -156,10 +159,10 @@ func DecodeCall(data []byte) (*Call, error) { return tally.Decode(data, readCall
 
 func readCall(r *wire.Reader) *Call {
 	c := &Call{Kind: CallKind(r.Below(int(numCallKinds))), Slot: tally.ReadSlot(r), Cession: tally.ReadOptional(r, tally.ReadHandover)}
-	if c.aboutRound() {
+	if c.AboutRound() {
 		c.readRound(r)
 	} else {
-		c.Boundaries, c.Handovers = tally.ReadOptional(r, tally.ReadBoundaries), wire.List(r, maxHandovers, tally.ReadHandover)
+		c.Boundaries, c.Handovers = tally.ReadOptional(r, tally.ReadBoundaries), wire.List(r, MaxHandovers, tally.ReadHandover)
 		c.Ready = tally.ReadOptional(r, tally.ReadReadiness)
 	}
 	if r.Err() == nil && !c.fits() {
@@ -178,7 +181,7 @@ func (c *Call) readRound(r *wire.Reader) {
 		c.Committed = tally.ReadCertificate(r)
 	}
 	c.View, c.Turn, c.ViewChange = tally.ReadView(r), r.Uint(), tally.ReadOptional(r, tally.ReadViewChange)
-	c.Nonces, c.Answers = wire.List(r, maxNonces, (*wire.Reader).Fixed64), tally.ReadOptional(r, tally.ReadViewChange)
+	c.Nonces, c.Answers = wire.List(r, MaxNonces, (*wire.Reader).Fixed64), tally.ReadOptional(r, tally.ReadViewChange)
 	c.Holds = tally.ReadView(r)
 }
 
@@ -187,7 +190,7 @@ func (c *Call) fits() bool {
 	if h := c.Cession; h != nil && (h.FirstRelease || h.Slot.Authority != c.Slot.Authority || (h.Only != nil && h.Slot.Number != c.Slot.Number)) {
 		return false
 	}
-	if !c.aboutRound() {
+	if !c.AboutRound() {
 		foreign := func(h *tally.Handover) bool { return h.Only != nil || h.Slot.Authority != c.Slot.Authority }
 		return (c.Boundaries == nil || c.Boundaries.Authority == c.Slot.Authority) && !slices.ContainsFunc(c.Handovers, foreign)
 	}
@@ -198,16 +201,37 @@ func (c *Call) fits() bool {
 	case CallMotion:
 		return c.View == 0 && c.Value.Motion.Slot == c.Slot
 	case CallEndorse:
-		return c.proposal().Justified()
+		return c.AsProposal().Justified()
 	case CallCommit:
 		return c.Rank == c.View+1 && agreement.MayCommit(c.View, c.ViewChange)
 	case CallOutcome:
 		return c.Rank > 0
 	case CallPoll:
-		return agreement.MayPoll(c.View, c.ViewChange) && c.Rank <= c.View && (c.Answers == nil || c.answers().Fit())
+		return agreement.MayPoll(c.View, c.ViewChange) && c.Rank <= c.View && (c.Answers == nil || c.AsAnswers().Fit())
 	case CallGaveUp, CallOverdue:
 		return c.View == 0
 	default:
 		return false
 	}
+}
+
+// AwaitsStart reports whether a term was forced, and must still certify its start. In the first release it began at the operator's slot by itself.
+func AwaitsStart(term tally.Agreement) bool {
+	return term.ForcedFrom != 0 && !term.Manifest.FirstLayout
+}
+
+// Stage orders the calls of all closers by how far they have got. That of a first poll is 0.
+func (c *Call) Stage() uint64 {
+	step := uint64(0)
+	switch {
+	case c.Kind == CallCommit:
+		step = 4
+	case c.Kind == CallEndorse:
+		step = 3
+	case c.Answers != nil:
+		step = 2
+	case len(c.Nonces) > 0:
+		step = 1
+	}
+	return 8*(c.View-1) + step
 }

@@ -1,8 +1,9 @@
-package round
+package quorum
 
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -13,14 +14,16 @@ import (
 // maxProven is how many true sums are remembered, and then as many again. A forgotten one is checked once more.
 const maxProven = 512
 
-// claimer does the cheap part of a check, and returns the sums that need pairings. It runs beside the loop.
-type claimer func(*manifest.Chain) ([]keys.Claim, error)
+// Claimer does the cheap part of a check, and returns the sums that need pairings. It runs beside the loop.
+type Claimer func(*manifest.Chain) ([]keys.Claim, error)
 
 // checker verifies all certificates that reach this host, in the background, where they hold up no round. Those
 // that wait share one batch, and a sum that a lock has shown is not checked again in the next lock or the record.
 type checker struct {
 	waiting []check
 	running bool
+	// hold is set while checks are put off.
+	hold core.Timer
 	// Only the running batch touches proven and older.
 	proven, older map[keys.Hash]bool
 }
@@ -28,16 +31,17 @@ type checker struct {
 type check struct {
 	// from pays if it is false.
 	from     core.HostID
-	claimers []claimer
+	claimers []Claimer
 	done     func(error)
 }
 
-func viewChangeClaims(a tally.Agreement, certificate *tally.ViewChange) claimer {
+// ViewChangeClaims lists the sums of a view-change certificate.
+func ViewChangeClaims(a tally.Agreement, certificate *tally.ViewChange) Claimer {
 	return func(*manifest.Chain) ([]keys.Claim, error) { return certificate.Claims(a) }
 }
 
-// valueClaims checks the opener's signatures, unless they are known, and lists the sums of a lock or a record.
-func valueClaims(v *tally.Value, known bool, list func(tally.Agreement) ([]keys.Claim, error)) claimer {
+// ValueClaims checks the opener's signatures, unless they are known, and lists the sums of a lock or a record.
+func ValueClaims(v *tally.Value, known bool, list func(tally.Agreement) ([]keys.Claim, error)) Claimer {
 	return func(chain *manifest.Chain) ([]keys.Claim, error) {
 		a, err := tally.Of(chain, v.Slot)
 		if err == nil && !known {
@@ -50,28 +54,49 @@ func valueClaims(v *tally.Value, known bool, list func(tally.Agreement) ([]keys.
 	}
 }
 
-// whole makes a claimer of a check that is too rare to be worth a batch.
-func whole(verify func(*manifest.Chain) error) claimer {
+// Whole makes a claimer of a check that is too rare to be worth a batch.
+func Whole(verify func(*manifest.Chain) error) Claimer {
 	return func(chain *manifest.Chain) ([]keys.Claim, error) { return nil, verify(chain) }
 }
 
+// Queue adds a check that its sender pays for only if it fails. It waits for CheckNow or CheckWithin.
+func (d *Desk) Queue(from core.HostID, claimers []Claimer, done func(error)) {
+	d.checker.waiting = append(d.checker.waiting, check{from, claimers, done})
+}
+
+// CheckWithin puts the queued checks off for a while, unless they are put off already.
+func (d *Desk) CheckWithin(wait time.Duration) {
+	if d.checker.hold == nil {
+		d.checker.hold = d.env.After(wait, d.CheckNow)
+	}
+}
+
+// CheckNow ends any wait, and checks all that has come.
+func (d *Desk) CheckNow() {
+	if c := &d.checker; c.hold != nil {
+		c.hold.Stop()
+		c.hold = nil
+	}
+	d.runChecks()
+}
+
 // runChecks begins a batch, unless one is running. That one is followed at once by the next.
-func (s *Service) runChecks() {
-	c := &s.checker
+func (d *Desk) runChecks() {
+	c := &d.checker
 	if c.running || len(c.waiting) == 0 {
 		return
 	}
-	batch, chain := c.waiting, s.env.Chain
+	batch, chain := c.waiting, d.env.Chain
 	c.waiting, c.running = nil, true
 	var verdicts []error
-	s.env.Work(core.Background, func() { verdicts = c.verify(chain, batch) }, func() {
+	d.env.Work(core.Background, func() { verdicts = c.verify(chain, batch) }, func() {
 		for i, check := range batch {
-			s.blame(check.from, verdicts[i])
+			d.blame(check.from, verdicts[i])
 			check.done(verdicts[i])
 		}
 		c.running = false
-		if s.learner.hold == nil {
-			s.runChecks()
+		if c.hold == nil {
+			d.runChecks()
 		}
 	})
 }

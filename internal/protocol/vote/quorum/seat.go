@@ -1,0 +1,53 @@
+package quorum
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// Seat is this host's place in an electorate.
+type Seat struct {
+	tally.Agreement
+	// Place is its position, or -1 if it has no vote there or no longer has the key.
+	Place int
+	Key   keys.Signer
+}
+
+// SeatIn returns this host's seat in an electorate.
+func (d *Desk) SeatIn(electorate tally.Agreement) Seat {
+	member, votes := electorate.Member(d.env.Self)
+	if !votes {
+		member = -1
+	}
+	for _, key := range append([]keys.Signer{d.env.Signer}, d.env.OldSigners...) {
+		if electorate.Holds(d.env.Self, key.Public()) {
+			return Seat{electorate, member, key}
+		}
+	}
+	return Seat{electorate, -1, d.env.Signer}
+}
+
+// SpeaksIn reports whether a host's key in a term still opens rounds and casts ballots there. A rotated one does:
+// calls and replies travel under the host's present key, which a thief of the old one lacks.
+func (d *Desk) SpeaksIn(a tally.Agreement, host core.HostID) bool {
+	if !d.env.Manifest().Active(host) || !a.Manifest.Active(host) || d.env.Standing.Quarantined(host) {
+		return false
+	}
+	_, _, convicted := d.env.Standing.Convicted(a.Manifest.Hosts[host].Key)
+	return !convicted
+}
+
+// SignerOf returns a way to sign as this incarnation that may be used beside the loop.
+// It signs under the manifest of the term, so that a record needs no later one.
+func (d *Desk) SignerOf(own Seat) tally.Sign {
+	self, incarnation, m := d.env.Self, d.env.Incarnation, d.env.Manifest()
+	if own.Holds(self, own.Key.Public()) {
+		m = own.Manifest
+	}
+	return func(purpose keys.Purpose, body []byte) core.Statement {
+		statement := core.Statement{Purpose: purpose, Host: self, Incarnation: incarnation, Body: body}
+		statement.Sign(m, own.Key)
+		return statement
+	}
+}

@@ -1,0 +1,72 @@
+package term
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
+)
+
+// Slots is what a change of term needs of the rounds.
+type Slots interface {
+	// Move gives open slots to the new terms that will close them.
+	Move()
+	// Witnessed reports whether this host has followed a record's round while its term was in force.
+	Witnessed(record *tally.Record) bool
+	// Sync syncs the disk.
+	Sync(done func(error))
+	// UnnotedFrom reports whether an earlier release may have endorsed, with no note of it, in any slot from this start on.
+	UnnotedFrom(start time.Time) bool
+}
+
+// Part is the part in an authority's handovers of a host that votes or opens for it.
+type Part struct {
+	env     *core.Env
+	desk    *quorum.Desk
+	book    *Book
+	id      manifest.AuthorityID
+	terms   *Terms
+	history *history.Log
+	slots   Slots
+
+	promises promises
+	driver   driver
+	waiting  waiting
+}
+
+// Join gives this host a part, and reads its promises.
+func (t *Terms) Join(slots Slots) *Part {
+	t.part = &Part{env: t.env, desk: t.desk, book: t.book, id: t.id, terms: t, history: t.book.History.Log(t.id), slots: slots}
+	t.findForced()
+	t.part.loadPromises()
+	return t.part
+}
+
+// request is a call as it reached this host, and the way to reply to it.
+type request = *gather.Incoming
+
+// OnCall answers a driver's call. It ignores all others.
+func (p *Part) OnCall(req *gather.Incoming, c *quorum.Call) {
+	switch c.Kind {
+	case quorum.CallStop:
+		p.onceCaughtUp(req, c, p.onStop)
+	case quorum.CallStart:
+		p.onceCaughtUp(req, c, p.onStart)
+	case quorum.CallMayStop, quorum.CallMayStart, quorum.CallMayVote:
+		p.onceCaughtUp(req, c, p.onProbe)
+	default:
+	}
+}
+
+// NewestAtStart returns the newest term when this host had caught up, or 0 before that.
+func (p *Part) NewestAtStart() uint64 { return p.promises.atStart }
+
+// TookPart reports whether this host's disk shows that it has seen one of the terms in force.
+func (t *Terms) TookPart() bool {
+	_, seen := t.env.GetNumber(MarkTable, core.RowKey(t.id, markWaiting))
+	return seen
+}

@@ -1,0 +1,66 @@
+package term
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// waiting lets a replaced term go on while the next one waits, even if its voters restart, and so may have forgotten a stop.
+type waiting struct {
+	// asked is the last slot at which this host could have signed that stop. The others are asked about it until stopAsking.
+	asked      tally.Slot
+	stopAsking func()
+	// released is the term in which their answers have shown that no such stop can be certified.
+	released uint64
+}
+
+func (p *Part) mayHaveStopped(term uint64) bool {
+	return term < p.promises.atStart && term != p.waiting.released
+}
+
+// voteOn notes the term in force on disk, or after a restart asks to be released. Only a host whose disk has seen that term
+// in force does so. With an empty one it cannot tell the wait from a term that ended long ago, and whose hosts are now a thief's.
+func (p *Part) voteOn() {
+	if now := p.env.DateIn(0); now.Near > 0 { // This clock is behind, so its correction will be no jump.
+		p.book.firstReading = time.UnixMilli(now.Own + now.Near).Add(-p.env.Now())
+	}
+	if earliest := p.env.Manifest().Issued.Add(-p.env.Now()); p.book.firstReading.Before(earliest) { // So is one that reads before the manifest's date.
+		p.book.firstReading = earliest
+	}
+	w, key := &p.waiting, core.RowKey(p.id, markWaiting)
+	term := max(p.terms.First(), p.terms.starts.Last().Term)
+	old, err := tally.Of(p.env.Chain, tally.Slot{Authority: p.id, Term: term, Number: p.horizon(p.startedAt())})
+	if w.stopAsking != nil && w.asked != old.Slot {
+		w.stopAsking()
+		w.asked = tally.Slot{}
+	}
+	if err != nil || !p.env.CatchUp.Complete() {
+		return
+	}
+	switch waited, _ := p.env.GetNumber(MarkTable, key); {
+	case waited != term && !p.mayHaveStopped(term):
+		p.env.PutNumber(MarkTable, key, term)
+		p.slots.Sync(func(error) {})
+	case waited == term && p.mayHaveStopped(term) && w.asked != old.Slot && old.Slot.Number < p.terms.Present():
+		w.asked, w.stopAsking = old.Slot, p.history.AskUnstopped(old, func() { w.released = term })
+	}
+}
+
+// PromiseNoStop answers such a host. The slot must have passed, or a liar could put off every stop for ever.
+// Nor may the clock have only jumped over it, or be ahead of half of the neighbours'.
+func (p *Part) PromiseNoStop(slot tally.Slot, done func()) {
+	now := p.env.DateIn(0)
+	present := min(p.terms.Spec().SlotAt(time.UnixMilli(now.Own+min(now.Near, now.Far, 0))), p.terms.Spec().SlotAt(p.book.firstReading.Add(p.env.Now())))
+	if p.HasStopped(slot) || slot.Term < p.terms.From(endOfTime) || p.terms.Next(slot.Term) == 0 || slot.Number >= present {
+		return
+	}
+	p.promises.noStop = max(p.promises.noStop, slot.Number)
+	p.env.PutNumber(MarkTable, core.RowKey(p.id, markNoStop), p.promises.noStop)
+	p.slots.Sync(func(err error) {
+		if err == nil {
+			done()
+		}
+	})
+}
