@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -359,7 +360,7 @@ func TestCopiedLockLendsStolenKeysNoSay(t *testing.T) {
 	w.RunUntil(time.Minute, func() bool { return w.known(3, forged.Slot.Number).State != 0 })
 	w.tell(0, quorum.OutcomeCall(forged), 3)
 	w.Run(period / 4)
-	if state := w.known(3, forged.Slot.Number).State; state != round.Overdue {
-		t.Errorf("the host holds the forged round as %v", state)
+	if r := w.known(3, forged.Slot.Number); r.Record != nil || r.State != round.CatchingUp || !strings.Contains(r.Reason, "cannot judge") {
+		t.Errorf("the host holds the forged round as %v: %s", r.State, r.Reason)
 	}
 }
