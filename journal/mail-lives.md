@@ -31,7 +31,7 @@ The mailbox has about as many lines as before, and the stored form and the list 
 
 ## The cursor's life
 
-Programs keep the highest `life`, so a turn stands above the tag. We reasoned through its edges, and did not model them.
+Programs keep the highest `life`, so a turn stands above the tag. `format/mark/life_test.go` takes every series of 7 steps from five cursors, with restarts, moves and a host that forgets. The last two edges below are [YM1](bugs/YM1-turn-given-twice.md).
 
 - **The turn runs out** after 65,536 lives. It carries into the era, and an era that the sender has not reached is ignored. Tags then decide alone, which errs towards a gap.
 - **A turn is given twice.** A program holds an unconfirmed delivery, its host restarts, and gives the same turn to another life. The highest value may then name the earlier.

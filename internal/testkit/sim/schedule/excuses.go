@@ -21,14 +21,15 @@ const (
 	proofsUnheard excuse = "excused: a host with a new disk reaches too few others to know the culprits"
 	clockSetBack  excuse = "excused: a clock that was set back lengthened an expiry"
 	repeatedLate  excuse = "excused: a message was repeated after a later one, which still waited behind it"
+	likeABackup   excuse = "excused: a host with another disk took a message and restarted, before a neighbour had named its last life"
 )
 
 // ceilings give the schedules in a thousand that may use an excuse.
 var ceilings = map[excuse]int{
 	noQuorum: 220, noOpener: 220, slotContested: 5, termStopped: 2, startFarAhead: 2, termUnknown: 5, notClosable: 55, broughtBack: 20, clockSetBack: 2,
 	proofsUnheard: 5,
-	repeatedLate:  3,
-	noReferees:    15,
+	likeABackup:   2, repeatedLate: 3,
+	noReferees: 15,
 }
 
 // freeExcuses are allowed besides, since a share of a few schedules says little.

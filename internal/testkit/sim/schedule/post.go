@@ -44,6 +44,9 @@ type post struct {
 	heldUntil time.Duration
 	// outboxesLost has the places in past.lostDisks where a host lost nothing else.
 	outboxesLost []int
+	// lives has each host's last, and heads the last message to arrive between two hosts.
+	lives map[core.HostID]*hostLife
+	heads map[[2]core.HostID]*letter
 	// sends counts the times that a host has taken a message.
 	sends int
 	// away holds, while the storm lasts, the receivers that are yet to attach.
@@ -65,6 +68,9 @@ type letter struct {
 	displaced bool
 	// strands says that it could have had its place only by ending a later message.
 	strands bool
+	// takers are the lives that have taken it, as they were then. unordered says that the last passed for a backup's when the gap came.
+	takers    []hostLife
+	unordered bool
 	// place is when its host first took it, and lastPlace when it last did: one that no host has kept is taken anew.
 	place, lastPlace int
 	// deadline is that of the last time, less the setBack of its hosts as of the first.
@@ -83,6 +89,7 @@ func newPost(w *world, random *rand.Rand) *post {
 	return &post{
 		w: w, cursors: map[core.HostID][]mailbox.Position{}, reached: map[mailbox.Stream]uint64{}, had: map[mailbox.Stream]uint64{},
 		furthest: map[core.HostID]time.Duration{}, setBack: map[core.HostID]time.Duration{},
+		lives: map[core.HostID]*hostLife{}, heads: map[[2]core.HostID]*letter{},
 		careless:  pick(random, nobody, nobody, core.HostID(random.IntN(4))),
 		away:      map[*node.Node]func(){},
 		awayOneIn: pick(random, 1, 3, 1000, 1000), small: random.IntN(2) == 0,
@@ -99,6 +106,7 @@ func (p *post) attach(n *node.Node) {
 		n.Mailbox.Limits = smallTables
 	}
 	p.watchHost(n.Env)
+	p.watchLife(n.Env)
 	confirm := func() {
 		if err := n.Mailbox.Confirm(p.cursors[self]); err != nil {
 			p.w.broke("M2", "host %d refused its agent's cursor: %v", self, err)
@@ -233,6 +241,7 @@ func (p *post) sendAs(from, to core.HostID, expiry time.Duration, numbered bool)
 
 func (p *post) taken(l *letter) {
 	p.sends++
+	l.takers = append(l.takers, *p.lives[l.from])
 	l.lastDisks = len(p.w.past.lostDisks)
 	l.lastPlace, l.deadline = p.sends, p.w.Now()+l.batch.Expiry-l.setBack
 }
@@ -336,7 +345,7 @@ func (p *post) miss(l *letter) {
 	l.strands = l.strands || kept && slices.Contains(lost, l.from) && slices.ContainsFunc(p.letters, func(o *letter) bool {
 		return o.from == l.from && o.to == l.to && l.place < o.lastPlace && o.lastPlace < l.lastPlace && !o.arrived && !o.missed
 	})
-	l.missed = true
+	l.missed, l.unordered = true, l.unordered || p.passesForABackup(l)
 }
 
 func (p *post) arrive(id int, marked bool) {
@@ -357,7 +366,7 @@ func (p *post) arrive(id int, marked bool) {
 	case p.follows(l, place):
 		w.broke("M1", "host %d delivered message %d after a later one from its sender", l.to, id)
 	}
-	l.arrived = true
+	l.arrived, p.heads[[2]core.HostID{l.from, l.to}] = true, l
 	w.count("messages delivered")
 }
 
@@ -371,7 +380,7 @@ func (p *post) debt(l *letter) string {
 	case l.state == 0:
 	case l.refused && !p.listed(l.to, l.batch.Stream) && (!l.acknowledged || slices.Contains(lost, l.to)):
 		// Only its sender knows of it, and has been told that there is no room for a new session.
-	case kept && !withheld && l.batch.Expiry == longExpiry && !l.arrived && !l.displaced && !p.w.excuses(repeatedLate, l.strands):
+	case kept && !withheld && l.batch.Expiry == longExpiry && !l.arrived && !l.displaced && !p.w.excuses(repeatedLate, l.strands) && !p.w.excuses(likeABackup, l.unordered):
 		return "has not arrived"
 	case kept && l.state < mailbox.Consumed:
 		return "has no final receipt"
