@@ -115,3 +115,23 @@ func TestAFullMachineExplainsLatenessAndNoWrongAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandbyThatIsRefusedForOverloadIsNoExcuseOfItsOwn(t *testing.T) {
+	for overload, broken := range map[string][]string{"lasting": nil, "none": {"L1"}} {
+		s := newStory(t, smallMesh, "overload="+overload)
+		s.doctor = func(r *told) {
+			if r.Number%2 == 0 {
+				return
+			}
+			r.voters, r.learners = nil, nil
+			s.recorder.Update(func(record *history.Record) {
+				for _, host := range s.plan.Authorities[0].Hosts {
+					record.Proposals = append(record.Proposals, history.Proposal{
+						Round: r.Round, Slot: r.tally.Slot.Number, Host: host, At: r.opens - second, Error: "no", Overloaded: true,
+					})
+				}
+			})
+		}
+		s.want(s.judge(), broken, figures{"rounds.refused": 5, "excuses.others_turn": 0})
+	}
+}

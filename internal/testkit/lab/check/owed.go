@@ -65,7 +65,7 @@ func (j *judge) owed(round plan.Round) (debt, bool) {
 	// A healthy standby that has taken the slot for this very round owes it in the acting host's place.
 	d, winnable = j.winnable(round, holder)
 	d.excuse = othersTurn
-	return d, winnable && j.proposed(holder, round) && !j.gaveWay(holder, round, acting)
+	return d, winnable && j.proposed(holder, round) && (j.refusedOpenly(round, holder) || !j.gaveWay(holder, round, acting))
 }
 
 // winnable reports whether the host, had it opened the round, had a healthy quorum in reach and time to hear it.

@@ -118,8 +118,8 @@ func (j *judge) checkRound(round plan.Round, attempts []attempt, samples *roundS
 	if owed && ending != Failed && j.winsOutOfReach(decided, debt, judged) {
 		owed, debt.excuse = false, winnerOutOfReach
 	}
-	judged.Refused = ending == Unopened && j.refusedOpenly(round, debt.acting)
-	if excuse := j.excuseForRefusal(judged); owed && excuse != nil {
+	judged.Refused = ending == Unopened && (j.refusedOpenly(round, debt.acting) || j.refusedOpenly(round, j.acting(round.Authority, judged.Opens)))
+	if excuse := j.excuseForRefusal(judged); excuse != nil && (owed || debt.excuse == othersTurn) {
 		owed, debt.excuse = false, excuse
 	}
 	if !owed && ending != Saved {
