@@ -34,6 +34,8 @@ type ledger struct {
 	spentFar map[manifest.AuthorityID][]core.HostID
 	// claims holds the hosts that have claimed each slot.
 	claims map[place][]core.HostID
+	// firstAsked holds when an opener's call for an endorsement first came to each host in time.
+	firstAsked map[asked]time.Duration
 	// shown holds the motion that each honest host has shown its agents in each slot.
 	shown map[hostSlot]keys.Hash
 }
@@ -108,10 +110,15 @@ func describe(v *tally.Value) string {
 	return "failure"
 }
 
+type asked struct {
+	host core.HostID
+	*question
+}
+
 func newLedger(w *world) *ledger {
 	return &ledger{
 		boundaries: map[tally.Slot]*tally.Boundaries{}, w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Signature]bool{}, unused: map[hostSlot]bool{},
-		shown: map[hostSlot]keys.Hash{}, claims: map[place][]core.HostID{}, spentFar: map[manifest.AuthorityID][]core.HostID{},
+		firstAsked: map[asked]time.Duration{}, shown: map[hostSlot]keys.Hash{}, claims: map[place][]core.HostID{}, spentFar: map[manifest.AuthorityID][]core.HostID{},
 	}
 }
 
@@ -242,7 +249,11 @@ func (l *ledger) arrives(env *core.Env, p core.Packet) {
 	}
 	if c != nil && c.Kind == quorum.CallEndorse && c.View == 0 {
 		if b := l.book(c.Slot); b != nil && env.Wall().Before(c.Value.Motion.Opened.Add(b.Deadline)) {
-			b.ask(c, question{digest: b.EndorseDigest(0, c.Value.Hash())}).inTime.Add(int(env.Self))
+			q := b.ask(c, question{digest: b.EndorseDigest(0, c.Value.Hash())})
+			if !q.inTime.Has(int(env.Self)) {
+				l.firstAsked[asked{env.Self, q}] = l.w.Now()
+			}
+			q.inTime.Add(int(env.Self))
 		}
 	}
 }

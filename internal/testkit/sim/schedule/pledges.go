@@ -165,18 +165,19 @@ func (l *ledger) checkEndorsement(env *core.Env, b *book, q *question) {
 		l.w.broke("T3", "host %d endorsed in slot %d after the deadline", env.Self, b.Slot.Number)
 	}
 	for _, host := range counted(b, q.call.Value) {
-		if _, since, ok := env.Standing.Convicted(b.Manifest.Hosts[host].Key); ok && since >= 0 && env.Now()-since > l.mostAge(env, b, q.call.Value.Motion) {
+		if _, since, ok := env.Standing.Convicted(b.Manifest.Hosts[host].Key); ok && since >= 0 && env.Now()-since > l.mostAge(env, b, q) {
 			l.w.broke("T1", "host %d endorsed a tally that counts host %d, whose proof it had long held", env.Self, host)
 		}
 	}
 }
 
 // mostAge returns how long ago at most a round opened, by the clock of a voter that endorses its tally.
-func (l *ledger) mostAge(env *core.Env, b *book, m *tally.Motion) time.Duration {
+func (l *ledger) mostAge(env *core.Env, b *book, q *question) time.Duration {
 	// It opened less than a deadline before the call came, and no fault holds a reply for more than three slots.
 	longest := b.Deadline + 3*b.Period
 	if l.w.outcomes.clockJumps[env.Self] > 0 {
 		return longest
 	}
-	return min(longest, max(env.Wall().Sub(m.Opened), 0)+rightClocksDiffer)
+	// An opener may date its motion ahead, and a proof that comes after the call cannot stop an answer that waits for the disk.
+	return min(longest, max(env.Wall().Sub(q.call.Value.Motion.Opened)+rightClocksDiffer, l.w.Now()-l.firstAsked[asked{env.Self, q}]))
 }
