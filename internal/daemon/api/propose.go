@@ -214,14 +214,13 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 		return nil
 	}
 	a := &env.Manifest().Authorities[q.authority]
-	now := env.Wall()
 	opened, err := q.node.Rounds.Submit(&round.Proposal{Authority: q.authority, Slot: slot, Question: p.question(), Urgent: p.request.GetUrgent()})
 	busy, isBusy := errors.AsType[*round.BusyError](err)
 	switch {
 	case isBusy && slot == 0 && q.givesUpOn(p):
 		p.done(nil, refuse(connect.CodeUnavailable, "nothing was opened: %w", err))
 		return nil
-	case isBusy && (slot == 0 || slot >= a.SlotAt(now.Add(busy.RetryAfter))):
+	case isBusy && (slot == 0 || slot >= a.SlotAt(env.Wall().Add(busy.RetryAfter))):
 		p.waited = true
 		return busy
 	case errors.Is(err, round.ErrNotItsTurn) && !p.waited:

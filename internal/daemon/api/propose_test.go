@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -134,4 +135,31 @@ func TestProposalThatWasSlowToBeReadKeepsItsPlace(t *testing.T) {
 	if opened := openedIn(s); !slices.Equal(opened, []uint64{1, 2}) {
 		t.Errorf("it has opened %v", opened)
 	}
+}
+
+// tickingLoop has a wall clock that moves within an event, as a real one does.
+type tickingLoop struct {
+	core.Loop
+	readings time.Duration
+}
+
+func (l *tickingLoop) Wall() time.Time {
+	l.readings++
+	return l.Loop.Wall().Add(l.readings)
+}
+
+func TestProposerIsToldAtOnceThatItCannotHaveTheSlotThatItNamed(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b a-c a-d b-c"), Seed: 1})
+	mesh.Run(6 * time.Second)
+	mesh.Hosts[0].Do(func(n *node.Node) {
+		n.Env.Loop = &tickingLoop{Loop: n.Env.Loop}
+		q, second := &proposalQueue{node: n}, queued(t, 0, "second")
+		q.add(queued(t, 0, "first"))
+		var refusal error
+		second.request.Slot = n.Env.Manifest().Authorities[0].SlotAt(n.Env.Wall())
+		second.done = func(_ *qmeshv1.ProposeResponse, err error) { refusal = err }
+		if q.add(second); connect.CodeOf(refusal) != connect.CodeFailedPrecondition {
+			t.Errorf("it was told %v", refusal)
+		}
+	})
 }

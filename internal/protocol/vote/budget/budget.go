@@ -3,7 +3,7 @@
 //
 //  1. A host's capacity is the share of the demand for rounds that it can carry. It reviews that just before each deadline.
 //  2. While its processors have idle time the capacity is not cut, however late rounds are. So neither an attack nor a slow disk cuts it.
-//  3. With no idle time it falls to what the rounds' progress shows, once most of them miss.
+//  3. With no idle time it falls to what the rounds' progress shows, once some miss and the rest are slow.
 //  4. The rounds that missed then, or in a pause, are a debt. New rounds get the capacity less the debt.
 //  5. Authorities take turns in that share, by places that every host works out from the manifest.
 //
@@ -42,7 +42,9 @@ type Budget struct {
 	running, owed []*Round
 	// The time under review is from began to due. busy is what the loop's Busy said at its beginning.
 	began, due, busy time.Duration
-	timer            core.Timer
+	// leeway is how much sooner a proposal may bring the review. Rounds that opened late have their deadline after the next slot's start.
+	leeway time.Duration
+	timer  core.Timer
 }
 
 // New returns the budget of a host that has time for everything. It uses env's loop, and sets its ShortUntil.
@@ -52,7 +54,7 @@ func New(env *core.Env) *Budget {
 
 // Follow counts a round that opened at a time on the loop's clock. own says that this host opened it. Call it once a slot.
 func (b *Budget) Follow(id manifest.AuthorityID, authority *manifest.Authority, opened time.Duration, own bool) *Round {
-	b.reviewIfDue()
+	b.reviewIfDue(0)
 	now := b.env.Now()
 	r := &Round{clock: b.env, authority: authority, opened: opened, own: own, since: mark{opened, b.saved}, movedAt: now}
 	overdue := now >= r.at(1)
@@ -85,7 +87,7 @@ func (b *Budget) Follow(id manifest.AuthorityID, authority *manifest.Authority, 
 
 // Share returns the part of the slots that may be opened now, up to 1.
 func (b *Budget) Share() float64 {
-	if b.reviewIfDue(); !b.env.ShortOfCPU() {
+	if b.reviewIfDue(b.leeway); !b.env.ShortOfCPU() {
 		return 1
 	}
 	return min(max(b.capacity-b.debt(), 0)/max(b.demand.share(aboutNow), leastShare), 1)
@@ -103,7 +105,12 @@ func (b *Budget) debt() (cost float64) {
 
 // schedule sets the review for the first deadline that leaves enough time to judge by.
 func (b *Budget) schedule() {
-	rounds, due := b.running, func(r *Round) time.Duration { return max(r.at(reviewAt), b.began+r.authority.Deadline/2) }
+	rounds, due := b.running, func(r *Round) time.Duration {
+		if r.carried { // A few stragglers by themselves would mislead.
+			return max(r.at(reviewAt), b.began+r.authority.Deadline)
+		}
+		return max(r.at(reviewAt), b.began+r.authority.Deadline/4)
+	}
 	if len(rounds) == 0 {
 		rounds, due = b.owed, func(r *Round) time.Duration { return b.began + r.authority.Deadline }
 	}
@@ -115,19 +122,23 @@ func (b *Budget) schedule() {
 		b.timer = nil
 	}
 	if len(rounds) > 0 {
-		b.due = due(slices.MinFunc(rounds, func(x, y *Round) int { return cmp.Compare(due(x), due(y)) }))
-		b.timer = b.env.After(b.due-b.env.Now(), b.reviewIfDue)
+		first := slices.MinFunc(rounds, func(x, y *Round) int { return cmp.Compare(due(x), due(y)) })
+		b.due, b.leeway = due(first), first.at(reviewAt)-first.at(judgedAt)
+		b.timer = b.env.After(b.due-b.env.Now(), func() { b.reviewIfDue(0) })
 	}
 }
 
 // reviewIfDue does not wait for the timer, since after a pause a proposal may be handled first.
-func (b *Budget) reviewIfDue() {
+func (b *Budget) reviewIfDue(leeway time.Duration) {
 	now := b.env.Now()
-	if b.timer == nil || now < b.due {
+	if b.timer == nil || now < b.due-leeway {
 		return
 	}
 	judged := slices.DeleteFunc(slices.Clone(b.running), func(r *Round) bool { return !r.ripe() })
 	b.running = slices.DeleteFunc(b.running, (*Round).ripe)
+	for _, r := range b.running {
+		r.carried = true
+	}
 	for _, r := range judged {
 		if r.needs() <= 1 {
 			b.saved += r.cost()

@@ -183,3 +183,13 @@ func TestIdleMeshForgetsAnOverloadWithoutARoundToShowThat(t *testing.T) {
 		wantNoneLeftOut(t, m.authorities)
 	})
 }
+
+func TestRoundsThatOpenedLateAreJudgedBeforeTheNextSlot(t *testing.T) {
+	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
+		m.lag = period / 12
+		m.run(2)
+		if len(m.jobs) > 2*fits {
+			t.Errorf("%d rounds are unfinished", len(m.jobs))
+		}
+	})
+}

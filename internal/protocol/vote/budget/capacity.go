@@ -29,6 +29,8 @@ type sample struct {
 	use, needs float64
 	// load is the share of the demand that gave those.
 	load float64
+	// failing is set if some have missed, and the others have little time left.
+	failing bool
 	// queued is set if the rounds opened one by one, and waited for the processor. Their time then says little of their work.
 	queued bool
 }
@@ -37,6 +39,7 @@ func (b *Budget) sample(rounds []*Round, use float64) sample {
 	slices.SortStableFunc(rounds, func(x, y *Round) int { return cmp.Compare(x.needs(), y.needs()) })
 	typical := typicalOf(rounds)
 	s := sample{typical: typical, use: use, needs: typical.needs(), load: typical.load}
+	s.failing = s.needs > toleratedTime && rounds[len(rounds)-1].needs() > 1
 	if rounds[len(rounds)/4].needs() <= 1 {
 		s.needs = min(s.needs, nearMiss)
 	}
@@ -61,7 +64,7 @@ func (b *Budget) estimate(rounds []*Round, use float64) {
 	switch s := b.sample(rounds, use); {
 	case use < fullUse:
 		b.growTo(max(b.roomFor(s), min(b.capacity, s.load)))
-	case s.needs <= 1 && !b.env.ShortOfCPU():
+	case !s.failing && !b.env.ShortOfCPU():
 		b.capacity = max(s.byTime(), s.load, 1)
 	default:
 		b.owed = append(b.owed, rounds...)

@@ -32,6 +32,8 @@ type machine struct {
 	// speed scales the processors, and delay is how long each round waits for something else, such as a disk.
 	speed float64
 	delay time.Duration
+	// lag is how long after its start the proposals for the first slot come.
+	lag time.Duration
 	// calm says that no timer rings late.
 	calm bool
 
@@ -114,7 +116,7 @@ func (m *machine) propose() {
 	for id, a := range m.authorities {
 		spec := &m.specs[id]
 		slot := 1 + uint64((m.now+spec.Period-spec.Offset)/spec.Period)
-		if slot == a.slot || a.idle {
+		if slot == a.slot || a.idle || m.now < m.lag {
 			continue
 		}
 		a.slot = slot

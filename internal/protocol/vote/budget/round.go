@@ -30,7 +30,8 @@ type Round struct {
 	clock     core.Loop
 	authority *manifest.Authority
 	opened    time.Duration
-	own       bool
+	// carried is set once it has been too young for a review.
+	own, carried bool
 	// load is the share of the demand that the host had taken on when the round opened, and debt the part of that which was owed.
 	load, debt float64
 	// since is its opening, and before that of the authority's last round in time before it.
