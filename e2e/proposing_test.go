@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
 func TestPersonAtAShellDecidesAnAmountThroughAStandbyAndReplacesCredentials(t *testing.T) {
@@ -63,4 +64,21 @@ func TestNumberThatWasNotCastAsAnAmountIsRefusedOnAnOrderedMotion(t *testing.T) 
 	voter := mesh.Host("a").Qmesh("vote", "feeder", "8", "--as", "a.1")
 	mesh.Host("b").Qmesh("propose", "main", "feeder", "--as", "b.1", "--amounts", "7:9:1")
 	voter.Want(1, "refused", "--amount")
+}
+
+func TestDatedProposalIsSavedUnderItsNameAndASlotThatHasBegun(t *testing.T) {
+	t.Parallel()
+	mesh := harness.New(t, square, harness.Unhurried)
+	mesh.Start(fourHosts...)
+	var result struct {
+		Slot   uint64 `json:",string"`
+		Motion struct{ ID string }
+	}
+	said := mesh.Host("b").Qmesh("propose", "main", "storm", "--as", "b.1", "--dated", "--json").Want(1, "STATE_SAVED") // Nobody votes, so no option wins.
+	if err := json.Unmarshal([]byte(said), &result); err != nil {
+		t.Fatal(err)
+	}
+	if date := tally.DateOf(result.Motion.ID); date == 0 || date > result.Slot || result.Motion.ID != tally.Dated("storm", date) {
+		t.Errorf("slot %d has the id %q", result.Slot, result.Motion.ID)
+	}
 }

@@ -17,3 +17,4 @@ Excepted slots keep their locks, are compared by new disks, and close as usual. 
 Only the absent voter's word tells them apart, and with a host that holds over a third there is no such word.
 
 With [referees](../referees.md) that takes 3f+1 voters, or a heavy one. Of five, one may be dead while another restarts.
+`TestRoundInWhichAVoterRestartsClosesThoughAnotherOfFourIsDead` shows it.

@@ -19,3 +19,4 @@ A voter that is asked whether it could stop, while it still copies the ids, answ
 **Wrong guess.** That the voters of the terms in between waited for ids which they did not need. Excusing them changed nothing, and was undone.
 
 **What is left.** In 2 of those schedules two voters were still copying the ids 6 s after the last fault, and the handover waited for them.
+No test shows that now: each change to a start draws the schedules anew, so the seeds that did were lost.

@@ -3,7 +3,9 @@
 package convert
 
 import (
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -11,7 +13,7 @@ import (
 const marks core.Table = "round-marks"
 
 // An authority's rows there.
-const rowIndexed, rowOldCustody, rowCustody = 17, 23, 31
+const rowNoStop, rowIndexed, rowOldCustody, rowCustody, rowUnnoted = 6, 17, 23, 31, 34
 
 // schemaKey holds the form of the rows. Version 4 wrote 1 there, and those before it nothing.
 var schemaKey = []byte("custody")
@@ -24,9 +26,11 @@ func Rows(env *core.Env) {
 	if stored >= schema {
 		return
 	}
-	beforeVersion4 := stored == 0 && (env.Disk.Get(marks, []byte("passed")) != nil || env.Disk.Get(marks, []byte("steady")) != nil)
+	beforeVersion4 := stored == 0 && (env.Disk.Get(marks, passedKey) != nil || env.Disk.Get(marks, steadyKey) != nil)
+	steadyTime(env)
 	for at := range env.Manifest().Authorities {
 		id := manifest.AuthorityID(at)
+		leases(env, id)
 		if beforeVersion4 { // Such a disk has what its host signed, and perhaps nothing of the terms before. Only openers indexed ids.
 			putCustody(env, id, custody{intact: true})
 			env.Disk.Delete(marks, core.RowKey(id, rowIndexed))
@@ -36,6 +40,19 @@ func Rows(env *core.Env) {
 		}
 	}
 	env.PutNumber(marks, schemaKey, schema)
+}
+
+// passedKey holds the runs of time that have really passed. Version 1 had one time under steadyKey instead, up to which all had.
+var passedKey, steadyKey = []byte("passed"), []byte("steady")
+
+func steadyTime(env *core.Env) {
+	steady, err := tally.Decode(env.Disk.Get(marks, steadyKey), (*wire.Reader).Int)
+	if err != nil {
+		return
+	}
+	runs, _ := tally.Decode(env.Disk.Get(marks, passedKey), interval.ReadSet) // It may be missing.
+	env.Disk.Put(marks, passedKey, tally.Encode(runs.With(interval.Span{Below: uint64(max(0, steady))})))
+	env.Disk.Delete(marks, steadyKey)
 }
 
 // custody is what still holds of version 4's. That took fewer hosts' word for the recent ids than for the whole, so only the whole counts.

@@ -73,12 +73,9 @@ type History struct {
 	// NextKey, if set, calls done later with the key that waits in this host's folder, or else with the one in use there. It may give no answer.
 	NextKey func(done func(keys.Public))
 
-	env  *core.Env
-	logs map[manifest.AuthorityID]*Log
-	// leased returns the times, in Unix nanoseconds, at which an authority's slots began in which
-	// an earlier incarnation may have endorsed a tally without a note of it on disk.
-	leased func(manifest.AuthorityID) Spans
-	judge  Terms
+	env   *core.Env
+	logs  map[manifest.AuthorityID]*Log
+	judge Terms
 
 	exchange exchange
 	clock    steadyClock
@@ -96,9 +93,9 @@ type History struct {
 	met     func()
 }
 
-// New returns the history of env's host. See History.leased for the function.
-func New(env *core.Env, leased func(manifest.AuthorityID) Spans, judge Terms) *History {
-	h := &History{KeepFor: DefaultKeep, RememberFor: RememberIDs, env: env, logs: map[manifest.AuthorityID]*Log{}, leased: leased, judge: judge, met: env.CatchUp.Need("recent outcomes")}
+// New returns the history of env's host.
+func New(env *core.Env, judge Terms) *History {
+	h := &History{KeepFor: DefaultKeep, RememberFor: RememberIDs, env: env, logs: map[manifest.AuthorityID]*Log{}, judge: judge, met: env.CatchUp.Need("recent outcomes")}
 	h.exchange.init(h)
 	env.Ports[core.PortHistory] = h.receive
 	env.Started.Watch(func() {

@@ -22,6 +22,8 @@ type pledges struct {
 	promises
 	// synced is the part that may be told to readers.
 	synced promises
+	// unnoted holds the slots in which this host may have endorsed a tally, and has no note of it. Package convert writes it.
+	unnoted Spans
 }
 
 type promises struct {
@@ -37,6 +39,7 @@ func (p promises) equal(other promises) bool {
 }
 
 func (l *Log) loadPledges() {
+	l.pledges.unnoted, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowUnnoted)), interval.ReadSet)
 	l.pledges.pledged, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowPledged)), interval.ReadSet)
 	l.pledges.renounced, _ = tally.Decode(l.env.Disk.Get(stateTable, l.key(rowRenounced)), interval.ReadSet)
 }
@@ -183,15 +186,6 @@ func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
 	})
 }
 
-// doubtful returns the slots in which an earlier incarnation may have endorsed a tally and lost the note of it.
-func (l *Log) doubtful() (slots Spans) {
-	spec := l.spec()
-	for _, span := range l.leased(l.id) {
-		slots = append(slots, Span{From: spec.SlotAt(time.Unix(0, int64(span.From)).Add(spec.Period - 1)), Below: spec.SlotAt(time.Unix(0, int64(span.Below-1))) + 1})
-	}
-	return slots.With()
-}
-
 // pledge writes down, for the next sync, the pledges that this host can give in answer to a survey. Sets that are full take no more.
 func (l *Log) pledge(asked Span, allUp bool) {
 	p, now := &l.pledges, l.env.Now()
@@ -204,7 +198,7 @@ func (l *Log) pledge(asked Span, allUp bool) {
 	}
 	// A voter that is up and holds a lock soon has closers call the others about it.
 	if now >= absenteeWait || (allUp && now >= 2*l.spec().Deadline) {
-		doubtful := l.doubtful().Within(next.pledged...)
+		doubtful := p.unnoted.Within(next.pledged...)
 		for _, slot := range l.openSlots(Span{From: 0, Below: endOfTime}) {
 			doubtful = doubtful.Without(Span{From: slot, Below: slot + 1})
 		}
@@ -228,7 +222,7 @@ func (l *Log) used(s survey) (offsets wire.Bits) {
 
 func (l *Log) report(s survey) *Report {
 	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn(), Used: l.used(s), Unstopped: l.unstopped(s), late: l.reportLate()}
-	synced, doubtful := l.pledges.synced, l.doubtful()
+	synced, doubtful := l.pledges.synced, l.pledges.unnoted
 	archived, caughtUp := l.archived(), l.rounds != nil && !l.CatchingUp()
 	running := l.spec().SlotAt(l.env.Wall().Add(-l.deadline()))
 	for i := range s.Count {

@@ -336,6 +336,7 @@ func TestEmptyStaysEmptyUnderScatteredReads(t *testing.T) {
 	for _, h := range w.Hosts {
 		disk := h.Disk.Copy()
 		disk.Put("round-marks", []byte("lease\x00\x00\x00\x00"), disk.Get("round-marks", []byte("voting-lease\x00\x00\x00\x00")))
+		disk.Delete("round-marks", []byte("custody")) // So it has not been converted.
 		synced = append(synced, disk)
 	}
 	slot := w.save()

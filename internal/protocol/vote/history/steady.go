@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -19,11 +18,7 @@ const (
 	maxRuns = 16
 )
 
-var (
-	passedKey = []byte("passed")
-	// steadyKey holds one time up to which all had passed, on disks of format version 1.
-	steadyKey = []byte("steady")
-)
+var passedKey = []byte("passed")
 
 // steadyClock tells the times that have really passed from those that the wall clock may only have jumped
 // over. A time in which the host was down counts as a jump, since it cannot tell the two apart.
@@ -46,9 +41,6 @@ func (c *steadyClock) start(env *core.Env, jumped func()) {
 	now := millis(env.Wall())
 	*c = steadyClock{env: env, jumped: jumped, landed: now, wall: now, readAt: env.Now().Truncate(time.Millisecond)}
 	c.runs, _ = tally.Decode(env.Disk.Get(stateTable, passedKey), interval.ReadSet)
-	if steady, err := tally.Decode(env.Disk.Get(stateTable, steadyKey), (*wire.Reader).Int); err == nil {
-		c.adopt(Span{From: 0, Below: millis(time.UnixMilli(steady))})
-	}
 	if len(c.runs) == 0 && env.Manifest().Issued.IsZero() { // An undated manifest leaves nothing to hold the clock against.
 		c.adopt(Span{From: 0, Below: now})
 	}

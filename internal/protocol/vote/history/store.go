@@ -45,6 +45,7 @@ const (
 	rowCustody   uint64 = 31
 	rowRefereed  uint64 = 32
 	rowUnvouched uint64 = 33
+	rowUnnoted   uint64 = 34
 	rowLate      uint64 = 40
 	rowAwaited   uint64 = 47
 )

@@ -1,7 +1,6 @@
 package round
 
 import (
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
@@ -76,13 +75,4 @@ func (o openSlots) Forget(slots history.Span) {
 		}
 		o.a.forgetPending(cause)
 	}
-}
-
-// leased returns the times at which an earlier release may have endorsed with no note on disk, those that are too old to be kept included.
-func (s *Service) leased(id manifest.AuthorityID) (times history.Spans) {
-	inherited := s.leaseOf(id).unnoted
-	if len(inherited) == maxInherited {
-		times = history.Spans{{Below: inherited[0].From}}
-	}
-	return times.With(inherited...)
 }

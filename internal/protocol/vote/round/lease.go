@@ -21,9 +21,8 @@ const (
 	maxInherited = 16
 )
 
-// leaseRow begins the key of each authority's lease. unnotedRow did so in the releases that
-// endorsed under a lease with no sync. Alone, it is the key of the one lease that the first kept for all.
-const leaseRow, unnotedRow = "voting-lease", "lease"
+// leaseRow begins the key of each authority's lease.
+const leaseRow = "voting-lease"
 
 // lease lets a host show a motion and cast a ballot without a sync. It syncs, ahead of use, a range of
 // times in which the slots that it may vote in begin, and later incarnations stay
@@ -34,28 +33,14 @@ type lease struct {
 	env             *core.Env
 	key             []byte
 	inherited       []interval.Span // In the order of their incarnations.
-	unnoted         []interval.Span // Those of earlier releases.
 	written, synced interval.Span
 }
 
-func (s *Service) leaseOf(id manifest.AuthorityID) *lease {
-	if s.leases[id] == nil {
-		key := append([]byte(leaseRow), core.RowPrefix(id)...)
-		earlier := [][]byte{append([]byte(unnotedRow), core.RowPrefix(id)...), []byte(unnotedRow)}
-		s.leases[id] = &lease{env: s.env, key: key, inherited: s.storedLeases(key, earlier[0], earlier[1]), unnoted: s.storedLeases(earlier...)}
-	}
-	return s.leases[id]
-}
-
-// storedLeases reads the first of some rows that exists.
-func (s *Service) storedLeases(keys ...[]byte) []interval.Span {
-	for _, key := range keys {
-		if row := s.env.Disk.Get(term.MarkTable, key); row != nil {
-			stored, _ := tally.Decode(row, func(r *wire.Reader) []interval.Span { return wire.List(r, len(row), interval.ReadSpan) })
-			return stored[max(0, len(stored)-maxInherited):]
-		}
-	}
-	return nil
+func loadLease(env *core.Env, id manifest.AuthorityID) *lease {
+	key := append([]byte(leaseRow), core.RowPrefix(id)...)
+	row := env.Disk.Get(term.MarkTable, key)
+	stored, _ := tally.Decode(row, func(r *wire.Reader) []interval.Span { return wire.List(r, len(row), interval.ReadSpan) })
+	return &lease{env: env, key: key, inherited: stored[max(0, len(stored)-maxInherited):]}
 }
 
 func nanos(t time.Time) uint64 { return uint64(max(0, t.UnixNano())) }
@@ -63,11 +48,6 @@ func nanos(t time.Time) uint64 { return uint64(max(0, t.UnixNano())) }
 // bars reports whether an earlier incarnation may have voted in a slot with this start.
 func (l *lease) bars(start time.Time) bool {
 	return slices.ContainsFunc(l.inherited, func(s interval.Span) bool { return s.Has(nanos(start)) })
-}
-
-// unnotedFrom reports whether an earlier release may have endorsed, with no note of it, in any slot from this start on.
-func (l *lease) unnotedFrom(start time.Time) bool {
-	return slices.ContainsFunc(l.unnoted, func(s interval.Span) bool { return s.Below > nanos(start) })
 }
 
 // extend writes a lease that reaches from this slot into the next, for the next sync to cover.

@@ -1,8 +1,6 @@
 package round
 
 import (
-	"time"
-
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
@@ -48,5 +46,3 @@ func (t termSlots) Witnessed(record *tally.Record) bool {
 }
 
 func (t termSlots) Sync(done func(error)) { t.a.lease.sync(done) }
-
-func (t termSlots) UnnotedFrom(start time.Time) bool { return t.a.lease.unnotedFrom(start) }

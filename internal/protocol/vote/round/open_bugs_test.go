@@ -186,3 +186,19 @@ func TestSlotIsSavedThoughItsClaimWasMadeBehindAPartitionThatLeftNoQuorum(t *tes
 	tooltest.ExpectFailure(t, "KL4", "at the deadline the openers say unknown and unknown")
 	wantSavedAsItHeals(t, []core.HostID{1, 4, 5}, 1, 0)
 }
+
+// Host 1 may have an old disk, and only the dead host could say that no tally was locked.
+func TestRoundInWhichAVoterRestartsClosesThoughAnotherOfFourIsDead(t *testing.T) {
+	tooltest.ExpectFailure(t, "KH4", "is overdue")
+	w := newWorld(t, 4)
+	w.Hosts[3].Crash()
+	w.swallow(quorum.CallEndorse)
+	slot := w.propose(0)
+	w.Run(period / 2)
+	w.restart(1, nil)
+	w.tap = nil
+	w.Run(30 * period)
+	if r := w.known(0, slot); r.Record == nil {
+		t.Errorf("the slot is %v", r.State)
+	}
+}

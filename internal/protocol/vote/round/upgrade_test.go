@@ -3,7 +3,9 @@ package round_test
 import (
 	"encoding/binary"
 	"testing"
+	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -64,5 +66,32 @@ func TestHandoversOfTheFirstReleaseGetTheirCertificateWithNoNewManifest(t *testi
 	w.want(round.Saved, saved, 3*period, 3)
 	if state := w.known(3, second).State; state != 0 {
 		t.Errorf("a slot of the second term is %v by the first term's keys", state)
+	}
+}
+
+// Under such a lease a voter endorsed with no note on disk, so any of its slots may have a tally that a stop before it would undo.
+func TestLeaseOfAnEarlierReleaseKeepsItsSlotsFromVotesAndStops(t *testing.T) {
+	for name, key := range map[string]string{"for all authorities": "lease", "for one": "lease\x00\x00\x00\x00"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 4)
+			spec, last := &w.Hosts[0].Chain.Latest().Authorities[0], w.slot()+15
+			leased := interval.Set{{From: uint64(spec.SlotStart(last - 2).UnixNano()), Below: uint64(spec.SlotStart(last).UnixNano()) + 1}}
+			for _, h := range w.Hosts {
+				h.Crash()
+				h.Disk = sim.NewDisk()
+				h.Disk.Put("round-marks", []byte(key), tally.Encode(leased))
+				h.Disk.Put("round-marks", []byte("passed"), tally.Encode(interval.Set{}))
+				h.Start()
+			}
+			w.Run(3 * period)
+			w.publish(0, changeRules)
+			w.wantTerm(1)
+			w.RunUntil(time.Minute, func() bool { return w.slot() == last-1 })
+			if _, err := w.try(0, w.fresh("leased")); err == nil {
+				t.Error("a round opens in a slot of the lease")
+			}
+			w.Run(3 * period)
+			w.wantTerm(2)
+		})
 	}
 }

@@ -152,7 +152,7 @@ func (p *Part) mayStop(old quorum.Seat) bool {
 	}
 	return p.HasStopped(old.Slot) ||
 		(number > max(p.promises.signed, p.promises.noStop) && p.knowsUnused(old.Slot) &&
-			!p.history.PledgedFrom(number) && !p.slots.UnnotedFrom(old.Start()) && p.env.Presence.MayVote(old.Start()))
+			!p.history.PledgedFrom(number) && p.env.Presence.MayVote(old.Start()))
 }
 
 // knowsUnused reports whether this host has heard its referees, and has found no lock or outcome of the term from a slot on.

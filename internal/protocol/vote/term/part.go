@@ -1,8 +1,6 @@
 package term
 
 import (
-	"time"
-
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -19,8 +17,6 @@ type Slots interface {
 	Witnessed(record *tally.Record) bool
 	// Sync syncs the disk.
 	Sync(done func(error))
-	// UnnotedFrom reports whether an earlier release may have endorsed, with no note of it, in any slot from this start on.
-	UnnotedFrom(start time.Time) bool
 }
 
 // Part is the part in an authority's handovers of a host that votes or opens for it.

@@ -28,7 +28,7 @@ const (
 
 // An authority's rows in MarkTable.
 const (
-	markSigned  uint64 = 2 // No later slot has this host's endorsement or commitment, unless an earlier release's lease covers it.
+	markSigned  uint64 = 2 // No later slot has this host's endorsement or commitment, unless markNoStop covers it.
 	markWaiting uint64 = 5 // This host has seen this term in force.
 	markNoStop  uint64 = 6 // This host has promised to sign no new stop up to this slot.
 	markLocked  uint64 = 7 // A peer has shown this host a lock in this slot.
