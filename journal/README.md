@@ -31,6 +31,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | Why may a reply wait at a relay? | [reply-hold](reply-hold.md) | |
 | What keeps a busy junction from falling behind? | [threads](threads.md) | |
 | Where does a round's CPU go? | [vote-path-costs](vote-path-costs.md) | |
+| Where do the time and the CPU go at full size? | [where-the-time-goes](where-the-time-goes.md) | |
 
 ## Relaying and load
 
