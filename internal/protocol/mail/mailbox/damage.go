@@ -30,7 +30,7 @@ func (m *Mailbox) rowsLost(table core.Table) {
 	if table == rows.Out.Streams || table == oldrows.Sent {
 		m.markLoss()
 	}
-	if lost(rows.In.List) && lost(rows.In.Runs, rows.In.Streams) || lost(oldrows.InRuns, oldrows.Had) {
+	if lost(rows.In.List) && (!m.listMended || lost(rows.In.Runs, rows.In.Streams)) || lost(oldrows.InRuns, oldrows.Had) {
 		m.cutInbox()
 		m.withdraw(m.in.list)
 		m.save(-1, nil) // The next start sees no sign of the damage.

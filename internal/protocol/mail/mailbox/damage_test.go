@@ -512,7 +512,7 @@ func TestRepeatAfterALostDiskIsNotAcknowledgedOverAGap(t *testing.T) {
 
 // With both rows of an entry gone, nothing shows where it stood.
 func TestDamageToBothRowsOfAnEntryLosesNothingAndKeepsTheOrder(t *testing.T) {
-	for lost := range 5 {
+	for lost := range 10 {
 		mesh := newCrowd()
 		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
 		for i, text := range strings.Fields("m1 m2 m3 m4 m5") {
@@ -520,7 +520,12 @@ func TestDamageToBothRowsOfAnEntryLosesNothingAndKeepsTheOrder(t *testing.T) {
 			mesh.Run(time.Second)
 		}
 		mesh.Partition(a.ID)
-		loseRow(k.host, "mail-inbox", lost, "mail-inbox-list")
+		if lost < 5 {
+			loseRow(k.host, "mail-inbox", lost, "mail-inbox-list")
+		} else { // The start that was told of the first loss has written nothing.
+			deleteRow(k.host, "mail-inbox", lost-5)
+			loseRow(k.host, "mail-inbox-list", lost-5)
+		}
 		k.pollFor(mesh, 5*time.Second)
 		restart(k.host, nil)
 		mesh.Heal()

@@ -46,7 +46,9 @@ type Mailbox struct {
 	wasDown time.Duration
 	// starting holds for the batch of events in which the disk is read.
 	starting bool
-	damaged  []core.Table
+	// damaged has the tables that have lost rows, and listMended says that the inbox's runs have made up for what its list has.
+	damaged    []core.Table
+	listMended bool
 	// undated says that runs were read from the disk, and the time is not yet known.
 	undated bool
 	// started is this start, as the disk has it under startID if startStored. The wall clocks are next looked at at clockLookAt.

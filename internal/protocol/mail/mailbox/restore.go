@@ -26,7 +26,7 @@ func (m *Mailbox) restore() {
 	rows.Scan(m.env.Disk, rows.Out.Streams, m.restoreOutStream)
 	m.restoreEntries(rows.Out, m.restoreOutRun)
 	rows.Scan(m.env.Disk, rows.In.Streams, m.restoreInStream)
-	m.restoreEntries(rows.In, m.restoreInRun)
+	m.listMended = m.restoreEntries(rows.In, m.restoreInRun)
 	m.forgetStarts()
 	for _, lane := range m.out.list {
 		for _, s := range lane.streams {
@@ -53,7 +53,9 @@ func (m *Mailbox) restore() {
 }
 
 // restoreEntries reads a box's entries in the order of their places, and deletes those that restore turns down.
-func (m *Mailbox) restoreEntries(box rows.Box, restore func(*rows.Entry, run) bool) {
+// It reports whether the list lacked some, and no entry rested on the list alone.
+func (m *Mailbox) restoreEntries(box rows.Box, restore func(*rows.Entry, run) bool) bool {
+	lacked, alone := false, false
 	disk, entries, listed := m.env.Disk, map[uint64]*rows.Entry{}, map[uint64]bool{}
 	read := func(key, r *wire.Reader) bool {
 		id, e := key.Fixed64(), rows.ReadEntry(r)
@@ -82,7 +84,9 @@ func (m *Mailbox) restoreEntries(box rows.Box, restore func(*rows.Entry, run) bo
 		} else if !listed[id] {
 			box.Write(disk, id, e)
 		}
+		lacked, alone = lacked || !listed[id], alone || stored.lost
 	}
+	return lacked && !alone
 }
 
 func holdsPayloads(e *rows.Entry) bool {
