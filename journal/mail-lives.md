@@ -47,4 +47,6 @@ Three schedules in four now end with `mishaps`: one pair under restores, damage,
 - A former host was told to forget a session by a false mark. When the sender came back, that mark ended its messages with no gap. Version 4 has this too.
 - A skip at a sender's new host gave a restored, acknowledged copy the next message's deadline. So has this.
 - A run that its sender left behind was a gap even if the sender came back and repeated it.
+- A crash just after damage left an entry in the list alone, and more damage took it unseen.
+- A run came before its host had been told of the head's life, and the next run of that life came after.
 - With a stream's row, a sender's host lost a gap that it owed, within one life. All its waiting runs are now marked.

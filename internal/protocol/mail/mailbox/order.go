@@ -185,6 +185,10 @@ func (m *Mailbox) lifeToHand(lane *inLane) uint64 {
 			return 0
 		}
 	}
+	// A later run of its life may have come with more word of that.
+	if slices.ContainsFunc(lane.waiting, func(r *inRun) bool { return r.life == first.life && m.follows(&r.origin, lane.From, lane.head) }) {
+		return first.life
+	}
 	for _, r := range lane.waiting {
 		if r == first || r.blank == 0 && !r.done && !r.cleared && !r.hasOrigin(func(o *origin) bool { return m.inOrder(r.stream, o) }) {
 			m.putOff(r)
