@@ -49,4 +49,6 @@ Three schedules in four now end with `mishaps`: one pair under restores, damage,
 - A run that its sender left behind was a gap even if the sender came back and repeated it.
 - A crash just after damage left an entry in the list alone, and more damage took it unseen.
 - A run came before its host had been told of the head's life, and the next run of that life came after.
+- The waits for three lives that came too late added up to 30 s.
+- A former host's list lacks the sessions that have gone on, so a message that fills one of its places is marked.
 - With a stream's row, a sender's host lost a gap that it owed, within one life. All its waiting runs are now marked.

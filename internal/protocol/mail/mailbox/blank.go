@@ -10,7 +10,8 @@ import (
 // no longer becomes a gap only as that is handed over, so a repeat counts until then.
 
 // resendGrace is how long an agent gets to send again what its host has lost.
-const resendGrace = 10 * time.Second
+// Just after that has run out, a run that turns out to be too late gets only furtherGrace, so that the waits do not add up.
+const resendGrace, furtherGrace = 10 * time.Second, time.Second
 
 // maxMissing bounds the runs of a pair that are missing from the moment that they come, and so pay for no room.
 const maxMissing = 1 << 10
@@ -39,8 +40,10 @@ func (m *Mailbox) putOff(r *inRun) {
 		r.askedIn = p.epoch + 1
 		r.stream.askForMissing(p)
 	}
-	if r.heard {
-		m.waitAtMost(r, m.env.Now()+resendGrace)
+	if now := m.env.Now(); now < r.stream.lane.waitedUntil+resendGrace && r.stream.lane.waitedUntil > 0 {
+		m.waitAtMost(r, now+furtherGrace)
+	} else if r.heard {
+		m.waitAtMost(r, now+resendGrace)
 	}
 	m.boundWait(r.stream.lane)
 }

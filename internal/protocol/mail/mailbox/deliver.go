@@ -201,6 +201,7 @@ func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 		return 0
 	}
 	if r.missing {
+		lane.waitedUntil = r.waitUntil
 		p.m.giveUp(r)
 	}
 	if lane.waiting = dropFirst(lane.waiting); r.done {

@@ -52,8 +52,9 @@ type inLane struct {
 	// recent has the tags of the last lives whose runs have come, and era is the sender's highest.
 	recent []uint32
 	era    uint64
-	// missing counts the runs that are.
-	missing int
+	// missing counts the runs that are, and waitedUntil is when the wait for the last to become a gap ran out.
+	missing     int
+	waitedUntil time.Duration
 	// restored holds the lane back after a start or its agent's return, until unsure of its streams have had their sender's word, or until trustAt.
 	restored bool
 	unsure   int

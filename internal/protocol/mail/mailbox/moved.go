@@ -80,6 +80,7 @@ func (m *Mailbox) takeLeft(p *peer, h *runHeader, r *inRun) bool {
 		tag, _ := mark.LifeTag(r.life)
 		r.origin = origin{life: mark.NewLife(min(mark.LifeEra(r.life), m.movedIn(s.From)-1), tag)}
 		r.missing = (r.blank == 0 || r.lost) && r.deadline > now
+		r.afterLoss = true // That host no longer tells of sessions that have gone on.
 	}
 	s.former, s.keepUntil = p, max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
 	s.vouch(p, r.last())

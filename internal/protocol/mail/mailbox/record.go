@@ -103,7 +103,7 @@ type run struct {
 	lost bool
 	// byWall says that its deadline has been worked out from wall clocks, or for a blank that it is a guess.
 	byWall bool
-	// afterLoss says that damage to its sender's host may have taken every trace of an earlier run.
+	// afterLoss says that an earlier run of its life may have left no trace.
 	afterLoss bool
 	// eraless is for a row of format version 1 or 2, whose life tells nothing of moves.
 	eraless bool
