@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -167,11 +168,27 @@ func (s *succession) retire() {
 	s.replaceDisks(hosts)
 }
 
+// lockStaysOpen reports whether an ended term has locked a tally in a slot that nobody can close. Its locks may be all that is left of that tally,
+// so no later voter may say that it has all history.
+func (s *succession) lockStaysOpen() bool {
+	locksATally := func(q *question) bool { return q.kind == quorum.CallCommit && q.call.Value.Saved() }
+	decided := func(slot uint64) bool {
+		return slices.ContainsFunc(s.hosts, func(h core.HostID) bool { return s.Hosts[h].Node.Rounds.History.Log(s.id).Decided(slot) })
+	}
+	for _, b := range s.ledger.books {
+		ended := b.Slot.Authority == s.id && (b.Slot.Term < s.spec().Term || s.spec().Retired)
+		if ended && slices.ContainsFunc(b.questions, locksATally) && !decided(b.Slot.Number) && !s.closable(s.hosts, b.Slot.Number) {
+			return true
+		}
+	}
+	return false
+}
+
 // demandHistory waits for each host to say that it has caught up, and then looks into its store.
 func (s *succession) demandHistory(hosts ...core.HostID) {
 	for _, host := range hosts {
 		log := s.Hosts[host].Node.Rounds.History.Log(s.id)
-		if !s.await(func() bool { return !log.CatchingUp() || !s.Hosts[host].Node.Rounds.Serves(s.id) }) {
+		if !s.await(func() bool { return !log.CatchingUp() || !s.Hosts[host].Node.Rounds.Serves(s.id) }) && !s.excuses(notClosable, s.lockStaysOpen()) {
 			s.broke("T2", "host %d never catches up, although all hosts are well", host)
 		}
 		for _, m := range s.saved {
