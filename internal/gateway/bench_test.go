@@ -425,6 +425,16 @@ func (b *bench) shed(command string) {
 	b.want(validFor+second, command, "")
 }
 
+func (b *bench) sent() (commands []string) {
+	b.with(func() { commands = slices.Clone(b.commands) })
+	return commands
+}
+
+func (b *bench) logged() (log string) {
+	b.with(func() { log = b.log.String() })
+	return log
+}
+
 func (s *site) alarms() string {
 	counts := s.g.countAlarms()
 	return strings.Join(slices.DeleteFunc([]string{conflicting, heldBack, mismatched, missed, unconfirmed}, func(kind string) bool { return counts[kind] == 0 }), " ")

@@ -31,8 +31,8 @@ func TestRestoreClosesWhatAShedOpenedOnce(t *testing.T) {
 		b.want(5*second, "", mismatched)
 		restore()
 		time.Sleep(time.Minute)
-		if b.alarms() == "" || len(b.commands) > 0 {
-			t.Errorf("commands %q and alarms %q", b.commands, b.alarms())
+		if b.alarms() == "" || len(b.sent()) > 0 {
+			t.Errorf("commands %q and alarms %q", b.sent(), b.alarms())
 		}
 	})
 }
@@ -270,8 +270,8 @@ func TestCloseThatMayHaveArrivedIsNeverRepeated(t *testing.T) {
 			b.want(5*second, "shut=1", missed)
 			b.restart(0)
 			restore()
-			if time.Sleep(time.Minute); b.alarms() == "" || len(b.commands) > 0 {
-				t.Errorf("commands %q and alarms %q", b.commands, b.alarms())
+			if time.Sleep(time.Minute); b.alarms() == "" || len(b.sent()) > 0 {
+				t.Errorf("commands %q and alarms %q", b.sent(), b.alarms())
 			}
 		})
 	}
@@ -364,8 +364,8 @@ func TestReserveFeederIsClosedOnceInAnEventWithNoPermit(t *testing.T) {
 		b.want(second, "shut=1", "")
 		b.set("position", 1)
 		b.automatic("shed", "60")
-		if time.Sleep(time.Minute); b.alarms() == "" || len(b.commands) > 0 {
-			t.Errorf("commands %q and alarms %q", b.commands, b.alarms())
+		if time.Sleep(time.Minute); b.alarms() == "" || len(b.sent()) > 0 {
+			t.Errorf("commands %q and alarms %q", b.sent(), b.alarms())
 		}
 		b.order("restore", "restore")
 		time.Sleep(time.Minute)

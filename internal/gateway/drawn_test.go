@@ -423,7 +423,7 @@ func playStory(t *testing.T, seed uint64, counts map[string]int) {
 		}
 		s.heal()
 		if len(s.wrongs) > 0 {
-			t.Errorf("%s\nwith %d gateways, remote %v, and the breaker %q:\n%s\n\n%s", s.wrongs[0], len(b.sites), s.remote != nil, s.breaker, strings.Join(s.told, "\n"), b.log.String())
+			t.Errorf("%s\nwith %d gateways, remote %v, and the breaker %q:\n%s\n\n%s", s.wrongs[0], len(b.sites), s.remote != nil, s.breaker, strings.Join(s.told, "\n"), b.logged())
 		}
 	})
 }

@@ -143,9 +143,11 @@ func TestRestoreThatWaitedAllItsLifeForNewsIsProposedAgain(t *testing.T) {
 		b.want(0, "trip=1", heldBack)
 		b.with(func() { b.cutOff = false })
 		time.Sleep(6 * second)
-		if len(b.asked) == 0 {
-			t.Fatal("it is not proposed again")
-		}
+		b.with(func() {
+			if len(b.asked) == 0 {
+				t.Error("it is not proposed again")
+			}
+		})
 		b.automatic("restore", "restore")
 		b.want(second, "shut=1", "")
 	})

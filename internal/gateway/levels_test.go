@@ -89,7 +89,7 @@ func TestStandbyGoesByTheReadBackAndNotByWhatWasOrdered(t *testing.T) {
 			b.order("shed", "10")
 			time.Sleep(time.Minute)
 			b.stop()
-			b.commands = nil
+			b.with(func() { b.commands = nil })
 			standby.replace()
 			b.automatic("shed", "30")
 			time.Sleep(5 * second)

@@ -22,7 +22,7 @@ func TestTripIsRepeatedUntilTheBreakerReadsOpenAndThenNeverAgain(t *testing.T) {
 			b.with(func() { b.stuck = true })
 			b.automatic("shed", "30")
 			time.Sleep(11 * second)
-			b.want(0, times(6, b.commands[0]), missed)
+			b.want(0, times(6, b.sent()[0]), missed)
 			b.set("position", 1)
 			b.want(second, "", "")
 			b.set("position", 0)
@@ -116,7 +116,7 @@ func TestShedWaitsForNoDiskAndNoAuthority(t *testing.T) {
 func TestDeadLinkShowsBeforeAnyOrder(t *testing.T) {
 	onBench(t, harmless, func(b *bench) {
 		b.with(func() { b.answer = field.NotSent(errSilent) })
-		if counts := b.g.countAlarms(); counts["bad_links"] != 1 || counts["bad_outputs"] != 1 || !strings.Contains(b.log.String(), "cannot be reached") {
+		if counts := b.g.countAlarms(); counts["bad_links"] != 1 || counts["bad_outputs"] != 1 || !strings.Contains(b.logged(), "cannot be reached") {
 			t.Errorf("%v", counts)
 		}
 	})
