@@ -24,7 +24,7 @@ A sync is lengthened by the disk's median, which the lab measures first. Multipl
 
 ## Its error
 
-Four cores of a shared virtual machine (AMD EPYC), whose other cores were busy. So work cost about twice what it does on an idle one. Each row is one pair of runs, made side by side.
+Four cores of a shared virtual machine (AMD EPYC), whose other cores were busy. Each row is one pair of runs, made side by side.
 
 | Mesh | N | Median round, ms: true; slow | Core a host: true; slow | `cost.queued_share`: true; slow |
 | --- | --: | --- | --- | --- |
