@@ -78,7 +78,7 @@ var honestReleasedHosts = strings.Fields("a b c d e f")
 // eachRelease runs a test for each folder of testdata that holds a network.
 func eachRelease(t *testing.T, test func(t *testing.T, name string)) {
 	t.Parallel()
-	for _, name := range []string{"first-release", "second-release", "third-release"} {
+	for _, name := range []string{"first-release", "second-release", "third-release", "fourth-release"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, name)

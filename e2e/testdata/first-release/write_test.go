@@ -29,7 +29,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/link"
 	"github.com/quarantine-mesh/qmesh/internal/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/node"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
+	"github.com/quarantine-mesh/qmesh/internal/round"
 	"github.com/quarantine-mesh/qmesh/internal/sim"
 )
 
@@ -56,7 +56,7 @@ func TestWriteNetwork(t *testing.T) {
 		if call == nil {
 			return p.Port == core.PortMail
 		}
-		return call.View > 0 || (call.Kind == quorum.CallCommit || call.Kind == quorum.CallStop) && self > 2
+		return call.View > 0 || (call.Kind == round.CallCommit || call.Kind == round.CallStop) && self > 2
 	}
 	for id, name := range names {
 		m.stops[name] = func() {}

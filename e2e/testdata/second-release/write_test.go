@@ -25,7 +25,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -53,7 +53,7 @@ func TestWriteNetwork(t *testing.T) {
 		if call == nil {
 			return p.Port == core.PortMail
 		}
-		return call.View > 0 || (call.Kind == quorum.CallCommit || call.Kind == quorum.CallStop) && self > 2
+		return call.View > 0 || (call.Kind == round.CallCommit || call.Kind == round.CallStop) && self > 2
 	}
 	for _, name := range names {
 		m.stops[name] = func() {}

@@ -164,3 +164,21 @@ func TestHeaderOfALaterFormatIsCheckedAloneAndNamesItsRelease(t *testing.T) {
 		t.Errorf("with another release's name: %v", err)
 	}
 }
+
+func TestNetworkOfAnEarlierFormatMovesToTheThirdAndKeepsItsTerms(t *testing.T) {
+	for _, version := range []byte{1, 2} {
+		body := sim.Layout("a-b")
+		body.Settings = manifest.DefaultSettings
+		body.Settings.Version = version
+		o := office{tooltest.Must(setup.Build(keys.Standard, keys.Seed{}, body))}
+		first := o.Chain.Latest()
+		longer := tooltest.Must(o.extend(o.next(func(d *manifest.Draft) { d.Authorities[0].WinPermille++ })))
+		for _, files := range [][][]byte{longer.Files(), tooltest.Must(longer.Excerpt(0, 1))} {
+			opened := tooltest.Must(manifest.NewChain(keys.Standard, files...))
+			term := tooltest.Must(opened.Term(0, 1))
+			if opened.Latest().Settings.Version != 3 || term.Digest("example", nil) != first.Digest("example", nil) {
+				t.Errorf("from format %d it is in %d, and its first term in %d", version, opened.Latest().Settings.Version, term.Settings.Version)
+			}
+		}
+	}
+}

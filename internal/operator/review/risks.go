@@ -54,11 +54,22 @@ func (c comparison) outages() []string {
 		f.note(a.Retired && known, "AUTHORITIES RETIRED", "%q", a.Name)
 		f.note(!a.Retired && id < len(c.was.Authorities) && c.cannotHandOver(manifest.AuthorityID(id), after.Stranded),
 			"AUTHORITIES THAT WILL STOP, since no quorum of the old electorate is left to hand over; replace fewer hosts at a time, or force the handover", "%q", a.Name)
+		f.note(!a.Retired && known && c.restartsQuorum(manifest.AuthorityID(id)),
+			"authorities that pause for a few slots while hosts take up new keys; rotate fewer at a time to avoid that", "%q", a.Name)
 		if points := after.SinglePoints[id]; !a.Retired && len(points) > 0 && (!known || len(before.SinglePoints[id]) == 0) {
 			f.note(true, "authorities that the loss of one host would stop", "%q (%q)", a.Name, c.now.Hosts[points[0]].Name)
 		}
 	}
 	return f.lines()
+}
+
+// restartsQuorum reports whether the voters that get no new key are no quorum.
+func (c comparison) restartsQuorum(id manifest.AuthorityID) bool {
+	e := c.was.Outline(id)
+	return e.Spare(func(member int) bool {
+		host := e.Members[member].Host
+		return c.now.Hosts[host].Retired || c.now.Hosts[host].Key == c.was.Hosts[host].Key
+	}) < 0
 }
 
 // cannotHandOver reports whether an authority begins a term, and no quorum is left that could end the last, which may have been retired since.
