@@ -98,7 +98,7 @@ func (f *Feed) barren(id manifest.AuthorityID) barren {
 	return func(gap span) bool {
 		// Pruning settles nothing for a follower that was owed one of those rounds.
 		last := log.ArchivedBelow() - 1
-		if (gap.awaits != 0 && log.Archived(gap.awaits)) || gap.Span.Has(last) || log.LastUnnamed(gap.Span) != 0 {
+		if (gap.awaits != 0 && log.Archived(gap.awaits)) || gap.Has(last) || log.LastUnnamed(gap.Span) != 0 {
 			return false
 		}
 		if log.SkipArchived(gap.From) < min(gap.Below, log.ArchivedBelow()) { // A mark left this slot open.

@@ -2,8 +2,9 @@ package history
 
 import "github.com/quarantine-mesh/qmesh/internal/format/interval"
 
-// Span is a run of slots, and Spans a set of them.
 type (
-	Span  = interval.Span
+	// Span is a run of slots.
+	Span = interval.Span
+	// Spans is a set of slots.
 	Spans = interval.Set
 )
