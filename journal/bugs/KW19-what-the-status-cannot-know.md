@@ -18,4 +18,7 @@ So it says that voting *may* have stopped, and to ask a voter. A lost quorum, wh
 **Two more false statuses,** found by a model-run pilot. Five orders in a row made an idle authority "quiet", and so stopped: its rounds must now have gone on for 15 s.
 And agents that had all stopped still counted towards the winning share. See `watch/judgement_test.go`.
 
+**A false stop that the simulator found,** in 2 of 8,000 schedules: a host reported a fault and voted all the same, so an opener that had just saved a round counted no quorum. A host in the last tally now counts, unless its fault came later.
+`TestHostThatVotesInSpiteOfTheFaultThatItReportsLeavesNoFalseStop`.
+
 **Cost.** A lasting outage can make a healthy relay look suspect.

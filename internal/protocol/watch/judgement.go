@@ -252,6 +252,9 @@ func (j *judge) margin() {
 		j.note(Doubt, OldVotersUnseen, oldVoters)
 	case !oldLost && j.Spare < 0 && savedUnderManifest && w.rounds.Terms.HandoverWaits(j.id):
 		j.note(Concern, OldTermVotesOn, 0)
+	case j.Spare < 0 && j.lastQuorumStands():
+		j.Spare = 0
+		j.note(Concern, NoSpare, 0)
 	case j.Spare < 0:
 		j.note(Stop, NoQuorum, 0)
 	case j.Spare == 0:
@@ -259,6 +262,16 @@ func (j *judge) margin() {
 	case used && last.State != round.Saved && (j.own.Overdue > 0 || !j.Followed()):
 		j.Spare, j.SpareUnknown = 0, true
 	}
+}
+
+// lastQuorumStands reports whether the hosts in the last tally all still run, and gave their ballots in spite of any fault that they report.
+func (j *judge) lastQuorumStands() bool {
+	last, _ := j.Last()
+	return last.term == j.spec().Term && j.electorate.Spare(func(at int) bool {
+		host := j.electorate.Members[at].Host
+		held := j.w.reports[host]
+		return last.counted.Has(at) && j.w.Running(host) && (j.w.canVote(host) || held.faultedAt.Before(last.Opened))
+	}) >= 0
 }
 
 // oldVotersLost reports whether a waiting handover lacks its old quorum. A new machine under an old name has no key of that term.

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // wantGrave checks what a host finds of at least the given gravity.
@@ -87,4 +88,17 @@ func TestOldVoterThatLacksItsOldKeyDoesNotCountTowardsAHandover(t *testing.T) {
 	if found := w.watches[0].Judge(0).Findings; !slices.ContainsFunc(found, func(f watch.Finding) bool { return f.Kind == watch.OldVotersLost }) {
 		t.Errorf("a voter finds %v", found)
 	}
+}
+
+func TestHostThatVotesInSpiteOfTheFaultThatItReportsLeavesNoFalseStop(t *testing.T) {
+	w := newWorld(t, sim.Layout("a-b a-c a-d b-c b-d c-d"))
+	w.Hosts[3].Crash()
+	w.Run(10 * time.Second)
+	w.Hosts[1].Do(func(n *node.Node) {
+		n.Env.Net.Flood(nil, core.PortWatch, core.ClassAudit, []byte{2, 100, byte(watch.WrongClock), 1, 3, 0, 0})
+	})
+	w.Run(5 * time.Second)
+	w.wantGrave(0, watch.Stop, watch.NoQuorum)
+	w.rounds(1)
+	w.wantGrave(0, watch.Stop)
 }

@@ -41,8 +41,9 @@ type Mark struct {
 	id    string
 	// Reporter is the host whose word the mark is, if this one takes no part in the authority.
 	Reporter core.HostID
-	// counted holds the members in the tally, if this host has checked it.
+	// counted holds the members of term that are in the tally, if this host has checked it.
 	counted wire.Bits
+	term    uint64
 }
 
 // Marked is a mark that has just been made or changed.
@@ -96,7 +97,7 @@ func markOf(r *round.Result) Mark {
 	mark := Mark{Slot: r.Slot, State: r.State, Late: r.Late, Opener: r.Motion.Opener(), Opened: r.Motion.Opened, id: r.Motion.ID}
 	if r.State == round.Saved {
 		mark.Undecided, mark.Took = r.Count.Winner == tally.Undecided, max(0, r.Learned.Sub(r.Motion.Opened))
-		mark.counted = r.Count.Members
+		mark.counted, mark.term = r.Count.Members, r.Motion.Slot.Term
 	}
 	return mark
 }

@@ -49,6 +49,15 @@ type heldReport struct {
 	*Report
 	sequence uint64
 	heardAt  time.Duration
+	// faultedAt is when it last gained a fault, on the wall clock.
+	faultedAt time.Time
+}
+
+func (h *heldReport) replace(next *Report, now time.Time) {
+	if next.Faults&^h.Faults != 0 {
+		h.faultedAt = now
+	}
+	h.Report = next
 }
 
 func (r *Report) empty() bool {
@@ -125,7 +134,12 @@ func (w *Watch) takeReport(from core.HostID, r *wire.Reader) {
 	if held != nil && len(report.Lost) < len(held.Lost) { // A part of the mesh may have come back.
 		w.repeatSoon()
 	}
-	w.reports[from] = &heldReport{report, sequence, w.env.Now()}
+	if held == nil {
+		held = &heldReport{Report: &Report{}}
+		w.reports[from] = held
+	}
+	held.replace(report, w.env.Wall())
+	held.sequence, held.heardAt = sequence, w.env.Now()
 }
 
 // hostRestarted drops what was said of a host's last incarnation, and by it.

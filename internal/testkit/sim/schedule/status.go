@@ -24,10 +24,11 @@ func (a authority) checkNoFalseStop(saved *tally.Motion) {
 		return
 	}
 	a.count("statuses after a saved round")
-	for _, f := range a.judgedOn(saved.Opener()).Findings {
+	judged := a.judgedOn(saved.Opener())
+	for _, f := range judged.Findings {
 		// A round can be saved that nothing can win, or that no actuator may obey.
 		if f.Gravity == watch.Stop && f.Kind != watch.TooFewAgents && f.Kind != watch.Unconfirmed {
-			a.broke("status", "host %d has just saved a round, and says that voting has stopped: %+v", saved.Opener(), f)
+			a.broke("status", "host %d has just saved a round, and says that voting has stopped: %+v, without hosts %v", saved.Opener(), f, judged.Missing)
 		}
 	}
 }
