@@ -265,12 +265,13 @@ func (j *judge) margin() {
 }
 
 // lastQuorumStands reports whether the hosts in the last tally all still run, and gave their ballots in spite of any fault that they report.
+// The tally itself refutes one that says that its ballots are not being counted.
 func (j *judge) lastQuorumStands() bool {
 	last, _ := j.Last()
 	return last.term == j.spec().Term && j.electorate.Spare(func(at int) bool {
 		host := j.electorate.Members[at].Host
 		held := j.w.reports[host]
-		return last.counted.Has(at) && j.w.Running(host) && (j.w.canVote(host) || held.faultedAt.Before(last.Opened))
+		return last.counted.Has(at) && j.w.Running(host) && (j.w.CanOpen(host) || held.faultedAt.Before(last.Opened))
 	}) >= 0
 }
 
