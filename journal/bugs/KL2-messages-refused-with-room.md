@@ -21,3 +21,5 @@ These are single runs, and any change of timing draws them anew.
 
 **What is left.** In the flow that we traced, both ways round the ring drop packets or hold them for 2 s, and each repeat takes a round trip of over 1.5 s. The lab does not count the exhausters' load, and calls that room.
 [mail-credit.md](../mail-credit.md) and [mail-queues.md](../mail-queues.md) have the rules that were tried before, and what each gained. `TestMessagesWithRoomArriveBehindAFlooderOnThinChains` still fails.
+
+**In version 5** one more cause is gone: the backlog of an outage, and a window that stayed shut after it ([mail-credit.md](../mail-credit.md#after-an-outage-and-in-a-messages-last-seconds)). `TestBacklogOfAnOutageIsNoReasonToRefuse` shows it. The case behind a flooder still fails.
