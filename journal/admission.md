@@ -1,4 +1,4 @@
-A request for history no longer waits longer on an overloaded host: it goes by what earlier answers took. Closing has [a fixed share](closing-share.md). The cuts stand.
+Replaced by [budget.md](budget.md).
 
 # Leaving slots out when CPU is short
 

@@ -14,7 +14,7 @@ as to save, so rounds that were opened beside the closing failed, and had to be 
 
 - Floods are ordered in advance only if they have made a quorum that the tree did not. This also ends the standing floods of an opener that is cut off (KL6).
 - An overloaded caller waits longer by its overload before a list. An overloaded closer tries routes first.
-- A saturated host opens no round while two recent slots of the authority are overdue.
+- A saturated host opens no round while two recent slots of the authority are overdue. [The budget](../budget.md) has replaced this rule. With it `overload-stall` comes back within three or four periods. The figures below are of the time before.
 
 | 30 simulated hosts, 200 rounds: saved, and owed but missed | slowdown 20 | 22 | 24 | 28 | 32 |
 | --- | --: | --: | --: | --: | --: |
@@ -52,7 +52,9 @@ Three more runs, at 50856c55 with disks on the shared drive, saved 51, 77 and 87
 
 **On an idle machine,** held to 8 cores and in turn with f74d572, 2e5bea3 kept every promise of `small-stall` three times running, and saved 143, 143 and 144 of 160. f74d572 saved 50, 34 and 144. The failures above were on a machine that other work shared.
 
-**Tests.** `TestMeshWithLittleTimeToSpareComesBackAfterAStall` (51% without the fix), those of `gather/overload_test.go`, and `TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver`.
+**Still open.** The budget has not run `small-stall` on its 8 cores.
+
+**Tests.** `TestEveryRoundIsSavedFromTheThirdPeriodAfterAStall`, `TestMeshWithLittleTimeToSpareComesBackAfterAStall` (51% without the fix), those of `gather/overload_test.go`, and `TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver`.
 They succeed the tests of overloaded callers and closers that went at 59c7d5e (KT6). `TestOverloadPutsOffAFloodByNoMoreThanItself` replaces a test of the rule that caused the fault. It allows the overload's delay, and the same floods.
 
 **Cost.** An attack on the tree costs an overloaded opener up to 0.5 s more. A round after one that had no quorum pays one timeout again.

@@ -4,13 +4,12 @@ State: partly fixed
 
 Found by a model-run test of `scenarios/too-few-cores.toml`.
 
-The loops by which overload fed itself are those of [FR2](FR2-no-recovery-after-a-stall.md), which has the rules, the tests and the figures. Simulated hosts that are a fifth too slow now save 112 of 200 rounds, where they saved none.
+**Cause.** New rounds were opened beside the closers of the last, so all missed and had to be closed in turn. [FR2](FR2-no-recovery-after-a-stall.md) has the smaller loops.
 
-On 8 real cores `too-few-cores` saved 74 of 300 rounds, in one run before the last of those rules. f74d572 had saved none.
+**Fix.** [One budget](../budget.md) covers both. At twice its capacity `overload-sweep` saves about 10 rounds a period, where it saved none.
 
-**Still open.** Owed rounds are missed there, and slots stay open for over 5 s. Messages are still refused only when their credit runs out.
-With far too little, as for the 300 hosts of `silent-relays` on 8 cores, no round was opened at all. Only more CPU cures that.
+**Still open.** The first overloaded period is lost, and so are those in which it is closed. The budget has run only on a machine that other work shared, where a share that had fitted would often miss a moment later.
 
-**Tests.** `TestMeshWithLittleTimeToSpareComesBackAfterAStall` and `TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver` hold the rules. The expected failure is in the list of open bugs (since replaced by `ExpectFailure`).
+**Tests.** Those of package `budget`, `round/admission_test.go` and `TestMeshThatIsTooSlowForAllItsRoundsSavesSome`.
 
-**Cost.** That of FR2's rules. A saturated host also leaves slots unopened while two recent ones are overdue, so their proposals wait.
+**Cost.** Proposals wait, or are refused, while the processors are full.

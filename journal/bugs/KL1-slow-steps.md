@@ -30,6 +30,8 @@ So both still lie near the edge, and a change that draws the runs anew can tip e
 **Cost.** Audits and excess take more frames on a slow link. A close vote that has needed a list can close later, by up to the time that its last steps can spare.
 A real socket takes about 8 KiB without a stall, so real links learn only from bursts that fill it. The gain was measured on simulated links alone.
 
+A busy opener also put each list off by its overload, even when a wait for ballots had left no time for that. It no longer does: `TestOverloadPutsOffNoListOnceAWaitForBallotsHasUsedUpTheTime`.
+
 **Still open.** Where links are full of messages, or a step takes over 0.3 s with no queue at all, rounds are still late. Faster links or a longer deadline cure them.
 With the fix, `rounds-behind-messages`, `messages-expire-in-play` and the small drawings 9322 and 6948623 still miss a round or two. Those misses were not traced. `late-with-a-bare-quorum` passed with seed 2, and `round-late-behind-messages` missed only messages.
 

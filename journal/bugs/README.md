@@ -220,6 +220,8 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [KH7](KH7-large-voter-never-recovers.md) | Pruning stalled although every voter was shown the archive | fixed |
 | [KH8](KH8-loop-of-pages.md) | A loop among the store's pages could end the process at every start | fixed |
 | [KH9](KH9-collapse-with-too-little-cpu.md) | With too little CPU the mesh collapses | **partly fixed** |
+| [OV1](OV1-retry-goes-to-the-back.md) | The oldest of several decisions was saved last | fixed |
+| [OV2](OV2-refusal-waits-for-the-slot.md) | A proposer that named a slot was refused only when that slot ended | fixed |
 | [KH10](KH10-slow-refill-and-reads.md) | An archiver refilled slowly, and reads took over 5 s after a machine failed | **partly fixed** |
 | [KH11](KH11-seen-once-and-never-traced.md) | Three failures that were each seen once | **open** |
 

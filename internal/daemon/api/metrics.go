@@ -229,6 +229,7 @@ func (r *readings) addTraffic(n *node.Node) {
 		r.add("packets_dropped_total", "Packets dropped.", float64(count), "cause", cause)
 	}
 	r.add("round_retries_total", "Times that this host, as an opener, called again for missing replies.", float64(n.Gather.Stats().Retries))
+	r.add("short_of_cpu", "1 if this host leaves slots out for lack of CPU, or has done so of late.", oneIf(n.Env.ShortOfCPU()))
 	r.add("overload_seconds", "How much longer all but rounds wait, because this host is short of CPU.", n.Env.Overload().Seconds())
 	r.add("message_ease_seconds", "The earlier name of qmesh_overload_seconds.", n.Env.Overload().Seconds())
 	r.add("route_floods_total", "Searches for a path, and answers to them, that this host flooded.", float64(n.Routes.Floods()))

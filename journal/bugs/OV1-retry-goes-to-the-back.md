@@ -1,0 +1,13 @@
+# OV1: the oldest of several decisions was saved last
+
+State: fixed
+
+Found by a model-run stress test of version 4. Twelve decisions waited on one host, which was cut off for 3 s.
+
+**Cause.** The first round failed, and its retry joined the end of the queue.
+
+**Fix.** A retry takes its id's place among the same agent's proposals. The next of those waits for it until 250 ms after the deadline, and for half of a slot at most.
+
+**Limit.** A round that stays overdue for longer is overtaken, and so is one that overlaps the next. To wait for those would stop the queue behind a slot that cannot close.
+
+**Tests.** `TestProposalsAreSavedInTheirOrderThoughRoundsFail` and `TestRetryOvertakesNoOtherAgent`.
