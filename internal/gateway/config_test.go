@@ -202,6 +202,7 @@ func TestCheckRefusesWhatCannotWorkAndTheGatewayStillLoads(t *testing.T) {
 		{`"substation/shed-mw" `, `"shed\t"`, "level.shed-mw.at: it cannot work as meant"},
 		{"position = {", "position = 'unknown' # {", "breaker.feeder.position: name its status contact"},
 		{`lockout = "feeder_lockout" `, "", "breaker.feeder.lockout: a breaker that can be closed needs"},
+		{"open = [{", "# open = [{", "breaker.feeder.trip: no shed of this gateway opens it"},
 		{`sheds = "up"`, `sheds = "unknown"`, "level.shed-mw.sheds: say"},
 	} {
 		g := tooltest.Must(load(t, strings.Replace(string(Example), c[0], c[1], 1)))

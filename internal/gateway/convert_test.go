@@ -103,7 +103,7 @@ func TestStateOfTheLastReleaseKeepsItsHoldItsAmountAndItsCoil(t *testing.T) {
 		b.upgrade("events-4.json")
 		b.want(5*second, "", unconfirmed)
 		b.restart(0)
-		if counts := b.g.countAlarms(); counts["holds"] != 2 || counts["needs_settings"] != 1 || b.g.outputNamed("rtu-a").Once {
+		if counts := b.g.countAlarms(); counts["holds"] != 2 || counts["needs_settings"] != 2 || b.g.outputNamed("rtu-a").Once {
 			t.Errorf("%v", counts)
 		}
 		b.automatic("shed", "10")

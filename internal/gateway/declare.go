@@ -210,6 +210,23 @@ func (g *Gateway) doubtContacts() {
 	}
 }
 
+// doubtRestores finds the breakers that a restore names, and can never close. In a new file a coil is the writer's own choice.
+func (g *Gateway) doubtRestores() {
+	for _, o := range g.outputs {
+		shed := g.questions[o.subject]
+		names := func(q *question) bool {
+			return slices.ContainsFunc(q.switches, func(row *switching) bool { return row.output == o })
+		}
+		switch {
+		case o.Level || shed == nil || shed.reserve || !slices.ContainsFunc(shed.restoredBy, names):
+		case !names(shed):
+			o.needs = append(o.needs, "trip: no shed of this gateway opens it, so no restore closes it. Give one breaker both commands")
+		case g.converted && o.Sense == switchgear.Coil && !o.Once:
+			o.needs = append(o.needs, "position: name its status contact, or no restore closes it")
+		}
+	}
+}
+
 func (g *Gateway) addLevel(name string, c levelConfig) error {
 	o, err := g.newOutput(name, c.Lockout, c.ConfirmWithin)
 	if err != nil {

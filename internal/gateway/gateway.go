@@ -128,6 +128,7 @@ func (g *Gateway) addSwitching() error {
 	if err == nil {
 		g.measureLevels()
 		g.doubtContacts()
+		g.doubtRestores()
 	}
 	return err
 }
