@@ -17,3 +17,6 @@ A certificate of two thirds of the mesh for each rotation was considered. It shu
 **Tests.** `TestRotationEndsNoQuarantineUnlessTheOperatorAsks`, `TestConvictedKeyIsNotRotatedWhateverTheOfficesClock`, `TestProofThatComesAfterARotationStandsUntilTheReadmission`, and `.ci/check-fleet`.
 
 **Cost.** The office needs the hosts' proofs, and a rotation can be refused.
+
+**A model-made second reading** could not break the argument for a proof that comes after the rotation is signed. Where the proof came first, a refusal would do: `sign` could want a clearance for each rotation, from a host that reaches most others and holds no such proof.
+[one-door](../one-door.md) weighed that and left it, so that case is a choice and no hard limit. Both cases page.

@@ -19,3 +19,6 @@ The host goes by all of them, and appends to the key file what that lacks. A cop
 
 **Why.** Such a folder is byte for byte one in which nothing was replaced. So a host could only refuse every credential after every start, until it has heard a neighbour.
 A substation that restarts while it is cut off would then lock out its own agents, which could queue no message. `TestRestoredFolderRevivesNoCredentialWithNoNeighbour` is an expected failure.
+
+**A model-made second reading** found this to be no hard limit. The wait that a host with no `data/` makes would end it at every start, and costs only the service of a host that starts while it is cut off.
+Such a host could also queue its agents' messages, and send none until a neighbour has borne out their credential. The lasting form would end if `--replace` failed until a neighbour had stored the replacement.

@@ -19,3 +19,6 @@ keys had stayed, if its host hid the handover's end. Version 3 refused that.
 
 **What has no fix.** Honest voters of both terms, who are cut off from the handover, see just what they would in a true wait, and commit to the thief's round. With liars they can make up that third.
 Only a quorum of the new voters could tell, and its absence is why the handover waits. Rotating or revoking the hosts that leave ends it for all that get that manifest.
+
+**A model-made second reading** tried asking for a quorum of the new electorate, and not a third. That ends the forgery, and also every order of a true wait, which looks the same to the hosts that are cut off and is promised its orders.
+The forgery also needs a quorum of one term's keys, which is more than its faults. So the limit holds.

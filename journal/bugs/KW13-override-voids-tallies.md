@@ -8,3 +8,6 @@ Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md). The late
 what the override is for. So both terms can save in a slot after the new start. The old term's tally is then invalid by the boundaries, and the hosts that hold it mark it unconfirmed once they are joined again.
 
 **Cost.** See FH12.
+
+**A model-made second reading** tried a wait for the old voters, which never ends if they are dead, and a lease that the office must renew. The lease would end it, but would stop a joined quorum that is cut off from the office, and that must keep voting.
+So the limit holds. The voided tally is marked, and no alert names it.

@@ -30,3 +30,6 @@ and any reader marked lost and pruned ones ([QA3](QA3-lost-tally-reads-unused.md
 
 **Version 5.** A gateway [keeps a hold](../switching.md) for each operator's shed that has reached it, and a breaker that an operator's shed opened has one. What is left needs a hidden operator's shed of a breaker that gateways had opened already.
 `qmesh_gateway_output` shows each hold, but nothing yet tells the operator that one is missing.
+
+**A model-made second reading** found this to be no hard limit, since a wait ends it: a close could go by `empty` alone, at the price of the first bug.
+A cheaper rule would read the marked slots again once the restore's own tally has come. An actuator now keeps a mark until its own clock goes back, which need not happen when the voters' do. Neither rule was run.

@@ -15,3 +15,6 @@ The host mends that with the first message after the next confirm. If it loses i
 Waiting for the manifest would end the second, and stop a pair for good after a branch is left.
 
 **Test.** `TestHighestLifeIsTheLastThoughAProgramKeepsWhatItsHostHasForgotten` is an expected failure. The second form has none.
+
+**A model-made second reading** found this to be no hard limit, since either rule under "Not built" turns the wrong order into a gap or a wait.
+In the second form the cursor's era shows the host that it lacks a manifest, so it could wait until its neighbours have none newer. That would not stop a pair for good. It was not run.
