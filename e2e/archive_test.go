@@ -308,8 +308,8 @@ func TestArchiveGetsTheRoundsFromBeforeItsFirstFile(t *testing.T) {
 		return func() bool {
 			a.qmesh(t, "a", append([]string{"archive", a.folder}, flags...)...).Wait()
 			run := a.offline(t, "verify", a.folder)
-			run.Wait()
-			return strings.Contains(run.Output(), rounds)
+			whole := run.Wait() == 0 // The empty slots between the rounds may settle after both.
+			return strings.Contains(run.Output(), rounds) && (whole || len(flags) > 0)
 		}
 	}
 	hosttest.Eventually(t, "an archive that begins late", holds(": 1 saved", "--authority", "main", "--from", fmt.Sprint(a.results[1].GetSlot())))
