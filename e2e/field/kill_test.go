@@ -197,7 +197,8 @@ func TestKillsAtRandomMissNoOrderAndFinishNoneTwice(t *testing.T) {
 		for coil := range uint16(*killOrders) {
 			patient, cancel := context.WithTimeout(ctx, hosttest.WaitLimit)
 			name := fmt.Sprint(coil)
-			result, err := proposer.Decide(patient, &client.Proposal{Authority: "main", Id: name, Body: []byte(name), Options: []string{"shed", "hold"}, ValidForMs: 3_600_000})
+			id, _ := proposer.Dated(patient, "main", name) // Decide fails too if the host is gone for good.
+			result, err := proposer.Decide(patient, &client.Proposal{Authority: "main", Id: id, Body: []byte(name), Options: []string{"shed", "hold"}, ValidForMs: 3_600_000})
 			cancel()
 			if err != nil {
 				t.Errorf("motion %s: %v", name, err)
