@@ -285,6 +285,22 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				}
 			}
 		},
+		"a slot that was unused is read again for each later order, since the voters' clocks may have come back to it": func(t *testing.T, s *ticking) {
+			s.until(h.last)
+			s.listed = []*client.Result{{Slot: h.newer.GetSlot(), State: client.CatchingUp, Unused: true}}
+			time.Sleep(10 * time.Second)
+			r, since := s.start(), h.older.GetMotion().GetOpened().AsTime()
+			tooltest.Must(0, r.Current(t.Context(), since))
+			time.Sleep(time.Second)
+			s.with(func() {
+				s.listed, s.takes = []*client.Result{{Slot: h.newer.GetSlot(), State: client.Overdue}}, 300*time.Millisecond
+			})
+			s.send(h.last)
+			synctest.Wait()
+			if r.Current(t.Context(), since) == nil {
+				t.Error("it goes by the word from before the order")
+			}
+		},
 		"a walk back that ran out of time goes on while the listing waits": func(t *testing.T, s *ticking) {
 			s.until(h.last)
 			s.stalls, s.readTakes, s.latest, s.listed = true, 300*time.Millisecond, h.newer, h.rounds

@@ -203,6 +203,7 @@ func (a *Actuator) queue(outcomes []*verify.Outcome) {
 		}
 		if subject, isOrder := subjects[o]; isOrder && !again && a.waiting[o.Slot] == nil {
 			a.await(o, subject)
+			clear(a.unused) // That word is no promise, so no order goes by one from before its own tally.
 		}
 	}
 	for _, o := range outcomes {

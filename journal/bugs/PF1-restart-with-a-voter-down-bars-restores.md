@@ -33,3 +33,5 @@ and any reader marked lost and pruned ones ([QA3](QA3-lost-tally-reads-unused.md
 
 **A model-made second reading** found this to be no hard limit, since a wait ends it: a close could go by `empty` alone, at the price of the first bug.
 A cheaper rule would read the marked slots again once the restore's own tally has come. An actuator now keeps a mark until its own clock goes back, which need not happen when the voters' do. Neither rule was run.
+
+The actuator also forgets its marks with each new order, so a close goes only by one that was read after its own tally came: a case of `TestNoOldOrderPassesForANewOne`. Slots that have passed out of force are not read again.
