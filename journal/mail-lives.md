@@ -51,4 +51,6 @@ Three schedules in four now end with `mishaps`: one pair under restores, damage,
 - A run came before its host had been told of the head's life, and the next run of that life came after.
 - The waits for three lives that came too late added up to 30 s.
 - A former host's list lacks the sessions that have gone on, so a message that fills one of its places is marked.
+- The numbers that a moved sender skipped were taken for messages that it had left behind, and waited for.
+- A moved sender's repeats were not sent, since the receiver's host held copies. So that never learnt of their new life.
 - With a stream's row, a sender's host lost a gap that it owed, within one life. All its waiting runs are now marked.

@@ -37,7 +37,7 @@ func (m *Mailbox) putOff(r *inRun) {
 	m.empty(r)
 	r.setMissing(true)
 	if p := m.peerOf(r.stream.From); p != nil && r.askedIn != p.epoch+1 {
-		r.askedIn = p.epoch + 1
+		r.askedIn, r.stream.unordered = p.epoch+1, true
 		r.stream.askForMissing(p)
 	}
 	if now := m.env.Now(); now < r.stream.lane.waitedUntil+resendGrace && r.stream.lane.waitedUntil > 0 {

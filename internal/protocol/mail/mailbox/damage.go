@@ -84,7 +84,7 @@ func (m *Mailbox) retake(s *outStream, again *outRun, b *Batch) {
 			m.refillOut(r, again)
 		case r.blank == 0 && r.life != again.life && r.retaken < r.last() && from <= max(r.first, r.retaken+1):
 			m.lives.Use()
-			if r.retaken, r.newlyRetaken = max(r.retaken, again.last()), true; s.lane.lacked || m.leftBehind(r) {
+			if r.retaken, r.owed = max(r.retaken, again.last()), true; s.lane.lacked || m.leftBehind(r) {
 				s.sendAgainFrom(r.first)
 			}
 		}

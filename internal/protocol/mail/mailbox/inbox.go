@@ -100,11 +100,11 @@ type inStream struct {
 	// overstay is how much longer that is than at other hosts, because of this start.
 	overstay time.Duration
 
-	listed, unsure     bool
-	copied             bool // in the list
-	asking, lacks      bool // for the next status
-	unsaved, forgetDue bool
-	statusTo           *peer // is due to get the status
+	listed, unsure           bool
+	copied                   bool // in the list
+	asking, lacks, unordered bool // for the next status
+	unsaved, forgetDue       bool
+	statusTo                 *peer // is due to get the status
 }
 
 type inRun struct {

@@ -380,3 +380,13 @@ func TestSkipAtANewHostEndsNoAcknowledgedMessageEarly(t *testing.T) {
 	mesh.Run(5 * time.Second)
 	r.want(t, "open?", "gap")
 }
+
+func TestSkipOfAMovedSenderHoldsNothingUp(t *testing.T) {
+	mesh := newCrowd()
+	a := mesh.Host("a")
+	move(t, mesh, there, a)
+	r := read(mesh, mesh.Host("c"), here)
+	postSkipping(t, a, fromThere(1), "close")
+	mesh.Run(4 * time.Second)
+	r.want(t, "gap", "close")
+}

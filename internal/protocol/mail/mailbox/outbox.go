@@ -101,8 +101,8 @@ type outRun struct {
 	told   State
 	// held is how far the receiver's host has named its payloads as synced, and retaken how far its agent has repeated it in this life.
 	held, retaken uint64
-	// newlyRetaken says that it has not been sent since.
-	newlyRetaken bool
+	// owed says that the receiver's host may hold it, and not know of this life's part in it.
+	owed bool
 	// sentTo is the incarnation of the receiver's host that it last went to.
 	sentTo uint64
 	// settles is how far its stream was consumed when it was written.
@@ -398,7 +398,7 @@ func (s *outStream) unheld(latest time.Duration) (runs []*outRun) {
 		if r.blank > 0 { // Older formats stored no place for it.
 			r.place = max(r.place, place)
 		}
-		if r.blank > 0 || r.last() > s.held || r.newlyRetaken {
+		if r.blank > 0 || r.last() > s.held || r.owed {
 			runs = append(runs, r)
 		}
 		next, place = max(next, r.last()+1), max(place, r.place)
@@ -415,6 +415,13 @@ func (m *Mailbox) applyStatus(s *outStream, told status) {
 	if told.flags&flagLacks != 0 && len(s.runs) > 0 {
 		s.lane.lacked = true
 		s.sendAgainFrom(told.synced + 1)
+	}
+	if told.flags&flagUnordered != 0 {
+		for _, other := range s.lane.streams {
+			for _, r := range other.runs {
+				r.owed = true
+			}
+		}
 	}
 	if m.local(s.To) { // Within one host both copies are on one disk.
 		return

@@ -201,8 +201,8 @@ func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 		return
 	}
 	present, retaken := r.life == p.m.lifeOf(s.From), r.retaken >= r.last()
-	switch r.newlyRetaken = false; {
-	case record.deadline <= now || r.done:
+	switch r.owed = false; {
+	case record.deadline <= now || r.done || r.blank > 0 && !r.lost:
 		record.makeBlank()
 		record.lost, record.byWall = false, r.id == 0 && r.byWall
 	case p.m.leftBehind(r) && retaken:
@@ -236,11 +236,12 @@ func (p *peer) fillAnswers(w *wire.Writer) {
 			page, last := s.nextPage()
 			held := s.nameHeld()
 			last = last && len(held) < pageGaps
-			putStatus(w, s.Stream, status{s.onDisk(p.m.env.Now()), held, page, bit(last && s.asking, flagAsks) | bit(last && s.lacks, flagLacks)})
+			flags := bit(s.asking, flagAsks) | bit(s.lacks, flagLacks) | bit(s.unordered, flagUnordered)
+			putStatus(w, s.Stream, status{s.onDisk(p.m.env.Now()), held, page, bit(last, flags)})
 			if !last {
 				continue
 			}
-			s.statusTo, s.lacks = nil, false
+			s.statusTo, s.lacks, s.unordered = nil, false, false
 		}
 		sent++
 	}

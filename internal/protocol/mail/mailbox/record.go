@@ -70,6 +70,7 @@ const (
 	flagAsks = 1 << iota
 	flagLacks
 	flagGoneOn
+	flagUnordered
 )
 
 // lifetimeUnit is what a run's record counts its lifetime in, up to about a minute.
