@@ -186,7 +186,7 @@ func (a authority) firstOpener(healthy []core.HostID) *sim.Host {
 // open has a host propose at the start of the next slot. It returns nil if that is not the host's turn.
 func (a authority) open(opener *sim.Host) *tally.Motion {
 	a.Run(a.spec().Period - a.Now()%a.spec().Period + 20*time.Millisecond)
-	opened, err := opener.Propose(a.id, a.owedQuestion())
+	opened, err := opener.Propose(a.id, a.owedQuestion(opener))
 	if err != nil && !errors.Is(err, round.ErrNotItsTurn) && !a.stopping() {
 		a.broke("L1", "healthy host %d cannot open a round: %v", opener.ID, err)
 	}

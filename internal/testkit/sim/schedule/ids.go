@@ -6,6 +6,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // motionID is an id of one authority.
@@ -41,14 +42,16 @@ func (a authority) anyQuestion() tally.Question {
 }
 
 // owedQuestion is one that a healthy quorum must save. It may lack a date only if every host that could know of its id is well.
-func (a authority) owedQuestion() tally.Question {
+func (a authority) owedQuestion(opener *sim.Host) tally.Question {
 	healthy := a.healthy()
 	allWell := func(term uint64) bool {
 		b := a.ledger.book(tally.Slot{Authority: a.id, Term: term})
 		return b.ForcedFrom == 0 && !slices.ContainsFunc(b.HostIDs(), func(h core.HostID) bool { return !a.keepsKey(b, h) })
 	}
 	if len(healthy) < len(a.originals()) || a.ids.mayBeLost[a.id] || slices.ContainsFunc(a.chain.Terms(a.id), func(term uint64) bool { return !allWell(term) }) {
-		return a.datedQuestion()
+		q := a.question() // Its maker asks its host for the present slot, and an ending may have left all clocks behind.
+		q.ID = tally.Dated(q.ID, a.spec().SlotAt(sim.Epoch.Add(a.Now()+opener.ClockError)))
+		return q
 	}
 	a.count("rounds owed to an id with no date")
 	return a.question()
