@@ -346,6 +346,9 @@ func (v *voting) changing(b *testing.B) {
 			return status.Manifest == fmt.Sprint(draft.Number)
 		})
 	}
+	measure(b, "qmesh-manifest-clear", func(b *testing.B, timed stopwatch) {
+		v.command(b, timed, "is cleared", "manifest", "clear", writeFile(b, "draft", string(v.chain.Latest().Next(time.Now(), "").Encode())))
+	})
 	measure(b, "InstallManifest", func(b *testing.B, timed stopwatch) {
 		install(b, func(file []byte) {
 			want := fmt.Sprintf(`"manifest":"%d"`, v.chain.Latest().Number)

@@ -21,5 +21,6 @@ could sign the last slot, and manifests have no field for that. Such a field was
 
 **Second fix.** Format 3 has that field: an end. `qmesh manifest clear` asks the term's hosts for its last round, and `sign` wants the end before a manifest replaces or retires one of those keys. A thief gains no slot past it.
 A revocation waits for nothing, so after one the verdict is "cannot judge" until any later draft has been cleared. The review says so. See [one-door](../one-door.md).
+The same goes for the tallies that a term saved while its successor waited, if the authority is then retired. No boundaries will ever show those, so the end is given to the newest term that has begun.
 
-**Tests.** `TestLastTallyOfARetiredAuthorityVerifiesAfterItsKeysAreRotated`, `TestRevocationWaitsForNoEndAndALaterOneMendsIt`, `TestNoEndIsNamedThatMayLeaveATallyOut`.
+**Tests.** `TestTallyOfAWaitVerifiesAfterItsAuthorityIsRetired`, `TestLastTallyOfARetiredAuthorityVerifiesAfterItsKeysAreRotated`, `TestRevocationWaitsForNoEndAndALaterOneMendsIt`, `TestNoEndIsNamedThatMayLeaveATallyOut`.

@@ -51,6 +51,8 @@ func TestBadCallsAreRefusedWithTheirCause(t *testing.T) {
 			{viewer, "AdminService/Prune", `{}`, 403, "operator's credential"},
 			{viewer, "AdminService/InstallManifest", `{}`, 403, "operator's credential"},
 			{operator, "AdminService/InstallManifest", `{"file": "AAAA"}`, 400, "manifest"},
+			{viewer, "AdminService/ClearManifest", `{}`, 403, "operator's credential"},
+			{operator, "AdminService/ClearManifest", `{"draft": "AAAA"}`, 400, "manifest"},
 			{operator, "AdminService/Prune", `{"authority": "main", "outcomes": ["AAAA"]}`, 400, "byte"},
 			{agent, "AgentService/Propose", motion(`, "validFor": 1`), 400, "validFor"},
 			{agent, "AgentService/Propose", `{"authority": "main", "id": "x", "options": ["y"]}`, 400, "2 to 16 options"},

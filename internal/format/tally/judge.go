@@ -38,7 +38,10 @@ func (b *Boundaries) Judge(chain *manifest.Chain, r *Record) error {
 			return nil
 		}
 	}
-	if r.dated(chain) && unreplaced(chain, r.Slot) {
+	// A term that was voting on when its authority was retired has no successor's boundaries either.
+	end, _ := chain.EndOf(id, term)
+	votedOn := end.Holds(number) && !b.excludes(r) && !Overridden(chain, r.Slot)
+	if r.dated(chain) && (votedOn || unreplaced(chain, r.Slot)) {
 		return nil
 	}
 	return ErrNoBoundary

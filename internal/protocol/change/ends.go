@@ -9,10 +9,15 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
+// mostWaiting is how many terms in a row may have been waiting for their handovers at a retirement.
+const mostWaiting = 8
+
 // unendedTerm is the last term of a retired authority, whose end no manifest names. The rounds that it
 // saved while its retirement was being signed verify only for as long as its voters' keys are trusted.
 type unendedTerm struct {
 	tally.Agreement
+	// recent ends with it. If it was still waiting for its handover, one of the others was voting on, and that one gets the end.
+	recent []tally.Agreement
 	// needed is set if the next manifest replaces or retires such a key, or revives the authority. revoked is set if it revokes one.
 	needed, revoked bool
 }
@@ -25,16 +30,19 @@ func (s *step) unended(chain *manifest.Chain) (all []unendedTerm, err error) {
 		if !was.Retired || len(terms) == 0 {
 			continue
 		}
-		a, err := tally.Of(chain, tally.Slot{Authority: id, Term: slices.Max(terms)})
-		if err != nil {
-			return nil, err
-		}
-		if _, named := s.next.EndOf(id, a.Manifest.Hash); named {
+		began, _ := chain.HashAt(slices.Max(terms)) // It is within the chain.
+		if _, named := s.next.EndOf(id, began); named {
 			continue
 		}
-		u := unendedTerm{Agreement: a, needed: !s.next.Authorities[id].Retired}
-		for _, host := range a.HostIDs() {
-			if key := a.Manifest.Hosts[host].Key; s.last.Trusts(host, key) && !s.next.Trusts(host, key) {
+		u := unendedTerm{needed: !s.next.Authorities[id].Retired}
+		for _, term := range terms[max(0, len(terms)-1-mostWaiting):] {
+			if u.Agreement, err = tally.Of(chain, tally.Slot{Authority: id, Term: term}); err != nil {
+				return nil, err
+			}
+			u.recent = append(u.recent, u.Agreement)
+		}
+		for _, host := range u.HostIDs() {
+			if key := u.Manifest.Hosts[host].Key; s.last.Trusts(host, key) && !s.next.Trusts(host, key) {
 				revoked := s.revokes(host)
 				u.needed, u.revoked = u.needed || !revoked, u.revoked || revoked
 			}
@@ -55,11 +63,12 @@ func (j *Judge) nameEnds(draft *manifest.Body, terms []unendedTerm, done func(er
 		return
 	}
 	u := terms[0]
-	j.rounds.History.EndOfRetired(u.Agreement, func(end history.End) {
+	j.rounds.History.EndOfRetired(u.recent, func(end history.End) {
 		past := u.SlotAt(draft.Issued) + 1
-		switch {
+		switch _, named := draft.EndOf(u.ID, end.Term.Manifest.Hash); {
+		case named:
 		case end.Known && end.Surely <= past:
-			draft.Ends = append(draft.Ends, manifest.End{Authority: u.ID, Term: u.Slot.Term, Manifest: u.Manifest.Hash, Below: min(end.Below, past)})
+			draft.Ends = append(draft.Ends, manifest.End{Authority: u.ID, Term: end.Term.Slot.Term, Manifest: end.Term.Manifest.Hash, Below: min(end.Below, past)})
 		case !u.needed:
 		case end.Known:
 			done(refuse("%q has had a round since the date of this draft: check the office's clock, and draft it again", u.Name))

@@ -202,3 +202,35 @@ func TestTallyOutlastsAPowerCutJustAfterOneOfThreeVotersIsCleared(t *testing.T) 
 		}
 	}
 }
+
+func TestTallyOfAWaitVerifiesAfterItsAuthorityIsRetired(t *testing.T) {
+	w := newWorld(t)
+	for _, h := range w.Hosts[5:9] {
+		h.Crash()
+	}
+	w.publish(w.draft(voters(5, 6, 7, 8)))
+	waited := w.save()
+	w.publish(w.draft(retireAuthority))
+	draft := w.draft()
+	w.want("", w.at.Clear(draft))
+	w.publish(draft)
+	if err := judgedByAnExport(w.Chain, waited); err != nil {
+		t.Error(err)
+	}
+	waited.Slot.Number++
+	if err := judgedByAnExport(w.Chain, waited); !errors.Is(err, tally.ErrNoBoundary) {
+		t.Errorf("of the old term's word on the next slot: %v", err)
+	}
+}
+
+func TestTermThatHasHandedOverGetsNoEnd(t *testing.T) {
+	w := newWorld(t)
+	w.publish(w.draft(harmless))
+	w.Run(5 * period)
+	last := w.lateTally()
+	draft := w.draft()
+	w.want("", w.at.Clear(draft))
+	if len(draft.Ends) != 1 || draft.Ends[0].Term != 2 || draft.Ends[0].Below != last.Slot.Number+1 {
+		t.Errorf("after a tally in slot %d of term %d, the ends are %+v", last.Slot.Number, last.Slot.Term, draft.Ends)
+	}
+}

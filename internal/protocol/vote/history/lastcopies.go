@@ -161,20 +161,36 @@ func (h *History) Outlives(risk Risk, next *manifest.Manifest, done func(bool)) 
 
 // End is the mesh's word on the slot below which all of a retired authority's rounds lie.
 type End struct {
+	// Term is the newest that has begun. A later one was still waiting for its handover.
+	Term tally.Agreement
 	// Below is the highest that any host has given, and Surely one that an honest host has.
 	Below, Surely uint64
 	// Known is set if so many have answered that no round can lie past Below.
 	Known bool
 }
 
-// EndOfRetired asks about the last term of a retired authority. It calls done once, later.
-func (h *History) EndOfRetired(a tally.Agreement, done func(End)) {
-	l, hosts := h.Log(a.ID), slices.Concat(h.hostsLeft(a), h.env.Manifest().Archivers)
+// EndOfRetired asks the hosts of a retired authority's last terms, which are in rising order. It calls done once, later.
+func (h *History) EndOfRetired(terms []tally.Agreement, done func(End)) {
+	l, hosts := h.Log(terms[0].ID), slices.Clone(h.env.Manifest().Archivers)
+	known := l.judge.TermAt(l.id, endOfTime)
+	for len(terms) > 1 && terms[1].Slot.Term <= known {
+		terms = terms[1:]
+	}
+	for _, a := range terms {
+		hosts = append(hosts, h.hostsLeft(a)...)
+	}
 	all := func(answers map[core.HostID]holdings) bool {
 		return !slices.ContainsFunc(hosts, func(host core.HostID) bool { _, answered := answers[host]; return !answered })
 	}
 	l.askHoldings(hosts, all, func(answers map[core.HostID]holdings, _ bool) {
-		end := End{Below: l.archivedBelow(), Surely: vouchedFor(a, func(host core.HostID) uint64 { return answers[host].lastUsed + 1 })}
+		a := terms[0]
+		for _, later := range terms[1:] {
+			saysBegun := func(host core.HostID) bool { return answers[host].term >= later.Slot.Term }
+			if slices.ContainsFunc(terms, func(of tally.Agreement) bool { return of.IncludesHonest(membersWhere(of, saysBegun)) }) {
+				a = later
+			}
+		}
+		end := End{Term: a, Below: l.archivedBelow(), Surely: vouchedFor(a, func(host core.HostID) uint64 { return answers[host].lastUsed + 1 })}
 		for _, said := range answers {
 			end.Below = max(end.Below, said.lastUsed+1)
 		}
