@@ -170,7 +170,11 @@ func (k *hostKiller) toggle(random *rand.Rand) {
 
 func TestKillsAtRandomMissNoOrderAndFinishNoneTwice(t *testing.T) {
 	tooltest.Alone(t)
-	mesh := harness.New(t, "a-b b-c c-d d-e e-a a-c b-d", "--period", "500ms", "--agents-per-host", "2")
+	deadline, patience := "2s", 5*hosttest.WaitLimit
+	if tooltest.Idle() {
+		deadline, patience = "500ms", hosttest.WaitLimit
+	}
+	mesh := harness.New(t, "a-b b-c c-d d-e e-a a-c b-d", "--period", "500ms", "--deadline", deadline, "--agents-per-host", "2")
 	for _, name := range fiveHosts {
 		mesh.Host(name).Configure("log_budget_mib = 16\nreserve_mib = 0\n")
 	}
@@ -195,7 +199,7 @@ func TestKillsAtRandomMissNoOrderAndFinishNoneTwice(t *testing.T) {
 	work.Go(func() {
 		defer stop()
 		for coil := range uint16(*killOrders) {
-			patient, cancel := context.WithTimeout(ctx, hosttest.WaitLimit)
+			patient, cancel := context.WithTimeout(ctx, patience)
 			name := fmt.Sprint(coil)
 			id, _ := proposer.Dated(patient, "main", name) // Decide fails too if the host is gone for good.
 			result, err := proposer.Decide(patient, &client.Proposal{Authority: "main", Id: id, Body: []byte(name), Options: []string{"shed", "hold"}, ValidForMs: 3_600_000})
