@@ -75,6 +75,8 @@ One run each, of builds a few commits apart. Only the first of e5688a2's figures
 | The share grew by the rounds' time | Rounds that open one by one are quick until they collapse | Those go by idle time |
 | Urgent proposals ignored the debt | With all of them urgent, nothing was ever saved again | A miss out of turn costs the precedence for a while |
 | The review came just before the rounds' own deadline | Rounds that opened 60 ms late were judged after the next slot had begun | A proposal brings it forward |
+| Any overdue round that a short host heard of was debt | A rogue that made some up kept every slot closed | One an authority, and only on full processors |
+| A review could span a quarter of a deadline | A rogue timed its round to miss during the others' burst | Three quarters |
 | A floor under each share, against starving | Hubs still starved their own authorities, and urgent rounds pushed the floor up | An authority that is left behind goes out of turn |
 
 ## Costs and limits

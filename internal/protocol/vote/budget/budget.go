@@ -11,23 +11,11 @@
 package budget
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-)
-
-const (
-	// A review comes at reviewAt of a deadline, so that it precedes a slot which begins at that deadline.
-	// A round that is unfinished at judgedAt of its own has missed.
-	reviewAt, judgedAt = 0.97, 0.87
-	// A debt is forgotten if the processors are busy for under idleUse of the time, or if none of its slots
-	// has moved for debtDeadlines. Nobody is working on them, or they cannot close.
-	idleUse, debtDeadlines = 0.5, 5
-	// A host stays short of time for calmTurns of an authority after it last had to leave slots out.
-	calmTurns = 3
 )
 
 // Budget is one host's. Only the loop may call it.
@@ -38,6 +26,8 @@ type Budget struct {
 	precedence map[manifest.AuthorityID]precedence
 	// saved is the cost of all the rounds that it has seen end in time.
 	saved float64
+	// pressed is set if the last review found no time to spare, or came after a pause.
+	pressed bool
 	// running holds the rounds that no review has judged, and owed those of the debt.
 	running, owed []*Round
 	// The time under review is from began to due. busy is what the loop's Busy said at its beginning.
@@ -56,9 +46,9 @@ func New(env *core.Env) *Budget {
 func (b *Budget) Follow(id manifest.AuthorityID, authority *manifest.Authority, opened time.Duration, own bool) *Round {
 	b.reviewIfDue(0)
 	now := b.env.Now()
-	r := &Round{clock: b.env, authority: authority, opened: opened, own: own, since: mark{opened, b.saved}, movedAt: now}
+	r := &Round{clock: b.env, id: id, authority: authority, opened: opened, own: own, since: mark{opened, b.saved}, movedAt: now}
 	overdue := now >= r.at(1)
-	if overdue && !b.env.ShortOfCPU() {
+	if overdue && !b.owesToo(id) {
 		return nil
 	}
 	if b.timer == nil || len(b.running) == 0 && !overdue {
@@ -85,6 +75,11 @@ func (b *Budget) Follow(id manifest.AuthorityID, authority *manifest.Authority, 
 	return r
 }
 
+// owesToo reports whether a round that was overdue when it came joins the debt. A rogue can make up any number of those.
+func (b *Budget) owesToo(id manifest.AuthorityID) bool {
+	return b.pressed && b.env.ShortOfCPU() && !slices.ContainsFunc(b.owed, func(r *Round) bool { return r.id == id && !r.ended() })
+}
+
 // Share returns the part of the slots that may be opened now, up to 1.
 func (b *Budget) Share() float64 {
 	if b.reviewIfDue(b.leeway); !b.env.ShortOfCPU() {
@@ -101,77 +96,4 @@ func (b *Budget) debt() (cost float64) {
 		}
 	}
 	return cost / b.demand.unit()
-}
-
-// schedule sets the review for the first deadline that leaves enough time to judge by.
-func (b *Budget) schedule() {
-	rounds, due := b.running, func(r *Round) time.Duration {
-		if r.carried { // A few stragglers by themselves would mislead.
-			return max(r.at(reviewAt), b.began+r.authority.Deadline)
-		}
-		return max(r.at(reviewAt), b.began+r.authority.Deadline/4)
-	}
-	if len(rounds) == 0 {
-		rounds, due = b.owed, func(r *Round) time.Duration { return b.began + r.authority.Deadline }
-	}
-	if len(rounds) == 0 && b.env.ShortOfCPU() {
-		rounds = slices.DeleteFunc(slices.Clone(b.demand), func(r *Round) bool { return r == nil })
-	}
-	if b.timer != nil {
-		b.timer.Stop()
-		b.timer = nil
-	}
-	if len(rounds) > 0 {
-		first := slices.MinFunc(rounds, func(x, y *Round) int { return cmp.Compare(due(x), due(y)) })
-		b.due, b.leeway = due(first), first.at(reviewAt)-first.at(judgedAt)
-		b.timer = b.env.After(b.due-b.env.Now(), func() { b.reviewIfDue(0) })
-	}
-}
-
-// reviewIfDue does not wait for the timer, since after a pause a proposal may be handled first.
-func (b *Budget) reviewIfDue(leeway time.Duration) {
-	now := b.env.Now()
-	if b.timer == nil || now < b.due-leeway {
-		return
-	}
-	judged := slices.DeleteFunc(slices.Clone(b.running), func(r *Round) bool { return !r.ripe() })
-	b.running = slices.DeleteFunc(b.running, (*Round).ripe)
-	for _, r := range b.running {
-		r.carried = true
-	}
-	for _, r := range judged {
-		if r.needs() <= 1 {
-			b.saved += r.cost()
-		}
-	}
-	busy := b.env.Busy()
-	use := float64(busy-b.busy) / float64(now-b.began)
-	if b.env.Overload() == 0 { // Whatever filled the processors has given way.
-		use = min(use, wantedUse)
-	}
-	paused := use < fullUse && now-b.due > (b.due-b.began)/3
-	if !paused {
-		b.forgetDebt(use)
-	}
-	switch {
-	case paused: // That says nothing of the capacity.
-		b.owed = append(b.owed, judged...)
-	case len(judged) > 0:
-		b.estimate(judged, use)
-	case use < idleUse && b.env.Overload() == 0: // With no round to go by, it must not wait for one.
-		b.capacity = min(b.capacity*mostGrowth*mostGrowth, ample)
-	}
-	if (len(b.owed) > 0 || b.env.ShortOfCPU()) && b.capacity-b.debt() < 1 {
-		for _, r := range slices.Concat(judged, b.owed) {
-			b.env.ShortUntil = max(b.env.ShortUntil, now+time.Duration(calmTurns/min(b.capacity, 1))*r.authority.Period)
-		}
-	}
-	b.env.Log.Debug("budget is reviewed", "use", use, "paused", paused, "rounds", len(judged), "capacity", b.capacity, "debt", b.debt())
-	b.began, b.busy = now, busy
-	b.schedule()
-}
-
-func (b *Budget) forgetDebt(use float64) {
-	moving := slices.ContainsFunc(b.owed, func(r *Round) bool { return b.env.Now() < r.movedAt+debtDeadlines*r.authority.Deadline })
-	b.owed = slices.DeleteFunc(b.owed, func(r *Round) bool { return r.ended() || !moving || use < idleUse })
 }

@@ -193,3 +193,36 @@ func TestRoundsThatOpenedLateAreJudgedBeforeTheNextSlot(t *testing.T) {
 		}
 	})
 }
+
+// The overload has gone, and the processors are busy for three quarters of the time.
+func TestOverdueRoundsThatARogueMakesUpKeepNoSlotClosed(t *testing.T) {
+	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
+		m.run(20)
+		m.speed, m.otherUse = 3, 0.75
+		for i := range 30 {
+			for _, a := range m.authorities {
+				for range 8 {
+					a.budget.Follow(0, &m.specs[0], m.now-5*period, false)
+				}
+				if i == 10 {
+					a.leftOut = 0
+				}
+			}
+			m.run(1)
+		}
+		wantNoneLeftOut(t, m.authorities)
+	})
+}
+
+// Its motion comes as the others open, and reaches its deadline while they still fill the processors.
+func TestRoundThatARogueTimesToMissInABurstCutsNothing(t *testing.T) {
+	seeds(t, alike(fits/2), func(t *testing.T, m *machine) {
+		for range 20 {
+			for _, a := range m.authorities {
+				a.budget.Follow(0, &m.specs[0], m.now-period*3/4, false)
+			}
+			m.run(1)
+		}
+		wantNoneLeftOut(t, m.authorities)
+	})
+}

@@ -32,6 +32,8 @@ type machine struct {
 	// speed scales the processors, and delay is how long each round waits for something else, such as a disk.
 	speed float64
 	delay time.Duration
+	// otherUse is the share of each period in which the processors are busy even with no round.
+	otherUse float64
 	// lag is how long after its start the proposals for the first slot come.
 	lag time.Duration
 	// calm says that no timer rings late.
@@ -146,7 +148,7 @@ func (m *machine) work() {
 			active, weight = append(active, j), weight+j.cost
 		}
 	}
-	if len(active) > 0 {
+	if len(active) > 0 || float64(m.now%period) < m.otherUse*float64(period) {
 		m.busy += step
 	}
 	for _, j := range active {

@@ -28,6 +28,7 @@ var (
 // Round is one that a host takes part in. Its methods do nothing on nil.
 type Round struct {
 	clock     core.Loop
+	id        manifest.AuthorityID
 	authority *manifest.Authority
 	opened    time.Duration
 	// carried is set once it has been too young for a review.
