@@ -203,6 +203,7 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	hosttest.Eventually(t, "both hosts to count rounds of all authorities", func() bool {
 		return len(query(`qmesh_rounds_total{result="saved"} >= 4`, "authority")) == 2*len(body.Authorities)
 	})
+	time.Sleep(15 * time.Second) // Rounds that end sooner were a burst, and nobody misses the next.
 	if early := firing(); len(early) > 0 || len(query(`qmesh_concerns == 0`, "instance")) != 2 {
 		t.Fatalf("a healthy mesh has concerns, or fires %v", early)
 	}

@@ -59,6 +59,21 @@ Each of these showed in the simulator, in 1 to 5 of 4,000 schedules.
 - **Retries may back off to 10 s, since no round waits.** Undated ids and handovers now do.
 - **A lock is as good as a record.** New voters called themselves whole while a tally was only in the old voters' locks. They now wait for that slot to close, unless it is stranded.
 
+## What a second reader broke
+
+A model that had written none of this found three more ways to save an id twice. `history/second_tally_test.go` has them.
+
+| Way | Cause | Rule now |
+| --- | --- | --- |
+| N1's story, and then the clocks are put back 30 s | The slot of the start was worked out from the present reading, so the doubt moved back with the clock | It is the later of that and the reading at the start |
+| A voter is installed late, a liar poses as new, another has a new disk, and the holder is cut off | Three blank disks took it for a first start, once the silent had had their time | Only a host that has never run, or has run since before the authority, does without the absent |
+| An opener with a new disk repeats an id that is over a day old | Voters ignored such ids, though they held the round | They refuse any that no mark covers, and any that is dated over a day ago |
+
+To make every first start wait for all voters would end the second way with no note on disk. It was not built: whoever commissions a mesh starts a part of it first, and undated ids would wait for the rest.
+
+Two ways are left, and each needs the faults of N1 and one more. The clocks are put back past the tally *before* the restored voter starts: it then sees a plain restart and a new date.
+Or a whole folder is restored from before its first start, and says that it has never run.
+
 ## Cost
 
 An id with no date waits or is refused in the cases that [the manual](../docs/history.md#motion-ids) lists. With one of four voters dead and another restarted, the slots just before the restart are no longer marked `unused`.

@@ -266,3 +266,9 @@ func (l *life) Halt(reason error) {
 		l.host.Halted = reason
 	})
 }
+
+// Unmake stops the host, and makes it one that has never run.
+func (h *Host) Unmake() {
+	h.Crash()
+	h.Disk, h.hasRun = NewDisk(), false
+}

@@ -81,7 +81,9 @@ func (l *Log) archive() {
 func (l *Log) findStart(later func()) {
 	err := l.askOldest(func(oldest uint64) {
 		own := l.oldest()
-		if own > oldest {
+		if oldest == 0 { // It can give no receipt yet, but its copies already guard against a loss.
+			l.copy(Span{From: 0, Below: l.present()}, 0)
+		} else if own > oldest {
 			l.copy(Span{From: 0, Below: own}, 0)
 		}
 		if own > oldest || own == endOfTime {

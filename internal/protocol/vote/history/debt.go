@@ -29,6 +29,7 @@ type debt struct {
 	// doubtedAt is when this host started, or its store last lost a row. Since then its referees have shown the
 	// recent slots if refereed is set, and the ids from heardFrom on unless that is 0.
 	doubtedAt time.Duration
+	doubtedBy time.Time // What the clock read at that loss.
 	refereed  bool
 	heardFrom uint64
 	// unjudgedBelow lies just above the last record that it was shown and could not judge.
@@ -51,6 +52,7 @@ func (l *Log) owe() {
 		if !d.intact {
 			d.since = 0
 			l.setState(rowNewIn, l.newIn())
+			l.noteFounder()
 		}
 		l.checkLater()
 	}

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -12,12 +13,18 @@ import (
 
 // doubtedIn returns the last slot in which this host may have signed something that it has forgotten.
 func (l *Log) doubtedIn() uint64 {
-	return l.spec().SlotAt(l.env.Wall().Add(l.debt.doubtedAt - l.env.Now()))
+	return max(l.startedIn(), l.slotThen(l.debt.doubtedAt, l.debt.doubtedBy))
+}
+
+// slotThen returns the slot of an earlier moment, by what the clock read then or by what it reads now, whichever is later.
+// Rounds may have run under either, so a clock that is put back ends no doubt.
+func (l *Log) slotThen(at time.Duration, read time.Time) uint64 {
+	return l.spec().SlotAt(slices.MaxFunc([]time.Time{read, l.env.Wall().Add(at - l.env.Now())}, time.Time.Compare))
 }
 
 // doubt makes this host as unsure of its disk as a restart does.
 func (l *Log) doubt() {
-	l.debt.doubtedAt = l.env.Now()
+	l.debt.doubtedAt, l.debt.doubtedBy = l.env.Now(), l.env.Wall()
 	l.forgetReferees()
 }
 

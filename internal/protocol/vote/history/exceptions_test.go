@@ -68,6 +68,7 @@ func TestArchiversGoPastAnOpenSlotAndFetchItsOutcomeLater(t *testing.T) {
 	tooltest.Heavy(t)
 	w := newWorld(t, withArchivers())
 	w.save()
+	w.Run(2 * time.Minute) // The archivers learn where history begins.
 	open := w.leaveOpen()
 	after := w.save()
 	w.age()
@@ -79,6 +80,17 @@ func TestArchiversGoPastAnOpenSlotAndFetchItsOutcomeLater(t *testing.T) {
 	w.Hosts[3].Start()
 	w.Run(10 * time.Minute)
 	w.wantHolders(open, 0, 1, 2, 3, 4, 5)
+}
+
+// The restarted voter has no referees, so no quorum can say that nothing older was saved.
+func TestArchiversThatCannotLearnWhereHistoryBeginsStillCopyIt(t *testing.T) {
+	w := newWorld(t, withArchivers())
+	w.save()
+	w.leaveOpen()
+	w.Run(2 * time.Minute)
+	after := w.save()
+	w.Run(3 * time.Minute)
+	w.wantHolders(after, 0, 1, 2, 4, 5)
 }
 
 func TestNewDiskLearnsOfAnOpenSlotBelowTheMark(t *testing.T) {

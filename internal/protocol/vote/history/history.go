@@ -77,6 +77,10 @@ type History struct {
 	logs  map[manifest.AuthorityID]*Log
 	judge Terms
 
+	// startedUnder is the newest manifest at this host's start, and firstReading what its clock then read.
+	startedUnder uint64
+	firstReading time.Time
+
 	exchange exchange
 	clock    steadyClock
 	greeting greeting
@@ -99,6 +103,7 @@ func New(env *core.Env, judge Terms) *History {
 	h.exchange.init(h)
 	env.Ports[core.PortHistory] = h.receive
 	env.Started.Watch(func() {
+		h.startedUnder, h.firstReading = env.Manifest().Number, env.Wall().Add(-env.Now())
 		h.clock.start(env, h.greetVoters)
 		env.After(0, h.start) // By then, Follow has been called for this host's authorities.
 	})
@@ -239,7 +244,7 @@ func (l *Log) spec() *manifest.Authority { return &l.env.Manifest().Authorities[
 func (l *Log) present() uint64 { return l.spec().SlotAt(l.env.Wall()) }
 
 // startedIn returns the slot in which this host started.
-func (l *Log) startedIn() uint64 { return l.spec().SlotAt(l.env.Wall().Add(-l.env.Now())) }
+func (l *Log) startedIn() uint64 { return l.slotThen(0, l.firstReading) }
 
 // terms returns the authority's terms, oldest first.
 func (l *Log) terms() []uint64 { return l.env.Chain.Terms(l.id) }

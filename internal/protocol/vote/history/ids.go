@@ -65,14 +65,14 @@ func (l *Log) indexedRoundOf(id string) (Result, bool) {
 	return l.archivedResult(slot), string(l.env.Disk.Get(prunedIDTable, l.key(slot))) == id
 }
 
-// Repeats returns another recent slot with a round of the motion's id that was saved, or has a tally and may yet be.
+// Repeats returns another slot with a round of the motion's id that was saved, or has a tally and may yet be.
 // A left branch's round has no slot on this one, and gives 0.
 func (l *Log) Repeats(m *tally.Motion) (uint64, bool) {
 	if _, saved := l.leftRoundOf(m.ID); saved {
 		return 0, true
 	}
 	first, taken := l.indexedRoundOf(m.ID)
-	if !taken || first.Slot == m.Slot.Number || first.Slot < l.rememberedFrom() {
+	if !taken || first.Slot == m.Slot.Number || (first.Slot < l.rememberedFrom() && l.Archived(first.Slot)) { // Others may have pruned it.
 		return 0, false
 	}
 	open, _ := l.rounds.Open(first.Slot)

@@ -187,7 +187,7 @@ func TestRoutineCheckRefillsWhatTheDiskHasLost(t *testing.T) {
 	w.wantHolders(slots[2], 0, 1, 2, 3)
 }
 
-func TestNewDiskVotesOnAThirdsWordAndIsWholeOnAQuorums(t *testing.T) {
+func TestNewDiskHasTheIDsAndIsWholeOnlyOnItsRefereesWord(t *testing.T) {
 	tooltest.Heavy(t)
 	w := newWorld(t, layout(30, 30))
 	w.save()
@@ -197,7 +197,7 @@ func TestNewDiskVotesOnAThirdsWordAndIsWholeOnAQuorums(t *testing.T) {
 	for _, step := range []struct {
 		answering    core.HostID
 		votes, whole bool
-	}{{9, false, false}, {20, true, false}, {21, true, true}} {
+	}{{9, false, false}, {19, false, false}, {20, true, true}} {
 		answering = step.answering
 		w.Run(40 * time.Second)
 		if log := w.Hosts[29].Node.Rounds.History.Log(0); log.Recall("any", 1).Kept != step.votes || log.CatchingUp() == step.whole {

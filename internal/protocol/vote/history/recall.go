@@ -25,7 +25,7 @@ type Recall struct {
 func (l *Log) Recall(id string, term uint64) (r Recall) {
 	l.TermsChanged()
 	d, first := &l.debt, l.firstChance(id)
-	r.Kept = first >= l.keptFrom() && (l.indexed() || first > l.doubtedIn())
+	r.Kept = !l.outdated(id) && first >= l.keptFrom() && (l.indexed() || first > l.doubtedIn())
 	start, _ := l.judge.Start(l.id, term)
 	switch {
 	case first < l.unvouchedBelow():
@@ -38,11 +38,20 @@ func (l *Log) Recall(id string, term uint64) (r Recall) {
 	return r
 }
 
+// outdated reports whether an id's date is older than the ids that voters must remember.
+func (l *Log) outdated(id string) bool {
+	date := tally.DateOf(id)
+	return date != 0 && date < l.rememberedFrom()
+}
+
 // firstChance returns the first slot in which an id can have been saved, and would still be remembered.
 func (l *Log) firstChance(id string) uint64 { return max(tally.DateOf(id), l.rememberedFrom(), 1) }
 
 // Hindrance says why this host is not about to learn more of an id, or returns "". With forGood, no answer can help, and only time.
 func (l *Log) Hindrance(id string) (why string, forGood bool) {
+	if l.outdated(id) {
+		return "its date is over a day old", true
+	}
 	c := l.debt.comparison
 	kept := max(l.keptFrom(), min(l.unvouchedBelow(), l.debt.start)) // No ballot speaks for a term whose voters have left.
 	if l.firstChance(id) < kept && (c == nil || c.hasIDs) {

@@ -1,0 +1,100 @@
+package history_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func (w *world) wantNeitherEmptyNorSavedAgain(host int, id string, slot uint64) {
+	w.t.Helper()
+	if r := w.read(3, slot); r.State == history.Empty || r.Unused {
+		w.t.Errorf("the saved slot reads %v, unused: %t", r.State, r.Unused)
+	}
+	w.wantNotSavedAgain(host, id, slot)
+}
+
+// The clocks are corrected only after host 1 has been restored, so it has seen the step.
+func TestClocksThatAreCorrectedAfterARestoreFreeNoDatedID(t *testing.T) {
+	for _, voters := range []int{4, 5} {
+		t.Run(fmt.Sprint(voters), func(t *testing.T) {
+			w := newWorld(t, layout(voters, voters))
+			w.save()
+			w.setClocks(30 * time.Second)
+			w.dated = true
+			slot, id := hiddenTally(w, false)
+			w.setClocks(0)
+			w.Run(time.Minute)
+			w.wantNeitherEmptyNorSavedAgain(0, id, slot)
+		})
+	}
+}
+
+// Host 3 is installed late. Host 0 then poses as new, host 1 gets a new disk, and host 2 is cut off.
+func TestVoterThatStartsLateHelpsToNoSecondFirstStart(t *testing.T) {
+	for variant := range 4 {
+		voters, dated := 4+variant&1, variant&2 != 0
+		t.Run(fmt.Sprintf("%d voters, dated %t", voters, dated), func(t *testing.T) {
+			w := newWorld(t, layout(voters, voters))
+			last := voters - 1
+			for _, h := range w.Hosts {
+				h.Unmake()
+			}
+			for _, h := range w.Hosts[:last] {
+				h.Start()
+			}
+			w.Run(time.Minute)
+			w.dated = dated
+			slot := w.save()
+			id := w.idOf(slot)
+			w.Run(time.Minute)
+			w.Partition(2)
+			w.restart(0, sim.NewDisk())
+			w.restart(1, sim.NewDisk())
+			w.Hosts[last].Start()
+			w.Run(5 * time.Minute)
+			if !w.catchingUp(1) {
+				t.Error("host 1 says that it has copied its history")
+			}
+			w.wantNeitherEmptyNorSavedAgain(0, id, slot)
+		})
+	}
+}
+
+// All the others hold the round. Only the opener has yet to copy it.
+func TestOpenerWithANewDiskSavesNoOldIDThatTheOthersHold(t *testing.T) {
+	const day = 2 * time.Minute
+	for _, dated := range []bool{false, true} {
+		t.Run(fmt.Sprint("dated ", dated), func(t *testing.T) {
+			w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.RememberFor = day }}).start(layout(4, 4))
+			w.dated = dated
+			slot := w.save()
+			id := w.idOf(slot)
+			w.Run(2 * day)
+			w.muteHistory(0)
+			w.restart(0, sim.NewDisk())
+			w.Run(2 * day)
+			w.wantNotSavedAgain(0, id, slot)
+		})
+	}
+}
+
+func TestIDWhoseDateIsOverADayOldIsRefused(t *testing.T) {
+	const day = 2 * time.Minute
+	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.RememberFor = day }}).start(layout(4, 4))
+	w.dated = true
+	slot := w.save()
+	id := w.idOf(slot)
+	w.Run(2 * day)
+	w.prune(w.save(), 0, 1, 2, 3)
+	w.Run(day)
+	if _, err := w.try(0, question(id)); !errors.Is(err, round.ErrHistoryLost) {
+		t.Errorf("a forgotten id is answered with %v", err)
+	}
+}
