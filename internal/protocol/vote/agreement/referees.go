@@ -9,7 +9,7 @@ import (
 
 // Referees reports whether the members that answered can speak for one that has restarted, and whose disk may be old. Without
 // that one they must share an honest voter with every quorum, which takes 3 of four voters and also 3 of five. Where it has a part in
-// every quorum, they are everyone else. With restarted -1 the asker has no vote, and needs a quorum.
+// every quorum, they are everyone else. With restarted -1 the asker has no vote, and any one of them may have an old disk.
 //
 // Proved liars count as having answered, since they could have given any answer at all.
 // A voter that is dead or replaced does not: it may have held the only honest lock.
@@ -19,7 +19,7 @@ func Referees(a tally.Agreement, answered, liars wire.Bits, restarted int) bool 
 		others.Add(member)
 	}
 	if restarted < 0 {
-		return a.IsQuorum(others)
+		return OutlastOne(a, others, answered)
 	}
 	// Their answers also serve as a quorum's, with the asker's own.
 	if others.Add(restarted); !a.IsQuorum(others) {
@@ -27,6 +27,17 @@ func Referees(a tally.Agreement, answered, liars wire.Bits, restarted int) bool 
 	}
 	others.Remove(restarted)
 	return a.IsQuorum(others) || meetHonestly(a, others) || (others.Count() == len(a.Members)-1 && !outweighs(a, restarted))
+}
+
+// OutlastOne reports whether a quorum has answered, and would be enough even if any one of the doubted among it had an old disk.
+func OutlastOne(a tally.Agreement, answered, doubted wire.Bits) bool {
+	heaviest := -1
+	for member := range doubted.All() {
+		if answered.Has(member) && (heaviest < 0 || len(a.Members[member].Agents) > len(a.Members[heaviest].Agents)) {
+			heaviest = member
+		}
+	}
+	return a.IsQuorum(answered) && (heaviest < 0 || Referees(a, answered, nil, heaviest))
 }
 
 // Unrefereed returns a member for which not even all the others can speak, or -1. An only voter is one.

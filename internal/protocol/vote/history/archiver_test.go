@@ -123,10 +123,10 @@ func TestArchiversGoOnAfterAWholeElectorateIsRevoked(t *testing.T) {
 func TestArchivingGoesOnWithAVoterThatNeverComes(t *testing.T) {
 	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = time.Minute }}).start(withArchivers())
 	for _, h := range w.Hosts {
-		h.Crash()
+		h.Unmake()
 	}
 	for _, host := range []int{0, 1, 2, 4, 5} {
-		w.restart(host, sim.NewDisk())
+		w.Hosts[host].Start()
 	}
 	w.Run(10 * period)
 	w.save()

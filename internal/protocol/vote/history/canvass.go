@@ -128,7 +128,7 @@ func vouchedFor(a tally.Agreement, word func(core.HostID) uint64) uint64 {
 func (h *History) othersSuffice(a tally.Agreement, members wire.Bits) bool {
 	self, votes := a.Member(h.env.Self)
 	if !votes {
-		self = -1
+		return a.IsQuorum(members)
 	}
 	return agreement.Referees(a, members, nil, self)
 }

@@ -54,16 +54,10 @@ func (l *Log) newIn() uint64 {
 	return l.doubtedIn()
 }
 
-// noteFounder notes on a blank disk that it has lost nothing: the host has never run, or has run since before the authority.
-func (l *Log) noteFounder() {
-	if l.debt.doubtedAt == 0 && (l.env.FirstStart || l.terms()[0] > l.startedUnder) {
-		l.setState(rowFounder, 1)
-	}
-}
-
+// isFounder reports whether this host knows that it has lost nothing: it has never run, or has run since before the authority.
+// No note on disk can say so, since a backup would bring that back.
 func (l *Log) isFounder() bool {
-	_, noted := l.state(rowFounder)
-	return noted
+	return l.debt.doubtedAt == 0 && (l.env.FirstStart || l.terms()[0] > l.startedUnder)
 }
 
 // keptFrom returns the slot from which this host's disk, unless it is an old copy, has each id that the host has endorsed.
@@ -95,7 +89,6 @@ func (h *History) rowsLost(table core.Table) {
 func (l *Log) lose() {
 	l.doubt()
 	l.env.Disk.Delete(stateTable, l.key(rowNewIn))
-	l.env.Disk.Delete(stateTable, l.key(rowFounder))
 	l.setCustody(custody{})
 	l.env.Disk.Delete(stateTable, l.key(rowIndexed))
 	if l.rounds != nil {

@@ -52,7 +52,6 @@ func (l *Log) owe() {
 		if !d.intact {
 			d.since = 0
 			l.setState(rowNewIn, l.newIn())
-			l.noteFounder()
 		}
 		l.checkLater()
 	}

@@ -14,7 +14,7 @@ import (
 //
 // A saved tally is on a quorum of its term, as a record or as a lock. So a term is accounted for once its referees have shown all that they
 // hold: hosts that have lost nothing, and share an honest voter with every such quorum. A host that has restarted is not one of its own,
-// since its disk may be old. Hosts of a later term that have heard them answer for the earlier terms too.
+// since its disk may be old, and until it has heard its own, others ask as many as it would. Hosts of a later term that have heard them answer for the earlier terms too.
 
 // standing is what a host says of its own history, with each answer.
 type standing struct {
@@ -22,9 +22,9 @@ type standing struct {
 	term uint64
 	// intactIn is that term if the host has made up for all that it lost, which it did in the slot madeUpAt. Otherwise it is 0.
 	intactIn, madeUpAt uint64
-	// keptFrom and stoppedForNone are what those methods of Log say.
-	keptFrom       uint64
-	stoppedForNone bool
+	// keptFrom, heardFrom and stoppedForNone are what those methods of Log say.
+	keptFrom, heardFrom uint64
+	stoppedForNone      bool
 	// refereed is set if its referees have shown it nothing in a slot that is still to come, but for what it can show in turn.
 	refereed bool
 	// It answers for the terms before wholeIn, and will follow no new round below sealed.
@@ -36,6 +36,7 @@ func (s standing) Put(w *wire.Writer) {
 	w.Bool(s.intactIn != 0)
 	w.Uint(s.madeUpAt)
 	w.Uint(s.keptFrom)
+	w.Uint(s.heardFrom)
 	w.Bool(s.stoppedForNone)
 	w.Bool(s.refereed)
 	w.Uint(s.wholeIn)
@@ -47,14 +48,15 @@ func readStanding(r *wire.Reader) standing {
 	if r.Bool() {
 		s.intactIn = s.term
 	}
-	s.madeUpAt, s.keptFrom, s.stoppedForNone, s.refereed, s.wholeIn, s.sealed = r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Uint(), r.Uint()
+	s.madeUpAt, s.keptFrom, s.heardFrom = r.Uint(), r.Uint(), r.Uint()
+	s.stoppedForNone, s.refereed, s.wholeIn, s.sealed = r.Bool(), r.Bool(), r.Uint(), r.Uint()
 	return s
 }
 
 func (l *Log) standing(seal bool) standing {
 	d := &l.debt
 	s := standing{term: l.judge.TermAt(l.id, endOfTime), madeUpAt: d.madeUpAt, keptFrom: l.keptFrom(), stoppedForNone: l.stoppedForNone(), wholeIn: d.wholeIn}
-	s.refereed = d.refereed && d.unjudgedBelow <= l.present()
+	s.heardFrom, s.refereed = l.heardFrom(), d.refereed && d.unjudgedBelow <= l.present()
 	if d.intact {
 		s.intactIn = s.term
 	}
@@ -174,6 +176,11 @@ func anyWord(standing, holding) bool        { return true }
 func intactWord(s standing, h holding) bool { return s.intactIn >= h.Slot.Term }
 func heirsWord(s standing, h holding) bool  { return intactWord(s, h) && s.wholeIn >= h.Slot.Term }
 
+// doubted reports whether a host's disk may be an old one that lacks some of a term's slots.
+func (h hearing) doubted(s standing, term holding) bool {
+	return s.heardFrom > max(h.from, term.start, 1)
+}
+
 // keeper reports whether a host has all that it held of a term's own slots.
 func (h hearing) keeper(s standing, term holding) bool {
 	kept := s.term >= term.Slot.Term && s.keptFrom <= max(h.from, term.start, 1)
@@ -255,7 +262,7 @@ func (h hearing) speakFor(term holding, test func(standing, holding) bool) bool 
 	switch {
 	case h.tracesIn(term):
 		return good.Has(self)
-	case term.IsQuorum(good), votes && agreement.Referees(term.Agreement, good, nil, self):
+	case agreement.OutlastOne(term.Agreement, good, h.members(term, h.doubted)), votes && agreement.Referees(term.Agreement, good, nil, self):
 		return true
 	}
 	if votes && test(h.disk, term) {
@@ -289,7 +296,7 @@ func (h hearing) accountFor(term holding) bool {
 
 // begins reports whether an authority is as new as this host's disk. Only a founder does without the absent, since they may hold what this disk has lost.
 func (h hearing) begins(term holding) bool {
-	if h.tracesIn(term) || h.predecessor(term.Slot.Term) != 0 || !h.mayBeFirstStart() {
+	if h.tracesIn(term) || !h.takesPart(term.Agreement) || h.predecessor(term.Slot.Term) != 0 || !h.mayBeFirstStart() {
 		return false
 	}
 	beganBefore := func(s standing, _ holding) bool { return s.intactIn != 0 && s.madeUpAt < h.newIn() }

@@ -3,9 +3,11 @@ package history_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -97,4 +99,86 @@ func TestIDWhoseDateIsOverADayOldIsRefused(t *testing.T) {
 	if _, err := w.try(0, question(id)); !errors.Is(err, round.ErrHistoryLost) {
 		t.Errorf("a forgotten id is answered with %v", err)
 	}
+}
+
+// Hosts 0 to 2 save a tally and hand over. Before the new voters have copied it, host 0 hides it, host 1 loses it, and host 2 is cut off.
+func TestNewVotersTakeNoRestoredVotersWordForTheOldTerm(t *testing.T) {
+	for variant := range 4 {
+		emptied, forced := variant&1 != 0, variant&2 != 0
+		t.Run(fmt.Sprintf("emptied %t, forced %t", emptied, forced), func(t *testing.T) {
+			w := newWorld(t, firstSiteAlone(2))
+			w.save()
+			w.Run(time.Minute)
+			hiding, backup := w.Hosts[0].Disk.Copy(), w.Hosts[1].Disk.Copy()
+			if emptied {
+				backup = sim.NewDisk()
+			}
+			w.dated = true
+			if !forced {
+				w.install(moveTo(1, true))
+				w.RunUntil(time.Minute, func() bool {
+					return !slices.ContainsFunc(w.Hosts[4:], func(h *sim.Host) bool {
+						return h.Chain.Latest().Number < 2 || !h.Node.Rounds.History.Log(0).ReadyForTerm()
+					})
+				})
+			}
+			w.Partition(3, 4, 5, 6, 7)
+			w.Run(2 * period)
+			slot := w.save()
+			id := w.idOf(slot)
+			w.Run(period)
+			w.Hosts[3].Crash()
+			unmute := w.muteHistory(4, 5, 6, 7)
+			if w.Heal(); !forced && !w.RunUntil(time.Minute, func() bool { return len(w.Hosts[4].Node.Rounds.Terms.Boundaries()) > 0 }) {
+				t.Fatal("the new term has not begun")
+			}
+			w.wantHolders(slot, 0, 1, 2)
+			w.Partition(2)
+			w.restart(0, hiding)
+			w.restart(1, backup)
+			w.Hosts[3].Start()
+			unmute()
+			if forced {
+				w.Run(5 * period)
+				w.installAt(4, func(b *manifest.Body) { moveTo(1, true)(b); b.Authorities[0].ForcedFrom = w.slot() + 2 })
+			}
+			w.Run(5 * time.Minute)
+			if !w.catchingUp(4) {
+				t.Error("host 4 says that it has copied the history")
+			}
+			if r := w.read(4, slot); r.State == history.Empty || r.Unused {
+				t.Errorf("the saved slot reads %v, unused: %t", r.State, r.Unused)
+			}
+			w.dated = false
+			w.wantNotSavedAgain(4, id, slot)
+		})
+	}
+}
+
+// Host 1 was installed first, and backed up before any other ran. Host 0 lies, and host 3 misses the first round.
+func TestBackupFromBeforeTheFirstQuorumMakesNoFounder(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	for _, h := range w.Hosts {
+		h.Unmake()
+	}
+	w.Hosts[1].Start()
+	w.Run(time.Minute)
+	backup := w.Hosts[1].Disk.Copy()
+	for _, host := range []int{0, 2, 3} {
+		w.Hosts[host].Start()
+	}
+	w.Run(time.Minute)
+	hiding := w.Hosts[0].Disk.Copy()
+	w.Partition(3)
+	slot := w.save()
+	id := w.idOf(slot)
+	w.Hosts[2].Crash()
+	w.restart(0, hiding)
+	w.restart(1, backup)
+	w.Heal()
+	w.Run(5 * time.Minute)
+	if !w.catchingUp(1) {
+		t.Error("host 1 says that it has copied its history")
+	}
+	w.wantNeitherEmptyNorSavedAgain(0, id, slot)
 }

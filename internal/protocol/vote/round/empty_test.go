@@ -134,6 +134,7 @@ func (w *world) forgetLock() (slot uint64, lock *tally.Lock) {
 	for _, h := range w.Hosts {
 		disk := h.Disk.Copy()
 		disk.Put("round-marks", []byte("lease\x00\x00\x00\x00"), disk.Get("round-marks", []byte("voting-lease\x00\x00\x00\x00")))
+		disk.Delete("round-marks", []byte("custody")) // So it has not been converted.
 		synced = append(synced, disk)
 	}
 	w.tap = func(_ core.HostID, call *quorum.Call) bool {

@@ -202,3 +202,36 @@ func TestRoundInWhichAVoterRestartsClosesThoughAnotherOfFourIsDead(t *testing.T)
 		t.Errorf("the slot is %v", r.State)
 	}
 }
+
+func TestTermOfFourVotesOnThoughAVoterRestartsWhileItsHandoverWaits(t *testing.T) {
+	tooltest.ExpectFailure(t, "RS1", "bug: ")
+	w := newWorld(t, 4)
+	w.want(round.Saved, w.propose(0), period)
+	w.Hosts[2].Crash()
+	w.restart(1, nil)
+	w.Run(5 * period)
+	w.dated = true
+	w.publish(0, changeRules)
+	w.wantTerm(1)
+	w.restart(3, nil)
+	w.Run(100 * period)
+	if w.savesIn(0) == 0 {
+		t.Error("bug: three of four voters are up, and save no round")
+	}
+}
+
+func TestTermOfFourVotesOnWhenAStoppedVoterStartsWithAManifest(t *testing.T) {
+	tooltest.ExpectFailure(t, "RS1", "bug: ")
+	w := newWorld(t, 4)
+	w.want(round.Saved, w.propose(0), period)
+	w.Hosts[2].Crash()
+	w.Hosts[1].Crash()
+	w.dated = true
+	w.publish(0, changeRules)
+	w.Run(5 * period)
+	w.Hosts[1].Start()
+	w.Run(100 * period)
+	if w.savesIn(0) == 0 {
+		t.Error("bug: three of four voters are up, and save no round")
+	}
+}

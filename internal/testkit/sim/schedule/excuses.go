@@ -16,6 +16,8 @@ const (
 	startFarAhead excuse = "excused: the term's start is hours ahead"
 	termUnknown   excuse = "excused: restarted voters cannot know that their term goes on"
 	notClosable   excuse = "excused: nobody can speak for a voter that restarted in a slot"
+	lockLeftOpen  excuse = "excused: an ended term has a lock in a slot that nobody can close"
+	stillCopying  excuse = "excused: no disk is replaced while other voters wait for their referees"
 	noReferees    excuse = "excused: a handover waits for a restarted voter's referees"
 	broughtBack   excuse = "excused: absent hosts had to be brought back"
 	proofsUnheard excuse = "excused: a host with a new disk reaches too few others to know the culprits"
@@ -29,7 +31,7 @@ var ceilings = map[excuse]int{
 	noQuorum: 220, noOpener: 220, slotContested: 5, termStopped: 2, startFarAhead: 2, termUnknown: 5, notClosable: 55, broughtBack: 20, clockSetBack: 2,
 	proofsUnheard: 5,
 	likeABackup:   2, repeatedLate: 3,
-	noReferees: 15,
+	noReferees: 15, lockLeftOpen: 2, stillCopying: 10,
 }
 
 // freeExcuses are allowed besides, since a share of a few schedules says little.

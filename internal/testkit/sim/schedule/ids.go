@@ -76,11 +76,12 @@ func (w *world) checkSavedOnce(m *tally.Motion) {
 }
 
 // handoverAwaitsReferees reports whether a term must stop, and those of its healthy voters that may sign are no quorum.
-// One that has restarted needs its referees, and one that has lost its disk is nobody's referee until it has had its own.
 func (a authority) handoverAwaitsReferees(healthy []core.HostID) bool {
-	if !a.live(healthy) || a.termInForce(healthy) == a.spec().Term {
-		return false
-	}
+	return a.live(healthy) && a.termInForce(healthy) != a.spec().Term && !a.live(a.settled(healthy))
+}
+
+// settled returns the healthy hosts that have never restarted, or can hear their referees. One that has lost its disk is nobody's referee until it has had its own.
+func (a authority) settled(healthy []core.HostID) []core.HostID {
 	sound := slices.DeleteFunc(slices.Clone(healthy), func(h core.HostID) bool { return slices.Contains(a.past.lostDisks, h) })
 	for range healthy {
 		for _, h := range healthy {
@@ -89,7 +90,7 @@ func (a authority) handoverAwaitsReferees(healthy []core.HostID) bool {
 			}
 		}
 	}
-	return !a.live(slices.DeleteFunc(slices.Clone(healthy), func(h core.HostID) bool { return a.past.lastStart[h] > 0 && !a.refereed(h, sound, healthy) }))
+	return slices.DeleteFunc(slices.Clone(healthy), func(h core.HostID) bool { return a.past.lastStart[h] > 0 && !a.refereed(h, sound, healthy) })
 }
 
 // refereed reports whether in each term all who are left are healthy, or the sound others share a third of it with every quorum.

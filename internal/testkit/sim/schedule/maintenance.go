@@ -146,6 +146,9 @@ func (w *world) replaceDisk(h *sim.Host, others []core.HostID) bool {
 	if slices.ContainsFunc(w.authorities(), func(a authority) bool { return !a.live(others) }) || !w.joined(append(slices.Clip(others), h.ID)) {
 		return false
 	}
+	if w.excuses(stillCopying, slices.ContainsFunc(w.authorities(), func(a authority) bool { return !a.live(a.settled(others)) })) {
+		return false
+	}
 	w.count("disks replaced in turn")
 	h.Crash()
 	w.loseDisk(h)

@@ -188,7 +188,7 @@ func (s *succession) lockStaysOpen() bool {
 func (s *succession) demandHistory(hosts ...core.HostID) {
 	for _, host := range hosts {
 		log := s.Hosts[host].Node.Rounds.History.Log(s.id)
-		if !s.await(func() bool { return !log.CatchingUp() || !s.Hosts[host].Node.Rounds.Serves(s.id) }) && !s.excuses(notClosable, s.lockStaysOpen()) {
+		if !s.await(func() bool { return !log.CatchingUp() || !s.Hosts[host].Node.Rounds.Serves(s.id) }) && !s.excuses(lockLeftOpen, s.lockStaysOpen()) {
 			s.broke("T2", "host %d never catches up, although all hosts are well", host)
 		}
 		for _, m := range s.saved {
