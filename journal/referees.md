@@ -61,18 +61,23 @@ Each of these showed in the simulator, in 1 to 5 of 4,000 schedules.
 
 ## What a second reader broke
 
-A model that had written none of this found three more ways to save an id twice. `history/second_tally_test.go` has them.
+A model that had written none of this found five more ways to save an id twice. `history/second_tally_test.go` has them.
 
 | Way | Cause | Rule now |
 | --- | --- | --- |
 | N1's story, and then the clocks are put back 30 s | The slot of the start was worked out from the present reading, so the doubt moved back with the clock | It is the later of that and the reading at the start |
 | A voter is installed late, a liar poses as new, another has a new disk, and the holder is cut off | Three blank disks took it for a first start, once the silent had had their time | Only a host that has never run, or has run since before the authority, does without the absent |
+| The same, with a backup from before the first quorum | The first cure kept its note on disk | It is kept in memory |
+| N1's story, just after a move: the new voters hear the liar, the restored voter and one that missed the tally | A host outside a term took a bare quorum of it | It asks as many as the restored voter would, until that one has heard its own referees. A first try went by a flag that the *new* term's answers could set |
 | An opener with a new disk repeats an id that is over a day old | Voters ignored such ids, though they held the round | They refuse any that no mark covers, and any that is dated over a day ago |
 
-To make every first start wait for all voters would end the second way with no note on disk. It was not built: whoever commissions a mesh starts a part of it first, and undated ids would wait for the rest.
+To make every first start wait for all voters would end the second way too. It was not built: whoever commissions a mesh starts a part of it first, and undated ids would wait for the rest.
 
 Two ways are left, and each needs the faults of N1 and one more. The clocks are put back past the tally *before* the restored voter starts: it then sees a plain restart and a new date.
 Or a whole folder is restored from before its first start, and says that it has never run.
+
+The simulator owes a round to an undated id only if every host is well. When it was made to owe one wherever the referees could be heard, 9 of 3,000 schedules failed.
+In the three that were read, a colluder was a relay, and 6 s into the calm a restarted opener had yet to hear a referee. That stricter check waits for a quicker way round such relays.
 
 ## Cost
 

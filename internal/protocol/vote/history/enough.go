@@ -296,11 +296,11 @@ func (h hearing) accountFor(term holding) bool {
 
 // begins reports whether an authority is as new as this host's disk. Only a founder does without the absent, since they may hold what this disk has lost.
 func (h hearing) begins(term holding) bool {
-	if h.tracesIn(term) || !h.takesPart(term.Agreement) || h.predecessor(term.Slot.Term) != 0 || !h.mayBeFirstStart() {
+	if h.tracesIn(term) || h.predecessor(term.Slot.Term) != 0 || !h.mayBeFirstStart() {
 		return false
 	}
 	beganBefore := func(s standing, _ holding) bool { return s.intactIn != 0 && s.madeUpAt < h.newIn() }
-	heard := h.allAnswered(term) || (h.patient && h.isFounder())
+	heard := h.allAnswered(term) || (h.patient && h.takesPart(term.Agreement) && h.isFounder())
 	return heard && term.IsQuorum(h.members(term, anyWord)) && h.members(term, beganBefore).Count() == 0
 }
 

@@ -1,0 +1,13 @@
+# RS1: with one of four voters dead, a restart during a handover stops all rounds
+
+State: open
+
+Found by the simulator, and shown again by a model-made second reading. Version 4 did not have it.
+
+**Cause.** A voter that starts after its term was replaced may have forgotten a stop, so it votes there only once the others have released it. With one of four dead, too few can.
+Version 4 then let it sign the stop, and the next term began. Now it needs [its referees](../referees.md#a-plain-restart-and-a-dead-voter) for that too, or it could void a tally ([KW10](KW10-stop-before-a-far-tally.md)).
+A voter that was merely down when the manifest came is in the same place.
+
+**What ends it.** The dead voter comes back, is revoked, or the handover is forced. It takes 3f+1 voters with f of them dead, so five voters do not have it.
+
+**Tests.** `TestTermOfFourVotesOnThoughAVoterRestartsWhileItsHandoverWaits` and `TestTermOfFourVotesOnWhenAStoppedVoterStartsWithAManifest`, both expected failures.
