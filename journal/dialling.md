@@ -22,3 +22,7 @@ nothing until a whole record has come, and 16 KiB take 5.5 s at 24 kbit/s. It is
 and did not measure them apart. A message of 20 kB then crossed that link in 6 s with no drop.
 
 **Listening** on an address that the machine lacks needed no retry loop: `IP_FREEBIND` lets the socket wait.
+
+**Backup addresses.** A link kept whichever connection came last. So a satellite line that booted late finished a dial from the start, and replaced a sound fibre, and a link that had fallen back never returned.
+The dialler now tells which address it used, and both ends prefer the earlier. Choosing by round trip was not built: two lines can have the same delay and a hundredth of the rate, and only the operator knows which is metered.
+A return drops the frames in flight, as any new connection does. Our first guard against a flapping line did nothing, since a hanging dial went through as soon as the line was back: 316 connections in 100 outages. Those dials are now ended from the second fall on.

@@ -30,6 +30,7 @@ func (h *incarnation) serve(ctx context.Context, kept *store.Store) (stop func()
 		h.show("data", cause+": messages that only this host held may be lost. Check the disk; a restart clears this notice")
 	})
 	h.links.Branched.Watch(func(words string) { h.show("manifests", words) })
+	h.links.OnBackup.Watch(func(words string) { h.setTrouble("backup", words) })
 	ctx, cancel := context.WithCancel(ctx)
 	opened, ended := make(chan error, 1), make(chan struct{})
 	var serving sync.WaitGroup

@@ -22,6 +22,7 @@ var errOvertaken = errors.New("another of the neighbour's addresses answered fir
 type attempt struct {
 	peer    core.HostID
 	address string
+	rank    int
 	small   bool // Its packets.
 	cancel  context.CancelFunc
 	turn    *turn

@@ -62,6 +62,8 @@ type connection struct {
 	peerKey        keys.Public
 	peerNonce      uint64
 	dialledByLower bool
+	// rank is the place of the address that was dialled, among its host's.
+	rank int
 
 	// The reader's.
 	opened        time.Time
@@ -72,6 +74,7 @@ type connection struct {
 	// The loop's.
 	adopted time.Duration
 	silence int
+	gauge   gauge
 	wrote   bool
 	offered uint64 // The last manifest queued.
 

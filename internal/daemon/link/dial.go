@@ -27,11 +27,13 @@ const (
 	warnAfter = 4
 )
 
-// dialer connects to one neighbour whenever there is no connection. Both ends dial. Only the loop may touch it.
+// dialer connects to one neighbour whenever there is no connection, or only one to a backup address. Both ends dial. Only the loop may touch it.
 type dialer struct {
 	*Links
 	peer     core.HostID
 	failures int
+	// falls counts the moves to a backup since the first address was last steady, and rank is that of the last connection.
+	falls, rank int
 	// waiting is set from the wish for a dial until try runs.
 	waiting bool
 	lanes   map[string]*lane
@@ -79,24 +81,28 @@ func (d *dialer) after(wait time.Duration) {
 	}
 }
 
-// cancel ends the dials under way.
-func (d *dialer) cancel() {
+// cancel ends the dials under way, from a rank on.
+func (d *dialer) cancel(rank int) {
 	for _, ln := range d.lanes {
 		for _, a := range []*attempt{ln.quick, ln.slow} {
-			if a != nil {
+			if a != nil && a.rank >= rank {
 				a.cancel()
 			}
 		}
 	}
 }
 
-// try dials each address that has no quick dial under way.
+// try dials each address that has no quick dial under way, and would be better than the one in use.
 func (d *dialer) try() {
 	d.waiting = false
-	if d.Connected(d.peer) || !d.env.Manifest().Linked(d.self, d.peer) {
+	listed := d.env.Manifest().Hosts[d.peer].Addresses()
+	if c := d.connections[d.peer]; c != nil {
+		listed = listed[:min(c.rank, len(listed))]
+	}
+	if len(listed) == 0 || !d.env.Manifest().Linked(d.self, d.peer) {
 		return
 	}
-	addresses := d.addresses()
+	addresses, ranks := d.resolve(listed)
 	if len(addresses) == 0 {
 		d.retry()
 	}
@@ -108,14 +114,14 @@ func (d *dialer) try() {
 			d.lanes[address] = &lane{address: address}
 		}
 		if ln := d.lanes[address]; ln.quick == nil {
-			d.begin(ln, time.Duration(place)*headStart)
+			d.begin(ln, ranks[place], time.Duration(place)*headStart)
 		}
 	}
 }
 
-func (d *dialer) begin(ln *lane, delay time.Duration) {
+func (d *dialer) begin(ln *lane, rank int, delay time.Duration) {
 	ctx, cancel := context.WithCancel(d.ctx)
-	a := &attempt{peer: d.peer, address: ln.address, small: ln.swallows, cancel: cancel, turn: &d.turn}
+	a := &attempt{peer: d.peer, address: ln.address, rank: rank, small: ln.swallows, cancel: cancel, turn: &d.turn}
 	ln.quick = a
 	overdue := d.env.After(delay+quickDial, func() {
 		ln.swallows = ln.swallows || a.swallowed()
@@ -152,7 +158,7 @@ func (d *dialer) dialled(ln *lane, a *attempt, c *connection, err error) {
 			d.log.Warn("a link came up with small packets, after large ones were lost; "+mtuCure, "neighbour", d.name(d.peer), "address", a.address)
 		}
 		ln.failures, ln.swallows = 0, false
-		d.cancel()
+		d.cancel(c.rank)
 		d.adopt(c)
 	case d.Connected(d.peer):
 		ln.failures, ln.swallows = 0, false
@@ -165,20 +171,20 @@ func (d *dialer) dialled(ln *lane, a *attempt, c *connection, err error) {
 	d.retry()
 }
 
-// addresses lists where the neighbour may be, as far as its names are known, and has them looked up again.
-func (d *dialer) addresses() (addresses []string) {
-	for _, address := range d.env.Manifest().Hosts[d.peer].Addresses() {
+// resolve returns where listed addresses lead, as far as their names are known, and each one's place in the list. It has the names looked up again.
+func (d *dialer) resolve(listed []string) (addresses []string, ranks []int) {
+	for rank, address := range listed {
 		name, port, err := net.SplitHostPort(address)
 		if _, notLiteral := netip.ParseAddr(name); err != nil || notLiteral == nil {
-			addresses = append(addresses, address)
+			addresses, ranks = append(addresses, address), append(ranks, rank)
 			continue
 		}
 		d.lookUp(name)
 		for _, ip := range d.resolved[name] {
-			addresses = append(addresses, net.JoinHostPort(ip, port))
+			addresses, ranks = append(addresses, net.JoinHostPort(ip, port)), append(ranks, rank)
 		}
 	}
-	return addresses
+	return addresses, ranks
 }
 
 // lookUp takes as long as the resolver likes, so that it gets to a second name server.

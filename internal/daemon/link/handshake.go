@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"net"
 	"time"
@@ -102,7 +103,7 @@ func (l *Links) greet(ctx context.Context, raw net.Conn, dial *attempt) (*connec
 	if dial != nil {
 		config := l.tls.Clone()
 		config.NextProtos = dialledProtocols
-		secure = tls.Client(watched, config)
+		secure, c.rank = tls.Client(watched, config), dial.rank
 	}
 	c.Conn, c.socket = secure, raw
 	c.ctx, c.close = context.WithCancel(l.ctx)
@@ -250,6 +251,7 @@ func (l *Links) exchangeHellos(c *connection) (edition, error) {
 	hello.Raw(network[:])
 	hello.Raw(edition{m.Number, m.Hash}.encode())
 	hello.Fixed64(l.nonce)
+	hello.Count(c.rank)
 	if _, err := c.Write(appendMessage(nil, kindHello, hello)); err != nil {
 		return edition{}, err
 	}
@@ -262,6 +264,7 @@ func (l *Links) exchangeHellos(c *connection) (edition, error) {
 	r.Fill(theirs[:])
 	claimed := readEdition(r)
 	c.peerNonce = r.Fixed64()
+	c.rank = max(c.rank, r.Below(math.MaxUint16)) // Only the end that dialled knows it.
 	if k != kindHello || r.Err() != nil || claimed.number == 0 {
 		return edition{}, errors.New("the peer's greeting is malformed")
 	}

@@ -78,6 +78,8 @@ type mesh struct {
 	listeners []net.Listener
 	// dial is for the peers that start from now on.
 	dial func(context.Context, core.HostID, string) (net.Conn, error)
+	// watch, if set, sees them before they start.
+	watch func(*Links)
 }
 
 // ports numbers the listeners of all tests, which share one network in memory.
@@ -128,6 +130,9 @@ func (m mesh) start(t *testing.T, id core.HostID, seed keys.Seed, chain *manifes
 		default:
 		}
 	})
+	if m.watch != nil {
+		m.watch(p.links)
+	}
 	l.Post(env.Started.Fire)
 	ended := make(chan error)
 	go func() { ended <- l.Run(t.Context(), func() {}) }()
@@ -188,7 +193,7 @@ func TestOnlyNeighboursWhoKeepToTheFormatAreHeard(t *testing.T) {
 		m := newMesh(t, "a-b b-c")
 		a := m.start(t, 0, m.Secrets[0].Signing, m.Chain)
 		network := m.Chain.Latest().NetworkID()
-		hello := appendMessage(nil, kindHello, slices.Concat(network[:], edition{1, network}.encode(), make([]byte, 8)))
+		hello := appendMessage(nil, kindHello, slices.Concat(network[:], edition{1, network}.encode(), make([]byte, 9)))
 		frame := appendMessage(nil, kindFrame, []byte("forbidden"))
 		for name, c := range map[string]struct {
 			seed keys.Seed

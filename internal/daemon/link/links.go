@@ -21,8 +21,6 @@ const (
 	heartbeatEvery = time.Second
 	silentBeats    = 4
 	silentTrips    = 4
-	// crossingWindow is how long two dials that crossed are settled in favour of the lower host's.
-	crossingWindow = 2 * time.Second
 )
 
 // Manifests is where links get manifests from, and put those that neighbours bring. It is safe for concurrent use.
@@ -51,6 +49,8 @@ type Links struct {
 	Options
 	// Branched fires with what the operator must know of neighbours that hold other manifests, or with "" once there are none.
 	Branched core.Event[string]
+	// OnBackup does the same for links that do not use a host's first address.
+	OnBackup core.Event[string]
 
 	env   *core.Env
 	log   *slog.Logger
@@ -67,6 +67,7 @@ type Links struct {
 	connections map[core.HostID]*connection
 	dialers     map[core.HostID]*dialer
 	apart       map[core.HostID]*branchError
+	backups     string
 
 	lastChangeFrom uint64
 	lastChange     []byte
@@ -119,12 +120,10 @@ func (l *Links) acceptOn(listener net.Listener) {
 // Connected reports whether there is a connection to a neighbour.
 func (l *Links) Connected(to core.HostID) bool { return l.connections[to] != nil }
 
-// adopt makes a new connection the one in use. Both ends reach the same verdict on dials that crossed.
+// adopt makes a new connection the one in use.
 func (l *Links) adopt(c *connection) {
 	old := l.connections[c.peer]
-	crossed := old != nil && old.peerNonce == c.peerNonce && old.dialledByLower && !c.dialledByLower &&
-		c.began-old.adopted < crossingWindow
-	if crossed || !l.admits(l.env.Manifest(), c) {
+	if (old != nil && old.outlives(c)) || !l.admits(l.env.Manifest(), c) {
 		c.close()
 		return
 	}
@@ -132,10 +131,9 @@ func (l *Links) adopt(c *connection) {
 		l.drop(old, errReplaced)
 	}
 	c.adopted = l.env.Now()
-	if c.dialledByLower {
-		l.dialer(c.peer).cancel()
-	}
 	l.connections[c.peer] = c
+	l.dialer(c.peer).settleOn(c)
+	l.reportBackups()
 	l.noteStandings()
 	l.reportBranches()
 	l.offer(c)
@@ -158,6 +156,10 @@ func (l *Links) drop(c *connection, cause error) {
 		return
 	}
 	delete(l.connections, c.peer)
+	if c.rank == 0 && l.env.Now()-c.adopted > steadyAfter {
+		l.dialer(c.peer).falls = 0
+	}
+	l.reportBackups()
 	level := slog.LevelDebug
 	if l.env.Now()-c.adopted > crossingWindow {
 		level, l.dialer(c.peer).failures = slog.LevelInfo, 0
@@ -181,6 +183,7 @@ func (l *Links) manifestChanged() {
 		}
 	}
 	l.reportBranches()
+	l.reportBackups()
 	l.dialMissing()
 }
 
@@ -195,6 +198,10 @@ func (l *Links) beat() {
 			l.drop(c, errSilent)
 		} else if !c.wrote {
 			c.enqueue(kindHeartbeat, nil)
+		}
+		if c.wrote || c.gauge.full {
+			view := kernelsView(c.socket)
+			c.gauge.read(l.env.Now(), &view)
 		}
 		c.wrote = false
 	}
@@ -238,6 +245,14 @@ func (l *Links) AwaitDrain(to core.HostID) {
 func (l *Links) Stall(to core.HostID) time.Duration {
 	if c := l.connections[to]; c != nil {
 		return time.Duration(c.stall.Load())
+	}
+	return 0
+}
+
+// Rate implements core.Links.
+func (l *Links) Rate(to core.HostID) int {
+	if c := l.connections[to]; c != nil {
+		return c.gauge.rate
 	}
 	return 0
 }
