@@ -43,6 +43,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | What does a wake-up cost? | [wake-ups](wake-ups.md) | |
 | What gives way when CPU is short? | [budget](budget.md), [overload](overload.md), [mail-overload](mail-overload.md) | [admission](admission.md) |
 | Which library signs frames? | [ed25519-library](ed25519-library.md) | |
+| What may catching up cost? | [catching-up](catching-up.md) | |
 | How is a neighbour dialled? | [dialling](dialling.md) | |
 
 ## Messages

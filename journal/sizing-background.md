@@ -37,7 +37,7 @@ The old price of a message, 30 bytes, was true only of a relay. `plan` cannot te
 ## Catching up
 
 This is arithmetic, and was not measured: 450 bytes a round and half a byte an agent, for the host that keeps most. Each link gets room for four times that.
-Room to copy a day within an hour would be 24 times, and would double the need of a small mesh for a rare event. So `plan` prints that time instead.
+Room to copy a day within an hour would be 24 times, and would double the need of a small mesh for a rare event. So `plan` prints that time instead, at the three quarters of a link that [copying may fill](catching-up.md).
 
 ## Files
 

@@ -11,6 +11,9 @@ import (
 // catchUpFactor is how much faster than it grows a host must be able to copy history. So an hour away costs a quarter of an hour.
 const catchUpFactor = 4
 
+// backgroundPart is how far a relay lets history and audits fill a link.
+const backgroundPart = 0.75
+
 // idleBytes returns what each link carries in a second with no rounds and no messages, in its busier direction, by EdgeIndex.
 // Most of it is audits. A host's log grows with its links, and its neighbours compare that log by paths around it.
 func (n *network) idleBytes() []float64 {

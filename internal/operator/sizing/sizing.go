@@ -198,13 +198,13 @@ func (d demand) diskBytes(host int, given Given) float64 {
 	return diskIdleASecond + rounds + batched(messages, messageSyncsASecond)*diskPerMessageSync + messages*(diskPerMessage+float64(given.PayloadBytes))
 }
 
-// spareBytes returns what each host's fastest link has left in a second beside its idle traffic. A link of unknown rate has no limit.
+// spareBytes returns what each host's fastest link lets it copy in a second beside its idle traffic. A link of unknown rate has no limit.
 func (d demand) spareBytes(n *network, given Given) []float64 {
 	spare := slices.Repeat([]float64{1}, len(n.Hosts))
 	for _, link := range given.Links {
 		left := math.Inf(1)
 		if carries := Carries(given.shape(link)); carries > 0 {
-			left = usable*float64(carries)/8 - d.idle[n.graph.EdgeIndex(link.A, link.B)]
+			left = backgroundPart*float64(carries)/8 - d.idle[n.graph.EdgeIndex(link.A, link.B)]
 		}
 		spare[link.A], spare[link.B] = max(spare[link.A], left), max(spare[link.B], left)
 	}

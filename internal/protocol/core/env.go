@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/signing"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 // Env is all that a core can see and do. Only the loop may touch it, apart from
@@ -88,6 +89,7 @@ type Env struct {
 	HostAnnounced Event[HostID]
 
 	ticker ticker
+	spare  pace.Allowance
 	clocks map[HostID]clockReading
 }
 

@@ -62,6 +62,8 @@ type Links interface {
 	AwaitDrain(to HostID)
 	// Stall returns how long the connection took to accept its last write. A busy loop adds nothing to that.
 	Stall(to HostID) time.Duration
+	// Rate returns the bytes a second that the link has carried when it was full, or 0 if it has not been.
+	Rate(to HostID) int
 	// Throttle stops reading from a neighbour for a while.
 	Throttle(from HostID, d time.Duration)
 	// Reset ends the connection; LinkDown follows, and another connection is made.

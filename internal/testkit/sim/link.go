@@ -18,6 +18,8 @@ var ErrRevoked = errors.New("key revoked")
 const (
 	redialEvery    = 300 * time.Millisecond
 	silenceTimeout = 3 * time.Second
+	// A link shows its rate once it has been full for so long.
+	gaugeTime = 2 * time.Second
 )
 
 // Link is the wire between two hosts. Tests may change its fields at any time.
@@ -79,6 +81,8 @@ type end struct {
 	link           *Link
 	closed, broken bool
 	wireFree       time.Duration // When the last frame will have left.
+	fullSince      time.Duration
+	gauged         bool
 	wroteAt        time.Duration
 	lastArrival    time.Duration
 	throttledUntil time.Duration
@@ -172,6 +176,10 @@ func (e *end) carry(size int, arrive func()) {
 		return
 	}
 	e.link.Bytes += size
+	if mesh.now > e.wireFree+time.Millisecond {
+		e.fullSince = mesh.now
+	}
+	e.gauged = e.gauged || (e.link.BytesPerSecond > 0 && mesh.now-e.fullSince >= gaugeTime)
 	e.wroteAt = max(mesh.now, e.life.host.BusyUntil)
 	e.wireFree = max(e.wireFree, e.wroteAt, e.other.throttledUntil)
 	if e.link.BytesPerSecond > 0 {
@@ -221,6 +229,13 @@ func (l *life) AwaitDrain(to core.HostID) {
 func (l *life) Stall(to core.HostID) time.Duration {
 	if e := l.ends[to]; e != nil {
 		return e.wireFree - e.wroteAt
+	}
+	return 0
+}
+
+func (l *life) Rate(to core.HostID) int {
+	if e := l.ends[to]; e != nil && e.gauged {
+		return e.link.BytesPerSecond
 	}
 	return 0
 }

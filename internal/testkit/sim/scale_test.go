@@ -1,7 +1,9 @@
 package sim_test
 
 import (
+	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -84,6 +86,68 @@ func BenchmarkGrowth(b *testing.B) {
 			b.ReportMetric((sent()-atStart)/hosts/float64(rounds), "B/host/round")
 			b.ReportMetric(float64(took.Milliseconds())/float64(rounds), "ms/tally")
 			b.ReportMetric(float64(len(mesh.Chain.Latest().File()))/1024, "manifest-KiB")
+		})
+	}
+}
+
+// BenchmarkBlackout starts every host again with nothing missing, where each votes in 15 electorates of three eighths of the mesh.
+// It reports the simulated time until the last has compared its history, and a host's frames and bytes until then, beside those of an idle time as long.
+func BenchmarkBlackout(b *testing.B) {
+	for _, name := range []string{"grid118", "grid300", "grid800"} {
+		b.Run(name, func(b *testing.B) {
+			grid, err := topology.Read("../../../topologies/" + name + ".csv")
+			if err != nil {
+				b.Fatal(err)
+			}
+			body, hosts := gridBody(grid), len(grid.Names)
+			body.Agents, body.Authorities, body.Issued = nil, nil, sim.Epoch
+			for id := range hosts {
+				body.Agents = append(body.Agents, manifest.Agent{Name: strconv.Itoa(id), Host: core.HostID(id)})
+			}
+			draw := rand.New(rand.NewPCG(1, 1))
+			for id := range 40 {
+				authority := manifest.Authority{Name: "a" + strconv.Itoa(id)}
+				for _, voter := range slices.Sorted(slices.Values(draw.Perm(hosts)[:3*hosts/8])) {
+					authority.Voters = append(authority.Voters, manifest.AgentID(voter))
+				}
+				authority.Openers = []core.HostID{core.HostID(authority.Voters[id%len(authority.Voters)])}
+				body.Authorities = append(body.Authorities, authority)
+			}
+			mesh := sim.New(sim.Options{Body: body})
+			settle := func() time.Duration {
+				began := mesh.Now()
+				for busy := true; busy && mesh.Now()-began < 10*time.Minute; {
+					mesh.Run(time.Second)
+					busy = slices.ContainsFunc(mesh.Hosts, func(h *sim.Host) bool { return len(h.Node.Rounds.History.Copying()) > 0 })
+				}
+				return mesh.Now() - began
+			}
+			sent := func() (frames, kiB float64) {
+				for _, h := range mesh.Hosts {
+					stats := h.Node.Relay.Stats()
+					frames, kiB = frames+float64(stats.FramesSent)/float64(hosts), kiB+float64(stats.BytesSent)/1024/float64(hosts)
+				}
+				return frames, kiB
+			}
+			first := settle()
+			for b.Loop() {
+				for _, h := range mesh.Hosts {
+					h.Crash()
+				}
+				for _, h := range mesh.Hosts {
+					h.Start()
+				}
+				took := settle()
+				frames, kiB := sent()
+				mesh.Run(took)
+				laterFrames, laterKiB := sent()
+				b.ReportMetric(first.Seconds(), "s/first-start")
+				b.ReportMetric(took.Seconds(), "s/restart")
+				b.ReportMetric(frames, "frames/host")
+				b.ReportMetric(kiB, "KiB/host")
+				b.ReportMetric(laterFrames-frames, "idle-frames/host")
+				b.ReportMetric(laterKiB-kiB, "idle-KiB/host")
+			}
 		})
 	}
 }

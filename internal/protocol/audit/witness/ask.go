@@ -16,6 +16,8 @@ import (
 
 const (
 	answerWait = 3 * time.Second
+	// replayCost is about what checking one block takes.
+	replayCost = 200 * time.Microsecond
 	// maxAsked bounds the challenges to one host that await an answer or its replay.
 	maxAsked = 6
 	// A host is suspect after refusalsToSuspect challenges in a row that it has not met, until suspicionLasts has passed.
@@ -80,6 +82,7 @@ func (w *Witness) challenge(path core.Path, c Challenge, shown func(*block.Heade
 		}
 		chain, known := w.env.Chain, w.known(host, &c)
 		var found replayed
+		w.env.SpendSpare(time.Duration(len(c.Heights)) * replayCost)
 		w.work(func() { found = replay(chain, host, &c, answer, known) }, func() {
 			w.report(found.proof, host)
 			for _, header := range found.headers {

@@ -46,7 +46,7 @@ const forged = -1
 // repeats reports whether a flood from a neighbour has been seen. If so, a copy that waits for that neighbour can be dropped.
 func (r *Relay) repeats(l *link, hash *keys.Hash) bool {
 	seen := r.floods.seen.has(hash)
-	if seen && l.queue.bytes > 0 {
+	if seen && l.queue.bytes+l.background.queue.bytes > 0 {
 		l.crossed.add(hash)
 	}
 	return seen

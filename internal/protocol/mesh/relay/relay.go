@@ -119,8 +119,9 @@ type link struct {
 	unread      []unread
 	unreadBytes int
 
-	queue queue
-	brake brake
+	queue      queue
+	background background
+	brake      brake
 	// crossed holds the floods that the neighbour has sent too, since the queue was last empty.
 	crossed recent
 	// budget is the size of a full frame, which follows the link's speed.
@@ -172,7 +173,7 @@ func (r *Relay) Up(neighbour core.HostID) bool { return r.link(neighbour) != nil
 // Queued returns about how many bytes wait for a neighbour.
 func (r *Relay) Queued(neighbour core.HostID) int {
 	if l := r.link(neighbour); l != nil {
-		return l.queue.bytes
+		return l.queue.bytes + l.background.queue.bytes
 	}
 	return 0
 }
@@ -190,7 +191,7 @@ func (r *Relay) linkUp(peer core.HostID) {
 	if r.neighbours[peer] == nil {
 		r.neighbours[peer] = &neighbour{forwarded: newForwarded()}
 	}
-	r.links = append(r.links, &link{peer: peer, neighbour: r.neighbours[peer], budget: startBudget, queue: queue{spare: &r.spare}})
+	r.links = append(r.links, &link{peer: peer, neighbour: r.neighbours[peer], budget: startBudget, queue: queue{spare: &r.spare}, background: background{queue: queue{spare: &r.spare}}})
 	slices.SortFunc(r.links, func(a, b *link) int { return cmp.Compare(a.peer, b.peer) })
 }
 
@@ -269,6 +270,12 @@ func (r *Relay) Enqueue(to core.HostID, packet block.Packet) bool {
 }
 
 func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, haste haste) {
+	r.serial++
+	it := r.spare.item()
+	*it = item{Packet: *packet, serial: r.serial, haste: haste, queuedAt: r.env.Now()}
+	if r.hold(l, it, from, flow) {
+		return
+	}
 	if haste == afterAuditDelay && l.queue.count[haste] == 0 {
 		l.auditDue = r.env.Now() + auditDelay
 	}
@@ -284,9 +291,6 @@ func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, h
 			l.urgentDue = due
 		}
 	}
-	r.serial++
-	it := r.spare.item()
-	*it = item{Packet: *packet, serial: r.serial, haste: haste, queuedAt: r.env.Now()}
 	if l.blocked && from != r.env.Self && !packet.Flooded {
 		it.Raw, it.Source = slices.Clone(it.Raw), slices.Clone(it.Source) // Or a small packet that waits would keep its whole frame in memory.
 	}

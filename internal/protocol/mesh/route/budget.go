@@ -13,6 +13,8 @@ import (
 const (
 	// A new path costs pathPrice, and pricePerHost for each search of the graph. They then take a small share of a core in any mesh.
 	pathPrice, pricePerHost = 25 * time.Millisecond, 10 * time.Microsecond
+	// pricePerWork is about how many times the processor time that is.
+	pricePerWork = 50
 	// copyRate is the bytes a second that copies and trials may add, each with about packetOverhead.
 	copyRate, packetOverhead = 16 << 10, 300
 	// Those may run the budget into a debt of spareDebt. Past mostDebt a lost path is tried again.
@@ -22,7 +24,9 @@ const (
 func (r *Router) affords(debt time.Duration) bool { return r.budget.Debt(r.env.Now()) < debt }
 
 func (r *Router) spendOnPath(searches int) {
-	r.budget.Spend(r.env.Now(), pathPrice+time.Duration(searches*len(r.env.Manifest().Hosts))*pricePerHost)
+	price := pathPrice + time.Duration(searches*len(r.env.Manifest().Hosts))*pricePerHost
+	r.budget.Spend(r.env.Now(), price)
+	r.env.SpendSpare(price / pricePerWork)
 }
 
 func (r *Router) spendOnPacket(size int) {

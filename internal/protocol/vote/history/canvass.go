@@ -41,22 +41,40 @@ func (c *canvass) add(hosts []core.HostID) {
 	for _, i := range c.env.Rand.Perm(len(hosts)) {
 		if host := hosts[i]; !c.asked.Has(int(host)) {
 			c.asked.Add(int(host))
-			place++
+			if !c.takesTurns() {
+				place++
+			}
 			c.env.After(time.Duration(max(0, place-askAtOnce))*c.gap, func() { c.try(host, 0) })
 		}
 	}
 }
 
+// takesTurns reports whether the request is one of catching up, which a peer answers at once.
+func (c *canvass) takesTurns() bool { return c.query.kind == kindGreeting || c.query.kind == kindIDs }
+
+// crawls reports whether a survey of a few hosts takes turns too. On thin links, all hosts' surveys at once would only wait until each was given up.
+func (c *canvass) crawls() bool {
+	return c.query.kind == kindSurvey && c.turns.narrowed() && c.asked.Count() <= askAtOnce
+}
+
 func (c *canvass) try(host core.HostID, failures int) {
-	if c.stopped {
-		return
+	switch {
+	case c.stopped:
+	case c.takesTurns() || c.crawls():
+		c.inTurn(pressing, host, errand{wanted: func() bool { return !c.stopped }, run: func(ended func()) { c.put(host, failures, ended) }})
+	default:
+		c.put(host, failures, func() {})
 	}
+}
+
+func (c *canvass) put(host core.HostID, failures int, ended func()) {
 	if c.query.kind == kindGreeting { // It tells this host's uptime and marks as they are now.
 		c.query = c.greetingQuery()
 	}
 	blame := c.gap == readGap || (failures >= blameAfter && !c.lenient)
 	began := c.env.Now()
-	c.ask(asking{query: c.query, to: host, wanted: func() bool { return !c.stopped }, blame: blame, forReader: c.gap == readGap, done: func(r *wire.Reader) {
+	c.ask(asking{query: c.query, to: host, wanted: func() bool { return !c.stopped }, blame: blame, forReader: c.gap == readGap, brief: c.takesTurns() || c.query.kind == kindSurvey, done: func(r *wire.Reader) {
+		ended()
 		settled := c.stopped || (r != nil && c.onAnswer(host, r))
 		wait, failed := backoff(failures), failures+1
 		// A host that has answered before has started, so a request that got lost on the way needs another path, and no pause.
@@ -78,7 +96,7 @@ func (c *canvass) holdsUpStart(failures int) bool {
 // hedge asks the silent once more, by other paths. A dead relay takes many requests, and each would cost a reader answerWait.
 // A host does so once in that time, since all its reads share the new paths, and many reads may themselves be what fills a link.
 func (c *canvass) hedge(heard wire.Bits) {
-	if c.stopped || !c.exchange.hedges.Take(c.env.Now(), answerWait, 1) {
+	if c.stopped || c.turns.patience() > answerWait || !c.exchange.hedges.Take(c.env.Now(), answerWait, 1) {
 		return
 	}
 	for silent := range c.asked.All() {

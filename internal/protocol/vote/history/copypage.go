@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// recordCost is the pause that each copied record earns. Checking one takes about a quarter of that.
-	recordCost = 4 * time.Millisecond
+	// A peer's pages have room for firstRoom bytes, and for up to maxDoublings times twice that while they come quickly.
+	firstRoom, maxDoublings = 15 << 9, 3
 	// A request lists what this host holds in up to maxWindows runs of pageSlots, and stops early at maxHeld spans.
 	maxWindows, maxHeld = 32, 128
 )
@@ -32,7 +32,16 @@ func (l *Log) lacking(span Span) pageRequest {
 // copyPage fetches what a peer holds and this host lacks at the top of a span. done is given nil unless this host now has all that the page showed.
 func (l *Log) copyPage(a asking, span Span, style pageStyle, done func(*page)) {
 	q := l.lacking(span)
-	q.pageStyle = style
+	q.pageStyle, a.brief = style, style.brief
+	if peer, began, ended := l.peer(a.to), l.env.Now(), a.ended; !style.brief {
+		q.doublings = peer.pageDoublings
+		a.ended = func() {
+			peer.fitPages(l.env.Now()-began, l.env.ShortOfCPU())
+			if ended != nil {
+				ended()
+			}
+		}
+	}
 	if a.wanted == nil {
 		a.wanted = func() bool { return true }
 	}
@@ -41,7 +50,6 @@ func (l *Log) copyPage(a asking, span Span, style pageStyle, done func(*page)) {
 			done(nil)
 			return
 		}
-		l.copyAt = max(l.copyAt, l.env.Now()) + time.Duration(len(p.records))*recordCost
 		kept := len(p.records) == 0 || l.env.Disk.Err() == nil
 		for _, round := range p.open {
 			if l.rounds != nil {
@@ -58,4 +66,13 @@ func (l *Log) copyPage(a asking, span Span, style pageStyle, done func(*page)) {
 		}
 		done(p)
 	})
+}
+
+// fitPages sizes a peer's next page by the time that the last one took.
+func (p *peer) fitPages(took time.Duration, shortOfCPU bool) {
+	if took > slowTrip || shortOfCPU {
+		p.pageDoublings = max(p.pageDoublings-1, 0)
+	} else if took < slowTrip/2 {
+		p.pageDoublings = min(p.pageDoublings+1, maxDoublings)
+	}
 }

@@ -31,9 +31,14 @@ func (l *Log) Lie(below uint64) {
 func (l *Log) CopyingIDs() bool { return l.ids != nil }
 
 // AsksForPage reports whether a packet is a request for a page.
-func AsksForPage(p core.Packet) bool {
+func AsksForPage(p core.Packet) bool { return asks(p, kindPage) || asks(p, kindPages) }
+
+// Greets reports whether it is a greeting.
+func Greets(p core.Packet) bool { return asks(p, kindGreeting) }
+
+func asks(p core.Packet, what kind) bool {
 	s, err := core.DecodeStatement(p.Payload[1:], PurposeRequest)
 	r := wire.NewReader(s.Body)
 	_, _, _ = r.Uint(), r.Fixed64(), r.Uint()
-	return err == nil && p.Payload[0] == packetRequest && kind(r.Uint()) == kindPage
+	return err == nil && p.Payload[0] == packetRequest && kind(r.Uint()) == what
 }

@@ -86,11 +86,10 @@ type History struct {
 	greeting greeting
 	former   formerArchivers
 	lookups  int
-	// surveys paces readers' requests, and the others those of comparisons with large electorates.
-	surveys, comparing, comparingToVote, comparingAtLeisure pace.Allowance
-	// copyAt is when this host may next check a page that no reader waits for.
-	copyAt time.Duration
-	// bulk begins the checks of such pages. The first is running.
+	// surveys paces readers' requests, and turns those of catching up.
+	surveys pace.Allowance
+	turns   *turns
+	// bulk begins the checks of the pages that no reader waits for. The first is running.
 	bulk []func()
 	// awaited counts the authorities whose recent outcomes a starting host still waits for.
 	awaited int
@@ -101,6 +100,7 @@ type History struct {
 func New(env *core.Env, judge Terms) *History {
 	h := &History{KeepFor: DefaultKeep, RememberFor: RememberIDs, env: env, logs: map[manifest.AuthorityID]*Log{}, judge: judge, met: env.CatchUp.Need("recent outcomes")}
 	h.exchange.init(h)
+	h.turns = newTurns(env)
 	env.Ports[core.PortHistory] = h.receive
 	env.Started.Watch(func() {
 		h.startedUnder, h.firstReading = env.Manifest().Number, env.Wall().Add(-env.Now())
@@ -114,7 +114,10 @@ func New(env *core.Env, judge Terms) *History {
 	env.StandingChanged.Watch(func() { h.each(func(l *Log) { l.debt.comparison.judgeSoon() }) })
 	env.RowsLost.Watch(h.rowsLost)
 	env.LinkUp.Watch(func(core.HostID) { h.hurry() })
-	env.HostRestarted.Watch(func(host core.HostID) { h.each(func(l *Log) { l.debt.comparison.hurryFor(host) }) })
+	env.HostRestarted.Watch(func(host core.HostID) {
+		h.peer(host).silent = false
+		h.each(func(l *Log) { l.debt.comparison.hurryFor(host) })
+	})
 	return h
 }
 

@@ -1,8 +1,10 @@
 package history
 
 import (
+	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -12,12 +14,15 @@ import (
 )
 
 const (
-	// pageSlots bounds the slots that one page looks at, and pageEntries and pageBytes those that it carries.
-	pageSlots   = 512
-	pageEntries = 32
-	pageBytes   = core.MaxPayload - 2<<10
+	// pageSlots bounds the slots that one page looks at. One of a reader's size carries pageEntries at most, and has readerDoublings.
+	pageSlots                    = 512
+	pageEntries, readerDoublings = 32, 1
+	// pageBytes leaves room in an answer for the entry that passes it, and for marks.
+	pageBytes = maxAnswer - 20<<10
 	// A brief page ends after briefBytes.
 	briefBytes = 2 << 10
+	// recordCost is about what checking a record takes.
+	recordCost = time.Millisecond
 )
 
 // pageRequest asks a peer for what it holds of some slots, newest first, apart from those in have.
@@ -25,6 +30,8 @@ type pageRequest struct {
 	Span
 	have Spans
 	pageStyle
+	// doublings says how large a page may be, unless it is brief.
+	doublings int
 }
 
 // pageStyle says whether a page should be brief, and whether the peer should seal the slots of ended terms before it lists them.
@@ -36,6 +43,7 @@ func (q pageRequest) Put(w *wire.Writer) {
 	q.have.Put(w)
 	w.Bool(q.brief)
 	w.Bool(q.seal)
+	w.Count(q.doublings)
 }
 
 // page answers a pageRequest. Its entries carry their own signatures; that nothing is left out is only the peer's word.
@@ -96,21 +104,22 @@ func (p *page) Put(w *wire.Writer) {
 
 func readPage(r *wire.Reader) *page {
 	p := &page{reached: r.Uint(), boundaries: r.Bytes(core.MaxPayload)}
-	p.records, p.open, p.standing = wire.List(r, pageEntries, tally.ReadRecord), wire.List(r, pageEntries, readOpenRound), readStanding(r)
+	p.records, p.open, p.standing = wire.List(r, pageEntries/2<<maxDoublings, tally.ReadRecord), wire.List(r, pageEntries, readOpenRound), readStanding(r)
 	return p
 }
 
-func (l *Log) onPage(r *wire.Reader, answer func([]byte)) {
-	q := pageRequest{Span{From: r.Uint(), Below: r.Uint()}, interval.ReadSet(r), pageStyle{r.Bool(), r.Bool()}}
+func (l *Log) onPage(asker core.HostID, r *wire.Reader, answer func([]byte)) {
+	q := pageRequest{Span{From: r.Uint(), Below: r.Uint()}, interval.ReadSet(r), pageStyle{r.Bool(), r.Bool()}, r.Below(maxDoublings + 1)}
 	if r.Finish() != nil {
 		return
 	}
-	p, size, room := &page{reached: q.Below, standing: l.standing(q.seal)}, 0, pageBytes/2
+	p := &page{reached: q.Below, standing: l.standing(q.seal), boundaries: l.judge.Boundaries(l.id)}
+	size, room := 0, min(firstRoom<<q.doublings, max(firstRoom, pageBytes-len(p.boundaries)))
 	if q.brief {
 		room = briefBytes
+		l.turns.askedBy(asker)
 	}
-	p.boundaries = l.judge.Boundaries(l.id)
-	for i := 0; i < pageSlots && len(p.records)+len(p.open) < pageEntries && size < room; i++ {
+	for i := 0; i < pageSlots && len(p.records) < pageEntries/2<<q.doublings && len(p.open) < pageEntries && size < room; i++ {
 		slot := l.LastUsed(p.reached)
 		if slot < max(q.From, 1) {
 			p.reached = q.From
@@ -123,6 +132,7 @@ func (l *Log) onPage(r *wire.Reader, answer func([]byte)) {
 			size += l.addToPage(p, slot)
 		}
 	}
+	l.peer(asker).served.Spend(l.env.Now(), time.Duration(size/(3*firstRoom))*requestGap) // A large page counts as two or three.
 	answer(tally.Encode(p))
 }
 
@@ -152,6 +162,9 @@ func (l *Log) fetch(a asking, q pageRequest, done func(*page)) {
 		}
 	}
 	a.query, a.done = l.query(kindPage, q), func(r *wire.Reader) {
+		if a.ended != nil {
+			a.ended()
+		}
 		if r == nil {
 			finish(nil)
 			return
@@ -169,7 +182,11 @@ func (l *Log) fetch(a asking, q pageRequest, done func(*page)) {
 		p.full = p.reached > q.From
 		l.takeStarts(a.to, p.boundaries, func() { l.takePage(a, p, finish) })
 	}
-	l.ask(a)
+	if a.brief {
+		l.askTogether(a)
+	} else {
+		l.ask(a)
+	}
 }
 
 func (l *Log) takePage(a asking, p *page, done func(*page)) {
@@ -177,7 +194,9 @@ func (l *Log) takePage(a asking, p *page, done func(*page)) {
 	p.open = slices.DeleteFunc(p.open, func(o *OpenRound) bool {
 		return l.Decided(o.Slot.Number) || (l.rounds != nil && !l.rounds.Wants(o) && !l.newLock(o))
 	})
-	if len(p.records)+len(p.open) == 0 {
+	// So is a record that has come by another way since it was asked for.
+	news := slices.DeleteFunc(slices.Clone(p.records), l.holdsCopyOf)
+	if len(news)+len(p.open) == 0 {
 		done(p)
 		return
 	}
@@ -185,8 +204,11 @@ func (l *Log) takePage(a asking, p *page, done func(*page)) {
 	if a.bulk {
 		check = l.checkInTurn
 	}
+	if !a.forReader {
+		l.env.SpendSpare(time.Duration(len(news)+len(p.open)) * recordCost)
+	}
 	check(func(chain *manifest.Chain) error {
-		verdicts := tally.VerifyRecords(chain, p.records)
+		verdicts := tally.VerifyRecords(chain, news)
 		for _, round := range p.open {
 			verdicts = append(verdicts, round.verify(chain))
 		}
@@ -218,4 +240,9 @@ func (l *Log) takePage(a asking, p *page, done func(*page)) {
 		}
 		done(p)
 	})
+}
+
+func (l *Log) holdsCopyOf(record *tally.Record) bool {
+	held := l.Record(record.Slot.Number)
+	return held != nil && bytes.Equal(held.Encode(), record.Encode())
 }

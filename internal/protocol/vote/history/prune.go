@@ -253,7 +253,7 @@ func (l *Log) onHolds(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	have := spansOf(held)
 	if !slices.Equal(have, q.slots) {
 		l.peer(asker).served.Spend(l.env.Now(), pageEntries*requestGap)
-		l.fetch(asking{to: asker, wanted: l.archives}, pageRequest{Span: Span{From: q.slots[0].From, Below: q.slots[len(q.slots)-1].Below}, have: have}, func(*page) {})
+		l.fetch(asking{to: asker, wanted: l.archives}, pageRequest{Span: Span{From: q.slots[0].From, Below: q.slots[len(q.slots)-1].Below}, have: have, doublings: readerDoublings}, func(*page) {})
 	}
 	l.env.Disk.Sync(func(err error) {
 		if err == nil {

@@ -122,10 +122,37 @@ func (p *idPage) onAnswer(host core.HostID, r *wire.Reader) bool {
 }
 
 // conclude ends the page once the answers are enough. Liars may answer first, so the rest get their time.
+// Those that have let that time pass before get none while no id is in doubt, or the dead would hold up each page.
 func (p *idPage) conclude() {
-	if (p.patient || p.answered.Count() == p.canvass.asked.Count()) && p.enough() {
+	awaited, absent := 0, 0
+	for host := range p.canvass.asked.All() {
+		if !p.answered.Has(host) && p.peer(core.HostID(host)).silent {
+			absent++
+		} else if !p.answered.Has(host) {
+			awaited++
+		}
+	}
+	if (p.patient || (awaited == 0 && (absent == 0 || !p.inDoubt()))) && p.enough() {
 		p.finish()
 	}
+}
+
+func (p *idPage) inDoubt() bool {
+	for used := range p.vouchers {
+		if used.id != "" && used.slot < p.reached && !p.vouched(used) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *idPage) vouched(used usedID) bool {
+	hosts := p.vouchers[used]
+	return p.archiversVouch(hosts) || slices.ContainsFunc(p.held, func(term holding) bool {
+		members := among(term.Agreement, hosts)
+		kept := len(term.Members) == 1 && slices.ContainsFunc(p.helpers(term.Agreement), func(host core.HostID) bool { return hosts.Has(int(host)) })
+		return kept || term.IncludesHonest(members) || (len(members) > 0 && p.othersSuffice(term.Agreement, members))
+	})
 }
 
 func among(a tally.Agreement, hosts wire.Bits) wire.Bits {
@@ -137,14 +164,9 @@ func (p *idPage) finish() {
 		return
 	}
 	for _, used := range slices.SortedFunc(maps.Keys(p.vouchers), func(a, b usedID) int { return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(a.id, b.id)) }) {
-		vouched := slices.ContainsFunc(p.held, func(term holding) bool {
-			members := among(term.Agreement, p.vouchers[used])
-			kept := len(term.Members) == 1 && slices.ContainsFunc(p.helpers(term.Agreement), func(host core.HostID) bool { return p.vouchers[used].Has(int(host)) })
-			return kept || term.IncludesHonest(members) || (len(members) > 0 && p.othersSuffice(term.Agreement, members))
-		}) || p.archiversVouch(p.vouchers[used])
 		switch first, taken := p.RoundOf(used.id); {
 		case used.id == "" || (taken && first.Slot == used.slot):
-		case vouched:
+		case p.vouched(used):
 			p.env.Disk.Put(prunedIDTable, p.key(used.slot), []byte(used.id))
 			p.env.PutNumber(idTable, p.idKey(used.id), used.slot)
 		case used.slot < p.reached: // It may be a lie, or the only honest referee's word.

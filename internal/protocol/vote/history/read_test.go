@@ -293,26 +293,6 @@ func TestReadsOfALargeElectorateKeepToAFixedRate(t *testing.T) {
 	}
 }
 
-func TestCatchingUpKeepsToItsShare(t *testing.T) {
-	body := layout(4, 4)
-	body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, time.Second
-	w := newWorld(t, body)
-	const rounds = 600
-	for range rounds {
-		w.open()
-	}
-	w.Run(period)
-	w.restart(1, sim.NewDisk())
-	w.Run(time.Second)
-	if copied := w.count(1); copied < 100 || copied > 320 {
-		t.Errorf("%d outcomes were copied in a second", copied)
-	}
-	w.Run(3 * time.Second)
-	if copied := w.count(1); copied != rounds {
-		t.Errorf("%d of %d outcomes were copied in the end", copied, rounds)
-	}
-}
-
 func TestFalseMarkGetsItsSenderIgnored(t *testing.T) {
 	w := newWorld(t, layout(5, 4))
 	slot, served := w.save(), 0

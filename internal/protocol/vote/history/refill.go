@@ -125,7 +125,7 @@ func (l *Log) refillFrom(keeper core.HostID, r *Span, misses int) {
 				return
 			}
 			r.Below = p.reached
-			l.env.After(max(0, l.copyAt-l.env.Now()), func() { l.refillFrom(keeper, r, 0) })
+			l.env.After(l.env.UntilSpare(), func() { l.refillFrom(keeper, r, 0) })
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -19,7 +20,7 @@ func TestStartInALargeElectorateGreetsOnlyASample(t *testing.T) {
 	}
 	var greeted wire.Bits
 	w.tap = func(to core.HostID, p core.Packet) bool {
-		if p.Origin == 29 {
+		if p.Origin == 29 && history.Greets(p) {
 			greeted.Add(int(to))
 		}
 		return true

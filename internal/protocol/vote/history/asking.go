@@ -1,0 +1,140 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// asking is one request on its way.
+type asking struct {
+	query
+	to core.HostID
+	// wanted says whether the answer is still of use. blame says whether its absence counts against
+	// the path: that leads to flooded searches, so it is for requests that something waits on.
+	wanted func() bool
+	blame  bool
+	// forReader keeps the wait as short as other answers allow, so that a lost request is repeated before the read gives up.
+	forReader bool
+	// flood sends the request by every way, past relays that drop all else.
+	flood bool
+	// bulk marks a page that is one of many, and that nobody waits for alone.
+	bulk bool
+	// brief marks a request that the peer answers at once and in few bytes, so that its round trip is the mesh's.
+	brief bool
+	// more is how many requests it holds beside the first.
+	more int
+	// ended, if set, is called when the answer to a request for a page has come or been given up, before it is checked.
+	ended func()
+	// done is given the answer's body once its marks have been taken, or nil if none came.
+	done func(*wire.Reader)
+}
+
+// ask sends a request as soon as this host's share on the peer allows.
+func (h *History) ask(a asking) {
+	if a.to == h.env.Self {
+		h.env.After(0, func() { h.serve(a.to, a.query, func(_ []*Mark, body []byte) { a.done(wire.NewReader(body)) }) })
+		return
+	}
+	p, now := h.peer(a.to), h.env.Now()
+	wait := p.asked.Wait(now, requestGap, requestBurst/2)
+	p.asked.Spend(now, time.Duration(1+a.more)*requestGap)
+	h.env.After(wait, func() {
+		sent := a.wanted() && h.heeds(a.to) && h.send(a)
+		if !sent {
+			a.done(nil)
+		}
+	})
+}
+
+// overdueAfter returns how long a request's answer may take, by what this host knows now.
+func (h *History) overdueAfter(a *asking) time.Duration {
+	wait := max(answerWait, h.turns.patience())
+	if !a.forReader {
+		wait = max(wait, min(h.peer(a.to).trip*3/2, slowWait))
+	}
+	return wait
+}
+
+func (h *History) send(a asking) bool {
+	var path core.Path
+	var id uint64
+	var overdue core.Timer
+	p, sentAt, givenUp := h.peer(a.to), h.env.Now(), false
+	listen := slowWait
+	if a.forReader { // Many reads may wait for the same dead hosts, and fill the matcher.
+		listen = h.overdueAfter(&a)
+	}
+	giveUp := func() {
+		givenUp, p.trip, p.silent = true, 0, p.silent || a.brief
+		if a.blame && a.wanted() {
+			h.env.Routes.Lost(path)
+		}
+		a.done(nil)
+	}
+	var wait func()
+	wait = func() {
+		if left := sentAt + h.overdueAfter(&a) - h.env.Now(); left > 0 {
+			overdue = h.env.After(left, wait)
+		} else {
+			giveUp()
+		}
+	}
+	sent := h.exchange.matcher.Ask(a.to, listen, func(drawn uint64) (sent bool) {
+		id = drawn
+		path, sent = h.transmit(&a, id)
+		return sent
+	}, func(data []byte, _ bool) {
+		overdue.Stop()
+		s, err := core.DecodeStatement(data, PurposeAnswer)
+		r := wire.NewReader(s.Body)
+		answered, marks := r.Fixed64(), readMarks(r)
+		genuine := err == nil && r.Err() == nil && answered == id && s.Host == a.to && s.VerifyCurrent(h.env.Chain) == nil
+		trip := h.env.Now() - sentAt
+		if genuine {
+			p.trip = trip
+		}
+		if genuine && a.brief { // A late one says most about the mesh.
+			h.turns.note(trip)
+		}
+		if genuine && (a.blame || a.brief) && !h.exchange.flooded { // However late, it ends the searches for that host.
+			h.env.Routes.Delivered(path, trip)
+		}
+		if givenUp {
+			return
+		} else if !genuine {
+			giveUp()
+			return
+		}
+		p.answered = true
+		if a.kind == kindGreeting && slices.ContainsFunc(marks, h.early) { // This host must not count as informed without the mark.
+			r = nil
+		}
+		h.takeMarks(a.to, marks, func() { a.done(r) })
+	})
+	if sent {
+		wait()
+	}
+	return sent
+}
+
+// transmit signs a request, and sends it. A flooded one has no path.
+func (h *History) transmit(a *asking, id uint64) (core.Path, bool) {
+	p := h.peer(a.to)
+	p.sent++
+	var w wire.Writer
+	wire.PutID(&w, a.to)
+	w.Fixed64(id)
+	w.Uint(p.sent)
+	w.Uint(uint64(a.kind))
+	wire.PutID(&w, a.authority)
+	w.Raw(a.body)
+	s := h.env.Sign(PurposeRequest, w)
+	packet := slices.Concat([]byte{packetRequest}, s.Encode())
+	if a.flood {
+		return nil, h.env.Net.Flood(nil, core.PortHistory, core.ClassMessage, packet)
+	}
+	return h.env.Routes.Send(a.to, core.PortHistory, core.ClassMessage, packet)
+}

@@ -1,0 +1,51 @@
+# What catching up may cost
+
+## The problem
+
+A hub and 12 substations on 64 kbit/s lines lost power for 30 s. A minute after it came back, the lines still carried 68 kbit/s with no round running, and a sag opened none of 13 breakers.
+In that minute one host had counted 352 lost packets and flooded 56 searches, and no relay had dropped anything on purpose. The simulator shows the same, and stays there.
+
+1. At a start each host greets every voter, asks each for a page, and its gateway has it survey them all about the missed slots. A packet costs about 500 bytes with its frame and proofs, so that is 6 s of each line.
+2. A request counted as lost after 2 s, and a comparison repeated it after 0.4 s. Two losses make a search, which crosses every line.
+3. Answers that came late were thrown away, and nothing told the router of them. So the searches went on.
+4. All of this stood in the socket and in the line's buffer, where a vote cannot overtake it.
+
+Apart from that, a host asked each referee once for each authority: 3,000 requests at 800 hosts.
+
+## What was built, and what each part gained
+
+Simulated times are until all 13 hosts have compared their history at 64 kbit/s. They are single runs, in the order in which the parts were added.
+
+| Part | Result |
+| --- | --- |
+| Before | 0 of 13 breakers. Simulated with readers: not done after 45 s |
+| Links measure their rate, and the relay holds history and searches to it. A window of peers, and waits that follow the answers | 13 of 13 breakers, but the real lines stayed full. Simulated without readers: 23 s. In a test of the hold alone, the slowest vote fell from 16 s to under 0.5 s |
+| Late answers count as round trips, and a thin link lengthens the wait before any has come | 18 s |
+| Late answers reach the router | No change in the simulator, and the real lines stayed full |
+| Readers' surveys wait as long, and are not hedged meanwhile. A read lasts longer while answers are slow | With readers: 30 s, and 54 s at 40 kbit/s |
+| While answers are slow, a survey of up to 32 hosts takes turns too, and each report gives its read more time | Once audits were no longer held, 40 kbit/s was not done after 90 s. With this: 27 s at 64 kbit/s, 77 s at 40, and 111 s at the 35 that `plan` asks for |
+| One packet for a peer's authorities | With 10 authorities of 30 voters, 24 requests and not 200 |
+| Pages that grow to 44 KiB, and a pause only for the work itself | Copying was capped at 250 rounds a second. Simulated, 1,000 rounds now take under 2 s with two of seven voters dead |
+| A page of pruned ids does not wait again for the silent, unless an id is in doubt | One wait of 2 s in all, and not one for each 128 ids |
+| A peer that was late once gets one and a half times its own last trip, and not 8 s | A lost request to it costs 2 s |
+
+## Wrong guesses
+
+- **The comparison is the loop.** It starts it. After it was mended the real lines stayed full, with bursts of losses 2.05 s apart: gateways' reads, each given up after 6 s and begun again. The first simulated test had no readers, and passed.
+- **Audits can wait with the rest.** Held behind a full link's messages, they made a confirmed message expire in `TestFullPathRefusesWhatWouldExpireAndStaysFull`. That was not traced. They are counted and not held, since an audit that takes 3 s makes a suspect.
+- **The last five round trips tell the mesh's.** Peers that answer late on purpose are always the last. It is now the median of all that were asked together.
+- **A rate may rise whenever the line is in use.** It then sat at the line's limit. It now holds for 30 s.
+
+## Not built
+
+| Option | Why not |
+| --- | --- |
+| Each host floods one signed digest, which names the starts that it knows of | It is the only way under one signature for each pair of hosts. But a lone restart needs the requests anyway, and an answer would no longer be to one asker's question |
+| Leave the slots since the start out of a comparison | Answers would never carry a running round. But a host whose clock was ahead may have signed there |
+| Send history in the class of audits | Each hop may hold it for 100 ms, and a small electorate must hear its referees at once |
+| One pace for audits and searches too | They spend from the host's one allowance, and copying has the rest. To make them wait for it would weaken the defence against droppers just when a mesh is strained |
+
+## Limits
+
+A link knows its rate only after it has been full for 2 s, and forgets it with its connection. The kernel gives it, so the lab's emulated links have none, and keep the older brake.
+The ids of pruned rounds still come 128 at a time from every voter, which is slow in a large electorate.
