@@ -5,6 +5,7 @@ package harness
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"io/fs"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var (
@@ -27,8 +29,11 @@ var (
 	builds   sync.Map // From a package's folder to the function that builds it once.
 )
 
-// Main is the body of TestMain in a package that uses the harness.
-func Main(m *testing.M) {
+// Main is the body of TestMain in a package that uses the harness. With -short, only the tests that are named here run.
+func Main(m *testing.M, short ...string) {
+	if flag.Parse(); testing.Short() && flag.Lookup("test.run").Value.String() == "" {
+		tooltest.Must(0, flag.Set("test.run", "^("+strings.Join(short, "|")+")$"))
+	}
 	var err error
 	binaries, err = os.MkdirTemp("", "qmesh")
 	if err != nil {
