@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -150,6 +151,7 @@ func opens(slot uint64, results ...*client.Result) answer {
 }
 
 func TestDecideProposesAgainOnlyWhenItsRoundCanNeverBeSaved(t *testing.T) {
+	tooltest.Slow(t)
 	crashes := func(results ...*client.Result) answer { return answer{results: results, present: 6} }
 	cutOff := func(results ...*client.Result) answer { return answer{results: results, present: 6, unknown: true} }
 	longAgo, uncertified := in(3, client.Failed, "m"), in(5, client.Failed, "other")
@@ -221,6 +223,7 @@ func TestDecideSaysSoWhenItsTallyIsNotInForce(t *testing.T) {
 }
 
 func TestDecideWaitsForAnUnconfirmedTallyUntilItExpires(t *testing.T) {
+	tooltest.Slow(t)
 	unconfirmed := func(left time.Duration) answer {
 		r := in(5, client.Saved, "m")
 		r.Unconfirmed, r.Expires, r.Motion.Expires = true, nil, timestamppb.New(time.Now().Add(left))

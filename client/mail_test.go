@@ -20,6 +20,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/memnet"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // mailWaitLimit is far beyond what any step needs.
@@ -112,6 +113,7 @@ func wantNumbered(t *testing.T, messages []client.Message, first, last uint64) {
 }
 
 func TestMailSurvivesTheLossOfEveryDisk(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b b-c"))
@@ -198,6 +200,7 @@ func TestReceiverThatStoresItsCursorBeforeItConfirmsLosesAndRepeatsNothing(t *te
 }
 
 func TestLargestPayloadsArriveAndLargerAreRefused(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
@@ -250,6 +253,7 @@ func TestMessagesThatCannotArriveAreReported(t *testing.T) {
 }
 
 func TestFullOutboxRefusesNewMessagesAndKeepsOldOnes(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
 	"github.com/quarantine-mesh/qmesh/blackbox/site"
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestASoundWideRecordKeepsEveryWidePromise(t *testing.T) {
@@ -163,6 +164,7 @@ var wideDoctorings = map[string]func(*story){
 }
 
 func TestEachWideCheckFailsOnADoctoredRecord(t *testing.T) {
+	tooltest.Slow(t)
 	sound, tried := newWideStory(t), map[string]bool{}
 	for name, doctor := range wideDoctorings {
 		check, _, _ := strings.Cut(name, ":")

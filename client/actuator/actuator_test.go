@@ -26,6 +26,7 @@ func disguised(evidence []byte) *client.Result {
 }
 
 func TestPromisesHoldAgainstAHostThatLies(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	h := loadHistory(t)
 	for name, test := range map[string]func(*testing.T, *script){
@@ -347,6 +348,7 @@ func TestAmountIsAnOrderOnlyWithTheProgramsOwnSteps(t *testing.T) {
 }
 
 func TestNoOrderIsMissedWhenTheHostComesBackWithAnyDisk(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := startMesh(t, hosttest.Deadline)

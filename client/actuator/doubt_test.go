@@ -106,6 +106,7 @@ const briefStall = 900 * time.Millisecond
 var errJammed = errors.New("the breaker is stuck")
 
 func TestNoOldOrderPassesForANewOne(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	h := loadHistory(t)
 	for name, test := range map[string]func(*testing.T, *ticking){

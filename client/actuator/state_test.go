@@ -10,12 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 var identity = strings.Repeat("1f", 32)
 
 func TestStateFileIsRefusedWithItsCause(t *testing.T) {
+	tooltest.Slow(t)
 	path := filepath.Join(t.TempDir(), "orders")
 	refused := func(path, network, authority string, want error) {
 		t.Helper()

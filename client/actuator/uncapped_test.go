@@ -26,6 +26,7 @@ func firstRelease(name string) (*manifest.Chain, *client.Result) {
 
 // Three rounds follow each other: for feeder 7 and 30 days, for feeder 8 and 7 days, and for feeder 7 and 2 s.
 func TestOrdersOfTheFirstReleaseAreFoundLongAfterTheCap(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	chain, month := firstRelease("month")
 	_, week := firstRelease("week")

@@ -3,9 +3,12 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestGridShedsInTwoStagesAndRestoresWhileAHostLies(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	output := wantStatus(t, lab(t, "grid"), 0)
 	for _, line := range []string{

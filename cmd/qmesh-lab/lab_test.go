@@ -68,6 +68,7 @@ func wantVerdict(t *testing.T, cmd *exec.Cmd, dir string) string {
 }
 
 func TestTheDemoAndTheFaultsKeepEveryTimeLimit(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	wantStatus(t, lab(t, "play", "../../internal/testkit/lab/demo/demo.toml", "--set", "duration=10s", "--out", t.TempDir()), 0)
 	wantStatus(t, lab(t, "play", "testdata/faults.toml", "--messages", "--out", t.TempDir()), 0)
@@ -191,6 +192,7 @@ func TestTwoLabsShareOneRunThroughFaults(t *testing.T) {
 }
 
 func TestALabThatIsStoppedLeavesNoHostRunning(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		out := t.TempDir()

@@ -61,6 +61,7 @@ func TestRestoreLeavesABreakerThatNoOrderHasShed(t *testing.T) {
 }
 
 func TestPermitEndsWithAnySignOfAnotherHand(t *testing.T) {
+	tooltest.Slow(t)
 	for name, meanwhile := range map[string]func(*bench){
 		"closed and opened": func(b *bench) { b.set("position", 0); b.set("position", 1) },
 		"in transit":        func(b *bench) { b.set("position", 3); b.set("position", 1) },
@@ -185,6 +186,7 @@ func TestGatewaysCloseWaitsUntilTheShedHasExpiredAndAnOperatorsDoesNot(t *testin
 }
 
 func TestOnlyAnOperatorRestoresAnOperatorsShedHoweverLateThatIsLearned(t *testing.T) {
+	tooltest.Slow(t)
 	for _, late := range []bool{false, true} {
 		onBench(t, declared, func(b *bench) {
 			b.shed("trip=1")
@@ -215,6 +217,7 @@ func TestOnlyAnOperatorRestoresAnOperatorsShedHoweverLateThatIsLearned(t *testin
 }
 
 func TestOnlyAnOperatorClosesByHand(t *testing.T) {
+	tooltest.Slow(t)
 	for question, winner := range map[string]string{"restore": "restore", "close site/feeder": "close"} {
 		for _, proposer := range []string{"gateway", ""} { // A motion of an earlier release may name only a host that has both.
 			onBench(t, declared, func(b *bench) {
@@ -262,6 +265,7 @@ func TestLockoutBarsARestoreForGoodAndOneThatCannotBeReadDelaysIt(t *testing.T) 
 }
 
 func TestCloseThatMayHaveArrivedIsNeverRepeated(t *testing.T) {
+	tooltest.Slow(t)
 	for _, answer := range []error{nil, errSilent, field.ErrFailed, field.ErrOddAnswer} {
 		eachRestore(t, func(b *bench, restore func()) {
 			b.shed("trip=1")
@@ -278,6 +282,7 @@ func TestCloseThatMayHaveArrivedIsNeverRepeated(t *testing.T) {
 }
 
 func TestCloseWaitsForItsDeviceItsDiskItsPositionAndTheAuthorities(t *testing.T) {
+	tooltest.Slow(t)
 	for name, c := range map[string]struct {
 		fault func(b *bench, on bool)
 		alarm string

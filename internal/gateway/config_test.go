@@ -186,6 +186,7 @@ func TestSecondGatewayOnOneStateFolderIsRefused(t *testing.T) {
 }
 
 func TestHostLinksNoFieldProtocol(t *testing.T) {
+	tooltest.Slow(t)
 	for program, want := range map[string]bool{"cmd/qmesh": false, "cmd/qmesh-gateway": true} {
 		linked, err := exec.Command("go", "list", "-deps", tooltest.InRepository(t, program)).Output()
 		if err != nil || regexp.MustCompile("modbus|mqtt|internal/gateway").Match(linked) != want {

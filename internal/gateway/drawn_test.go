@@ -375,6 +375,7 @@ func (j *judge) judgeEffect(s *story, paged bool) {
 }
 
 func TestBreakerIsClosedOnlyIfAShedOpenedItAndMissesNoOrderInSilence(t *testing.T) {
+	tooltest.Slow(t)
 	counts, n := map[string]int{}, *seedCount
 	if n == 0 {
 		n = uint64(tooltest.Sweep(100, 1000))

@@ -24,6 +24,7 @@ func (b *bench) sag(hertz float64, amount string) {
 }
 
 func TestSagThatDeepensIsAskedAboutAgainAndOneThatStaysIsNot(t *testing.T) {
+	tooltest.Slow(t)
 	onBench(t, declared, func(b *bench) {
 		b.sag(49.3, "30")
 		b.wantAsked(time.Minute, "")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var ownLevel = strings.Replace(level, `read_back = "mw"`, `read_back = "output"`, 1)
@@ -79,6 +80,7 @@ func TestRegisterThatReadsBeyondEveryStepSwallowsNoProposal(t *testing.T) {
 }
 
 func TestStandbyGoesByTheReadBackAndNotByWhatWasOrdered(t *testing.T) {
+	tooltest.Slow(t)
 	for refused, want := range map[bool]string{true: "", false: "mw=30"} {
 		onBench(t, level, func(b *bench) {
 			standby := b.addSite(stationTables + level)
@@ -99,6 +101,7 @@ func TestStandbyGoesByTheReadBackAndNotByWhatWasOrdered(t *testing.T) {
 }
 
 func TestUnreadableAmountOfAnOldFileIsLoweredByNoProposalAndWrittenByNoStandby(t *testing.T) {
+	tooltest.Slow(t)
 	onBench(t, oldAmount, func(b *bench) {
 		standby := b.addSite(stationTables + oldAmount)
 		b.automatic("shed", "60")

@@ -43,6 +43,7 @@ func runOn(t *testing.T, mesh *hosttest.Mesh, agent string, full bool) *bench {
 }
 
 func TestMeshShedsAndRestoresAndOnlyAnOrderByHandClosesWhatACrewOpened(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		body := sim.Layout("a-b b-c c-d d-a a-c")
 		main := &body.Authorities[0]

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -135,6 +136,7 @@ func TestShedInForceIsTrippedAfterAnyLossOfStateUnlessTheBreakerReadsOpen(t *tes
 }
 
 func TestOrderThatExpiredWhileTheGatewayWasDownIsMissed(t *testing.T) {
+	tooltest.Slow(t)
 	onBench(t, declared, func(b *bench) {
 		b.stop()
 		b.save(b.outcome("", "shed", "30"))

@@ -13,11 +13,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 func TestHostTakesNoForcedHandoverThatWouldUndoATally(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := startSquare(t)
@@ -43,6 +45,7 @@ func TestHostTakesNoForcedHandoverThatWouldUndoATally(t *testing.T) {
 }
 
 func TestHostIsNotRetiredWithAMessageThatOnlyItKnowsOf(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		body := sim.Layout("a-b b-c a-c")
@@ -71,6 +74,7 @@ func TestHostIsNotRetiredWithAMessageThatOnlyItKnowsOf(t *testing.T) {
 }
 
 func TestHostGetsNoNewMachineWithAMessageThatOnlyItKnowsOf(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b b-c a-c"))
@@ -91,6 +95,7 @@ func TestHostGetsNoNewMachineWithAMessageThatOnlyItKnowsOf(t *testing.T) {
 }
 
 func TestHostThatIsCutOffRetiresNoSilentHost(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		publishWhileCutOff(t, func(draft *manifest.Draft) {
@@ -101,6 +106,7 @@ func TestHostThatIsCutOffRetiresNoSilentHost(t *testing.T) {
 }
 
 func TestHostThatIsCutOffMovesNoAgentFromASilentHost(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		publishWhileCutOff(t, func(draft *manifest.Draft) { draft.Agents[0].Host = 1 })
@@ -108,6 +114,7 @@ func TestHostThatIsCutOffMovesNoAgentFromASilentHost(t *testing.T) {
 }
 
 func TestHostThatIsCutOffReadmitsNoSilentHost(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		publishWhileCutOff(t, func(draft *manifest.Draft) {

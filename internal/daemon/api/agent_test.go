@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 	"github.com/quarantine-mesh/qmesh/verify"
@@ -44,6 +45,7 @@ func savedSlots(next func() *client.Events, count int) (slots []uint64) {
 }
 
 func TestVoteRepliesTellCountedLateAndRefusedApartAndVotingTwiceConvictsNobody(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, ctx := startSquare(t), hosttest.Context(t)
@@ -91,6 +93,7 @@ func TestVoteRepliesTellCountedLateAndRefusedApartAndVotingTwiceConvictsNobody(t
 }
 
 func TestFollowerGetsEachOutcomeOnceAcrossItsHostsRestartAndLostDisk(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, ctx := startSquare(t), hosttest.Context(t)
@@ -119,6 +122,7 @@ func TestFollowerGetsEachOutcomeOnceAcrossItsHostsRestartAndLostDisk(t *testing.
 }
 
 func TestFollowersThatFallFarBehindHoldUpNobodyAndLoseNothing(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, ctx := startSquare(t), hosttest.Context(t)
@@ -149,6 +153,7 @@ func TestFollowersThatFallFarBehindHoldUpNobodyAndLoseNothing(t *testing.T) {
 }
 
 func TestProposalGivenUpWhileItWaitsNeverOpens(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		body := squareBody()
@@ -190,6 +195,7 @@ func TestProposalGivenUpWhileItWaitsNeverOpens(t *testing.T) {
 
 // With no quorum each listing waits for seconds, so together they take longer than the test may.
 func TestListingsThatWaitForTheMeshHoldUpNoReadOfOneSlot(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		body := squareBody()
@@ -212,6 +218,7 @@ func TestListingsThatWaitForTheMeshHoldUpNoReadOfOneSlot(t *testing.T) {
 }
 
 func TestProofReachesFollowersOnceAndVerifiesOffline(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, ctx := startSquare(t), hosttest.Context(t)

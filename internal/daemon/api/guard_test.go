@@ -27,11 +27,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 func TestBadCallsAreRefusedWithTheirCause(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := startSquare(t)
@@ -87,6 +89,7 @@ func TestBadCallsAreRefusedWithTheirCause(t *testing.T) {
 }
 
 func TestEachCallOnASharedConnectionHasItsOwnCredential(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, ctx := startSquare(t), hosttest.Context(t)
@@ -117,6 +120,7 @@ func TestEachCallOnASharedConnectionHasItsOwnCredential(t *testing.T) {
 }
 
 func TestRetiredAgentIsCutOffInMidStream(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		body := squareBody()
@@ -157,6 +161,7 @@ func TestListenRefusesWhatWouldBeUnsafe(t *testing.T) {
 }
 
 func TestPortUnderTLSServesAgentsAndTheConsolesPortDoesNot(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	// httptest has a ready-made certificate for example.com.
 	source := httptest.NewTLSServer(http.NotFoundHandler())
@@ -199,6 +204,7 @@ func TestPortUnderTLSServesAgentsAndTheConsolesPortDoesNot(t *testing.T) {
 }
 
 func TestMetricsAndReadinessFollowTheHost(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := startSquare(t)
@@ -236,6 +242,7 @@ func TestMetricsAndReadinessFollowTheHost(t *testing.T) {
 }
 
 func TestHostWithANewDiskIsNotReadyUntilItHasTheSavedIDs(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.New(t, squareBody())
@@ -263,6 +270,7 @@ func TestHostWithANewDiskIsNotReadyUntilItHasTheSavedIDs(t *testing.T) {
 }
 
 func TestHostThatSaysItIsReadyAfterARestartCanVote(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		body := squareBody()

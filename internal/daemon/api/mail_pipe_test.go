@@ -15,12 +15,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 // The requests hold more batches than one turn takes, and are both smaller and larger than the host's buffer.
 func TestPipeTakesRequestsOfEverySizeInOrderWhileItsAgentReadsNothing(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := startPair(t)
@@ -66,6 +68,7 @@ func TestPipeTakesRequestsOfEverySizeInOrderWhileItsAgentReadsNothing(t *testing
 }
 
 func TestPipeStopsReadingAnAgentThatReadsNoRefusalsAndLosesNone(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		const requests, batches = 100, 1000

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func startMailPair(t *testing.T) (mesh *hosttest.Mesh, a, b func(method, body string) string) {
@@ -33,6 +34,7 @@ func awaitReceipt(t *testing.T, call func(method, body string) string, session a
 }
 
 func TestEveryMessageKeepsItsReceiptThoughALaterOneExpiredFirst(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		_, a, b := startMailPair(t)
@@ -50,6 +52,7 @@ func TestEveryMessageKeepsItsReceiptThoughALaterOneExpiredFirst(t *testing.T) {
 }
 
 func TestFirstOfManySessionsKeepsItsReceiptAndArrivesOnce(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, a, b := startMailPair(t)
@@ -69,6 +72,7 @@ func TestFirstOfManySessionsKeepsItsReceiptAndArrivesOnce(t *testing.T) {
 }
 
 func TestHostThatIsCutOffDoesNotClaimThatAMessageNeverArrives(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, a, _ := startMailPair(t)
@@ -79,6 +83,7 @@ func TestHostThatIsCutOffDoesNotClaimThatAMessageNeverArrives(t *testing.T) {
 }
 
 func TestRestoredMessageDoesNotFollowALaterOne(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, a, b := startMailPair(t)
@@ -101,6 +106,7 @@ func TestRestoredMessageDoesNotFollowALaterOne(t *testing.T) {
 }
 
 func TestRestoredMessageDoesNotFollowALaterOneBetweenAgentsOfOneHost(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, _, b := startMailPair(t)
@@ -118,6 +124,7 @@ func TestRestoredMessageDoesNotFollowALaterOneBetweenAgentsOfOneHost(t *testing.
 }
 
 func TestReceiverGetsAGapForWhatExpiredWhileItsHostWasDown(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, a, b := startMailPair(t)
@@ -137,6 +144,7 @@ func TestReceiverGetsAGapForWhatExpiredWhileItsHostWasDown(t *testing.T) {
 }
 
 func TestReceiverWithoutACursorGetsNoRepeatFromAnOldDisk(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, a, b := startMailPair(t)
@@ -168,6 +176,7 @@ func TestWaitingMessageOfAQuarantinedHostIsWithheld(t *testing.T) {
 }
 
 func TestCursorKeepsSendersThatTheHostDoesNotKnowYet(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		_, _, b := startMailPair(t)

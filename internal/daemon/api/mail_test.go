@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // mailCaller makes the calls that curl would, as the agent that has its host's name.
@@ -67,6 +68,7 @@ func cursorIn(t *testing.T, answer string) string {
 }
 
 func TestMailOverJSONSurvivesLostDisks(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.Start(t, sim.Layout("a-b"))
@@ -110,6 +112,7 @@ func TestHostNumbersMessagesThatHaveNoSession(t *testing.T) {
 }
 
 func TestBadBatchesAreRefusedWithTheirCause(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		a := mailCaller(t, hosttest.Start(t, sim.Layout("a-b")), "a")

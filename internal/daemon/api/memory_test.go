@@ -19,12 +19,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 // The loop is kept busy until the exchange has refused its batches and its agent has gone.
 func TestRefusedBatchesOfAnExchangeDoNotHoldUpTheLoop(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := startPair(t)
@@ -50,6 +52,7 @@ func TestRefusedBatchesOfAnExchangeDoNotHoldUpTheLoop(t *testing.T) {
 }
 
 func TestRequestThatIsDearToDecodeIsRefusedFirst(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := startPair(t)
@@ -84,6 +87,7 @@ func TestRequestThatIsDearToDecodeIsRefusedFirst(t *testing.T) {
 }
 
 func TestDecodedCallsThatWaitCountAgainstTheirAgent(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := startPair(t)

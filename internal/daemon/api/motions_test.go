@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -48,6 +49,7 @@ func TestVoteCountsOnlyForTheMotionThatItNamesAndAgentsSeeItsValidity(t *testing
 }
 
 func TestAgentsThatWantSimilarAmountsGetTheMedianDespiteALiar(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, ctx := startSquare(t), hosttest.Context(t)
@@ -79,6 +81,7 @@ func TestAgentsThatWantSimilarAmountsGetTheMedianDespiteALiar(t *testing.T) {
 }
 
 func TestPlainVoteOnAnAmountIsRefusedOnEitherAPI(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, ctx := startSquare(t), hosttest.Context(t)
@@ -98,6 +101,7 @@ func TestPlainVoteOnAnAmountIsRefusedOnEitherAPI(t *testing.T) {
 }
 
 func TestDecideGoesOnWhenItsHostRestartsWhileTheProposalWaits(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		body := squareBody()
@@ -140,6 +144,7 @@ func TestDecideGoesOnWhenItsHostRestartsWhileTheProposalWaits(t *testing.T) {
 }
 
 func TestTallySavedUnderClocksThatRanAheadIsNotInForce(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, ctx := hosttest.New(t, squareBody()), hosttest.Context(t)

@@ -18,6 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -189,6 +190,7 @@ var abuses = map[string]func(buggy){
 
 // This runs on the real clock, since net/http's writers wait for a full connection under a mutex.
 func TestOneAgentUsesUpOnlyItsOwnShareAndTheOperatorStillGetsAnAnswer(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	body := squareBody()
 	body.Authorities[0].Deadline = hosttest.LongDeadline
@@ -212,6 +214,7 @@ func TestOneAgentUsesUpOnlyItsOwnShareAndTheOperatorStillGetsAnAnswer(t *testing
 }
 
 func TestProposalsOpenInOrderWithUrgentOnesFirstAndTheQueueIsBounded(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		body := squareBody()

@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -28,6 +29,7 @@ func look[T proto.Message](t *testing.T, mesh *hosttest.Mesh, method, request st
 }
 
 func TestWhyAndStatusNameAQuarantineAndWhatItHides(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		body := sim.Layout("a-b b-c c-d d-a a-x x-y")

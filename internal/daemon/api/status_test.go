@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -23,6 +24,7 @@ func operatorOn(t *testing.T, mesh *hosttest.Mesh, host string) qmeshv1connect.O
 }
 
 func TestFirstStatusOnAnOutsiderAfterAMoveWhoseOldVotersHaveGoneHasNoDoubt(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		body := sim.Layout("a-b a-c b-c d-e d-f e-f a-d b-e o-d o-e")
@@ -51,6 +53,7 @@ func TestFirstStatusOnAnOutsiderAfterAMoveWhoseOldVotersHaveGoneHasNoDoubt(t *te
 }
 
 func TestWhyFindsARoundByTheIDOfItsMotion(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, ctx := startSquare(t), hosttest.Context(t)

@@ -7,9 +7,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestADeletedSocketIsMadeAgain(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	m := hosttest.Start(t, sim.Layout("a-b"))
 	answers := func() bool {

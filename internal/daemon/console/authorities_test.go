@@ -19,6 +19,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/browsertest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -76,6 +77,7 @@ func fortyAuthorities() manifest.Body {
 }
 
 func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	body := fortyAuthorities()
 	mesh := hosttest.New(t, body)
@@ -169,6 +171,7 @@ func checkOnPhone(t *testing.T, page *browsertest.Page) {
 }
 
 func TestNamesOnTheMapCoverNoQuarantinedHost(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	counts := openGrid(t, "grid800.csv").MustEval(`() => {
 		const map = meshConsole.mesh.map, removed = [...map.graph.hosts.keys()].filter((host) => host < 100);

@@ -19,6 +19,7 @@ import (
 )
 
 func TestConsoleOfAHostThatTakesNoPartGivesNoFalseAlarmAndNoFalseComfort(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	body := sim.Layout("office-a office-b a-b b-c c-d d-a")
 	a := &body.Authorities[0]
@@ -60,6 +61,7 @@ func TestConsoleOfAHostThatTakesNoPartGivesNoFalseAlarmAndNoFalseComfort(t *test
 }
 
 func TestRevokingAHostKeepsItsProofAndShowsWhoIsStranded(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	body := sim.Layout("a-b b-c c-a c-d d-e")
 	body.Hosts[4].Name = "Łódź-Tromsø"
@@ -92,6 +94,7 @@ func TestRevokingAHostKeepsItsProofAndShowsWhoIsStranded(t *testing.T) {
 }
 
 func TestClickSurvivesARedrawBetweenPressAndRelease(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	page := browsertest.Open(t, console.Address(startWithConsole(t, hosttest.New(t, sim.Layout("a-b")))))
 	page.Await("#authorities", "main")

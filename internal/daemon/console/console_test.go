@@ -18,6 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/browsertest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 const markup = `<img src=x onerror=alert(1)>`
@@ -49,6 +50,7 @@ func clickHost(page *browsertest.Page, name string) {
 }
 
 func TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	body := sim.Layout("a-b b-c c-a c-d d-e")
 	body.Authorities[0].Period, body.Authorities[0].Deadline = 200*time.Millisecond, 3*time.Second
@@ -119,6 +121,7 @@ func openGrid(t testing.TB, file string) *browsertest.Page {
 }
 
 func TestMapOf800HostsKeepsThemApartAndInView(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	page := openGrid(t, "grid800.csv")
 	page.Await("#ready", "cannot vote")

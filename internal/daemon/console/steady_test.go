@@ -14,6 +14,7 @@ import (
 )
 
 func TestWithAllAgentsStoppedTheConsoleSaysSoNamesThemAndKeepsItsPlace(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	body := sim.Layout("a-b")
 	a := &body.Authorities[0]

@@ -30,6 +30,7 @@ func watched(t *testing.T, body manifest.Body, others ...string) (*hosttest.Mesh
 }
 
 func TestAHostThatHearsNobodyClaimsNeitherThatVotingHasStoppedNorThatItCanVote(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	mesh, page := watched(t, sim.Layout("leaf-a a-b b-c c-a"), "a", "b", "c")
 	page.Await("#ready", "is able to vote")
@@ -48,6 +49,7 @@ func TestAHostThatHearsNobodyClaimsNeitherThatVotingHasStoppedNorThatItCanVote(t
 }
 
 func TestAnOpenPanelFollowsTheHostsAroundIt(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	mesh, page := watched(t, sim.Layout("a-b b-c c-a c-d d-e"), "b", "c", "d", "e")
 	mesh.AwaitReady("a", "b", "c", "d", "e")
@@ -63,6 +65,7 @@ func TestAnOpenPanelFollowsTheHostsAroundIt(t *testing.T) {
 }
 
 func TestAnAgentWhoseBallotTheTallyLacksIsNamedAndNotSaidToHaveTakenPart(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	body := sim.Layout("a-b b-c c-d d-a")
 	body.Authorities[0].Deadline = 5 * time.Second
@@ -81,6 +84,7 @@ func TestAnAgentWhoseBallotTheTallyLacksIsNamedAndNotSaidToHaveTakenPart(t *test
 }
 
 func TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	body := sim.Layout("a-b b-c c-d d-a")
 	body.Authorities[0].Period, body.Authorities[0].Deadline = 200*time.Millisecond, time.Second
@@ -113,6 +117,7 @@ type readOnly struct{ disk.OS }
 func (readOnly) Open(string) (disk.File, error) { return nil, syscall.EROFS }
 
 func TestVotingHasStoppedIfTheOnlyOpenerCannotWrite(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	body := sim.Layout("a-b b-c c-d d-a")
 	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{3}, []manifest.AgentID{3}
@@ -126,6 +131,7 @@ func TestVotingHasStoppedIfTheOnlyOpenerCannotWrite(t *testing.T) {
 }
 
 func TestTheConsoleOutlastsAHugeCredentialAndAnotherNetworkAtItsAddress(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	first := hosttest.New(t, sim.Layout("a-b"))
 	address, viewer := startWithConsole(t, first)

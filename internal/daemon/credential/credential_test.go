@@ -13,6 +13,7 @@ import (
 )
 
 func TestNoFlippedBitInTheKeyFileBringsAReplacedCredentialBack(t *testing.T) {
+	tooltest.Slow(t)
 	folder := config.Folder(t.TempDir())
 	tooltest.Must(0, config.SaveKey(folder.KeyFile(), keys.NewSecret()))
 	dead := tooltest.Must(credential.Open(folder)).Operator()

@@ -12,10 +12,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The addresses are only names: Dial and Listen stand in for the network, and a cannot dial b.
 func TestANeighbourWhoseFirstAddressIsDeadIsReachedAtItsSecond(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		body := sim.Layout("a-b")

@@ -21,6 +21,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // run runs a host with options of the test's own, and fails the test if it ends by itself.
@@ -55,6 +56,7 @@ func largeNetwork(t *testing.T, links string) *hosttest.Mesh {
 }
 
 func TestARunningHostNeedsNoManifestFileToReadOldRoundsOrTakeTheNextManifest(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := largeNetwork(t, "a-b")
@@ -77,6 +79,7 @@ func TestARunningHostNeedsNoManifestFileToReadOldRoundsOrTakeTheNextManifest(t *
 }
 
 func TestAHostPassesOnNoDamagedManifestAndMendsIt(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.New(t, sim.Layout("a-b"))
@@ -168,6 +171,7 @@ func TestManifestThatMetAFailingDiskGetsItsFileLater(t *testing.T) {
 }
 
 func TestAnEventEndsAtAReadThatFails(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.New(t, sim.Layout("a-b"))
@@ -202,6 +206,7 @@ func TestAnEventEndsAtAReadThatFails(t *testing.T) {
 }
 
 func TestAHostWhoseKeyIsNewerThanItsManifestsAsksItsNeighbours(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		for _, named := range []bool{true, false} {

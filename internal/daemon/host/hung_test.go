@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // hanging is a disk on which no write ends once it is frozen. When the test has ended, they fail.
@@ -68,6 +69,7 @@ func rotateOnAHungDisk(t *testing.T) time.Duration {
 
 // The limit is 10 s. One such wait and the short ones take 15 s, and two take 24 s.
 func TestRotationWaitsOutTheLimitForAHungDiskOnlyOnce(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		if cutOff := rotateOnAHungDisk(t); cutOff > 23*time.Second {

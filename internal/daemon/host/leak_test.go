@@ -8,9 +8,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestHostsThatHaveVotedAndRestartedLeaveNoGoroutine(t *testing.T) {
+	tooltest.Slow(t)
 	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
 	t.Run("mesh", func(t *testing.T) {
 		body := sim.Layout("a-b b-c c-d d-a")

@@ -17,6 +17,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestMain(m *testing.M) { hosttest.Main(m) }
@@ -56,6 +57,7 @@ func awaitStored(t *testing.T, m *hosttest.Mesh, name string, number uint64) {
 }
 
 func TestADamagedManifestFileIsReplacedFromTheStoreOrByANeighbour(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.New(t, sim.Layout("a-b"))
@@ -83,6 +85,7 @@ func TestADamagedManifestFileIsReplacedFromTheStoreOrByANeighbour(t *testing.T) 
 }
 
 func TestACutVertexThatWasDownWhileItsKeyWasReplacedJoinsItsSidesAgain(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.New(t, sim.Layout("a-b b-c"))
@@ -104,6 +107,7 @@ func TestACutVertexThatWasDownWhileItsKeyWasReplacedJoinsItsSidesAgain(t *testin
 }
 
 func TestAnOldManifestThatIsFoundDamagedLaterIsReplacedToo(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.New(t, sim.Layout("a-b"))
@@ -131,6 +135,7 @@ func TestAnOldManifestThatIsFoundDamagedLaterIsReplacedToo(t *testing.T) {
 }
 
 func TestAHostWithOnlyTheFirstManifestGetsManyLargeOnesAsDifferences(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		body := sim.Layout("a-b")
@@ -153,6 +158,7 @@ func TestAHostWithOnlyTheFirstManifestGetsManyLargeOnesAsDifferences(t *testing.
 }
 
 func TestHostSendsNothingThatItMadeAfterItFailedToReadAManifest(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.New(t, sim.Layout("a-b"))

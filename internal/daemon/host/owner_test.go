@@ -9,9 +9,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestDataOfAnotherNetworkOrHostIsRefusedAndKept(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	for name, marked := range map[string]bool{"marked": true, "format 1": false} {
 		t.Run(name, func(t *testing.T) {

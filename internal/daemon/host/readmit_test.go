@@ -48,6 +48,7 @@ func publish(t *testing.T, m *hosttest.Mesh, at string, file []byte) error {
 }
 
 func TestRotationEndsNoQuarantineUnlessTheOperatorAsks(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.Start(t, sim.Layout("a-b b-c c-a"))
@@ -81,6 +82,7 @@ func TestRotationEndsNoQuarantineUnlessTheOperatorAsks(t *testing.T) {
 }
 
 func TestProofThatComesAfterARotationStandsUntilTheReadmission(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.Start(t, sim.Layout("a-b b-c c-a"))
@@ -116,6 +118,7 @@ func TestProofThatComesAfterARotationStandsUntilTheReadmission(t *testing.T) {
 }
 
 func TestRotationLeavesABusyHostsLogSound(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.Start(t, sim.Layout("a-b b-c"))
@@ -135,6 +138,7 @@ func TestRotationLeavesABusyHostsLogSound(t *testing.T) {
 }
 
 func TestRotationBeforeAHostsFirstBlockLeavesItsLogSound(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.New(t, sim.Layout("a-b b-c"))
@@ -189,6 +193,7 @@ func afterLosingTheStore(t *testing.T, losesCopy bool, look func(*node.Node)) {
 }
 
 func TestHostThatHasLostEveryCopyOfAProofTakesNobodyForHonest(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		afterLosingTheStore(t, true, func(n *node.Node) {
@@ -200,6 +205,7 @@ func TestHostThatHasLostEveryCopyOfAProofTakesNobodyForHonest(t *testing.T) {
 }
 
 func TestQuarantineOutlastsALostStoreWithNoNeighbourToBringTheProof(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		afterLosingTheStore(t, false, func(n *node.Node) {

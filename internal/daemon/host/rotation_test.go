@@ -9,11 +9,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // Host d never starts, so the old term cannot stop without the key that b has rotated out.
 func TestRotationWithOneVoterGoneHandsOverAndOldTalliesStillVerify(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m, ctx := hosttest.New(t, sim.Layout("a-b b-c c-a c-d")), hosttest.Context(t)

@@ -18,6 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/emulate"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // writer builds real blocks of host 0 into a ring.
@@ -73,6 +74,7 @@ func (w *writer) files() []string {
 }
 
 func TestRingKeepsTheLatestBlocksWithinItsBudget(t *testing.T) {
+	tooltest.Slow(t)
 	const budget = 256 << 10
 	w := newWriter(t, disk.OS{}, budget)
 	if len(w.files()) > 0 {
@@ -110,6 +112,7 @@ func TestUnsyncedBlocksCanBeAudited(t *testing.T) {
 }
 
 func TestDamageAnywhereCostsOneBlockAndIsNeverGuilt(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWriter(t, disk.OS{}, 1<<20)
 	w.build(3)
 	w.Flush()
@@ -219,6 +222,7 @@ func TestWriteThatFailsOnceLeavesNoHole(t *testing.T) {
 }
 
 func TestBlocksReachTheDiskUnasked(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWriter(t, disk.OS{}, 1<<20)
 	w.build(1)
 	for deadline := time.Now().Add(time.Minute); w.replay(1<<10).Blocks == 0; time.Sleep(50 * time.Millisecond) {

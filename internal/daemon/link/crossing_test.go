@@ -6,10 +6,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/fakeclock"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // One connection may replace the other under a frame, and lose it. The sender must then hear of the new link, since that is when the cores send again.
 func TestEndsThatDialAtOnceSettleOnOneLinkAndAreToldOfEachLoss(t *testing.T) {
+	tooltest.Slow(t)
 	fakeclock.Test(t, func(t *testing.T) {
 		for range 30 {
 			m := newMesh(t, "a-b b-c")

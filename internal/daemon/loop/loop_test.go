@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestTimersFireInOrderUnlessStopped(t *testing.T) {
@@ -39,6 +40,7 @@ func TestAnUrgentJobDoesNotWaitForABackgroundJob(t *testing.T) {
 }
 
 func TestTimersThatKeepRingingLateSignalOverload(t *testing.T) {
+	tooltest.Slow(t)
 	l, done, left := Linux.NewLoop(time.Now), errors.New("done"), 25
 	var hold func()
 	hold = func() {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var threeRows = []string{"1=x", "2=x", "3=x"}
@@ -54,6 +55,7 @@ func (b *bench) flip(at int) {
 }
 
 func TestAFlippedBitAnywhereInTheLogLosesNothing(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	for at := range b.logThreeRows()[3] {
 		for _, at := range []int{at, secondCopy + at} {
@@ -68,6 +70,7 @@ func TestAFlippedBitAnywhereInTheLogLosesNothing(t *testing.T) {
 }
 
 func TestDamageToBothCopiesOfAnyRecordIsReported(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	bounds := b.logThreeRows()
 	for at := range bounds[3] {
@@ -162,6 +165,7 @@ func TestADeletedLogIsReportedHoweverYoungTheStoreIs(t *testing.T) {
 var damageStep = flag.Int("damage.step", 13, "flip a bit in every so many of store.db's bytes")
 
 func TestNoFlippedBitInTheDatabaseHidesARowSilently(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	const rows = 120 // Enough for a branch and several leaves.
 	for i := range rows {
@@ -197,6 +201,7 @@ func TestNoFlippedBitInTheDatabaseHidesARowSilently(t *testing.T) {
 }
 
 func TestATableTooLargeToCountRaisesNoAlarm(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	for i := range rowsCheckedAtOpen + 10 {
 		b.Put("t", numbered(i), []byte("x"))
@@ -229,6 +234,7 @@ func (b *bench) hide(table core.Table, key []byte) {
 }
 
 func TestAHiddenMessageIsReportedHoweverManyWait(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	for i := range rowsCheckedAtOpen + 10 {
 		b.Put("mail-out", numbered(i), []byte("x"))
@@ -247,6 +253,7 @@ func (b *bench) surveying() bool {
 }
 
 func TestTheSurveyFindsARowHiddenInALargeTableAndNoneThatTheHostChanged(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	const rows = rowsCheckedAtOpen + 2000
 	for i := range rows {
@@ -277,6 +284,7 @@ func TestTheSurveyFindsARowHiddenInALargeTableAndNoneThatTheHostChanged(t *testi
 }
 
 func TestADamagedRowIsReportedOnceWithItsTable(t *testing.T) {
+	tooltest.Slow(t)
 	for _, running := range []bool{false, true} {
 		b := newBench(t)
 		b.fillWithRows()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // overwrite keeps the file's inode, as cp does.
@@ -32,6 +33,7 @@ func (b *bench) setAside() []string {
 }
 
 func TestWhatIsConfirmedAfterABackupWasCopiedOverTheStoreLasts(t *testing.T) {
+	tooltest.Slow(t)
 	for _, restored := range [][]string{{dbName, logName, keysName}, {dbName}, {logName}, {keysName}, {logName, keysName}} {
 		for _, sameCheckpoint := range []bool{false, true} {
 			b := newBench(t)
@@ -64,6 +66,7 @@ func TestWhatIsConfirmedAfterABackupWasCopiedOverTheStoreLasts(t *testing.T) {
 }
 
 func TestNoReadIsAnsweredFromAFileThatWasEmptiedOrOverwritten(t *testing.T) {
+	tooltest.Slow(t)
 	for _, emptied := range []bool{false, true} {
 		b := newBench(t)
 		b.fillWithRows()
@@ -85,6 +88,7 @@ func TestNoReadIsAnsweredFromAFileThatWasEmptiedOrOverwritten(t *testing.T) {
 }
 
 func TestAFaultWithinBboltLeavesTheStoreAbleToWriteAndToClose(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	b.fillWithRows()
 	whole, w := b.file(dbName), &b.files.base.writer
@@ -111,6 +115,7 @@ type readerFunc func([]byte, int64) (int, error)
 func (f readerFunc) ReadAt(data []byte, at int64) (int, error) { return f(data, at) }
 
 func TestAReadThatFailsOrHangsRestartsTheHostAndSetsNothingAside(t *testing.T) {
+	tooltest.Slow(t)
 	for _, hangs := range []bool{false, true} {
 		b := newBench(t)
 		b.fillWithRows()
@@ -218,6 +223,7 @@ func TestABadSectorCostsOnlyWhatItHeldAndItsFileIsKept(t *testing.T) {
 }
 
 func TestNothingIsSetAsideHoweverLongTheWholeDiskFailsItsReads(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	b.reopenWithSecrets()
 	b.logThreeRows()
@@ -255,6 +261,7 @@ func TestAStoreOnAFullDiskOpensOnceItsReadsWorkAgain(t *testing.T) {
 }
 
 func TestAHostOnAHungDiskStartsWithoutItsStoreAndGetsItLater(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	b := newBench(t)
 	b.logThreeRows()

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // platter is a disk that knows what a power cut would leave: each file as it was at its last good sync.
@@ -81,6 +82,7 @@ func (p *platter) survivors() []string {
 
 // Killing a process loses nothing that it wrote, so only this shows a sync that is missing, or whose error is dropped.
 func TestAPowerCutAfterAnySyncKeepsAllThatWasConfirmed(t *testing.T) {
+	tooltest.Slow(t)
 	for failing := range 24 { // 0 fails no call.
 		b, calls := newBench(t), 0
 		b.close()

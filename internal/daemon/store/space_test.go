@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 const manyRows = 8000
@@ -53,6 +54,7 @@ func TestDeletingGivesSpaceBackAndKeepsTheRest(t *testing.T) {
 
 // The loop's read is held open while the store's job deletes all that it is reading.
 func TestNoPageIsReleasedUnderAnOpenRead(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	for range 3 { // The file then has room, so the commit below need not wait for reads in order to grow it.
 		b.fillWithRows()
@@ -82,6 +84,7 @@ func TestNoPageIsReleasedUnderAnOpenRead(t *testing.T) {
 }
 
 func TestRowsReadTrueWhileTheirNeighboursSpaceIsGivenBack(t *testing.T) {
+	tooltest.Slow(t)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // As hosts run.
 	b := newBench(t)
 	for cycle := range 2 {
@@ -103,6 +106,7 @@ func TestRowsReadTrueWhileTheirNeighboursSpaceIsGivenBack(t *testing.T) {
 }
 
 func TestALoopOfPagesIsSetAside(t *testing.T) {
+	tooltest.Slow(t)
 	for entry := range 3 {
 		b := newBench(t)
 		b.fillWithRows()
@@ -119,6 +123,7 @@ func TestALoopOfPagesIsSetAside(t *testing.T) {
 }
 
 func TestALoopOfPagesThatAStartDoesNotReachIsFollowedByNoReadOrWrite(t *testing.T) {
+	tooltest.Slow(t)
 	last := numbered(rowsCheckedAtOpen * 3 / 2)
 	for name, meet := range map[string]func(*bench){
 		"a read":     func(b *bench) { b.Get("t", last) },

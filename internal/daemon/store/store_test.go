@@ -17,6 +17,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/timers"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // bench is a store with a loop that the test turns by hand, on a disk that can fail.
@@ -118,6 +119,7 @@ func (b *bench) rows(table core.Table, from string) (rows []string) {
 }
 
 func TestTheStoreAgreesWithAMapThroughCheckpointsAndRestarts(t *testing.T) {
+	tooltest.Slow(t)
 	b, random := newBench(t), rand.New(rand.NewPCG(1, 2))
 	model := map[core.Table]map[string]string{"a": {}, "ab": {}, "b": {}}
 	for step := range 4000 {
@@ -155,6 +157,7 @@ func TestTheStoreAgreesWithAMapThroughCheckpointsAndRestarts(t *testing.T) {
 }
 
 func TestALogCutAtAnyByteKeepsWholeRecordsInOrder(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	var ends []int
 	for _, key := range []string{"1", "2", "3"} {
@@ -206,6 +209,7 @@ func TestFailingEachWriteInTurnLosesNothingThatWasConfirmed(t *testing.T) {
 }
 
 func TestADamagedDatabaseNeverGivesAWrongValue(t *testing.T) {
+	tooltest.Slow(t)
 	b, random := newBench(t), rand.New(rand.NewPCG(3, 4))
 	value := func(key string) string { return strings.Repeat(key, 20) }
 	losses := 0
@@ -241,6 +245,7 @@ func TestADamagedDatabaseNeverGivesAWrongValue(t *testing.T) {
 }
 
 func TestASecondProcessCannotOpenTheFolder(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	if _, err := Open(b, Options{Dir: b.dir, FS: b, Log: slog.New(slog.DiscardHandler)}); !errors.Is(err, ErrInUse) {
 		t.Fatalf("got %v", err)

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // accepted returns the packets that c would take from a frame, or false.
@@ -74,6 +75,7 @@ func TestGroupMACVouchesOnlyForWhatWasSent(t *testing.T) {
 }
 
 func TestDamagedRecordIsNeverGuilt(t *testing.T) {
+	tooltest.Slow(t)
 	l := newLine(t)
 	full := l.relayed(honest).record
 	record, _ := DecodeRecord(full)

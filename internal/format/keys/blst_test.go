@@ -9,10 +9,12 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The first release signed and judged with blst, which shares no code with our library.
 func TestKeysAndVerdictsAreThoseOfTheFirstRelease(t *testing.T) {
+	tooltest.Slow(t)
 	seed, digest := Seed{7}, Sum([]byte("shed"))
 	signer, private := Standard.NewSigner(seed), blst.KeyGen(seed.seatMaterial(0))
 	key, share := signer.SeatKey(0), signer.SignShare([]int{0}, digest)

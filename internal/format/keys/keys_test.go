@@ -10,6 +10,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func seats(members ...int) (set wire.Bits) {
@@ -58,6 +59,7 @@ func TestASumNamesExactlyItsSigners(t *testing.T) {
 }
 
 func TestEarlierSumsDoNotChangeAVerdict(t *testing.T) {
+	tooltest.Slow(t)
 	signers, roster := electorate(40)
 	random, order := rand.New(rand.NewPCG(1, 2)), rand.New(rand.NewPCG(3, 4)).Perm(40)
 	for range 30 {

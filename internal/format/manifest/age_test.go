@@ -73,6 +73,7 @@ func (a *aged) grow(count int, firstLayout bool) {
 func size(files [][]byte) int { return len(bytes.Join(files, nil)) }
 
 func TestEveryOldManifestIsRebuiltAndToldOfTruly(t *testing.T) {
+	tooltest.Slow(t)
 	for _, firstLayout := range []int{0, 12, 40} {
 		a := newAged(firstLayout > 0, 600)
 		a.grow(max(0, firstLayout-1), true)
@@ -98,6 +99,7 @@ func TestEveryOldManifestIsRebuiltAndToldOfTruly(t *testing.T) {
 }
 
 func TestAStartReadsFewFilesAndAChangeIsSmall(t *testing.T) {
+	tooltest.Slow(t)
 	a := newAged(false, 600)
 	for len(a.whole) < 200 {
 		a.amend(false, func(d *manifest.Draft) { d.Agents = append(d.Agents, manifest.Agent{Name: fmt.Sprint(len(a.whole))}) })
@@ -142,6 +144,7 @@ func TestAnExcerptGivesTheElectorateAndSaysWhatItCannotJudge(t *testing.T) {
 }
 
 func TestNoByteOfAnExcerptCanBeChanged(t *testing.T) {
+	tooltest.Slow(t)
 	a := newAged(false, 10)
 	a.grow(5, false)
 	files := tooltest.Must(a.Excerpt(0, 1))
@@ -230,6 +233,7 @@ func TestAnUnsignedManifestIsRefusedBeforeItIsDecoded(t *testing.T) {
 }
 
 func TestOldManifestsLeaveMemory(t *testing.T) {
+	tooltest.Slow(t)
 	a := newAged(false, 20_000)
 	a.grow(40, false)
 	a.whole = nil

@@ -214,6 +214,7 @@ func (f *fixture) amountRecord(count int, vote func(seat int) int, change func(*
 }
 
 func TestRecordWithManyStepsHasFewSumsAndNoDigitCanBeDropped(t *testing.T) {
+	tooltest.Slow(t)
 	f := newFixture(4, 32)
 	each := func(seat int) int { return seat }
 	record := tooltest.Must(tally.DecodeRecord(f.amountRecord(128, each, func(*tally.Tally) {}).Encode()))

@@ -59,6 +59,7 @@ func (m metered) Write(p []byte) (int, error) {
 }
 
 func TestIdleHostsSendNoMoreThanThePlanSaysAndNotFarLess(t *testing.T) {
+	tooltest.Slow(t)
 	for name, edges := range map[string]string{
 		"star":  links(6, func(i int) (int, int) { return 0, i + 1 }),
 		"ring":  links(10, func(i int) (int, int) { return i, (i + 1) % 10 }),

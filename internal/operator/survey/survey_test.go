@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Two rings that meet at d. The authority's hosts are a, b and c.
@@ -87,6 +88,7 @@ func TestSinglePointsAreTheHostsWhoseOutageLeavesAnAuthorityDown(t *testing.T) {
 }
 
 func TestTheFewestHostsThatStopAnAuthorityAreThoseThatTryingEverySetFinds(t *testing.T) {
+	tooltest.Slow(t)
 	sizes := map[int]int{}
 	for seed := range uint64(400) {
 		body := randomMesh(seed, 10, 9, 8)

@@ -64,6 +64,7 @@ func TestMemberIsGivenByHandOnlyWhatNeedsNoJudgeOrWhatItCannotDoWithout(t *testi
 }
 
 func TestNewcomerBringsNothingPastPublishUnlessThisHostIsCutOff(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	offer := func(each ...func(*manifest.Body)) error {
 		return w.at.Node.Changes.FromNewcomer(tooltest.Must(change.NewOffer(w.unpublished(each), 1)))

@@ -25,6 +25,7 @@ func moveToTheOthers(b *manifest.Body) {
 }
 
 func TestLastHoldersAreNotRetiredByAnythingThatCanBeSigned(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	saved, holders := w.save(), drop(0, 1, 2, 3, 4)
 	w.want("still has the agent", w.at.Clear(w.draft(moveToTheOthers, holders)))
@@ -56,6 +57,7 @@ func TestRetiredAuthoritysOnlyHoldersAreNotCleared(t *testing.T) {
 }
 
 func TestSignedRetirementIsNeverRefusedAndHoldsUpNoRevocation(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, retireAgents(8))
 	draft := w.draft(drop(8))
 	w.want("", w.at.Clear(draft))
@@ -92,6 +94,7 @@ func TestHostIsClearedOnlyOnceItsMessagesHaveLeft(t *testing.T) {
 }
 
 func TestHostThatIsCutOffGivesNoSilentHostANewMachine(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	longer := tooltest.Must(w.sign(w.draft(readmit(8))))
 	w.Partition(w.at.ID)
@@ -176,6 +179,7 @@ func TestNoEndIsNamedThatMayLeaveATallyOut(t *testing.T) {
 
 // Closing a slot takes all three voters, so once one has gone, the others' locks on a tally are not enough.
 func TestTallyOutlastsAPowerCutJustAfterOneOfThreeVotersIsCleared(t *testing.T) {
+	tooltest.Slow(t)
 	for _, outcomeIsLost := range []bool{false, true} {
 		w := newWorld(t, voters(0, 1, 2))
 		intruder.Tap(w.Hosts[0].Node.Env, func(p intruder.Parcel) bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // wantGrave checks what a host finds of at least the given gravity.
@@ -28,6 +29,7 @@ func (w *world) wantGrave(viewer core.HostID, gravity watch.Gravity, want ...wat
 }
 
 func TestABurstOfOrdersLeavesNoConcernAndAHabitThatEndsIsAStopOnEveryHostThoughItRestarts(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, outsider(8, 3))
 	for range 2 {
 		w.rounds(6)

@@ -173,6 +173,7 @@ func outsider(hosts, chord int) manifest.Body {
 }
 
 func TestHostThatTakesNoPartSeesEachRoundOnceAndSeesTheAuthorityGoQuiet(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, outsider(8, 3))
 	marked := 0
 	w.watches[7].Marked.Watch(func(watch.Marked) { marked++ })
@@ -207,6 +208,7 @@ func TestHostThatTakesNoPartSeesEachRoundOnceAndSeesTheAuthorityGoQuiet(t *testi
 }
 
 func TestWhoWasMissingIsTheSameOnEveryVoterAndLater(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, sim.Layout(ring(13, 5)))
 	w.Hosts[4].Crash()
 	w.Hosts[11].Crash()
@@ -287,6 +289,7 @@ func TestNeighbourWhoseHeartbeatsAreCrowdedOutIsNotLostWhileItsFramesCome(t *tes
 }
 
 func TestSummariesOfFortyAuthoritiesStayWithinTheirRateAndMissNoRound(t *testing.T) {
+	tooltest.Slow(t)
 	const hosts, authorities, rounds = 44, 40, 16
 	body := sim.Layout(ring(hosts, 7))
 	body.Authorities = nil
@@ -421,6 +424,7 @@ func TestOutageThatAHostSawOnlyPartOfIsMarkedPartial(t *testing.T) {
 }
 
 func TestRoundsThatAHostMissedAreNoQuietTime(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, outsider(8, 3))
 	w.rounds(5)
 	w.Hosts[5].Crash()
@@ -438,6 +442,7 @@ func TestRoundsThatAHostMissedAreNoQuietTime(t *testing.T) {
 }
 
 func TestOneMotionsRetriesShowNoPace(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, outsider(9, 4))
 	w.Hosts[2].Crash()
 	w.Hosts[3].Crash()

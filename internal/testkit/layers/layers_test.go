@@ -77,6 +77,7 @@ var (
 
 // A core that is built anywhere else would run on real hosts and not in the simulator.
 func TestOnlyNodeBuildsACoreAndOnlyCoresTakeAPort(t *testing.T) {
+	tooltest.Slow(t)
 	root, inCores := os.DirFS(tooltest.InRepository(t, "")), map[*regexp.Regexp]int{}
 	err := fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") || strings.HasPrefix(path, "internal/testkit/") {

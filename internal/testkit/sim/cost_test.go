@@ -143,6 +143,7 @@ func (m meter) wantAtMost(t *testing.T, units int, bounds costs) {
 }
 
 func TestAnIdleHostCostsLittleInAMinute(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	m := newMeter()
 	m.Run(costSpell)
@@ -152,6 +153,7 @@ func TestAnIdleHostCostsLittleInAMinute(t *testing.T) {
 }
 
 func TestARoundCostsLittleForEachVoter(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	m := newMeter()
 	opener, main := m.Hosts[0], m.Chain.Latest().Authorities[0]
@@ -169,6 +171,7 @@ func TestARoundCostsLittleForEachVoter(t *testing.T) {
 }
 
 func TestAMessageCostsLittle(t *testing.T) {
+	tooltest.Slow(t)
 	for name, c := range map[string]struct {
 		every  time.Duration
 		spell  time.Duration

@@ -230,6 +230,7 @@ func TestPointThatVotesAndATripWaitForNoQueueOfPolls(t *testing.T) {
 }
 
 func TestPointsThatADeviceWillNotGiveTogetherAreReadApart(t *testing.T) {
+	tooltest.Slow(t)
 	for name, decline := range map[string]func(request frame) []byte{
 		"exception 2": func(request frame) []byte { return refusal(request, illegalAddress) },
 		"silence":     func(frame) []byte { return nil },

@@ -74,6 +74,7 @@ var (
 )
 
 func TestNoByteOfACommandOutlivesItsAttempt(t *testing.T) {
+	tooltest.Slow(t)
 	for how, end := range map[string]func(*rig, field.Output) error{
 		"timed out": func(r *rig, out field.Output) error { return r.write(out, 1) },
 		"expired": func(_ *rig, out field.Output) error {
@@ -104,6 +105,7 @@ func TestNoByteOfACommandOutlivesItsAttempt(t *testing.T) {
 }
 
 func TestCommandIsNotSentIntoAConnectionThatHasLainIdle(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRig(t, patient)
 	out := r.coil(0)
 	go r.devices[0].(*client).link.run(t.Context()) // With no probes, as while the gateway is paused.
@@ -122,6 +124,7 @@ func TestCommandIsNotSentIntoAConnectionThatHasLainIdle(t *testing.T) {
 }
 
 func TestDeviceThatIgnoresANewConnectionComesToBeReadWithNoSetting(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRig(t, field.Settings{})
 	r.Answer(func(q *rtu.Request) {
 		if time.Since(q.Opened) > 300*time.Millisecond {
@@ -139,6 +142,7 @@ func TestDeviceThatIgnoresANewConnectionComesToBeReadWithNoSetting(t *testing.T)
 }
 
 func TestKernelGivesUpACommandWhileTheGatewayIsPaused(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRig(t)
 	conn := tooltest.Must(field.Dial(t.Context(), r.Address, time.Minute))
 	defer func() { _ = conn.Close() }()
@@ -188,6 +192,7 @@ func TestDeviceThatTakesAReadForACommandIsNotPolled(t *testing.T) {
 }
 
 func TestCommandGoesAheadOfPollsAndSilentRegistersStarveNoOther(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRig(t, field.Settings{Timeout: duration("200ms"), Poll: duration("1ms")})
 	const silent = 8
 	asked := make(chan uint16, 10_000)
@@ -223,6 +228,7 @@ func TestCommandGoesAheadOfPollsAndSilentRegistersStarveNoOther(t *testing.T) {
 }
 
 func TestUnitsThatAConverterAnswersForLeaveTheLinkToTheSoundOnes(t *testing.T) {
+	tooltest.Slow(t)
 	for name, dead := range map[string]func(*rtu.Request){
 		"it says nothing": func(*rtu.Request) {},
 		"it answers for them": func(q *rtu.Request) {
@@ -308,6 +314,7 @@ func TestMetersWordForNoValueIsNoReading(t *testing.T) {
 }
 
 func TestDevicesWithHabitsOfTheirOwnGetEachCommandOnce(t *testing.T) {
+	tooltest.Slow(t)
 	var answered sync.Map
 	var only atomic.Pointer[net.Conn]
 	for name, c := range map[string]struct {
@@ -360,6 +367,7 @@ func TestDevicesWithHabitsOfTheirOwnGetEachCommandOnce(t *testing.T) {
 }
 
 func TestUnitsTakeTurnsSoThatASilentOneMakesNoOtherMissItsOrder(t *testing.T) {
+	tooltest.Slow(t)
 	dead, alive := byte(1), byte(2)
 	r := newRig(t, field.Settings{Unit: &dead, Timeout: duration("300ms")}, field.Settings{Unit: &alive, Timeout: duration("1m")})
 	var unanswered atomic.Int32

@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // farLoad has host e send d a packet from a higher incarnation five times a second. It returns
@@ -46,6 +47,7 @@ func farLoad(t *testing.T, quarantined bool, packet func(later *core.Env) []byte
 }
 
 func TestEverHigherIncarnationsLoadNoFarLink(t *testing.T) {
+	tooltest.Slow(t)
 	calm := farLoad(t, true, func(*core.Env) []byte { return nil }) // Audits, and comparisons of proofs.
 	for name, packet := range map[string]func(*core.Env) []byte{
 		"large statements": func(later *core.Env) []byte {

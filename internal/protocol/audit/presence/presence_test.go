@@ -16,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func start() *sim.Mesh {
@@ -334,6 +335,7 @@ func (s countingSuite) Verify(key keys.Public, digest keys.Hash, sig keys.Signat
 }
 
 func TestStartingAllHostsAtOnceCostsFarLessThanACheckForEachPair(t *testing.T) {
+	tooltest.Slow(t)
 	suite := countingSuite{sim.Cheap, new(atomic.Int64)}
 	mesh := sim.New(sim.Options{Body: prooftest.Grid(t, "grid300"), Seed: 1, Suite: suite})
 	mesh.Run(10 * time.Second)

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func start(edges string) *sim.Mesh {
@@ -88,6 +89,7 @@ func TestSidesThatEachRemovedTheOthersLastPathStillMeet(t *testing.T) {
 }
 
 func TestQuarantineSurvivesRestartsAndLostDisks(t *testing.T) {
+	tooltest.Slow(t)
 	mesh := sim.New(sim.Options{Body: prooftest.Grid(t, "grid118"), Seed: 1})
 	mesh.Run(time.Second)
 	host, culprits := mesh.Hosts[0], mesh.Hosts[50:110]
@@ -131,6 +133,7 @@ func TestVouchingForAFalseProofConvictsButRepeatingATrueOneDoesNot(t *testing.T)
 }
 
 func TestColludersFloodsDelayNoRealProof(t *testing.T) {
+	tooltest.Slow(t)
 	mesh := sim.New(sim.Options{Body: prooftest.Grid(t, "grid118"), Seed: 2})
 	mesh.Run(time.Second)
 	colludes := func(host int) bool { return host%5 == 1 }

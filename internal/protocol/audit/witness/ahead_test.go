@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // busyRing has f send without pause. Its neighbours are a, which lies, and h.
@@ -125,6 +126,7 @@ func TestCheckpointOfAMadeUpRestartShutsTheRunningIncarnationOut(t *testing.T) {
 }
 
 func TestOldCheckpointsCostAnHonestHostLittle(t *testing.T) {
+	tooltest.Slow(t)
 	w, f, a := busyRing(t)
 	var checkpoints []block.Header
 	keepCheckpoints(f, &checkpoints)

@@ -35,6 +35,7 @@ func fork(forker, dupe *sim.Host) (end func()) {
 }
 
 func TestForkIsProvedHoweverSoonItEnds(t *testing.T) {
+	tooltest.Slow(t)
 	restart := func(w *world, times int) {
 		for range times {
 			w.Host("f").Crash()

@@ -88,6 +88,7 @@ func (w *world) replays() (full uint64) {
 const ring = "f-a a-b b-c c-d d-e e-g g-h h-f"
 
 func TestWitnessesAreDrawnFromTheManifest(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, prooftest.Grid(t, "grid118"), 1)
 	for _, host := range w.Hosts {
 		drawn := witness.Draw(w.Chain.Latest(), host.ID)
@@ -98,6 +99,7 @@ func TestWitnessesAreDrawnFromTheManifest(t *testing.T) {
 }
 
 func TestForkComesOutOnAQuietMeshThoughAllWitnessesCollude(t *testing.T) {
+	tooltest.Slow(t)
 	body := prooftest.Grid(t, "grid118")
 	tried := 0
 	for seed := uint64(0); tried < tooltest.Sweep(1, 4); seed++ {
@@ -168,6 +170,7 @@ func TestFalsifiedLogIsProvedWhereOnlyHeartbeatsPass(t *testing.T) {
 }
 
 func TestSampledShareIsTheManifestsSetting(t *testing.T) {
+	tooltest.Slow(t)
 	for _, oneIn := range []int{1, 10, 100} {
 		body := sim.Layout(ring)
 		body.Settings = manifest.Settings{Version: 1, Witnesses: 5, AuditOneIn: oneIn}
@@ -220,6 +223,7 @@ func TestDamagedLogAndRefusedAuditsAreSuspicionThatFades(t *testing.T) {
 }
 
 func TestAuditsDieDownOnAnIdleMesh(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, prooftest.Grid(t, "grid118"), 1)
 	frames := func() (sum uint64) {
 		for _, host := range w.Hosts {

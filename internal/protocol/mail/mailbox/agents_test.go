@@ -104,6 +104,7 @@ func read(mesh *sim.Mesh, h *sim.Host, agent mailbox.AgentID) *reader {
 }
 
 func TestSessionsKeepTheirOrderAndOldOnesAreForgotten(t *testing.T) {
+	tooltest.Slow(t)
 	mesh := newCrowd()
 	a, c := mesh.Host("a"), mesh.Host("c")
 	var want []string

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // wantNoneExpired waits for every final receipt, and returns the share of the messages that was consumed. The rest must have been refused.
@@ -174,6 +175,7 @@ func TestBurstInATricklingPathGoesAgainByAnother(t *testing.T) {
 
 // Sixty flows lose their path at once. The other has room for them, but not for tries, copies and probes without end.
 func TestLookingForPathsDoesNotFillTheOneThatIsLeft(t *testing.T) {
+	tooltest.Slow(t)
 	const expiry, side = 8 * time.Second, 8
 	edges := "west-dropper dropper-east west-p p-q q-east"
 	for i := range side {

@@ -16,6 +16,7 @@ import (
 
 // The relay b keeps one of the sender's packets for ten minutes, and drops the others. The message has 2 s to live.
 func TestOneRelayDeliversNoExpiredMessage(t *testing.T) {
+	tooltest.Slow(t)
 	for name, before := range map[string]func(w *world, a, c *agent){
 		"in a flow": func(w *world, a, c *agent) {
 			w.await(5*time.Second, mailbox.Consumed, a.send(c, 10, time.Minute))
@@ -54,6 +55,7 @@ func TestOneRelayDeliversNoExpiredMessage(t *testing.T) {
 
 // Until the receiver's host has asked, it cannot tell these packets from some that a relay has held.
 func TestUrgentMessageArrivesThoughItsHostsKnowLittleOfEachOthersClocks(t *testing.T) {
+	tooltest.Slow(t)
 	mesh := newCrowd()
 	a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)
 	mesh.Run(time.Minute)

@@ -11,10 +11,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The agent on c deals with its messages in the order given, and confirms each run before it works on it.
 func TestOneSenderKeepsNoOtherFromAnAgent(t *testing.T) {
+	tooltest.Slow(t)
 	for _, each := range []time.Duration{100 * time.Microsecond, time.Millisecond} {
 		mesh := sim.New(sim.Options{Body: sim.Layout("a-b b-c a-c")})
 		mesh.Run(time.Second)

@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 const (
@@ -250,6 +251,7 @@ func TestAQueuedMessageNeedsNoSecondOfferAfterTheClockWentBack(t *testing.T) {
 }
 
 func TestAbsentReceiverHoldsUpOnlyItsOwnStreams(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, "a-b b-c", 1)
 	a, b, c := w.agent("a"), w.agent("b"), w.agent("c")
 	c.absent = true

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // keeper is a receiving agent that never loses its cursor. Each poll is one plain Receive call.
@@ -472,6 +473,7 @@ func TestMessageThatIsQueuedOnANewDiskOutlivesARestart(t *testing.T) {
 }
 
 func TestQueuedMessageOutlivesMoreRestartsThanAHostRemembers(t *testing.T) {
+	tooltest.Slow(t)
 	mesh := newCrowd()
 	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
 	mustPost(t, a, toHere(1), 1, "hello")

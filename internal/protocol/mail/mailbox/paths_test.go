@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // flowThroughDiamond starts a flow from a to d. step sends for 50 ms, and returns the relay in use.
@@ -171,6 +172,7 @@ func TestLargeMessageArrivesWhenOnlySearchesGetThrough(t *testing.T) {
 
 // The short ways pass searches and nothing else, so every search overtakes the packet on the honest way.
 func TestFlowSettlesOnALongPathThatSearchesOvertake(t *testing.T) {
+	tooltest.Slow(t)
 	edges := "a-b b-d a-c c-d a-e e-d a-h0 h20-d"
 	for i := range 20 {
 		edges += fmt.Sprintf(" h%d-h%d", i, i+1)
@@ -252,6 +254,7 @@ func fourFlows(t *testing.T, seed uint64, expiry time.Duration) *world {
 }
 
 func TestFlowsThatFallBehindMoveToAPathWithRoom(t *testing.T) {
+	tooltest.Slow(t)
 	const limit = 10 * time.Second
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := fourFlows(t, seed, long)

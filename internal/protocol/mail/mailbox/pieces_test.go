@@ -9,10 +9,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Six agents keep sending large messages, the same way as the small ones or the way of their receipts.
 func TestSmallMessagesAndReceiptsWaitForNoLargeOne(t *testing.T) {
+	tooltest.Slow(t)
 	const senders = 6
 	for _, c := range []struct {
 		edges      string

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var seeds = flag.Int("seeds", 24, "how many random schedules to run")
@@ -17,6 +18,7 @@ var seeds = flag.Int("seeds", 24, "how many random schedules to run")
 // Odd seeds give messages time to outlast every fault, so all must be consumed. Even seeds add
 // short expiries and wrong clocks, so receipts and gaps must tell the truth.
 func TestRandomFaultsLoseAndRepeatNothing(t *testing.T) {
+	tooltest.Slow(t)
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

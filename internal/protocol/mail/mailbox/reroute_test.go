@@ -165,6 +165,7 @@ var conducts = map[string]conduct{
 }
 
 func TestFlowsGetPastRelaysThatMeanToLookHealthy(t *testing.T) {
+	tooltest.Slow(t)
 	for _, name := range slices.Sorted(maps.Keys(conducts))[:tooltest.Sweep(2, len(conducts))] {
 		conduct := conducts[name]
 		t.Run(name, func(t *testing.T) {

@@ -203,6 +203,7 @@ func (p *plainPair) follow(id int, forgetful *sim.Host) {
 }
 
 func TestFullTableOfSessionsRefusesUntilRepeatsAreOver(t *testing.T) {
+	tooltest.Slow(t)
 	mesh, a, b := newTinyPair(1)
 	r, session, err := read(mesh, b, 1), uint64(0), error(nil)
 	send := func(from mailbox.AgentID) error {

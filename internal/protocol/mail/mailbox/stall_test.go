@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The answers that a pause has held up are the last that the flow hears of its path before it loses a packet.
@@ -59,6 +60,7 @@ func TestOnlyPathIsTakenBackAtItsFirstLateAnswer(t *testing.T) {
 
 // The ring is idle, and the other way round it is healthy throughout.
 func TestLateConfirmGetsPastARelayThatHasJustFallenSilent(t *testing.T) {
+	tooltest.Slow(t)
 	for _, expiry := range []time.Duration{4 * time.Second, 30 * time.Second} {
 		for _, left := range []time.Duration{3500 * time.Millisecond, 2500 * time.Millisecond, 1500 * time.Millisecond, time.Second, 500 * time.Millisecond, 100 * time.Millisecond} {
 			w := newWorld(t, "a-b b-c c-d d-e e-f f-g g-a", 1)

@@ -3,9 +3,12 @@ package spare
 import (
 	"bytes"
 	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestCopiesOfAnySizeAreRightAndTakeLittleMoreRoom(t *testing.T) {
+	tooltest.Slow(t)
 	var b Buffers
 	for size := range 2 << mostBits {
 		data := bytes.Repeat([]byte{byte(size)}, size)

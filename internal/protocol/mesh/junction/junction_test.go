@@ -16,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // mesh is hosts whose payloads begin with the number of the host that they are for. Only the first host opens rounds.
@@ -112,6 +113,7 @@ func drawMesh(random *rand.Rand) string {
 }
 
 func TestAnyHonestPathDeliversOnceWhereverTheCallerIs(t *testing.T) {
+	tooltest.Slow(t)
 	delivered := 0
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -15,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // rewrite replaces text in a packet, and keeps its inclusion proof.
@@ -227,6 +228,7 @@ func TestUrgentJunkDoesNotCostAFrameAPacket(t *testing.T) {
 
 // In each case x fills the 3 Mbit/s link from c to d, which a's votes share.
 func TestNoFloodOfTrafficStarvesVotes(t *testing.T) {
+	tooltest.Slow(t)
 	for _, route := range []string{"x c d", "x b c d"} {
 		for _, size := range []int{100, core.MaxPayload} {
 			m := newMesh(t, "a-b b-c c-d x-b x-c")

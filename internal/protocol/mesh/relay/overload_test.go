@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestAHostShortOfTimeBatchesMessagesButNotVotes(t *testing.T) {
@@ -118,6 +119,7 @@ func TestRelayShortOfTimeCarriesLittleOfOneOriginsBulkAndAllOfOthers(t *testing.
 }
 
 func TestHostShortOfTimeTakesOnlySoMuchBulkOfOneNeighbourWhateverItsOrigins(t *testing.T) {
+	tooltest.Slow(t)
 	const origins, seconds, mib = 32, 3, 1 << 20
 	edges, text := "a-hub hub-c", strings.Repeat("x", 16<<10)
 	for i := range origins {

@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 const (
@@ -190,6 +191,7 @@ func dropIf(drop bool) time.Duration {
 }
 
 func TestAnyHonestPathIsFoundAndRemembered(t *testing.T) {
+	tooltest.Slow(t)
 	for file, attackers := range map[string]int{"grid118.csv": 20, "rings.csv": 8} {
 		for name, conduct := range conducts {
 			e := withEchoes(routetest.New(routetest.Body(t, "../../../../topologies/"+file), 1))

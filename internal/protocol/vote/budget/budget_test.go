@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // seeds runs a test on several draws of who votes for whom.
@@ -39,6 +40,7 @@ func TestLoadThatFitsLosesNoSlot(t *testing.T) {
 }
 
 func TestOverloadedMeshSavesNearlyAllThatFits(t *testing.T) {
+	tooltest.Slow(t)
 	for load, share := range map[float64]float64{1.3: 0.85, 2: 0.8, 4: 0.7} {
 		seeds(t, alike(int(load*float64(fits))), func(t *testing.T, m *machine) {
 			m.run(12)
@@ -48,6 +50,7 @@ func TestOverloadedMeshSavesNearlyAllThatFits(t *testing.T) {
 }
 
 func TestAuthoritiesWhoseSlotsBeginInTurnShareItToo(t *testing.T) {
+	tooltest.Slow(t)
 	specs := alike(2 * fits)
 	for i := range specs {
 		specs[i].Offset = period * time.Duration(i) / time.Duration(len(specs))
@@ -59,6 +62,7 @@ func TestAuthoritiesWhoseSlotsBeginInTurnShareItToo(t *testing.T) {
 }
 
 func TestAuthoritiesOfAllPeriodsAndSizesShareItAndNoneStarves(t *testing.T) {
+	tooltest.Slow(t)
 	specs := alike(24)
 	for i := range specs {
 		specs[i] = spec(50+50*(i%4), []time.Duration{period / 2, period, 5 * period}[i%3])
@@ -75,6 +79,7 @@ func TestAuthoritiesOfAllPeriodsAndSizesShareItAndNoneStarves(t *testing.T) {
 }
 
 func TestNoAuthorityWaitsLongForItsTurn(t *testing.T) {
+	tooltest.Slow(t)
 	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
 		m.run(100)
 		for id, a := range m.authorities {
@@ -128,6 +133,7 @@ func TestAuthoritiesThatFailOnPurposeCostTheOthersNoSlot(t *testing.T) {
 }
 
 func TestUrgentProposalsGetNineSlotsInTenWhereOthersGetAboutHalf(t *testing.T) {
+	tooltest.Slow(t)
 	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
 		for _, a := range m.authorities[:4] {
 			a.urgent = true
@@ -146,6 +152,7 @@ func TestUrgentProposalsGetNineSlotsInTenWhereOthersGetAboutHalf(t *testing.T) {
 }
 
 func TestMeshSavesRoundsThoughAllProposalsAreUrgent(t *testing.T) {
+	tooltest.Slow(t)
 	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
 		for _, a := range m.authorities {
 			a.urgent = true
@@ -156,6 +163,7 @@ func TestMeshSavesRoundsThoughAllProposalsAreUrgent(t *testing.T) {
 }
 
 func TestAuthorityThatSeldomProposesDoesNotWait(t *testing.T) {
+	tooltest.Slow(t)
 	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
 		seldom := m.authorities[0]
 		for range 8 {

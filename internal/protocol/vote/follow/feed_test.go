@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestFollowThatBeganUnderAClockALittleAheadGetsTheNextOutcome(t *testing.T) {
@@ -74,6 +75,7 @@ func TestFollowThatBeginsWhileARoundIsOverdueGetsItsOutcomeUnlessItHasExpired(t 
 
 // The authority leaves every other slot empty, so each round is a run of its own in the cursor.
 func TestFollowerFarBehindASparseAuthorityGetsEachOutcomeOnce(t *testing.T) {
+	tooltest.Slow(t)
 	t.Run("all voters are up", func(t *testing.T) {
 		if gaps := followFromFarBehind(t, "a-b", func(*sim.Mesh) {}); gaps != 0 {
 			t.Errorf("the follower was told of %d gaps", gaps)

@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // pollPastGaps polls a host for half a minute, and returns the slots that errors have named.
@@ -72,6 +73,7 @@ func (r *roamer) wantOutcomeOnce(slot uint64) {
 }
 
 func TestNewFollowerGetsTheOutcomeOfARoundThatWasOverdue(t *testing.T) {
+	tooltest.Slow(t)
 	for _, host := range []string{"b", "e"} {
 		for _, pruned := range []bool{false, true} {
 			t.Run(fmt.Sprint(host, " pruned ", pruned), func(t *testing.T) {
@@ -123,6 +125,7 @@ func TestNewFollowerIsToldIfTheRoundThatWasOverdueIsPrunedWhileItIsAway(t *testi
 }
 
 func TestGapAroundAnOpenSlotLeavesItsOutcomeOwed(t *testing.T) {
+	tooltest.Slow(t)
 	for _, away := range []bool{false, true} {
 		r := newRoamer(t, nil)
 		r.want("b")
@@ -150,6 +153,7 @@ func TestGapAroundAnOpenSlotLeavesItsOutcomeOwed(t *testing.T) {
 
 // Host d is cut off while a round is saved, and opens the next before it has heard of that one.
 func TestFollowerIsToldOfAPrunedRoundThatNoLaterMotionNames(t *testing.T) {
+	tooltest.Slow(t)
 	for _, host := range []string{"b", "d", "e"} {
 		r := newRoamer(t, func(a *manifest.Authority) { a.Openers, a.Proposers = []manifest.HostID{0, 3}, nil })
 		r.open("a", "first", 0)
@@ -197,6 +201,7 @@ func TestFollowerOnAHostThatIsNoVoterGetsAFailureInASlotThatReadEmpty(t *testing
 }
 
 func TestFollowerOnAHostThatIsNoVoterGetsEachFailureOfABacklogInSlotsThatReadEmpty(t *testing.T) {
+	tooltest.Slow(t)
 	for _, away := range []bool{false, true} {
 		r := newRoamer(t, nil)
 		r.want("e")
@@ -242,6 +247,7 @@ func TestFailureInASlotThatReadEmptyReachesAFollowerBeforeItCanBePruned(t *testi
 }
 
 func TestNewFollowerGetsARoundThatWasOverdueThoughItEndsBeforeItsHostHearsOfIt(t *testing.T) {
+	tooltest.Slow(t)
 	for at, host := range map[manifest.HostID]string{1: "b", 4: "e"} {
 		for _, endsFirst := range []bool{false, true} {
 			r := newRoamer(t, nil)

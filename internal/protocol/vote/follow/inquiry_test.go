@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestNewFollowerGetsARoundThatWasOverdueThoughItsHostRestartsBeforeItHearsOfIt(t *testing.T) {
@@ -27,6 +28,7 @@ func TestNewFollowerGetsARoundThatWasOverdueThoughItsHostRestartsBeforeItHearsOf
 }
 
 func TestNewFollowerThatChangesHostsGetsARoundOnlyIfThatWasOverdueWhenItBegan(t *testing.T) {
+	tooltest.Slow(t)
 	for _, c := range []struct {
 		next      string
 		at        int

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // passUnheardRound returns the slot of a round that only d, which is cut off, knows of. The follower's cursor has passed it as empty.
@@ -57,6 +58,7 @@ func lateCases(t *testing.T, laterFailures int, check func(r *roamer, host strin
 }
 
 func TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
+	tooltest.Slow(t)
 	lateCases(t, 0, func(r *roamer, host string, unheard uint64, ids []string) {
 		r.want(host, ids...)
 		r.wantOutcomeOnce(unheard)
@@ -68,6 +70,7 @@ func TestFollowerGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
 }
 
 func TestFollowerThatCannotTellALateFailureFromARepeatIsToldItsSlotOnce(t *testing.T) {
+	tooltest.Slow(t)
 	lateCases(t, follow.MaxFailures+1, func(r *roamer, host string, unheard uint64, ids []string) {
 		if named := r.pollPastGaps(host); !slices.Equal(named, interval.Set{{From: unheard, Below: unheard + 1}}) {
 			r.t.Errorf("errors named %v, and slot %d failed", named, unheard)
@@ -77,6 +80,7 @@ func TestFollowerThatCannotTellALateFailureFromARepeatIsToldItsSlotOnce(t *testi
 }
 
 func TestStreamGetsAFailureInAnEmptySlotThatItsCursorHasPassed(t *testing.T) {
+	tooltest.Slow(t)
 	for _, host := range []string{"b", "e"} {
 		r, unheard, _ := passUnheardRound(t, 0)
 		r.stream(host)

@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func gapOf(err error) *follow.Gap {
@@ -189,6 +190,7 @@ func TestAgentThatWasAwayGetsTheRoundsOfTheTermsInWhichItVoted(t *testing.T) {
 }
 
 func TestCursorGetsEachOutcomeOnceOnAHostThatIsNoVoter(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRoamer(t, nil)
 	r.want("b")
 	var ids []string

@@ -9,10 +9,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Hosts f to h are to vote too, and are down. So the handover waits, whether e joins as well or not.
 func TestFollowerGetsEachTallyOfAWaitingHandoverWhileItIsInForce(t *testing.T) {
+	tooltest.Slow(t)
 	for _, voters := range [][]manifest.AgentID{{0, 1, 2, 3, 4, 5, 6, 7}, {0, 1, 2, 3, 5, 6, 7}} {
 		r := newRoamerIn(t, sim.Layout("a-b a-c a-d b-c b-d c-d e-a e-b f-a g-a h-a"), nil)
 		r.want("e")

@@ -22,6 +22,7 @@ func sized(authorities, voters, seed int) []string {
 }
 
 func TestNoWinnableRoundIsMissedWhateverRelaysDo(t *testing.T) {
+	tooltest.Slow(t)
 	for _, mesh := range []struct {
 		topology  string
 		attackers int
@@ -139,6 +140,7 @@ func TestDeadVotersCostOnlyAFewListsARound(t *testing.T) {
 }
 
 func TestOverloadFeedsNoStormOfFloods(t *testing.T) {
+	tooltest.Slow(t)
 	p := newPoll(t, "grid300.csv", sized(4, 150, 1)...)
 	p.run()
 	for _, edge := range p.Graph.Edges() {

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func (d *detour) lists() uint64 { return d.Host("a").Node.Gather.Stats().Retries }
@@ -151,6 +152,7 @@ func TestJunctionChecksNoReplyAfterItsCallsDeadline(t *testing.T) {
 
 // Links get slower from round to round, as on a mesh that is running out of CPU. Floods would only add to that.
 func TestTreeThatIsSlowAndStillDeliversStartsNoFlood(t *testing.T) {
+	tooltest.Slow(t)
 	p := newPoll(t, "grid300.csv", sized(1, 200, 1)...)
 	for delay := 2 * time.Millisecond; delay < 40*time.Millisecond; delay = delay * 13 / 10 {
 		for _, edge := range p.Graph.Edges() {

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // withArchivers returns four voters, and two archivers that have no vote.
@@ -38,6 +39,7 @@ func (w *world) ageBy(age time.Duration) {
 }
 
 func TestHostsPruneWhatTwoArchiversHold(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	old := w.save()
 	w.age()
@@ -60,6 +62,7 @@ func TestHostsPruneWhatTwoArchiversHold(t *testing.T) {
 }
 
 func TestATallyIsNotPrunedWhileItIsInForce(t *testing.T) {
+	tooltest.Slow(t)
 	body := withArchivers()
 	body.Authorities[0].MaxValidity = 2 * history.DefaultKeep
 	w := newWorld(t, body)
@@ -76,6 +79,7 @@ func TestATallyIsNotPrunedWhileItIsInForce(t *testing.T) {
 }
 
 func TestOneArchiverAndOneVoterCannotMakeTheMeshDelete(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	old := w.save()
 	w.Hosts[5].Crash()
@@ -104,6 +108,7 @@ func TestTwoArchiversCannotBarSlotsThatAreStillToCome(t *testing.T) {
 }
 
 func TestArchiversGoOnAfterAWholeElectorateIsRevoked(t *testing.T) {
+	tooltest.Slow(t)
 	body := layout(10, 4)
 	body.Archivers, body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{8, 9}, []manifest.HostID{0}, nil
 	w := newWorld(t, body)
@@ -137,6 +142,7 @@ func TestArchivingGoesOnWithAVoterThatNeverComes(t *testing.T) {
 }
 
 func TestArchiverWithANewDiskWaitsForTheOtherToRefillIt(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	var slots []uint64
 	for range 100 {
@@ -205,6 +211,7 @@ func TestVotersDoNotAllAskTheArchiversAtOnce(t *testing.T) {
 }
 
 func TestVoterThatIsNamedAnArchiverWhileItCopiesBecomesWhole(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	old := w.save()
 	w.age()

@@ -10,10 +10,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Host 2 is a standby. Once it is removed, it invents a motion for each past slot, which some host shows to the others.
 func TestRemovedOpenerWritesNoHistory(t *testing.T) {
+	tooltest.Slow(t)
 	for name, c := range map[string]struct{ sender, most int }{
 		"by itself":                       {2, 0},
 		"through a host that has no vote": {9, 0},

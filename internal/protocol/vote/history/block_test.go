@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // wantRecords checks every way of reading a host's history against the records that it should hold.
@@ -26,6 +27,7 @@ func (w *world) wantRecords(host int, slots []uint64, records map[uint64][]byte)
 }
 
 func TestPackedOutcomesReadCopyAndPruneLikeOthers(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(4, 4))
 	var slots []uint64
 	records := map[uint64][]byte{}

@@ -56,6 +56,7 @@ func winning(permille int) func(*manifest.Body) {
 }
 
 func TestTalliesFromBeforeAForkOutliveTheTermsOfTheLeftBranch(t *testing.T) {
+	tooltest.Slow(t)
 	for name, change := range map[string]func(*manifest.Body){
 		"the kept branch has no term of its own": func(*manifest.Body) {},
 		"it has another rule under that number":  winning(700),
@@ -153,6 +154,7 @@ func TestAuthorityOfTheLeftBranchLeavesNothingToOneWithItsIdentifier(t *testing.
 
 // Both branches move the authority to the second site. On the kept one that is cut off at first, and then gets no history.
 func TestWhatHostsDidForALeftTermCountsForNoneWithItsNumber(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, sites(2))
 	common := w.Hosts[0].Chain
 	w.amend(moveTo(1, false))

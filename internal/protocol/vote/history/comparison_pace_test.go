@@ -31,6 +31,7 @@ func TestNewTermOfALargeElectorateComparesAtLeisureWhileItVotes(t *testing.T) {
 }
 
 func TestVoterWithANewDiskDoesNotWaitForEachPeerInTurn(t *testing.T) {
+	tooltest.Slow(t)
 	const voters, delay = 24, 100 * time.Millisecond
 	w := newWorld(t, layout(voters, voters))
 	for range 8 {
@@ -46,6 +47,7 @@ func TestVoterWithANewDiskDoesNotWaitForEachPeerInTurn(t *testing.T) {
 }
 
 func TestOverloadedVoterOfSeveralAuthoritiesCatchesUpInSeconds(t *testing.T) {
+	tooltest.Slow(t)
 	const voters, authorities = 32, 6
 	body := layout(voters, voters)
 	for len(body.Authorities) < authorities {

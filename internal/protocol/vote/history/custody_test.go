@@ -15,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // sites returns hosts in sites of four. The first site votes, and the first host of each site may open.
@@ -100,6 +101,7 @@ func (w *world) muteHistory(hosts ...core.HostID) (unmute func()) {
 }
 
 func TestNewVotersTakeNoOtherNewVotersWordForTheHistory(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	slot := w.save()
 	unmute := w.muteHistory(0, 1, 2, 3)
@@ -297,6 +299,7 @@ func TestOnlyVoterWithANewDiskAsksTheArchivers(t *testing.T) {
 }
 
 func TestNewVotersWaitForTheIDsOfPrunedRounds(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	slot := w.save()
 	w.Run(5 * period)
@@ -400,6 +403,7 @@ func TestArchiverRefillsWhatItsStoreHasLost(t *testing.T) {
 }
 
 func TestNothingIsDeletedUntilEveryArchiverHoldsIt(t *testing.T) {
+	tooltest.Slow(t)
 	body := layout(7, 4)
 	body.Archivers = []manifest.HostID{4, 5, 6}
 	w := newWorld(t, body)
@@ -501,6 +505,7 @@ func TestVotersThatReturnAfterARestartCopyBeforeTheOldTermStops(t *testing.T) {
 
 // The last host to start is slow to be heard, and meanwhile the others save their first tally.
 func TestHostThatStartedBeforeTheFirstTallyVotesOnItsGreetings(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(30, 30))
 	unmute := w.muteHistory(29)
 	w.restart(29, sim.NewDisk())

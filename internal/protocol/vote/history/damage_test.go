@@ -7,10 +7,12 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The archivers' role has ended, so hosts 4 and 5 hold the only copies. Each host then loses one row of what it knows of marks.
 func TestDamagedRowOfMarksDeletesNothingAndReopensNoSlot(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	old := w.save()
 	w.age()

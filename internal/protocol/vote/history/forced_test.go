@@ -6,9 +6,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestForcedVotersThatRestartBeforeTheyHaveTheIDsStillVote(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	w.save()
 	w.Hosts[7].Crash()
@@ -72,6 +74,7 @@ func (w *world) overrideFirstSite(change func(*manifest.Body)) {
 }
 
 func TestForcedVotersPruneNothingUntilTheOldOnesAreBackOrRevoked(t *testing.T) {
+	tooltest.Slow(t)
 	for _, back := range []bool{true, false} {
 		w := newWorld(t, firstSiteAlone(2))
 		old := w.save()

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // mayRetire reports whether a host would publish a manifest that drops some others.
@@ -57,6 +58,7 @@ func (w *world) mayPublish(at int, change func(*manifest.Body)) bool {
 }
 
 func TestHostsAreRetiredOnlyOnceOthersHoldTheirTallies(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(3))
 	if !w.mayRetire(8, false, 0, 1, 2, 3) {
 		t.Error("an electorate that saved nothing may not go")
@@ -84,6 +86,7 @@ func TestHostsAreRetiredOnlyOnceOthersHoldTheirTallies(t *testing.T) {
 }
 
 func TestLastArchiverThatHoldsThePrunedRoundsIsNotRetired(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	w.save()
 	w.age()
@@ -138,6 +141,7 @@ func TestFormerArchiversAreRetiredOnlyOnceANewOneHasCopiedFromThem(t *testing.T)
 }
 
 func TestMachinesThatAreReadmittedDoNotPassForHolders(t *testing.T) {
+	tooltest.Slow(t)
 	retireAuthority := func(b *manifest.Body) { b.Authorities[0].Retired = true }
 	t.Run("voters, in the same manifest", func(t *testing.T) {
 		w := newWorld(t, layout(5, 4))
@@ -204,6 +208,7 @@ func TestLastTwoHostsOfARetiredAuthorityStayWhileNoArchiverHasItsTally(t *testin
 }
 
 func TestHostsThatAHandoverStillNeedsAreNotRetired(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(3))
 	w.save()
 	w.Hosts[4].Crash()

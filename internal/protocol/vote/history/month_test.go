@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var (
@@ -55,6 +56,7 @@ func (m *mirror) flush(t *testing.T) {
 
 // Time runs 40 times as fast as in the field: a slot lasts 50 ms, and the archivers keep a day's slots.
 func TestVotersStoreStopsGrowing(t *testing.T) {
+	tooltest.Slow(t)
 	const every = 50 * time.Millisecond
 	dir, m := t.TempDir(), &mirror{posted: make(chan func(), 16)}
 	var err error

@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestNewVotersKnowWhatWasPrunedAfterTheMoveWasDrafted(t *testing.T) {
@@ -41,6 +42,7 @@ func TestNewVotersKnowWhatWasPrunedAfterTheMoveWasDrafted(t *testing.T) {
 }
 
 func TestPrunedTallyIsReadThoughTheNewestVotersHaveNoQuorum(t *testing.T) {
+	tooltest.Slow(t)
 	body := firstSiteAlone(3)
 	body.Archivers = []manifest.HostID{8, 9}
 	w := newWorld(t, body)
@@ -67,6 +69,7 @@ func TestPrunedTallyIsReadThoughTheNewestVotersHaveNoQuorum(t *testing.T) {
 }
 
 func TestFormerArchiversThatBecomeVotersKnowTheIDsThatTheyHavePruned(t *testing.T) {
+	tooltest.Slow(t)
 	body := firstSiteAlone(3)
 	body.Archivers = []manifest.HostID{4, 5, 6, 7}
 	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = 2 * period }}).start(body)

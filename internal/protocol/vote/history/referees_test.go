@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // hiddenTally has all but the last voter save a round. Host 0 then hides it, host 1 loses it, and host 2 is cut off.
@@ -35,6 +36,7 @@ func hiddenTally(w *world, emptied bool) (slot uint64, id string) {
 }
 
 func TestNoIDIsSavedAgainBesideALiarAndALostDisk(t *testing.T) {
+	tooltest.Slow(t)
 	for variant := range 16 {
 		voters, emptied, dated, firstEver := 4+variant&1, variant&2 != 0, variant&4 != 0, variant&8 != 0
 		t.Run(fmt.Sprintf("%d voters, emptied %t, dated %t, first round %t", voters, emptied, dated, firstEver), func(t *testing.T) {

@@ -9,9 +9,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestStartInALargeElectorateGreetsOnlyASample(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(30, 30))
 	w.Run(5 * period)
 	w.Hosts[29].Crash()

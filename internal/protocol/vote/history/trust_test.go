@@ -18,6 +18,7 @@ import (
 
 // No host is faulty. A manifest moves the archivers' role from hosts 4 and 5 to hosts 6 and 7.
 func TestMovingTheArchiversLosesNoTally(t *testing.T) {
+	tooltest.Slow(t)
 	body := layout(8, 4)
 	body.Archivers = []manifest.HostID{4, 5}
 	w := newWorld(t, body)
@@ -84,6 +85,7 @@ func TestArchiversFetchARoundThatTheyMissedBeforeVotersDeleteIt(t *testing.T) {
 
 // Only one archiver is swapped. The one that stays is down for a while, and comes back with a new disk: one lost disk in all.
 func TestSwappingOneArchiverSurvivesOneLostDisk(t *testing.T) {
+	tooltest.Slow(t)
 	body := layout(7, 4)
 	body.Archivers = []manifest.HostID{4, 5}
 	w := newWorld(t, body)
@@ -305,6 +307,7 @@ func TestSlotThatCannotCloseHoldsUpNoPruning(t *testing.T) {
 
 // The operator's archive began after the archivers had taken the first tally off the voters, so it lacks that one.
 func TestOperatorsWordCoversNothingThatAHostCopiesAfterwards(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	old := w.save()
 	w.age()

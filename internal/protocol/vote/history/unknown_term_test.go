@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // movedForGood has moved the authority to hosts 4 to 7, and retired hosts 0 to 3.
@@ -114,6 +115,7 @@ func (w *world) moveOn(site int, slot uint64) {
 
 // The last site reads a tally of the second term, and so knows where that began, and nothing of the third.
 func TestNewVotersWithOldBoundariesCopyTheOldestTerm(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(4))
 	slot := w.save()
 	w.moveOn(1, slot)
@@ -124,6 +126,7 @@ func TestNewVotersWithOldBoundariesCopyTheOldestTerm(t *testing.T) {
 }
 
 func TestNewVotersFindTheTermInForceThoughItsVotersHaveRestarted(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(5))
 	slot := w.save()
 	for site := 1; site < 4; site++ {
@@ -160,6 +163,7 @@ func TestMistakenMoveThatIsUndoneByForceLeavesNothingUnknown(t *testing.T) {
 
 // Host 3 has missed the move, and host 1 is restored from before it. Hosts 0 and 2 have signed the stop.
 func TestRestoredVoterAndOneThatMissedAMoveDoNotHideItsTerm(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(3))
 	w.save()
 	w.Run(5 * period)

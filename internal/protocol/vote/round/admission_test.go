@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // leftOut proposes in so many slots, and counts those that the opener leaves out for a lack of processor time.
@@ -54,6 +55,7 @@ func TestMeshWithIdleTimeLeavesNoSlotOutWhenRoundsFail(t *testing.T) {
 }
 
 func TestSlotsAreLeftOutOnlyUntilTheOverloadHasGone(t *testing.T) {
+	tooltest.Slow(t)
 	for name, relieve := range map[string]func(*world){
 		"idle time":    func(w *world) { w.Hosts[0].Saturated = false },
 		"no queue":     func(w *world) { w.Hosts[0].Overload, w.tap = 0, nil },
@@ -126,6 +128,7 @@ func TestStandbyOfAStarvedMeshGetsToClaimInTheEnd(t *testing.T) {
 
 // A call and its replies take 1.2 s, so a closer's steps outlast several turns.
 func TestSlowClosersOfAnOverloadedMeshGetFewRivals(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 16)
 	closers := map[[2]uint64]bool{}
 	w.tap = func(_ core.HostID, call *quorum.Call) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // voteYes has every host's agent vote in a slot.
@@ -54,11 +55,13 @@ func stranded(t *testing.T) (w *world, saved uint64) {
 }
 
 func TestStrandedSlotsHideNoOlderTallyFromNewVoters(t *testing.T) {
+	tooltest.Slow(t)
 	w, saved := stranded(t)
 	w.want(round.Saved, saved, 10*period, 4, 5)
 }
 
 func TestStrandedSlotsKeepNoSlotOfTheNextTermOverdue(t *testing.T) {
+	tooltest.Slow(t)
 	w, _ := stranded(t)
 	w.Partition(4, 5)
 	w.dated = true

@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // ownSeat signs with a seat key of the intruder's choosing.
@@ -36,6 +37,7 @@ func (s ownSeat) seat() manifest.Seat {
 
 // The keys add up to zero, and so do the signatures of the voters who hold them, when they alone choose an option.
 func TestVotersWhoseKeysCancelStopNoRound(t *testing.T) {
+	tooltest.Slow(t)
 	for hosts, privates := range map[int][]int64{7: {12345, -12345}, 10: {5, 7, -12}} {
 		w := worldOf(t, sim.Options{Body: sim.Layout(complete(hosts)), Suite: keys.Standard})
 		chain := w.publish(0, func(b *manifest.Body) {

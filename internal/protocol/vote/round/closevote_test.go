@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // closeVote has three of the six "yes" voters of ten held up until the given times.
@@ -107,6 +108,7 @@ func TestLateVoteThatTheTreeLosesStillDecides(t *testing.T) {
 
 // A step takes 0.38 s, so the flood that brings the deciding vote must start soon after the quorum's ballots have come.
 func TestDecidingVoteThatTheTreeLosesIsAskedForInTimeOnLongPaths(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 22)
 	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/10)] }
 	w.delayLinks(190 * time.Millisecond)
@@ -218,6 +220,7 @@ func (w *world) closeVoteAt(after time.Duration) uint64 {
 
 // Seven of 22 voters send their ballots one by one, and each could decide.
 func TestBallotsThatComeOneByOneLeaveTimeForATimeout(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 22)
 	w.choose = func(agent manifest.AgentID) int { return []int{yes, no}[min(1, agent/11)] }
 	slot := w.propose(0)

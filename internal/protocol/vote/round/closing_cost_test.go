@@ -44,6 +44,7 @@ func TestVotersDoNotShowACloserTheLockThatItHolds(t *testing.T) {
 }
 
 func TestOnlySomeVotersSendACloserTheRecord(t *testing.T) {
+	tooltest.Slow(t)
 	const hosts = 64
 	w := worldOf(t, starOf(hosts))
 	reports := w.watchReports()

@@ -15,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // overdueSlot opens a round that gets no further than its ballots, and runs to just before its deadline.
@@ -194,6 +195,7 @@ func (l urgentChecks) Work(urgency core.Urgency, compute, done func()) {
 }
 
 func TestFalseViewChangesCostTheirSenderAndStopNoRound(t *testing.T) {
+	tooltest.Slow(t)
 	sums, urgent := 0, 0
 	w := worldOf(t, sim.Options{Body: sim.Layout(complete(13)), Suite: countingSuite{sim.Cheap, &sums}})
 	w.guilty[12] = true
@@ -232,6 +234,7 @@ func TestFalseViewChangesCostTheirSenderAndStopNoRound(t *testing.T) {
 }
 
 func TestBacklogIsClosedTogetherAndBesideThePresentRound(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 7)
 	w.delayLinks(20 * time.Millisecond)
 	w.Partition(0, 1, 2)
@@ -257,6 +260,7 @@ func TestBacklogIsClosedTogetherAndBesideThePresentRound(t *testing.T) {
 }
 
 func TestEachFailedRoundCostsOneClosersTurnHoweverBusyTheHostsAre(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 7)
 	for _, h := range w.Hosts {
 		h.Overload = 500 * time.Millisecond

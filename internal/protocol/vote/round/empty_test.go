@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func (w *world) setClocks(off time.Duration) {
@@ -88,6 +89,7 @@ func TestSlotListedAsEmptyNeverSavesATally(t *testing.T) {
 }
 
 func TestSlotListedAsEmptyIsNotHandedToVotersWhoMadeNoPledge(t *testing.T) {
+	tooltest.Slow(t)
 	w := twoElectorates(t)
 	empty := w.emptyAhead()
 	w.amend(0, toSecondElectorate)
@@ -183,6 +185,7 @@ func TestLockThatComesToLightAfterItsSlotWasListedAsEmptySavesNothing(t *testing
 }
 
 func TestUnusedSlotBeforeABlackoutIsEmptyOnceAllAreBackOrAnHourHasPassed(t *testing.T) {
+	tooltest.Slow(t)
 	for dead, wait := range []time.Duration{10 * period, time.Hour} {
 		w := newWorld(t, 7)
 		unused := w.propose(0) + 1

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // twoElectorates has hosts 0 to 3 vote, with 0 and 4 as openers. Hosts 4 to 7 are to take over.
@@ -39,6 +40,7 @@ func (w *world) amend(host int, change func(*manifest.Authority)) {
 func toSecondElectorate(a *manifest.Authority) { a.Voters = []manifest.AgentID{4, 5, 6, 7} }
 
 func TestHandoverLosesNoSlot(t *testing.T) {
+	tooltest.Slow(t)
 	for offset := time.Duration(0); offset < period; offset += period / 8 {
 		w := twoElectorates(t)
 		first := w.propose(0)
@@ -158,6 +160,7 @@ func TestVotersThatHaveLeftStillHelpToCloseTheirTermsSlots(t *testing.T) {
 }
 
 func TestTermThatSavedUnderClocksThatWereAheadVotesOnUntilItCanStop(t *testing.T) {
+	tooltest.Slow(t)
 	const ahead = 5 * time.Minute
 	w := newWorld(t, 4)
 	w.setClocks(ahead)

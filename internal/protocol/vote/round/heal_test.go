@@ -146,6 +146,7 @@ func TestRogueThatKeepsChangingItsClaimGetsOneAnswerForEachSlot(t *testing.T) {
 
 // All agents vote yes after 800 ms, well inside the half deadline that the manual gives them.
 func TestWaitForYieldsTakesNoTimeFromTheAgents(t *testing.T) {
+	tooltest.Slow(t)
 	for name, trouble := range map[string]func(*world){
 		"calm":                 func(*world) {},
 		"the acting host dies": func(w *world) { w.Hosts[0].Crash() },

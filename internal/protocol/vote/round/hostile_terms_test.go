@@ -18,6 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func changeRules(b *manifest.Body) { b.Authorities[0].WinPermille++ }
@@ -98,6 +99,7 @@ func TestSecondStartUndoesNoTallyAtTheNextHandover(t *testing.T) {
 }
 
 func TestStolenKeysCedeNoSlotFromBeforeTheNextTermsDate(t *testing.T) {
+	tooltest.Slow(t)
 	w, grow := pilot(t)
 	old := w.slot()
 	w.Run(period)
@@ -225,6 +227,7 @@ func TestOverrideEndsTheWaitForATermThatLostItsQuorumAfterTheStop(t *testing.T) 
 }
 
 func TestOldManifestsAreRebuiltAtTheCostOfWhoeverNamesThem(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 4)
 	for range 120 {
 		w.publish(0, changeRules)

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func (w *world) dropRecordsAtH1(notices bool) {
@@ -76,6 +77,7 @@ func TestVoterThatMissesTheRecordFetchesItBeforeTheDeadline(t *testing.T) {
 
 // The slow round's ballots must go round a relay that dies while its agents think.
 func TestQuickRoundsMakeNoVoterForgetASlowOne(t *testing.T) {
+	tooltest.Slow(t)
 	body := sim.Layout("h0-near near-h1 near-h2 near-h3 h0-far far-farther farther-h1 farther-h2 farther-h3")
 	a := &body.Authorities[0]
 	a.Deadline = 400 * period

@@ -17,6 +17,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var nonsenseSeeds = flag.Uint64("nonsense-seeds", 5, "how many runs of signed nonsense to make")
@@ -95,6 +96,7 @@ func (b *babbler) babble() {
 }
 
 func TestSignedNonsensePanicsNobodyAndConvictsNoHonestHost(t *testing.T) {
+	tooltest.Slow(t)
 	for seed := range *nonsenseSeeds {
 		body := sim.Layout("h0-h1 h0-h2 h0-h3 h1-h2 h2-h3 h3-h4 h4-h5 h5-h6 h6-h1 h4-h0 h6-h7")
 		body.Authorities[0].Voters = body.Authorities[0].Voters[:7]

@@ -75,6 +75,7 @@ func TestOverrideGivesNoSlotTwoTalliesWhileTheOldVotersAreCutOff(t *testing.T) {
 }
 
 func TestOldTermVotesOnThoughAllVotersStartedWithTheirClocksBehind(t *testing.T) {
+	tooltest.Slow(t)
 	tooltest.ExpectFailure(t, "KH2", "bug: ")
 	w := waitingHandover(t)
 	w.Run(10 * time.Minute)

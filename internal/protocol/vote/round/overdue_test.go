@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // slotsPolledAtOnce leaves 20 slots overdue, lets no closer finish, and returns the most slots that were polled in one turn.
@@ -43,6 +44,7 @@ func slotsPolledAtOnce(t *testing.T, authorities int) (most int) {
 }
 
 func TestBacklogThatDoesNotCloseIsTakenUpAFewSlotsAtATime(t *testing.T) {
+	tooltest.Slow(t)
 	if alone, crowded := slotsPolledAtOnce(t, 1), slotsPolledAtOnce(t, 15); alone < 2 || alone > 4 || crowded != 1 {
 		t.Errorf("closers took %d slots at once, and %d on hosts with 15 authorities", alone, crowded)
 	}

@@ -40,6 +40,7 @@ func queued(t *testing.T, suite keys.Suite, absent func(*world), second, third [
 }
 
 func TestNoTermIsStoppedForOneThatCanOnlyWait(t *testing.T) {
+	tooltest.Slow(t)
 	w := queued(t, sim.Cheap, func(w *world) {
 		w.Hosts[4].Crash()
 		w.Hosts[5].Crash()
@@ -60,6 +61,7 @@ func TestNoTermIsStoppedForOneThatCanOnlyWait(t *testing.T) {
 }
 
 func TestOrderStaysInForceWhenAQueuedTermBeginsAndAnotherWaits(t *testing.T) {
+	tooltest.Slow(t)
 	w := queued(t, keys.Standard, func(w *world) { w.Partition(4, 5, 6, 7) }, []manifest.AgentID{4, 5, 6, 7}, []manifest.AgentID{4, 5, 8, 9})
 	q := question("shed")
 	q.ValidFor = 10 * time.Minute
@@ -86,6 +88,7 @@ func TestOrderStaysInForceWhenAQueuedTermBeginsAndAnotherWaits(t *testing.T) {
 }
 
 func TestTallyOfAnAuthorityThatCameBackVerifiesAfterItsKeysAreRotated(t *testing.T) {
+	tooltest.Slow(t)
 	w := realPilot(t)
 	w.publish(0, retire)
 	w.Run(3 * period)
@@ -141,6 +144,7 @@ func TestLongQueueOfTermsIsPassedInAFewSlots(t *testing.T) {
 }
 
 func TestEvidenceOfAConfirmedTallyNeedsNoOtherBoundariesWhileTermsAreQueued(t *testing.T) {
+	tooltest.Slow(t)
 	w := queued(t, keys.Standard, func(w *world) { w.Partition(4, 5, 6, 7) }, []manifest.AgentID{4, 5, 6, 7}, []manifest.AgentID{4, 5, 8, 9})
 	record := w.want(round.Saved, w.propose(0), period, 0).Record
 	w.Heal()

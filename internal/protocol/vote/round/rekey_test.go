@@ -47,6 +47,7 @@ func TestRotationCostsTheOldQuorumNothing(t *testing.T) {
 }
 
 func TestRotatedKeyIsDeletedOnlyAfterItsTermHasEnded(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 4)
 	w.Partition(2)
 	w.Hosts[3].Crash()

@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // restart crashes a host and starts it from the given disk, or from its own.
@@ -203,6 +204,7 @@ func TestVoteWithAClockFarAheadHoldsUpNoOtherAuthoritysHandover(t *testing.T) {
 }
 
 func TestTalliesAreCopiedBackToHostsThatLackThem(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 7)
 	w.Partition(6)
 	var slots []uint64
@@ -307,6 +309,7 @@ func TestSlotsCloseOnAMeshThatIsTooSlowForAnyRound(t *testing.T) {
 }
 
 func TestSlotsCloseWhenEachStepTakesHalfADeadline(t *testing.T) {
+	tooltest.Slow(t)
 	var ring []string
 	for i := range 24 {
 		ring = append(ring, fmt.Sprintf("h%d-h%d", i, (i+1)%24))

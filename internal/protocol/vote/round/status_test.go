@@ -41,6 +41,7 @@ func TestRoundsOpenedUnderAClockThatWasAheadAreNotReportedAsWaiting(t *testing.T
 }
 
 func TestRoundsAheadOfTheClockKeepNoHostFromClosingASlot(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 4)
 	w.Hosts[0].ClockError = time.Hour
 	for range 70 {

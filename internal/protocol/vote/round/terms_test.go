@@ -16,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -138,6 +139,7 @@ func pilot(t *testing.T) (w *world, grow func(*manifest.Body)) {
 }
 
 func TestEndedTermGivesNoSecondOutcome(t *testing.T) {
+	tooltest.Slow(t)
 	for name, victim := range map[string]func(w *world, handOver func()){
 		"a host that saw the handover": func(_ *world, handOver func()) { handOver() },
 		"a host that has only the manifest": func(w *world, handOver func()) {

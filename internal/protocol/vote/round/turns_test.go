@@ -332,6 +332,7 @@ func TestStandbyNeedsNoClaimOnceTheActingHostIsQuarantined(t *testing.T) {
 }
 
 func TestHonestOpenersNeverContestASlotEvenWhenRoundsAreSlow(t *testing.T) {
+	tooltest.Slow(t)
 	body := sim.Layout("h0-h1 h1-h2 h2-h3 h3-h4 h4-h5 h5-h6")
 	body.Authorities[0].Openers, body.Authorities[0].Proposers, body.Authorities[0].Deadline = []manifest.HostID{3, 0, 6}, nil, 2*period
 	w := worldOf(t, sim.Options{Body: body})

@@ -11,10 +11,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The liar is host 0, which votes in both terms. The rest of the next term is there at first, and is then cut off.
 func TestLiarStopsNoTermWhileTheNextHasNoQuorum(t *testing.T) {
+	tooltest.Slow(t)
 	for name, show := range map[string]func(r *rogue, earlier, postdated *tally.Readiness) *tally.Readiness{
 		"nothing":          func(*rogue, *tally.Readiness, *tally.Readiness) *tally.Readiness { return nil },
 		"its own word":     func(r *rogue, _, _ *tally.Readiness) *tally.Readiness { return r.readiness() },

@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -101,6 +102,7 @@ func handedOverWithoutHost3(t *testing.T, voters ...manifest.AgentID) *world {
 
 // The thief holds hosts 0 to 2, whose keys no manifest has replaced.
 func TestFormerQuorumMakesNoOrderWhereTheHandoverIsNotSeen(t *testing.T) {
+	tooltest.Slow(t)
 	for _, voters := range [][]manifest.AgentID{{4, 5, 6, 7}, {2, 4, 5, 6}} {
 		w := handedOverWithoutHost3(t, voters...)
 		forged, rounds := w.thief().record(w.slot()), w.Hosts[3].Node.Rounds
@@ -141,6 +143,7 @@ func TestOnlyVoterGivesOrdersWhileItWaitsForASecond(t *testing.T) {
 }
 
 func TestReplacedKeysMakeNoOrderWhileAHandoverWaits(t *testing.T) {
+	tooltest.Slow(t)
 	w := growing(t, keys.Standard, nothingElse)
 	w.rekey(3, true, 1)
 	w.Run(5 * period)
@@ -272,6 +275,7 @@ func TestVoterThatWasDownWhenTheManifestCameVotesWhileTheHandoverWaits(t *testin
 
 // Host 1 votes in the old term. Host 7 has no part in it.
 func TestIncomingOpenerOpensWhileAHandoverWaits(t *testing.T) {
+	tooltest.Slow(t)
 	for _, opener := range []int{1, 7} {
 		w := growing(t, keys.Standard, func(a *manifest.Authority) { a.Openers = []manifest.HostID{manifest.HostID(opener)} })
 		w.Hosts[0].Crash()

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // siege is a mesh of whole nodes, in which a sends to b by way of the compromised host x.
@@ -88,6 +89,7 @@ func (s *siege) wantProof(kind blame.ProofKind) {
 }
 
 func TestEachProvableAttackOnLinksEndsInItsProof(t *testing.T) {
+	tooltest.Slow(t)
 	for _, c := range []struct {
 		attack intruder.Attack
 		kind   blame.ProofKind
@@ -119,6 +121,7 @@ func TestEachProvableAttackOnLinksEndsInItsProof(t *testing.T) {
 }
 
 func TestNoiseConvictsNobodyAndStopsNoVote(t *testing.T) {
+	tooltest.Slow(t)
 	for _, do := range []string{"replay", "flood"} {
 		t.Run(do, func(t *testing.T) {
 			s := besiege(t, 1)

@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // These tests show that each attack does what it says, from what reaches honest hosts. How the mesh fares is tested elsewhere.
@@ -129,6 +130,7 @@ func TestSquatCallsInEverySlotAndSkipsSteps(t *testing.T) {
 }
 
 func TestAmbushStrikesAgainEachTimeItIsTrusted(t *testing.T) {
+	tooltest.Slow(t)
 	// The quorum needs the hosts behind x, whose other way to the opener is long.
 	p := newPlot(t, "a-b a-x x-c x-d x-e c-d d-e e-f f-g g-b")
 	p.start("ambush", "x")
@@ -156,6 +158,7 @@ func TestAmbushStrikesAgainEachTimeItIsTrusted(t *testing.T) {
 }
 
 func TestExhaustAsksOfEveryCore(t *testing.T) {
+	tooltest.Slow(t)
 	p := newPlot(t, "a-b b-x x-a b-c c-a")
 	asked := map[core.Port]int{}
 	ports := []core.Port{core.PortGather, core.PortRound, core.PortWitness}
@@ -191,6 +194,7 @@ func TestExhaustGoesOnOnceQuarantined(t *testing.T) {
 }
 
 func TestAnExhausterDoesNotHaltAsTheTwinOfItsMadeUpRestarts(t *testing.T) {
+	tooltest.Slow(t)
 	p := newPlot(t, "a-b b-x x-a b-c c-a x-z")
 	p.start("exhaust", "x")
 	p.start("break-chain", "x")

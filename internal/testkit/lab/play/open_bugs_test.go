@@ -25,12 +25,14 @@ func wantEveryPromise(t *testing.T, name string, withMessages bool, seeds ...int
 }
 
 func TestOwedRoundsAreSavedWhereAStepTakesHalfASecond(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	tooltest.ExpectFailure(t, "KL1", `rounds\.owed_missed`)
 	wantEveryPromise(t, "late-with-a-bare-quorum", false, 2, 8, 11, 15, 1, 3, 4, 5, 6, 7, 9, 10, 12, 13, 14, 16)
 }
 
 func TestMessagesWithRoomArriveBehindAFlooderOnThinChains(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	tooltest.ExpectFailure(t, "KL2", `messages\.owed_missed`)
 	wantEveryPromise(t, "round-late-behind-messages", true, 5029, 1, 2)

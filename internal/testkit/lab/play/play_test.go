@@ -30,6 +30,7 @@ voting = {authorities = 1, agents_per_authority = 30}
 }
 
 func TestFaultsReachTheSimulatedHostsAndReplayAlike(t *testing.T) {
+	tooltest.Slow(t)
 	const events = `event = [
 		{at = "1s", on = "saved", do = "kill", count = 1, pick = "authorities", disk = "empty", for = "6s"},
 		{at = "3s", do = "equivocate-ballot", hosts = ["26"]},
@@ -47,6 +48,7 @@ func TestFaultsReachTheSimulatedHostsAndReplayAlike(t *testing.T) {
 }
 
 func TestAmountsAreDecidedAndJudged(t *testing.T) {
+	tooltest.Slow(t)
 	s, err := scenario.Load("../../../../scenarios/amounts.toml", nil)
 	if err != nil {
 		t.Fatal(err)
@@ -61,12 +63,14 @@ func TestAmountsAreDecidedAndJudged(t *testing.T) {
 }
 
 func TestWorkHasAPrice(t *testing.T) {
+	tooltest.Slow(t)
 	if r := playText(t, "hosts.cpu_slowdown = 1000"); r.Figures["rounds.owed_missed"] == 0 {
 		t.Errorf("hosts a thousand times slower missed no round: %v", r.Figures)
 	}
 }
 
 func TestMessagesOutliveTheirHostsAndExpireOnlyWithoutOne(t *testing.T) {
+	tooltest.Slow(t)
 	r := playText(t, `traffic = {logged_per_host = 10, flows_per_host = 2, local_share = 1.0, expiry = "4s"}
 	event = [{at = "3s", do = "kill", count = 4, pick = "random", disk = "empty", for = "8s"}]`)
 	if share := r.Figures["messages.delivered_share"]; share < 0.7 || r.Figures["messages.undeliverable"] == 0 || len(r.Violations) > 0 {
@@ -97,6 +101,7 @@ event = [{at = "8100ms", do = "pause", count = 30, for = "3s"}]`), nil)
 }
 
 func TestAnIntruderWithAllOfAnAuthoritysHostsFailsItsEveryRound(t *testing.T) {
+	tooltest.Slow(t)
 	r := playText(t, `event = [{at = "11s", do = "stall-round", count = 1, pick = "authorities", standbys = true, only = "motions"}]`)
 	if len(r.Effects[0].Hosts) != 3 || r.Figures["rounds.saved"] != 6 || r.Figures["rounds.failed"] != 6 || len(r.Violations) > 0 {
 		t.Errorf("hosts %v, figures %v, violations %v", r.Effects[0].Hosts, r.Figures, r.Violations)

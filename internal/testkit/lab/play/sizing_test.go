@@ -140,6 +140,7 @@ func TestTheLeastHardwareThatThePlanAcceptsKeepsItsRoundsUnderAttack(t *testing.
 
 // The opener waits for the dead host's vote, and the relay turns just before it gives up.
 func TestLeastHardwareThatThePlanAcceptsSavesACloseVoteThatIsAmbushed(t *testing.T) {
+	tooltest.Slow(t)
 	s := newSized(t, `seed = 14
 warmup = "4s"
 duration = "6s"

@@ -10,6 +10,7 @@ import (
 )
 
 func TestPageFollowsTheSliderAndTellsAHostsStoryInABrowser(t *testing.T) {
+	tooltest.Slow(t)
 	dir := record(t, saved)
 	tooltest.Must(Judge(dir, []string{dir}, io.Discard))
 	page := browsertest.Open(t, "file://"+filepath.Join(dir, pageFile))
