@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -103,4 +104,35 @@ func TestHostThatVotesInSpiteOfTheFaultThatItReportsLeavesNoFalseStop(t *testing
 	w.wantGrave(0, watch.Stop, watch.NoQuorum)
 	w.rounds(1)
 	w.wantGrave(0, watch.Stop)
+}
+
+// QmeshHandoverWaits pages on what Terms.HandoverWaits says.
+func TestFourVotersWithOneDeadAndOneNewDiskVoteOnAndSayThatTheirHandoverWaits(t *testing.T) {
+	w := newWorld(t, outsider(5, 2))
+	w.rounds(1)
+	w.Hosts[2].Crash()
+	w.Hosts[1].Crash()
+	w.Hosts[1].Disk = sim.NewDisk()
+	w.Hosts[1].Start()
+	w.Run(time.Minute)
+	chain := w.Hosts[0].Chain
+	draft := chain.Latest().Next(sim.Epoch.Add(w.Now()), "")
+	draft.Authorities[0].WinPermille++
+	draft.SetTerms(chain.Latest())
+	draft.Sign(sim.Cheap.NewSigner(w.Operator.Signing))
+	w.Hosts[0].Install(tooltest.Must(chain.Extend(draft.Encode())))
+	w.Run(time.Minute + period - w.Now()%period + 5*time.Millisecond)
+
+	present := chain.Latest().Authorities[0].SlotAt(sim.Epoch.Add(w.Now()))
+	tooltest.Must(w.Hosts[0].Propose(0, tally.Question{ID: tally.Dated("new", present), Options: []string{"yes", "no"}}))
+	w.Run(period)
+	for _, host := range []int{0, 1, 3} {
+		rounds := w.Hosts[host].Node.Rounds
+		if record := rounds.History.Log(0).Record(present); record == nil || !record.Saved() || record.Slot.Term != 1 {
+			t.Errorf("host %d lacks the old term's tally", host)
+		}
+		if !rounds.Terms.HandoverWaits(0) {
+			t.Errorf("host %d does not say that the handover waits", host)
+		}
+	}
 }
