@@ -36,3 +36,5 @@ It has two excuses, which it counts and bounds, and the manual states both.
 
 **Age.** The design had every order end by the boot clock, with its age from a voter. What was built is smaller: the voters' answers on the time also give their uptime, and the host says how far back its clock is known to have run.
 Asking at every start was rejected, since all hosts would ask all voters after a blackout. It asks only while an order waits.
+
+**The converter's first version** called any option a guessed close if another wrote something else. An earlier fault case showed that a gateway which only obeys then stopped shedding its stages. Nested rows, and votes on one side of the scale, now count as stages.

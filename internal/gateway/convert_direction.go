@@ -53,9 +53,7 @@ func (w *write) direction(all []*write) (closes, guessed bool) {
 			closes, stated := other.stated()
 			undoes, undoesAShed, undoesUntold = true, undoesAShed || (stated && !closes), undoesUntold || !stated
 		}
-		alternatives = alternatives || !slices.ContainsFunc(all, func(alike *write) bool {
-			return alike.question == q && alike.sameOutput(w) && alike.isFor(other.winner()) && alike.shown() == w.shown()
-		})
+		alternatives = alternatives || !q.stages(winner, other.winner(), all)
 	}
 	switch closes, stated := w.stated(); {
 	case stated:
@@ -71,6 +69,26 @@ func (w *write) direction(all []*write) (closes, guessed bool) {
 	}
 	guessed = undoes || alternatives || w.Lockout != ""
 	return guessed, guessed
+}
+
+// stages reports whether two options look like more and less of one action: the same reading asks for both as it worsens,
+// or one writes all the points that the other does. A gateway that only obeys has nothing else to tell by.
+func (q *question) stages(a, b string, all []*write) bool {
+	covers := func(more, less string) bool {
+		return !slices.ContainsFunc(all, func(w *write) bool {
+			return w.question == q && w.isFor(less) && !slices.ContainsFunc(all, func(its *write) bool { return its.question == q && its.isFor(more) && its.sameOutput(w) })
+		})
+	}
+	var sides []bool
+	for _, r := range q.rows {
+		if r.option == a || r.option == b {
+			sides = append(sides, r.Below != nil)
+		}
+	}
+	if len(sides) > 1 {
+		return len(slices.Compact(sides)) == 1
+	}
+	return covers(a, b) || covers(b, a)
 }
 
 // shedsOf says which way of a level sheds: the one in which its values go as orders ask for more.

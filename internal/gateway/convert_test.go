@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -93,6 +94,25 @@ func TestOldRowsOfGuessedDirectionAreSentOnlyForAnOperatorAndNeverAfterAStart(t 
 		b.restart(0)
 		b.want(time.Minute, "", heldBack)
 	})
+}
+
+func TestOldFileThatOnlyObeysStillShedsItsStagesAndPagesForWhatItCannotTell(t *testing.T) {
+	const question = `question.shed = { options = ["one", "two", "none"], otherwise = "none", write = [{ device = "rtu", at = "mw", when = "one", value = 1 }, %s] }`
+	for row, want := range map[string][2]string{
+		`{ device = "rtu", at = "mw", when = "two", value = 2 }`:                                                        {"mw=2", unconfirmed},
+		`{ device = "rtu", at = "b", when = "two", value = 1 }`:                                                         {"", heldBack},
+		`{ device = "rtu", at = "b", when = "two", value = 1 }, { device = "rtu", at = "mw", when = "two", value = 1 }`: {"", ""},
+	} {
+		onBench(t, fmt.Sprintf(question, row), func(b *bench) {
+			b.automatic("shed", "two")
+			if time.Sleep(5 * second); want[1] == "" && len(b.sent()) == 2 { // They go side by side.
+				b.with(func() { b.commands = nil })
+			} else if want[1] == "" {
+				t.Errorf("the commands are %q", b.sent())
+			}
+			b.want(0, want[0], want[1])
+		})
+	}
 }
 
 // Version 4 wrote the file. An operator had shed 30, and its coil had been seen to hold.

@@ -203,6 +203,8 @@ func (q *question) taskFor(o *output, given *order) *switchgear.Task {
 	}
 	sheds := t.Kind == switchgear.Shed || (t.Kind == switchgear.ShedsOthers && !given.ByHand)
 	t.Refused = (given.Stranger && !sheds) || (t.To < o.Rest && row != nil && t.Kind != switchgear.Set && !given.ByHand && !q.restoring())
+	// No shed opens a breaker that has no trip, so a proposal for it would pass for needless.
+	t.Refused = t.Refused || (t.Kind == switchgear.Restore && o.raise == nil && !given.ByHand && !q.restoring())
 	return t
 }
 
