@@ -53,4 +53,5 @@ Three schedules in four now end with `mishaps`: one pair under restores, damage,
 - A former host's list lacks the sessions that have gone on, so a message that fills one of its places is marked.
 - The numbers that a moved sender skipped were taken for messages that it had left behind, and waited for.
 - A moved sender's repeats were not sent, since the receiver's host held copies. So that never learnt of their new life.
+- A backup's copy filled a place that another disk had made, ahead of an earlier message of its own life. That broke the order, once in 20,000 schedules.
 - With a stream's row, a sender's host lost a gap that it owed, within one life. All its waiting runs are now marked.

@@ -180,6 +180,7 @@ func (m *Mailbox) refill(missing, r *inRun) {
 		missing.noteOrigins(r)
 		r.origin, r.again, r.afterLoss = missing.origin, slices.Clone(missing.again), r.afterLoss || missing.afterLoss
 		r.place, r.placed, r.askedIn, r.waitUntil = missing.place, missing.placed, missing.askedIn, missing.waitUntil
+		r.doubtful = r.askedIn > 0
 	}
 	r.stream.noteLife(r.life)
 	m.keep(r)

@@ -49,9 +49,9 @@ type inLane struct {
 	// passed is the same for what the agent has confirmed. That was in the stream passedIn, and stood at the place passedAt if this host handed it over.
 	passed, passedAt uint64
 	passedIn         *inStream
-	// recent has the tags of the last lives whose runs have come, and era is the sender's highest.
-	recent []uint32
-	era    uint64
+	// recent has the tags of the last lives whose runs have come. newest is the last to come in order, and era the sender's highest.
+	recent      []uint32
+	newest, era uint64
 	// missing counts the runs that are, and waitedUntil is when the wait for the last to become a gap ran out.
 	missing     int
 	waitedUntil time.Duration
@@ -135,7 +135,7 @@ type inRun struct {
 	// handed is to the present reader, and handedBefore to an earlier one of this life.
 	handed, handedBefore bool
 	// named says that its sender's host has been told that it is synced.
-	synced, named, missing bool
+	synced, named, missing, doubtful bool
 }
 
 // takeRun takes a run from the sender's host, with what that host knows to be consumed.
@@ -152,7 +152,8 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	s.keepUntil = max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
 	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now
 	r.origin, r.heard = p.originOf(s, r.origin, h.present), true
-	if h.retaken {
+	m.lastID++
+	if r.heardAt = m.lastID; h.retaken {
 		r.again = []origin{p.originOf(s, origin{}, true)}
 	}
 	if r.blank == 0 {
@@ -187,6 +188,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 		return false
 	default:
 		p.noteLifetime(h.lifetime, now)
+		r.doubtful = m.doubtsOrder(r)
 		// If this run's mark reached the disk before the runs of an earlier life, a restart would find those overtaken.
 		if s.noteLife(r.life) && lane.held.runs > 0 || r.prompt {
 			lane.awaited = true
@@ -259,7 +261,7 @@ func (s *inStream) onDisk(now time.Duration) (through uint64) {
 func (s *inStream) nameHeld() (held []mark.Range) {
 	for _, r := range s.runs {
 		switch n := len(held) - 1; {
-		case !r.synced || r.named:
+		case !r.synced || r.named, r.doubtful && len(r.again) == 0:
 		case n >= 0 && held[n].Last+1 == r.first:
 			held[n].Last, r.named = r.last(), true
 		case len(held) < pageGaps:

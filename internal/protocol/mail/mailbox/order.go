@@ -27,6 +27,8 @@ type origin struct {
 	leap [2]uint64
 	// present says that the life has been heard running since this start, and since the receiver came here.
 	present bool
+	// heardAt orders the copies that have come, as the life sent them. It is 0 for a repeat of what that life had from an earlier one.
+	heardAt uint64
 }
 
 // eraOf returns how many manifests came before the one that gave an agent its present host and key.
@@ -85,8 +87,7 @@ func tagsOf(lives ...uint64) (tags []uint32) {
 // noteLife takes that of a run which has joined the queue, and reports whether the last had another.
 func (s *inStream) noteLife(life uint64) (changed bool) {
 	l := s.lane
-	s.era = max(s.era, mark.LifeEra(life))
-	l.era = max(l.era, s.era)
+	s.era, l.era = max(s.era, mark.LifeEra(life)), max(l.era, mark.LifeEra(life))
 	tag, _ := mark.LifeTag(life)
 	if n := len(l.recent); n > 0 && l.recent[n-1] == tag {
 		return false
@@ -178,7 +179,7 @@ func (o *origin) follow(tags ...uint32) {
 func (m *Mailbox) lifeToHand(lane *inLane) uint64 {
 	first := lane.waiting[0]
 	for o := range first.origins {
-		if m.inOrder(first.stream, o) && (o == &first.origin || !m.strands(lane, o.life)) {
+		if m.inOrder(first.stream, o) && (o == &first.origin || !m.strands(lane, o)) {
 			return o.life
 		}
 		if first.cleared {
@@ -197,12 +198,25 @@ func (m *Mailbox) lifeToHand(lane *inLane) uint64 {
 	return 0
 }
 
-// strands reports whether a head would come too early for a run of another session, which is in order now.
-func (m *Mailbox) strands(lane *inLane, head uint64) bool {
+// strands reports whether the first run, under a further life, would go ahead of one in another session that must not come after that.
+func (m *Mailbox) strands(lane *inLane, head *origin) bool {
 	return slices.ContainsFunc(lane.waiting, func(r *inRun) bool {
-		return r.blank == 0 && !r.done && r.stream != lane.waiting[0].stream && m.inOrder(r.stream, &r.origin) &&
-			!r.hasOrigin(func(o *origin) bool { return m.follows(o, lane.From, head) })
+		if r.isGap() || r.done || r.stream == lane.waiting[0].stream {
+			return false
+		}
+		sentBefore := r.hasOrigin(func(o *origin) bool { return o.life == head.life && o.heardAt < head.heardAt })
+		return sentBefore || !r.missing && m.inOrder(r.stream, &r.origin) && !r.hasOrigin(func(o *origin) bool { return m.follows(o, lane.From, head.life) })
 	})
+}
+
+// doubtsOrder reports whether a run that joins the queue may turn out to be too late. Such a one is not acknowledged.
+func (m *Mailbox) doubtsOrder(r *inRun) bool {
+	l := r.stream.lane
+	if !r.hasOrigin(func(o *origin) bool { return m.follows(o, l.From, l.head) && m.follows(o, l.From, l.newest) }) {
+		return true
+	}
+	l.newest = r.life
+	return false
 }
 
 // moveHead is for a message that is handed over. It returns the cursor's life after that, and whether the message's is another than the last.

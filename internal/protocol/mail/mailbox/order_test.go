@@ -567,3 +567,49 @@ func TestMessageBehindTheExpiredFirstOfItsLifeOutlivesItsSendersDisk(t *testing.
 	k.pollFor(mesh, 20*time.Second)
 	k.want(t, "hello", "gap", "open")
 }
+
+func TestMessageThatComesTooLateIsNotAcknowledged(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(time.Second)
+	backup := a.Disk.Copy()
+	restart(a, sim.NewDisk())
+	mesh.Heal()
+	mustPost(t, a, toHere(2), 1, "close")
+	mesh.Run(5 * time.Second)
+	restart(a, backup)
+	for range 2 {
+		mesh.Run(5 * time.Second)
+		if got := statesOf(mesh, a, toHere(1), 1); !slices.Equal(got, []mailbox.State{mailbox.Queued}) {
+			t.Errorf("its state is %v", got)
+		}
+		restart(k.host, nil)
+	}
+	k.pollFor(mesh, 20*time.Second)
+	k.want(t, "close?", "gap")
+}
+
+// "close" gets its place from a repeat on a new disk. The backup that is then restored has "open" ahead of it.
+func TestCopyFromABackupFillsNoPlaceAheadOfAnEarlierMessage(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 2*time.Second)
+	mesh.Partition(a.ID)
+	mustPost(t, a, toHere(2), 1, "open")
+	mustPost(t, a, toHere(3), 1, "close")
+	mesh.Run(time.Second)
+	backup := a.Disk.Copy()
+	restart(a, sim.NewDisk())
+	mustPost(t, a, toHere(3), 1, "close")
+	mesh.Run(time.Second)
+	restart(a, nil)
+	mesh.Heal()
+	mesh.Run(5 * time.Second)
+	restart(a, backup)
+	mesh.Run(5 * time.Second)
+	k.pollFor(mesh, 20*time.Second)
+	k.want(t, "hello", "gap", "open?")
+}

@@ -206,7 +206,8 @@ func (m *Mailbox) restoreInRun(e *rows.Entry, stored run) bool {
 		s = m.restoreStream(Stream(e.Stream), rows.Had{KeepUntil: m.age(stored.deadline) + RepeatWithin, Listed: true})
 	}
 	r := &inRun{run: stored, since: e.Since, key: e.Sender, missing: stored.lost, synced: !stored.lost, restored: stored.date != nil}
-	r.cleared = !r.missing && r.place < s.lane.passedAt
+	r.stream = s
+	r.doubtful, r.cleared = m.doubtsOrder(r), !r.missing && r.place < s.lane.passedAt
 	if s.runs = append(s.runs, r); r.missing { // It moves to its stream's row.
 		m.release(&r.run, &rows.In)
 		r.done, r.stored = false, false

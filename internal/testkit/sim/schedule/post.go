@@ -68,8 +68,8 @@ type letter struct {
 	displaced bool
 	// strands says that it could have had its place only by ending a later message.
 	strands bool
-	// takers are the lives that have taken it, as they were then. unordered says that the last passed for a backup's when the gap came.
-	takers    []hostLife
+	// takers are the lives that have taken it. unordered says that the last passed for a backup's when the gap came.
+	takers    []*hostLife
 	unordered bool
 	// place is when its host first took it, and lastPlace when it last did: one that no host has kept is taken anew.
 	place, lastPlace int
@@ -241,7 +241,7 @@ func (p *post) sendAs(from, to core.HostID, expiry time.Duration, numbered bool)
 
 func (p *post) taken(l *letter) {
 	p.sends++
-	l.takers = append(l.takers, *p.lives[l.from])
+	l.takers = append(l.takers, p.lives[l.from])
 	l.lastDisks = len(p.w.past.lostDisks)
 	l.lastPlace, l.deadline = p.sends, p.w.Now()+l.batch.Expiry-l.setBack
 }
@@ -345,7 +345,7 @@ func (p *post) miss(l *letter) {
 	l.strands = l.strands || kept && slices.Contains(lost, l.from) && slices.ContainsFunc(p.letters, func(o *letter) bool {
 		return o.from == l.from && o.to == l.to && l.place < o.lastPlace && o.lastPlace < l.lastPlace && !o.arrived && !o.missed
 	})
-	l.missed, l.unordered = true, l.unordered || p.passesForABackup(l)
+	l.missed, l.unordered = true, l.unordered || p.passesForABackup(l) && (!l.acknowledged || slices.Contains(p.w.past.lostDisks, l.to))
 }
 
 func (p *post) arrive(id int, marked bool) {

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -25,7 +26,12 @@ func (p *post) watchLife(env *core.Env) {
 	receive := env.Ports[core.PortLives]
 	env.Ports[core.PortLives] = func(packet core.Packet) {
 		if r := wire.NewReader(packet.Payload); r.Bool() {
-			life.earlier = append(life.earlier, rows.ReadTags(r)...)
+			h, named := p.w.Hosts[env.Self], rows.ReadTags(r)
+			env.After(2*(h.SyncTime+h.SyncDelay)+time.Millisecond, func() { // A crash may take back what has not been synced.
+				if !h.Disk.Full {
+					life.earlier = append(life.earlier, named...)
+				}
+			})
 		}
 		receive(packet)
 	}
@@ -35,7 +41,7 @@ func (p *post) watchLife(env *core.Env) {
 // which the receiver's last message was taken. A backup from before that message would look the same.
 func (p *post) passesForABackup(l *letter) bool {
 	head, taker := p.heads[[2]core.HostID{l.from, l.to}], l.takers[len(l.takers)-1]
-	return head != nil && taker.tag != p.lives[l.from].tag && slices.ContainsFunc(head.takers, func(other hostLife) bool {
+	return head != nil && taker.tag != p.lives[l.from].tag && slices.ContainsFunc(head.takers, func(other *hostLife) bool {
 		return other.tag != taker.tag && other.disks < taker.disks && !slices.Contains(taker.earlier, other.tag)
 	})
 }
