@@ -10,3 +10,4 @@ Found by a model-run test of the upgrade. After the backups were restored, a sav
 
 **A model-made second reading** found no trace by which a host could tell the restore of all disks from a blackout, so that half holds.
 The other half needs more faults than are allowed, but comes from the rule that a first quorum begins without the silent. A wait for all voters would end it, and dated ids could be saved meanwhile.
+That wait now holds for any host that has run before: see [referees](../referees.md#what-a-second-reader-broke). A folder from before its first start still passes for a new one.
