@@ -1,6 +1,6 @@
 # RS1: with one of four voters dead, a restart during a handover stops all rounds
 
-State: open
+State: partly fixed
 
 Found by the simulator, and shown again by a model-made second reading. Version 4 did not have it.
 
@@ -11,3 +11,6 @@ A voter that was merely down when the manifest came is in the same place.
 **What ends it.** The dead voter comes back, is revoked, or the handover is forced. It takes 3f+1 voters with f of them dead, so five voters do not have it.
 
 **Tests.** `TestTermOfFourVotesOnThoughAVoterRestartsWhileItsHandoverWaits` and `TestTermOfFourVotesOnWhenAStoppedVoterStartsWithAManifest`, both expected failures.
+
+A running voter whose key is rotated had the same stall, with no restart after the manifest. Its last incarnation now tells it that it has forgotten no stop:
+`TestTermOfFourVotesOnThoughAKeyIsRotatedBesideADeadVoterAndARestartedOne`.

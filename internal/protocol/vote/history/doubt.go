@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
 // Nothing tells a host that its disk is an old one, so after each start it doubts that disk until its referees have answered.
@@ -40,23 +37,12 @@ func (l *Log) heardFrom() uint64 { return cmp.Or(l.debt.heardFrom, l.doubtedIn()
 // noteRefereed ends the doubt about the slots from a given one on. The note on disk serves only across a rotation.
 func (l *Log) noteRefereed(from uint64) {
 	l.debt.refereed, l.debt.heardFrom = true, from
-	key := l.env.Signer.Public()
-	var w wire.Writer
-	w.Uint(l.env.Incarnation.Number)
-	w.Raw(key[:])
-	w.Uint(from)
-	l.env.Disk.Put(stateTable, l.key(rowRefereed), w)
+	l.env.Bequeath(stateTable, l.key(rowRefereed), from)
 }
 
-// loadRefereed spares a host the doubt if the last incarnation, in this very process, had none and ended only for a new key.
+// loadRefereed spares a host the doubt if it had none before its key was rotated.
 func (l *Log) loadRefereed() {
-	var key keys.Public
-	r := wire.NewReader(l.env.Disk.Get(stateTable, l.key(rowRefereed)))
-	incarnation := r.Uint()
-	r.Fill(key[:])
-	from := r.Uint()
-	rotated := slices.ContainsFunc(l.env.OldSigners, func(old keys.Signer) bool { return old.Public() == key })
-	if r.Finish() == nil && rotated && incarnation != 0 && incarnation == l.env.Replaces {
+	if from, ok := l.env.Bequest(stateTable, l.key(rowRefereed)); ok {
 		l.noteRefereed(from)
 	}
 }

@@ -244,3 +244,18 @@ func TestOpenerWhoseKeyHasJustEndedSignsNothingThatCannotBeVerified(t *testing.T
 	w.want(round.Failed, slot, 30*period, 0)
 	w.want(round.Failed, second, 30*period, 0)
 }
+
+func TestTermOfFourVotesOnThoughAKeyIsRotatedBesideADeadVoterAndARestartedOne(t *testing.T) {
+	w := newWorld(t, 4)
+	w.want(round.Saved, w.propose(0), period)
+	w.Hosts[3].Crash()
+	w.restart(0, nil)
+	w.Run(5 * period)
+	w.dated = true
+	w.wantTerm(1)
+	w.rekey(0, true, 1)
+	w.Run(100 * period)
+	if w.savesIn(0) == 0 {
+		t.Error("three of four voters are up, and save no round")
+	}
+}

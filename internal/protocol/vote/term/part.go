@@ -39,6 +39,9 @@ func (t *Terms) Join(slots Slots) *Part {
 	t.part = &Part{env: t.env, desk: t.desk, book: t.book, id: t.id, terms: t, history: t.book.History.Log(t.id), slots: slots}
 	t.findForced()
 	t.part.loadPromises()
+	if term, ok := t.env.Bequest(MarkTable, core.RowKey(t.id, markSure)); ok {
+		t.part.waiting.released = term
+	}
 	return t.part
 }
 

@@ -1,0 +1,30 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+)
+
+// Bequeath stores a number for the next incarnation, should this one end for a new key.
+func (e *Env) Bequeath(table Table, row []byte, number uint64) {
+	key := e.Signer.Public()
+	var w wire.Writer
+	w.Uint(e.Incarnation.Number)
+	w.Raw(key[:])
+	w.Uint(number)
+	e.Disk.Put(table, row, w)
+}
+
+// Bequest returns that number if the last incarnation left it, in this very process, and ended only for a new key.
+// Only then does a host know that its disk is no old one.
+func (e *Env) Bequest(table Table, row []byte) (number uint64, ok bool) {
+	var key keys.Public
+	r := wire.NewReader(e.Disk.Get(table, row))
+	incarnation := r.Uint()
+	r.Fill(key[:])
+	number = r.Uint()
+	rotated := slices.ContainsFunc(e.OldSigners, func(old keys.Signer) bool { return old.Public() == key })
+	return number, r.Finish() == nil && rotated && incarnation != 0 && incarnation == e.Replaces
+}
