@@ -155,6 +155,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	m.lastID++
 	if r.heardAt = m.lastID; h.retaken {
 		r.again = []origin{p.originOf(s, origin{}, true)}
+		r.again[0].repeat, r.again[0].heardAt = true, r.heardAt
 	}
 	if r.blank == 0 {
 		m.judgeArrival(r, now)

@@ -25,9 +25,9 @@ type origin struct {
 	follows []uint32
 	// leap is for a life that a clock numbered: those between its two may be later, though they are lower.
 	leap [2]uint64
-	// present says that the life has been heard running since this start, and since the receiver came here.
-	present bool
-	// heardAt orders the copies that have come, as the life sent them. It is 0 for a repeat of what that life had from an earlier one.
+	// present says that the life has been heard running since this start, and since the receiver came here. repeat says that it had the run from an earlier one.
+	present, repeat bool
+	// heardAt orders the copies that have come, as the life sent them.
 	heardAt uint64
 }
 
@@ -204,7 +204,7 @@ func (m *Mailbox) strands(lane *inLane, head *origin) bool {
 		if r.isGap() || r.done || r.stream == lane.waiting[0].stream {
 			return false
 		}
-		sentBefore := r.hasOrigin(func(o *origin) bool { return o.life == head.life && o.heardAt < head.heardAt })
+		sentBefore := !head.repeat && r.hasOrigin(func(o *origin) bool { return o.life == head.life && o.heardAt < head.heardAt })
 		return sentBefore || !r.missing && m.inOrder(r.stream, &r.origin) && !r.hasOrigin(func(o *origin) bool { return m.follows(o, lane.From, head.life) })
 	})
 }
