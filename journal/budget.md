@@ -53,17 +53,20 @@ Hosts that are given only what fits save 179 at 33 and 120 at 40, so there the b
 
 4 cores of a machine whose other 28 were full, with a load average of 80 to 250. The capacity moved between 8 and 25 rounds a period within one run, so only large differences count.
 
-| Scenario, with the start's comparison of history running | e5688a2 | The budget |
-| --- | --- | --- |
-| `overload-sweep`, 14 authorities: saved a period | 1.5 | 11.2 |
-| 18 | 0.1 to 2.9 | 9.4 |
-| 28 | 0 | 10.3 |
-| 56 | | 7.9, and 11.5 once the first period was closed |
-| `overload-stall`: saved of 165 | 33 to 53 | 133 and 128. From the third period after it the first saved all, and the second had two refused and one late |
-| `overload-attack`: saved of 90 | 35, 79 | 65, with 13 refused |
-| `late-replies`, `failing-authorities`: refused | | 0, 0 |
+| Scenario, with the start's comparison of history running | e5688a2 | The budget | Its builds just before |
+| --- | --- | --- | --- |
+| `overload-sweep`, 14 authorities: saved a period | 1.5 | 11.5 | 11.2 |
+| 18 | 0.1 to 2.9 | 12.9 | 9.4 |
+| 28 | 0 | 10.9 | 10.3 |
+| 36 | | 9.1 | |
+| 56 | | | 7.9 |
+| `overload-stall`: saved of 165 | 33 to 53 | 127, and all from the third period after it | 133; 128, with two refused and one late from the third |
+| `overload-attack`: saved of 90 | 35, 79 | 87, with no owed round missed | 65, 66 |
+| `late-replies`: refused, and owed but missed | | 0, 7 | 0, 4 |
+| `failing-authorities`: the same | | | 0, 0 |
 
-One run each, of builds a few commits apart. Only the first of e5688a2's figures is from the same sitting.
+One run each. The 87 was on a nearly idle machine. Only the first of e5688a2's figures is from the same sitting. The aim of 12 a period at every load has not been shown.
+A milder form, which waited for two misses and counted a locked slot as 0.75 rounds, saved 70 under attack and 11.2 at 36. That is within the noise, so it was not taken.
 
 ## Mistakes on the way
 
@@ -82,7 +85,7 @@ One run each, of builds a few commits apart. Only the first of e5688a2's figures
 ## Costs and limits
 
 - The first overloaded period is lost, and closing it takes about 1.6 periods for each capacity's worth that was opened. At four times the load that is six periods with no new round.
-- An attack or an accident that really fills the processors does cut the share. In `honest-accidents`, played at a slowdown of 8, 5 to 7 of 240 rounds were refused, most of them just after the partition.
+- An attack or an accident that really fills the processors does cut the share. In `honest-accidents`, played at a slowdown of 8, 5 to 7 of 240 rounds were refused, some of them just after the partition.
 - An intruder who keeps rounds late on hosts that are over half busy slows the share's growth to about 5% a period.
 - Openers that are much faster than the relays see no overload.
 - With many periods and sizes at once, the test's model saves about 70% of what fits, and with one period 85%.
@@ -96,10 +99,10 @@ Most of the debt is rounds that had no tally. A quorum could sync and sign that 
 | Model | Result |
 | --- | --- |
 | One restart, on any older disk | Holds in all 5.1 million states |
-| Two restarts | No breach in 25.6 million states, when the search ran out of its 3 GB |
+| Two restarts | No breach in 49.7 million states, when the search ran out of its 9 GB |
 | A restarted voter may sign it too | Breaks |
 | The signer stays in the opener's view | Breaks |
 
-So no tally can be lost to it. But it does not make the *record* unique, which the model cannot show, having only one failure. A failure names a motion and a term. A closer's quorum may hold just one honest signer of the short form,
+So as far as the search went, no tally is lost to it. But it does not make the *record* unique, which the model cannot show, having only one failure. A failure names a motion and a term. A closer's quorum may hold just one honest signer of the short form,
 and cannot tell that from a liar. It may then fail the slot under a rival motion, or cede it to the next term. Both records would be true, and differ.
 History, archives, `verify` and the checkers all take two records of one slot for a broken promise. They would first have to treat all failures of a slot as one outcome, and the format would need a new kind of record.
