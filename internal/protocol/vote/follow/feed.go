@@ -21,6 +21,7 @@ type Feed struct {
 	fetcher  fetcher
 	inquirer inquirer
 	late     map[manifest.AuthorityID]*lateFailures
+	recalled map[manifest.AuthorityID]*recalled
 	// followers is in the order in which they came, and its owner bounds it. Detaching replaces the slice, so a loop over it may do that.
 	followers []*Follower
 	alarms    []Alarm
@@ -29,7 +30,7 @@ type Feed struct {
 
 // New returns a feed with no followers.
 func New(env *core.Env, rounds *round.Service, proofs *quarantine.Keeper, twins *presence.Presence) *Feed {
-	f := &Feed{env: env, rounds: rounds, late: map[manifest.AuthorityID]*lateFailures{}}
+	f := &Feed{env: env, rounds: rounds, late: map[manifest.AuthorityID]*lateFailures{}, recalled: map[manifest.AuthorityID]*recalled{}}
 	f.fetcher = fetcher{env: env, rounds: rounds, found: f.onResult, idle: f.fetchMore, authorities: map[manifest.AuthorityID]*fetched{}}
 	f.watchAlarms(proofs, twins)
 	rounds.Motions.Watch(f.onMotion)
@@ -38,6 +39,7 @@ func New(env *core.Env, rounds *round.Service, proofs *quarantine.Keeper, twins 
 	rounds.History.Settling.Watch(f.resumeHeldBack)
 	// Following again checks each credential, and each agent's authorities, against the new manifest.
 	env.ManifestChanged.Watch(func() {
+		clear(f.recalled) // The archivers may be others.
 		for who := range f.each {
 			f.drop(who, ErrResume)
 		}
@@ -168,6 +170,7 @@ func (f *Feed) holds(id manifest.AuthorityID) bool {
 }
 
 func (f *Feed) fetchFor(p *place) {
+	f.recall(p)
 	if p.use == followed && !f.holds(p.authority) {
 		f.fetcher.want(p)
 	}
@@ -265,6 +268,8 @@ func (f *Feed) onResult(r round.Result) {
 		f.send(who, &Events{Results: []*round.Result{&r}})
 		if p.heldBack || f.gapError(who) != nil { // This one may have made room, or shown a gap.
 			f.drop(who, ErrResume)
+		} else {
+			f.recall(p)
 		}
 	}
 }

@@ -16,6 +16,9 @@ func (f *Feed) gapError(who *Follower) error {
 		}
 		p.done, p.early = slices.Clone(p.done), slices.Clone(p.early)
 		why := "the hosts have pruned them, so read them from an archive"
+		if f.hasArchivers() {
+			why = "the hosts have pruned them, and no archiver holds an outcome there. A round was stranded and has none, or only an archive has it"
+		}
 		missed := f.passPruned(&p)
 		if len(missed) == 0 {
 			missed, why = f.passUnsettled(&p), "too few voters are up to say which of them held rounds, and the cursor is full"
@@ -34,33 +37,50 @@ func (f *Feed) gapError(who *Follower) error {
 	return nil
 }
 
-// passPruned moves a place past the rounds that it is known to lack and that have been pruned, and returns their slots.
+// lacksPruned returns the pruned slots in which a place is known to lack a round, and which this host cannot give it yet.
+func (f *Feed) lacksPruned(p *place) (slots []uint64) {
+	log := f.rounds.History.Log(p.authority)
+	for _, e := range p.early {
+		slots = append(slots, e.slot)
+	}
+	if log.ArchivedBelow() > p.first {
+		slots = append(slots, log.ArchivedBelow()-1)
+		for at, s := range p.done {
+			slots = append(slots, s.awaits, log.LastUnnamed(p.gap(at).Span))
+		}
+		slots = append(slots, log.LastUnnamed(interval.Span{From: p.gapStart(len(p.done)), Below: log.ArchivedBelow()}))
+	}
+	return slices.DeleteFunc(slots, func(slot uint64) bool {
+		_, done := p.delivered(slot)
+		return done || slot == 0 || !log.Pruned(slot) || f.fetcher.has(p.authority, slot)
+	})
+}
+
+// prunedUpTo returns one of those slots, with the pruned ones before it that may hold other rounds which the place lacks.
+// A slot that the marks have left open may still get its outcome.
+func (f *Feed) prunedUpTo(p *place, slot uint64) interval.Set {
+	log, from := f.rounds.History.Log(p.authority), slot
+	if slot >= p.first {
+		from = max(p.gapStart(p.find(slot)), log.LastDecided(slot)+1)
+	}
+	return log.ArchivedIn(interval.Span{From: from, Below: slot + 1})
+}
+
+// passPruned moves a place past the pruned rounds that it is known to lack and that no archiver can give, and returns their slots.
 func (f *Feed) passPruned(p *place) (missed interval.Set) {
 	log := f.rounds.History.Log(p.authority)
-	lost := func(slot uint64) bool {
-		_, done := p.delivered(slot)
-		return !done && slot != 0 && log.Pruned(slot) && !f.fetcher.has(p.authority, slot)
-	}
-	for i, e := range p.early {
-		if lost(e.slot) {
-			p.early[i].given, missed = true, missed.With(interval.Span{From: e.slot, Below: e.slot + 1})
+	for _, slot := range f.lacksPruned(p) {
+		pruned := f.prunedUpTo(p, slot)
+		if _, done := p.delivered(slot); done || len(f.mayBeRecalled(p.authority, pruned)) > 0 {
+			continue
 		}
-	}
-	if log.ArchivedBelow() <= p.first {
-		return missed
-	}
-	used := []uint64{log.ArchivedBelow() - 1}
-	for at, s := range p.done {
-		used = append(used, s.awaits, log.LastUnnamed(p.gap(at).Span))
-	}
-	used = append(used, log.LastUnnamed(interval.Span{From: p.gapStart(len(p.done)), Below: log.ArchivedBelow()}))
-	for _, slot := range used {
-		if lost(slot) {
-			// A slot that the marks have left open may still get its outcome.
-			held := log.LastDecided(slot)
-			pruned := log.ArchivedIn(interval.Span{From: max(p.gapStart(p.find(slot)), held+1), Below: slot + 1})
-			p.pass(pruned, held)
-			missed = missed.With(pruned...)
+		if at, early := p.findEarly(slot); early {
+			p.early[at].given = true
+		} else {
+			p.pass(pruned, log.LastDecided(slot))
+		}
+		if missed = missed.With(pruned...); f.hasArchivers() { // An error names one span, which must not reach over a tally that can be had.
+			break
 		}
 	}
 	for len(p.done) > maxSpans {
@@ -79,7 +99,8 @@ func (f *Feed) passUnsettled(p *place) (missed interval.Set) {
 	for _, despiteRounds := range []bool{false, true} {
 		p.closeGaps(maxSpans/2, func(gap span) bool {
 			asked := log.Surveyed(gap.Span) || (!f.holds(p.authority) && f.fetcher.asked(p.authority, gap.Span))
-			if !asked || log.LastDecided(gap.Below) >= gap.From || (!despiteRounds && log.LastUsed(gap.Below) >= gap.From) {
+			recalling := f.owesPruned(p.authority, gap) && len(f.mayBeRecalled(p.authority, log.ArchivedIn(gap.Span))) > 0
+			if !asked || recalling || log.LastDecided(gap.Below) >= gap.From || (!despiteRounds && log.LastUsed(gap.Below) >= gap.From) {
 				return false
 			}
 			missed = append(missed, gap.Span)
@@ -92,13 +113,18 @@ func (f *Feed) passUnsettled(p *place) (missed interval.Set) {
 	return missed
 }
 
+// owesPruned reports whether a gap is known to hold a round that has been pruned.
+func (f *Feed) owesPruned(id manifest.AuthorityID, gap span) bool {
+	log := f.rounds.History.Log(id)
+	return (gap.awaits != 0 && log.Archived(gap.awaits)) || gap.Has(log.ArchivedBelow()-1) || log.LastUnnamed(gap.Span) != 0
+}
+
 // barren returns the test of whether a gap in an authority's slots may be closed.
 func (f *Feed) barren(id manifest.AuthorityID) barren {
 	log := f.rounds.History.Log(id)
 	return func(gap span) bool {
 		// Pruning settles nothing for a follower that was owed one of those rounds.
-		last := log.ArchivedBelow() - 1
-		if (gap.awaits != 0 && log.Archived(gap.awaits)) || gap.Has(last) || log.LastUnnamed(gap.Span) != 0 {
+		if f.owesPruned(id, gap) {
 			return false
 		}
 		if log.SkipArchived(gap.From) < min(gap.Below, log.ArchivedBelow()) { // A mark left this slot open.

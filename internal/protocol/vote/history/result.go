@@ -39,6 +39,8 @@ type Result struct {
 	Reason    string
 	// Unused is set in a slot that is CatchingUp, if a quorum that has caught up knows of no round there. That is no promise.
 	Unused bool
+	// Unheld is set in a slot that is Archived, if every present and former archiver has said that it holds no outcome there.
+	Unheld bool
 	// Motion is the round that State is about, or nil if none is known.
 	Motion            *tally.Motion
 	Deadline, Expires time.Time
