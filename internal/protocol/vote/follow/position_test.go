@@ -88,7 +88,12 @@ func (r *roamer) stream(host string) {
 	r.Host(host).Do(func(n *node.Node) {
 		f := n.Feed
 		attach = func() {
-			f.Attach(&follow.Follower{Request: r.interest, Deliver: r.take, End: func(error) { n.Env.After(0, attach) }})
+			f.Attach(&follow.Follower{Request: r.interest, Deliver: r.take, End: func(why error) {
+				if gapOf(why) != nil {
+					r.t.Fatal(why)
+				}
+				n.Env.After(0, attach)
+			}})
 		}
 		attach()
 	})
