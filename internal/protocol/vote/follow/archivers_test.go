@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -105,9 +106,14 @@ func TestFollowerOnAFormerArchiverGetsWhatWasPrunedWhileItsHostWasAway(t *testin
 	r.amend(func(b *manifest.Body) { b.Archivers = []manifest.HostID{4, 5} })
 	r.Run(time.Minute)
 	r.Partition(6)
-	r.awaitPruning(r.save(0, "missed"))
+	missed := r.save(0, "missed")
+	r.awaitPruning(missed)
 	r.Heal()
-	r.save(0, "later")
+	later := r.save(0, "later")
+	r.Host("g").Do(func(n *node.Node) { _ = n.Rounds.Read(0, later, func(round.Result) {}) }) // The answers bring the mark, which is checked next.
+	if r.Run(10 * time.Second); !r.Host("g").Node.Rounds.History.Log(0).Pruned(missed) {
+		t.Fatal("g holds the round, or has not heard that it is pruned")
+	}
 	r.want("g", "missed", "later")
 }
 
