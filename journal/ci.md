@@ -64,3 +64,23 @@ Five Python scripts and three seeds went, since each passed by chance or needed 
 | One pool, with real processes first for a processor and wide work at a niceness of 19 | No step waits for a phase |
 | Planted bugs build a small program, and the simulator no longer links the daemon | No build includes the API, the links or the gateway |
 | Fuzz targets side by side, for about a minute of one core each | Before, each had the whole machine for 5 s. Targets range from 70 to 45,000 runs a second, so each has its own count |
+
+The first whole run on 32 cores took 943 s and 18,000 s of CPU. All steps but one had ended after 690 s. That one played two full scenarios in turn, and now plays them side by side.
+Niceness alone left jobs of one thread half a core, so the widest work now runs under `SCHED_IDLE`. Planted bugs took 5,200 s of CPU with hardly a seed recorded, and 10,000 schedules 2,100.
+
+That run and our runs with frozen processes failed five tests by the clock:
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| The links' test of two addresses | A stall dropped the link | The fake clock |
+| A proposal that timed out at a paused host | Either the freezer woke that host, or the test's sleep passed while nothing ran | The freezer stops parents first, and the test counts only time in which it runs |
+| The console keeps its place | It held an element across an update | One step |
+| An archive reaches back | It stopped at two tallies, though the command had said to run it again | It waits until the archive verifies |
+| Kills at random | No round met a deadline of 500 ms while everything compiled | 2 s, and 500 ms on an idle machine |
+
+## The README's tests
+
+The goal was four minutes on two cores. With an empty build cache, compiling, vetting and linking alone took 370 s of CPU on a busy machine: 190 for our own packages, 80 for others', 45 to link and 37 to vet.
+So `go test ./...` cannot meet it, and the README now says `-short`, which leaves out about 400 of 1,900 tests. CI runs both.
+With the standard library's compilation it took 281 s on two cores of a machine with a load average over 100. We had no idle machine to try.
+CI bounds its CPU as a multiple of that compilation's, which was 7.8, so that a slow machine fails nothing. The next gain is in packages that are compiled again for each test program of a package below them.
