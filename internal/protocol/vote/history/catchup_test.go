@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // blackout stops all hosts for half a minute, and starts them again.
@@ -57,6 +58,7 @@ func withAuthorities(body manifest.Body, count int) manifest.Body {
 }
 
 func TestThinLinksAreFreeAgainSoonAfterABlackout(t *testing.T) {
+	tooltest.Slow(t)
 	for _, c := range []struct {
 		spokes, bytesPerSecond int
 		within                 time.Duration
@@ -98,6 +100,7 @@ func TestThinLinksAreFreeAgainSoonAfterABlackout(t *testing.T) {
 }
 
 func TestHostAsksAPeerOnceForAllThatTheyShare(t *testing.T) {
+	tooltest.Slow(t)
 	const voters, authorities = 30, 10
 	w := newWorld(t, withAuthorities(layout(voters, voters), authorities))
 	w.save()
@@ -122,6 +125,7 @@ func TestHostAsksAPeerOnceForAllThatTheyShare(t *testing.T) {
 }
 
 func TestNewDiskCopiesQuicklyButKeepsToItsShareWhileRoundsAreLeftOut(t *testing.T) {
+	tooltest.Slow(t)
 	body := layout(7, 7)
 	body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, time.Second
 	w := newWorld(t, body)
@@ -149,6 +153,7 @@ func TestNewDiskCopiesQuicklyButKeepsToItsShareWhileRoundsAreLeftOut(t *testing.
 }
 
 func TestDeadVoterDoesNotHoldUpEachPageOfPrunedIDs(t *testing.T) {
+	tooltest.Slow(t)
 	body := layout(7, 7)
 	body.Authorities[0].Period, body.Authorities[0].Deadline = 50*time.Millisecond, time.Second
 	w := newWorld(t, body)

@@ -84,6 +84,7 @@ func TestArchiversGoPastAnOpenSlotAndFetchItsOutcomeLater(t *testing.T) {
 
 // The restarted voter has no referees, so no quorum can say that nothing older was saved.
 func TestArchiversThatCannotLearnWhereHistoryBeginsStillCopyIt(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	w.save()
 	w.leaveOpen()

@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func (w *world) wantNeitherEmptyNorSavedAgain(host int, id string, slot uint64) {
@@ -40,6 +41,7 @@ func TestClocksThatAreCorrectedAfterARestoreFreeNoDatedID(t *testing.T) {
 
 // Host 3 is installed late. Host 0 then poses as new, host 1 gets a new disk, and host 2 is cut off.
 func TestVoterThatStartsLateHelpsToNoSecondFirstStart(t *testing.T) {
+	tooltest.Slow(t)
 	for variant := range 4 {
 		voters, dated := 4+variant&1, variant&2 != 0
 		t.Run(fmt.Sprintf("%d voters, dated %t", voters, dated), func(t *testing.T) {
@@ -103,6 +105,7 @@ func TestIDWhoseDateIsOverADayOldIsRefused(t *testing.T) {
 
 // Hosts 0 to 2 save a tally and hand over. Before the new voters have copied it, host 0 hides it, host 1 loses it, and host 2 is cut off.
 func TestNewVotersTakeNoRestoredVotersWordForTheOldTerm(t *testing.T) {
+	tooltest.Slow(t)
 	for variant := range 4 {
 		emptied, forced := variant&1 != 0, variant&2 != 0
 		t.Run(fmt.Sprintf("emptied %t, forced %t", emptied, forced), func(t *testing.T) {
