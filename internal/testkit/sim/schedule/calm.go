@@ -186,7 +186,12 @@ func (a authority) firstOpener(healthy []core.HostID) *sim.Host {
 // open has a host propose at the start of the next slot. It returns nil if that is not the host's turn.
 func (a authority) open(opener *sim.Host) *tally.Motion {
 	a.Run(a.spec().Period - a.Now()%a.spec().Period + 20*time.Millisecond)
-	opened, err := opener.Propose(a.id, a.owedQuestion(opener))
+	question := a.owedQuestion(opener)
+	opened, err := opener.Propose(a.id, question)
+	if busy, _ := errors.AsType[*round.BusyError](err); busy != nil && busy.OnlyThis && a.beginsATerm(opener) {
+		a.Run(a.spec().Period / 4) // An id with no date waits one exchange for the old term's last slot, as it would in the API's queue.
+		opened, err = opener.Propose(a.id, question)
+	}
 	if err != nil && !errors.Is(err, round.ErrNotItsTurn) && !a.stopping() {
 		a.broke("L1", "healthy host %d cannot open a round: %v", opener.ID, err)
 	}

@@ -110,3 +110,8 @@ func (a authority) refereed(host core.HostID, sound, healthy []core.HostID) bool
 func (a authority) owesNewTerm(healthy []core.HostID) bool {
 	return a.live(healthy) && !a.excuses(noReferees, a.handoverAwaitsReferees(healthy))
 }
+
+// beginsATerm reports whether the present slot is the first of a term.
+func (a authority) beginsATerm(h *sim.Host) bool {
+	return h.Node.Rounds.Terms.Of(a.id).Certified().Last().Start == a.slotNow()
+}
