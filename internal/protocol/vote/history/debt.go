@@ -34,7 +34,7 @@ type debt struct {
 	heardFrom uint64
 	// unjudgedBelow lies just above the last record that it was shown and could not judge.
 	unjudgedBelow uint64
-	// stayed is set if it has the ids from before the last term, in which it took part with most of the present one.
+	// stayed is set if it has the ids from before some earlier term, and has taken part since, with most of the voters.
 	stayed bool
 }
 
@@ -86,7 +86,7 @@ func (l *Log) advanceTerm() bool {
 	if term == d.term && start == d.start {
 		return false
 	}
-	d.term, d.start, d.stayed = term, start, false
+	d.term, d.start = term, start
 	c := d.custody
 	if before := l.predecessor(term); before != 0 && (c.wholeIn == before || c.idsIn == before) {
 		old, errOld := l.term(before)
@@ -98,11 +98,24 @@ func (l *Log) advanceTerm() bool {
 			if c.idsIn == before && sameHosts(old, next) {
 				c.idsIn = term
 			}
-			d.stayed = c.idsIn == before && keepsMost(old, next)
 		}
 	}
 	l.setCustody(c)
+	d.stayed = l.stayedSince(c.idsIn, term)
 	return true
+}
+
+// stayedSince reports whether this host, and most of each term's voters, have taken part from one term to a later one.
+func (l *Log) stayedSince(first, last uint64) bool {
+	newest, err := l.term(last)
+	left := func(term uint64) bool {
+		if term < first || term >= last {
+			return false
+		}
+		a, err := l.term(term)
+		return err != nil || !l.takesPart(a) || !keepsMost(a, newest)
+	}
+	return err == nil && first != 0 && first < last && !slices.ContainsFunc(l.terms(), left)
 }
 
 // predecessor returns the term before one, or 0.
