@@ -30,6 +30,29 @@ func TestNewTermOfALargeElectorateComparesAtLeisureWhileItVotes(t *testing.T) {
 	w.wantWhole(slot, 0, 1, voters-2)
 }
 
+func TestSecondTermInARowIsComparedAtLeisureToo(t *testing.T) {
+	tooltest.Heavy(t)
+	const voters = 36
+	w := newWorld(t, layout(voters, voters))
+	w.save()
+	w.Run(time.Minute / 2)
+	w.install(func(b *manifest.Body) { b.Authorities[0].Voters = b.Authorities[0].Voters[:voters-1] })
+	w.Run(2 * period)
+	requests := 0
+	w.tap = func(_ core.HostID, p core.Packet) bool {
+		if history.AsksForPage(p) {
+			requests++
+		}
+		return true
+	}
+	w.install(func(b *manifest.Body) { b.Authorities[0].Voters = b.Authorities[0].Voters[:voters-2] })
+	w.Run(2 * period)
+	if each := requests / voters; each > 24 {
+		t.Errorf("in two periods each host asked for %d pages", each)
+	}
+	w.save()
+}
+
 func TestVoterWithANewDiskDoesNotWaitForEachPeerInTurn(t *testing.T) {
 	tooltest.Slow(t)
 	const voters, delay = 24, 100 * time.Millisecond

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
@@ -32,6 +33,15 @@ type pageRequest struct {
 	pageStyle
 	// doublings says how large a page may be, unless it is brief.
 	doublings int
+	// boundaries is the digest of those that the asker holds. The same are left out of the page.
+	boundaries boundaryDigest
+}
+
+type boundaryDigest [16]byte
+
+func digestOf(boundaries []byte) boundaryDigest {
+	sum := sha256.Sum256(boundaries)
+	return boundaryDigest(sum[:])
 }
 
 // pageStyle says whether a page should be brief, and whether the peer should seal the slots of ended terms before it lists them.
@@ -44,6 +54,7 @@ func (q pageRequest) Put(w *wire.Writer) {
 	w.Bool(q.brief)
 	w.Bool(q.seal)
 	w.Count(q.doublings)
+	w.Raw(q.boundaries[:])
 }
 
 // page answers a pageRequest. Its entries carry their own signatures; that nothing is left out is only the peer's word.
@@ -109,11 +120,15 @@ func readPage(r *wire.Reader) *page {
 }
 
 func (l *Log) onPage(asker core.HostID, r *wire.Reader, answer func([]byte)) {
-	q := pageRequest{Span{From: r.Uint(), Below: r.Uint()}, interval.ReadSet(r), pageStyle{r.Bool(), r.Bool()}, r.Below(maxDoublings + 1)}
+	q := pageRequest{Span{From: r.Uint(), Below: r.Uint()}, interval.ReadSet(r), pageStyle{r.Bool(), r.Bool()}, r.Below(maxDoublings + 1), boundaryDigest{}}
+	r.Fill(q.boundaries[:])
 	if r.Finish() != nil {
 		return
 	}
 	p := &page{reached: q.Below, standing: l.standing(q.seal), boundaries: l.judge.Boundaries(l.id)}
+	if digestOf(p.boundaries) == q.boundaries {
+		p.boundaries = nil
+	}
 	size, room := 0, min(firstRoom<<q.doublings, max(firstRoom, pageBytes-len(p.boundaries)))
 	if q.brief {
 		room = briefBytes
@@ -161,6 +176,7 @@ func (l *Log) fetch(a asking, q pageRequest, done func(*page)) {
 			done(p)
 		}
 	}
+	q.boundaries = digestOf(l.judge.Boundaries(l.id))
 	a.query, a.done = l.query(kindPage, q), func(r *wire.Reader) {
 		if a.ended != nil {
 			a.ended()
