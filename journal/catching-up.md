@@ -25,9 +25,34 @@ Simulated times are until all 13 hosts have compared their history at 64 kbit/s.
 | Readers' surveys wait as long, and are not hedged meanwhile. A read lasts longer while answers are slow | With readers: 30 s, and 54 s at 40 kbit/s |
 | While answers are slow, a survey of up to 32 hosts takes turns too, and each report gives its read more time | Once audits were no longer held, 40 kbit/s was not done after 90 s. With this: 27 s at 64 kbit/s, 77 s at 40, and 111 s at the 35 that `plan` asks for |
 | One packet for a peer's authorities | With 10 authorities of 30 voters, 24 requests and not 200 |
-| Pages that grow to 44 KiB, and a pause only for the work itself | Copying was capped at 250 rounds a second. Simulated, 1,000 rounds now take under 2 s with two of seven voters dead |
-| A page of pruned ids does not wait again for the silent, unless an id is in doubt | One wait of 2 s in all, and not one for each 128 ids |
+| Pages that grow to 44 KiB, and a pause only for the work itself | Copying was capped at 250 rounds a second. A real new disk had 1,500 rounds 3.0 to 3.3 s after its process started, in six runs with one of seven voters dead. Beside two other meshes on the same cores it took up to 15 s |
+| A page of pruned ids does not wait again for the silent, unless an id is in doubt | One wait of 2 s in all, and not one for each 128 ids. A real host was ready in under 5 s with 1,200. On cores that were full of other work it took 64 s, which was not traced |
 | A peer that was late once gets one and a half times its own last trip, and not 8 s | A lost request to it costs 2 s |
+
+With all of these the real lines carried 64, 62, 53, 47, 17 and 19 kbit/s in the six tens of seconds after the blackout. All 13 breakers opened.
+
+## Large meshes
+
+`BenchmarkBlackout` restarts every host, each in 15 electorates of three eighths of the mesh, with no rounds and no limit on links or CPU.
+
+| Hosts | Until the last has compared | Frames a host | KiB a host | Idle, in the same time |
+| --- | --- | --- | --- | --- |
+| 118 | 12 s | 231 | 669 | 28 frames, 38 KiB |
+| 300 | 36 s | 537 | 1,965 | 154 frames, 162 KiB |
+
+At 250 µs a frame that is about 0.4% of a core, before signatures. **800 hosts were not measured:** the run was stopped after ten minutes. By arithmetic, 533 peers at 32 in 4 s take 67 s, and 100 s if a third are dead.
+While rounds are left out it is four times that.
+
+**Two terms in 5 s.** In `messages-on-thin-rings` the second term began before the voters had the ids for the first. All 42 then asked all others at full speed, 7 MB a second in the mesh, and owed messages expired.
+
+| Change | Owed messages missed |
+| --- | --- |
+| Before any of this | 401 |
+| The parts above | 44 |
+| A page leaves out the terms' boundaries if the asker holds the same | 20 |
+| Voters that stay on compare at leisure then too | 0 |
+
+The last costs time: until a host has the ids, those with no date need the ballots of the earlier term's referees.
 
 ## Wrong guesses
 
