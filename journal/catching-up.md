@@ -25,7 +25,7 @@ Simulated times are until all 13 hosts have compared their history at 64 kbit/s.
 | Readers' surveys wait as long, and are not hedged meanwhile. A read lasts longer while answers are slow | With readers: 30 s, and 54 s at 40 kbit/s |
 | While answers are slow, a survey of up to 32 hosts takes turns too, and each report gives its read more time | Once audits were no longer held, 40 kbit/s was not done after 90 s. With this: 27 s at 64 kbit/s, 77 s at 40, and 111 s at the 35 that `plan` asks for |
 | One packet for a peer's authorities | With 10 authorities of 30 voters, 24 requests and not 200 |
-| Pages that grow to 44 KiB, and a pause only for the work itself | Copying was capped at 250 rounds a second. A real new disk had 1,500 rounds 3.0 to 3.3 s after its process started, in six runs with one of seven voters dead. Beside two other meshes on the same cores it took up to 15 s |
+| Pages that grow to 44 KiB, and a pause only for the work itself | Copying was capped at 250 rounds a second. A real new disk had 1,500 rounds 3.0 to 3.3 s after its process started, in six runs with one of seven voters dead. Once the pages had grown, which took 1.3 s, that was about 600 a second. Beside two other meshes on the same cores it took up to 15 s |
 | A page of pruned ids does not wait again for the silent, unless an id is in doubt | One wait of 2 s in all, and not one for each 128 ids. A real host was ready in under 5 s with 1,200. On cores that were full of other work it took 64 s, which was not traced |
 | A peer that was late once gets one and a half times its own last trip, and not 8 s | A lost request to it costs 2 s |
 
