@@ -27,6 +27,7 @@ The mailbox has about as many lines as before, and the stored form and the list 
 | A repeat gets a second entry, at the end | It adds a life to the first | With two unrelated disks, a later message's first entry overtook an earlier one's second. If the repeat would strand a sound message behind it, the repeated one is the gap |
 | With nothing behind it, a missing message is a gap only at its expiry | So it is while its sender's host lists it. If that host knows nothing of it, or it is out of order, the wait is 10 s | Both ends would otherwise hear up to 24 h later than in version 4, and three checkers would have had to demand less |
 | Each life's predecessors are stored once | Each run stores the few that can matter, and none once its life is the cursor's | No table to sweep. A run that lacks one is asked for again |
+| Whatever is synced is acknowledged | Not a run that may be too late | It would become a gap with no further fault |
 | Neighbours keep 32 lives | 256, and only those that took a message | 1 kB at most |
 
 ## The cursor's life
@@ -55,3 +56,13 @@ Three schedules in four now end with `mishaps`: one pair under restores, damage,
 - A moved sender's repeats were not sent, since the receiver's host held copies. So that never learnt of their new life.
 - A backup's copy filled a place that another disk had made, ahead of an earlier message of its own life. That broke the order, once in 20,000 schedules.
 - With a stream's row, a sender's host lost a gap that it owed, within one life. All its waiting runs are now marked.
+
+| Batch of `mishaps` alone, each on the build of its time | Broke a promise |
+| --- | --- |
+| 1,000, then 2,000, then 2,500, from seed 1 | 4, 5 and 1. In the last, an urgent message rightly ended a wait, so those plots now send none |
+| 3,000 from 10001; 4,000 from 20000; 7,000 from 30000; 2,500 from 40000 | 0, 1, 2 and 0 |
+| 3,000 from 50000; 20,000 from 60000; 8,000 from 100000 | 2, 1 and 2 |
+| 10,000 from 200000, after the last fix | 0 |
+
+All but one were traced: to the causes above, or to the first fix of the order. More may be left, at a rate near one in 10,000.
+A busy message now stores 227 bytes in the simulator, against about 190.
