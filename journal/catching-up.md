@@ -44,6 +44,7 @@ At 250 µs a frame that is about 0.4% of a core, before signatures. **800 hosts 
 While rounds are left out it is four times that.
 
 **Two terms in 5 s.** In `messages-on-thin-rings` the second term began before the voters had the ids for the first. All 42 then asked all others at full speed, 7 MB a second in the mesh, and owed messages expired.
+A voter stays at leisure if it has taken part, with most of the voters, in every term since the last whose ids it has. That alone cut history's traffic there from 40 to 9 MB, counted at each hop.
 
 | Change | Owed messages missed |
 | --- | --- |

@@ -59,11 +59,6 @@ Each of these showed in the simulator, in 1 to 5 of 4,000 schedules.
 - **Retries may back off to 10 s, since no round waits.** Undated ids and handovers now do.
 - **A lock is as good as a record.** New voters called themselves whole while a tally was only in the old voters' locks. They now wait for that slot to close, unless it is stranded.
 
-One showed in a played scenario, `messages-on-thin-rings`.
-
-- **A voter stays at ease only if it has the last term's ids.** After a revocation and a readmission within 5 s it had not, so all 42 voters compared at full speed, and 44 owed messages expired on 2 Mbit rings.
-  It is now enough to have taken part, with most of the voters, in every term since. History's traffic there fell from 40 to 9 MB, counted at each hop.
-
 ## What a second reader broke
 
 A model that had written none of this found five more ways to save an id twice. `history/second_tally_test.go` has them.
