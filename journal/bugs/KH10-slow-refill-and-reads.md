@@ -32,6 +32,9 @@ One worker checks all records in the order in which they come, and every peer's 
 In one run of seed 1 each, on a busy machine, 6 of 6,983 reads failed before and none of 8,449 after. Tallies that reached a voter late fell from 74 to 5, but winnable rounds that were lost or late rose from 40 of 670 to 130 of 704.
 Other changes lie between those runs too, so neither figure is proof.
 
+**Copying was capped at 250 rounds a second, and a dead voter held up each page of pruned ids.** [Catching up](../catching-up.md) has the cure and the figures. The pace of an overloaded host is now as that file says.
+It lets a read take longer while most answers are slow, where it said `catching up` after 6 s and was asked again.
+
 **Left.** With archivers, the outside check's last step has 48 hosts list all pruned rounds from two archivers at once. Some listings take over its 20 s, which breaks `kept` and `all-rounds-end`, though no answer is wrong.
 Seed 206 was run before these fixes on an overloaded machine, where 15 of 1,920 reads broke `readable` and most rounds failed too. That shows nothing, and it has not been run on a quiet one.
 A read that hears no quorum still takes 6 s to say `catching up`. The wide run with seed 2 in the list of open bugs (since replaced by `ExpectFailure`) has archivers, and judges `readable`.
