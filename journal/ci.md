@@ -82,5 +82,5 @@ That run and our runs with frozen processes failed five tests by the clock:
 
 The goal was four minutes on two cores. With an empty build cache, compiling, vetting and linking alone took 370 s of CPU on a busy machine: 190 for our own packages, 80 for others', 45 to link and 37 to vet.
 So `go test ./...` cannot meet it, and the README now says `-short`, which leaves out about 400 of 1,900 tests. CI runs both.
-With the standard library's compilation it took 281 s on two cores of a machine with a load average over 100. We had no idle machine to try.
-CI bounds its CPU as a multiple of that compilation's, which was 7.8, so that a slow machine fails nothing. The next gain is in packages that are compiled again for each test program of a package below them.
+From an empty cache it took 261 s on two cores of a busy machine, which misses the goal. We had no idle machine to try.
+CI bounds its CPU at ten times that of compiling the standard library, against 7.8 measured, so that a slow machine fails nothing. The next gain is in packages that are compiled again for each test program of a package below them.
