@@ -1,6 +1,6 @@
 # KW11: a host that could not know that a handover had ended called a forged round saved
 
-State: partly fixed
+State: a limit
 
 Known from the threat model. The host was cut off or backed up while the handover waited, and an intruder then held a quorum of the old voters.
 

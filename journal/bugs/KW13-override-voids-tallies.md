@@ -1,6 +1,6 @@
 # KW13: a forced handover voided tallies, or gave a slot two
 
-State: partly fixed
+State: a limit
 
 Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md). The late install on an old disk is mended by [FH12](FH12-late-override-undoes-a-tally.md).
 

@@ -1,6 +1,6 @@
 # PB3: rolling an upgrade back forgets the tallies that were saved since
 
-State: open
+State: a limit
 
 Found by a model-run test of the upgrade. After the backups were restored, a saved slot read `empty`, and its id was saved again. The changelog had warned only of messages.
 

@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 464, 371 are fixed, 74 partly fixed and 19 open.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 475, 423 are fixed, 30 partly fixed, 8 open, and 14 are limits that have no fix.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and their tests are [expected to fail](../../docs/testing.md#open-bugs).
 
 ## Saved tallies that were lost, denied or saved twice
@@ -184,9 +184,9 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [KW8](KW8-queued-on-a-lost-disk.md) | A message that was only `queued` is lost with its disk, with no gap | a limit, and marked |
 | [KW9](KW9-only-voter-fails-a-saved-slot.md) | An only voter that was restored from a backup failed a slot that it had saved | fixed |
 | [KW10](KW10-stop-before-a-far-tally.md) | A voter that had lost its disk signed a stop before a slot that it had endorsed | fixed |
-| [KW11](KW11-forged-round-in-a-wait.md) | A host that could not know that a handover had ended called a forged round saved | **partly fixed** |
+| [KW11](KW11-forged-round-in-a-wait.md) | A host that could not know that a handover had ended called a forged round saved | a limit |
 | [KW12](KW12-recovery-without-a-dead-voter.md) | Recovery did without a replaced voter, and failed a saved slot | fixed |
-| [KW13](KW13-override-voids-tallies.md) | A forced handover voided tallies, or gave a slot two | **partly fixed** |
+| [KW13](KW13-override-voids-tallies.md) | A forced handover voided tallies, or gave a slot two | a limit |
 | [KW14](KW14-two-archivers-suffice.md) | Hosts delete once two archivers hold a round, however many are named | fixed |
 | [KW15](KW15-sample-of-twelve.md) | A starting voter calls itself caught up on a sample | fixed |
 | [KW16](KW16-full-cursor-passes-unsettled-slots.md) | A full cursor took a quorum's plain answers, and could silently miss a saved round | fixed |
@@ -214,7 +214,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | | What happened | State |
 | --- | --- | --- |
 | [KH1](KH1-rotation-while-a-handover-waits.md) | A host that was rotated during a waiting handover neither opened nor voted | fixed |
-| [RS1](RS1-restart-in-a-handover-beside-a-dead-voter.md) | With one of four voters dead, a restart during a handover stops all rounds | partly fixed |
+| [RS1](RS1-restart-in-a-handover-beside-a-dead-voter.md) | With one of four voters dead, a restart during a handover stops all rounds | **partly fixed** |
 | [KH2](KH2-voter-that-missed-the-manifest.md) | A voter that was down when the manifest came never voted in the waiting term again | **partly fixed** |
 | [KH3](KH3-clocks-ahead-hold-up-a-handover.md) | A round under clocks that were hours ahead keeps its term from ending | **partly fixed** |
 | [KH4](KH4-open-slot-stops-pruning.md) | A slot that stays overdue stops archiving and pruning | **partly fixed** |
@@ -311,7 +311,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [PA4](PA4-pruned-tally-reads-archived.md) | A pruned tally read `archived`, though an archiver had said that it held it | fixed |
 | [PB1](PB1-new-host-spreads-a-refused-manifest.md) | A new host spread a manifest that every running host had refused | fixed |
 | [PB2](PB2-archive-stops-at-a-middle-term.md) | After old voters were retired, `archive` stopped for good at an empty slot of a later term | fixed |
-| [PB3](PB3-rollback-forgets.md) | Rolling an upgrade back forgets the tallies that were saved since | **open** |
+| [PB3](PB3-rollback-forgets.md) | Rolling an upgrade back forgets the tallies that were saved since | a limit |
 | [PB4](PB4-former-archivers-are-retired-too-soon.md) | `publish` retired former archivers that held the only copies | fixed |
 | [PB5](PB5-returning-authority-spoils-its-archive.md) | The first tallies of an authority that came back could not be judged later | fixed |
 | [PB6](PB6-large-first-manifest-bars-listing.md) | A full-size network that version 1 set up could not list its archive | fixed |
