@@ -55,6 +55,7 @@ Three schedules in four now end with `mishaps`: one pair under restores, damage,
 - The numbers that a moved sender skipped were taken for messages that it had left behind, and waited for.
 - A moved sender's repeats were not sent, since the receiver's host held copies. So that never learnt of their new life.
 - A backup's copy filled a place that another disk had made, ahead of an earlier message of its own life. That broke the order, once in 20,000 schedules.
+- After damage at both hosts, a late repeat took its session's later messages to the end of the queue, which broke the order too.
 - With a stream's row, a sender's host lost a gap that it owed, within one life. All its waiting runs are now marked.
 
 | Batch of `mishaps` alone, each on the build of its time | Broke a promise |
@@ -62,7 +63,7 @@ Three schedules in four now end with `mishaps`: one pair under restores, damage,
 | 1,000, then 2,000, then 2,500, from seed 1 | 4, 5 and 1. In the last, an urgent message rightly ended a wait, so those plots now send none |
 | 3,000 from 10001; 4,000 from 20000; 7,000 from 30000; 2,500 from 40000 | 0, 1, 2 and 0 |
 | 3,000 from 50000; 20,000 from 60000; 8,000 from 100000 | 2, 1 and 2 |
-| 10,000 from 200000, after the last fix | 0 |
+| 10,000 from 200000; 2,500 from 300000; 4,000 from 400000, after the last fix | 0, 1 and 0 |
 
-All but one were traced: to the causes above, or to the first fix of the order. More may be left, at a rate near one in 10,000.
+All but one were traced: to the causes above, or to the first fix of the order. The last batches are too small to show that none is left.
 A busy message now stores 227 bytes in the simulator, against about 190.

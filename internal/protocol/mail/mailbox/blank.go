@@ -114,10 +114,9 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun) bool {
 		if again.missing || again.lost {
 			continue
 		}
-		part := *again
+		part, alive := *again, again.blank == 0
 		part.again = slices.Clone(again.again)
 		part.cut(r.first, r.last())
-		alive := part.blank == 0
 		if alive && !s.hasRoom(from, part.size) {
 			return false
 		}
@@ -125,7 +124,9 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun) bool {
 			s.split(at, part.last())
 		}
 		if alive && part.first > r.first {
-			s.split(at, part.first-1)
+			if s.split(at, part.first-1); r.unplaced { // If it came later, it would take those behind it to the end of the queue.
+				m.giveUp(r)
+			}
 			at++
 		}
 		r = s.runs[at]
@@ -174,8 +175,7 @@ func (s *inStream) split(at int, last uint64) {
 // refill puts a run in the place of one that is missing.
 func (m *Mailbox) refill(missing, r *inRun) {
 	missing.setMissing(false)
-	missing.done = true
-	r.mayRepeat = r.mayRepeat || missing.mayRepeat || missing.handedBefore
+	missing.done, r.mayRepeat = true, r.mayRepeat || missing.mayRepeat || missing.handedBefore
 	if !missing.unplaced {
 		missing.noteOrigins(r)
 		r.origin, r.again, r.afterLoss = missing.origin, slices.Clone(missing.again), r.afterLoss || missing.afterLoss

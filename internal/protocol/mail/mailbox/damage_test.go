@@ -573,3 +573,20 @@ func TestLargeBacklogOutlivesTheLossOfAllItsKeys(t *testing.T) {
 		t.Errorf("%d of %d messages came, and their host holds %v", len(r.texts), count, a.Node.Mailbox.Usage())
 	}
 }
+
+// The inbox has lost all places, and the sender's host the payload of the first message, which is repeated last.
+func TestLateRepeatAfterDamageAtBothHostsMovesNoMessageBehindALaterOne(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "first")
+	mustPost(t, a, toHere(1), 2, "open")
+	mesh.Run(2 * time.Second)
+	loseRow(a, "mail-outbox", 0)
+	loseRow(k.host, "mail-inbox", 0, "mail-inbox-list")
+	mustPost(t, a, toHere(2), 1, "close")
+	mesh.Run(5 * time.Second)
+	mustPost(t, a, toHere(1), 1, "first")
+	mesh.Run(2 * time.Second)
+	k.pollFor(mesh, 20*time.Second)
+	k.want(t, "gap", "open?", "close")
+}

@@ -156,7 +156,7 @@ func (r *inRun) noteOrigins(copied *inRun) (news bool) {
 	for told := range copied.origins {
 		known := r.hasOrigin(func(o *origin) bool {
 			if o.life == told.life {
-				o.present = o.present || told.present
+				news, o.present, o.heardAt = news || o.heardAt == 0, o.present || told.present, cmp.Or(o.heardAt, told.heardAt)
 				o.follow(told.follows...)
 			}
 			return o.life == told.life
