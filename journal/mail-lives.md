@@ -63,7 +63,8 @@ Three schedules in four now end with `mishaps`: one pair under restores, damage,
 | 1,000, then 2,000, then 2,500, from seed 1 | 4, 5 and 1. In the last, an urgent message rightly ended a wait, so those plots now send none |
 | 3,000 from 10001; 4,000 from 20000; 7,000 from 30000; 2,500 from 40000 | 0, 1, 2 and 0 |
 | 3,000 from 50000; 20,000 from 60000; 8,000 from 100000 | 2, 1 and 2 |
-| 10,000 from 200000; 2,500 from 300000; 4,000 from 400000, after the last fix | 0, 1 and 0 |
+| 10,000 from 200000; 2,500 from 300000; 4,000 from 400000 | 0, 1 and 0 |
+| 12,000 from 500000 | 5. A lost row of a stream made a confirmed message `undeliverable`, which is fixed. Four are gaps for a faithful writer, and [open](bugs/PS3-message-sent-again-gets-a-gap.md) |
 
-All but one were traced: to the causes above, or to the first fix of the order. The last batches are too small to show that none is left.
+Of the others, all but one were traced: to the causes above, or to the first fix of the order. The last batches are too small to show that none is left.
 A busy message now stores 227 bytes in the simulator, against about 190.

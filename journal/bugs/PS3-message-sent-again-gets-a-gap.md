@@ -3,7 +3,7 @@
 State: partly fixed
 
 **In version 5.** A repeat counts as new until its gap is handed over, so the story below ends in a delivery ([mail-lives.md](../mail-lives.md)). `TestMessageFromALifeThatMetNobodyComesIfItIsSentAgain` shows that.
-The gap stays if delivering the repeat would end a later message that still waits. Its agent has then broken the rule to repeat before anything new. The simulator excuses just that, in about 1 of 1,000 schedules. The rest of this page tells of version 4.
+The gap stays if delivering the repeat would end a later message that still waits. Its agent has then broken the rule to repeat before anything new. The simulator excuses just that, in about 1 of 1,000 schedules. A sender that keeps that rule still gets a gap in 4 of 12,000 `mishaps`, which have many faults each: seeds 500702, 502626, 505055 and 509399, not traced. The rest of this page tells of version 4.
 
 Found by the simulator, in 5 of about 62,000 schedules, once a lost disk no longer excused every gap ([KT3](KT3-excuses-of-the-simulator.md)). It was not tried on real hosts.
 

@@ -15,8 +15,7 @@ import (
 // restore reads the disk. A row that does not decode is dropped, like one that was lost.
 func (m *Mailbox) restore() {
 	m.countAgents()
-	m.starting = true
-	m.graceEnds = m.env.Now() + startGrace
+	m.starting, m.graceEnds = true, m.env.Now()+startGrace
 	damaged := oldrows.Convert(m.env)
 	age := rows.ReadAge(m.env.Disk)
 	if m.ageAtStart = age.Ran; age.Wall != 0 {
@@ -55,7 +54,7 @@ func (m *Mailbox) restore() {
 // restoreEntries reads a box's entries in the order of their places, and deletes those that restore turns down.
 // It reports whether the list lacked some, and no entry rested on the list alone.
 func (m *Mailbox) restoreEntries(box rows.Box, restore func(*rows.Entry, run) bool) bool {
-	lacked, alone := false, false
+	var lacked, alone bool
 	disk, entries, listed := m.env.Disk, map[uint64]*rows.Entry{}, map[uint64]bool{}
 	read := func(key, r *wire.Reader) bool {
 		id, e := key.Fixed64(), rows.ReadEntry(r)
@@ -183,8 +182,7 @@ func (m *Mailbox) restoreCopiedStream(key, r *wire.Reader) bool {
 func (m *Mailbox) restoreStream(stream Stream, row rows.Had) *inStream {
 	s := m.addInStream(stream, m.ownerOf(stream))
 	s.charged.addSessions(gapsCost(row.Consumed))
-	s.consumed, s.handed, s.have = row.Consumed, Mark{Sequence: row.Consumed.Sequence}, row.Consumed.Sequence
-	s.keepUntil = max(s.keepUntil, row.KeepUntil)
+	s.consumed, s.handed, s.have, s.keepUntil = row.Consumed, Mark{Sequence: row.Consumed.Sequence}, row.Consumed.Sequence, max(s.keepUntil, row.KeepUntil)
 	s.overstay = s.keepUntil - row.KeepUntil + min(m.wasDown, row.KeepUntil)
 	s.setListed(row.Listed)
 	s.pass(row.Passed, row.PassedAt)
@@ -204,9 +202,11 @@ func (m *Mailbox) restoreInRun(e *rows.Entry, stored run) bool {
 	s := m.in.streams[Stream(e.Stream)]
 	if s == nil {
 		s = m.restoreStream(Stream(e.Stream), rows.Had{KeepUntil: m.age(stored.deadline) + RepeatWithin, Listed: true})
+		if e.First > 1 { // Its own row is lost, so nothing says that the numbers before this are gaps.
+			s.runs = []*inRun{{run: run{place: e.Place, first: 1, blank: e.First - 1, deadline: stored.deadline, mayRepeat: true}, missing: true}}
+		}
 	}
-	r := &inRun{run: stored, since: e.Since, key: e.Sender, missing: stored.lost, synced: !stored.lost, restored: stored.date != nil}
-	r.stream = s
+	r := &inRun{run: stored, stream: s, since: e.Since, key: e.Sender, missing: stored.lost, synced: !stored.lost, restored: stored.date != nil}
 	r.doubtful, r.cleared = m.doubtsOrder(r), !r.missing && r.place < s.lane.passedAt
 	if s.runs = append(s.runs, r); r.missing { // It moves to its stream's row.
 		m.release(&r.run, &rows.In)
