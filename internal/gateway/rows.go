@@ -181,7 +181,7 @@ func (o *output) levelAt(raw float64, levels []float64) float64 {
 
 // taskFor returns an order's part in an output of its subject.
 func (q *question) taskFor(o *output, given *order) *switchgear.Task {
-	t := &switchgear.Task{Order: &given.Order, Kind: switchgear.ShedsOthers}
+	t := &switchgear.Task{Order: &given.Order, Kind: switchgear.ShedsOthers, Amount: q.ordered}
 	row := q.rowFor(o, given.Winner)
 	if row != nil {
 		t.To = row.levels[given.Winner]

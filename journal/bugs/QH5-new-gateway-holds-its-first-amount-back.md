@@ -18,3 +18,5 @@ The order's age does not tell, since expiry undoes nothing. Nor does the machine
 
 **Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. A level has a read-back, and no history is read for a proposal or from before a permit.
 Tests: `TestProposalOnlyRaisesALevelAboveItsReadBack`.
+
+The other side of this is [GW1](GW1-unreadable-amount-is-lowered.md).

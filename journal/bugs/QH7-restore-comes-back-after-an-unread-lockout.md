@@ -13,3 +13,5 @@ Found by a model-run test of the gateway's fixes.
 **Test.** `TestRestoreThatWaitedForItsLockoutIsNotProposedAgain`.
 
 **Cost.** An operator must restore then.
+
+**The [redesign](../switching.md) brought it back,** and a model-made reading of the deleted tests found that. A restore that expires behind an unread lockout now leaves the breaker to an operator: `TestRestoreThatExpiredBehindAnUnreadLockoutLeavesTheBreakerToAnOperator`.

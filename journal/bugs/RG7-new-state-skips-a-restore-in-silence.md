@@ -13,3 +13,5 @@ Found by reading, in a model-run test of the gateway's fixes.
 **Test.** `TestRestoreOfAShedThatANewStateLacksPages`.
 
 **Cost.** One such page for an output that cannot be read.
+
+**The [redesign](../switching.md) brought it back,** and a model-made reading of the deleted tests found that. A restore now pages at a breaker that has read open ever since the start: `TestRestorePagesAtABreakerThatHasBeenOpenSinceANewStateBegan`.

@@ -13,3 +13,5 @@ Found by a model-run test of the gateway, on real hosts.
 **Test.** `TestRepeatedShedIsNotConfirmedUntilItsOwnCommandIsAnswered`, `TestRepeatedShedThatIsOvertakenUnsentPages`, `TestRepeatedCloseWhoseAnswerIsLostPagesAndIsNotSentAgain`, `TestLockedOutRestoreIsNotConfirmedByACloseCoilThatHoldsTheLast`.
 
 **Cost.** After a lost answer, a coil that holds the shed is written once more. A repeated close whose answer is lost pages though it may have arrived.
+
+**The [redesign](../switching.md) brought it back,** and a model-made reading of the deleted tests found that. Another option no longer ends the alarm of a shed that was never sent: `TestUnsentShedPagesThoughAnotherOptionIsOrdered`.

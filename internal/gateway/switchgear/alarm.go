@@ -155,7 +155,7 @@ func (o *Output) needless(t *Task) bool {
 			return earlier.To <= t.To
 		}
 	}
-	return true
+	return o.Sense != Contact || !o.low.IsZero() // What has been open since the start may have been shed by an order that is forgotten.
 }
 
 // movedOn reports whether a later order has moved the output, though it does not replace this one.

@@ -53,6 +53,8 @@ func (o *Output) bar(t *Task, v View) {
 		t.Trouble = "its lockout " + lock.Set + " is set, or has been since the order was opened"
 	case v.Standby:
 		return
+	case t.Kind == Restore && lock.Unread != "" && v.Left(t.Order) == 0 && !t.Ageless:
+		t.Trouble = "its lockout " + lock.Unread + " could not be read, and may have been set"
 	case old(t, v) && (o.Once || o.Closes(t, o.position(v))):
 		t.Trouble = fromBefore
 	default:

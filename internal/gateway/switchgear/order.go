@@ -133,6 +133,8 @@ type Task struct {
 	*Order `json:"-"`
 	Kind   Kind    `json:"kind"`
 	To     float64 `json:"to"`
+	// Amount is set if its order is one. A smaller amount withdraws a shed that was never sent, and another option does not.
+	Amount bool `json:"amount,omitempty"`
 	// Refused is set if its proposer may not give such an order. It then ends no other.
 	Refused bool `json:"refused,omitempty"`
 
@@ -175,7 +177,7 @@ func (t *Task) replaces(earlier *Task) bool {
 	case t.Void, t.Refused && !earlier.Refused, t.Kind == RestoresOthers:
 		return false
 	case t.Kind == ShedsOthers:
-		return !earlier.takesBack() && !t.OnlyAdds()
+		return !earlier.takesBack() && !t.OnlyAdds() && (t.Amount || earlier.Stage != Due)
 	case t.takesBack() && earlier.takesBack():
 		return t.To <= earlier.To && (t.ByHand || (t.Stage != Due && !earlier.Lowered))
 	}

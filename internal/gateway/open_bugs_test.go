@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func TestProposalLowersNoUnreadableAmountWhenTheStateIsLost(t *testing.T) {
+	tooltest.ExpectFailure(t, "GW1", `commands "topic=30"`)
+	onBench(t, oldAmount, func(b *bench) {
+		b.order("shed", "60")
+		b.want(second, "topic=60", unconfirmed)
+		b.stop()
+		time.Sleep(24 * time.Hour)
+		b.with(func() { b.saved = nil })
+		b.replace()
+		b.automatic("shed", "30")
+		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestBreakerThatOthersCloseOnAnOrderPagesNobody(t *testing.T) {
+	tooltest.ExpectFailure(t, "GW2", `alarms "mismatched"`)
+	onBench(t, declared[:strings.LastIndex(declared, "close = [")], func(b *bench) {
+		b.order("shed", "30")
+		b.want(5*second, "trip=1", "")
+		b.order("restore", "restore")
+		b.set("position", 0)
+		b.want(time.Minute, "", "")
+	})
+}
+
+func TestAmountThatWasMissedInAnEventThatIsOverPagesNoLaterOne(t *testing.T) {
+	tooltest.ExpectFailure(t, "GW2", `commands "mw=30" and alarms "missed"`)
+	onBench(t, level, func(b *bench) {
+		b.with(func() { b.answer = field.ErrNotSent })
+		b.automatic("shed", "60")
+		b.want(time.Minute, "", missed)
+		b.with(func() { b.answer = nil })
+		b.automatic("shed", "30")
+		b.want(5*second, "mw=30", "")
+	})
+}
