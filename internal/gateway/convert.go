@@ -199,14 +199,17 @@ func (g *Gateway) convertBreaker(rows []*write, old oldState) {
 	if trip != nil && shut != nil && shut.Confirm != trip.Confirm && (trip.shown() == 0 || trip.shown() == 1) {
 		contact["closed"] = 1 - trip.shown()
 	}
+	// A trip that is only guessed to be one may close, so it must never be repeated.
+	doubted := trip != nil && !slices.ContainsFunc(rows, func(w *write) bool { return !w.closes && !w.guessed })
 	switch latched := trip != nil && trip.Confirm == "" && trip.out.Read != nil; {
-	case main.hasContact() && contact["open"] != contact["closed"]:
+	case !doubted && main.hasContact() && contact["open"] != contact["closed"]:
 		c.Position = contact
-	case latched && old.holds(trip) && (shut == nil || *shut.Value != *trip.Value):
+	case !doubted && latched && old.holds(trip) && (shut == nil || *shut.Value != *trip.Value):
 		c.Position = ownCoil
 	case latched:
 		c.Position = unprovedCoil
 	}
+	c.guessed = shut != nil && shut.guessed
 	g.config.Breakers[name] = c
 	for _, w := range rows {
 		row, q := rowConfig{Breaker: name, When: w.When, AtLeast: w.AtLeast}, g.config.Questions[w.question.name]

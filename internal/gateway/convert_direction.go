@@ -5,6 +5,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -13,6 +14,8 @@ var (
 	closingName = regexp.MustCompile(`(?i)^((re)?(close|connect|energi[sz]e)|restore)($|[^a-z])`)
 	openingName = regexp.MustCompile(`(?i)^(open|trip|shed|disconnect)$`)
 	restoreName = regexp.MustCompile(`(?i)restore`)
+	// numberedName is that of a stage, such as "stage-2".
+	numberedName = regexp.MustCompile(`^(\D*)(\d{1,6})(\D*)$`)
 )
 
 // winner returns the last option that a row is for.
@@ -34,7 +37,8 @@ func (w *write) stated() (closes, stated bool) {
 	return closes, closes || openingName.MatchString(w.winner())
 }
 
-// direction works out whether a row closes, by the rules of version 4. Where nothing tells which of two options undoes the other, both do.
+// direction works out whether a row closes, by the rules of version 4. One that the file tells nothing of does.
+// Rows that look like stages of one action are guessed to shed.
 func (w *write) direction(all []*write) (closes, guessed bool) {
 	q, winner := w.question, w.winner()
 	if q.restoring() { // It opens only a reserve feeder, which its question has closed.
@@ -44,7 +48,7 @@ func (w *write) direction(all []*write) (closes, guessed bool) {
 		}), false
 	}
 	proposed := q.propose != nil && q.depth(winner) > 0
-	var undoesAShed, undoesUntold, undoes, alternatives bool
+	var undoesAShed, undoesUntold, undoes, staged, alternatives bool
 	for _, other := range all {
 		if other.question != q || other.winner() == winner || other.winner() == q.otherwise {
 			continue
@@ -53,7 +57,8 @@ func (w *write) direction(all []*write) (closes, guessed bool) {
 			closes, stated := other.stated()
 			undoes, undoesAShed, undoesUntold = true, undoesAShed || (stated && !closes), undoesUntold || !stated
 		}
-		alternatives = alternatives || !q.stages(winner, other.winner(), all)
+		closes, _ := other.stated()
+		staged, alternatives = true, alternatives || !q.stages(winner, other.winner(), all) || (closes && w.sharesEquipment(other))
 	}
 	switch closes, stated := w.stated(); {
 	case stated:
@@ -67,8 +72,7 @@ func (w *write) direction(all []*write) (closes, guessed bool) {
 	case proposed, undoes && !undoesUntold, !undoes && len(q.restoredBy) > 0:
 		return false, false
 	}
-	guessed = undoes || alternatives || w.Lockout != ""
-	return guessed, guessed
+	return !staged || undoes || alternatives || w.Lockout != "", true
 }
 
 // stages reports whether two options look like more and less of one action: the same reading asks for both as it worsens,
@@ -92,12 +96,39 @@ func (q *question) stages(a, b string, all []*write) bool {
 }
 
 // shedsOf says which way of a level sheds: the one in which its values go as orders ask for more.
+// With no propose table, stages go by their places in the list, or else by the numbers in their names.
 func shedsOf(rows []*write) string {
+	listed := shedsBy(rows, func(q *question, winner string) int { return 1 + slices.Index(q.options, winner) })
+	if listed != undeclared || !numbered(rows) {
+		return listed
+	}
+	return shedsBy(rows, func(_ *question, winner string) int {
+		number, _ := strconv.Atoi(numberedName.ReplaceAllString(winner, "$2")) // The names have been checked.
+		return number
+	})
+}
+
+// numbered reports whether the options of the rows that shed differ only in a number.
+func numbered(rows []*write) bool {
+	stems := map[string]bool{}
+	for _, w := range rows {
+		if w.closes {
+			continue
+		}
+		if w.question.ordered || !numberedName.MatchString(w.winner()) {
+			return false
+		}
+		stems[numberedName.ReplaceAllString(w.winner(), "$1#$3")] = true
+	}
+	return len(stems) == 1
+}
+
+func shedsBy(rows []*write, rank func(q *question, winner string) int) string {
 	// byDepth holds the level's value for how much each winner asks, and 0 asks for nothing.
 	byDepth := map[int]float64{}
 	for _, w := range rows {
 		q := w.question
-		if w.guessed {
+		if w.guessed && w.closes {
 			return undeclared
 		}
 		if w.Value == nil && !q.restoring() {
@@ -105,7 +136,7 @@ func shedsOf(rows []*write) string {
 		}
 		for winner, value := range w.values {
 			if !w.closes {
-				byDepth[cmp.Or(q.depth(winner), 1+slices.Index(q.options, winner))] = value
+				byDepth[cmp.Or(q.depth(winner), rank(q, winner))] = value
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 )
@@ -46,12 +48,26 @@ type oldMemory struct {
 // oldEvent is how versions 2 and 3 kept a subject. That of version 2 has no order, and nothing is taken from it.
 type oldEvent struct {
 	order
-	Manual  bool `json:"manual"`
+	// Level is the most that was ordered in this event, and From is when. Outputs may have orders of earlier events.
+	Level   string    `json:"level"`
+	From    time.Time `json:"from"`
+	Manual  bool      `json:"manual"`
 	Outputs map[string]struct {
 		switchgear.Order
 		oldProgress
 		Given *float64 `json:"given"`
 	} `json:"outputs"`
+}
+
+// calm returns the date of the newest order that asked for more than an event and came before it, or the zero time.
+func (e oldEvent) calm(q *question) (date time.Time) {
+	for _, w := range e.Outputs {
+		earlier := q != nil && w.Question == e.Question && w.Opened.Before(e.From) && q.depth(w.Winner) > q.depth(e.Level)
+		if earlier && w.Opened.After(date) {
+			date = w.Opened
+		}
+	}
+	return date
 }
 
 func (g *Gateway) readOldState() (old oldState, err error) {
@@ -74,6 +90,7 @@ func (g *Gateway) readOldState() (old oldState, err error) {
 	var events map[string]oldEvent
 	err, old.Outputs = json.Unmarshal(data, &events), map[string]*oldMemory{}
 	for _, e := range events {
+		start := len(old.Orders)
 		for cell, w := range e.Outputs {
 			held := w.ByHand || e.Manual
 			o := &oldOrder{order: order{Order: w.Order}, Manual: held, TakenBack: !held, Outputs: map[string]oldProgress{cell: w.oldProgress}}
@@ -82,6 +99,11 @@ func (g *Gateway) readOldState() (old oldState, err error) {
 		}
 		if e.Question != "" {
 			old.Orders = append(old.Orders, &oldOrder{order: e.order, Manual: e.Manual})
+		}
+		for _, o := range old.Orders[start:] {
+			if calm := e.calm(g.questions[e.Question]); o.Opened.After(calm) {
+				o.Calm = calm
+			}
 		}
 	}
 	return old, err
@@ -109,7 +131,7 @@ func (g *Gateway) carryOver() (s state, err error) {
 	orders := map[string]*order{}
 	for _, o := range old.Orders {
 		if orders[keyOf(&o.Order)] == nil {
-			orders[keyOf(&o.Order)], o.ByHand, o.Calm = &o.order, false, calmIn(o.ID, o.Opened)
+			orders[keyOf(&o.Order)], o.ByHand, o.Calm = &o.order, false, cmp.Or(calmIn(o.ID, o.Opened), o.Calm)
 			s.Orders = append(s.Orders, &o.order)
 		}
 		// Any agent's shed by hand was a hold. Version 3 may have kept only the proposal that followed it.

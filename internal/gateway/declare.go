@@ -32,6 +32,9 @@ type breakerConfig struct {
 	Lockout       string         `toml:"lockout"`
 	Operations    string         `toml:"operations"`
 	ConfirmWithin field.Duration `toml:"confirm_within"`
+
+	// guessed is set if its close is an old row that may as well be a trip.
+	guessed bool
 }
 
 type commandConfig struct {
@@ -107,6 +110,9 @@ func (g *Gateway) addBreaker(name string, c breakerConfig) error {
 	if o.raise != nil && o.lower != nil {
 		o.Apart = o.raise.Cells[0] != o.lower.Cells[0]
 		o.Toggles = !o.Apart && o.raise.value == o.lower.value
+	}
+	if c.guessed {
+		o.needs = append(o.needs, "close: nothing shows whether its old row sheds or closes, so only operators send it. Give that row closes = false if it sheds, or closes = true")
 	}
 	if o.lower != nil && o.lockout == nil {
 		o.needs = append(o.needs, "lockout: a breaker that can be closed needs a point that bars it, and reads 0 while it may be closed")
@@ -218,13 +224,21 @@ func (g *Gateway) doubtRestores() {
 			return slices.ContainsFunc(q.switches, func(row *switching) bool { return row.output == o })
 		}
 		switch {
-		case o.Level || shed == nil || shed.reserve || !slices.ContainsFunc(shed.restoredBy, names):
+		case o.Level || shed == nil || shed.reserve:
+		case g.converted && o.raise == nil && !g.config.Breakers[o.name].guessed && shed.closesUnpermitted(o):
+			o.needs = append(o.needs, "close: no shed opens it, so question."+shed.name+" has no permit to close it. If it is a generator or a reserve feeder, give that question reserve = true")
+		case !slices.ContainsFunc(shed.restoredBy, names):
 		case !names(shed):
 			o.needs = append(o.needs, "trip: no shed of this gateway opens it, so no restore closes it. Give one breaker both commands")
 		case g.converted && o.Sense == switchgear.Coil && !o.Once:
 			o.needs = append(o.needs, "position: name its status contact, or no restore closes it")
 		}
 	}
+}
+
+// closesUnpermitted reports whether a question has a row for a breaker with no trip, other than an operator's close of it.
+func (q *question) closesUnpermitted(o *output) bool {
+	return slices.ContainsFunc(q.options, func(option string) bool { return q.rowFor(o, option) != nil && (!q.byHand || !q.takesBack(option)) })
 }
 
 func (g *Gateway) addLevel(name string, c levelConfig) error {

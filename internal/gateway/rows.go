@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 )
@@ -29,6 +30,8 @@ type switching struct {
 	lockout *point
 	// amount is set if the level is the amount itself.
 	amount bool
+	// inferred is set for an old file's stage of a level, if no propose table gives the order of the stages.
+	inferred bool
 }
 
 func (g *Gateway) addRows(name string, c questionConfig) (err error) {
@@ -76,7 +79,7 @@ func (g *Gateway) addRow(q *question, list string, c rowConfig) (err error) {
 		c.Value = new(switchgear.Closed)
 	}
 	o.subject = q.subject
-	row := &switching{output: o, amount: c.Value == nil}
+	row := &switching{output: o, amount: c.Value == nil, inferred: g.converted && o.Level && !q.ordered && q.propose == nil}
 	if row.levels, err = q.valuesOf(c.When, c.AtLeast, c.Value); err != nil {
 		return err
 	}
@@ -205,17 +208,51 @@ func (q *question) taskFor(o *output, given *order) *switchgear.Task {
 	t.Refused = (given.Stranger && !sheds) || (t.To < o.Rest && row != nil && t.Kind != switchgear.Set && !given.ByHand && !q.restoring())
 	// No shed opens a breaker that has no trip, so a proposal for it would pass for needless.
 	t.Refused = t.Refused || (t.Kind == switchgear.Restore && o.raise == nil && !given.ByHand && !q.restoring())
+	t.Refused = t.Refused || (t.Kind == switchgear.Shed && row.inferred && q.misranks(row, given))
 	return t
 }
 
-// takesBack reports whether an option restores, or sheds nothing here and puts something back.
-func (q *question) takesBack(option string) (back bool) {
-	for _, row := range q.switches {
-		if level, is := row.levels[option]; is && level > row.output.Rest && !row.output.Unsigned {
-			return q.restoring()
-		} else if is {
-			back = true
-		}
+// misranks reports whether a proposal's id names a deeper stage than its winner, for which a row has a lower level.
+// The converter has then guessed the order of the stages wrong, and to raise the level may put load back.
+func (q *question) misranks(row *switching, given *order) bool {
+	purposes, _ := purposesIn(given.ID)
+	_, deeper, _ := strings.Cut(purposes, q.purpose(given.Winner))
+	return slices.ContainsFunc(q.options, func(option string) bool {
+		other := q.rowFor(row.output, option)
+		return other != nil && strings.Contains(deeper, q.purpose(option)) && other.levels[option] < row.levels[given.Winner]
+	})
+}
+
+// takesBack reports whether an option restores, or only puts something back here and is no stage of a shed.
+func (q *question) takesBack(option string) bool {
+	if q.restoring() {
+		return true
 	}
-	return back || q.restoring()
+	switches := slices.ContainsFunc(q.switches, func(row *switching) bool { return q.rowFor(row.output, option) != nil })
+	return switches && !q.sheds(option) && !slices.ContainsFunc(q.options, func(shed string) bool { return q.sheds(shed) && q.stageOf(option, shed) })
+}
+
+// sheds reports whether an option raises an output here.
+func (q *question) sheds(option string) bool {
+	return slices.ContainsFunc(q.switches, func(row *switching) bool {
+		level, is := row.levels[option]
+		return is && level > row.output.Rest && !row.output.Unsigned
+	})
+}
+
+// stageOf reports whether an option is part of the same action as a shed: the same proposals are for both, or the shed does all that it does.
+func (q *question) stageOf(option, shed string) bool {
+	switch {
+	case option == q.otherwise:
+		return false
+	case q.ordered:
+		return q.purpose(option) == q.purpose(shed)
+	case q.depths[option] > 0 && q.depths[shed] > 0:
+		return true
+	}
+	return !slices.ContainsFunc(q.switches, func(row *switching) bool {
+		level, is := row.levels[option]
+		its := q.rowFor(row.output, shed)
+		return is && (its == nil || its.levels[shed] != level)
+	})
 }

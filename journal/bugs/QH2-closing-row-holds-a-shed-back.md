@@ -10,6 +10,8 @@ Found by a model-run test of the gateway's fixes.
 
 **Fix.** An order with a row that sheds is not set aside. Only its rows that would close what another agent has shed are held back.
 
-**Test.** `TestRowThatClosesOtherEquipmentHoldsNoShedBack`.
+**Test.** `TestRowThatClosesOtherEquipmentHoldsNoShedBack`, `TestFirstStageThatOnlyClosesCancelsNoTrip`.
 
-**Cost.** None.
+**It came back** with declared breakers: a stage that only closed counted as a restore, and cancelled the unsent trip of a deeper one. A stage of a shed now takes nothing back.
+
+**Cost.** The generator's row is held back, and pages, until its question has `reserve = true`. `check` asks for that. The converter does not add it, since it lets a close go with no permit.

@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 475, 423 are fixed, 30 partly fixed, 8 open, and 14 are limits that have no fix.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 476, 423 are fixed, 30 partly fixed, 9 open, and 14 are limits that have no fix.
 The README's [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and their tests are [expected to fail](../../docs/testing.md#open-bugs).
 
 ## Saved tallies that were lost, denied or saved twice
@@ -87,6 +87,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [FG26](FG26-conflict-unseen.md) | Conflicting orders raised no alarm, or did not page | fixed |
 | [FG27](FG27-dead-units-starve.md) | Dead units behind a converter made a sound meter stale | fixed |
 | [FG28](FG28-proposes-for-nothing.md) | A gateway proposed while its reading asked for nothing | fixed |
+| [GV1](GV1-old-row-of-unknown-direction-is-not-shed.md) | An old row that sheds under an unknown name is held back after the upgrade | **open** |
 
 ## Handovers, open slots, and voting that stopped
 
