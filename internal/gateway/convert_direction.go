@@ -12,7 +12,7 @@ import (
 // A name can make a command a close by its first word. Only the bare verb makes it a trip, since "shed-off" is no shed.
 var (
 	closingName = regexp.MustCompile(`(?i)^((re)?(close|connect|energi[sz]e)|restore)($|[^a-z])`)
-	openingName = regexp.MustCompile(`(?i)^(open|trip|shed|disconnect)$`)
+	openingName = regexp.MustCompile(`(?i)^(open|trip|shed|disconnect|de-?energi[sz]e)$`)
 	restoreName = regexp.MustCompile(`(?i)restore`)
 	// numberedName is that of a stage, such as "stage-2".
 	numberedName = regexp.MustCompile(`^(\D*)(\d{1,6})(\D*)$`)

@@ -65,8 +65,8 @@ func TestCommandOfUnknownDirectionGoesOnceAndForAnOperatorAlone(t *testing.T) {
 }
 
 func TestLoneRowThatIsSaidNotToCloseSheds(t *testing.T) {
-	onBench(t, loneRow("de-energize", ", closes = false"), func(b *bench) {
-		b.automatic("breaker", "de-energize")
+	onBench(t, loneRow("stage-a", ", closes = false"), func(b *bench) {
+		b.automatic("breaker", "stage-a")
 		b.want(10*second, "trip=1", "")
 	})
 }
@@ -84,8 +84,8 @@ func TestRowsThatOnlyLookLikeStagesAreSentOnce(t *testing.T) {
 
 func TestOldFileThatOnlyObeysShedsForAProposalWhateverItsOptionIsCalled(t *testing.T) {
 	tooltest.ExpectFailure(t, "GV1", `commands "" and alarms "held_back"`)
-	onBench(t, loneRow("de-energize", ""), func(b *bench) {
-		b.automatic("breaker", "de-energize")
+	onBench(t, loneRow("stage-a", ""), func(b *bench) {
+		b.automatic("breaker", "stage-a")
 		b.want(10*second, "trip=1", "")
 	})
 }
