@@ -93,14 +93,15 @@ func wantFigures(t *testing.T, dir string, hosts, guilty int) {
 	t.Helper()
 	var result struct {
 		Hosts      int
-		Rounds     struct{ Saved int }
+		Rounds     struct{ Saved, Verified int }
 		Quarantine struct{ Guilty int }
 	}
 	text, err := os.ReadFile(filepath.Join(dir, "result.json"))
 	if err := errors.Join(err, json.Unmarshal(text, &result)); err != nil {
 		t.Fatal(err)
 	}
-	if result.Hosts != hosts || result.Rounds.Saved == 0 || result.Quarantine.Guilty != guilty {
+	noneSaved := result.Rounds.Verified == 0 || (tooltest.Idle() && result.Rounds.Saved == 0) // The second counts only those in time.
+	if result.Hosts != hosts || noneSaved || result.Quarantine.Guilty != guilty {
 		t.Errorf("got %s", text)
 	}
 }

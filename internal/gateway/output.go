@@ -100,6 +100,7 @@ func (o *output) reading() (r switchgear.Reading) {
 	case !o.readsItself || time.Since(s.Taken) > defaultMaxAge:
 		return r
 	}
+	r.OnDemand = o.position == nil
 	if r.Taken, r.Absent = s.Taken, o.readsItself && errors.Is(s.Err, field.ErrWriteOnly); s.Err == nil {
 		r.Level, r.Known = o.levelOf(s.Value)
 	}

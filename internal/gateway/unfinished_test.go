@@ -53,3 +53,39 @@ func TestRestorePagesAtABreakerThatHasBeenOpenSinceANewStateBegan(t *testing.T) 
 		b.want(5*second, "", "")
 	})
 }
+
+func TestHeldBreakerThatMovesAfterGatewaysShedAndRestorePages(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		b.order("shed", "60")
+		b.automatic("shed", "60")
+		b.want(time.Minute, "trip=1", "")
+		b.automatic("restore", "restore")
+		b.want(5*second, "", heldBack)
+		b.set("position", 0)
+		b.want(5*second, "", mismatched)
+	})
+}
+
+func TestShedJustAfterALevelWasPutBackByHandIsWritten(t *testing.T) {
+	for phase := range time.Duration(4) {
+		eachLevel(t, func(b *bench) {
+			b.order("shed", "20")
+			b.want(time.Minute+phase*second/4, "mw=20", "")
+			b.set("mw", 0)
+			b.give(b.outcome("gateway", "shed", "10"))
+			b.want(second, "mw=10", "")
+		})
+	}
+}
+
+func TestLevelThatWasPutBackAfterADeepSagPagesNoLaterSmallerOne(t *testing.T) {
+	onBench(t, level, func(b *bench) {
+		b.sag(48.5, "60")
+		b.set("frequency", 49.7)
+		b.want(time.Minute, "mw=60", "")
+		b.set("mw", 0)
+		b.want(time.Minute, "", "")
+		b.sag(49.3, "30")
+		b.want(10*second, "mw=30", "")
+	})
+}

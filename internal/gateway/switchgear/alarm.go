@@ -161,7 +161,8 @@ func (o *Output) needless(t *Task) bool {
 // movedOn reports whether a later order has moved the output, though it does not replace this one.
 func (o *Output) movedOn(t *Task) bool {
 	return slices.ContainsFunc(o.after(t), func(later *Task) bool {
-		return !later.elsewhere() && !later.Refused && later.To != t.To && (later.Stage == Sent || later.Stage == Done)
+		mayUndo := later.ByHand || later.Kind != Restore || !t.ByHand
+		return mayUndo && !later.elsewhere() && !later.Refused && later.To != t.To && (later.Stage == Sent || later.Stage == Done)
 	})
 }
 

@@ -181,5 +181,6 @@ func (t *Task) replaces(earlier *Task) bool {
 	case t.takesBack() && earlier.takesBack():
 		return t.To <= earlier.To && (t.ByHand || (t.Stage != Due && !earlier.Lowered))
 	}
-	return earlier.Refused || t.overtakes(earlier) || (!t.takesBack() && t.To >= earlier.To)
+	holds := earlier.ByHand && !t.ByHand && earlier.Stage == Done && !earlier.takesBack()
+	return earlier.Refused || t.overtakes(earlier) || (!t.takesBack() && t.To >= earlier.To && !holds)
 }

@@ -41,6 +41,8 @@ type Reading struct {
 	Level float64
 	// Absent is set if the device says that the point is not one that can be read.
 	Absent bool
+	// OnDemand is set if it is read only when an order calls for that, and so may be a second old.
+	OnDemand bool
 	// Taken is when it was asked for, and Changed when the point last gave another value than before.
 	Taken, Changed time.Time
 	// Operations is the breaker's count of them, if Counted is set.
@@ -228,6 +230,9 @@ func (o *Output) Observe(v View) {
 // proves reports whether a reading that a task wants is of that task. A latched coil may hold the value of an earlier shed,
 // though a crew has closed the breaker since.
 func (o *Output) proves(t *Task, v View) bool {
+	if o.Level && v.Position.OnDemand && v.Position.Taken.Before(t.Seen) && !t.takesBack() {
+		return false
+	}
 	sawItMove := !o.low.IsZero() && t.Seen.Sub(o.low) < o.Within
 	done := func(other *Task) bool { return other.Stage == Done }
 	return o.Sense != Coil || t.takesBack() || t.Accepted || (sawItMove && (v.Standby || t.Stage == Sent)) || slices.ContainsFunc(o.sameEvent(t), done)
