@@ -31,8 +31,8 @@ func onBenchWithTie(t *testing.T, tables string, story func(*bench)) {
 	t.Helper()
 	onBench(t, tables, func(b *bench) {
 		b.with(func() {
-			b.witness = func(_ *site, at string, _ field.Command) {
-				if strings.HasPrefix(at, "tie-") {
+			b.witness = func(s *site, at string, _ field.Command) {
+				if strings.HasPrefix(at, "tie-") && !s.lost {
 					b.values["tie"] = flag(at == "tie-trip")
 				}
 			}
