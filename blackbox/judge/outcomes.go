@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
@@ -112,10 +113,11 @@ func (r *run) kept(v *Verdict) {
 // The slot may be empty instead, unless a quorum was seen to hear of the round. An empty slot reads archived once it is pruned.
 func (r *run) allRoundsEnd(v *Verdict) {
 	opened, remembered, heard := map[record.Slot]bool{}, map[record.Slot]bool{}, r.heard()
+	withdrawn := r.withdrawn(heard)
 	for _, p := range r.Proposals {
 		if p.Number != 0 && r.site.Hosts[p.Host].Honest() {
 			opened[p.Slot] = opened[p.Slot] || r.isQuorumAlways(r.site.Authority(p.Authority), func(voter int) bool { return heard[hostRound{voter, p.Round}] })
-			remembered[p.Slot] = remembered[p.Slot] || !r.lostWithItsDisk(p)
+			remembered[p.Slot] = remembered[p.Slot] || (!r.lostWithItsDisk(p) && !withdrawn[hostRound{p.Host, p.Round}])
 		}
 	}
 	for slot, widelyHeard := range opened {
@@ -127,6 +129,20 @@ func (r *run) allRoundsEnd(v *Verdict) {
 			}
 		}
 	}
+}
+
+// withdrawn returns the rounds that their opener has failed for its own disk, and of which no agent heard. They never left it.
+func (r *run) withdrawn(heard map[hostRound]bool) map[hostRound]bool {
+	all := map[hostRound]bool{}
+	for _, result := range r.Results {
+		if result.State == client.Failed && result.Evidence == 0 && strings.HasPrefix(result.Reason, "the opener's disk") {
+			all[hostRound{result.Host, result.Round}] = true
+		}
+	}
+	for shown := range heard {
+		maps.DeleteFunc(all, func(by hostRound, _ bool) bool { return by.Round == shown.Round })
+	}
+	return all
 }
 
 // lostWithItsDisk reports whether a round's opener lost its disk before it could reach a quorum to close the round.

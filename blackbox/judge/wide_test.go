@@ -238,3 +238,24 @@ func TestAMotionWithASavedIDIsTrueOnlyInTheSlotThatItsRepeatOpened(t *testing.T)
 		}
 	}
 }
+
+func TestAWithdrawnRoundMayReadArchivedUnlessAnAgentHeardOfIt(t *testing.T) {
+	for _, c := range []struct {
+		reason      string
+		heard, kept bool
+	}{{"the opener's disk was too slow", false, true}, {"the opener's disk was too slow", true, false}, {"no quorum by the deadline", false, false}} {
+		st := newWideStory(t)
+		p := st.Proposals[0]
+		st.site.Archivers, st.Proposals = st.honest[:2], st.Proposals[:1]
+		st.Results = []record.Result{{Round: p.Round, Host: p.Host, Source: record.Followed, State: client.Failed, Reason: c.reason}}
+		if st.Motions = st.Motions[:1]; !c.heard {
+			st.Motions = nil
+		}
+		for _, host := range st.honest {
+			st.Results = append(st.Results, record.Result{Round: p.Round, Host: host, Source: record.Listed, At: st.LoadEnded, State: client.Archived})
+		}
+		if v := st.verdict("all-rounds-end"); (len(v.Breaches) == 0) != c.kept {
+			t.Errorf("%+v: got %+v", c, v)
+		}
+	}
+}
