@@ -45,3 +45,16 @@ func TestAmountThatWasMissedInAnEventThatIsOverPagesNoLaterOne(t *testing.T) {
 		b.want(5*second, "mw=30", "")
 	})
 }
+
+func TestBreakerThatWasClosedByHandAfterADeepSagPagesNoLaterSmallerOne(t *testing.T) {
+	tooltest.ExpectFailure(t, "GW2", `and alarms "mismatched", want`)
+	onBench(t, strings.Replace(declared, "at_least = 30", "at_least = 60", 1), func(b *bench) {
+		b.sag(48.5, "60")
+		b.set("frequency", 49.7)
+		b.want(time.Minute, "trip=1", "")
+		b.set("position", 0)
+		b.want(time.Minute, "", "")
+		b.sag(49.3, "30")
+		b.want(10*second, "", "")
+	})
+}

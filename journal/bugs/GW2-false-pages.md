@@ -1,4 +1,4 @@
-# GW2: two false pages are back
+# GW2: three false pages of a gateway
 
 State: open
 
@@ -6,5 +6,6 @@ Found by a model-made reading of the tests that the [redesign](../switching.md) 
 
 - A gateway that only trips a breaker says `mismatched` when others close it on an operator's restore, as in PF5. The core cannot tell that from a restore of other breakers, which must end no alarm.
 - An amount that was missed still pages after a later event's smaller one has taken, as in NG8. To stop watching it would also forget that a standby's writer may have sent it.
+- A deep stage's breaker that was closed by hand after its event pages `mismatched` in the next, smaller sag.
 
-**Tests.** `TestBreakerThatOthersCloseOnAnOrderPagesNobody` and `TestAmountThatWasMissedInAnEventThatIsOverPagesNoLaterOne`, both expected failures.
+**Tests.** `TestBreakerThatOthersCloseOnAnOrderPagesNobody`, `TestBreakerThatWasClosedByHandAfterADeepSagPagesNoLaterSmallerOne` and `TestAmountThatWasMissedInAnEventThatIsOverPagesNoLaterOne`, all expected failures.
