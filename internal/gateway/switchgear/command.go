@@ -252,7 +252,7 @@ func (o *Output) WantsAgain(question string, v View) *Order {
 		switch {
 		case t.Kind == Restore && over && t.Stage == Due && !o.overtaken(t) && o.forbids(t, v) == "" && v.Lock(t) == Lock{}:
 			return t.Order
-		case t.takesBack(), o.Once && t.Stage != Due:
+		case t.takesBack(), o.Once && t.Stage != Due, o.overtaken(t):
 		case kind == Mismatched, kind == Missed && over:
 			return t.Order
 		}

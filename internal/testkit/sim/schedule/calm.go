@@ -188,7 +188,7 @@ func (a authority) open(opener *sim.Host) *tally.Motion {
 	a.Run(a.spec().Period - a.Now()%a.spec().Period + 20*time.Millisecond)
 	question := a.owedQuestion(opener)
 	opened, err := opener.Propose(a.id, question)
-	if busy, _ := errors.AsType[*round.BusyError](err); busy != nil && busy.OnlyThis && a.beginsATerm(opener) {
+	if busy, _ := errors.AsType[*round.BusyError](err); busy != nil && busy.OnlyThis && tally.DateOf(question.ID) == 0 && a.beginsATerm(opener) {
 		a.Run(a.spec().Period / 4) // An id with no date waits one exchange for the old term's last slot, as it would in the API's queue.
 		opened, err = opener.Propose(a.id, question)
 	}
