@@ -79,6 +79,20 @@ Or a whole folder is restored from before its first start, and says that it has 
 The simulator owes a round to an undated id only if every host is well. When it was made to owe one wherever the referees could be heard, 9 of 3,000 schedules failed.
 In the three that were read, a colluder was a relay, and 6 s into the calm a restarted opener had yet to hear a referee. That stricter check waits for a quicker way round such relays.
 
+## Batches
+
+Schedules from seed 1, on the builds that followed those fixes. Each change to a start draws them anew.
+
+| Schedules | Broke a promise |
+| --- | --- |
+| 10,000 | 3: a referee that was asked again only after 8 s, and two faults of the checker |
+| 10,000 | 3: two messages that never arrived, and an id that waited over 20 ms for the old term's last slot, which the checker now allows |
+| 10,000 | 2: the same messages. One was then fixed. The other seed was drawn anew, and its cause is not known |
+| 10,000, twice | none |
+
+A model-run outside check, with disks and electorates swapped under load, ran 15 times to its end on three builds. It found no lost tally and no id saved twice.
+Five of the first ten runs failed: one on a follower ([YF2](bugs/YF2-gap-of-a-stranded-round-names-saved-tallies.md)), one on a stranded slot, and three because the check knew neither `unconfirmed` nor the cursor that `data_loss` offers. The last five passed.
+
 ## Cost
 
 An id with no date waits or is refused in the cases that [the manual](../docs/history.md#motion-ids) lists. With one of four voters dead and another restarted, the slots just before the restart are no longer marked `unused`.

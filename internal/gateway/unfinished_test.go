@@ -67,10 +67,10 @@ func TestHeldBreakerThatMovesAfterGatewaysShedAndRestorePages(t *testing.T) {
 }
 
 func TestShedJustAfterALevelWasPutBackByHandIsWritten(t *testing.T) {
-	for phase := range time.Duration(4) {
+	for phase := time.Duration(0); phase < second; phase += second / 4 {
 		eachLevel(t, func(b *bench) {
 			b.order("shed", "20")
-			b.want(time.Minute+phase*second/4, "mw=20", "")
+			b.want(time.Minute+phase, "mw=20", "")
 			b.set("mw", 0)
 			b.give(b.outcome("gateway", "shed", "10"))
 			b.want(second, "mw=10", "")
