@@ -1,0 +1,109 @@
+// Package report is what a gateway tells of its breakers, as a message through the mesh.
+//
+// Each report holds the gateway's whole state, so the newest replaces all before it, and a lost one costs only time.
+// It is the word of the gateway and its host. No gateway reads one.
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Every is the longest that a gateway goes without a report. It also sends one at each change.
+const Every = time.Minute
+
+// kind tells a report from an agent's other messages.
+const kind = "qmesh-gateway/1"
+
+// ErrNoReport means that a message is something else.
+var ErrNoReport = errors.New("it is no gateway's report")
+
+// Position is where a breaker stands, by its own status contact.
+type Position string
+
+// A breaker with no contact, or with a stale reading, is Unknown.
+const (
+	Open    Position = "open"
+	Closed  Position = "closed"
+	Unknown Position = "unknown"
+)
+
+// Stage says how far a breaker has got with an order.
+type Stage string
+
+const (
+	// Due means that the gateway has the order, and no command has left.
+	Due Stage = "due"
+	// Sent means that a command may have been carried out.
+	Sent Stage = "sent"
+	// Done means that the breaker has read as the order wants it.
+	Done Stage = "done"
+	// Barred means that it gets no command for this order.
+	Barred Stage = "barred"
+)
+
+// Report is one gateway's state.
+type Report struct {
+	// Sent is the date by the gateway's clock, as all others here are.
+	Sent time.Time `json:"sent"`
+	// WatchOnly is set if the gateway sends no command. Its breakers are then reported as they would have been switched.
+	WatchOnly bool `json:"watchOnly,omitempty"`
+	// Differs says how the gateway's file differs from the signed feeder table, if it does.
+	Differs  []string  `json:"differs,omitempty"`
+	Breakers []Breaker `json:"breakers"`
+}
+
+// Breaker is named as in the gateway's file, and so as in the feeder table.
+type Breaker struct {
+	Name     string   `json:"name"`
+	Position Position `json:"position"`
+	// Moved is when the gateway last saw the position change, or zero if it has not since its start.
+	Moved time.Time `json:"moved,omitzero"`
+	// MW is nil unless the breaker has a load point that can be read.
+	MW *float64 `json:"mw,omitempty"`
+	// Permit is set if a restore may close it, Hold while an operator's shed of it is on the gateway's disk,
+	// LockedOut unless its lockout reads clear, and Standby if another gateway closes it.
+	Permit    bool `json:"permit,omitempty"`
+	Hold      bool `json:"hold,omitempty"`
+	LockedOut bool `json:"lockedOut,omitempty"`
+	Standby   bool `json:"standby,omitempty"`
+	// Alarm is empty, or its worst: missed, mismatched, held_back or unconfirmed.
+	Alarm string `json:"alarm,omitempty"`
+	Why   string `json:"why,omitempty"`
+	// Order is the newest that asks something of it, or nil.
+	Order *Order `json:"order,omitempty"`
+}
+
+// Order is a saved tally's part in one breaker.
+type Order struct {
+	Authority string   `json:"authority"`
+	Slot      uint64   `json:"slot"`
+	ID        string   `json:"id"`
+	Wants     Position `json:"wants"`
+	Stage     Stage    `json:"stage"`
+	// Before and MWBefore are the readings when the order reached the gateway.
+	Before   Position `json:"before"`
+	MWBefore *float64 `json:"mwBefore,omitempty"`
+}
+
+type message struct {
+	Kind string `json:"report"`
+	*Report
+}
+
+// Encode returns the payload of a message. It fails for a number that is not finite.
+func (r *Report) Encode() ([]byte, error) { return json.Marshal(message{kind, r}) }
+
+// Decode reads a message's payload.
+func Decode(payload []byte) (*Report, error) {
+	m := message{Report: new(Report)}
+	if err := json.Unmarshal(payload, &m); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNoReport, err)
+	}
+	if m.Kind != kind {
+		return nil, ErrNoReport
+	}
+	return m.Report, nil
+}
