@@ -15,6 +15,10 @@ const (
 	maxGrants  = 1 << 16
 	// maxListed bounds each list within a feeder or a grant.
 	maxListed = 256
+	// MaxKW bounds a feeder's load and a grant's limit, so that no sum overflows.
+	MaxKW = 1_000_000_000
+	// MaxRotation bounds a grant's shortest rotation, and so the steps that a voter must remember.
+	MaxRotation = time.Hour
 )
 
 // Feeder is one row of the feeder table: a breaker, and the load behind it. Its position in the table identifies it for ever.
@@ -42,14 +46,23 @@ type Feeder struct {
 // Point is one key of a gateway's row, such as "position", with its value. A feeder's are in the order of their keys.
 type Point struct{ Key, Value string }
 
-// Grant lets a proposer give one kind of order, such as "shed" or "restore".
+// Point returns the value of a key, or "".
+func (f *Feeder) Point(key string) string {
+	if at := slices.IndexFunc(f.Points, func(p Point) bool { return p.Key == key }); at >= 0 {
+		return f.Points[at].Value
+	}
+	return ""
+}
+
+// Grant makes a proposer a dispatcher, who may order feeders off and restore them.
 type Grant struct {
 	Authority AuthorityID
 	Agent     AgentID
-	Order     string
 	// Groups is empty, or names the only ones that it may order.
 	Groups []string
-	// LimitKW is the most that it may order. Above AloneKW, one of Approvers must agree.
+	// Rotation is the shortest that it may order. It also paces its trips.
+	Rotation time.Duration
+	// LimitKW is the most that it may have off at once. Above AloneKW, one of Approvers must agree.
 	LimitKW, AloneKW uint64
 	Approvers        []AgentID
 }
@@ -89,7 +102,7 @@ func readFeeder(r *wire.Reader) Feeder {
 func putGrant(w *wire.Writer, g Grant) {
 	wire.PutID(w, g.Authority)
 	wire.PutID(w, g.Agent)
-	w.Text(g.Order)
+	w.Int(int64(g.Rotation))
 	wire.PutList(w, g.Groups, (*wire.Writer).Text)
 	w.Uint(g.LimitKW)
 	w.Uint(g.AloneKW)
@@ -98,7 +111,7 @@ func putGrant(w *wire.Writer, g Grant) {
 
 func readGrant(r *wire.Reader) Grant {
 	return Grant{
-		Authority: wire.ID[AuthorityID](r), Agent: wire.ID[AgentID](r), Order: readName(r), Groups: wire.List(r, maxListed, readName),
+		Authority: wire.ID[AuthorityID](r), Agent: wire.ID[AgentID](r), Rotation: time.Duration(r.Int()), Groups: wire.List(r, maxListed, readName),
 		LimitKW: r.Uint(), AloneKW: r.Uint(), Approvers: wire.List(r, maxListed, wire.ID[AgentID]),
 	}
 }
@@ -120,7 +133,7 @@ func (b *Body) validateDispatch() error {
 	}
 	for i := range b.Grants {
 		g := &b.Grants[i]
-		if i > 0 && compareGrants(&b.Grants[i-1], g) >= 0 {
+		if i > 0 && CompareGrants(&b.Grants[i-1], g) >= 0 {
 			return fmt.Errorf("grant %d is repeated or out of order", i+1)
 		}
 		if err := b.validateGrant(g, groups); err != nil {
@@ -130,8 +143,9 @@ func (b *Body) validateDispatch() error {
 	return nil
 }
 
-func compareGrants(x, y *Grant) int {
-	return cmp.Or(cmp.Compare(x.Authority, y.Authority), cmp.Compare(x.Agent, y.Agent), cmp.Compare(x.Order, y.Order))
+// CompareGrants gives the order in which a manifest lists them.
+func CompareGrants(x, y *Grant) int {
+	return cmp.Or(cmp.Compare(x.Authority, y.Authority), cmp.Compare(x.Agent, y.Agent))
 }
 
 // listsAgents reports whether a list has only known agents, each once.
@@ -145,6 +159,8 @@ func (b *Body) validateFeeder(f *Feeder) error {
 		return errors.New("its authority is unknown")
 	case len(f.Gateways) == 0 || !b.listsAgents(f.Gateways):
 		return fmt.Errorf("it needs 1 to %d different, known gateways", maxListed)
+	case f.UsualKW > MaxKW, f.Ordered && f.UsualKW == 0:
+		return fmt.Errorf("its usual load counts against a dispatcher's limit, and must be from 1 to %d kW", MaxKW)
 	case f.LongestOff < 0:
 		return fmt.Errorf("it cannot be off for %v", f.LongestOff)
 	case len(f.Points) > maxListed:
@@ -176,11 +192,16 @@ func (b *Body) validateGrant(g *Grant, groups map[string]bool) error {
 		return fmt.Errorf("%d kW without an approval are over its limit of %d kW", g.AloneKW, g.LimitKW)
 	case g.AloneKW < g.LimitKW && len(g.Approvers) == 0:
 		return fmt.Errorf("above %d kW it needs an approval, and names nobody to give one", g.AloneKW)
+	case g.LimitKW > MaxKW:
+		return fmt.Errorf("its limit is over %d kW", MaxKW)
+	case g.Rotation < time.Second || g.Rotation > MaxRotation:
+		return fmt.Errorf("its shortest rotation must be from 1s to %v, and is %v", MaxRotation, g.Rotation)
 	}
-	return checkName("order", g.Order)
+	return nil
 }
 
-func (b *Body) agentNames(agents []AgentID) (names []string) {
+// AgentNames returns the names of some agents.
+func (b *Body) AgentNames(agents []AgentID) (names []string) {
 	for _, agent := range agents {
 		names = append(names, b.Agents[agent].Name)
 	}
@@ -204,17 +225,17 @@ func (f *Feeder) Use() string {
 
 func (b *Body) describeFeeder(f *Feeder) string {
 	return fmt.Sprintf("feeder %q: %s, by %q, %d kW, group %q, priority %d, off for up to %v, in %q on %q through %q, points %q",
-		f.Name, f.Use(), b.Authorities[f.Authority].Name, f.UsualKW, f.Group, f.Priority, f.LongestOff, f.Substation, f.Device, b.agentNames(f.Gateways), f.Points)
+		f.Name, f.Use(), b.Authorities[f.Authority].Name, f.UsualKW, f.Group, f.Priority, f.LongestOff, f.Substation, f.Device, b.AgentNames(f.Gateways), f.Points)
 }
 
 // DescribeGrant says who may order what.
 func (b *Body) DescribeGrant(g *Grant) string {
-	words := fmt.Sprintf("%q may order %q in %q up to %d kW", b.Agents[g.Agent].Name, g.Order, b.Authorities[g.Authority].Name, g.LimitKW)
+	words := fmt.Sprintf("%q may shed and restore in %q up to %d kW, rotating every %v or slower", b.Agents[g.Agent].Name, b.Authorities[g.Authority].Name, g.LimitKW, g.Rotation)
 	if len(g.Groups) > 0 {
 		words += fmt.Sprintf(", of the groups %q", g.Groups)
 	}
 	if len(g.Approvers) > 0 {
-		words += fmt.Sprintf(", and above %d kW with the approval of one of %q", g.AloneKW, b.agentNames(g.Approvers))
+		words += fmt.Sprintf(", and above %d kW with the approval of one of %q", g.AloneKW, b.AgentNames(g.Approvers))
 	}
 	return words
 }

@@ -61,7 +61,7 @@ func (o office) fill(d *manifest.Draft) {
 		},
 		{Name: "Hospital", Substation: "Mill", Gateways: []manifest.AgentID{1}, Device: "rtu", Retired: true},
 	}
-	d.Grants = []manifest.Grant{{Order: "shed", Groups: []string{"north"}, LimitKW: 40_000, AloneKW: 10_000, Approvers: []manifest.AgentID{1}}}
+	d.Grants = []manifest.Grant{{Rotation: time.Minute, Groups: []string{"north"}, LimitKW: 40_000, AloneKW: 10_000, Approvers: []manifest.AgentID{1}}}
 	d.Ends = []manifest.End{
 		{Term: 1, Manifest: d.Network, Below: slot + 1900},
 		{Term: 2, Manifest: keys.Hash{3}, From: slot + 5, Below: slot + 9, Seal: keys.Hash{4}},

@@ -1,0 +1,127 @@
+package step
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+)
+
+// turnover is how many times its limit a dispatcher may trip within its shortest rotation: one group, and as much again to make up for it.
+const turnover = 2
+
+// ErrSag is why a voter holds a step that would put load back while its own reading asks for a shed.
+var ErrSag = errors.New("the step would close feeders during a sag")
+
+// Ledger holds an authority's recent saved steps. The zero value is empty. It is for one goroutine at a time.
+type Ledger struct{ steps []*Motion }
+
+// Add takes a saved step that Switch has won, expired or not, in any order and any number of times.
+func (l *Ledger) Add(m *Motion) {
+	at, found := slices.BinarySearchFunc(l.steps, m, func(a, b *Motion) int { return cmp.Compare(a.Slot, b.Slot) })
+	if found {
+		return
+	}
+	l.steps = slices.Insert(l.steps, at, m)
+	newest := l.Newest()
+	l.steps = slices.DeleteFunc(l.steps, func(old *Motion) bool {
+		return old != newest && (len(old.Open) == 0 || newest.Opened.Sub(old.Opened) > manifest.MaxRotation)
+	})
+}
+
+// Newest returns the step that stands. With none it returns an empty one, in slot 0.
+func (l *Ledger) Newest() *Motion {
+	if len(l.steps) == 0 {
+		return &Motion{}
+	}
+	return l.steps[len(l.steps)-1]
+}
+
+// DropFrom forgets the steps from a slot on, which were saved while all clocks ran ahead.
+func (l *Ledger) DropFrom(slot uint64) {
+	l.steps = slices.DeleteFunc(l.steps, func(m *Motion) bool { return m.Slot >= slot })
+}
+
+// TripsLeft returns how many kW a grant may still trip at a time. Every dispatcher's trips count.
+func (t *Table) TripsLeft(g *manifest.Grant, l *Ledger, now time.Time) uint64 {
+	left := turnover * g.LimitKW
+	for _, m := range l.steps {
+		if m.Opened.Before(now) && now.Sub(m.Opened) < g.Rotation {
+			left -= min(left, t.UsualKW(m.Open))
+		}
+	}
+	return left
+}
+
+// Covers returns nil if a grant allows an order.
+func Covers(g *manifest.Grant, o *Order) error {
+	foreign := func(group string) bool { return !among(g.Groups, group) }
+	switch {
+	case o.KW > g.LimitKW:
+		return fmt.Errorf("%s MW are over the dispatcher's limit of %s MW", MW(o.KW), MW(g.LimitKW))
+	case g.AloneKW < g.LimitKW:
+		return errors.New("the grant demands a second person's approval, which this release cannot take")
+	case len(o.Groups) == 0 && len(g.Groups) > 0, slices.ContainsFunc(o.Groups, foreign):
+		return fmt.Errorf("the dispatcher may order only the groups %q", g.Groups)
+	case o.RotateSeconds > 0 && o.Rotation() < g.Rotation:
+		return fmt.Errorf("the dispatcher's shortest rotation is %v, and not %v", g.Rotation, o.Rotation())
+	}
+	return nil
+}
+
+// Check returns nil if the table allows a step. A gateway asks before it obeys one, since other voters may not have.
+// The answer is the same whether or not the ledger has the step itself, or later ones.
+func (t *Table) Check(m *Motion, l *Ledger) error {
+	g, err := t.Grant(m.Proposer)
+	if err != nil {
+		return err
+	}
+	if host := t.body.Hosts[t.body.Agents[g.Agent].Host].Name; host != m.Opener {
+		return fmt.Errorf("host %q speaks for %q, which is on %q", m.Opener, m.Proposer, host)
+	}
+	if err := Covers(g, &m.Order); err != nil || len(m.Open) == 0 {
+		return err
+	}
+	for _, at := range m.Open {
+		if err := t.MayOpen(&m.Order, at); err != nil {
+			return err
+		}
+	}
+	switch off := t.UsualKW(m.Off()); {
+	case m.Order.KW == 0:
+		return errors.New("a restore opens nothing")
+	case off > g.LimitKW:
+		return fmt.Errorf("%s MW would be off, and the dispatcher's limit is %s MW", MW(off), MW(g.LimitKW))
+	case t.UsualKW(m.Open) > t.TripsLeft(g, l, m.Opened):
+		return fmt.Errorf("over %s MW would be tripped within %v", MW(turnover*g.LimitKW), g.Rotation)
+	}
+	return nil
+}
+
+// Vote returns nil if a voter chooses Switch, and otherwise why it chooses Hold. Sag says that it would not close a breaker of its own now.
+func (t *Table) Vote(m *Motion, l *Ledger, sag bool) error {
+	if err := t.Check(m, l); err != nil {
+		return err
+	}
+	if asked := m.Expires.Sub(m.Deadline); asked != ValidFor {
+		return fmt.Errorf("a step is valid for %v, and not for %v", ValidFor, asked)
+	}
+	last := l.Newest()
+	if last.Slot > m.After && m.Opened.Sub(last.Opened) < Lapse { // A host on a new disk may not find an older one.
+		return fmt.Errorf("its proposer did not know the step in slot %d", last.Slot)
+	}
+	g, _ := t.Grant(m.Proposer) // Check has found it.
+	for _, at := range last.Off() {
+		switch f := t.Feeder(at); {
+		case m.Action(at) != Release:
+		case sag:
+			return ErrSag
+		case f != nil && !among(g.Groups, f.Group):
+			return fmt.Errorf("the dispatcher may not restore feeder %q", f.Name)
+		}
+	}
+	return nil
+}

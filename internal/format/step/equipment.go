@@ -1,0 +1,63 @@
+package step
+
+import (
+	"cmp"
+	"strconv"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+)
+
+// Keys is one table of a gateway's file.
+type Keys = map[string]any
+
+// Equipment is the part of a gateway's file that the feeder table gives, ready to be written as TOML.
+// A gateway differs from the table unless its file has each of these tables, with these values.
+type Equipment struct {
+	Devices  map[string]Keys `toml:"device,omitempty"`
+	Points   map[string]Keys `toml:"point,omitempty"`
+	Breakers map[string]Keys `toml:"breaker,omitempty"`
+}
+
+// Equipment returns the tables for some feeders, such as those of one gateway.
+func (t *Table) Equipment(feeders []int) Equipment {
+	e := Equipment{map[string]Keys{}, map[string]Keys{}, map[string]Keys{}}
+	for _, at := range feeders {
+		e.add(t.Feeder(at))
+	}
+	return e
+}
+
+func (e Equipment) add(f *manifest.Feeder) {
+	device := Keys{"protocol": f.Point("protocol"), "address": f.Point("address")}
+	for _, key := range []string{"unit", "outstation", "master"} {
+		if n, err := strconv.Atoi(f.Point(key)); err == nil {
+			device[key] = n
+		}
+	}
+	breaker := Keys{"device": f.Device}
+	for _, key := range []string{"trip", "close"} {
+		if at := f.Point(key); at != "" {
+			breaker[key] = Keys{"at": at, "value": 1}
+		}
+	}
+	if len(breaker) == 1 {
+		return // A feeder that is exempt need not be wired.
+	}
+	for _, key := range []string{"position", "lockout", "operations", "load"} {
+		if f.Point(key) == "" {
+			continue
+		}
+		name, point := f.Name+"/"+key, Keys{"device": f.Device, "at": f.Point(key)}
+		if kind := f.Point(key + "_type"); kind != "" {
+			point["type"] = kind
+		}
+		if scale, err := strconv.ParseFloat(f.Point(key+"_scale"), 64); err == nil {
+			point["scale"] = scale
+		}
+		e.Points[name], breaker[key] = point, name
+	}
+	open, _ := strconv.Atoi(f.Point("reads_open"))
+	closed, _ := strconv.Atoi(cmp.Or(f.Point("reads_closed"), strconv.Itoa(1-open)))
+	breaker["position"] = Keys{"point": f.Name + "/position", "open": open, "closed": closed}
+	e.Devices[f.Device], e.Breakers[f.Name] = device, breaker
+}

@@ -1,0 +1,131 @@
+// Package step is what dispatchers and gateways agree on: the motion for one step of an order, and its check against the
+// signed feeder table. See docs/formats/dispatch.md.
+package step
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// The options of a step's motion. Only Switch orders anything.
+const (
+	Switch = "switch"
+	Hold   = "hold"
+)
+
+const (
+	// Lapse is how long an order outlives its newest step. People may have taken over since, so nobody goes on with it after that.
+	Lapse = 5 * time.Minute
+	// ValidFor is every step's validity. An opener that could shorten it would leave time to trip, and none to close.
+	ValidFor = 30 * time.Second
+
+	prefix = "step "
+)
+
+// Options returns those of a step's motion.
+func Options() []string { return []string{Switch, Hold} }
+
+// Order is what a dispatcher has asked for. Every step repeats it, so that a standby can go on from the newest.
+type Order struct {
+	// Given is when, in milliseconds since 1970. It also tells orders apart.
+	Given int64 `json:"given"`
+	// KW is the load to keep off. With 0, all is restored.
+	KW uint64 `json:"kw"`
+	// RotateSeconds is how long each feeder stays off, or 0 for no rotation.
+	RotateSeconds uint32 `json:"rotate_s,omitempty"`
+	// Groups is empty, or names the only ones to shed.
+	Groups []string `json:"groups,omitempty"`
+	// A restore puts back StageKW at a time, with StageSeconds between.
+	StageKW      uint64 `json:"stage_kw,omitempty"`
+	StageSeconds uint32 `json:"stage_s,omitempty"`
+}
+
+// Rotation is how long each feeder stays off, or 0.
+func (o *Order) Rotation() time.Duration { return time.Duration(o.RotateSeconds) * time.Second }
+
+// Step names all that an authority's dispatchers want off, and so replaces every earlier step.
+// Feeders are positions in the manifest's table, in rising order.
+type Step struct {
+	Order Order `json:"order"`
+	// After is the slot of the newest step that its proposer knew, or 0.
+	After uint64 `json:"after"`
+	Open  []int  `json:"open,omitempty"`
+	Keep  []int  `json:"keep,omitempty"`
+}
+
+// Action is a step's part in one feeder.
+type Action int
+
+const (
+	// Release ends an earlier step's hold on the feeder, and closes it if it has a permit. It does nothing to a feeder that no step has asked to open.
+	Release Action = iota
+	// Trip opens and holds it.
+	Trip
+	// Keep leaves it as it is: it sends nothing, sets no hold, and withdraws no earlier step's trip.
+	Keep
+)
+
+// Action says what the step does to a feeder.
+func (s *Step) Action(feeder int) Action {
+	if _, found := slices.BinarySearch(s.Open, feeder); found {
+		return Trip
+	}
+	if _, found := slices.BinarySearch(s.Keep, feeder); found {
+		return Keep
+	}
+	return Release
+}
+
+// Off returns the feeders that it opens or keeps, in rising order.
+func (s *Step) Off() []int { return slices.Sorted(slices.Values(slices.Concat(s.Open, s.Keep))) }
+
+// Body returns the body of its motion.
+func (s *Step) Body() []byte { return encode(prefix, s) }
+
+func encode(prefix string, v any) []byte {
+	text, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // These types hold only text and whole numbers.
+	}
+	return append([]byte(prefix), text...)
+}
+
+// Is reports whether a motion's body claims to be a step.
+func Is(body []byte) bool { return bytes.HasPrefix(body, []byte(prefix+"{")) }
+
+// Round is where a step was put, as its opener has signed it.
+type Round struct {
+	Slot uint64
+	// Opener is a host, and Proposer an agent by that host's word.
+	Opener, Proposer          string
+	Opened, Deadline, Expires time.Time
+}
+
+// Motion is a step in its round.
+type Motion struct {
+	Round
+	Step
+}
+
+// Read decodes a motion. A step has one spelling, so that no two readers can take it differently.
+func Read(round Round, body []byte, options []string, ordered bool) (*Motion, error) {
+	m := &Motion{Round: round}
+	if ordered || !slices.Equal(options, Options()) {
+		return nil, fmt.Errorf("a step has the options %q", Options())
+	}
+	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte(prefix)), &m.Step); err != nil {
+		return nil, fmt.Errorf("it is no step: %w", err)
+	}
+	off := m.Off()
+	switch {
+	case !bytes.Equal(m.Body(), body):
+		return nil, errors.New("the step has unknown keys, or is not spelled in the one way allowed")
+	case len(off) > 0 && off[0] < 0, !slices.IsSorted(m.Open), !slices.IsSorted(m.Keep), len(slices.Compact(off)) < len(off):
+		return nil, errors.New("a step names each feeder once, in rising order from 0")
+	}
+	return m, nil
+}

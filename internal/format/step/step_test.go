@@ -1,0 +1,134 @@
+package step_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+)
+
+const hospital, reserved, retired, southern = 6, 7, 8, 9
+
+// table has feeders of 10 MW: 0 to 2 in group "a", and 3 to 5 in "b". The chief may order 30 MW, and the junior 10 of "a".
+func table() *step.Table {
+	b := &manifest.Body{
+		Hosts:       []manifest.Host{{Name: "centre"}, {Name: "mill"}},
+		Agents:      []manifest.Agent{{Name: "chief"}, {Name: "junior"}, {Name: "gateway", Host: 1}},
+		Authorities: []manifest.Authority{{Name: "north"}, {Name: "south"}},
+		Grants: []manifest.Grant{
+			{LimitKW: 30_000, AloneKW: 30_000, Rotation: 5 * time.Minute},
+			{Agent: 1, LimitKW: 10_000, AloneKW: 10_000, Rotation: 5 * time.Minute, Groups: []string{"a"}},
+			{Authority: 1, Agent: 2, LimitKW: 90_000, AloneKW: 90_000, Rotation: time.Second},
+		},
+	}
+	for _, group := range "aaabbb" {
+		b.Feeders = append(b.Feeders, manifest.Feeder{Name: string(group), Group: string(group), UsualKW: 10_000, Ordered: true})
+	}
+	b.Feeders = append(b.Feeders, manifest.Feeder{Name: "Hospital"}, manifest.Feeder{UnderFrequency: true},
+		manifest.Feeder{Ordered: true, Retired: true}, manifest.Feeder{Ordered: true, Authority: 1})
+	return step.NewTable(b, "north")
+}
+
+// motion is the chief's, in a slot that is also its time in seconds.
+func motion(slot, after uint64, open ...int) *step.Motion {
+	at := time.Unix(int64(slot), 0)
+	return &step.Motion{
+		Round: step.Round{Slot: slot, Opener: "centre", Proposer: "chief", Opened: at, Deadline: at, Expires: at.Add(step.ValidFor)},
+		Step:  step.Step{Order: step.Order{KW: 10_000}, After: after, Open: open},
+	}
+}
+
+func wantRefusal(t *testing.T, err error, words string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), words) {
+		t.Errorf("got %v, want %q", err, words)
+	}
+}
+
+func TestNoProposerShedsWhatTheTableForbids(t *testing.T) {
+	if err := table().Vote(motion(9, 0, 0, 1, 3), &step.Ledger{}, true); err != nil {
+		t.Fatal(err)
+	}
+	for words, change := range map[string]func(*step.Motion){
+		`"Hospital" is exempt`:       func(m *step.Motion) { m.Open = []int{0, hospital} },
+		"kept for under-frequency":   func(m *step.Motion) { m.Open = []int{reserved} },
+		"is retired":                 func(m *step.Motion) { m.Open = []int{retired} },
+		"has no feeder 9":            func(m *step.Motion) { m.Open = []int{southern} },
+		"has no feeder 77":           func(m *step.Motion) { m.Open = []int{77} },
+		"40 MW would be off":         func(m *step.Motion) { m.Keep = []int{1, 2, 3} },
+		"30.001 MW are over":         func(m *step.Motion) { m.Open, m.Order.KW = nil, 30_001 },
+		"a restore opens nothing":    func(m *step.Motion) { m.Order.KW = 0 },
+		`not let "gateway" give`:     func(m *step.Motion) { m.Opener, m.Proposer = "mill", "gateway" },
+		`not let "" give`:            func(m *step.Motion) { m.Proposer = "" },
+		`"mill" speaks for "chief"`:  func(m *step.Motion) { m.Opener = "mill" },
+		`only the groups ["a"]`:      func(m *step.Motion) { m.Proposer = "junior" },
+		`may order only the groups`:  func(m *step.Motion) { m.Proposer, m.Order.Groups = "junior", []string{"a", "b"} },
+		"is in none of the groups":   func(m *step.Motion) { m.Proposer, m.Order.Groups, m.Open = "junior", []string{"a"}, []int{3} },
+		"shortest rotation is 5m0s,": func(m *step.Motion) { m.Order.RotateSeconds = 299 },
+	} {
+		m := motion(9, 0, 0)
+		change(m)
+		wantRefusal(t, table().Check(m, &step.Ledger{}), words)
+		wantRefusal(t, table().Vote(m, &step.Ledger{}, false), words)
+	}
+}
+
+func TestStepsThatEachKeepToTheLimitCannotTripWithoutEnd(t *testing.T) {
+	var saved step.Ledger
+	for _, m := range []*step.Motion{motion(10, 0, 0, 1, 2), motion(11, 10, 3, 4, 5)} {
+		voted := table().Vote(m, &saved, false)
+		saved.Add(m)
+		saved.Add(m)
+		if err := errors.Join(voted, table().Check(m, &saved)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	saved.Add(motion(12, 11))
+	wantRefusal(t, table().Check(motion(309, 12, 0), &saved), "over 60 MW would be tripped within 5m0s")
+	if err := table().Vote(motion(310, 12, 0, 1, 2), &saved, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestVoterHoldsAStepThatUndoesWhatItShouldNot(t *testing.T) {
+	var saved step.Ledger
+	saved.Add(motion(10, 0, 0, 3))
+	saved.Add(motion(4, 0))
+	wantRefusal(t, table().Vote(motion(11, 4), &saved, false), "did not know the step in slot 10")
+
+	swap := motion(11, 10, 1)
+	if err := table().Vote(swap, &saved, true); !errors.Is(err, step.ErrSag) {
+		t.Errorf("a swap in a sag: %v", err)
+	}
+	swap.Keep = []int{0, 3}
+	if err := table().Vote(swap, &saved, true); err != nil {
+		t.Errorf("more in a sag: %v", err)
+	}
+	swap.Expires = swap.Deadline
+	wantRefusal(t, table().Vote(swap, &saved, false), "is valid for 30s")
+
+	restore := motion(11, 10)
+	restore.Proposer, restore.Order = "junior", step.Order{Groups: []string{"a"}}
+	wantRefusal(t, table().Vote(restore, &saved, false), `may not restore feeder "b"`)
+	restore.Keep = []int{3}
+	if err := table().Vote(restore, &saved, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestStepHasOneSpelling(t *testing.T) {
+	const good = `step {"order":{"given":0,"kw":10000},"after":4,"open":[1,2]}`
+	if m, err := step.Read(step.Round{}, []byte(good), step.Options(), false); err != nil || m.Action(2) != step.Trip || m.Action(3) != step.Release {
+		t.Fatal(m, err)
+	}
+	for _, bad := range []string{`[2,1]`, `[1,1]`, `[-1]`, `[1, 2]`, `[1],"keep":[1]`, `[1],"open":[2]`, `[1],"force":true`, `[1.5]`, `[`} {
+		if _, err := step.Read(step.Round{}, []byte(strings.Replace(good, "[1,2]", bad, 1)), step.Options(), false); err == nil {
+			t.Errorf("%s was read", bad)
+		}
+	}
+	_, err := step.Read(step.Round{}, []byte(good), []string{step.Hold, step.Switch}, false)
+	wantRefusal(t, err, "has the options")
+}

@@ -1,0 +1,109 @@
+package step
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+)
+
+// Table is one authority's part of a manifest's feeders and grants. It never changes.
+type Table struct {
+	// Authority is its name, and Manifest the number of the edition.
+	Authority string
+	Manifest  uint64
+	// Feeders lists the positions of those that are not retired.
+	Feeders []int
+
+	body   *manifest.Body
+	id     manifest.AuthorityID
+	byName map[string]int
+}
+
+// NewTable returns an authority's table, which is empty if the manifest has no such authority.
+func NewTable(b *manifest.Body, authority string) *Table {
+	t := &Table{Authority: authority, Manifest: b.Number, body: b, id: manifest.MaxAuthorities, byName: map[string]int{}}
+	if at := slices.IndexFunc(b.Authorities, func(a manifest.Authority) bool { return a.Name == authority }); at >= 0 {
+		t.id = manifest.AuthorityID(at)
+	}
+	for at := range b.Feeders {
+		if f := &b.Feeders[at]; f.Authority == t.id && !f.Retired {
+			t.Feeders, t.byName[f.Name] = append(t.Feeders, at), at
+		}
+	}
+	return t
+}
+
+// Feeder returns the row at a position, or nil. It may be retired, or another authority's.
+func (t *Table) Feeder(at int) *manifest.Feeder {
+	if at < 0 || at >= len(t.body.Feeders) {
+		return nil
+	}
+	return &t.body.Feeders[at]
+}
+
+// Find returns the position of one of Feeders. A gateway's breaker has its feeder's name.
+func (t *Table) Find(name string) (at int, found bool) {
+	at, found = t.byName[name]
+	return at, found
+}
+
+// Gateways names the agents that switch a feeder: its closer, and then the standbys.
+func (t *Table) Gateways(at int) []string { return t.body.AgentNames(t.body.Feeders[at].Gateways) }
+
+// Of returns the feeders that a gateway switches.
+func (t *Table) Of(gateway string) []int {
+	return slices.DeleteFunc(slices.Clone(t.Feeders), func(at int) bool { return !slices.Contains(t.Gateways(at), gateway) })
+}
+
+// Dispatchers names the agents that have a grant. Gateways report to them.
+func (t *Table) Dispatchers() (names []string) {
+	for _, g := range t.body.Grants {
+		if g.Authority == t.id {
+			names = append(names, t.body.Agents[g.Agent].Name)
+		}
+	}
+	return names
+}
+
+// Grant returns what an agent may order.
+func (t *Table) Grant(agent string) (*manifest.Grant, error) {
+	for i := range t.body.Grants {
+		if g := &t.body.Grants[i]; g.Authority == t.id && t.body.Agents[g.Agent].Name == agent {
+			return g, nil
+		}
+	}
+	return nil, fmt.Errorf("manifest %d does not let %q give orders in %q", t.Manifest, agent, t.Authority)
+}
+
+// UsualKW adds up the table's figures, which alone count against a limit: no voter can check a measurement.
+func (t *Table) UsualKW(feeders []int) (sum uint64) {
+	for _, at := range feeders {
+		if f := t.Feeder(at); f != nil {
+			sum += f.UsualKW
+		}
+	}
+	return sum
+}
+
+// MayOpen returns nil if an order may shed a feeder.
+func (t *Table) MayOpen(o *Order, at int) error {
+	switch f := t.Feeder(at); {
+	case f == nil || f.Authority != t.id:
+		return fmt.Errorf("%q has no feeder %d in manifest %d", t.Authority, at, t.Manifest)
+	case f.Retired || !f.Ordered:
+		return fmt.Errorf("feeder %q is %s", f.Name, f.Use())
+	case !among(o.Groups, f.Group):
+		return fmt.Errorf("feeder %q is in none of the groups %q", f.Name, o.Groups)
+	}
+	return nil
+}
+
+// among takes an empty list for all groups.
+func among(groups []string, group string) bool {
+	return len(groups) == 0 || slices.Contains(groups, group)
+}
+
+// MW writes kilowatts as megawatts, without the unit.
+func MW(kw uint64) string { return strconv.FormatFloat(float64(kw)/1000, 'f', -1, 64) }
