@@ -18,5 +18,8 @@ A certificate of two thirds of the mesh for each rotation was considered. It shu
 
 **Cost.** The office needs the hosts' proofs, and a rotation can be refused.
 
-**A model-made second reading** could not break the argument for a proof that comes after the rotation is signed. Where the proof came first, a refusal would do: `sign` could want a clearance for each rotation, from a host that reaches most others and holds no such proof.
-[one-door](../one-door.md) weighed that and left it, so that case is a choice and no hard limit. Both cases page.
+**A model-made second reading** could not break the argument for a proof that comes after the rotation is signed. Where the proof came first, it asked for a refusal.
+
+**Second fix.** `publish` went by its host's proofs, even on the small side of a partition, or just after a start. It now takes a rotation only at a host that has heard the others' proofs and reaches most hosts. `TestHostThatMayHaveMissedAProofPublishesNoRotation`.
+
+**Not taken:** a clearance for each rotation. It is one host's word, so an office that publishes at a compromised host would clear at that one too. It would help only if the office hands out a rotation that `publish` has refused, and it would add a step to every rotation.

@@ -20,4 +20,4 @@ Found by a model's reading of the check of manifests, and shown on hosts in one 
 A host that was the culprit's neighbour is still given the rotation by hand, since it needs that key. So is any host if a forced handover follows. Hosts page, as in KS2.
 
 **A model-made second reading** tried having each host refuse a rotation of a key that it has convicted. A thief of an old key could then split the mesh at will, by showing his evidence to some hosts before the manifest.
-So the limit holds as far as [KS2](KS2-rotated-cheat-votes.md)'s does, and a clearance would narrow both alike.
+So the limit holds as far as [KS2](KS2-rotated-cheat-votes.md)'s does.

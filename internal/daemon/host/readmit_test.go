@@ -144,8 +144,10 @@ func TestRotationBeforeAHostsFirstBlockLeavesItsLogSound(t *testing.T) {
 		m := hosttest.New(t, sim.Layout("a-b b-c"))
 		m.Start("b")
 		tooltest.Must(m.Agent("b").Describe(hosttest.Context(t)))
-		file := takeNewKeyAtB(t, m)
-		m.Start("a")
+		file := rotateB(t, m)
+		must(t, m.Folder("a").SaveChain(tooltest.Must(m.Chain.Extend(file))))
+		m.Start("a") // It takes no frame under the old key, and hands the manifest over.
+		awaitNewKeyAtB(t, m)
 		m.Start("c")
 		awaitManifest(t, m, "c", 2)
 		m.AwaitReady("a", "b", "c")
@@ -156,11 +158,15 @@ func TestRotationBeforeAHostsFirstBlockLeavesItsLogSound(t *testing.T) {
 func takeNewKeyAtB(t *testing.T, m *hosttest.Mesh) (file []byte) {
 	file = rotateB(t, m)
 	must(t, publish(t, m, "b", file))
+	awaitNewKeyAtB(t, m)
+	return file
+}
+
+func awaitNewKeyAtB(t *testing.T, m *hosttest.Mesh) {
 	hosttest.Eventually(t, "b to take up its key", func() bool {
 		_, err := os.Stat(m.Folder("b").NextKeyFile())
 		return err != nil
 	})
-	return file
 }
 
 func wantSoundLogAtB(t *testing.T, m *hosttest.Mesh, file []byte) {

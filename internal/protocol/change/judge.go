@@ -3,6 +3,7 @@ package change
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -13,6 +14,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 )
+
+// startupPoll is how often a host that has just started looks whether it knows enough to judge.
+const startupPoll = 100 * time.Millisecond
 
 // Judge is a running host's say on the next manifest. It asks through the other cores, and stores nothing.
 type Judge struct {
@@ -59,7 +63,7 @@ func inTurn(done func(error), questions ...question) {
 // Publish judges the checked manifest that follows a chain. It calls done once, with nil if the host may take it and pass it on.
 func (j *Judge) Publish(chain *manifest.Chain, next *manifest.Manifest, done func(error)) {
 	h := &hearing{Judge: j, step: newStep(chain.Latest(), &next.Body), chain: chain}
-	inTurn(done, h.ownKnowledge, h.machines, h.tallies, h.messages, h.ownKnowledge)
+	inTurn(done, h.ownKnowledge, h.machines, h.inTouch, h.tallies, h.messages, h.ownKnowledge)
 }
 
 // Clear judges a draft of the next manifest. Unless it refuses, it has added the ends of retired authorities and its clearance when it calls done.
@@ -149,6 +153,24 @@ func (h *hearing) machines(done func(error)) {
 		}
 		done(nil)
 	})
+}
+
+// inTouch refuses a rotation at a host that may have missed a proof against the old key.
+func (h *hearing) inTouch(done func(error)) {
+	if len(h.rotated) > 0 && !h.proofs.Canvassed() && !h.watch.PastStartup() {
+		h.env.After(startupPoll, func() { h.inTouch(done) })
+		return
+	}
+	// A rotated host that is silent counts for neither side: it may be down, and would bring no proof against itself.
+	counts := func(host core.HostID) bool {
+		return h.next.Active(host) && (!slices.Contains(slices.Concat(h.rotated, h.readmitted), host) || !h.outOfReach(host))
+	}
+	if len(h.rotated) == 0 || (h.proofs.Informed() && h.reachesMost(counts)) {
+		done(nil)
+		return
+	}
+	done(refuse("the manifest rotates %s, and this host has heard too few others to know whether an old key has been convicted: "+
+		"publish at a host that reaches most, or start them", h.next.HostNames(h.rotated)))
 }
 
 // outOfReach reports whether a host is known to be down or cut off.

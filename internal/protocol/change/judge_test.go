@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
@@ -237,4 +238,20 @@ func TestTermThatHasHandedOverGetsNoEnd(t *testing.T) {
 	if len(draft.Ends) != 1 || draft.Ends[0].Term != 2 || draft.Ends[0].Below != last.Slot.Number+1 {
 		t.Errorf("after a tally in slot %d of term %d, the ends are %+v", last.Slot.Number, last.Slot.Term, draft.Ends)
 	}
+}
+
+func TestHostThatMayHaveMissedAProofPublishesNoRotation(t *testing.T) {
+	w := newWorld(t)
+	culprit := w.Hosts[8]
+	w.Partition(culprit.ID, w.at.ID)
+	w.Hosts[0].Do(func(n *node.Node) { n.Quarantine.Report(prooftest.Guilt(culprit)) })
+	w.Run(10 * period)
+	rotation := tooltest.Must(w.sign(w.draft(w.rotate(culprit.ID))))
+	w.want("too few others to know", w.at.Publish(rotation))
+	w.at.Crash()
+	w.at.Start()
+	w.want("too few others to know", w.at.Publish(rotation))
+	w.Heal()
+	w.Run(10 * period)
+	w.want("would end its quarantine", w.at.Publish(rotation))
 }
