@@ -142,3 +142,31 @@ func TestPrintingACredentialLeavesARotationToTheHost(t *testing.T) {
 		}
 	})
 }
+
+func TestRestoredFolderRevivesNoCredentialWithNoNeighbour(t *testing.T) {
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b"))
+		folder := mesh.Folder("a")
+		dead, backup := printedCredential(t, folder), tooltest.Must(os.ReadFile(folder.KeyFile()))
+		credentialWorks(t, mesh, dead)
+		restore := mesh.Backup("a")
+		printedCredential(t, folder, "--replace")
+		mesh.Stop("a")
+		mesh.Stop("b")
+		tooltest.Must(0, os.WriteFile(folder.KeyFile(), backup, 0o600))
+		restore()
+		if credentialWorks(t, mesh, dead) {
+			t.Error("the replaced credential works again")
+		}
+		printedCredential(t, folder, "--all", "--replace")
+		renewed := printedCredential(t, folder)
+		if credentialWorks(t, mesh, dead) || !credentialWorks(t, mesh, renewed) {
+			t.Error("replacing all credentials does not end the wait, or revives the old one")
+		}
+		mesh.Stop("a")
+		mesh.Start("a")
+		if !credentialWorks(t, mesh, renewed) {
+			t.Error("an ordinary start waits for a neighbour")
+		}
+	})
+}

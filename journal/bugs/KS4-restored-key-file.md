@@ -15,10 +15,17 @@ The host goes by all of them, and appends to the key file what that lacks. A cop
 
 **With `data/` lost,** the host takes no credential until a neighbour has answered: see [blank-hosts](../blank-hosts.md). `TestRestoredKeyFileRevivesNoCredentialOnALostDiskWithNoNeighbour`.
 
-**What stays.** If the key file and `data/` are both restored, the credential works until a neighbour that has the copy connects. The same holds for good if no neighbour heard of the replacement.
+**With both restored,** the folder is byte for byte one in which nothing was replaced. That was long taken for a hard limit. But no program that restores a file can set its ctime back.
+The store notes the key file's ctime while the host runs. If it differs at a start, the host waits as with a blank store. `--all --replace` ends that wait on a host that is cut off. `TestRestoredFolderRevivesNoCredentialWithNoNeighbour`.
 
-**Why.** Such a folder is byte for byte one in which nothing was replaced. So a host could only refuse every credential after every start, until it has heard a neighbour.
-A substation that restarts while it is cut off would then lock out its own agents, which could queue no message. `TestRestoredFolderRevivesNoCredentialWithNoNeighbour` is an expected failure.
+**The first neighbour to answer** may have missed the replacement. The host waits for all, or for 1 s after the first. `TestRestoredFolderHearsTheNeighbourThatAnswersSecond`.
 
-**A model-made second reading** found this to be no hard limit. The wait that a host with no `data/` makes would end it at every start, and costs only the service of a host that starts while it is cut off.
-Such a host could also queue its agents' messages, and send none until a neighbour has borne out their credential. The lasting form would end if `--replace` failed until a neighbour had stored the replacement.
+**What stays.**
+
+| Case | The only cure | Why not |
+| --- | --- | --- |
+| A disk's image is put back, or a folder from before stores noted the ctime | Wait for a neighbour at every start | A substation that restarts while it is cut off would refuse its own agents. They could not queue a message, read a tally or hear `overdue`, all of which is promised |
+| Every neighbour that has the copy is silent, and another answers | Wait for all | One dead or lying neighbour would keep an honest host from voting |
+| No neighbour heard of the replacement | None: no disk records it | |
+
+The first two are choices between two promises, and not impossibilities.

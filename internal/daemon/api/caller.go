@@ -123,7 +123,7 @@ func (s *Server) holderOf(token string) (caller, bool) {
 // host then reads the folder's record of those again.
 func (s *Server) identifyAfresh(ctx context.Context, token string, allowed role) (caller, error) {
 	payer := connectionOf(ctx).payer.Load()
-	// Watching stays open, to show why no neighbour answers. A blank host holds nothing else to read.
+	// Watching stays open, to show why no neighbour answers.
 	if _, known := s.holderOf(token); known && allowed != viewerRole {
 		if err := s.awaitSure(ctx); err != nil {
 			return caller{}, err

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,7 @@ type keyFile struct {
 	longlock.Mutex
 	read    time.Time        // When that last began.
 	inUse   *credential.Book // What the loop was last known to go by.
+	stamp   []byte           // The file's, when the loop was last given it.
 	failure string           // The last that was logged.
 }
 
@@ -54,7 +56,7 @@ func (s *Server) heedNeighbours(n *node.Node) {
 	n.Escrow.Answered.Watch(func() { close(s.sure) })
 }
 
-// awaitSure refuses a call while the host has a blank store and no neighbour has answered: an old key file may have revived its credential.
+// awaitSure refuses a call while the host has a blank or restored folder and no neighbour has answered: an old key file may have revived its credential.
 func (s *Server) awaitSure(ctx context.Context) error {
 	select {
 	case <-s.sure:
@@ -67,14 +69,19 @@ func (s *Server) awaitSure(ctx context.Context) error {
 	case <-ctx.Done():
 		return errGone
 	case <-time.After(sureWait):
-		return refuse(connect.CodeUnavailable, "this host's data folder is new, so it takes no credential until a neighbour has said whether any was replaced: start a neighbour, and see `qmesh status`")
+		return refuse(connect.CodeUnavailable, "this host's data folder is new or its key file has changed, so it takes no credential until a neighbour has said "+
+			"whether any was replaced: start a neighbour, or run `qmesh credential --all --replace`")
 	}
 }
 
 // takeBook goes by the key file's book and the one in use together, or at first the store's copy. It runs on the loop.
 func (s *Server) takeBook(env *core.Env, inFile *credential.Book) {
 	if s.book != nil {
-		s.goBy(env, inFile.With(s.book.Notes()))
+		earlier := s.book
+		s.goBy(env, inFile.With(earlier.Notes()))
+		if s.escrow.Saw(inFile.Stamp); s.book.Renews(earlier) {
+			s.escrow.BecomeSure()
+		}
 		return
 	}
 	seed := inFile.Seed()
@@ -105,7 +112,7 @@ func (s *Server) reloadBook(ctx context.Context) *credential.Book {
 	time.Sleep(time.Until(f.read.Add(rereadGap)))
 	f.read = time.Now()
 	inFile, err := credential.Load(f.folder, f.secret)
-	if err == nil && (f.behind.Swap(false) || f.inUse == nil || !inFile.Equal(f.inUse)) {
+	if err == nil && (f.behind.Swap(false) || f.inUse == nil || !inFile.Equal(f.inUse) || !bytes.Equal(inFile.Stamp, f.stamp)) {
 		book, gone := onLoop(ctx, s, func(n *node.Node) (*credential.Book, error) {
 			s.takeBook(n.Env, inFile)
 			return s.book, nil
@@ -114,7 +121,7 @@ func (s *Server) reloadBook(ctx context.Context) *credential.Book {
 			f.behind.Store(true)
 			return f.inUse
 		}
-		f.inUse = book
+		f.inUse, f.stamp = book, inFile.Stamp
 		if lacking := book.Lacking(inFile); lacking != "" { // It has been restored from an old copy.
 			err = f.folder.AddKeyNote(lacking)
 		}

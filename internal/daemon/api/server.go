@@ -106,6 +106,7 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 		s.feed, s.watch, s.escrow, s.now = newFeed(n), n.Watch, n.Escrow, n.Env.Now
 		s.pipes.watch(n.Env)
 		s.awaitManifests(n.Env)
+		n.Escrow.Found(book.Stamp)
 		s.heedNeighbours(n)
 		s.takeBook(n.Env, book)
 		s.metrics.count(n)

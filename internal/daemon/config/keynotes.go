@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 )
@@ -15,6 +18,15 @@ func (f Folder) KeyNotes() (string, error) {
 	data, err := os.ReadFile(f.KeyFile())
 	_, notes := pem.Decode(data)
 	return string(notes), err
+}
+
+// KeyStamp returns when the kernel last saw the key file change. No program that restores a file can set that back.
+func (f Folder) KeyStamp() ([]byte, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(f.KeyFile(), &stat); err != nil {
+		return nil, &os.PathError{Op: "stat", Path: f.KeyFile(), Err: err}
+	}
+	return fmt.Append(nil, stat.Ctim.Nano()), nil
 }
 
 // AddKeyNote appends to the key file in place, which keeps its owner and cannot harm the key.

@@ -42,6 +42,8 @@ type Book struct {
 	salts  map[Holder]string
 	// changes are all replacements, the oldest first.
 	changes []change
+	// Stamp is the key file's, from just before Load read it.
+	Stamp []byte
 }
 
 type change struct {
@@ -53,11 +55,15 @@ func (c change) String() string { return fmt.Sprintf(replacement, c.holder, c.sa
 
 // Load returns the book of a host's folder.
 func Load(folder config.Folder, secret keys.Secret) (*Book, error) {
+	stamp, err := folder.KeyStamp()
+	if err != nil {
+		return nil, err
+	}
 	notes, err := folder.KeyNotes()
 	if err != nil {
 		return nil, err
 	}
-	b := &Book{secret: secret, salts: map[Holder]string{}}
+	b := &Book{secret: secret, salts: map[Holder]string{}, Stamp: stamp}
 	if !b.read(notes) {
 		return nil, fmt.Errorf("a line after the key in %s is damaged: restore the file, or delete the line and run `qmesh credential --all --replace`", folder.KeyFile())
 	}
@@ -140,6 +146,9 @@ func checkedSalt(holder Holder, random string) string {
 
 // Equal reports whether two books of one host give the same credentials.
 func (b *Book) Equal(other *Book) bool { return maps.Equal(b.salts, other.salts) }
+
+// Renews reports whether all credentials of an earlier book have been replaced at once.
+func (b *Book) Renews(earlier *Book) bool { return b.salts[Everyone] != earlier.salts[Everyone] }
 
 // Fingerprint names a credential in a log: the first 8 hex digits of its SHA-256.
 func Fingerprint(token string) string {

@@ -15,7 +15,7 @@ type Blank struct {
 func NewBlank(env *Env, name string, nothingToKnow bool) *Blank {
 	b := &Blank{env: env, key: []byte(name)}
 	if env.BeganBlank && !nothingToKnow {
-		env.Disk.Put(blankTable, b.key, []byte{1})
+		b.Doubt()
 	}
 	b.pending = env.Disk.Get(blankTable, b.key) != nil
 	return b
@@ -24,7 +24,13 @@ func NewBlank(env *Env, name string, nothingToKnow bool) *Blank {
 // Pending reports whether the store has yet to be filled.
 func (b *Blank) Pending() bool { return b.pending }
 
-// Filled ends the wait for good. Call it after what was learned has been written.
+// Doubt begins the wait, for a store that may be an old copy.
+func (b *Blank) Doubt() {
+	b.pending = true
+	b.env.Disk.Put(blankTable, b.key, []byte{1})
+}
+
+// Filled ends the wait. Call it after what was learned has been written.
 func (b *Blank) Filled() {
 	if b.pending {
 		b.pending = false

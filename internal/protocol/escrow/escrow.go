@@ -20,12 +20,16 @@ const Header = 2 * len(keys.Hash{})
 const (
 	// copiesTable maps a neighbour to its copy.
 	copiesTable core.Table = "replaced-copies"
+	// stampTable has one row: when the host last saw its record's file change.
+	stampTable core.Table = "replaced-stamp"
 	// repeatEvery makes up for packets that were lost, and askEvery does while a blank store waits.
 	repeatEvery, askEvery = 30 * time.Second, time.Second
 	// A neighbour can have this host write its copy, or send it, keepBurst times at once, and then once a second.
 	keepBurst = 16
 	// copyWait is how long a replacement waits for a neighbour to hand it back.
 	copyWait = 3 * time.Second
+	// othersWait is how long the other neighbours have to answer after the first, which may have missed a replacement.
+	othersWait = time.Second
 )
 
 // The first byte of a packet.
@@ -34,6 +38,8 @@ const (
 	receiversCopy      // It is empty in answer to askForCopy, if none is kept.
 	askForCopy
 )
+
+var stampKey = []byte("key file")
 
 // Escrow exchanges copies with a host's neighbours.
 type Escrow struct {
@@ -44,6 +50,8 @@ type Escrow struct {
 
 	env   *core.Env
 	blank *core.Blank
+	// answered holds the neighbours that have said what they keep.
+	answered map[core.HostID]bool
 	// own is nil until it has been shared.
 	own    []byte
 	chores pace.Allowances[core.HostID]
@@ -54,14 +62,30 @@ type Escrow struct {
 
 // New takes over the port for credentials.
 func New(env *core.Env) *Escrow {
-	e := &Escrow{env: env, blank: core.NewBlank(env, "replaced", env.FirstStart), chores: pace.Allowances[core.HostID]{}}
+	e := &Escrow{env: env, blank: core.NewBlank(env, "replaced", env.FirstStart), answered: map[core.HostID]bool{}, chores: pace.Allowances[core.HostID]{}}
 	env.Ports[core.PortCredentials] = e.receive
 	env.LinkUp.Watch(func(neighbour core.HostID) { e.tell(neighbour) })
 	return e
 }
 
-// Sure is false while the store is blank and no neighbour has said what it keeps. Any credential may then be one that was replaced.
+// Sure is false while the store is blank or the folder may have been restored, until neighbours have said what they keep.
+// Any credential may then be one that was replaced.
 func (e *Escrow) Sure() bool { return !e.blank.Pending() }
+
+// Found takes the stamp of the record's file at a start. A file that has changed while the host was off may be an old copy.
+func (e *Escrow) Found(stamp []byte) {
+	if seen := e.env.Disk.Get(stampTable, stampKey); seen != nil && !bytes.Equal(seen, stamp) {
+		e.blank.Doubt()
+	}
+	e.Saw(stamp)
+}
+
+// Saw takes the stamp of the record's file once a running host has merged that with what it knows.
+func (e *Escrow) Saw(stamp []byte) {
+	if !bytes.Equal(e.env.Disk.Get(stampTable, stampKey), stamp) {
+		e.env.Disk.Put(stampTable, stampKey, stamp)
+	}
+}
 
 // Share gives the neighbours the record that the host goes by.
 func (e *Escrow) Share(own []byte) {
@@ -80,9 +104,8 @@ func (e *Escrow) Share(own []byte) {
 }
 
 func (e *Escrow) repeat() {
-	// A culprit's packets are dropped, so no answer can come from one.
-	if !slices.ContainsFunc(e.env.Manifest().Neighbours(e.env.Self), func(host core.HostID) bool { return !e.env.Standing.Quarantined(host) }) {
-		e.becomeSure()
+	if e.allHaveAnswered() {
+		e.BecomeSure()
 	}
 	e.tellAll()
 	if e.Sure() {
@@ -92,7 +115,15 @@ func (e *Escrow) repeat() {
 	}
 }
 
-func (e *Escrow) becomeSure() {
+// allHaveAnswered leaves out culprits, whose packets are dropped.
+func (e *Escrow) allHaveAnswered() bool {
+	return !slices.ContainsFunc(e.env.Manifest().Neighbours(e.env.Self), func(host core.HostID) bool {
+		return !e.answered[host] && !e.env.Standing.Quarantined(host)
+	})
+}
+
+// BecomeSure ends the wait for neighbours. Call it when all credentials have been replaced anew.
+func (e *Escrow) BecomeSure() {
 	if !e.Sure() {
 		e.blank.Filled()
 		e.Answered.Fire()
@@ -145,17 +176,22 @@ func (e *Escrow) receive(p core.Packet) {
 	case kind == sendersCopy && len(copied) > Header:
 		e.keep(p.Origin, copied)
 	case kind == receiversCopy && e.own != nil:
-		e.takeBack(copied)
+		e.takeBack(p.Origin, copied)
 	case kind == askForCopy && e.chores.Take(p.Origin, e.env.Now(), time.Second, keepBurst):
 		e.sendAs(core.ClassProof, p.Origin, receiversCopy, e.keptFor(p.Origin))
 	}
 }
 
-func (e *Escrow) takeBack(copied []byte) {
+func (e *Escrow) takeBack(from core.HostID, copied []byte) {
 	if len(copied) > Header {
 		e.Returned.Fire(copied)
 	}
-	e.becomeSure()
+	first := len(e.answered) == 0
+	if e.answered[from] = true; e.allHaveAnswered() {
+		e.BecomeSure()
+	} else if first && !e.Sure() {
+		e.env.After(othersWait, e.BecomeSure)
+	}
 	if bytes.Equal(copied, e.own) {
 		for _, done := range e.waiters {
 			done()

@@ -53,3 +53,28 @@ func TestReplacementWaitsForALinkedNeighboursDiskAndABlankStoreForItsWord(t *tes
 		t.Error("an ordinary start waits for a neighbour")
 	}
 }
+
+func TestRestoredFolderHearsTheNeighbourThatAnswersSecond(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b a-c")})
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	a.Do(func(n *node.Node) { n.Escrow.Found([]byte("first")) })
+	mesh.Run(5 * time.Second)
+	backup := a.Disk.Copy()
+	b.Crash()
+	a.Do(func(n *node.Node) { n.Escrow.Share(replaced) })
+	mesh.Run(5 * time.Second)
+	a.Crash()
+	b.Start()
+	mesh.Link(a.ID, c.ID).Delay = 100 * time.Millisecond
+	a.Disk = backup
+	a.Start()
+	var returned []byte
+	a.Do(func(n *node.Node) {
+		n.Escrow.Found([]byte("restored"))
+		n.Escrow.Returned.Watch(func(copied []byte) { returned = copied })
+		n.Escrow.Share(nothing)
+	})
+	if !mesh.RunUntil(5*time.Second, a.Node.Escrow.Sure) || !bytes.Equal(returned, replaced) {
+		t.Errorf("when the wait ended, the neighbours had handed back %q", returned)
+	}
+}
