@@ -20,7 +20,7 @@ import (
 func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "qmesh-gateway",
-		Short:         "Vote by measurements and switch on verified orders, over Modbus TCP and MQTT",
+		Short:         "Vote by measurements and switch on verified orders, over DNP3, Modbus TCP and MQTT",
 		Version:       release.Name(),
 		SilenceUsage:  true,
 		SilenceErrors: true,

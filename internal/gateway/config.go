@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field/dnp3"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field/modbus"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field/mqtt"
 	"github.com/quarantine-mesh/qmesh/internal/settings"
@@ -24,6 +25,7 @@ var Example []byte
 // protocols returns what makes one gateway's devices from their settings, without touching the network.
 func protocols() map[string]func(field.Settings) (field.Device, error) {
 	return map[string]func(field.Settings) (field.Device, error){
+		"dnp3":          new(dnp3.Masters).New,
 		"modbus":        new(modbus.Clients).New,
 		"modbus-server": modbus.NewServer,
 		"mqtt":          mqtt.New,

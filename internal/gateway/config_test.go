@@ -70,7 +70,7 @@ func TestEachMistakeIsRefusedWithItsLineOrKey(t *testing.T) {
 		{`"agent.credential"`, `"lost"`, "mesh.credential_file: open"},
 		{`"agent.credential"`, `"g.toml"`, "must hold one credential"},
 		{`viewer_credential_file = "viewer.credential"`, "", "health.ready.at: this point needs mesh.viewer_credential_file"},
-		{`protocol = "modbus"`, `protocol = "dnp3"`, `device.rtu.protocol: "dnp3" is not one of ["modbus" "modbus-server" "mqtt"]`},
+		{`protocol = "modbus"`, `protocol = "iec104"`, `device.rtu.protocol: "iec104" is not one of ["dnp3" "modbus" "modbus-server" "mqtt"]`},
 		{`"127.0.0.1:502"`, `"127.0.0.1"`, "device.rtu.address: "},
 		{"# unit = 1", "unit = 300", "LINE: "},
 		{"# unit = 1", `username = "me"`, "device.rtu.username: this protocol has no such setting"},

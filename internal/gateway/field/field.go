@@ -155,6 +155,11 @@ type Settings struct {
 	CAFile       string   `toml:"ca_file"`
 	CertFile     string   `toml:"cert_file"`
 	KeyFile      string   `toml:"key_file"`
+
+	Outstation    *uint16 `toml:"outstation"`
+	Master        *uint16 `toml:"master"`
+	DirectOperate bool    `toml:"direct_operate"`
+
 	// Caller is a name for this gateway's connection to the device, which no other has, and which outlasts a restart.
 	Caller string `toml:"-"`
 }

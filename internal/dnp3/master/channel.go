@@ -1,0 +1,140 @@
+// Package master reads and commands DNP3 outstations over TCP.
+package master
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/dnp3"
+)
+
+// longestRest is how long the channel is left to the others after a silent outstation has been asked in vain again.
+const longestRest = time.Second
+
+// ErrSilent means that no answer came in time.
+var ErrSilent = errors.New("the outstation does not answer")
+
+// Channel is the one connection to an address, which several outstations may share.
+// It carries one request at a time, since a serial line may lie behind it. It connects when there is one to send.
+type Channel struct {
+	dial     func(ctx context.Context, timeout time.Duration) (net.Conn, error)
+	sessions []*Session
+	// A request holds line. A poll holds polls first, so a command waits for at most one.
+	// A poll of a silent outstation holds doubtful before that, so that many of them cost the rest no more than one.
+	line, polls, doubtful turn
+
+	// conn belongs to whoever holds line.
+	conn *connection
+}
+
+// turn is a lock that serves in order of arrival.
+type turn chan struct{}
+
+func (t turn) take(ctx context.Context) error {
+	select {
+	case t <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (t turn) release() { <-t }
+
+// NewChannel returns a channel that connects with dial.
+func NewChannel(dial func(ctx context.Context, timeout time.Duration) (net.Conn, error)) *Channel {
+	return &Channel{dial: dial, line: make(turn, 1), polls: make(turn, 1), doubtful: make(turn, 1)}
+}
+
+// Config describes the conversation with one outstation.
+type Config struct {
+	// Master and Outstation are link addresses.
+	Master, Outstation uint16
+	// Timeout bounds the wait for a connection, and for each fragment.
+	Timeout time.Duration
+	// Events, if set, is given events before they are confirmed. It must not block. They say what was, and never what is.
+	Events func(events []dnp3.Reading, unsolicited bool)
+}
+
+// Session is the master's side of that conversation. It is safe for concurrent use.
+type Session struct {
+	config  Config
+	channel *Channel
+	// misses counts the unanswered requests in a row.
+	misses atomic.Int64
+	// sequence runs on across connections, since a terminal server may pass on a late answer. It belongs to whoever holds the line.
+	sequence dnp3.Sequence
+}
+
+// Session adds an outstation, whose pair of addresses must be new. Add all before the first request.
+func (c *Channel) Session(config Config) *Session {
+	s := &Session{config: config, channel: c}
+	c.sessions = append(c.sessions, s)
+	return s
+}
+
+// HangUp ends the connection, once no request is using it. The next request makes a new one.
+func (c *Channel) HangUp() {
+	c.line <- struct{}{}
+	defer c.line.release()
+	c.hangUp()
+}
+
+func (c *Channel) hangUp() {
+	if c.conn != nil {
+		c.conn.close()
+		c.conn = nil
+	}
+}
+
+// Misses returns how many requests in a row have found no connection or no answer.
+func (s *Session) Misses() int { return int(s.misses.Load()) }
+
+// afterCommands is onLine for a job that can wait.
+func (s *Session) afterCommands(ctx context.Context, job func(*peer) error) (err error) {
+	c := s.channel
+	if s.Misses() > 0 && len(c.sessions) > 1 {
+		if err := c.doubtful.take(ctx); err != nil {
+			return err
+		}
+		defer func() {
+			if errors.Is(err, ErrSilent) {
+				time.AfterFunc(min(s.config.Timeout, longestRest), c.doubtful.release)
+			} else {
+				c.doubtful.release()
+			}
+		}()
+	}
+	if err := c.polls.take(ctx); err != nil {
+		return err
+	}
+	defer c.polls.release()
+	return s.onLine(ctx, job)
+}
+
+// onLine runs a job once, with the connection to itself.
+func (s *Session) onLine(ctx context.Context, job func(*peer) error) error {
+	c := s.channel
+	if err := c.line.take(ctx); err != nil {
+		return err
+	}
+	defer c.line.release()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if c.conn != nil && c.conn.worn() {
+		c.hangUp()
+	}
+	if c.conn == nil {
+		socket, err := c.dial(ctx, s.config.Timeout)
+		if err != nil {
+			s.misses.Add(1)
+			return err
+		}
+		c.conn = open(socket, c.sessions)
+	}
+	return job(c.conn.peers[s])
+}

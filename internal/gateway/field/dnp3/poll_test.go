@@ -1,0 +1,243 @@
+package dnp3
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/dnp3"
+	"github.com/quarantine-mesh/qmesh/internal/dnp3/link"
+	"github.com/quarantine-mesh/qmesh/internal/dnp3/master"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/rtu"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func TestAllClassesArePolledAtAStartARestartAndAnOverflow(t *testing.T) {
+	play(t, func(_ *testing.T, r *rig) {
+		r.device(10, "", "binary 0")
+		r.run()
+		r.wantAsked("classes confirm clear classes enable poll")
+		for indications, want := range map[string]string{"\x80\x00": "poll clear classes enable poll", "\x00\x08": "poll classes poll"} {
+			r.tamper(func(p *passage) {
+				if p.answers(dnp3.Read) {
+					copy(p.Data[3:], indications)
+					r.tamper(func(*passage) {})
+				}
+			})
+			time.Sleep(3 * defaultPoll)
+			r.wantAsked(want)
+		}
+	})
+}
+
+func TestAPointOfBadQualityIsUnknown(t *testing.T) {
+	play(t, func(_ *testing.T, r *rig) {
+		r.device(10, "", "analog 4", "double 1", "counter 1", "binary 99")
+		r.Move(1, false)
+		r.run()
+		r.wantLast("10 double 1", "0")
+		for flags, want := range map[dnp3.Flags]string{
+			0: "off line", dnp3.Online | dnp3.Restart: "restart", dnp3.Online | dnp3.Lost: "lost", dnp3.Online | dnp3.LocalForced: "forced",
+			dnp3.Online | dnp3.RemoteForced: "forced", dnp3.Online | dnp3.OverRange: "over range", dnp3.Online: "59",
+		} {
+			r.SetFlagged(dnp3.Point{Kind: dnp3.Analog, Index: 4}, 59, flags)
+			r.Set(dnp3.Point{Kind: dnp3.Double, Index: 1}, dnp3.InTravel)
+			time.Sleep(defaultPoll)
+			r.wantLast("10 analog 4", want)
+		}
+		r.wantLast("10 double 1", "in travel")
+		r.wantLast("10 counter 1", "1")
+		r.wantLast("10 binary 99", "gives no value for binary 99")
+	})
+}
+
+func TestAnEventShowsAChangeButIsNoReading(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		r.device(10, "poll = '2s'", "binary 0", "analog 4")
+		r.Move(0, false)
+		r.Move(0, true)
+		r.SetFrequency(58)
+		r.SetFrequency(60)
+		check := func() {
+			t.Helper()
+			if s := r.take("10 binary 0"); len(s) != 2 || s[0] != (field.Sample{}) || s[1].Value != 1 || time.Since(s[1].Taken) > time.Second {
+				t.Errorf("the position has the samples %+v", s)
+			}
+			if s := r.take("10 analog 4"); len(s) != 1 || s[0].Value != 60 {
+				t.Errorf("the frequency has the samples %+v", s)
+			}
+		}
+		r.run()
+		check()
+		r.asked()
+		r.inject("\xf3\x82\x00\x00" + "\x02\x01\x17\x01\x00\x01" + "\x20\x02\x17\x01\x04\x01\x3a\x00")
+		r.wantAsked("confirm classes")
+		check()
+	})
+}
+
+func TestAThousandPointsComeInSeveralFragments(t *testing.T) {
+	play(t, func(_ *testing.T, r *rig) {
+		large := rtu.NewDNP3(1000)
+		var inputs []string
+		for i := range 1000 {
+			large.SetLoad(i, float64(i))
+			inputs = append(inputs, fmt.Sprint("analog ", i))
+		}
+		r.behind[10] = large
+		r.device(10, "", inputs...)
+		r.run()
+		for i, at := range inputs {
+			r.wantLast("10 "+at, fmt.Sprint(i))
+		}
+	})
+}
+
+func TestAnOutstationThatKnowsOneWayOfPollingIsRead(t *testing.T) {
+	for refused, want := range map[string]string{"poll": "classes classes", "classes": "poll poll"} {
+		play(t, func(_ *testing.T, r *rig) {
+			r.tamper(func(p *passage) {
+				if !p.isAnswer && nameOf(p.Frame) == refused {
+					p.Data = append(p.Data[:3], "\x63\x01\x06"...)
+				}
+			})
+			r.device(10, "", "analog 4")
+			r.run()
+			r.asked()
+			time.Sleep(2 * defaultPoll)
+			r.wantAsked(want)
+			for _, s := range r.take("10 analog 4") {
+				if s.Err != nil || s.Value != 60 {
+					t.Errorf("%+v", s)
+				}
+			}
+		})
+	}
+}
+
+func TestBadAnswersAreNamedAndGiveNoReading(t *testing.T) {
+	for want, spoil := range map[string]func(*passage){
+		"does not answer: bad DNP3 frame: its data has a wrong checksum": func(p *passage) {
+			wire := p.Append(nil)
+			wire[len(wire)-3]++
+			_, _ = p.conn.Write(wire)
+			p.lost = true
+		},
+		"a frame came from link address 10 for 3": func(p *passage) { p.To = 3 },
+		"a fragment came out of turn":             func(p *passage) { p.Data[1] ^= 8 },
+		"function 131 is not supported":           func(p *passage) { p.Data[2] = 131 },
+		"ends within 1 objects of group 30":       func(p *passage) { p.replace("\x00\x00\x1e\x05\x00\x04\x04\x01") },
+		"unknown object: group 99 variation 1":    func(p *passage) { p.replace("\x00\x00\x63\x01\x00\x00\x00") },
+		"settings are corrupt":                    func(p *passage) { p.Data[4] = byte(dnp3.CorruptSettings) },
+		"more than 256 fragments": func(p *passage) {
+			first := byte(dnp3.First)
+			for n := range 300 {
+				_, _ = p.conn.Write((&link.Station{Local: 10, Remote: 1}).Send([]byte{first | (p.Data[1]+byte(n))%dnp3.Sequences, 129, 0, 0}))
+				first, p.lost = 0, true
+			}
+		},
+	} {
+		play(t, func(_ *testing.T, r *rig) {
+			r.device(10, "", "analog 4")
+			r.run()
+			r.tamper(func(p *passage) {
+				if p.answers(dnp3.Read) {
+					spoil(p)
+				}
+			})
+			time.Sleep(1500 * time.Millisecond)
+			r.wantLast("10 analog 4", want)
+			r.tamper(func(*passage) {})
+			time.Sleep(2 * time.Second)
+			r.wantLast("10 analog 4", "60")
+		})
+	}
+}
+
+func TestALateAnswerIsNoReading(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		r.behind[11] = rtu.NewDNP3(4)
+		r.device(10, "", "analog 4")
+		r.device(11, "", "analog 4") // It keeps the connection in use.
+		r.run()
+		r.take("10 analog 4")
+		var late *passage
+		r.tamper(func(p *passage) {
+			switch {
+			case p.To == 10 && late == nil:
+				late = p
+			case p.To == 10:
+				_, _ = late.conn.Write((&link.Station{Local: 10, Remote: 1}).Send(append([]byte{late.Data[1]}, "\x81\x00\x00\x1e\x04\x00\x04\x04\x3c\x00"...)))
+			}
+			p.lost = p.To == 10
+		})
+		time.Sleep(2 * time.Minute)
+		for _, s := range r.take("10 analog 4") {
+			if s.Err == nil {
+				t.Fatalf("%+v", s)
+			}
+		}
+	})
+}
+
+func TestOutstationsShareAConnectionAndDeadOnesLeaveTheRestFresh(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		other := rtu.NewDNP3(4)
+		other.SetFrequency(59)
+		r.behind[11] = other
+		r.device(10, "", "analog 4")
+		trip := tooltest.Must(r.device(11, "", "analog 4").Output(field.Address{At: "trip 2"}))
+		for address := 12; address < 16; address++ {
+			r.behind[uint16(address)] = rtu.NewDNP3(4)
+			r.device(address, "", "analog 4")
+		}
+		r.run()
+		r.wantLast("11 analog 4", "59")
+		if len(r.connections()) != 1 {
+			t.Fatal(len(r.connections()), "connections")
+		}
+		r.tamper(func(p *passage) { p.lost = p.To > 11 })
+		time.Sleep(10 * time.Second)
+		r.wantLast("10 analog 4", "60")
+		for range 20 {
+			began := time.Now()
+			if err := trip.Write(t.Context(), order(1)); err != nil || time.Since(began) > defaultTimeout {
+				t.Fatal(err, time.Since(began))
+			}
+			time.Sleep(3100 * time.Millisecond)
+		}
+		if len(other.Controls()) != 20 || len(r.Controls()) > 0 {
+			t.Error(other.Controls(), r.Controls())
+		}
+		samples := r.take("10 analog 4")
+		for i, s := range samples[1:] {
+			if gap := s.Taken.Sub(samples[i].Taken); s.Err != nil || gap > defaultTimeout+defaultPoll {
+				t.Fatal(s.Err, gap)
+			}
+		}
+	})
+}
+
+func TestLinkStatusFindsADeadOutstationBetweenRarePolls(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		trip := tooltest.Must(r.device(10, "poll = '1h'").Output(field.Address{At: "trip 0"}))
+		r.run()
+		time.Sleep(10 * time.Second)
+		if asked := r.asked(); trip.Fault() != nil || !strings.HasSuffix(asked, "confirm link link link") {
+			t.Fatal(trip.Fault(), asked)
+		}
+		r.tamper(func(p *passage) { p.lost = true })
+		time.Sleep(10 * time.Second)
+		if !errors.Is(trip.Fault(), master.ErrSilent) {
+			t.Fatal(trip.Fault())
+		}
+		r.tamper(func(*passage) {})
+		time.Sleep(5 * time.Second)
+		if trip.Fault() != nil {
+			t.Fatal(trip.Fault())
+		}
+	})
+}
