@@ -180,9 +180,7 @@ type Actuator struct {
 	// known holds those of them whose outcomes are verified, each with the slot of the round before it.
 	known    map[uint64]uint64
 	unjudged map[uint64]unjudged
-	// unused holds the slots of a restart or a blackout in which the voters knew of no round, and when that was. Only a
-	// clock that is put back can bring one. To wait until they are empty would hold every restore for as long again.
-	unused map[uint64]time.Time
+	unused   marks
 }
 
 // Open reads the state file, or makes it. It does not call the host.
@@ -219,7 +217,7 @@ func Open(config Config) (*Actuator, error) {
 		config: config, state: s, trusting: make(chan struct{}), loading: make(chan struct{}, 1), catchingUp: make(chan struct{}, 1),
 		found: make(chan struct{}, 1), reread: make(chan struct{}, 1), gap: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
 		waiting: map[uint64]*waiting{}, settled: map[uint64]time.Time{}, known: map[uint64]uint64{}, unjudged: map[uint64]unjudged{},
-		unused: map[uint64]time.Time{}, readingPast: make(chan struct{}, 1), stuck: make(chan struct{}, 1),
+		readingPast: make(chan struct{}, 1), stuck: make(chan struct{}, 1),
 	}
 	a.clock = force.NewClock(config.Now, a.HostTime)
 	if config.Seen != nil {

@@ -104,15 +104,25 @@ func (a *Actuator) keepBacklog(ctx context.Context) {
 		if a.readBacklog(ctx, 0) != nil { // Current says why, to a caller that it matters to.
 			signal(a.stuck)
 		}
+		_ = a.retireMarked(ctx) // So it does here.
 	}
 }
 
 // readBacklog reads the backlog from its newest slot back to a given one, and stops at one whose outcome is unknown or pruned.
-func (a *Actuator) readBacklog(ctx context.Context, since uint64) (err error) {
-	for first, done := true, false; !done && err == nil; first = false {
+func (a *Actuator) readBacklog(ctx context.Context, since uint64) error {
+	batches := 0
+	return a.inTurns(ctx, func() (bool, error) {
+		batches++
+		return a.readBatch(ctx, since, batches == 1)
+	})
+}
+
+// inTurns reads batches of older slots until one is the last, or fails.
+func (a *Actuator) inTurns(ctx context.Context, batch func() (done bool, err error)) (err error) {
+	for done := false; !done && err == nil; {
 		select {
 		case a.catchingUp <- struct{}{}: // Each batch takes a turn, so a long reading holds up no short one.
-			done, err = a.readBatch(ctx, since, first)
+			done, err = batch()
 			<-a.catchingUp
 		case <-ctx.Done():
 			return fmt.Errorf("older slots of %q are still being read", a.config.Authority)

@@ -31,6 +31,7 @@ func (a *Actuator) Current(ctx context.Context, since time.Time) error {
 	}
 	a.greet(ctx) // A host that has just started may have learned only now that its clock is slow.
 	from := a.slotAt(since)
+	a.dropOldMarks()
 	if oldest, _ := a.window(); from < oldest && a.config.Seen != nil {
 		if err := a.readBacklog(ctx, from); err != nil {
 			return err
@@ -38,6 +39,11 @@ func (a *Actuator) Current(ctx context.Context, since time.Time) error {
 	}
 	if err := a.readLatest(ctx, from); err != nil || a.clock.Latest().Sub(since).Abs() < justNow {
 		return err
+	}
+	if len(a.staleMarks(from)) > 0 { // Otherwise it need not wait for a turn.
+		if err := a.rereadMarked(ctx, from); err != nil {
+			return err
+		}
 	}
 	s, err := a.awaitSurvey(ctx, from)
 	if err == nil && age(s.began) > justNow { // Its answers are no newer than its question. The next has less to ask.
@@ -183,6 +189,7 @@ func (a *Actuator) list(ctx context.Context, from uint64) (unknown uint64, err e
 			}
 		}
 		a.take(ctx, results)
+		a.noteListed(results)
 		unknown = max(unknown, a.newestUnknown(results))
 		end := from + uint64(len(results))
 		if len(results) < slotsAtOnce && end <= owed {
@@ -218,6 +225,5 @@ func (a *Actuator) isKnown(slot uint64) bool {
 
 func (a *Actuator) knows(slot uint64) bool {
 	from, settled := a.settled[slot]
-	told, unused := a.unused[slot]
-	return (settled && from.IsZero()) || (unused && !a.clock.Own().Before(told))
+	return (settled && from.IsZero()) || a.unused.has(slot, a.clock.Own())
 }

@@ -302,6 +302,35 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				t.Error("it goes by the word from before the order")
 			}
 		},
+		"a slot that was unused hides no order once it has passed out of force, also after a restart": func(t *testing.T, s *ticking) {
+			for _, restarts := range []bool{false, true} {
+				config, seen, began := s.config(), new(atomic.Bool), time.Now()
+				since := h.older.GetMotion().GetOpened().AsTime()
+				config.State += fmt.Sprint(restarts)
+				config.Now, config.Seen = func() time.Time { return since.Add(time.Since(began)) }, func(orders []*verify.Outcome) {
+					if slices.ContainsFunc(orders, func(o *verify.Outcome) bool { return o.Slot == h.newer.GetSlot() }) {
+						seen.Store(true)
+					}
+				}
+				s.hostClock, s.listed = config.Now, []*client.Result{h.older, {Slot: h.newer.GetSlot(), State: client.CatchingUp, Unused: true}}
+				r := run(t, config)
+				r.finish(h.older)
+				if time.Sleep(7 * time.Minute); restarts {
+					r.stop()
+					r = run(t, config)
+					time.Sleep(time.Minute)
+				}
+				for _, state := range []*client.Result{s.listed[1], {Slot: h.newer.GetSlot(), State: client.Overdue}, h.newer} {
+					time.Sleep(6 * time.Second)
+					s.with(func() { s.listed[1] = state })
+					err := r.Current(t.Context(), since)
+					if (err != nil) != (state.GetState() == client.Overdue) || seen.Load() != (state == h.newer) {
+						t.Errorf("restarts: %v, the slot is %v, the order is seen: %v, and the answer is %v", restarts, state.GetState(), seen.Load(), err)
+					}
+				}
+				r.stop()
+			}
+		},
 		"a walk back that ran out of time goes on while the listing waits": func(t *testing.T, s *ticking) {
 			s.until(h.last)
 			s.stalls, s.readTakes, s.latest, s.listed = true, 300*time.Millisecond, h.newer, h.rounds

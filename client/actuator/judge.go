@@ -76,19 +76,6 @@ func (a *Actuator) take(ctx context.Context, results []*client.Result) bool {
 	return all
 }
 
-// noteUnused keeps the host's word only for a slot whose time is up by this machine's clock too.
-func (a *Actuator) noteUnused(r *client.Result) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	delete(a.unused, r.GetSlot())
-	if r.GetUnused() {
-		now := a.clock.Own()
-		if _, running := a.schedule.InForce(now.Add(-a.schedule.Deadline())); r.GetSlot() < running {
-			a.unused[r.GetSlot()] = now
-		}
-	}
-}
-
 // judgeResult is judge, and keeps a saved result that gets no verdict.
 func (a *Actuator) judgeResult(ctx context.Context, r *client.Result) (*verify.Outcome, error) {
 	outcome, err := a.judge(ctx, r.GetEvidence())
@@ -198,12 +185,13 @@ func (a *Actuator) queue(outcomes []*verify.Outcome) {
 		_, again := a.known[o.Slot]
 		a.known[o.Slot], a.settled[o.Slot] = o.Previous, time.Time{}
 		delete(a.unjudged, o.Slot)
+		a.unmark(o.Slot)
 		if b := &a.state.Backlog; b.Next == 0 && a.config.Seen != nil && o.Slot >= oldest {
 			b.Next, a.unsaved = o.Slot, true
 		}
 		if subject, isOrder := subjects[o]; isOrder && !again && a.waiting[o.Slot] == nil {
 			a.await(o, subject)
-			clear(a.unused) // That word is no promise, so no order goes by one from before its own tally.
+			a.unused.slots = nil // That word is no promise, so no order goes by one from before its own tally.
 		}
 	}
 	for _, o := range outcomes {

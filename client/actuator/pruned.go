@@ -29,7 +29,8 @@ func (a *Actuator) settleWithout(ctx context.Context, r *client.Result) {
 	slot := r.GetSlot()
 	a.mu.Lock()
 	_, noted := a.schedule.InForce(a.state.PrunedBefore)
-	unread := r.GetState() == client.Archived && a.config.Seen != nil && slot >= max(a.state.Backlog.Next, noted) && !a.knows(slot)
+	unknown := a.state.Marked.Has(slot) || (slot >= a.state.Backlog.Next && !a.knows(slot))
+	unread := r.GetState() == client.Archived && a.config.Seen != nil && slot >= noted && unknown
 	a.mu.Unlock()
 	if unread && !a.streamHadAll(ctx, slot) {
 		a.notePruned(slot + 1)

@@ -19,6 +19,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/quarantine-mesh/qmesh/internal/durable"
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -48,6 +49,8 @@ type state struct {
 	Term uint64 `json:"term,omitempty"`
 	// Backlog is kept only for Config.Seen.
 	Backlog backlog `json:"backlog,omitzero"`
+	// Marked holds the slots of which it is known only that the voters once knew of no round there. It too is kept only for Config.Seen.
+	Marked interval.Set `json:"marked,omitempty"`
 	// LacksEarlier is set from when the file is made until Config.Earlier has had the orders from before.
 	LacksEarlier bool `json:"lacksEarlier,omitempty"`
 	// PrunedBefore is the end of the last slot that may have been pruned unread.

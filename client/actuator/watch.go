@@ -177,7 +177,6 @@ func (a *Actuator) unsettled() (slots []uint64) {
 	now := a.clock.Own()
 	a.passKnown(oldest) // Under a short cap on validity, it may not have got there yet.
 	maps.DeleteFunc(a.settled, func(slot uint64, _ time.Time) bool { return slot < oldest })
-	maps.DeleteFunc(a.unused, func(slot uint64, told time.Time) bool { return slot < oldest || now.Before(told) })
 	maps.DeleteFunc(a.known, func(slot, _ uint64) bool { return slot < oldest })
 	maps.DeleteFunc(a.unjudged, func(slot uint64, u unjudged) bool { return slot < oldest && time.Since(u.since) > keptUnjudged })
 	for slot := present; slot >= max(oldest, 1); slot-- {
@@ -262,5 +261,8 @@ func (a *Actuator) settle(slot uint64, from time.Time) {
 	defer a.mu.Unlock()
 	if _, known := a.known[slot]; !known {
 		a.settled[slot] = from
+	}
+	if from.IsZero() {
+		a.unmark(slot)
 	}
 }

@@ -1,6 +1,6 @@
 # PF1: after a blackout, or a restart with one voter down, gateways held every restore back
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of the gateway's fixes, on real hosts, as PF1 and PF8. The load stayed off, with `held_back`. Version 3 did not have it.
 
@@ -13,7 +13,7 @@ The actuator goes by the mark until its clock is put back, and then reads again 
 
 **Cost.** A few bytes in a voter's report.
 
-**What is left.** A marked slot can hold a tally in two ways, and `history/open_bugs_test.go` shows both. An actuator still finds the tally if a later round names it.
+**What that left.** A marked slot could hold a tally in two ways. An actuator still finds the tally if a later round names it.
 
 - A liar hides it, a second holder has been restored, and the others are down. A restore looks like a restart, so to rule this out is to have the first bug back.
 - A quorum's clocks come back to the slot. A blackout looks like a jump of all clocks, so a promise would let one wrong step use up hours of slots.
@@ -34,4 +34,8 @@ and any reader marked lost and pruned ones ([QA3](QA3-lost-tally-reads-unused.md
 **A model-made second reading** found this to be no hard limit, since a wait ends it: a close could go by `empty` alone, at the price of the first bug.
 A cheaper rule would read the marked slots again once the restore's own tally has come. An actuator now keeps a mark until its own clock goes back, which need not happen when the voters' do. Neither rule was run.
 
-The actuator also forgets its marks with each new order, so a close goes only by one that was read after its own tally came: a case of `TestNoOldOrderPassesForANewOne`. Slots that have passed out of force are not read again.
+The actuator also forgets its marks with each new order, so a close goes only by one that was read after its own tally came: a case of `TestNoOldOrderPassesForANewOne`. Slots that had passed out of force were not read again.
+
+**The second way is closed at the reader.** The actuator's state now keeps each slot that it knows only by a mark. `Current` reads those again, however old, and uses a mark for 5 s at most after its last listing.
+A quorum's word that is newer than a tally meets a holder of it. A fixed life for each mark was rejected: with a voter down a listing takes 1.5 s, so a long blackout would never be read to its end.
+Tests: the case "…once it has passed out of force" of `TestNoOldOrderPassesForANewOne`, and `TestSlotThatWasMarkedUnderClocksThatWereAheadIsMarkedNoMoreOnceItHasATally`.

@@ -84,3 +84,27 @@ func TestListingThatAQuorumCallsUnusedDoesNotWaitForADeadVoter(t *testing.T) {
 		t.Errorf("after 2 s the listing has %d slots, and none is marked", len(listed))
 	}
 }
+
+// An actuator relies on this: it goes only by a mark that it has just read.
+func TestSlotThatWasMarkedUnderClocksThatWereAheadIsMarkedNoMoreOnceItHasATally(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	w.save()
+	coming := w.slot() + 100
+	w.setClocks(4 * time.Hour)
+	w.Run(5 * period)
+	if !w.read(3, coming).Unused {
+		t.Fatal("it was not marked")
+	}
+	w.setClocks(0)
+	for w.slot() < coming-1 {
+		w.nextSlot()
+	}
+	if w.save() != coming {
+		t.Fatal("the tally is in another slot")
+	}
+	for host := range 4 {
+		if r := w.read(host, coming); r.Unused || r.State != history.Saved {
+			t.Errorf("host %d reads %+v", host, r)
+		}
+	}
+}
