@@ -130,3 +130,83 @@ func TestAmountThatHasExpiredUnwrittenIsMissedThoughASmallerOneIsWritten(t *test
 		b.want(5*second, "", "")
 	})
 }
+
+// afterADay lets the saved orders pass out of what a start reads, and starts the gateway on a new disk.
+func (b *bench) afterADay() {
+	b.stop()
+	time.Sleep(24 * time.Hour)
+	b.with(func() { b.past, b.saved = b.saved, nil })
+	b.replace()
+}
+
+func TestProposalLowersNoUnreadableAmountWhenTheStateIsLost(t *testing.T) {
+	for name, history := range map[string]func(*bench){
+		"read":   func(*bench) {},
+		"unread": func(b *bench) { b.with(func() { b.pastUnread = true }) },
+		"pruned": func(b *bench) { b.with(func() { b.saved, b.pruned = nil, time.Now() }) },
+		"with an order of 0 that was never written": func(b *bench) { b.save(b.outcome("dispatcher", "shed", "0")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, oldAmount, func(b *bench) {
+				b.order("shed", "60")
+				b.want(second, "topic=60", unconfirmed)
+				history(b)
+				b.afterADay()
+				b.automatic("shed", "30")
+				b.want(time.Minute, "", heldBack)
+				b.restart(0)
+				b.automatic("shed", "30")
+				b.want(time.Minute, "", heldBack)
+				b.order("shed", "0")
+				b.want(time.Minute, "topic=0", unconfirmed)
+				b.automatic("shed", "30")
+				b.want(time.Minute, "topic=30", unconfirmed)
+				b.with(func() { b.pastUnread = false })
+				b.restart(0)
+				b.automatic("shed", "40")
+				b.want(5*second, "topic=40", unconfirmed)
+			})
+		})
+	}
+}
+
+func TestUnreadableAmountIsWrittenOnceTheEarlierOrdersShowNoLargerOne(t *testing.T) {
+	onBench(t, oldAmount, func(b *bench) {
+		b.automatic("shed", "20")
+		b.want(second, "topic=20", unconfirmed)
+		b.with(func() { b.pastUnread = true })
+		b.afterADay()
+		b.automatic("shed", "30")
+		b.want(5*second, "", heldBack)
+		b.with(func() { b.pastUnread = false })
+		b.want(5*second, "topic=30", unconfirmed)
+	})
+}
+
+func TestProposalLowersNoAmountThatADayOldStateLacks(t *testing.T) {
+	onBench(t, oldAmount, func(b *bench) {
+		b.order("shed", "10")
+		b.want(time.Minute, "topic=10", unconfirmed)
+		older := tooltest.Must(os.ReadFile(b.stateFile()))
+		b.order("shed", "60")
+		b.want(time.Minute, "topic=60", unconfirmed)
+		b.stop()
+		tooltest.Must(0, os.WriteFile(b.stateFile(), older, 0o600))
+		b.restart(24 * time.Hour)
+		b.automatic("shed", "30")
+		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestNewStateWaitsForALevelsReadBackAndThenForgetsEarlierOrders(t *testing.T) {
+	eachLevel(t, func(b *bench) {
+		b.order("shed", "60")
+		b.want(second, "mw=60", "")
+		b.with(func() { b.dark = "mw" })
+		b.afterADay()
+		b.automatic("shed", "30")
+		b.want(5*second, "", heldBack)
+		b.with(func() { b.dark, b.values["mw"] = "", 0 })
+		b.want(5*second, "mw=30", "")
+	})
+}

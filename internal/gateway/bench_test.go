@@ -109,8 +109,9 @@ type bench struct {
 	stuck bool
 	// witness, if set, is called under mu with each command that leaves and is not refused, before anything moves.
 	witness func(s *site, at string, c field.Command)
-	// saved holds every order.
-	saved []*verify.Outcome
+	// saved holds every order but those of past, which only ReadPast gives, and not while pastUnread is set.
+	saved, past []*verify.Outcome
+	pastUnread  bool
 	// locks holds the claims on the first machine.
 	locks map[string]*site
 }
@@ -264,6 +265,16 @@ func (s *site) Current(ctx context.Context, _ time.Time) error {
 			return ctx.Err()
 		}
 	}
+}
+
+func (s *site) ReadPast(context.Context, time.Time, time.Time) error {
+	var unread bool
+	var past []*verify.Outcome
+	if s.with(func() { unread, past = s.pastUnread, s.past }); unread {
+		return errSilent
+	}
+	s.g.recall(past)
+	return nil
 }
 
 func (s *site) Expires(o *verify.Outcome) time.Time {

@@ -153,6 +153,8 @@ func (g *Gateway) carryOutput(o *output, old oldState, orders map[string]*order)
 		cell := old.cellOf(c.device, c.At, c.Cells[0])
 		if m := old.Outputs[cell]; m != nil && m.Given != nil && o.Level {
 			kept.Given = new(rounded(*m.Given*o.scale) * o.sign)
+		} else if m != nil && o.Level {
+			kept.Given = new(o.Rest)
 		}
 		for _, was := range old.Orders {
 			if p, q := was.Outputs[cell], g.questions[was.Question]; stages[p.Stage] != switchgear.Due && q != nil {

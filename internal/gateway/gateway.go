@@ -27,6 +27,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/settings"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // refusedPause is how long the gateway waits after its host has refused to show motions, or a device has failed to start.
@@ -191,8 +192,12 @@ func (g *Gateway) Summary() string {
 // Run returns nil when ctx ends. It outlasts the failures of devices, of its disk and of its host.
 func (g *Gateway) Run(ctx context.Context) error {
 	defer g.conn.Close()
-	if err := os.MkdirAll(g.mesh.State, 0o700); err != nil {
+	if err := cmp.Or(os.MkdirAll(g.mesh.State, 0o700), g.start()); err != nil {
 		return err
+	}
+	var earlier func([]*verify.Outcome)
+	if g.hasLevels() {
+		earlier = g.recall
 	}
 	var actuators []*actuator.Actuator
 	for i, authority := range g.authorities {
@@ -203,7 +208,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		orders, err := actuator.Open(actuator.Config{
 			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
 			Subject: g.subject, Steps: g.steps, AtLeast: true, Seen: g.enter, Stray: g.noteStray, Missed: func(actuator.Order) {},
-			CaughtUp: func() { g.unread.Add(-1) }, Saved: func(err error) { g.disk.note(file, err) }, Log: g.log,
+			Earlier: earlier, LostSeen: g.hasNewLevel(), CaughtUp: func() { g.unread.Add(-1) }, Saved: func(err error) { g.disk.note(file, err) }, Log: g.log,
 		})
 		if err != nil {
 			return err
@@ -213,7 +218,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	}
 	g.unread.Store(int32(len(actuators)))
 	defer g.machine.release()
-	if err := cmp.Or(g.start(), g.excludeOthers()); err != nil {
+	if err := g.excludeOthers(); err != nil {
 		return err
 	}
 	g.complain(ctx, "the file has a flaw", g.unsound)
@@ -244,6 +249,9 @@ func (g *Gateway) Run(ctx context.Context) error {
 // tasks returns all that runs without a host.
 func (g *Gateway) tasks(ask func(context.Context, *question) error) []func(context.Context) {
 	tasks := []func(context.Context){g.observe, func(ctx context.Context) { g.disk.keep(ctx, g.snapshot) }}
+	if g.hasLevels() {
+		tasks = append(tasks, g.readPast)
+	}
 	for name, device := range g.devices {
 		tasks = append(tasks, func(ctx context.Context) { g.persist(ctx, "device "+name, device.Run) })
 	}
@@ -258,15 +266,13 @@ func (g *Gateway) tasks(ask func(context.Context, *question) error) []func(conte
 	return tasks
 }
 
-func newClock(wall func() time.Time, sources []source) *force.Clock {
-	return force.NewClock(wall, func() (latest time.Time) {
-		for _, s := range sources {
-			if said := s.HostTime(); said.After(latest) {
-				latest = said
-			}
+func (g *Gateway) hostTime() (latest time.Time) {
+	for _, s := range g.sources {
+		if said := s.HostTime(); said.After(latest) {
+			latest = said
 		}
-		return latest
-	})
+	}
+	return latest
 }
 
 // persist outlasts a part that cannot start, such as a server whose port is taken.

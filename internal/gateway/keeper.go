@@ -87,7 +87,7 @@ func (g *Gateway) readBack(ctx context.Context, o *output) {
 		if o.Busy(v) {
 			pause = readEvery / 2
 		}
-		firstTrip := due && !o.Level && c.Stage == switchgear.Due && !v.Standby && o.read.Taken.Before(c.Seen) && c.Trouble == ""
+		firstTrip := due && !o.Level && !c.Closes && c.Stage == switchgear.Due && !v.Standby && o.read.Taken.Before(c.Seen) && c.Trouble == ""
 		wanted = o.readsItself && o.Watching(v) && !firstTrip && (due || time.Since(o.read.Taken) >= pause)
 		o.busyUntil = time.Now().Add(hungAfter)
 	})

@@ -73,3 +73,19 @@ func TestGatewayThatWasDownThroughTheCalmWritesACoilThatStillHoldsTheLastShed(t 
 		})
 	}
 }
+
+func TestCloseByHandIsSentThoughTheCoilIsClearAlready(t *testing.T) {
+	onBench(t, latched, func(b *bench) {
+		standby := b.addRemote(latched)
+		b.order("shed", "30")
+		b.want(time.Minute, "a=1", "")
+		b.closeByHand("feeder")
+		b.want(time.Minute, "a=0", "")
+		b.set("position", 1)
+		b.closeByHand("feeder")
+		b.want(time.Minute, "a=0", unconfirmed)
+		standby.want(0, "", "")
+		b.restart(0)
+		b.want(time.Minute, "", unconfirmed)
+	})
+}

@@ -9,20 +9,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func TestProposalLowersNoUnreadableAmountWhenTheStateIsLost(t *testing.T) {
-	tooltest.ExpectFailure(t, "GW1", `commands "topic=30"`)
-	onBench(t, oldAmount, func(b *bench) {
-		b.order("shed", "60")
-		b.want(second, "topic=60", unconfirmed)
-		b.stop()
-		time.Sleep(24 * time.Hour)
-		b.with(func() { b.saved = nil })
-		b.replace()
-		b.automatic("shed", "30")
-		b.want(5*second, "", heldBack)
-	})
-}
-
 func TestBreakerThatOthersCloseOnAnOrderPagesNobody(t *testing.T) {
 	tooltest.ExpectFailure(t, "GW2", `alarms "mismatched"`)
 	onBench(t, declared[:strings.LastIndex(declared, "close = [")], func(b *bench) {

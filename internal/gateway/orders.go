@@ -24,6 +24,7 @@ var errPruned = errors.New("rounds since the shed were pruned before this gatewa
 // source is one authority's actuator.
 type source interface {
 	Current(ctx context.Context, since time.Time) error
+	ReadPast(ctx context.Context, since, before time.Time) error
 	Trouble() (unjudged []*client.Result, refusal error)
 	Expires(*verify.Outcome) time.Time
 	Proposers(*verify.Outcome) []verify.Proposer

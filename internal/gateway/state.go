@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/force"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 )
 
@@ -113,7 +114,7 @@ func (g *Gateway) loadState() error {
 		if at >= 0 {
 			o.resume(s.Outputs[at], s.Boot != "" && s.Boot == g.state.Boot)
 		}
-		o.since = g.started
+		o.since, o.PastUnread = g.started, o.Level
 	}
 	for _, q := range g.questions {
 		g.resumeWatch(q)
@@ -144,6 +145,6 @@ func (g *Gateway) noteAgent(name string) {
 // start sets the moment from which the gateway answers for its outputs.
 func (g *Gateway) start() error {
 	g.started = time.Now()
-	g.clock = newClock(g.wall, g.sources)
+	g.clock = force.NewClock(g.wall, g.hostTime)
 	return g.loadState()
 }

@@ -337,7 +337,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [PE3](PE3-left-branch-frees-a-cheat.md) | Leaving a branch freed a cheat that had been proved on it | fixed |
 | [PE4](PE4-replace-ends-before-the-copy.md) | `credential --replace` ended before any neighbour had the copy | fixed |
 | [PE5](PE5-sender-moved-back-sends-an-old-message.md) | A sender that was moved back sent an old message after a later one | fixed |
-| [PF1](PF1-restart-with-a-voter-down-bars-restores.md) | With one voter down, another's restart held every restore back | **partly fixed** |
+| [PF1](PF1-restart-with-a-voter-down-bars-restores.md) | With one voter down, another's restart held every restore back | fixed |
 | [PF2](PF2-waiting-handover-holds-restores.md) | While a handover waited, gateways held every restore back | fixed |
 | [PF3](PF3-close-sent-three-times.md) | A close was sent three times onto a fault | fixed |
 | [PF4](PF4-short-restart-repeats-a-pulse.md) | A short restart repeated a pulse within one event | fixed |
@@ -409,7 +409,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QH2](QH2-closing-row-holds-a-shed-back.md) | One row that closes held a whole shed back | fixed |
 | [QH3](QH3-upgrade-bars-an-agents-own-restore.md) | After the upgrade an agent could not restore its own shed | fixed |
 | [QH4](QH4-upgrade-revives-an-operators-shed.md) | The upgrade revived an operator's shed that had been restored | fixed |
-| [GW1](GW1-unreadable-amount-is-lowered.md) | After a lost state, a proposal lowers an amount that cannot be read | **open** |
+| [GW1](GW1-unreadable-amount-is-lowered.md) | After a lost state, a proposal lowers an amount that cannot be read | fixed |
 | [GW2](GW2-false-pages.md) | Three false pages of a gateway | **open** |
 | [QH5](QH5-new-gateway-holds-its-first-amount-back.md) | A new gateway holds an amount back because of an operator's order of any age | fixed |
 | [QH6](QH6-retired-operators-restore-is-forgotten.md) | A new state forgets the restore of an operator who has since been retired | fixed |

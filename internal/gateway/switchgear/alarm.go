@@ -56,7 +56,8 @@ func released(t *Task, v View) bool { return !v.Event && v.Own.Sub(t.Expires) > 
 
 func (o *Output) trouble(t *Task, v View) (kind, why string) {
 	r, over := o.position(v), v.Left(t.Order) == 0
-	unseen := o.Sense == Blind || o.Once || (t.Lowered && !o.showsRest()) || (o.Level && r.Absent)
+	clearAlready := o.Sense == Coil && t.ByHand && !t.raised
+	unseen := o.Sense == Blind || o.Once || (t.Lowered && (clearAlready || !o.showsRest())) || (o.Level && r.Absent)
 	switch {
 	case released(t, v), o.needless(t):
 		return "", ""

@@ -1,7 +1,6 @@
 package switchgear
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -17,7 +16,7 @@ const (
 	noContact  = "it has no status contact to show that a shed opened it. Only an order by hand for this one breaker closes it"
 	onHold     = "an operator has shed, so only an operator restores"
 	manualOnly = "an earlier restore was held back, so only an operator restores"
-	mayLower   = "it may lower what is in effect, and a proposal lowers nothing"
+	mayLower   = "it may lower what is in effect, and a proposal lowers nothing. An operator's order sets it"
 )
 
 // Command is an attempt that is called for.
@@ -221,23 +220,7 @@ func (o *Output) End(c Command, result Result, trouble string, v View) {
 		o.spend(t, v)
 	}
 	if o.Level && (!c.Closes || result == Accepted) {
-		o.Given = new(t.To)
-	}
-}
-
-// noteGiven keeps Given true to the reading, or else to what another process may have written.
-func (o *Output) noteGiven(v View) {
-	if !o.Level {
-		return
-	}
-	if r := v.Position; r.Known && r.Level <= o.Top && o.command == nil {
-		o.Given = new(r.Level)
-		return
-	}
-	for _, t := range o.watched() {
-		if t.Stage == Due && !t.takesBack() && (v.Standby || old(t, v)) && v.Latest.Sub(t.Expires) < watchFor {
-			o.Given = new(max(t.To, *cmp.Or(o.Given, &t.To)))
-		}
+		o.Given, o.written = new(t.To), true
 	}
 }
 

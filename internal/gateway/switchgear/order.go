@@ -151,6 +151,8 @@ type Task struct {
 	before Stage
 	// waits is set while it cannot go for want of news.
 	waits bool
+	// raised is set once the output has read higher than it asks for.
+	raised bool
 }
 
 func (t *Task) elsewhere() bool { return t.Kind == ShedsOthers || t.Kind == RestoresOthers }

@@ -75,8 +75,9 @@ type Output struct {
 	Tasks []*Task
 	// Permit is nil unless a shed of the mesh is known to have raised it.
 	Permit *Permit
-	// Given is the most that a level may have been left with, or nil.
-	Given *float64
+	// Given is the most that a level may have been left with, or nil. PastUnread is set while orders from before the start may add to that.
+	Given      *float64
+	PastUnread bool
 
 	// armed is the permit that the last trip will earn, if the breaker is now seen to open. unarmed is what it was before that trip.
 	armed, unarmed *Permit
@@ -85,6 +86,9 @@ type Output struct {
 	closed  time.Time
 	// low is when it last read Rest.
 	low time.Time
+	// read is the date of a level's last reading, and written is set once this process has set it.
+	read    time.Time
+	written bool
 }
 
 // Take adds an order's task, unless the output has it. One that an edit of the file has changed starts anew.
@@ -174,7 +178,7 @@ func (o *Output) lowers(t *Task, r Reading) bool {
 	case r.Known:
 		return r.Level > t.To
 	}
-	return o.Given != nil && *o.Given > t.To
+	return o.mayExceed(t.To)
 }
 
 // old reports whether an order is from before this gateway became the output's closer. Another process may have carried it out.
@@ -214,6 +218,7 @@ func (o *Output) Observe(v View) {
 			continue
 		}
 		o.inherit(t, v)
+		t.raised = t.raised || (r.Known && r.Level > t.To)
 		if o.shows(t, r) && o.proves(t, v) {
 			t.Stage, t.Trouble = Done, ""
 		} else if t.Stage == Due && !o.overtaken(t) {
@@ -227,11 +232,14 @@ func (o *Output) Observe(v View) {
 	}
 }
 
-// proves reports whether a reading that a task wants is of that task. A latched coil may hold the value of an earlier shed,
-// though a crew has closed the breaker since.
+// proves reports whether a reading that a task wants is of that task. A latched coil may hold the value of an earlier command,
+// though a crew has switched the breaker since.
 func (o *Output) proves(t *Task, v View) bool {
 	if o.Level && v.Position.OnDemand && v.Position.Taken.Before(t.Seen) && !t.takesBack() {
 		return false
+	}
+	if o.Sense == Coil && t.Kind == Close && t.ByHand && !v.Standby {
+		return t.raised
 	}
 	sawItMove := !o.low.IsZero() && t.Seen.Sub(o.low) < o.Within
 	done := func(other *Task) bool { return other.Stage == Done }

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// Expiry undoes nothing, so an order of any age may stand in a level that cannot be read. Only levels need the past.
+
+func (g *Gateway) hasLevels() bool {
+	return slices.ContainsFunc(g.outputs, func(o *output) bool { return o.Level })
+}
+
+// hasNewLevel reports whether the state knows nothing of a level.
+func (g *Gateway) hasNewLevel() bool {
+	return slices.ContainsFunc(g.outputs, func(o *output) bool { return o.Level && o.Given == nil })
+}
+
+// recall takes orders that are older than the state.
+func (g *Gateway) recall(outcomes []*verify.Outcome) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, outcome := range outcomes {
+		given, ok := g.orderIn(outcome)
+		if !ok || !given.Opened.Before(g.clock.Began()) {
+			continue
+		}
+		q := g.questionFor(given.Question)
+		for _, row := range q.switches {
+			row.output.Recall(q.taskFor(row.output, given))
+		}
+	}
+}
+
+// readPast ends the levels' wait for the orders from before the start. Rounds that were pruned unread may have ordered anything.
+func (g *Gateway) readPast(ctx context.Context) {
+	for _, s := range g.sources {
+		for s.ReadPast(ctx, time.Time{}, g.clock.Began()) != nil {
+			if !field.Sleep(ctx, readEvery) {
+				return
+			}
+		}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, o := range g.outputs {
+		for _, s := range g.sources {
+			pruned := s.PrunedBefore()
+			o.Recall(&switchgear.Task{Order: &switchgear.Order{Opened: pruned, Expires: pruned}, To: o.Top})
+		}
+		if o.PastUnread = false; o.Level && o.Given == nil {
+			o.Given = new(o.Rest)
+		}
+	}
+}
