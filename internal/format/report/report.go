@@ -51,8 +51,13 @@ type Report struct {
 	// WatchOnly is set if the gateway sends no command. Its breakers are then reported as they would have been switched.
 	WatchOnly bool `json:"watchOnly,omitempty"`
 	// Differs says how the gateway's file differs from the signed feeder table, if it does.
-	Differs  []string  `json:"differs,omitempty"`
-	Breakers []Breaker `json:"breakers"`
+	Differs []string `json:"differs,omitempty"`
+	// Steps holds the slot of each authority's newest step that the gateway has seen, and Refused why it does not obey one of those.
+	Steps   map[string]uint64 `json:"steps,omitempty"`
+	Refused string            `json:"refused,omitempty"`
+	// Orders holds the slot of each authority's newest order that is on the gateway's disk.
+	Orders   map[string]uint64 `json:"orders,omitempty"`
+	Breakers []Breaker         `json:"breakers"`
 }
 
 // Breaker is named as in the gateway's file, and so as in the feeder table.
