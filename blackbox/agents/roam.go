@@ -25,11 +25,12 @@ func (l *Load) roam(a *site.Authority, started func()) {
 		ctx, cancel := context.WithTimeout(l.listening, longPoll)
 		reply, err := client.Service(h.reads, h.Viewer, qmeshv1connect.NewAgentServiceClient).Poll(ctx, connect.NewRequest(request))
 		cancel()
-		gap := connect.CodeOf(err) == connect.CodeDataLoss
-		if isRefusal(err) || gap && !l.mayHavePruned(err) {
-			l.refused(h, "Poll with another host's cursor", err)
+		const call = "Poll with another host's cursor"
+		if isRefusal(err) {
+			l.refused(h, call, err)
 		}
-		if gap { // The message ends with the cursor that goes on.
+		if connect.CodeOf(err) == connect.CodeDataLoss { // The message ends with the cursor that goes on.
+			l.addGap(h, call, err)
 			request.Cursor = err.Error()[strings.LastIndex(err.Error(), " ")+1:]
 		}
 		if err == nil {

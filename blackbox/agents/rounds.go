@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
-	"strconv"
 	"strings"
 	"time"
 
@@ -188,12 +187,6 @@ func choose(m *client.Motion) []string {
 	return []string{option}
 }
 
-// mayHavePruned reports whether a gap is blamed on pruning, in an authority that this site prunes. The judge decides which rounds a follower may miss there.
-func (l *Load) mayHavePruned(gap error) bool {
-	says := func(words string) bool { return strings.Contains(gap.Error(), words) }
-	return l.site.Wide() && says("have pruned") && (len(l.site.Archivers) > 0 || says(strconv.Quote(site.Pruned)))
-}
-
 // follow records a host's results and alarms, and calls started once it is sure to miss none.
 func (l *Load) follow(h *host, started func()) {
 	defer started()
@@ -204,7 +197,8 @@ func (l *Load) follow(h *host, started func()) {
 		}
 	}
 	for events, err := range h.first(h.rounds).Follow(l.listening, interest) {
-		if errors.Is(err, client.ErrGap) && l.mayHavePruned(err) {
+		if errors.Is(err, client.ErrGap) {
+			l.addGap(h, "Follow", err)
 			continue
 		}
 		if err != nil {

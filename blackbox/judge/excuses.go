@@ -18,13 +18,14 @@ const (
 	paused        excuse = "its host was paused"
 	pruned        excuse = "it may have been pruned"
 	outsideLoad   excuse = "an intruder saved it outside the load"
-	earlyGap      excuse = "its gap came first, which no-early-gap judges"
+	earlyGap      excuse = "its gap came first, after a slow round trip, which no-early-gap judges"
+	prunedGap     excuse = "a follower's gap names only what may be pruned on every host"
 	unheard       excuse = "no quorum heard of it"
 )
 
 // ceilings give the share of one check's cases, in percent, for which an excuse may be used. Above that, the check is broken.
 var ceilings = map[excuse]int{
-	notJoined: 70, noQuorum: 85, noSpareQuorum: 50, notRunning: 60, diskLost: 25, paused: 10, pruned: 75, outsideLoad: 10, unheard: 10, earlyGap: 0,
+	notJoined: 70, noQuorum: 85, noSpareQuorum: 50, notRunning: 60, diskLost: 25, paused: 10, pruned: 75, outsideLoad: 10, unheard: 10, earlyGap: 0, prunedGap: 1,
 }
 
 // freeExcuses are allowed besides, since a share of a few cases says little.

@@ -12,14 +12,17 @@ import (
 
 // mayBePruned reports whether, at some time, the operator or the archivers could have had a slot deleted.
 func (r *run) mayBePruned(slot record.Slot, at time.Duration) bool {
-	olderThan := func(t time.Duration) bool {
-		return slot.Number <= r.site.Authority(slot.Authority).SlotAt(r.Start.Add(t))
-	}
-	if len(r.site.Archivers) > 0 && olderThan(at-site.ArchiverKeep) {
-		return true
-	}
+	return len(r.site.Archivers) > 0 && r.beganBy(slot, at-site.ArchiverKeep) || r.operatorMayHavePruned(slot, at)
+}
+
+// operatorMayHavePruned is mayBePruned for the operator alone, whose pruning leaves no copy on any host.
+func (r *run) operatorMayHavePruned(slot record.Slot, at time.Duration) bool {
 	return slot.Authority == site.Pruned && slot.Number < r.Archive.Below &&
-		slices.ContainsFunc(r.Prunes, func(p record.Interval) bool { return p.From < at && olderThan(min(at, p.To)-site.Keep) })
+		slices.ContainsFunc(r.Prunes, func(p record.Interval) bool { return p.From < at && r.beganBy(slot, min(at, p.To)-site.Keep) })
+}
+
+func (r *run) beganBy(slot record.Slot, at time.Duration) bool {
+	return slot.Number <= r.site.Authority(slot.Authority).SlotAt(r.Start.Add(at))
 }
 
 // archivedForGood reports whether "archived" is a right answer even in a healthy mesh. That takes the operator's pruning,

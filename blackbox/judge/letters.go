@@ -158,11 +158,18 @@ func (r *run) plainLifetime(v *Verdict) { r.letterLifetimes(v, true) }
 
 func (r *run) letterLifetimes(v *Verdict, slow bool) {
 	r.eachPair(func(p *record.Pair, name string) {
+		var seen trips
+		for _, l := range p.Letters {
+			if l.Final == client.MessageConsumed {
+				seen = append(seen, record.Interval{From: l.Called, To: l.FinalAt})
+			}
+		}
 		for n, l := range p.Letters {
 			if l.Final != 0 && !v.excuses(diskLost, r.lostDisk(p.From, l.Called, l.FinalAt)) {
 				early := l.Final != client.MessageConsumed && l.FinalAt < l.Called+l.Expiry
 				gapFirst := early && slices.ContainsFunc(p.Arrivals, func(a record.Arrival) bool { return a.Gap > 0 && a.At < l.FinalAt && covers(a, l) })
-				v.wantOr(!early, earlyGap, slow && gapFirst, "%s: letter %d, sent at %v for %v, was %v at %v", name, n, l.Called, l.Expiry, l.Final, l.FinalAt)
+				v.wantOr(!early, earlyGap, slow && gapFirst && seen.explain(record.Interval{From: l.Called, To: l.FinalAt}, l.Expiry),
+					"%s: letter %d, sent at %v for %v, was %v at %v", name, n, l.Called, l.Expiry, l.Final, l.FinalAt)
 			}
 		}
 	})

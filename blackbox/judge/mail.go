@@ -110,9 +110,16 @@ func (r *run) noEarlyGap(v *Verdict) {
 }
 
 func (r *run) streamLifetimes(v *Verdict, slow bool) {
+	seen := map[*record.Stream]trips{}
+	r.eachMessage(func(s *record.Stream, _ string, f fate) {
+		if f.last.State == client.MessageConsumed {
+			seen[s] = append(seen[s], record.Interval{From: f.At, To: f.last.At})
+		}
+	})
 	r.eachOfARunningHost(v, func(s *record.Stream, name string, f fate) {
 		if f.taken {
-			v.wantOr(f.last.State == client.MessageConsumed || f.last.At >= f.At+s.Expiry, earlyGap, slow && f.gapFirst,
+			early := f.last.State != client.MessageConsumed && f.last.At < f.At+s.Expiry
+			v.wantOr(!early, earlyGap, early && slow && f.gapFirst && seen[s].explain(record.Interval{From: f.At, To: f.last.At}, s.Expiry),
 				"%s #%d, sent at %v for %v, was %v at %v. %s", name, f.number, f.At, s.Expiry, f.last.State, f.last.At, f.last.Reason)
 		}
 	})

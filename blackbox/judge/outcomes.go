@@ -192,6 +192,9 @@ func (r *run) followedOnce(v *Verdict) {
 			v.want(outcomes(key) < 2, "%v: the follower on %s got its failure %d times", key.Slot, r.name(key.host), outcomes(key))
 		}
 	}
+	for _, gap := range r.Gaps {
+		v.wantOr(false, prunedGap, r.pruningExplains(gap), "at %v %s told a follower of a gap from slot %d to %v; for pruning: %t", gap.At, r.name(gap.Host), gap.First, gap.Last, gap.Pruned)
+	}
 	had := map[[2]int]bool{}
 	for _, alarm := range r.Alarms {
 		key := [2]int{alarm.Host, alarm.Evidence}

@@ -25,6 +25,7 @@ type Record struct {
 	Motions   []Motion
 	Votes     []Vote
 	Results   []Result
+	Gaps      []Gap
 	Alarms    []Alarm
 	Evidence  []Evidence
 	Streams   []*Stream
@@ -126,6 +127,15 @@ type Result struct {
 	Votes      []uint32
 	Reason     string
 	Evidence   int // a place in Record.Evidence, counted from 1; 0 for none
+}
+
+// Gap is a host's word to a follower that it may have missed the outcomes of some slots.
+type Gap struct {
+	Host   int
+	At     time.Duration
+	First  uint64
+	Last   Slot
+	Pruned bool // the host gave that as the cause
 }
 
 // Alarm is a proof or a twin alarm as a host reported it.
