@@ -72,6 +72,7 @@ func Run(p *plan.Plan, record *history.Record, verifier Verifier) *Result {
 	j.checkProofs()
 	j.checkSlots()
 	j.noteRequests()
+	j.measureMachines()
 	j.checkRounds()
 	j.measureRecovery()
 	j.checkTwins()

@@ -69,7 +69,8 @@ func scaled(byHost map[int]float64, by float64) []float64 {
 	return values
 }
 
-func (j *judge) measureCost() {
+// measureMachines finds when hosts were short of processor time, which the checks of rounds and messages go by.
+func (j *judge) measureMachines() {
 	r, duration := j.result, j.plan.Scenario.Duration
 	for _, m := range j.record.Machines {
 		r.count("hosts", len(m.Hosts))
@@ -81,15 +82,30 @@ func (j *judge) measureCost() {
 	if j.record.LabCPU > 0 {
 		r.ratio("cost.lab_cpu", float64(j.record.LabCPU), float64(duration))
 	}
+	if usage := j.usage(); usage != nil {
+		j.measurePeriods(func(within span) map[int]float64 { return growth(usage, usageOrigin, cpuOf, within) })
+	}
+}
 
+// usage returns the samples of each process, or nil if none has two.
+func (j *judge) usage() [][]history.Usage {
 	usage := byProcess(j.record.Usage, usageOrigin)
 	if !slices.ContainsFunc(usage, func(samples []history.Usage) bool { return len(samples) > 1 }) {
+		return nil
+	}
+	return usage
+}
+
+func cpuOf(u history.Usage) int64 { return int64(u.CPU) }
+
+func (j *judge) measureCost() {
+	r, duration, usage := j.result, j.plan.Scenario.Duration, j.usage()
+	if usage == nil {
 		return
 	}
 	used := func(count func(history.Usage) int64) map[int]float64 {
 		return growth(usage, usageOrigin, count, span{0, duration})
 	}
-	cpuOf := func(u history.Usage) int64 { return int64(u.CPU) }
 	cpu := used(cpuOf)
 	sent := used(func(u history.Usage) int64 { return u.LinkBytes })
 	written := used(func(u history.Usage) int64 { return u.DiskBytes })
@@ -99,7 +115,6 @@ func (j *judge) measureCost() {
 	}
 	r.ratio("cost.cpu_per_host", total(cpu), float64(len(cpu))*float64(duration))
 	r.Figures["cost.cpu_busiest_host"] = slices.Max(scaled(cpu, 1/float64(duration)))
-	j.measurePeriods(func(within span) map[int]float64 { return growth(usage, usageOrigin, cpuOf, within) })
 	r.ratio("cost.cpu_ms_per_round", total(cpu)/float64(time.Millisecond), r.Figures["rounds.due"])
 	r.distribution("cost.rss_mib", scaled(rss, 1.0/(1<<20)))
 	// No host runs without writing or sending, so all zeros mean that the system does not count them.

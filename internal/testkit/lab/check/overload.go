@@ -31,10 +31,17 @@ func (j *judge) excuseForRefusal(round Round) *excuse {
 		return nil
 	case slices.ContainsFunc(j.stallEnds(), justBefore):
 		return refusedAfterStall
-	case j.plan.Scenario.Overload == scenario.OverloadLasting:
+	case j.plan.Scenario.Overload == scenario.OverloadLasting && j.openersShortOfCPU(round):
 		return refusedInOverload
 	}
 	return nil
+}
+
+// openersShortOfCPU reports whether the system showed one of an authority's hosts to be out of CPU, in a round's period or just before.
+func (j *judge) openersShortOfCPU(round Round) bool {
+	return slices.ContainsFunc(j.plan.Authorities[round.Authority].Hosts, func(host int) bool {
+		return j.shortOfCPU(host, round.Opens) || j.shortOfCPU(host, max(round.Opens+j.plan.Scenario.Voting.Period, settleTime)) // The warm-up is not measured.
+	})
 }
 
 // stallEnds returns when each pause of over a third of the hosts ended.

@@ -23,6 +23,23 @@ func (s *story) refuseRounds(overloaded bool, when func(*told) bool) {
 	}
 }
 
+// fullUntil has the system show the hosts to fill the machine's two cores for a time, and to be idle afterwards.
+func (s *story) fullUntil(end history.Time) func(*history.Record) {
+	return func(r *history.Record) {
+		used := 2 * end / history.Time(len(s.plan.Hosts))
+		for host := range s.plan.Hosts {
+			r.Usage = append(r.Usage, history.Usage{Host: host}, history.Usage{Host: host, At: end, CPU: used}, history.Usage{Host: host, At: 30 * second, CPU: used})
+		}
+	}
+}
+
+func TestRefusalWithCoresToSpareIsNotExcused(t *testing.T) {
+	s := newStory(t, smallMesh, "overload=lasting")
+	s.refuseRounds(true, func(r *told) bool { return r.Number%2 == 1 })
+	r := s.judge(s.fullUntil(6 * second))
+	s.want(r, []string{"L1"}, figures{"rounds.refused": 5, "excuses.refused_in_overload": 3, "rounds.owed_missed": 2})
+}
+
 func TestOnlyAnOpenRefusalUnderLastingOverloadIsExcused(t *testing.T) {
 	for _, c := range []struct {
 		overload string
@@ -37,7 +54,7 @@ func TestOnlyAnOpenRefusalUnderLastingOverloadIsExcused(t *testing.T) {
 	} {
 		s := newStory(t, smallMesh, "overload="+c.overload)
 		s.refuseRounds(c.openly, func(r *told) bool { return r.Number%2 == 1 })
-		s.want(s.judge(), c.broken, c.want)
+		s.want(s.judge(s.fullUntil(20*second)), c.broken, c.want)
 	}
 }
 
@@ -64,18 +81,18 @@ func TestRefusalsAreExcusedForTwoPeriodsAfterAStall(t *testing.T) {
 func TestOverloadMayStarveNoAuthority(t *testing.T) {
 	s := newStory(t, smallMesh, "overload=lasting", "voting.authorities=2")
 	s.refuseRounds(true, func(r *told) bool { return r.Authority == 1 })
-	s.want(s.judge(), []string{"L1"}, figures{"rounds.starved": 1, "rounds.owed_missed": 0})
+	s.want(s.judge(s.fullUntil(20*second)), []string{"L1"}, figures{"rounds.starved": 1, "rounds.owed_missed": 0})
 
 	s = newStory(t, smallMesh, "overload=lasting", "voting.authorities=2")
 	s.refuseRounds(true, func(r *told) bool { return r.Number%2 == r.Authority })
-	s.want(s.judge(), nil, figures{"rounds.starved": 0})
+	s.want(s.judge(s.fullUntil(20*second)), nil, figures{"rounds.starved": 0})
 }
 
 func TestAnExcuseOverItsCeilingMissesAGoal(t *testing.T) {
 	for goal, status := range map[string]int{"": StatusGoalMissed, "[expect]\nexcuses.refused_in_overload = \"<= 11\"": StatusOK} {
 		s := newStory(t, smallMesh+goal, "overload=lasting")
 		s.refuseRounds(true, func(*told) bool { return true })
-		if r := s.judge(); r.Status() != status {
+		if r := s.judge(s.fullUntil(20 * second)); r.Status() != status {
 			t.Errorf("with %q: status %d, goals %+v and %+v", goal, r.Status(), r.Goals, r.Violations)
 		}
 	}
@@ -109,7 +126,7 @@ func TestAFullMachineExplainsLatenessAndNoWrongAnswer(t *testing.T) {
 	} {
 		s := newStory(t, smallMesh)
 		s.onRound(3, change)
-		r := s.judge(func(r *history.Record) { r.Usage = []history.Usage{{}, {At: 20 * second, CPU: 40 * second}} })
+		r := s.judge(s.fullUntil(20 * second))
 		if r.Status() != status || len(r.Violations) == 0 {
 			t.Errorf("want status %d, got %d with %+v", status, r.Status(), r.Violations)
 		}
@@ -132,6 +149,6 @@ func TestAStandbyThatIsRefusedForOverloadIsNoExcuseOfItsOwn(t *testing.T) {
 				}
 			})
 		}
-		s.want(s.judge(), broken, figures{"rounds.refused": 5, "excuses.others_turn": 0})
+		s.want(s.judge(s.fullUntil(20*second)), broken, figures{"rounds.refused": 5, "excuses.others_turn": 0})
 	}
 }
