@@ -44,6 +44,8 @@ type post struct {
 	heldUntil time.Duration
 	// outboxesLost has the places in past.lostDisks where a host lost nothing else.
 	outboxesLost []int
+	// disksAtDelivery gives the length of past.lostDisks when each host last handed over another host's message.
+	disksAtDelivery map[core.HostID]int
 	// lives has each host's last, and heads the last message to arrive between two hosts.
 	lives map[core.HostID]*hostLife
 	heads map[[2]core.HostID]*letter
@@ -89,7 +91,7 @@ func newPost(w *world, random *rand.Rand) *post {
 	return &post{
 		w: w, cursors: map[core.HostID][]mailbox.Position{}, reached: map[mailbox.Stream]uint64{}, had: map[mailbox.Stream]uint64{},
 		furthest: map[core.HostID]time.Duration{}, setBack: map[core.HostID]time.Duration{},
-		lives: map[core.HostID]*hostLife{}, heads: map[[2]core.HostID]*letter{},
+		lives: map[core.HostID]*hostLife{}, disksAtDelivery: map[core.HostID]int{}, heads: map[[2]core.HostID]*letter{},
 		careless:  pick(random, nobody, nobody, core.HostID(random.IntN(4))),
 		away:      map[*node.Node]func(){},
 		awayOneIn: pick(random, 1, 3, 1000, 1000), small: random.IntN(2) == 0,
@@ -367,6 +369,9 @@ func (p *post) arrive(id int, marked bool) {
 		w.broke("M1", "host %d delivered message %d after a later one from its sender", l.to, id)
 	}
 	l.arrived, p.heads[[2]core.HostID{l.from, l.to}] = true, l
+	if l.from != l.to {
+		p.disksAtDelivery[l.to] = len(w.past.lostDisks)
+	}
 	w.count("messages delivered")
 }
 

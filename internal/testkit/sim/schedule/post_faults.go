@@ -109,9 +109,12 @@ func (p *post) leaveAStaleCopy(from, _ core.HostID) {
 	}, send, func() { p.swapDisk(receiver, receiver.Disk, true) }, ask, ask, func() { p.swapDisk(receiver, backup, false) })
 }
 
-func (p *post) lostWholeDisk(host core.HostID) bool {
+func (p *post) lostWholeDisk(host core.HostID) bool { return p.lostWholeDiskSince(host, 0) }
+
+// lostWholeDiskSince leaves out so many of past.lostDisks.
+func (p *post) lostWholeDiskSince(host core.HostID, disks int) bool {
 	for at, loser := range p.w.past.lostDisks {
-		if loser == host && !slices.Contains(p.outboxesLost, at) {
+		if loser == host && at >= disks && !slices.Contains(p.outboxesLost, at) {
 			return true
 		}
 	}

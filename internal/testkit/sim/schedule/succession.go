@@ -171,24 +171,40 @@ func (s *succession) retire() {
 // lockStaysOpen reports whether an ended term has locked a tally in a slot that nobody can close. Its locks may be all that is left of that tally,
 // so no later voter may say that it has all history.
 func (s *succession) lockStaysOpen() bool {
-	locksATally := func(q *question) bool { return q.kind == quorum.CallCommit && q.call.Value.Saved() }
-	decided := func(slot uint64) bool {
-		return slices.ContainsFunc(s.hosts, func(h core.HostID) bool { return s.Hosts[h].Node.Rounds.History.Log(s.id).Decided(slot) })
+	locksATally := func(q *question) bool {
+		return q.kind == quorum.CallCommit && q.call.Value.Saved() && slices.ContainsFunc(s.hosts, q.signedBy)
 	}
 	for _, b := range s.ledger.books {
 		ended := b.Slot.Authority == s.id && (b.Slot.Term < s.spec().Term || s.spec().Retired)
-		if ended && slices.ContainsFunc(b.questions, locksATally) && !decided(b.Slot.Number) && !s.closable(s.hosts, b.Slot.Number) {
+		if ended && slices.ContainsFunc(b.questions, locksATally) && !s.decidedAnywhere(b.Slot.Number) && !s.closable(s.hosts, b.Slot.Number) {
 			return true
 		}
 	}
 	return false
 }
 
+// holdsEveryTally reports whether a host's store has the outcome of each slot that any host has saved, unless it is pruned.
+func (s *succession) holdsEveryTally(host core.HostID) bool {
+	own := s.Hosts[host].Node.Rounds.History.Log(s.id)
+	saves := func(q *question) bool { return q.decisive && q.call.Value.Saved() }
+	for _, b := range s.ledger.books {
+		lacks := b.Slot.Authority == s.id && !own.Decided(b.Slot.Number) && !own.Archived(b.Slot.Number)
+		if lacks && slices.ContainsFunc(b.questions, saves) && s.decidedAnywhere(b.Slot.Number) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *succession) decidedAnywhere(slot uint64) bool {
+	return slices.ContainsFunc(s.hosts, func(h core.HostID) bool { return s.Hosts[h].Node.Rounds.History.Log(s.id).Decided(slot) })
+}
+
 // demandHistory waits for each host to say that it has caught up, and then looks into its store.
 func (s *succession) demandHistory(hosts ...core.HostID) {
 	for _, host := range hosts {
 		log := s.Hosts[host].Node.Rounds.History.Log(s.id)
-		if !s.await(func() bool { return !log.CatchingUp() || !s.Hosts[host].Node.Rounds.Serves(s.id) }) && !s.excuses(lockLeftOpen, s.lockStaysOpen()) {
+		if !s.await(func() bool { return !log.CatchingUp() || !s.Hosts[host].Node.Rounds.Serves(s.id) }) && !s.excuses(lockLeftOpen, s.lockStaysOpen() && s.holdsEveryTally(host)) {
 			s.broke("T2", "host %d never catches up, although all hosts are well", host)
 		}
 		for _, m := range s.saved {

@@ -3,18 +3,30 @@ package schedule
 import (
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// awaitsProofs reports whether a message's receiver may rightly hold it back: it has lost its whole disk, and
-// the other healthy hosts are too few to rule out that its sender is a culprit. A host that takes such messages all the same is not excused.
+// awaitsProofs reports whether a message's receiver may rightly hold it back: it has lost its whole disk, has handed over no other host's
+// message since, and the healthy hosts are too few to rule out that the sender is a culprit. A host that says it knows is not excused.
 func (p *post) awaitsProofs(l *letter, healthy []core.HostID) bool {
-	others := -1
-	for _, h := range p.w.originals() {
-		if p.w.chain.Latest().Active(h.ID) {
+	held := l.from != l.to && !p.w.Hosts[l.to].Node.Quarantine.Informed()
+	return held && p.lostWholeDiskSince(l.to, p.disksAtDelivery[l.to]) && !p.w.enoughWitnesses(l.to, healthy)
+}
+
+// enoughWitnesses reports whether the other healthy hosts are over a third of those not known to be culprits, or make a quorum with this one.
+func (w *world) enoughWitnesses(host core.HostID, healthy []core.HostID) bool {
+	const fewest = 2
+	m, others, witnesses := w.chain.Latest(), 0, len(healthy)-1
+	for _, h := range w.originals() {
+		holdsProof := func(holder core.HostID) bool { return w.Hosts[holder].Node.Quarantine.Quarantined(h.ID) }
+		if h.ID != host && m.Active(h.ID) && !slices.ContainsFunc(healthy, holdsProof) {
 			others++
 		}
 	}
-	tooFew := len(healthy)-1 < min(others, max(2, others/3+1))
-	return l.from != l.to && slices.Contains(healthy, l.to) && p.lostWholeDisk(l.to) && tooFew && !p.w.Hosts[l.to].Node.Quarantine.Informed()
+	completesQuorum := func(a authority) bool {
+		b := w.ledger.book(tally.Slot{Authority: a.id, Term: a.spec().Term})
+		return m.VotesIn(host, a.id) && b.share(func(h core.HostID) bool { return slices.Contains(healthy, h) }).quorum()
+	}
+	return witnesses >= min(others, max(fewest, others/3+1)) || witnesses >= fewest && slices.ContainsFunc(w.authorities(), completesQuorum)
 }
