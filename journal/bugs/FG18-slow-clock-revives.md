@@ -6,11 +6,11 @@ State: fixed
 - **How it showed.** A breaker was closed 12 s after its order's expiry, and after another authority's newer open.
 - **Cause.** Only the wall clock ended an order, and one that was dated ahead was kept from the ledger.
 - **Fix.** `internal/force` gives an order a second end, by elapsed time, which is stored once it has passed. The host's clock can end an order too, and never begin one. An order that is dated ahead supersedes at once, and pages while it waits.
-- **Test.** `TestClockThatIsSetBackRevivesNoOrder`, `TestSlowClockObeysNoOrderThatOneDatedAheadHasOvertaken`, `TestOrderFromClocksThatRanAheadOutranksNoTrueOne`, `TestNoOldOrderPassesForANewOne`.
+- **Test.** `TestClocksThatAreSetBackReviveNoOrder`, `TestSlowClockObeysNoOrderThatOneDatedAheadHasOvertaken`, `TestOrderFromClocksThatRanAheadOutranksNoTrueOne`, `TestNoOldOrderPassesForANewOne`.
 - **Cost.** While a host's clock is ahead by more than an order's validity, its gateway pages and does not obey.
 - **Tried and dropped.** Fixing the elapsed end by this machine's clock alone: a jump ahead at the first sight then ended the order for good.
 - **What is left.** The program was down while the order expired, its clock and its host's are both slow, and the host hears no neighbour with a better one. The order then comes as if it were in force.
-  `TestOrderThatExpiredWhileAllClocksStoodStillIsNotHandedOver` is expected to fail.
+  Its expected failure became `TestOrderFromBeforeABootComesOnlyOnTheWordOfAVoterThatHasNotBooted`.
 - **Why that has no fix.** Elapsed time is not counted while a machine is off. An hour's outage with clocks that stood still gives the same files, clocks and answers as a quick reboot with true clocks,
   after which an order in force must be carried out. To wait for a neighbour's clock would lose the sheds of a host that is cut off, and would not help where the neighbours are as slow.
 

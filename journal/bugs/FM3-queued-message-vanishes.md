@@ -28,7 +28,7 @@ A former host is now told of room whatever it last sent (`TestPairThatWaitedForR
 
 **Why no fix covers all of that.** Take an old host that is cut off and holds "open", and one that is cut off and holds nothing. Every other host has the same disk and inputs in both.
 A gap ahead of "close" is false in the second. Delivering "close" with none makes the gap late in the first. Holding it back until the old host speaks would stop a sender for good once that host is dead, which is the usual reason for a move.
-`TestGapFromAFormerHostThatIsCutOffComesAheadOfLaterMessages` is an expected failure.
+Its expected failure became `TestFormerHostThatIsCutOffLeavesAMarkAndThenAGap`.
 
 **An attempt that failed.** Neighbours kept a note of what a linked host had queued; [KW8](KW8-queued-on-a-lost-disk.md) has the design and its results. With the old host dead and the sender moved, the gap then came, but behind "close".
 And a repeat from the new host after 40 s, which arrives today, became a gap. It was taken out again.

@@ -27,4 +27,4 @@ an agent may ask for any receipt that its host remembers, so all of those must o
 Nor did we bound what a sender's host lets out ahead of the confirms. Messages past that bound would stay on one disk for as long as their receiver is away, so a vague receipt would be traded for a loss.
 
 **What is left.** If the receiver's disk is lost with over 2,048 gaps that the sender's host has not heard of, the cursor alone tells of them. The messages between the oldest end `undeliverable`, with "may have arrived".
-No cursor of bounded size can do better ([mail-limits.md](../mail-limits.md#more-gaps-than-a-cursor-lists)). `TestCursorAloneTellsOfEveryConfirmedMessage` is an expected failure. Version 3's library has a lower bound: [SC4](SC4-old-library-joins-gaps.md).
+No cursor of bounded size can do better ([mail-limits.md](../mail-limits.md#more-gaps-than-a-cursor-lists)). Its expected failure became `TestCursorAloneTellsOfTheMessagesBetweenItsLastGaps`. Version 3's library has a lower bound: [SC4](SC4-old-library-joins-gaps.md).

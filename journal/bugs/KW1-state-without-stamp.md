@@ -6,5 +6,5 @@ State: fixed
 - **How it showed.** A tripped breaker was closed again.
 - **Cause.** The missing stamp looked like an upgrade.
 - **Fix.** A close from before the start is held back whatever the folder says: see [KW2](KW2-snapshot-repeats.md). The file also says that it had a stamp.
-- **Test.** `TestLostStateFolderClosesNoBreakerAgainAndStillSheds`, `TestOlderCopyOfTheStateFolderRepeatsNoCommand`.
+- **Test.** `TestCloseFromBeforeTheStartIsHeldBack`, `TestPermitEndsWithAnySignOfAnotherHand`, `TestShedInForceIsTrippedAfterAnyLossOfStateUnlessTheBreakerReadsOpen`, `TestProposalLowersNoAmountThatALostOrOlderStateLacks`.
 - **Cost.** That of KW2.

@@ -8,6 +8,6 @@ The cause and the fix are those of [FH1](FH1-moved-authority-leaves-its-history.
 
 No fix is possible where a quorum loses its disks at once while every other holder is silent: that is byte for byte the first start of a network with an absent voter.
 
-**Test.** `TestVotersThatLostTheirDisksTogetherSaveNoIDAgain`, `TestNewDiskVotesOnAThirdsWordAndIsWholeOnAQuorums`, `TestNewDiskVotesPastADeadVoterButWaitsForItToBeWhole`.
+**Test.** `TestVotersThatLostTheirDisksTogetherSaveNoIDAgain`, `TestNewDiskHasTheIDsAndIsWholeOnlyOnItsRefereesWord`, `TestNewDiskVotesPastADeadVoterButWaitsForItToBeWhole`.
 
 **Cost.** Those of [FH1](FH1-moved-authority-leaves-its-history.md).

@@ -15,7 +15,7 @@ So after a crash such a message was never `queued` or seen, and is a new one.
 Only a second copy tells them apart, and the receipt for that is `acknowledged`. Withholding `queued` until then would refuse messages for a host that is down, which is promised to work.
 For the same reason nothing keeps the place of such a message, if its agent sends later ones before it repeats it.
 
-`TestQueuedMessageThatGoesWithItsDiskLeavesAGap` is the expected failure. `TestMessageThatItsHostNeverWroteIsNotGivenUpEarly` shows the part that is fixed.
+Its expected failure became `TestLossThatLeavesNoGapMarksTheNextMessage`. `TestMessageThatItsHostNeverWroteIsNotGivenUpEarly` shows the part that is fixed.
 
 **An attempt for a host that is linked.** After each sync the host told its neighbours how far the session went. They kept that in memory, unsigned, and told the receiver's host every 10 s, as a [former host](TA2-receiver-moves-and-a-disk-is-lost.md) does.
 We played it in the simulator, with the receiver's host down while "open" was queued, and took it out again.

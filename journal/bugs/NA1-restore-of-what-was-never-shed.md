@@ -6,5 +6,5 @@ State: fixed
 - **How it showed.** A breaker of the 60 MW stage, opened by hand, was closed after an event of 30.
 - **Cause.** Every row of a restore was written.
 - **Fix.** See [FG4](FG4-second-restore.md).
-- **Test.** `TestProposalRestoresNothingThatNoOrderHasShed`.
+- **Test.** `TestRestoreLeavesABreakerThatNoOrderHasShed`.
 - **Cost.** None that is known.

@@ -6,5 +6,5 @@ State: fixed
 - **How it showed.** They were logged as confirmed.
 - **Cause.** It passed for a larger amount.
 - **Fix.** A device's word for no value is no amount.
-- **Test.** `TestSmallerOrderIsWrittenOnceTheLargerIsGone`.
+- **Test.** `TestProposalOnlyRaisesALevelAboveItsReadBack`, `TestOperatorSetsALevelBothWaysAndLowersItOnce`, `TestRegisterThatReadsBeyondEveryStepSwallowsNoProposal`.
 - **Cost.** None that is known.

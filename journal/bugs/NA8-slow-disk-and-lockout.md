@@ -6,5 +6,5 @@ State: fixed
 - **How it showed.** Each sync took 1.5 s.
 - **Cause.** The lockout was read before the sync, which also held up the device's polls.
 - **Fix.** The record is made once the device is reached, off its link. The lockout is read last.
-- **Test.** `TestLockoutThatIsSetWhileACommandIsRecordedBarsIt`.
+- **Test.** `TestCloseGivesWayToAShedOrALockoutThatComesWhileItIsRecorded`.
 - **Cost.** Each command takes two turns on its link.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A neighbour hands a new copy back once it is synced, and the command waits for that. It does not wait if no neighbour is linked, or for over 3 s: the credential has ended either way, and KS4 has what stays.
 
-**Test.** `TestReplacementWaitsForALinkedNeighboursDisk`. In the first script the credential now ends 0.1 s after the restored host is ready, in 2 of 2 runs.
+**Test.** `TestReplacementWaitsForALinkedNeighboursDiskAndABlankStoreForItsWord`. In the first script the credential now ends 0.1 s after the restored host is ready, in 2 of 2 runs.
 
 **Cost.** The command takes one more round trip and sync.

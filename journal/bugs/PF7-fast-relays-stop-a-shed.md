@@ -11,7 +11,7 @@ State: fixed
 - **A host with no vote.** One that starts while its neighbours are ahead cannot tell that from a slow start of its own. It asks all voting hosts for their time, and over half of them bear its clock out (`watch/voters.go`).
   The tests are in `watch/voters_test.go`. It costs two more kinds of packet, which an earlier release ignores, and an order may still page in the second or so before the answers.
 - **What is left.** Half of the mesh's voting hosts are down or ahead as well, or the host's only vote is in an authority that is idle. Its gateway then pages, and does not obey until the clocks agree.
-  `TestOutsiderThatStartsAmongFastRelaysKeepsItsTrueTimeThoughMostVotersOfOtherAuthoritiesAreDown` is expected to fail.
+  Its expected failure became `TestOutsiderAmongFastRelaysIsBorneOutByOneAuthorityThatHasNotBootedWithIt`.
 - **Not taken.** To let one authority's quorum, or most of those who answer, suffice. A small authority can share a power cut with the host, and start with the same stopped clock. An expired order would then run.
   Or to count the neighbours only for orders from before the start, by this machine's clock. A clock that resumes where it stopped dates the orders of its downtime after the start.
 

@@ -16,7 +16,7 @@ State: a limit
 
 **Cost.** None, but a program that follows the old recipe must be changed by two lines to be safe.
 
-**What is left.** A program that follows the old recipe still loses the message. `TestReceiverThatConfirmsBeforeItStoresItsCursorLosesNothing` is an expected failure.
+**What is left.** A program that follows the old recipe still loses the message. Its test went with its promise, since that recipe is now a stated limit.
 
 **Why no fix is possible.** Take a program that stores the effect, confirms and dies, and one that confirms and dies before it stores. Neither has stored a cursor, and the host gets the same calls from both, before and after.
 The first is promised that a confirmed message never comes again, and the second needs it to.

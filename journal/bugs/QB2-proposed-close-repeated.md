@@ -6,5 +6,5 @@ State: fixed
 - **How it showed.** Protection tripped a reserve feeder after each close. Gateways proposed again, and closed it 7 times in one event.
 - **Cause.** A `mismatched` row called for a new proposal whatever its direction, and that began afresh.
 - **Fix.** One rule, `mayHaveClosed`, bars a second command, a second proposal, and a fresh start within the event.
-- **Test.** `TestCloseThatGatewaysProposeIsNotRepeatedWithinItsEvent`.
+- **Test.** `TestReserveFeederIsClosedOnceInAnEventWithNoPermit`, `TestCloseWaitsForItsDeviceItsDiskItsPositionAndTheAuthorities`.
 - **Cost.** Such a breaker pages until the next event, or an order by hand.

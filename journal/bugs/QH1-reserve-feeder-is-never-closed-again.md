@@ -10,7 +10,7 @@ Found by a model-run test of the gateway's fixes.
 
 **Fix.** On a question with `reserve = true`, an opening by hand holds no proposal back.
 
-**Test.** `TestGatewaysCloseAReserveFeederAgainThatAnOperatorHasOpened`.
+**Test.** `TestReserveFeederIsClosedOnceInAnEventWithNoPermit`, `TestCloseWaitsForItsDeviceItsDiskItsPositionAndTheAuthorities`.
 
 **Cost.** A file of version 3 needs that key. Without it the close is held back, and pages.
 

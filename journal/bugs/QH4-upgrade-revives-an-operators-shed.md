@@ -10,6 +10,6 @@ Found by a model's reading of the gateway's fixes, and shown in a test. Its scri
 
 **Fix.** An old order by hand bars nothing if the file says that it no longer did.
 
-**Test.** `TestUpgradeRevivesNoShedByHandThatWasRestored`.
+**Test.** `TestStateOfVersion3KeepsAnOperatorsShed`, `TestStateOfTheLastReleaseKeepsItsHoldItsAmountAndItsCoil`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ Found by a model-run test of the gateway's fixes.
 
 **Fix.** A restore that has waited for its lockout is not proposed again, since that may have been set meanwhile.
 
-**Test.** `TestRestoreThatWaitedForItsLockoutIsNotProposedAgain`.
+**Test.** `TestRestoreThatExpiredBehindAnUnreadLockoutLeavesTheBreakerToAnOperator`.
 
 **Cost.** An operator must restore then.
 

@@ -10,6 +10,6 @@ Found by a review of the tests that had been changed.
 
 **Fix.** That rule is back for an output that is read back itself. The shed is sent, and the close is held back and pages. A standby waits for its writer's word. Neither happens if the machine's memory shows that the order's command was answered.
 
-**Test.** `TestOrderFromBeforeTheStartIsReadFirstAndClosesNothing`, `TestStandbyTakesNoEarlierShedForThatOfANewOrder`.
+**Test.** `TestCloseFromBeforeTheStartIsHeldBack`, `TestPermitEndsWithAnySignOfAnotherHand`, `TestShedInForceIsTrippedAfterAnyLossOfStateUnlessTheBreakerReadsOpen`, `TestStandbyTakesNoEarlierShedForThatOfANewOrder`.
 
 **Cost.** After a snapshot and a boot, such a shed can be written twice to a coil that already holds it.

@@ -10,7 +10,7 @@ Found by a model-run test of the gateway's fixes.
 
 **Fix.** The guess is gone. Every opening by hand holds proposals back, unless the question has `reserve = true`.
 
-**Test.** `TestEarlierCloseByGatewaysFreesNoShedByHand`.
+**Test.** `TestOnlyAnOperatorRestoresAnOperatorsShedHoweverLateThatIsLearned`, `TestOperatorsSmallerAmountEndsATripThatHasNotLeft`.
 
 **Cost.** A reserve feeder's question needs that key. Without it the gateways' close is held back, and pages.
 

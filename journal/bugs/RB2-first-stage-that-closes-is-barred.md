@@ -10,6 +10,6 @@ Found by a model-run test of the gateway's fixes.
 
 **Fix.** A proposal is set aside only if one of its rows may close what was shed by hand. It is proposed again in each event, since other gateways may shed on it.
 
-**Test.** `TestFirstStageThatOnlyClosesUndoesNoShedByHand`, `TestOptionThatIsHeldBackHereIsProposedOnceInEachEvent`.
+**Test.** `TestFirstStageThatOnlyClosesCancelsNoTrip`, `TestOptionThatIsHeldBackHereIsProposedOnceInEachEvent`.
 
 **Cost.** None.

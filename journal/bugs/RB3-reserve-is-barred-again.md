@@ -10,6 +10,6 @@ Found by a model-run test of the gateway's fixes.
 
 **Fix.** The file says it, with `reserve = true`. See [RB1](RB1-gateways-undo-an-operators-open.md).
 
-**Test.** `TestGatewaysCloseAReserveFeederAgainThatAnOperatorHasOpened`.
+**Test.** `TestReserveFeederIsClosedOnceInAnEventWithNoPermit`, `TestCloseWaitsForItsDeviceItsDiskItsPositionAndTheAuthorities`.
 
 **Cost.** As for RB1: a file of version 3 for a reserve feeder needs that key.

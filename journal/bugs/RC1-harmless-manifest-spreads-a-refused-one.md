@@ -8,6 +8,6 @@ Found by a model-run test of the fix of [PB1](PB1-new-host-spreads-a-refused-man
 
 **Fix.** A host lowers its note only as far as its neighbour's.
 
-**Test.** `TestHarmlessManifestByHandSpreadsNoRefusedOneBeforeIt`.
+**Test.** `TestMemberIsGivenByHandOnlyWhatNeedsNoJudgeOrWhatItCannotDoWithout`, `TestLastHoldersAreNotRetiredByAnythingThatCanBeSigned`.
 
 **Cost.** None.

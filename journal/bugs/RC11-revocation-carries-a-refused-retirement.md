@@ -8,6 +8,6 @@ Found by a model-run test of the first fix of [RC7](RC7-old-voters-refuse-an-ove
 
 **Fix.** Only an override is. A revocation is refused where `publish` would refuse it, and a host that is cut off takes it anyway.
 
-**Test.** `TestRevocationCarriesNoRefusedRetirement`.
+**Test.** `TestRevocationCarriesNoRefusedRetirementAndLeavesNoHostUnlinked`.
 
 **Cost.** None.

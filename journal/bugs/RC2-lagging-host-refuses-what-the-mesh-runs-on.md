@@ -11,7 +11,7 @@ Found by a model-run test of the fix of [PB1](PB1-new-host-spreads-a-refused-man
 **Fix.** A host that stays under the manifest, and is cut off from most hosts, has nobody to ask. It takes the manifest together with the note, so that its own neighbours ask.
 A host that has only just started waits, and one that the manifest retires always asks.
 
-**Tests.** `TestHostThatMissedAManifestWhichAllOthersGotByHandCatchesUp`. A reading found that a note which could not be written passed for written at the next try: `TestNoteThatCouldNotBeWrittenIsNotTakenForWritten`.
+**Tests.** `TestHostThatMissedAManifestWhichAllOthersGotByHandCatchesUp`. A reading found that a note which could not be written passed for written at the next try. Its test went with the note `by-hand`.
 
 **Cost.** While no side of a split mesh has most hosts, a manifest that `publish` would refuse can spread among those that stay. The holders that it retires refuse it, and run on with no link.
 

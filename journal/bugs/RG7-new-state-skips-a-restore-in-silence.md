@@ -10,7 +10,7 @@ Found by reading, in a model-run test of the gateway's fixes.
 
 **Fix.** After an order by hand from before the folder, a restore with no known shed is held back. It pages unless the output shows it.
 
-**Test.** `TestRestoreOfAShedThatANewStateLacksPages`.
+**Test.** `TestRestorePagesAtABreakerThatHasBeenOpenSinceANewStateBegan`.
 
 **Cost.** One such page for an output that cannot be read.
 

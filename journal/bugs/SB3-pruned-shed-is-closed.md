@@ -10,7 +10,7 @@ Found by a model-run test of the gateway's fixes, on real hosts.
 
 **Fix.** That rule covers every close that an operator's shed would bar, and every span that was pruned unread.
 
-**Test.** `TestNoCloseButAnOperatorsUndoesAShedThatMayBePruned`, `TestProposalRestoresNoShedOfAnAbsenceThatIsPruned`.
+**Test.** `TestRestoreLeavesABreakerThatWasOpenBeforeTheShed`, `TestNoCoilEarnsAPermit`, `TestGatewaysRestoreNeedsTheRoundsSinceItsShedAndNoOlderOnes`.
 
 **Cost.** After such a span, which an upgrade of a pruned network can leave too, a row that cannot be read back needs one close by an operator.
 

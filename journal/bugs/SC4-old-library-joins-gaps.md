@@ -14,4 +14,4 @@ Found by a model-run test of messages, on real hosts. Version 3 has it too. It i
 Take a second history, in which the host has given it a gap for message 2, which is not yet confirmed, and then comes back on an older disk that still holds the message.
 The library connects with the same cursor, is handed the same messages, drops number 2, and confirms the same joined gap. `consumed` would be false there. This was read from its source, and not run.
 
-**Test.** `TestGapsThatAnAgentJoinsDoubtNothingAfterARestartEither` is an expected failure. Rebuilding the program ends it.
+**Test.** Its expected failure became `TestAfterARestartOnlyMessagesWithinAJoinedGapAreNotKnownToBeConsumed`. Rebuilding the program ends it.

@@ -10,6 +10,6 @@ Found by a model-run test of the gateway's fixes, on real hosts.
 
 **Fix.** That attempt is undone, and the actuator's comparison is mended.
 
-**Test.** `TestProposedCloseWaitsForNoRoundBeforeItsOwn`, and "all orders can be known…" in `TestNoOldOrderPassesForANewOne`.
+**Test.** `TestGatewaysRestoreNeedsTheRoundsSinceItsShedAndNoOlderOnes`, and "all orders can be known…" in `TestNoOldOrderPassesForANewOne`.
 
 **Cost.** None.

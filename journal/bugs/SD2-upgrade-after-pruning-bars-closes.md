@@ -10,6 +10,6 @@ Found by a model-run test of the gateway's fixes, on real hosts.
 
 **Fix.** It is undone.
 
-**Test.** `TestProposedCloseWaitsForNoRoundBeforeItsOwn`.
+**Test.** `TestGatewaysRestoreNeedsTheRoundsSinceItsShedAndNoOlderOnes`.
 
 **Cost.** The breaker must still have been read back as closed since, or closed once by an operator.

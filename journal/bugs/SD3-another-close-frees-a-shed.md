@@ -13,8 +13,8 @@ until an operator has ordered that one too, or a close whose read-back the shed 
 
 **The same mistake elsewhere.** An operator's restore of a tie, by a row that the file links to no shed, let gateways restore the feeder after the next sag. The same rule covers it.
 
-**Test.** `TestOperatorsCloseOfATieEndsNoShedOfAFeeder`, `TestOperatorsRestoreOfATieEndsNoShedOfAFeeder`, `TestOperatorsCloseFreesItsOwnCoilUntilTheNextShedByHand`, and
-`TestOperatorsCloseOfATieEndsNoShedOfAFeederWhoseCloseReleasesItsTripCoil`. On four real hosts the feeder got a close before the fix, and none after it.
+**Test.** `TestOperatorsRestoreOfATieEndsNoShedOfAFeeder`.
+Three others went with the guessed links between coils. On four real hosts the feeder got a close before the fix, and none after it.
 
 **Cost.** Nothing tells the tie's coil from the feeder's. So after an operator has tripped and closed the feeder, gateways' close of the tie is held back, and pages, until an operator has closed the tie once.
 A `confirm` point that the feeder's two coils share avoids that.

@@ -10,12 +10,12 @@ Found by a model-run test of the fix of [SB3](SB3-pruned-shed-is-closed.md), on 
 
 **Fix.** A close row's own `confirm` point shows that its breaker is closed, whatever the trip row has.
 
-**Test.** `TestBreakerThatHasReadAsClosedSinceThePrunedRoundsIsRestoredByItsCloseCoil`, and `TestCloseCoilThatKeepsItsValueShowsNothingOfItsBreaker`.
+**Test.** `TestRestoreLeavesABreakerThatWasOpenBeforeTheShed`, `TestNoCoilEarnsAPermit`.
 
 **Cost.** None.
 
 **What is left.** A close row that has no `confirm` point, and writes another coil than the trip row. It needs one close by an operator.
-`TestUpgradeAfterPruningHoldsBackNoRestoreThatCannotBeReadBack` is expected to fail.
+Its expected failure became `TestGatewaysRestoreNeedsTheRoundsSinceItsShedAndNoOlderOnes`.
 
 **Why that has no fix.** A gateway of version 3 notes no time while it idles in a term of version 2 or later. So one that ran until the upgrade leaves the same files as one that was down
 while its standby carried an operator's shed out. The rounds are gone, and with no read-back the equipment says nothing. To restore in the first case is to close that breaker in the second, with no alarm.

@@ -18,7 +18,7 @@ If it does not know the session, and still does not 10 s later, they become a ga
 **Cost.** Two more kinds of record. An agent that repeats such a message over 10 s late finds it a gap.
 A former host can announce false gaps in sessions that the sender's host does not know, in up to half of the pair's room.
 
-**What is left.** The gap can come behind later messages: `TestGapThatAMovedReceiverLeftBehindComesAheadOfLaterMessages` is an expected failure.
+**What is left.** The gap can come behind later messages. Its expected failure became `TestLossBehindAMovedReceiverMarksTheNextMessage`.
 If the old host is out of reach, no rule can help that, for the reason in [FM3](FM3-queued-message-vanishes.md). Holding later messages back for one that is in reach was not tried.
 
 By reading, no gap comes in these cases:

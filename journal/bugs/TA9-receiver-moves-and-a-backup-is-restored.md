@@ -19,7 +19,7 @@ It knows its own sessions by their first 16 bits, so no stored format changed. O
 One in 65,536 of the sessions that agents draw has those first bits too. If its host restarts, a stolen former host of the receiver can end it.
 
 **What is left.** A session that its agent numbers, if the agent does not keep the message until its final receipt, as with `qmesh send --until acknowledged` and several messages.
-Also a session that 76b96604 or an earlier build drew. `TestMovedReceiverGetsAGapThoughItsSenderIsBackOnABackup` is the expected failure.
+Also a session that 76b96604 or an earlier build drew. Its expected failure became `TestLossBehindAMovedReceiverMarksTheNextMessage`.
 
 **Why the same rule cannot cover that.** Take a restored host whose agent has ended, with a former host that tells the truth. And take a restarted host whose agent is idle, with a former host that lies.
 The sender's host and the receiver's have the same disks and inputs in both. The gap that is owed in the first makes the agent's next messages undeliverable in the second.

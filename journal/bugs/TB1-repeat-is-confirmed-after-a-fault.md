@@ -10,7 +10,7 @@ Found by a model-run test of the gateway, on real hosts.
 
 **Fix.** The reading counts for no order until a command for that order has been answered. A shed is written again. A close whose answer is lost is not, and pages.
 
-**Test.** `TestRepeatedShedIsNotConfirmedUntilItsOwnCommandIsAnswered`, `TestRepeatedShedThatIsOvertakenUnsentPages`, `TestRepeatedCloseWhoseAnswerIsLostPagesAndIsNotSentAgain`, `TestLockedOutRestoreIsNotConfirmedByACloseCoilThatHoldsTheLast`.
+**Test.** `TestRepeatedShedIsNotConfirmedUntilItsOwnCommandIsAnswered`, `TestRepeatedShedThatIsOvertakenUnsentPages`, `TestRepeatedCloseWhoseAnswerIsLostPagesAndIsNotSentAgain`. Another went with the guessed links between coils.
 
 **Cost.** After a lost answer, a coil that holds the shed is written once more. A repeated close whose answer is lost pages though it may have arrived.
 

@@ -14,4 +14,4 @@ Found by a model-run test of the gateway, on real hosts.
 
 **Cost.** A gateway that joins a long sag proposes once more, unless its own outputs show the order.
 
-**Failed attempt.** To count from the opening for the outputs too. A coil that had just been read as shed was then written again, which `TestProposalLowersNoAmountFromBeforeTheLedger` forbids.
+**Failed attempt.** To count from the opening for the outputs too. A coil that had just been read as shed was then written again, which `TestProposalLowersNoAmountThatALostOrOlderStateLacks` forbids.

@@ -10,6 +10,6 @@ Found by a model-run test of the gateway, on real hosts.
 
 **Fix.** The word of any order up to that one counts.
 
-**Test.** `TestCalmThatAnEarlierProposalTellsOfCountsForTheDeeperOne`.
+**Test.** `TestGatewayThatWasDownThroughTheCalmWritesACoilThatStillHoldsTheLastShed`.
 
 **Cost.** None.

@@ -15,4 +15,4 @@ Found by a model-run test of the gateway, on real hosts.
 **Cost.** None.
 
 **Found with it.** A standby never sent a shed that was opened within 5 s of its writer's last command, and paged. It allowed that long for an order that is dated ahead.
-Where the machine's memory shows which order the writer has sent, it now goes by that: `TestStandbySendsAShedThatCameSoonAfterItsWritersLastCommand`.
+Where the machine's memory shows which order the writer has sent, it now goes by that. Its test went with the marks and the learning of pulses.

@@ -20,5 +20,5 @@ But one that is full or failing does not, and a host goes on delivering then. So
 **Cost.** A sync for each sweep that forgets something, about one a second at most. While its disk fails, a host forgets no session, so a full table refuses new ones for that long.
 
 **What is left.** The same at the sender's host. Its disk takes no writes for over a minute past the expiry, the receiver forgets the session, and the sender's host crashes. It then announces gaps for messages that were consumed.
-That takes a pair with over 256 sessions. `TestSenderWhoseDiskFailedForMinutesMakesNoGapOfAConsumedMessage` is the expected failure.
+That takes a pair with over 256 sessions. Its expected failure became `TestGapThatRestsOnAFailedDiskSaysThatItsMessagesMayHaveCome`.
 No fix was built. The receiver's host would have to keep each session until the sender's says that it has synced, and so for good if that host is dead. A backup of the same age gives the same gaps even then.

@@ -18,4 +18,4 @@ On real processes no gap comes now.
 **Cost.** One more field in a row, which earlier builds pass over. An old host that is back later than the manual allows gives no gap for a true loss either, nor does one whose clock is that far ahead.
 
 **What is left.** The false gap, in a pair with over 256 sessions, if the old host cannot tell how long it was down. Its clock is behind, its disk is from an earlier build, or it restarts once more before it hears of the move.
-`TestOldHostWhoseClockMissedItsDowntimeMakesNoGapOfAConsumedMessage` is the expected failure. Going by the neighbours' clocks was not tried.
+Its expected failure became `TestGapFromAnOldHostWhoseClockMissedItsDowntimeSaysThatItsMessagesMayHaveCome`. Going by the neighbours' clocks was not tried.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Only a batch that is taken ends the wait. So the next message is refused with `out_of_range`, as after the loss of the whole disk. On real processes both messages now come.
 
-**Test.** `TestNextMessageAfterALostRowIsRefusedUntilThatIsSentAgain`.
+**Test.** `TestNextMessageAfterALostRowWaitsUntilThatIsSentAgain`.
 
 **Cost.** An agent that neither repeats nor skips is refused for up to 10 s. The limits of that wait are those of [TA3](TA3-repeat-after-a-damaged-outbox.md).

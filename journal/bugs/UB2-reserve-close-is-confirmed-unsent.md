@@ -10,6 +10,6 @@ Found by a model-run test of the gateway, on real hosts.
 
 **Fix.** It leaves out only a restore by the output that sheds.
 
-**Test.** `TestGatewaysSecondCloseOfAReserveFeederIsSentThoughTheDeviceWasBusy`.
+**Test.** `TestReserveFeederIsClosedOnceInAnEventWithNoPermit`, `TestCloseWaitsForItsDeviceItsDiskItsPositionAndTheAuthorities`.
 
 **Cost.** Such a close is `held_back` if it is from before the start, as an operator's is.

@@ -10,6 +10,6 @@ Found by a model-run test of the gateway, on real hosts.
 
 **Fix.** Where they share the machine's memory, it waits for the mark of the answer. Two that share none have only the first word, and it is the writer that pages for a refusal.
 
-**Test.** `TestStandbyConfirmsARepeatedShedOnlyIfItsWritersCommandWasAnswered`.
+**Test.** `TestStandbyTakesNoEarlierShedForThatOfANewOrder`.
 
 **Cost.** None.

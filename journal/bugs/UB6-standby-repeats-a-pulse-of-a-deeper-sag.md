@@ -10,6 +10,6 @@ Found by a model-run test of the gateway, on real hosts.
 
 **Fix.** Word of a command counts for each proposal that repeats its order, by the rule that the mark of an answer already had.
 
-**Test.** `TestStandbyNeitherPagesForNorRepeatsAPulseOfASagThatDeepens`.
+**Test.** `TestUndeclaredPulseIsSentAtMostOnceInAnEvent`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by a model-run test of the gateway, on real hosts.
 
 **Fix.** The same.
 
-**Test.** `TestAmountThatAHungWriterNeverSentHoldsBackNoShedOfTheNextSag`.
+**Test.** Its test went with the marks that gateways shared (now `TestStandbyGoesByTheReadBackAndNotByWhatWasOrdered`).
 
 **Cost.** None.

@@ -14,7 +14,7 @@ whose proposer had missed the calm, as one does that was down meanwhile.
 **Why the writer alone cannot fix it.** The writer gets the same orders and the same readings in both cases, if the second sag does not show on its meter. Only a proposer's word that the sag has not broken could tell them apart, and an id holds none. To add that was not tried.
 Of a second trip and a lost shed, the trip does less harm.
 
-**Test.** `TestWriterWhoseMeterIsFrozenAtAHealthyValueRepeatsNoPulseOfASagThatDeepens` is expected to fail.
+**Test.** Its expected failure became `TestFrozenMeterNeitherRepeatsAPulseInASagNorSwallowsTheNext`.
 
 **Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. The proposer's id says which event an order is of, and the writer's own meter has no say.
 Tests: `TestFrozenMeterNeitherRepeatsAPulseInASagNorSwallowsTheNext`.

@@ -11,6 +11,6 @@ Found by a model-run test of the gateway, on real hosts.
 **Fix.** A writer marks each accepted command in the machine's memory. If the last command that has left was accepted, any gateway on the machine takes the output to have that value, and saves it.
 The mark that comes before a command would not do, since the device may refuse that: see [VG1](VG1-standby-believes-a-refused-amount.md).
 
-**Test.** `TestRestartedStandbyKnowsThatItsWriterHasLoweredAnAmount`. The other tests in `accepted_test.go` show when the mark must not count.
+**Test.** Its test went with the marks that gateways shared (now `TestStandbyGoesByTheReadBackAndNotByWhatWasOrdered`).
 
 **Cost.** One more small file in `/dev/shm` for each output. A writer of an earlier release makes no such mark.

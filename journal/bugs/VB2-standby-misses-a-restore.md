@@ -10,12 +10,12 @@ Found by a model-run test of the gateway, on real hosts.
 
 **Fix.** That of [VB1](VB1-restarted-standby-forgets-a-lower-amount.md).
 
-**Test.** `TestGatewayThatWasDownGoesByALowerAmountOnlyIfThatWasAcceptedLast`.
+**Test.** Its test went with the marks that gateways shared (now `TestStandbyGoesByTheReadBackAndNotByWhatWasOrdered`).
 
 **Cost.** None.
 
 **What is left.** If the machine boots before the standby starts, or the two share no `/dev/shm`, nothing tells it that the restore was sent. A shed might then lower the amount, so it is held back and pages.
-No fix was tried. `TestStandbyThatWasDownThroughALowerAmountAndABootSendsTheNextShed` is expected to fail.
+No fix was tried. Its expected failure went with the marks that gateways shared (now `TestStandbyGoesByTheReadBackAndNotByWhatWasOrdered`).
 
 **Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. A level has a read-back, and each gateway goes by that.
 Tests: `TestStandbyGoesByTheReadBackAndNotByWhatWasOrdered`.

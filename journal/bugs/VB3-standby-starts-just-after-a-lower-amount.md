@@ -10,6 +10,6 @@ Found by a model-run test of the gateway, on real hosts.
 
 **Fix.** That of VB1. Without the machine's memory it is what is left of [VB2](VB2-standby-misses-a-restore.md).
 
-**Test.** `TestGatewayThatWasDownGoesByALowerAmountOnlyIfThatWasAcceptedLast`.
+**Test.** Its test went with the marks that gateways shared (now `TestStandbyGoesByTheReadBackAndNotByWhatWasOrdered`).
 
 **Cost.** None.

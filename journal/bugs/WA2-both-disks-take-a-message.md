@@ -10,4 +10,4 @@ Found by model-run checks of clients' records, on real hosts, in runs that wiped
 
 **Why no fix is possible** with two copies. Nothing that is left differs from a mesh in which it was never sent. A note on a third host was built for [KW8](KW8-queued-on-a-lost-disk.md), and failed.
 
-**Test.** `TestAcknowledgedMessageThatGoesWithBothDisksLeavesAGap` is the expected failure.
+**Test.** Its expected failure became `TestLossThatLeavesNoGapMarksTheNextMessage`.

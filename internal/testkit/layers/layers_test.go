@@ -1,4 +1,4 @@
-// Package layers holds the test that keeps the tree's layers apart.
+// Package layers holds the tests of the whole tree: that its layers stay apart, and that its pages name real tests.
 package layers
 
 import (
