@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -140,6 +142,70 @@ func alertMesh() manifest.Body {
 	return body
 }
 
+// keepAlertMeshBusy has every authority save rounds. Two proposers and three agents stop when the calm ends.
+func keepAlertMeshBusy(calm context.Context, t *testing.T, mesh *hosttest.Mesh) {
+	for id, entry := range alertMesh().Hosts[:11] {
+		mesh.AwaitReady(entry.Name)
+		if agent := mesh.Agent(entry.Name); id >= 4 && id < 7 {
+			hosttest.VoteUntil(calm, agent)
+		} else {
+			hosttest.KeepVoting(t, agent)
+		}
+	}
+	go keepProposing(calm, mesh.Agent("a"), "quiet")
+	go keepProposing(t.Context(), mesh.Agent("e"), "silent")
+	go keepProposing(t.Context(), mesh.Agent("a"), "broken")
+	go keepProposing(calm, mesh.Agent("j"), "headless")
+}
+
+func TestHealthyMeshHasNoConcernAndNoRoundThatAnAlertCounts(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, alertMesh())
+		keepAlertMeshBusy(t.Context(), t, mesh)
+		time.Sleep(30 * time.Second)
+		for _, name := range []string{"office", "far"} {
+			id, _ := mesh.Chain.Latest().HostByName(name)
+			_, metrics := hosttest.HTTP(mesh.Socket(name), http.MethodGet, "/metrics", credential.FirstViewer(mesh.Secrets[id]), "")
+			sum := func(series string) (total float64) {
+				for _, match := range regexp.MustCompile(`(?m)^qmesh_`+series+`\S* (\S+)$`).FindAllSubmatch(metrics, -1) {
+					total += tooltest.Must(strconv.ParseFloat(string(match[1]), 64))
+				}
+				return total
+			}
+			saved := sum(`rounds_total\S*"saved"`)
+			slow := sum("round_deadline_share_count") - sum(`round_deadline_share_bucket\S*le="0.4"`)
+			if saved < 80 || sum("rounds_total") != saved || slow > 0 || sum("rounds_undecided_total") > 0 || sum("concerns") > 0 {
+				t.Errorf("%s says:\n%s", name, metrics)
+			}
+		}
+	})
+}
+
+// wantSilence wants each alert to be silent. A stall gives them true cause, so on a machine that is not idle it waits for each to end.
+// Those that count rounds may outlast the time between two stalls, and are left to the fake clock.
+func wantSilence(t *testing.T) {
+	t.Helper()
+	early := firing()
+	if tooltest.Idle() && (len(early) > 0 || len(query(`qmesh_concerns == 0`, "instance")) != 2) {
+		t.Fatalf("a healthy mesh has concerns, or fires %v", early)
+	}
+	for _, name := range early {
+		if !strings.HasPrefix(name, "QmeshRounds") {
+			awaitSilence(t, name)
+		}
+	}
+}
+
+func awaitSilence(t *testing.T, alert string) {
+	t.Helper()
+	hosttest.Eventually(t, alert+" to end", func() bool {
+		return len(query(fmt.Sprintf(`absent(ALERTS{alertname=%q,alertstate="firing"})`, alert), "alertname")) > 0
+	})
+}
+
+func firing() []string { return query(`ALERTS{alertstate="firing"}`, "alertname") }
+
 func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T) {
 	if os.Getenv("QMESH_PROMETHEUS") == "" {
 		t.Skip(".ci/check-alerts runs this")
@@ -171,7 +237,6 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	}
 	alerts := startPrometheus(t, targets)
 	fired := map[string]bool{}
-	firing := func() []string { return query(`ALERTS{alertstate="firing"}`, "alertname") }
 	await := func(names ...string) {
 		t.Helper()
 		hosttest.Eventually(t, fmt.Sprint(names), func() bool {
@@ -188,25 +253,12 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 
 	calm, endCalm := context.WithCancel(t.Context())
 	defer endCalm()
-	for id, entry := range body.Hosts[:11] {
-		mesh.AwaitReady(entry.Name)
-		if agent := mesh.Agent(entry.Name); id >= 4 && id < 7 {
-			hosttest.VoteUntil(calm, agent)
-		} else {
-			hosttest.KeepVoting(t, agent)
-		}
-	}
-	go keepProposing(calm, mesh.Agent("a"), "quiet")
-	go keepProposing(t.Context(), mesh.Agent("e"), "silent")
-	go keepProposing(t.Context(), mesh.Agent("a"), "broken")
-	go keepProposing(calm, mesh.Agent("j"), "headless")
+	keepAlertMeshBusy(calm, t, mesh)
 	hosttest.Eventually(t, "both hosts to count rounds of all authorities", func() bool {
 		return len(query(`qmesh_rounds_total{result="saved"} >= 4`, "authority")) == 2*len(body.Authorities)
 	})
 	time.Sleep(15 * time.Second) // Rounds that end sooner were a burst, and nobody misses the next.
-	if early := firing(); len(early) > 0 || len(query(`qmesh_concerns == 0`, "instance")) != 2 {
-		t.Fatalf("a healthy mesh has concerns, or fires %v", early)
-	}
+	wantSilence(t)
 
 	endCalm()
 	slow.Store(int64(700 * time.Millisecond)) // A tally is endorsed in time, and its third sync ends just after the deadline.
@@ -252,9 +304,11 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	mesh.Do("a", func(n *node.Node) { n.Quarantine.Report(guilt) })
 	await("QmeshCulpritUnsettled", "QmeshHandoverWaits")
 
-	if fired["QmeshNoHostInView"] {
+	if fired["QmeshNoHostInView"] && tooltest.Idle() {
 		t.Error("no host was said to be in view while the office was")
 	}
+	awaitSilence(t, "QmeshNoHostInView")
+	delete(fired, "QmeshNoHostInView")
 	mesh.Stop("office")
 	mesh.Stop("far")
 	await(alerts...)
