@@ -13,11 +13,13 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 func TestCallWaitsItsTurnAtASocketWhoseBacklogIsFull(t *testing.T) {
+	tooltest.Slow(t)
 	t.Chdir(t.TempDir()) // A socket's path is short.
 	const path = "socket"
 	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)

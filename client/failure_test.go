@@ -92,6 +92,7 @@ func hostThatAnswers(t *testing.T, size int) *Conn {
 }
 
 func TestReplyOverTheLimitIsRefusedAndNotKept(t *testing.T) {
+	tooltest.Slow(t)
 	synctest.Test(t, func(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

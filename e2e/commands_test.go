@@ -15,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func writeFile(t testing.TB, name, content string) string {
@@ -27,6 +28,7 @@ func writeFile(t testing.TB, name, content string) string {
 }
 
 func TestPersonAtAShellVotesExportsAndVerifies(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	mesh := harness.New(t, square, harness.Unhurried)
 	a, b := mesh.Host("a"), mesh.Host("b")

@@ -59,6 +59,7 @@ func TestABundleHasOneListOfManifestsAndNothingAfterIt(t *testing.T) {
 
 // Nothing in the file is signed. Each small manifest names a large one as its base.
 func TestCraftedManifestsCostNoMoreThanTheirBytes(t *testing.T) {
+	tooltest.Slow(t)
 	network := tooltest.Must(setup.Build(keys.Standard, keys.Seed{}, sim.Layout("a-b")))
 	second := network.Chain.Latest().Next(time.Now(), "").Encode()
 	files := [][]byte{append(network.Chain.Latest().File(), make([]byte, 17<<20)...)}

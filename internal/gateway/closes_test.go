@@ -307,6 +307,7 @@ func TestCloseWaitsForItsDeviceItsDiskItsPositionAndTheAuthorities(t *testing.T)
 }
 
 func TestCloseGivesWayToAShedOrALockoutThatComesWhileItIsRecorded(t *testing.T) {
+	tooltest.Slow(t)
 	for alarm, meanwhile := range map[string]func(*bench){
 		"":       func(b *bench) { b.save(b.outcome("dispatcher", "shed", "30")) },
 		heldBack: func(b *bench) { b.set("lockout", 1); b.set("lockout", 0) },

@@ -10,6 +10,7 @@ import (
 )
 
 func TestNoLaterEventRestoresALevelThatAnOperatorHasShed(t *testing.T) {
+	tooltest.Slow(t)
 	eachLevel(t, func(b *bench) {
 		b.order("shed", "60")
 		b.want(time.Minute, "mw=60", "")

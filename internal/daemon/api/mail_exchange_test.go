@@ -17,6 +17,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -30,6 +31,7 @@ func startPair(t *testing.T) *hosttest.Mesh {
 
 // The Go library uses a pipe, so this is the way of other languages.
 func TestExchangeOverGRPCTalksToTheGoLibrary(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := startPair(t)

@@ -116,6 +116,7 @@ func TestPipesHoldFewUnfinishedFramesOfOneAgent(t *testing.T) {
 }
 
 func TestCursorThatNoHostCanHaveGivenIsRefused(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := startPair(t)
@@ -141,6 +142,7 @@ func TestCursorThatNoHostCanHaveGivenIsRefused(t *testing.T) {
 
 // A message to itself is more than the socket holds, so the host's last frames wait behind it.
 func TestAgentThatShutsItsSideOfAPipeStillGetsTheLastFrames(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := startPair(t)

@@ -19,6 +19,7 @@ import (
 )
 
 func TestVoteCountsOnlyForTheMotionThatItNamesAndAgentsSeeItsValidity(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, ctx := startSquare(t), hosttest.Context(t)

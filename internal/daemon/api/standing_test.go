@@ -56,6 +56,7 @@ func TestWhyAndStatusNameAQuarantineAndWhatItHides(t *testing.T) {
 }
 
 func TestCallsThatConnectCannotTakeAreRefusedInWords(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := startSquare(t)

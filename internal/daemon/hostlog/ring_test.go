@@ -191,6 +191,7 @@ func TestLogGoesOnByItselfAfterAFullDisk(t *testing.T) {
 }
 
 func TestLatestBlocksCanBeAuditedWhileTheDiskTakesNone(t *testing.T) {
+	tooltest.Slow(t)
 	fs := fillable{full: new(atomic.Bool)}
 	fs.full.Store(true)
 	w := newWriter(t, fs, 1<<20)

@@ -101,6 +101,7 @@ func TestARecordThatACrashToreIsNoLoss(t *testing.T) {
 }
 
 func TestEveryLossOfSyncedWritesIsReported(t *testing.T) {
+	tooltest.Slow(t)
 	page := os.Getpagesize()
 	zeros := func(data []byte) []byte { return make([]byte, len(data)) }
 	half := func(data []byte) []byte { return data[:len(data)/2] }

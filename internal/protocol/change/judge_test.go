@@ -77,6 +77,7 @@ func TestHostThatIsSilentIsRevokedAndNotCleared(t *testing.T) {
 
 // The receiver's host gets no manifest until the message has reached it, so it never waits unlinked for a check that needs it.
 func TestHostIsClearedOnlyOnceItsMessagesHaveLeft(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	w.Hosts[7].Crash()
 	w.Hosts[8].Do(func(n *node.Node) {
@@ -108,6 +109,7 @@ func TestHostThatIsCutOffGivesNoSilentHostANewMachine(t *testing.T) {
 }
 
 func TestRunningHoldersGetNoNewMachinesByAnythingThatCanBeSigned(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	w.save()
 	draft := w.draft(readmit(0, 1, 2, 3, 4))
@@ -131,6 +133,7 @@ func judgedByAnExport(chain *manifest.Chain, record *tally.Record) error {
 }
 
 func TestLastTallyOfARetiredAuthorityVerifiesAfterItsKeysAreRotated(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	late := w.lateTally()
 	draft := w.draft(w.rotate(0, 1, 2))
@@ -229,6 +232,7 @@ func TestTallyOfAWaitVerifiesAfterItsAuthorityIsRetired(t *testing.T) {
 }
 
 func TestTermThatHasHandedOverGetsNoEnd(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	w.publish(w.draft(harmless))
 	w.Run(5 * period)

@@ -50,6 +50,7 @@ func TestABurstOfOrdersLeavesNoConcernAndAHabitThatEndsIsAStopOnEveryHostThoughI
 }
 
 func TestVotingHasStoppedOnceTooFewAgentsVoteThoughTheirHostsRunOn(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, outsider(8, 3))
 	w.thinks[0] = time.Hour
 	w.rounds(5)
@@ -108,6 +109,7 @@ func TestHostThatVotesInSpiteOfTheFaultThatItReportsLeavesNoFalseStop(t *testing
 
 // QmeshHandoverWaits pages on what Terms.HandoverWaits says.
 func TestFourVotersWithOneDeadAndOneNewDiskVoteOnAndSayThatTheirHandoverWaits(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, outsider(5, 2))
 	w.rounds(1)
 	w.Hosts[2].Crash()

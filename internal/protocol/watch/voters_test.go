@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestOutsiderThatStartsAmongFastRelaysKeepsItsTrueTime(t *testing.T) {
@@ -38,6 +39,7 @@ func startOutsider(t *testing.T, errors map[core.HostID]time.Duration) *world {
 }
 
 func TestSlowOutsiderIsNotBorneOutByAFewVotersOrByThoseThatAreSlowerStill(t *testing.T) {
+	tooltest.Slow(t)
 	for _, errors := range []map[core.HostID]time.Duration{
 		{3: -time.Minute}, {3: -time.Minute, 4: -time.Minute}, {3: -time.Minute, 4: -time.Hour, 5: -time.Hour},
 	} {
@@ -103,6 +105,7 @@ func TestOutsiderAmongFastRelaysIsBorneOutByOneAuthorityThatHasNotBootedWithIt(t
 }
 
 func TestHostThatHasBootedKnowsAnOldOrdersAgeOnlyFromAVoterThatHasNot(t *testing.T) {
+	tooltest.Slow(t)
 	for name, c := range map[string]struct {
 		boot  []core.HostID
 		off   time.Duration

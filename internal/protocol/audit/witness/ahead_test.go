@@ -103,6 +103,7 @@ func replayedAfter(t *testing.T, cheat func(w *world, f, a *sim.Host)) int {
 }
 
 func TestHostThatAnswersForBlocksFarAheadIsStillReplayed(t *testing.T) {
+	tooltest.Slow(t)
 	usual := replayedAfter(t, func(*world, *sim.Host, *sim.Host) {})
 	after := replayedAfter(t, func(w *world, f, a *sim.Host) {
 		far := newFarBranch(f, a)

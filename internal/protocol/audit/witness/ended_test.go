@@ -77,6 +77,7 @@ func TestForkIsProvedHoweverSoonItEnds(t *testing.T) {
 
 // The hosts d never answer about x, so a and b spend all their floods on looking for them.
 func TestSilentPartnersHideNoForkBehindADropper(t *testing.T) {
+	tooltest.Slow(t)
 	for seed := range uint64(4) {
 		w := newWorld(t, sim.Layout("a-x x-b a-1 1-2 2-3 3-b f-a f-b x-d1 x-d2 x-d3 x-d4 d1-2 d2-2 d3-2 d4-2"), seed)
 		f := w.Host("f")
@@ -95,6 +96,7 @@ func TestSilentPartnersHideNoForkBehindADropper(t *testing.T) {
 }
 
 func TestNewKeyIsAuditedWhateverNumbersTheLastOneUsed(t *testing.T) {
+	tooltest.Slow(t)
 	challenges := func(ahead time.Duration) (count int) {
 		body := sim.Layout(ring)
 		body.Settings = manifest.Settings{Version: 1, Witnesses: 5, AuditOneIn: 10}

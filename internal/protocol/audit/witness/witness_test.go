@@ -145,6 +145,7 @@ func TestWitnessesExposeAForkThatNeighboursCannotCompare(t *testing.T) {
 }
 
 func TestFalsifiedLogIsProvedBusyOrQuiet(t *testing.T) {
+	tooltest.Slow(t)
 	for _, interval := range []time.Duration{10 * time.Millisecond, 300 * time.Millisecond} {
 		for seed := range uint64(5) {
 			w := newWorld(t, sim.Layout(ring), seed)

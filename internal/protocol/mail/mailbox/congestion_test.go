@@ -75,6 +75,7 @@ func TestFlowThatLeavesAQueueTakesItsMessagesAlong(t *testing.T) {
 
 // If the cause of the silence is a full link, more than this would keep it full.
 func TestLookingForPathsCostsAboutAsMuchAsTheTrafficDid(t *testing.T) {
+	tooltest.Slow(t)
 	const receivers, size, seconds = 12, 800, 10
 	edges := "a-p a-q a-r a-s p-x q-x r-y s-y p-y r-x"
 	for i := range receivers {

@@ -339,6 +339,7 @@ func TestQuietChannelSendsNothing(t *testing.T) {
 
 // Relays that hold packets to fill frames make round trips vary as queues do.
 func TestSteadyFlowKeepsUpOnALongUnevenPath(t *testing.T) {
+	tooltest.Slow(t)
 	var edges []string
 	for i := range 16 {
 		edges = append(edges, fmt.Sprintf("h%d-h%d", i, i+1))

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func move(t *testing.T, mesh *sim.Mesh, agent mailbox.AgentID, to *sim.Host) {
@@ -153,6 +154,7 @@ func TestNoSessionIsForgottenBeforeItsGapHasCome(t *testing.T) {
 }
 
 func TestForgottenSessionGoesOnWithNoGapForWhatWasConsumed(t *testing.T) {
+	tooltest.Slow(t)
 	mesh := newCrowd()
 	a, c := mesh.Host("a"), mesh.Host("c")
 	r := read(mesh, c, here)

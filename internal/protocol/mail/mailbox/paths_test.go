@@ -213,6 +213,7 @@ func TestSearchesAloneClearABacklog(t *testing.T) {
 
 // By the measure of the sender's other paths the honest way is always late, and suspicion of the short ways fades.
 func TestFlowKeepsASlowPathWhileTheFastOnesDrop(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, "a-b b-d a-c c-d a-x x-y y-d", 1)
 	a, d, x := w.agent("a"), w.agent("d"), w.agent("x")
 	w.Link(x.host.ID, w.Host("y").ID).Delay = 600 * time.Millisecond

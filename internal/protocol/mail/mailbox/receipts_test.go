@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // alternate has so many messages that last wait at the receiver's host, each behind one that has expired. It returns their numbers.
@@ -69,6 +70,7 @@ func TestGapsThatAnAgentJoinsDoubtNothingThatItsHostHandedOver(t *testing.T) {
 }
 
 func TestConsumedReceiptsComeHoweverManyMessagesExpiredBetween(t *testing.T) {
+	tooltest.Slow(t)
 	mesh := newCrowd()
 	want, k := alternate(t, mesh, 9000), &keeper{host: mesh.Host("c")}
 	k.pollFor(mesh, 20*time.Second)

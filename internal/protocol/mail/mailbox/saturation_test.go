@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // chain returns a world in which a reaches c through b, and the link from b to c.
@@ -108,6 +109,7 @@ func TestTricklingPathIsGivenUpBeforeItsMessagesExpire(t *testing.T) {
 
 // A dead host costs its senders a try a second, and their relays nothing. Those who only owe it a status try ever less often.
 func TestHostThatStaysSilentIsTriedSparingly(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, "a-b b-c c-d b-e e-c c-f f-d", 1)
 	a, d := w.agent("a"), w.agent("d")
 	sent, probes := map[core.HostID]int{}, 0

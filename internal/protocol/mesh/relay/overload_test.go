@@ -98,6 +98,7 @@ func TestOverloadedRelayStillPassesMessagesSeveralTimesASecond(t *testing.T) {
 }
 
 func TestRelayShortOfTimeCarriesLittleOfOneOriginsBulkAndAllOfOthers(t *testing.T) {
+	tooltest.Slow(t)
 	for overload, want := range map[time.Duration][2]int{0: {9_900, 10_000}, time.Millisecond: {2_000, 3_000}} {
 		m := newMesh(t, "x-a y-a a-b b-c")
 		m.Host("b").Overload = overload

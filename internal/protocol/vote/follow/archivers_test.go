@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // newArchivedRoamer has voters a to d, the bystander e, and the archivers f and g.
@@ -62,6 +63,7 @@ func (r *roamer) awaitPruning(slot uint64) {
 }
 
 func TestFollowerGetsPrunedTalliesFromTheArchivers(t *testing.T) {
+	tooltest.Slow(t)
 	for _, host := range []string{"b", "e"} {
 		for _, streams := range []bool{false, true} {
 			t.Run(fmt.Sprint(host, " streams ", streams), func(t *testing.T) {
@@ -99,6 +101,7 @@ func TestFollowerWaitsForArchiversThatAreCutOff(t *testing.T) {
 }
 
 func TestFollowerOnAFormerArchiverGetsWhatWasPrunedWhileItsHostWasAway(t *testing.T) {
+	tooltest.Slow(t)
 	r := newArchivedRoamer(t)
 	r.save(0, "before")
 	r.Run(time.Minute)
@@ -118,6 +121,7 @@ func TestFollowerOnAFormerArchiverGetsWhatWasPrunedWhileItsHostWasAway(t *testin
 }
 
 func TestGapOfAStrandedRoundNamesNoTallyThatAnArchiverHolds(t *testing.T) {
+	tooltest.Slow(t)
 	r := newArchivedRoamerIn(t, "a-b a-c a-d a-e a-f a-g b-c b-d b-e b-f b-g c-d h-a h-b i-a i-b j-a j-b", 7)
 	r.want("b")
 	before := r.save(0, "before")

@@ -32,6 +32,7 @@ func TestFollowerGetsEachTallyOfAWaitingHandoverWhileItIsInForce(t *testing.T) {
 
 // With d dead and c restarted, no quorum can call the slots before that empty, and each read of them waits for d.
 func TestSlotsThatCannotBeSettledHoldUpNoNewOutcome(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRoamer(t, nil)
 	r.want("e")
 	r.Host("d").Crash()

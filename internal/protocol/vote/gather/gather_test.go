@@ -56,6 +56,7 @@ func TestNoWinnableRoundIsMissedWhateverRelaysDo(t *testing.T) {
 }
 
 func TestVotersThatAQuorumCanDoWithoutAreStillHeard(t *testing.T) {
+	tooltest.Slow(t)
 	for _, attack := range attacks[:4] {
 		p := newPoll(t, "grid118.csv", sized(1, 90, 1)...)
 		p.corrupt(p.random(6), attack.conduct(p))
@@ -74,6 +75,7 @@ func TestVotersThatAQuorumCanDoWithoutAreStillHeard(t *testing.T) {
 }
 
 func TestLearnedTreeEndsTheFloods(t *testing.T) {
+	tooltest.Slow(t)
 	p := newPoll(t, "grid118.csv", sized(1, 60, 1)...)
 	p.run()
 	p.corrupt(p.siege(0), attacks[1].conduct(p))
@@ -88,6 +90,7 @@ func TestLearnedTreeEndsTheFloods(t *testing.T) {
 
 // Only a voter that takes over a third of the round floods a reply that the tree has not lost.
 func TestSlowThinkersFloodNothing(t *testing.T) {
+	tooltest.Slow(t)
 	p := newPoll(t, "grid118.csv", sized(2, 60, 1)...)
 	p.run()
 	p.think = func(core.HostID) time.Duration { return time.Duration(p.Rand.IntN(600)) * time.Millisecond }
@@ -103,6 +106,7 @@ func TestSlowThinkersFloodNothing(t *testing.T) {
 
 // A voter that is listed after a third of the round floods its reply once it has it. That must not make the others flood.
 func TestOnlyTheSlowestThinkersFloodAndEachOnlyOnce(t *testing.T) {
+	tooltest.Slow(t)
 	p := newPoll(t, "grid118.csv", sized(2, 60, 1)...)
 	p.run()
 	slowest := uint64(0)

@@ -126,6 +126,7 @@ func TestArchiversGoOnAfterAWholeElectorateIsRevoked(t *testing.T) {
 }
 
 func TestArchivingGoesOnWithAVoterThatNeverComes(t *testing.T) {
+	tooltest.Slow(t)
 	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = time.Minute }}).start(withArchivers())
 	for _, h := range w.Hosts {
 		h.Unmake()
@@ -226,6 +227,7 @@ func TestVoterThatIsNamedAnArchiverWhileItCopiesBecomesWhole(t *testing.T) {
 }
 
 func TestPrunedTallyWhosePageIsLostDoesNotReadArchived(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	old := w.save()
 	w.age()

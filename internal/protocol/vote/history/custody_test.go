@@ -370,6 +370,7 @@ func TestRotatedVoterStrandsNoSlot(t *testing.T) {
 }
 
 func TestArchiverSaysThatItRefillsThoughItKnowsNoMark(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	old := w.save()
 	w.age()

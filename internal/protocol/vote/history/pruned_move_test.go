@@ -97,6 +97,7 @@ func TestPrunedTallyIsReadFromAFormerArchiverUntilTheNewOnesHaveIt(t *testing.T)
 }
 
 func TestVoterThatWasCutOffThroughARoundAndItsPruningLearnsItsID(t *testing.T) {
+	tooltest.Slow(t)
 	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = time.Minute }}).start(withArchivers())
 	w.save()
 	w.Run(5 * period)

@@ -40,6 +40,7 @@ func TestBallotsThatAreStillStreamingInAreWaitedFor(t *testing.T) {
 
 // The paths leave no time for a timeout. The quorum is complete only after 1.3 s, and the deciding ballots are close behind.
 func TestBallotsBehindALateQuorumAreWaitedForWhileTwoStepsFit(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 10)
 	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/4)] }
 	w.delayLinks(100 * time.Millisecond)
@@ -283,6 +284,7 @@ func TestOverloadedOpenerWaitsLongerForVotersThatAreAlive(t *testing.T) {
 
 // Host 12 is gone, and three hosts abstain for their silent agents just as time runs out. The quorum does not need them.
 func TestAbstentionsDoNotPutOffATally(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 13)
 	w.Hosts[12].Crash()
 	w.choose = func(agent manifest.AgentID) int {

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -70,6 +71,7 @@ func TestTallySavedBetweenTheDraftAndThePublishingOfARetirementVerifies(t *testi
 }
 
 func TestCapThatIsRaisedAgainRevivesNoTally(t *testing.T) {
+	tooltest.Slow(t)
 	w := realPilot(t)
 	q, high := question("shed"), w.Chain.Latest().Authorities[0].MaxValidity
 	q.ValidFor = high

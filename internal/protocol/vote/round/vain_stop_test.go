@@ -85,6 +85,7 @@ func waitingHandover(t *testing.T) *world {
 }
 
 func TestOldTermVotesOnAfterABlackoutWhileTheNextHasNoQuorum(t *testing.T) {
+	tooltest.Slow(t)
 	w := waitingHandover(t)
 	for host := range 5 {
 		w.Hosts[host].Crash()

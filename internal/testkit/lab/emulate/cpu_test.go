@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // burn works for d by its own thread's clock. The process's clock would count other threads' work too.
@@ -19,6 +21,7 @@ func burn(d time.Duration) {
 }
 
 func TestSlowCPUWaitsAndDoesNotBurn(t *testing.T) {
+	tooltest.Slow(t)
 	const work, slowdown = 10 * time.Millisecond, 20
 	cpu := NewCPU(slowdown)
 	for name, do := range map[string]func(){

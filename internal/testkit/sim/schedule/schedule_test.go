@@ -8,7 +8,18 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
+func wantPromisesKept(t *testing.T, report schedule.Report) {
+	if v := report.Violation; v != nil {
+		t.Errorf("%v\nreplay it: go run ./cmd/qmesh-lab simulate --from %d --count 1 --trace", v, v.Seed)
+	}
+}
+
+func TestAFewSchedulesKeepEveryPromise(t *testing.T) {
+	schedule.RunMany(t.Context(), 301, 10, schedule.Options{}, func(report schedule.Report) { wantPromisesKept(t, report) })
+}
+
 func TestNoScheduleBreaksAPromise(t *testing.T) {
+	tooltest.Slow(t)
 	const all = 300
 	// A batch in which these never happen proves little, so a sample that lacks one goes on.
 	lacking := []string{
@@ -25,9 +36,7 @@ func TestNoScheduleBreaksAPromise(t *testing.T) {
 	sample := uint64(tooltest.Sweep(100, all))
 	for from := uint64(1); from <= all && len(lacking) > 0; from += sample {
 		schedule.RunMany(t.Context(), from, sample, schedule.Options{}, func(report schedule.Report) {
-			if v := report.Violation; v != nil {
-				t.Errorf("%v\nreplay it: go run ./cmd/qmesh-lab simulate --from %d --count 1 --trace", v, v.Seed)
-			}
+			wantPromisesKept(t, report)
 			lacking = slices.DeleteFunc(lacking, func(what string) bool { return report.Counts[what] > 0 })
 		})
 	}
