@@ -3,6 +3,31 @@
 A test that its own author loosens after a failure proves little. So each change to a test, checker, scenario or limit was read again, apart from
 the work that made it, and where possible the old form was run. A change stood only if it was as strict, or the old test was wrong.
 
+## Since e5688a2
+
+165 of version 4's tests are gone or renamed. A model that wrote none of their successors audited them at cd91a6be. An earlier reading had sorted 137:
+85 have a successor, and 52 went with their mechanism or were expected failures of what are now limits. The audit checked that each of those successors exists, and did not read those old bodies again,
+but for those of admission and catching up. The 70 that had left a gap it read beside their ports: 42 are back under their names, and 28 are not.
+Each case with no successor was written for today's bench, and run.
+
+| Old tests | Verdict |
+| --- | --- |
+| `TestRepeatedCloseWhoseAnswerIsLost…`, and the close in `TestRepeatThatIsNotSentPages` | **No successor, and a fault.** With `position = "coil"` and the coil at 0, a close by hand raised no alarm when its answer was lost, or when it was never sent |
+| `TestNoNameLetsACloseInDoubtPass` lost its snapshot | **A fault beside it.** The close is still held back. But an old file with the options `off` and `on` did not trip for an operator |
+| `TestProposalLowersNoAmountThatHasStoodForADay…` | An expected failure of [GW1](bugs/GW1-unreadable-amount-is-lowered.md) then |
+| The sheds in `TestRepeatThatIsNotSentPages`, `TestRepeatedShedThatIsOvertakenUnsentPages`, `TestFirstStageThatOnlyClosesUndoesNoShedByHand`, and one case each of four others | No successor. They pass when they are written again |
+| `TestFeedersAreShedInEverySag…` | **Narrower.** Its successor ended each event with orders, and had no hung writer, blind feeder or lost folder |
+| Three successors compare the alarms with themselves | **Looser:** they accept any. Their commands are still judged |
+| `TestSmallerShedClearsNoAlarmOfAMissedRestore` | **A little looser:** it lost a second restore and a restart |
+| Ports that want another alarm | They stand. Where `missed` and `held_back` changed places, both page. A lower bound under the last amount now pages. Another agent's smaller amount does not, since it is in effect |
+| The other ports | As strict. Most declare the breaker that the old test left to be guessed, and none has the cases of the marks that gateways shared |
+| Four tests of admission became two | Stricter on the end of cuts: none in 40 slots after 8, where 30 of 150 were allowed. **Looser** on their start, by design: one overdue slot on full cores leaves slots out, where three failures did not. No case had rounds that fail and close on full cores |
+| `TestCatchingUpKeepsToItsShare` | Stricter both ways: a busy host may copy in 4 s what it might in 1, and an idle one must copy 1,000 outcomes in 2 s |
+| `TestNewDiskVotesOnAThirdsWord…` | As strict, with a case just under the threshold. That is 20 of 29 for being whole, not 21, by [the referees' rule](referees.md) |
+| `TestQuorumsWordIsTold…` | Reversed by that rule. `history/unused_test.go` holds both answers |
+
+No test of the gateway's packages failed without the rule of eb9a90e3, that a superseded shed is not proposed again.
+
 ## Since f74d572
 
 A model that wrote none of these changes read every hunk that takes a line out of a test, a checker, a model or a CI script. No scenario changed, and no seed was dropped or replaced.
