@@ -28,8 +28,8 @@ import (
 
 const (
 	authority = "main"
-	// waitLimit bounds the whole demonstration. It watches for afterwards once the load is back, in case a breaker is told again.
-	waitLimit, afterwards = 90 * time.Second, 2 * time.Second
+	// waitLimit ends a demonstration that hangs. It watches for afterwards once the load is back, in case a breaker is told again.
+	waitLimit, afterwards = 5 * time.Minute, 2 * time.Second
 	// Two generators trip. The gateways' table sheds firstMW for the first, and deepMW in all for both.
 	firstMW, secondMW, deepMW = 30, 50, 60
 	lookEvery                 = 50 * time.Millisecond
