@@ -164,7 +164,7 @@ func (m *Mail) exchange() error {
 		return err
 	}
 	m.mu.Lock()
-	hello := &qmeshv1.ExchangeRequest{Receive: m.options.Receive, Confirm: m.in.cursor(), Ticket: m.in.ticket}
+	hello := &qmeshv1.ExchangeRequest{Receive: m.options.Receive, Confirm: m.in.cursor(), Ticket: m.in.ticket, Held: m.in.held()}
 	m.mu.Unlock()
 	asked := steadyNow()
 	_ = stream.Send(hello) // Receive reports the cause of a failure.

@@ -34,19 +34,19 @@ func TestMarkOfAMessageThatComesAgainGoesToTheNextNewOne(t *testing.T) {
 	}
 }
 
-// The host has forgotten what was unconfirmed, and gives the same turn to a later life.
-func TestCursorsHighestLifeIsThatOfTheLastMessage(t *testing.T) {
-	for _, session := range []uint64{1, 2} {
-		in, _ := newInbox(nil)
-		got := deliver(&in, &qmeshv1.Delivery{Session: 1, First: 1, Life: mark.NewLife(0, 9)}, &qmeshv1.Delivery{Session: session, First: 3 - session, Life: mark.NewLife(0, 5)})
-		for count, want := range map[int]uint32{1: 9, 2: 5} {
-			highest := uint64(0)
-			for _, position := range in.cursor(got[:count]...) {
-				highest = max(highest, position.GetLife())
-			}
-			if tag, _ := mark.LifeTag(highest); tag != want {
-				t.Errorf("after %d messages, the second in session %d, the cursor's life is %x", count, session, highest)
-			}
+// Its host may have forgotten them, and would then give the same turn to a later life.
+func TestReceiverNamesTheDeliveriesThatItHolds(t *testing.T) {
+	in, _ := newInbox(nil)
+	first, second := mark.NewLife(0, 9), mark.LifeAfter(mark.NewLife(0, 9), mark.NewLife(0, 5))
+	got := deliver(&in, &qmeshv1.Delivery{Session: 1, First: 1, Life: first}, &qmeshv1.Delivery{Session: 2, First: 1, Life: first}, &qmeshv1.Delivery{Session: 2, First: 2, Life: second})
+	in.confirm(got[0])
+	in.confirm(got[1])
+	if held := in.held().GetCursor(); len(held) != 1 || held[0].GetSession() != 2 || held[0].GetSequence() != 2 || held[0].GetLife() != second {
+		t.Errorf("it holds %v", held)
+	}
+	for _, position := range in.cursor() {
+		if position.GetSequence() != 1 || position.GetLife() != first {
+			t.Errorf("its cursor has moved to %v", position)
 		}
 	}
 }

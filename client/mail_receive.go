@@ -110,17 +110,6 @@ type inSender struct {
 	unread []Message
 	// afterStart is for the next message that is new to this Mail.
 	afterStart bool
-	// given is the life of the last such message as its host gave it, and life that as the cursor has it.
-	given, life uint64
-}
-
-// follow returns the life for the cursor after a new message. The highest must be the last, though a host
-// that has lost its disk knows only of those that were confirmed.
-func (s *inSender) follow(life uint64) uint64 {
-	if life != s.given {
-		s.given, s.life = life, mark.LifeAfter(s.life, life)
-	}
-	return s.life
 }
 
 type inKey struct {
@@ -164,7 +153,6 @@ func newInbox(cursor []byte) (inbox, error) {
 		s := in.stream(p.GetFrom(), p.GetSession())
 		s.confirmed, in.agent = mark.Of(p), cmp.Or(p.GetTo(), in.agent)
 		s.received, s.life = mark.Mark{Sequence: s.confirmed.Sequence}, p.GetLife()
-		s.sender.life = max(s.sender.life, s.life)
 	}
 	return in, nil
 }
@@ -210,6 +198,17 @@ func (in *inbox) cursor(after ...Message) []*qmeshv1.Position {
 	return cursor
 }
 
+// held returns the places after all that has come and is not confirmed.
+func (in *inbox) held() *qmeshv1.Held {
+	held := new(qmeshv1.Held)
+	for _, s := range in.streams {
+		if moved := *s; moved.advance(s.received.Sequence) {
+			held.Cursor = append(held.Cursor, mark.Mark{Sequence: s.received.Sequence}.Position(s.from, s.session, moved.life))
+		}
+	}
+	return held
+}
+
 // accept takes deliveries, less what the agent has had from an earlier stream to the host, and
 // reports whether there is anything to read.
 func (in *inbox) accept(update *qmeshv1.ExchangeResponse) bool {
@@ -228,7 +227,7 @@ func (in *inbox) accept(update *qmeshv1.ExchangeResponse) bool {
 		for i, payload := range d.GetPayloads() {
 			if sequence := d.GetFirst() + uint64(i); sequence > s.received.Sequence {
 				s.received.Sequence = sequence
-				s.noteLife(s.sender.follow(d.GetLife()), sequence)
+				s.noteLife(d.GetLife(), sequence)
 				in.add(s.sender, Message{
 					From: s.from, Session: s.session, Sequence: sequence, Payload: payload,
 					MayRepeat: !s.sure, AfterStart: s.sender.afterStart, MayBeLate: d.GetMayBeLate(),

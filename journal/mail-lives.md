@@ -32,13 +32,10 @@ The mailbox has about as many lines as before, and the stored form and the list 
 
 ## The cursor's life
 
-Programs keep the highest `life`, so a turn stands above the tag. `format/mark/life_test.go` takes every series of 7 steps from five cursors, with restarts, moves and a host that forgets. The last two edges below are [YM1](bugs/YM1-turn-given-twice.md).
+Programs keep the highest `life`, so a turn stands above the tag. `format/mark/life_test.go` takes every series of 7 steps from five cursors, with restarts, moves and a host that forgets.
 
 - **The turn runs out** after 65,536 lives. It carries into the era, and an era that the sender has not reached is ignored. Tags then decide alone, which errs towards a gap.
-- **A turn is given twice.** A program holds an unconfirmed delivery, its host restarts, and gives the same turn to another life. The highest value may then name the earlier.
-  A plain `Receive` returns the whole cursor, so it is safe, and the Go library raises the turn itself. For another program on `Exchange`, the host raises it at the next confirm.
-  If that host loses its disk first, and the sender's is restored too, order can break. Giving each first message a life of "unknown" would end that, and make gaps after every move of a receiver.
-- **A receiver's host that lacks a manifest** takes a former host's running life for the latest, as before. Waiting for the manifest would stop a pair for good after a branch is left, or with another network's cursor.
+- **A turn could be given twice,** and **a host that lacked a manifest** took a former host's running life for the latest. [YM1](bugs/YM1-turn-given-twice.md) has both, with the cures that were weighed.
 
 ## What the simulator found on the way
 
@@ -64,7 +61,21 @@ Three schedules in four now end with `mishaps`: one pair under restores, damage,
 | 3,000 from 10001; 4,000 from 20000; 7,000 from 30000; 2,500 from 40000 | 0, 1, 2 and 0 |
 | 3,000 from 50000; 20,000 from 60000; 8,000 from 100000 | 2, 1 and 2 |
 | 10,000 from 200000; 2,500 from 300000; 4,000 from 400000 | 0, 1 and 0 |
-| 12,000 from 500000 | 5. A lost row of a stream made a confirmed message `undeliverable`, which is fixed. Four are gaps for a faithful writer, and [open](bugs/PS3-message-sent-again-gets-a-gap.md) |
+| 12,000 from 500000 | 5. A lost row of a stream made a confirmed message `undeliverable`, which is fixed. Four are gaps for a faithful writer: see below |
+| 30,000 from 600000, on the same build | 5. Four more such gaps, and one broken order |
 
 Of the others, all but one were traced: to the causes above, or to the first fix of the order. The last batches are too small to show that none is left.
 A busy message now stores 227 bytes in the simulator, against about 190.
+
+## Gaps for a faithful sender
+
+Eight of 42,000 `mishaps` gave a gap to a sender that had repeated everything in order. Our guess was that `strands` was too strict. It was right, but had wrong facts and no way out.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| The receiver's host said that it held a message, from another life. So the new life's copy came only when asked for, after later ones, and passed for sent after them | A status counts only what this channel has brought | `TestMovedSendersRepeatIsNotTakenForLaterThanWhatFollowedIt` |
+| A former host's list had only the later message, which so got the first place | What the running life sent first goes first | `TestRepeatsComeInTheirOrderThoughAFormerHostPlacedTheLaterFirst` |
+| The broken order: damage took a message's place. A backup's copy went to the end of the queue, and took its session's next message behind a later one | It goes last only behind what its own channel has brought. Otherwise it keeps the old place, and gives way as above | `TestBackupFillsALostPlaceAndMovesNoMessageBehindALaterOne`, `TestMessageThatHasLostItsPlaceGetsNoneAheadOfAnEarlierOne` |
+| Such a message first came without its payload, or in doubt of its expiry, and got no place until it came again, behind later ones. The next 400 schedules found that | Any word of it gives it its place | `TestMessageThatHasLostItsPlaceGetsNoneBehindALaterOne` |
+
+Our first form of giving way compared arrivals across channels, and itself broke the order in that last test.

@@ -1,9 +1,11 @@
 # PS3: a message that is sent again after a lost disk gets a gap, though it could be delivered
 
-State: partly fixed
+State: fixed
 
 **In version 5.** A repeat counts as new until its gap is handed over, so the story below ends in a delivery ([mail-lives.md](../mail-lives.md)). `TestMessageFromALifeThatMetNobodyComesIfItIsSentAgain` shows that.
-The gap stays if delivering the repeat would end a later message that still waits. Its agent has then broken the rule to repeat before anything new. The simulator excuses just that, in about 1 of 1,000 schedules. A sender that keeps that rule still gets a gap in 4 of 12,000 `mishaps`, which have many faults each: seeds 500702, 502626, 505055 and 509399, not traced. The rest of this page tells of version 4.
+A repeat goes ahead of a later message that waits, if that one's life is known to follow its first: `TestRepeatBehindALaterMessageThatStillWaitsComes`.
+The gap stays only where nothing shows which of the two was sent first. That takes two lives on unrelated disks that no neighbour has joined, and an agent that repeats one message and not the other.
+Either order may then be the wrong one. [mail-lives.md](../mail-lives.md#gaps-for-a-faithful-sender) has the gaps that a faithful sender got. The rest of this page tells of version 4.
 
 Found by the simulator, in 5 of about 62,000 schedules, once a lost disk no longer excused every gap ([KT3](KT3-excuses-of-the-simulator.md)). It was not tried on real hosts.
 

@@ -346,7 +346,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [PF7](PF7-fast-relays-stop-a-shed.md) | Two relays with fast clocks made a gateway drop every shed | fixed |
 | [PH1](PH1-archive-ends-before-a-retired-authoritys-last-round.md) | The archive of a retired authority ended before its last rounds, and exited with 0 | fixed |
 | [PS2](PS2-tally-that-only-its-opener-holds.md) | A saved tally stayed overdue at every voter, though its opener held it | fixed |
-| [PS3](PS3-message-sent-again-gets-a-gap.md) | A message that is sent again after a lost disk gets a gap, though it could be delivered | **partly fixed** |
+| [PS3](PS3-message-sent-again-gets-a-gap.md) | A message that is sent again after a lost disk gets a gap, though it could be delivered | fixed |
 | [PS4](PS4-queue-of-manifests-delays-rounds.md) | After restarts, a queue of manifests keeps rounds away for over 6 s | **partly fixed** |
 | [QA1](QA1-pruned-ids-are-lost-in-a-move.md) | New voters forgot what was pruned after their manifest was drafted | fixed |
 | [QA2](QA2-restored-only-voter-saves-an-id-again.md) | A restored only voter voted without its standby | fixed |
@@ -458,7 +458,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [RH3](RH3-cut-off-voter-never-learns-a-pruned-id.md) | A voter that was cut off through a round and its pruning never learned its id | fixed |
 | [RL1](RL1-revoked-host-is-counted-in-a-wait.md) | Voters endorsed a tally that counted a revoked host | fixed |
 | [RM1](RM1-copy-hides-a-later-life.md) | A restored "open" followed "close", if a copy of "close" waited behind it | fixed |
-| [YM1](YM1-turn-given-twice.md) | A cursor can name an earlier life than that of its last message | **open** |
+| [YM1](YM1-turn-given-twice.md) | A cursor can name an earlier life than that of its last message | fixed |
 | [RM2](RM2-raised-life-in-a-backup.md) | A backup from a start among fast clocks overtook later messages | fixed |
 | [RW1](RW1-order-expires-while-it-is-logged.md) | An actuator could hand over an order that had just expired | fixed |
 | [RW2](RW2-new-follower-on-a-host-that-is-cut-off.md) | A follower that began while its host was cut off missed a round that was then overdue | fixed |

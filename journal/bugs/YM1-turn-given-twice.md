@@ -1,20 +1,19 @@
-# YM1: a cursor can name an earlier life than that of its last message
+# YM1: a cursor could name an earlier life than that of its last message
 
-State: open
+State: fixed
 
-**Found by** reasoning about [the cursor's life](../mail-lives.md#the-cursors-life), and shown by its model. It was not tried on hosts.
+**Found by** reasoning about [the cursor's life](../mail-lives.md#the-cursors-life), and shown by its model and in the simulator. It was not tried on real hosts.
 
-**How it shows.** A program on `Exchange` holds an unconfirmed message while both hosts restart. Its host gives the next life the same turn, and the program keeps the higher value, which may be the earlier life's.
-The host mends that with the first message after the next confirm. If it loses its disk before then, and the sender's host is restored to a backup of the earlier life, a message from that backup can follow a later one.
+| Form | Fix | Test |
+| --- | --- | --- |
+| A program on `Exchange` holds an unconfirmed message while both hosts lose their disks. Its host gives the next life the same turn, and the program keeps the higher value, which may be the earlier life's. A backup's message can then follow a later one | A receiver names what it holds, in `held`. For one that gives only its ticket, the next life leaps 16 turns, and names no start until it is confirmed. No delivery names one further ahead than that | `TestBackupOvertakesNothingThoughAHostForgotWhatItsReceiverHeld`, and the model's `TestHighestLifeIsTheLastThoughAProgramKeepsWhatItsHostHasForgotten` |
+| Found on the way, and in the Go library too: the backup's message follows the held one itself | `held` | `TestBackupOvertakesNoMessageThatItsReceiverStillHolds` |
+| A receiver's host has lost the manifest that moved a sender, and takes the former host's running life for the latest | While the cursor's era is beyond the host's manifests, a running life proves nothing. A message is later only if its host lists the cursor's life as earlier, or took it after the cursor was shown | `TestFormerHostOvertakesNothingThoughTheMoveIsForgotten` |
 
-**Who is safe.** The plain calls, this version's Go library, and any program that drops its unconfirmed deliveries when it connects again.
+**Cost.** Without `held`, a cursor names no start for one delivery. If its host loses its disk just then, and the sender's has restarted, an unrepeated message of another session is a gap.
+After a branch is left, a message that waited at a sender's other host is a gap.
 
-**A second form,** which version 4 has too. A receiver's host that has lost the manifest which moved a sender takes the former host's running life for the latest, while neither hears of that manifest.
+**What no host can know.** A program that keeps deliveries, and tells its host of them neither in its cursor nor in `held`, has the order only among those that it has told of.
 
-**Not built.** A host could bound the unconfirmed turns, and give a receiver that connects again a life of "unknown" above that bound. It would end the first form, at the price of gaps when that receiver moves.
-Waiting for the manifest would end the second, and stop a pair for good after a branch is left.
-
-**Test.** `TestHighestLifeIsTheLastThoughAProgramKeepsWhatItsHostHasForgotten` is an expected failure. The second form has none.
-
-**A model-made second reading** found this to be no hard limit, since either rule under "Not built" turns the wrong order into a gap or a wait.
-In the second form the cursor's era shows the host that it lacks a manifest, so it could wait until its neighbours have none newer. That would not stop a pair for good. It was not run.
+**Rejected.** Waiting for the manifest stops a pair for good after a branch is left. Waiting until the neighbours have none newer cures nothing, since the only neighbour may be the former host.
+Handing a new life's first message over alone stalls a reader that confirms in bulk. Giving every run its exact lifetime cost two bytes each, and `TestSearchesAloneClearABacklog` then failed. So only a run that is asked for again has it.

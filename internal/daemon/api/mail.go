@@ -139,12 +139,30 @@ type mailReader struct {
 	pending []*qmeshv1.Position
 	// ticket is 0 for a new receiver.
 	ticket uint64
+	// holds is nil for a receiver that does not say what it holds. It too keeps what waits for a manifest.
+	holds *qmeshv1.Held
 }
 
 func (r *mailReader) begin() {
-	r.port.OnManifest = r.confirmPending
+	r.port.OnManifest = func() {
+		r.confirmPending()
+		r.holdPending()
+	}
 	r.confirmPending()
 	r.port.Resume(r.ticket)
+	r.holdPending()
+}
+
+func (r *mailReader) holdPending() {
+	if r.holds == nil {
+		return
+	}
+	held, unknown, err := readCursor(r.node.Env.Manifest(), r.agent, r.holds.GetCursor())
+	if r.holds.Cursor = unknown; err != nil {
+		r.port.Close()
+		r.fail(err)
+	}
+	r.port.Hold(held)
 }
 
 // greeting is the first answer of an exchange.

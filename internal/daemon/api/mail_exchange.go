@@ -50,7 +50,7 @@ func (s mailService) exchange(ctx context.Context, stream exchangeStream) error 
 	if err != nil {
 		return err
 	}
-	if len(first.GetConfirm()) > maxPositions {
+	if max(len(first.GetConfirm()), len(first.GetHeld().GetCursor())) > maxPositions {
 		return errLongCursor
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -66,7 +66,7 @@ func (s mailService) exchange(ctx context.Context, stream exchangeStream) error 
 	defer s.loop.Do(func(*node.Node) { e.port.Close() })
 	e.post(ctx, func(n *node.Node) {
 		e.port = n.Mailbox.Attach(e.agent, func(update mailbox.Update) bool { return e.offer(n, &update) }, e.fail)
-		reader := &mailReader{node: n, agent: e.agent, port: e.port, fail: e.fail, pending: first.GetConfirm(), ticket: first.GetTicket()}
+		reader := &mailReader{node: n, agent: e.agent, port: e.port, fail: e.fail, pending: first.GetConfirm(), ticket: first.GetTicket(), holds: first.GetHeld()}
 		if first.GetReceive() {
 			reader.begin()
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 const (
@@ -224,6 +225,8 @@ func (p *loopPipe) step() error {
 			p.request.err = p.takeBatch(p.request.bytes)
 		case 4<<3 | number:
 			p.ticket = p.request.value
+		case 5<<3 | nested:
+			p.request.err = p.takeHeld(p.request.bytes)
 		}
 		return nil
 	}
@@ -289,6 +292,14 @@ func (p *loopPipe) takePosition(data []byte) error {
 	return nil
 }
 
+func (p *loopPipe) takeHeld(data []byte) error {
+	if p.greeted {
+		return nil
+	}
+	p.holds = new(qmeshv1.Held)
+	return proto.Unmarshal(data, p.holds)
+}
+
 func (p *loopPipe) takeBatch(data []byte) error {
 	b := &p.batch
 	err := b.decode(data)
@@ -329,7 +340,7 @@ func (p *loopPipe) endRequest() {
 	first := !p.greeted
 	p.inHand, p.greeted = false, true
 	if first && !p.receive { // An agent has one receiver, so it has one such list.
-		p.pending = nil
+		p.pending, p.holds = nil, nil
 	}
 	if err := p.node.Mailbox.Confirm(p.cursor); err != nil {
 		p.fail(err)

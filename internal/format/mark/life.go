@@ -45,3 +45,25 @@ func LifeAfter(last, life uint64) uint64 {
 		return max(last, (last>>turnShift+1)<<turnShift|uint64(tag))
 	}
 }
+
+// A program may hold deliveries that its host has forgotten, so the host may give a turn twice, and the highest life would then name the
+// wrong start. So a delivery names its start only up to namedTurns ahead of the confirms, and for a program that may hold any, a host leaps over those.
+const namedTurns = 16
+
+// LifeLeapt is LifeAfter for a program that may hold deliveries from an earlier connection.
+func LifeLeapt(last, life uint64) uint64 {
+	next := LifeAfter(last, life)
+	if next == last || next < taggedLife {
+		return next
+	}
+	leapt := next + namedTurns<<turnShift
+	return max(next, leapt, NewLife(LifeEra(leapt), uint32(next))+namedTurns<<turnShift) // Its turn may have carried.
+}
+
+// LifeShown returns what a delivery says of a life, given the highest that is confirmed. Tag 0 names no start.
+func LifeShown(life, confirmed uint64) uint64 {
+	if life>>turnShift < max(confirmed, NewLife(LifeEra(life), 0))>>turnShift+namedTurns {
+		return life
+	}
+	return life >> turnShift << turnShift
+}

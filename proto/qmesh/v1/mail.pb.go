@@ -892,7 +892,9 @@ type ExchangeRequest struct {
 	Batches []*Batch    `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
 	// With `receive`, from a receiver that connects again: the `ticket` that it was given. If a newer
 	// receiver has attached meanwhile, this one is ended with ABORTED, and that one goes on.
-	Ticket        uint64 `protobuf:"varint,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket uint64 `protobuf:"varint,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// With `ticket`: what the receiver still holds from its earlier connections. Set it even if that is nothing.
+	Held          *Held `protobuf:"bytes,5,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +957,59 @@ func (x *ExchangeRequest) GetTicket() uint64 {
 	return 0
 }
 
+func (x *ExchangeRequest) GetHeld() *Held {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+// Held is the deliveries that a receiver has had, and has yet to confirm. No older message will follow them, though their host has lost its disk.
+type Held struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each session that has any, the `sequence` and `life` after the last. This confirms nothing.
+	Cursor        []*Position `protobuf:"bytes,1,rep,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Held) Reset() {
+	*x = Held{}
+	mi := &file_qmesh_v1_mail_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Held) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Held) ProtoMessage() {}
+
+func (x *Held) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_mail_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Held.ProtoReflect.Descriptor instead.
+func (*Held) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Held) GetCursor() []*Position {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 type ExchangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For the streams that this exchange has sent batches of.
@@ -977,7 +1032,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_qmesh_v1_mail_proto_msgTypes[12]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1044,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_mail_proto_msgTypes[12]
+	mi := &file_qmesh_v1_mail_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1057,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{12}
+	return file_qmesh_v1_mail_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExchangeResponse) GetReceipts() []*Receipt {
@@ -1121,12 +1176,15 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x03(\v2\x12.qmesh.v1.PositionR\x06cursor\"<\n" +
 	"\x0eConfirmRequest\x12*\n" +
 	"\x06cursor\x18\x01 \x03(\v2\x12.qmesh.v1.PositionR\x06cursor\"\x11\n" +
-	"\x0fConfirmResponse\"\x9c\x01\n" +
+	"\x0fConfirmResponse\"\xc0\x01\n" +
 	"\x0fExchangeRequest\x12\x18\n" +
 	"\areceive\x18\x01 \x01(\bR\areceive\x12,\n" +
 	"\aconfirm\x18\x02 \x03(\v2\x12.qmesh.v1.PositionR\aconfirm\x12)\n" +
 	"\abatches\x18\x03 \x03(\v2\x0f.qmesh.v1.BatchR\abatches\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\x04R\x06ticket\"\x85\x02\n" +
+	"\x06ticket\x18\x04 \x01(\x04R\x06ticket\x12\"\n" +
+	"\x04held\x18\x05 \x01(\v2\x0e.qmesh.v1.HeldR\x04held\"2\n" +
+	"\x04Held\x12*\n" +
+	"\x06cursor\x18\x01 \x03(\v2\x12.qmesh.v1.PositionR\x06cursor\"\x85\x02\n" +
 	"\x10ExchangeResponse\x12-\n" +
 	"\breceipts\x18\x01 \x03(\v2\x11.qmesh.v1.ReceiptR\breceipts\x122\n" +
 	"\n" +
@@ -1164,7 +1222,7 @@ func file_qmesh_v1_mail_proto_rawDescGZIP() []byte {
 }
 
 var file_qmesh_v1_mail_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qmesh_v1_mail_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_qmesh_v1_mail_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_qmesh_v1_mail_proto_goTypes = []any{
 	(MessageState)(0),           // 0: qmesh.v1.MessageState
 	(*Batch)(nil),               // 1: qmesh.v1.Batch
@@ -1179,39 +1237,42 @@ var file_qmesh_v1_mail_proto_goTypes = []any{
 	(*ConfirmRequest)(nil),      // 10: qmesh.v1.ConfirmRequest
 	(*ConfirmResponse)(nil),     // 11: qmesh.v1.ConfirmResponse
 	(*ExchangeRequest)(nil),     // 12: qmesh.v1.ExchangeRequest
-	(*ExchangeResponse)(nil),    // 13: qmesh.v1.ExchangeResponse
-	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
+	(*Held)(nil),                // 13: qmesh.v1.Held
+	(*ExchangeResponse)(nil),    // 14: qmesh.v1.ExchangeResponse
+	(*durationpb.Duration)(nil), // 15: google.protobuf.Duration
 }
 var file_qmesh_v1_mail_proto_depIdxs = []int32{
-	14, // 0: qmesh.v1.Batch.expiry:type_name -> google.protobuf.Duration
+	15, // 0: qmesh.v1.Batch.expiry:type_name -> google.protobuf.Duration
 	0,  // 1: qmesh.v1.Receipt.state:type_name -> qmesh.v1.MessageState
 	2,  // 2: qmesh.v1.Receipts.receipts:type_name -> qmesh.v1.Receipt
 	7,  // 3: qmesh.v1.Position.gaps:type_name -> qmesh.v1.Gap
 	6,  // 4: qmesh.v1.ReceiveRequest.cursor:type_name -> qmesh.v1.Position
-	14, // 5: qmesh.v1.ReceiveRequest.wait:type_name -> google.protobuf.Duration
+	15, // 5: qmesh.v1.ReceiveRequest.wait:type_name -> google.protobuf.Duration
 	5,  // 6: qmesh.v1.ReceiveResponse.deliveries:type_name -> qmesh.v1.Delivery
 	6,  // 7: qmesh.v1.ReceiveResponse.cursor:type_name -> qmesh.v1.Position
 	6,  // 8: qmesh.v1.ConfirmRequest.cursor:type_name -> qmesh.v1.Position
 	6,  // 9: qmesh.v1.ExchangeRequest.confirm:type_name -> qmesh.v1.Position
 	1,  // 10: qmesh.v1.ExchangeRequest.batches:type_name -> qmesh.v1.Batch
-	2,  // 11: qmesh.v1.ExchangeResponse.receipts:type_name -> qmesh.v1.Receipt
-	5,  // 12: qmesh.v1.ExchangeResponse.deliveries:type_name -> qmesh.v1.Delivery
-	6,  // 13: qmesh.v1.ExchangeResponse.forget:type_name -> qmesh.v1.Position
-	1,  // 14: qmesh.v1.MailService.Send:input_type -> qmesh.v1.Batch
-	4,  // 15: qmesh.v1.MailService.GetReceipts:input_type -> qmesh.v1.GetReceiptsRequest
-	8,  // 16: qmesh.v1.MailService.Receive:input_type -> qmesh.v1.ReceiveRequest
-	10, // 17: qmesh.v1.MailService.Confirm:input_type -> qmesh.v1.ConfirmRequest
-	12, // 18: qmesh.v1.MailService.Exchange:input_type -> qmesh.v1.ExchangeRequest
-	3,  // 19: qmesh.v1.MailService.Send:output_type -> qmesh.v1.Receipts
-	3,  // 20: qmesh.v1.MailService.GetReceipts:output_type -> qmesh.v1.Receipts
-	9,  // 21: qmesh.v1.MailService.Receive:output_type -> qmesh.v1.ReceiveResponse
-	11, // 22: qmesh.v1.MailService.Confirm:output_type -> qmesh.v1.ConfirmResponse
-	13, // 23: qmesh.v1.MailService.Exchange:output_type -> qmesh.v1.ExchangeResponse
-	19, // [19:24] is the sub-list for method output_type
-	14, // [14:19] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 11: qmesh.v1.ExchangeRequest.held:type_name -> qmesh.v1.Held
+	6,  // 12: qmesh.v1.Held.cursor:type_name -> qmesh.v1.Position
+	2,  // 13: qmesh.v1.ExchangeResponse.receipts:type_name -> qmesh.v1.Receipt
+	5,  // 14: qmesh.v1.ExchangeResponse.deliveries:type_name -> qmesh.v1.Delivery
+	6,  // 15: qmesh.v1.ExchangeResponse.forget:type_name -> qmesh.v1.Position
+	1,  // 16: qmesh.v1.MailService.Send:input_type -> qmesh.v1.Batch
+	4,  // 17: qmesh.v1.MailService.GetReceipts:input_type -> qmesh.v1.GetReceiptsRequest
+	8,  // 18: qmesh.v1.MailService.Receive:input_type -> qmesh.v1.ReceiveRequest
+	10, // 19: qmesh.v1.MailService.Confirm:input_type -> qmesh.v1.ConfirmRequest
+	12, // 20: qmesh.v1.MailService.Exchange:input_type -> qmesh.v1.ExchangeRequest
+	3,  // 21: qmesh.v1.MailService.Send:output_type -> qmesh.v1.Receipts
+	3,  // 22: qmesh.v1.MailService.GetReceipts:output_type -> qmesh.v1.Receipts
+	9,  // 23: qmesh.v1.MailService.Receive:output_type -> qmesh.v1.ReceiveResponse
+	11, // 24: qmesh.v1.MailService.Confirm:output_type -> qmesh.v1.ConfirmResponse
+	14, // 25: qmesh.v1.MailService.Exchange:output_type -> qmesh.v1.ExchangeResponse
+	21, // [21:26] is the sub-list for method output_type
+	16, // [16:21] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_mail_proto_init() }
@@ -1225,7 +1286,7 @@ func file_qmesh_v1_mail_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_mail_proto_rawDesc), len(file_qmesh_v1_mail_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,7 +42,7 @@ func (m *Mailbox) putOff(r *inRun) {
 	}
 	if now := m.env.Now(); now < r.stream.lane.waitedUntil+resendGrace && r.stream.lane.waitedUntil > 0 {
 		m.waitAtMost(r, now+furtherGrace)
-	} else if r.heard {
+	} else if r.heardOn.peer != nil {
 		m.waitAtMost(r, now+resendGrace)
 	}
 	m.boundWait(r.stream.lane)
@@ -111,27 +111,28 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun) bool {
 		if again.missing {
 			s.askForMissing(from)
 		}
-		if again.missing || again.lost {
+		absent := again.missing || again.lost // That still shows where a run stands which has lost its place.
+		if absent && (!r.unplaced || r.heardOn.peer != nil) {
 			continue
 		}
-		part, alive := *again, again.blank == 0
-		part.again = slices.Clone(again.again)
-		part.cut(r.first, r.last())
-		if alive && !s.hasRoom(from, part.size) {
+		part, alive := *again, again.blank == 0 || absent && s.lane.missing < maxMissing
+		part.again, part.missing = slices.Clone(again.again), false
+		if part.cut(r.first, r.last()); alive && absent {
+			part.size, part.sent = 0, sentFor{}
+			part.setMissing(true)
+		} else if alive && !s.hasRoom(from, part.size) {
 			return false
 		}
 		if part.last() < r.last() {
 			s.split(at, part.last())
 		}
 		if alive && part.first > r.first {
-			if s.split(at, part.first-1); r.unplaced { // If it came later, it would take those behind it to the end of the queue.
-				m.giveUp(r)
-			}
+			s.split(at, part.first-1)
 			at++
 		}
 		r = s.runs[at]
 		if alive {
-			m.refill(r, &part)
+			m.refill(r, &part, r.unplaced && s.mayGoLast(at, part.heardOn))
 			s.runs[at] = &part
 			for _, later := range s.runs[at:] {
 				if later.place >= part.place && later != &part {
@@ -172,15 +173,27 @@ func (s *inStream) split(at int, last uint64) {
 	s.lane.changed = true
 }
 
-// refill puts a run in the place of one that is missing.
-func (m *Mailbox) refill(missing, r *inRun) {
+// mayGoLast reports whether a run that has lost its place can have one at the end of the queue. It must take no other along, and its channel must have brought what stands there.
+func (s *inStream) mayGoLast(at int, on spell) bool {
+	next := slices.IndexFunc(s.runs[at+1:], func(r *inRun) bool { return !r.isGap() && !r.unplaced })
+	return next < 0 && (s.lane.last == nil || s.lane.last.heardOn == on)
+}
+
+func (l *inLane) notePlace(r *inRun) {
+	if !r.isGap() && !r.unplaced && (l.last == nil || r.place >= l.last.place) {
+		l.last = r
+	}
+}
+
+// refill puts a run in the place of one that is missing, or last in the queue.
+func (m *Mailbox) refill(missing, r *inRun, last bool) {
 	missing.setMissing(false)
 	missing.done, r.mayRepeat = true, r.mayRepeat || missing.mayRepeat || missing.handedBefore
-	if !missing.unplaced {
+	if !last {
 		missing.noteOrigins(r)
 		r.origin, r.again, r.afterLoss = missing.origin, slices.Clone(missing.again), r.afterLoss || missing.afterLoss
 		r.place, r.placed, r.askedIn, r.waitUntil = missing.place, missing.placed, missing.askedIn, missing.waitUntil
-		r.doubtful = r.askedIn > 0
+		r.unplaced, r.doubtful = missing.unplaced, missing.unplaced || r.askedIn > 0
 	}
 	r.stream.noteLife(r.life)
 	m.keep(r)

@@ -14,10 +14,7 @@ const pageGaps = 64
 // After an error the agent must not receive, since it could get again what its cursor has passed.
 func (m *Mailbox) Confirm(cursor []Position) (err error) {
 	for _, position := range cursor {
-		s := m.in.streams[position.Stream]
-		if s == nil { // Also for a sender whose host is revoked: it may be readmitted with its old disk.
-			s = m.adopt(position.Stream)
-		}
+		s := m.adopt(position.Stream) // Also for a sender whose host is revoked: it may be readmitted with its old disk.
 		if s == nil {
 			err = fmt.Errorf("%w: this host has no room for the %d sessions of the cursor", ErrSessions, len(cursor))
 			continue
@@ -27,7 +24,7 @@ func (m *Mailbox) Confirm(cursor []Position) (err error) {
 		}
 		m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)), position.Life == 0)
 		if position.Life > s.passed {
-			s.passUnseen(position.Life)
+			m.passUnseen(s, position.Life)
 			m.saveIn(s)
 		}
 		if !s.listed {
@@ -49,8 +46,11 @@ func (m *Mailbox) listUnlessOver(s *inStream, confirmed uint64) {
 	}
 }
 
-// adopt makes a stream that only an agent's cursor tells of, if there is room.
+// adopt returns a stream that an agent tells of, or nil if it is new and there is no room.
 func (m *Mailbox) adopt(key Stream) *inStream {
+	if s := m.in.streams[key]; s != nil {
+		return s
+	}
 	m.sweepIn()
 	s := m.inStream(key, &m.box(key.To).held, m.agents+len(m.env.Manifest().Hosts))
 	if s != nil {
@@ -96,7 +96,7 @@ func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 			if r.handed || r.handedBefore {
 				s.pass(r.given, r.place)
 			} else if lifeless && (!missed || last < through) && m.follows(&r.origin, s.From, s.lane.head) {
-				s.passUnseen(mark.LifeAfter(s.lane.head, r.life))
+				m.passUnseen(s, mark.LifeAfter(s.lane.head, r.life))
 			}
 			m.noteConfirmed(r, int(through-r.first+1))
 		}

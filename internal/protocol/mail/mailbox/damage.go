@@ -65,7 +65,7 @@ func (m *Mailbox) cutInbox() {
 				r.setMissing(false)
 				m.releaseIn(r)
 			}
-			s.runs = []*inRun{all}
+			s.runs, lane.last = []*inRun{all}, nil
 			all.setMissing(true)
 			m.saveIn(s)
 		}

@@ -588,5 +588,70 @@ func TestLateRepeatAfterDamageAtBothHostsMovesNoMessageBehindALaterOne(t *testin
 	mustPost(t, a, toHere(1), 1, "first")
 	mesh.Run(2 * time.Second)
 	k.pollFor(mesh, 20*time.Second)
-	k.want(t, "gap", "open?", "close")
+	k.want(t, "first?", "open?", "close")
+}
+
+// The inbox has lost the place of "first". Its sender goes on with a new disk, and then gets back the one that has it.
+func TestBackupFillsALostPlaceAndMovesNoMessageBehindALaterOne(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(3), 1, "hello")
+	mustPost(t, a, toHere(1), 1, "first")
+	mesh.Run(2 * time.Second)
+	backup := a.Disk.Copy()
+	restart(a, sim.NewDisk())
+	loseRow(k.host, "mail-inbox", 0, "mail-inbox-list")
+	mustPost(t, a, toHere(3), 1, "hello")
+	mesh.Run(4 * time.Second)
+	mustSkipTo(t, a, toHere(1), 2, "open")
+	mustPost(t, a, toHere(2), 1, "close")
+	mesh.Run(time.Second)
+	restart(a, backup)
+	mesh.Run(4 * time.Second)
+	k.pollFor(mesh, 20*time.Second)
+	k.wantTexts(t, "hello", "open", "close")
+}
+
+// "close" comes from a disk that has lost the payload of "open". That then comes from its agent, or from a backup of the same life.
+func TestMessageThatHasLostItsPlaceGetsNoneBehindALaterOne(t *testing.T) {
+	for _, repeated := range []bool{false, true} {
+		mesh := newCrowd()
+		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+		mustPost(t, a, toHere(3), 1, "hello")
+		mustPost(t, a, toHere(1), 1, "open")
+		mustPost(t, a, toHere(2), 1, "close")
+		mesh.Run(2 * time.Second)
+		backup := a.Disk.Copy()
+		loseRow(a, "mail-outbox", 1)
+		loseRow(k.host, "mail-inbox", 0, "mail-inbox-list")
+		if mesh.Run(4 * time.Second); repeated {
+			mustPost(t, a, toHere(1), 1, "open")
+		} else {
+			restart(a, backup)
+		}
+		mesh.Run(4 * time.Second)
+		k.pollFor(mesh, 20*time.Second)
+		k.wantTexts(t, "hello", "open", "close")
+	}
+}
+
+// The two come from unrelated disks, so "close" keeps the place that damage has left it, at the front.
+func TestMessageThatHasLostItsPlaceGetsNoneAheadOfAnEarlierOne(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(3), 1, "hello")
+	var disks []*sim.Disk
+	for session, text := range []string{"open", "close"} {
+		mustPost(t, a, toHere(uint64(session+1)), 1, text)
+		mesh.Run(4 * time.Second)
+		disks = append(disks, a.Disk.Copy())
+		restart(a, sim.NewDisk())
+	}
+	loseRow(k.host, "mail-inbox", 0, "mail-inbox-list")
+	for _, disk := range disks {
+		restart(a, disk)
+		mesh.Run(3 * time.Second)
+	}
+	k.pollFor(mesh, 20*time.Second)
+	k.wantTexts(t, "hello", "open")
 }

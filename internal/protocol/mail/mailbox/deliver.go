@@ -91,7 +91,7 @@ func (p *Port) Resume(ticket uint64) {
 	if b.reader != nil {
 		b.reader.end(ErrReplaced)
 	}
-	b.reader, p.box = p, b
+	b.reader, p.box, p.resumed = p, b, shown
 	if len(p.m.in.blocking) > 0 {
 		p.m.soon()
 	}
@@ -119,9 +119,9 @@ func (p *Port) Ticket() uint64 {
 func (p *Port) stopReading() {
 	p.box.reader = nil
 	for _, lane := range p.box.lanes {
-		lane.waiting, lane.queued, lane.window, lane.head = nil, false, window{}, lane.passed
+		lane.waiting, lane.queued, lane.window, lane.head, lane.leapt = nil, false, window{}, lane.passed, 0
 		for _, s := range lane.streams {
-			s.handed, s.handedLife = Mark{Sequence: s.consumed.Sequence}, 0
+			s.handed, s.handedLife, s.heldThrough = Mark{Sequence: s.consumed.Sequence}, 0, 0
 			for _, r := range s.runs {
 				if r.handed {
 					r.handed, r.handedBefore = false, true
@@ -190,6 +190,7 @@ func (p *Port) gatherDeliveries() (full bool) {
 
 // deliverRun is the one place where the fate of a message is decided.
 func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
+	p.m.giveWay(lane)
 	r, life := lane.waiting[0], uint64(0)
 	if !r.done && r.blank == 0 {
 		p.m.expireRun(r, now)
@@ -218,10 +219,10 @@ func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	}
 	p.deliverGap(r, r.first-1)
 	d := Delivery{Stream: s.Stream, First: r.first, Payloads: r.payloads, MayRepeat: r.mayRepeat || r.handedBefore, MayBeLate: r.byWall}
-	d.Life, d.AfterStart = lane.moveHead(life)
-	d.AfterStart = d.AfterStart || r.afterLoss
+	r.given, d.AfterStart = lane.moveHead(life, p.resumed)
+	d.Life, d.AfterStart = mark.LifeShown(r.given, lane.passed), d.AfterStart || r.afterLoss
 	p.update.Deliveries = append(p.update.Deliveries, d)
-	r.handed, r.cleared, r.given, s.handed.Sequence, s.handedLife = true, true, d.Life, r.last(), d.Life
+	r.handed, r.cleared, s.handed.Sequence, s.handedLife = true, true, r.last(), r.given
 	lane.window.bytes += r.size
 	lane.window.messages += r.payloads.count
 	return r.size

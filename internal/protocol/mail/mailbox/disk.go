@@ -25,6 +25,7 @@ func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 		if r.blank == 0 {
 			e := m.entry(r.stream.Stream, &r.run)
 			e.Since, e.Sender, e.Payloads, r.stored = r.since, r.key, r.payloads.data, true
+			e.Flags |= bit(r.unplaced, rows.Unplaced)
 			rows.In.Write(disk, r.id, &e)
 		}
 		m.saveIn(r.stream)

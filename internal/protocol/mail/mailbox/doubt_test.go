@@ -97,8 +97,8 @@ func rotate(t *testing.T, mesh *sim.Mesh, h *sim.Host) {
 	})
 }
 
-// amend gives every host the next manifest.
-func amend(t *testing.T, mesh *sim.Mesh, change func(*manifest.Draft)) {
+// amend gives every host the next manifest, but for those that are left out.
+func amend(t *testing.T, mesh *sim.Mesh, change func(*manifest.Draft), leftOut ...*sim.Host) {
 	t.Helper()
 	draft := mesh.Chain.Latest().Next(sim.Epoch, "a change")
 	change(draft)
@@ -110,7 +110,9 @@ func amend(t *testing.T, mesh *sim.Mesh, change func(*manifest.Draft)) {
 	}
 	mesh.Chain = chain
 	for _, host := range mesh.Hosts {
-		host.Install(chain)
+		if !slices.Contains(leftOut, host) {
+			host.Install(chain)
+		}
 	}
 }
 

@@ -46,12 +46,17 @@ type inLane struct {
 	listed  int
 	// head is the cursor's life after all that the reader has been given, and highest the most that it has been in this start, and since the receiver came.
 	head, highest uint64
+	// leapt is the head after this reader's leap, and raisedAt when the agent last named one that this host had not given.
+	leapt    uint64
+	raisedAt time.Duration
 	// passed is the same for what the agent has confirmed. That was in the stream passedIn, and stood at the place passedAt if this host handed it over.
 	passed, passedAt uint64
 	passedIn         *inStream
 	// recent has the tags of the last lives whose runs have come. newest is the last to come in order, and era the sender's highest.
 	recent      []uint32
 	newest, era uint64
+	// last is the run that was given the last place.
+	last *inRun
 	// missing counts the runs that are, and waitedUntil is when the wait for the last to become a gap ran out.
 	missing     int
 	waitedUntil time.Duration
@@ -82,6 +87,8 @@ type inStream struct {
 	handed     Mark // to the present reader, with only the gaps beyond consumed
 	handedLife uint64
 	dropped    dropped
+	// heldThrough is how far the present reader has it from an earlier connection.
+	heldThrough uint64
 	// lasting is how far a sweep has made sure that the disk has it as consumed.
 	lasting uint64
 	// movedOn is how far the receiver has confirmed it at another host, by that host's word.
@@ -110,14 +117,14 @@ type inStream struct {
 type inRun struct {
 	run
 	stream *inStream
-	// placed says that its place is on the disk, and unplaced that it keeps that place only as a gap.
+	// placed says that its place is on the disk, and unplaced that damage has left only a guess, which may be too early.
 	placed, unplaced bool
 	// key is that of the host that sent it, and owner pays for it.
 	key   keys.Public
 	owner *account
-	// again has other lives in which its sender's host has taken it. heard says that this start has had it from that host.
-	again []origin
-	heard bool
+	// again has other lives in which its sender's host has taken it. heardOn is the channel that last brought it from that host.
+	again   []origin
+	heardOn spell
 	// given is the cursor's life with which it was handed over. cleared says that it was in order then: an agent may confirm later ones first.
 	given   uint64
 	cleared bool
@@ -151,10 +158,11 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	lane, now := s.lane, m.env.Now()
 	s.keepUntil = max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
 	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now
-	r.origin, r.heard = p.originOf(s, r.origin, h.present), true
+	latest, takenSince := !m.lacksManifest(lane), h.lifetime != longLifetime && r.deadline-h.lifetime-lifetimeUnit > lane.raisedAt
+	r.origin, r.heardOn = p.originOf(s, r.origin, h.present, latest || takenSince), p.spell()
 	m.lastID++
 	if r.heardAt = m.lastID; h.retaken {
-		r.again = []origin{p.originOf(s, origin{}, true)}
+		r.again = []origin{p.originOf(s, origin{}, true, latest)}
 		r.again[0].repeat, r.again[0].heardAt = true, r.heardAt
 	}
 	if r.blank == 0 {
@@ -237,6 +245,7 @@ func (m *Mailbox) admit(from *peer, key Stream, last uint64) *inStream {
 // keep takes charge of a run that has come.
 func (m *Mailbox) keep(r *inRun) {
 	m.own(&r.run)
+	r.stream.lane.notePlace(r)
 	r.since = r.stream.lane.since
 	m.unsaved.taken++
 	m.saveLater()
@@ -246,11 +255,12 @@ func (m *Mailbox) keep(r *inRun) {
 	m.boundWait(r.stream.lane)
 }
 
-// onDisk returns the number up to which the stream's messages are synced, where they are not gaps.
-func (s *inStream) onDisk(now time.Duration) (through uint64) {
+// onDisk returns the number up to which the stream's messages are synced, where they are not gaps. A channel
+// must bring even those once, in its order, since that tells where they stand in the running life.
+func (s *inStream) onDisk(p *peer, now time.Duration) (through uint64) {
 	for _, r := range s.runs {
 		if r.synced {
-			through = r.last()
+			through = max(through, bit(r.heardOn == p.spell(), r.last()))
 		} else if r.blank == 0 || r.holdsUp(now) || r.missing && s.lacks {
 			break
 		}

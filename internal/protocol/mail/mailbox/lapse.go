@@ -14,8 +14,7 @@ const worthAsking = 100 * time.Millisecond
 
 // sentFor is a deadline as it came, and the channel whose clock it is on.
 type sentFor struct {
-	peer     *peer
-	epoch    int
+	spell
 	deadline time.Duration
 }
 

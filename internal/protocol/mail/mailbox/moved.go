@@ -76,7 +76,7 @@ func (m *Mailbox) takeLeft(p *peer, h *runHeader, r *inRun) bool {
 			p.tellFormer(s, flagGoneOn)
 			return true
 		}
-		r.origin = p.originOf(s, r.origin, h.present)
+		r.origin = p.originOf(s, r.origin, h.present, false)
 		tag, _ := mark.LifeTag(r.life)
 		r.origin = origin{life: mark.NewLife(min(mark.LifeEra(r.life), m.movedIn(s.From)-1), tag)}
 		r.missing = (r.blank == 0 || r.lost) && r.deadline > now

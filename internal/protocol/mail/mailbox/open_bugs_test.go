@@ -7,7 +7,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -49,27 +48,4 @@ func TestNoGapComesEarlyThoughAnswersAreSlow(t *testing.T) {
 		mesh.Run(300 * time.Millisecond)
 	}
 	mesh.Run(8 * time.Second)
-}
-
-// "open" waits with a life that nobody can place, and "close" behind it. Only "open" is repeated.
-func TestRepeatBehindALaterMessageThatStillWaitsComes(t *testing.T) {
-	tooltest.ExpectFailure(t, "PS3", "the agent got")
-	mesh := newCrowd()
-	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
-	mustPost(t, a, toHere(1), 1, "hello")
-	k.pollFor(mesh, 2*time.Second)
-	mesh.Partition(a.ID)
-	restart(a, sim.NewDisk())
-	mustPost(t, a, toHere(2), 1, "open")
-	mesh.Run(time.Second)
-	restart(a, nil)
-	mesh.Heal()
-	mustPost(t, a, toHere(3), 1, "close")
-	mesh.Run(5 * time.Second)
-	restart(a, nil)
-	mustPost(t, a, toHere(2), 1, "open")
-	k.pollFor(mesh, 30*time.Second)
-	if len(k.texts) != 3 {
-		t.Errorf("the agent got %q", k.story)
-	}
 }

@@ -18,6 +18,9 @@ const recentLives, nearLives = 16, 8
 // maxAgain bounds the further lives of a run. The newest replaces the last.
 const maxAgain = 4
 
+// maxDetours bounds the search for the run that goes ahead of the first.
+const maxDetours = 8
+
 // origin is the life in which a sender's host took a run, and what is known of its place among the others.
 type origin struct {
 	life uint64
@@ -27,8 +30,9 @@ type origin struct {
 	leap [2]uint64
 	// present says that the life has been heard running since this start, and since the receiver came here. repeat says that it had the run from an earlier one.
 	present, repeat bool
-	// heardAt orders the copies that have come, as the life sent them.
+	// heardAt orders the copies that one channel has brought, as the life took them.
 	heardAt uint64
+	heardBy spell
 }
 
 // eraOf returns how many manifests came before the one that gave an agent its present host and key.
@@ -52,8 +56,9 @@ func (m *Mailbox) lifeOf(agent AgentID) uint64 {
 }
 
 // originOf completes what the sender's host says of a run, or with present of its own running life. It can claim no later era than it has.
-func (p *peer) originOf(s *inStream, said origin, present bool) origin {
-	lane, era, o := s.lane, p.m.eraOf(s.From), origin{life: said.life, leap: said.leap, present: present}
+// With latest, no other host can have taken a later message of the sender.
+func (p *peer) originOf(s *inStream, said origin, present, latest bool) origin {
+	lane, era, o := s.lane, p.m.eraOf(s.From), origin{life: said.life, leap: said.leap, present: present && latest, heardBy: p.spell()}
 	tag, tagged := mark.LifeTag(o.life)
 	if present && len(p.lives) > 0 {
 		tag = p.lives[len(p.lives)-1]
@@ -66,7 +71,7 @@ func (p *peer) originOf(s *inStream, said origin, present bool) origin {
 		return o
 	}
 	known, earlier := slices.Concat(lane.recent, tagsOf(lane.passed, lane.head)), p.lives[:max(slices.Index(p.lives, tag), 0)]
-	if !present {
+	if !o.present {
 		known = slices.DeleteFunc(append(known, tagsOf(s.headElsewhere())...), func(other uint32) bool { return !slices.Contains(earlier, other) })
 	}
 	known = append(known, earlier[max(len(earlier)-nearLives, 0):]...)
@@ -152,11 +157,13 @@ func (r *inRun) hasOrigin(test func(*origin) bool) bool {
 
 // noteOrigins takes those of a copy that has come, and reports whether any was new.
 func (r *inRun) noteOrigins(copied *inRun) (news bool) {
-	r.heard = true
+	r.heardOn = copied.heardOn
 	for told := range copied.origins {
 		known := r.hasOrigin(func(o *origin) bool {
 			if o.life == told.life {
-				news, o.present, o.heardAt = news || o.heardAt == 0, o.present || told.present, cmp.Or(o.heardAt, told.heardAt)
+				if o.present = o.present || told.present; o.heardBy != told.heardBy {
+					news, o.heardAt, o.heardBy = true, told.heardAt, told.heardBy
+				}
 				o.follow(told.follows...)
 			}
 			return o.life == told.life
@@ -178,34 +185,93 @@ func (o *origin) follow(tags ...uint32) {
 // If it comes too late, it and all others that do give up their payloads, and wait for their agent to send them again.
 func (m *Mailbox) lifeToHand(lane *inLane) uint64 {
 	first := lane.waiting[0]
-	for o := range first.origins {
-		if m.inOrder(first.stream, o) && (o == &first.origin || !m.strands(lane, o)) {
-			return o.life
-		}
-		if first.cleared {
-			return 0
-		}
-	}
-	// A later run of its life may have come with more word of that.
-	if slices.ContainsFunc(lane.waiting, func(r *inRun) bool { return r.life == first.life && m.follows(&r.origin, lane.From, lane.head) }) {
-		return first.life
+	if life, good, _ := m.judge(first); good {
+		return life
 	}
 	for _, r := range lane.waiting {
-		if r == first || r.blank == 0 && !r.done && !r.cleared && !r.hasOrigin(func(o *origin) bool { return m.inOrder(r.stream, o) }) {
+		if r == first || r.blank == 0 && !r.done && !r.wasInOrder() && !r.hasOrigin(func(o *origin) bool { return m.inOrder(r.stream, o) }) {
 			m.putOff(r)
 		}
 	}
 	return 0
 }
 
-// strands reports whether the first run, under a further life, would go ahead of one in another session that must not come after that.
-func (m *Mailbox) strands(lane *inLane, head *origin) bool {
-	return slices.ContainsFunc(lane.waiting, func(r *inRun) bool {
-		if r.isGap() || r.done || r.stream == lane.waiting[0].stream {
-			return false
+func (r *inRun) wasInOrder() bool { return r.cleared || r.last() <= r.stream.heldThrough }
+
+// judge reports whether a run can be handed over next, and under which life. If not, it may name one that has to go first.
+func (m *Mailbox) judge(r *inRun) (life uint64, good bool, before *inRun) {
+	s, lane := r.stream, r.stream.lane
+	// A later run of its life may have come with more word of that.
+	vouches := func(later *inRun) bool { return later.life == r.life && m.follows(&later.origin, s.From, lane.head) }
+	switch {
+	case !r.unplaced && m.inOrder(s, &r.origin):
+		return r.life, true, nil
+	case r.wasInOrder():
+		return 0, true, nil
+	case !r.unplaced && !m.lacksManifest(lane) && slices.ContainsFunc(lane.waiting, vouches):
+		return r.life, true, nil
+	}
+	for o := range r.origins {
+		if o.heardAt > 0 && m.inOrder(s, o) {
+			switch other, sentBefore := m.stranded(r, o); {
+			case other == nil:
+				return o.life, true, nil
+			case sentBefore:
+				before = other
+			case r.hasOrigin(func(o *origin) bool { return o.life != 0 && m.follows(&other.origin, s.From, o.life) }):
+				other.afterLoss = true // The run was taken before the other too, so the head need go no further than that.
+				return other.life, true, nil
+			}
 		}
-		sentBefore := !head.repeat && r.hasOrigin(func(o *origin) bool { return o.life == head.life && o.heardAt < head.heardAt })
-		return sentBefore || !r.missing && m.inOrder(r.stream, &r.origin) && !r.hasOrigin(func(o *origin) bool { return m.follows(o, lane.From, head.life) })
+	}
+	return 0, false, before
+}
+
+// stranded returns a run of another session that must not follow one which is handed over under a further life, or nil. It prefers one that this life may have taken before.
+func (m *Mailbox) stranded(first *inRun, head *origin) (found *inRun, sentBefore bool) {
+	for _, r := range first.stream.lane.waiting {
+		switch {
+		case r.isGap() || r.done || r.stream == first.stream:
+		case r.hasOrigin(head.mayBeAfter):
+			return r, true
+		case found == nil && !r.missing && m.inOrder(r.stream, &r.origin) && !r.hasOrigin(func(o *origin) bool { return m.follows(o, r.stream.From, head.life) }):
+			found = r
+		}
+	}
+	return found, false
+}
+
+func (o *origin) mayBeAfter(other *origin) bool {
+	return !o.repeat && o.life == other.life && (other.heardBy != o.heardBy || other.heardAt < o.heardAt)
+}
+
+// giveWay lets the run go first that its sender's host has ahead of the first. Their places may be from a former host, or from another disk.
+func (m *Mailbox) giveWay(lane *inLane) {
+	at := 0
+	for range maxDetours {
+		var before *inRun
+		if r := lane.waiting[at]; !r.done && r.blank == 0 && (len(r.again) > 0 || r.unplaced) {
+			_, _, before = m.judge(r)
+		}
+		if before == nil {
+			break
+		}
+		at = slices.IndexFunc(lane.waiting, func(r *inRun) bool { return r.stream == before.stream })
+	}
+	next := lane.waiting[at]
+	mayBeEarlier := func(r *inRun) bool { return !r.isGap() && !r.done && !m.takenAfter(r, next) }
+	if at > 0 && (next.isGap() || next.done || !slices.ContainsFunc(lane.waiting[:at], mayBeEarlier)) {
+		copy(lane.waiting[1:], lane.waiting[:at])
+		lane.waiting[0], next.afterLoss = next, true // It may have passed a gap.
+	}
+}
+
+// takenAfter reports whether some taking of a run is known to be later than one of another.
+func (m *Mailbox) takenAfter(r, other *inRun) bool {
+	return r.hasOrigin(func(late *origin) bool {
+		return other.hasOrigin(func(early *origin) bool {
+			return late.heardBy == early.heardBy && late.mayBeAfter(early) || late.life != early.life && m.follows(late, r.stream.From, early.life)
+		})
 	})
 }
 
@@ -217,49 +283,6 @@ func (m *Mailbox) doubtsOrder(r *inRun) bool {
 	}
 	l.newest = r.life
 	return false
-}
-
-// moveHead is for a message that is handed over. It returns the cursor's life after that, and whether the message's is another than the last.
-func (l *inLane) moveHead(life uint64) (head uint64, afterStart bool) {
-	was := l.head
-	l.head = mark.LifeAfter(was, life)
-	l.highest = max(l.highest, l.head)
-	_, tagged := mark.LifeTag(life)
-	return l.head, l.head != was || !tagged && life != was
-}
-
-// pass notes that the agent has confirmed a message with some life, and from which place this host handed it over, if it did.
-func (s *inStream) pass(life, place uint64) {
-	l := s.lane
-	s.era = max(s.era, mark.LifeEra(life))
-	if life >= s.passed {
-		s.passed, s.passedAt = life, place
-	}
-	if life > l.passed {
-		l.passed, l.passedIn, l.passedAt = life, s, place
-	} else if life == l.passed {
-		l.passedAt = max(l.passedAt, place)
-	}
-	l.era, l.head, l.highest = max(l.era, s.era), max(l.head, life), max(l.highest, life)
-}
-
-// passUnseen is pass for a cursor's word. A life that this host has never given is from before its start, or from
-// another host. So it is earlier than each that has been heard running, and may be later than any other.
-func (s *inStream) passUnseen(life uint64) {
-	unseen := life > s.lane.highest
-	if s.pass(life, 0); !unseen {
-		return
-	}
-	for _, other := range s.lane.streams {
-		for _, r := range other.runs {
-			r.cleared = false
-			for o := range r.origins {
-				if o.present {
-					o.follow(tagsOf(life)...)
-				}
-			}
-		}
-	}
 }
 
 // queue returns what the lane's reader has yet to be given, in order.

@@ -611,5 +611,5 @@ func TestCopyFromABackupFillsNoPlaceAheadOfAnEarlierMessage(t *testing.T) {
 	restart(a, backup)
 	mesh.Run(5 * time.Second)
 	k.pollFor(mesh, 20*time.Second)
-	k.want(t, "hello", "gap", "open?")
+	k.want(t, "hello", "open?", "close?")
 }

@@ -59,6 +59,14 @@ type peer struct {
 	pulse    pulse
 }
 
+// spell is one epoch of the channel to a peer.
+type spell struct {
+	peer  *peer
+	epoch int
+}
+
+func (p *peer) spell() spell { return spell{p, p.epoch} }
+
 // block is a pair whose runs are being dropped for want of room.
 type block struct {
 	stream Stream // of the first run dropped
@@ -201,6 +209,10 @@ func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 		return
 	}
 	present, retaken := r.life == p.m.lifeOf(s.From), r.retaken >= r.last()
+	lifetime := min(r.deadline-r.takenAt, longLifetime)
+	if r.owed && lifetime == longLifetime {
+		lifetime = r.deadline - r.takenAt + lifetimeUnit
+	}
 	switch r.owed = false; {
 	case record.deadline <= now || r.done || r.blank > 0 && !r.lost:
 		record.makeBlank()
@@ -214,7 +226,7 @@ func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 	r.mayRepeat = r.mayRepeat || r.sentTo != 0 && r.sentTo != p.channel.Life()
 	record.mayRepeat, r.sentTo = r.mayRepeat, p.channel.Life()
 	putRun(w, runHeader{
-		stream: s.Stream, known: s.consumed.Keep(mark.FewGaps), settled: s.doneWith(), brief: s.brief, left: s.lane.left, lifetime: r.deadline - r.takenAt,
+		stream: s.Stream, known: s.consumed.Keep(mark.FewGaps), settled: s.doneWith(), brief: s.brief, left: s.lane.left, lifetime: lifetime,
 		present: present, retaken: retaken,
 	}, &record)
 }
@@ -237,7 +249,7 @@ func (p *peer) fillAnswers(w *wire.Writer) {
 			held := s.nameHeld()
 			last = last && len(held) < pageGaps
 			flags := bit(s.asking, flagAsks) | bit(s.lacks, flagLacks) | bit(s.unordered, flagUnordered)
-			putStatus(w, s.Stream, status{s.onDisk(p.m.env.Now()), held, page, bit(last, flags)})
+			putStatus(w, s.Stream, status{s.onDisk(p, p.m.env.Now()), held, page, bit(last, flags)})
 			if !last {
 				continue
 			}
@@ -369,7 +381,7 @@ func (p *peer) maySend(agents pair) bool {
 
 func (p *peer) receiveRun(h *runHeader, r run) error {
 	agents := h.stream.pair()
-	sent := sentFor{p, p.epoch, r.deadline}
+	sent := sentFor{p.spell(), r.deadline}
 	r.deadline = min(p.channel.Local(r.deadline), p.m.env.Now()+MaxExpiry)
 	allowed := p.maySend(agents)
 	waits := allowed && p.m.awaitsFormer(agents, r.deadline)

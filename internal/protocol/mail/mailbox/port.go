@@ -22,6 +22,7 @@ type Port struct {
 
 	// While it is the agent's reader.
 	box     *box
+	resumed bool      // It may hold deliveries from an earlier connection, and has not said which.
 	turns   []*inLane // those with something to deliver, next first
 	offered []offered
 }

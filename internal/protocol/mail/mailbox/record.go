@@ -73,8 +73,8 @@ const (
 	flagUnordered
 )
 
-// lifetimeUnit is what a run's record counts its lifetime in, up to about a minute.
-const lifetimeUnit = 250 * time.Millisecond
+// lifetimeUnit is what a run's record counts its lifetime in. longLifetime stands for all that are longer, unless the run is owed.
+const lifetimeUnit, longLifetime = 250 * time.Millisecond, 127 * lifetimeUnit
 
 // usualRunHeader is about what a run's record holds besides its payloads.
 const usualRunHeader = 22
@@ -197,7 +197,7 @@ func putRun(w *wire.Writer, h runHeader, r *run) {
 			bit(r.blank > 0, flagBlank) | bit(r.mayRepeat, flagMayRepeat) | bit(h.left, flagLeft) |
 			bit(r.lost, flagLost) | bit(h.retaken, flagRetaken) | bit(r.byWall, flagByWall) | bit(r.afterLoss, flagAfterLoss))
 		rows.PutMillis(w, r.deadline)
-		w.Byte(byte(min(h.lifetime/lifetimeUnit, math.MaxUint8)))
+		w.Count(int(max(h.lifetime, 0) / lifetimeUnit))
 		w.Uint(r.first)
 		w.Count(r.payloads.count)
 		w.Raw(r.payloads.data)
@@ -222,7 +222,7 @@ func bit(set bool, flag uint64) uint64 {
 // readRun leaves the deadline on the other host's clock.
 func readRun(r *wire.Reader) (runHeader, run) {
 	stream, known, unsettled := readStream(r), rows.ReadMark(r), r.Uint()
-	flags, deadline, lifetime := r.Uint(), rows.ReadMillis(r), time.Duration(r.Byte())*lifetimeUnit
+	flags, deadline, lifetime := r.Uint(), rows.ReadMillis(r), time.Duration(min(r.Uint(), math.MaxUint32))*lifetimeUnit
 	has := func(flag uint64) bool { return flags&flag != 0 }
 	messages := run{
 		first: rows.ReadNumber(r), payloads: readPayloads(r, r.Count(MaxMessages)), deadline: deadline,

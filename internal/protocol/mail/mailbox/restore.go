@@ -207,7 +207,8 @@ func (m *Mailbox) restoreInRun(e *rows.Entry, stored run) bool {
 		}
 	}
 	r := &inRun{run: stored, stream: s, since: e.Since, key: e.Sender, missing: stored.lost, synced: !stored.lost, restored: stored.date != nil}
-	r.doubtful, r.cleared = m.doubtsOrder(r), !r.missing && r.place < s.lane.passedAt
+	r.unplaced = e.Flags&rows.Unplaced != 0
+	r.doubtful, r.cleared = r.unplaced || m.doubtsOrder(r), !r.missing && r.place < s.lane.passedAt
 	if s.runs = append(s.runs, r); r.missing { // It moves to its stream's row.
 		m.release(&r.run, &rows.In)
 		r.done, r.stored = false, false
@@ -235,6 +236,7 @@ func (m *Mailbox) arrange(s *inStream) {
 		}
 		r.stream, r.owner, r.placed, s.have, s.runs = s, m.ownerOf(s.Stream), true, r.last(), append(s.runs, r)
 		s.lane.missing += change(false, r.missing)
+		s.lane.notePlace(r)
 		r.charge(m, r.size)
 		s.setListed(true)
 		m.expiry.By(r.deadline)

@@ -1,0 +1,90 @@
+package mailbox_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+func (r *reader) wantTexts(t *testing.T, texts ...string) {
+	t.Helper()
+	if !slices.Equal(r.texts, texts) {
+		t.Errorf("the agent got %q, want %q", r.story, texts)
+	}
+}
+
+// mustSkipTo is mustPost for a sender that is done with the session's earlier messages.
+func mustSkipTo(t *testing.T, h *sim.Host, stream mailbox.Stream, first uint64, text string) {
+	t.Helper()
+	payloads, err := mailbox.Pack([][]byte{[]byte(text)})
+	h.Do(func(n *node.Node) {
+		_, _, err = n.Mailbox.Send(mailbox.Batch{Stream: stream, First: first, Skip: first - 1, Payloads: payloads, Expiry: long})
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// "open" waits with a life that nobody can place, and "close" behind it. Only "open" is repeated.
+func TestRepeatBehindALaterMessageThatStillWaitsComes(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 2*time.Second)
+	mesh.Partition(a.ID)
+	restart(a, sim.NewDisk())
+	mustPost(t, a, toHere(2), 1, "open")
+	mesh.Run(time.Second)
+	restart(a, nil)
+	mesh.Heal()
+	mustPost(t, a, toHere(3), 1, "close")
+	mesh.Run(5 * time.Second)
+	restart(a, nil)
+	mustPost(t, a, toHere(2), 1, "open")
+	k.pollFor(mesh, 30*time.Second)
+	k.wantMarks(t, "^hello", "^~open", "^close")
+}
+
+// The former host's disk has only "close", so that gets the first place. The sender then repeats both, in order.
+func TestRepeatsComeInTheirOrderThoughAFormerHostPlacedTheLaterFirst(t *testing.T) {
+	mesh := newCrowd()
+	a, b, k := mesh.Host("a"), mesh.Host("b"), &keeper{host: mesh.Host("c")}
+	mustPost(t, b, fromThere(1), 1, "hello")
+	k.pollFor(mesh, 2*time.Second)
+	backUpQueued(t, mesh, b, fromThere(2), "open")
+	restart(b, sim.NewDisk())
+	backUpQueued(t, mesh, b, fromThere(3), "close")
+	move(t, mesh, there, a)
+	b.Start()
+	mustPost(t, a, fromThere(2), 1, "open")
+	mustPost(t, a, fromThere(3), 1, "close")
+	mesh.Run(8 * time.Second)
+	k.pollFor(mesh, 20*time.Second)
+	k.wantTexts(t, "hello", "open", "close")
+}
+
+// The receiver's host holds "open" from a life that it cannot place. It restarts, and drops the new host's first copies while it waits for the former one.
+func TestMovedSendersRepeatIsNotTakenForLaterThanWhatFollowedIt(t *testing.T) {
+	mesh := newCrowd()
+	a, b, k := mesh.Host("a"), mesh.Host("b"), &keeper{host: mesh.Host("c")}
+	move(t, mesh, there, a)
+	mustPost(t, a, fromThere(1), 1, "hello")
+	k.pollFor(mesh, 5*time.Second)
+	mesh.Partition(a.ID)
+	restart(a, sim.NewDisk())
+	backUpQueued(t, mesh, a, fromThere(2), "open")
+	a.Start()
+	mesh.Run(8 * time.Second)
+	a.Crash()
+	move(t, mesh, there, b)
+	restart(k.host, nil)
+	mustPost(t, b, fromThere(2), 1, "open")
+	mustPost(t, b, fromThere(3), 1, "close")
+	mesh.Run(8 * time.Second)
+	k.pollFor(mesh, 20*time.Second)
+	k.wantTexts(t, "hello", "open", "close")
+}
