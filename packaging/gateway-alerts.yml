@@ -39,6 +39,14 @@ groups:
           summary: "The gateways of {{ $labels.authority }} differ in the options or validity of {{ $labels.question }}. The metric qmesh_gateway_question shows which"
           runbook: docs/gateway.md#health
 
+      - alert: QmeshGatewayDiffersFromTheFeederTable
+        expr: max without (point) (qmesh_gateway_health{point="differs"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The file of {{ $labels.instance }} differs from the signed feeder table, so it may refuse the next order. Its log names each key"
+          runbook: docs/gateway.md#health
+
       - alert: QmeshGatewayNeedsSettings
         expr: max without (point) (qmesh_gateway_health{point="needs_settings"}) > 0
         labels: {severity: ticket}

@@ -49,6 +49,7 @@ tests:
       - {series: 'qmesh_gateway_health{point="bad_disk",instance="disk"}', values: 1x6}
       - {series: 'qmesh_gateway_health{point="bad_links",instance="blip"}', values: 0 0 0 0 0 1 1}
       - {series: 'qmesh_gateway_health{point="needs_settings",instance="old"}', values: 1x6}
+      - {series: 'qmesh_gateway_health{point="differs",instance="edited"}', values: 2x6}
       - {series: 'qmesh_gateway_question{question="shed",terms="a",instance="one"}', values: 1x6}
       - {series: 'qmesh_gateway_question{question="shed",terms="b",instance="two"}', values: 1x6}
       - {series: 'qmesh_gateway_question{question="restore",terms="c",instance="one"}', values: 1x6}
@@ -61,6 +62,7 @@ tests:
           - {labels: '{instance="meter"}', value: 1}
           - {labels: '{instance="disk"}', value: 1}
           - {labels: '{instance="old"}', value: 1}
+          - {labels: '{instance="edited"}', value: 1}
           - {labels: '{question="shed"}', value: 1}
 
   - name: a command with no read-back pages only if it went to a broker

@@ -143,6 +143,8 @@ type Actuator struct {
 	readingPast, stuck chan struct{}
 	// newest is network, for those who do not hold mu.
 	newest atomic.Pointer[verify.Network]
+	// feeders is its table for the authority.
+	feeders atomic.Pointer[verify.FeederTable]
 	// gaveUp is when a wait for newer orders last ran out. It is Run's own.
 	gaveUp time.Time
 	// questions are those that run for held orders.

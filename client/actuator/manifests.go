@@ -122,6 +122,9 @@ func (a *Actuator) takeManifests(ctx context.Context) error {
 		}
 		signal(a.reread)
 	}
+	if network != a.network {
+		a.feeders.Store(network.Feeders(a.config.Authority))
+	}
 	if a.newest.Swap(network) == nil {
 		close(a.trusting)
 	}
@@ -144,6 +147,9 @@ func (a *Actuator) Proposers(o *verify.Outcome) []verify.Proposer {
 	}
 	return nil
 }
+
+// Feeders returns the authority's feeder table by the newest manifest, or nil until one has been read. It is the same pointer until the next manifest.
+func (a *Actuator) Feeders() *verify.FeederTable { return a.feeders.Load() }
 
 // noteTerm stores the newest term that has begun, so that no host can take the actuator back to an earlier one's handover. It needs a.mu.
 func (a *Actuator) noteTerm(network *verify.Network) error {

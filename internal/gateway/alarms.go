@@ -107,7 +107,8 @@ func (g *Gateway) countAlarms() map[string]float64 {
 		counts["bad_outputs"] += flag(bad)
 		counts["bad_links"] += flag(fault != nil)
 		counts["needs_settings"] += flag(len(o.needs) > 0)
-		counts["holds"] += flag(o.Hold() != nil)
+		counts["holds"] += flag(o.Hold() != nil || o.StepHold() != nil)
 	}
+	counts["differs"], counts["watch_only"] = float64(len(g.differs)), flag(g.mesh.WatchOnly)
 	return counts
 }

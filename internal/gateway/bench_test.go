@@ -17,6 +17,9 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
@@ -99,6 +102,7 @@ type bench struct {
 	t *testing.T
 	*site
 	sites []*site
+	table atomic.Pointer[verify.FeederTable]
 
 	mu     sync.Mutex
 	log    strings.Builder
@@ -125,6 +129,8 @@ type site struct {
 	booted     time.Time
 	reports    map[string]func(field.Sample)
 
+	// mail holds the reports that it has sent, by their readers.
+	mail map[string][]*report.Report
 	// answer is the equipment's to a command. If lost is set it never gets one.
 	answer error
 	lost   bool
@@ -161,7 +167,7 @@ func onBench(t *testing.T, tables string, story func(*bench)) {
 }
 
 func (b *bench) addSite(file string) *site {
-	s := &site{bench: b, name: fmt.Sprint("g", len(b.sites)+1), path: folderWith(b.t, file), booted: time.Now(), stop: func() {}}
+	s := &site{bench: b, name: fmt.Sprint("g", len(b.sites)+1), path: folderWith(b.t, file), booted: time.Now(), stop: func() {}, mail: map[string][]*report.Report{}}
 	b.sites = append(b.sites, s)
 	s.start()
 	return s
@@ -191,13 +197,13 @@ func (s *site) start() {
 		return do()
 	}
 	g.disk.replace = func(data []byte) error {
-		return write(func() error { return os.WriteFile(s.stateFile(), data, 0o600) })
+		return write(func() error { return os.WriteFile(g.mesh.statePath(), data, 0o600) })
 	}
 	g.disk.probe = func() error { return write(func() error { return nil }) }
-	s.g, g.machine, g.sources = g, s, []source{s, s}
+	s.g, g.machine, g.sources = g, s, []source{s, southern{s}}
 	g.wall = func() time.Time { return time.Now().Add(time.Duration(s.ownOff.Load())) }
 	tooltest.Must(0, errors.Join(g.start(), g.excludeOthers()))
-	g.noteAgent("site")
+	g.noteAgent(map[bool]string{false: "site", true: "remote"}[g.mesh.Standby && s.table.Load() != nil])
 	var tasks sync.WaitGroup
 	s.stop = func() {
 		cancel()
@@ -207,6 +213,12 @@ func (s *site) start() {
 	for _, task := range g.tasks(s.ask) {
 		tasks.Go(func() { task(ctx) })
 	}
+	tasks.Go(func() {
+		tooltest.Must(0, g.keepReporting(ctx, func(to string, payload []byte) error {
+			s.with(func() { s.mail[to] = append(s.mail[to], tooltest.Must(report.Decode(payload))) })
+			return nil
+		}))
+	})
 	synctest.Wait()
 }
 
@@ -292,6 +304,15 @@ func (*site) Proposers(o *verify.Outcome) []verify.Proposer {
 	return []verify.Proposer{{Name: o.Proposer, Votes: o.Proposer != "dispatcher"}}
 }
 
+func (b *bench) Feeders() *verify.FeederTable { return b.table.Load() }
+
+// southern is the second authority, which has no feeders.
+type southern struct{ *site }
+
+var noFeeders = step.NewTable(new(manifest.Body), "south")
+
+func (southern) Feeders() *verify.FeederTable { return noFeeders }
+
 func (s *site) PrunedBefore() (before time.Time) {
 	s.with(func() { before = s.pruned })
 	return before
@@ -325,7 +346,11 @@ func (s *site) ask(_ context.Context, q *question) error {
 }
 
 func (s *site) Input(at field.Address, report func(field.Sample)) error {
-	s.reports[at.At] = report
+	if other := s.reports[at.At]; other != nil {
+		s.reports[at.At] = func(sample field.Sample) { other(sample); report(sample) }
+	} else {
+		s.reports[at.At] = report
+	}
 	return nil
 }
 

@@ -28,7 +28,12 @@ func (g *Gateway) questionFor(body string) *question {
 
 // closeTask returns the part of such an order in an output, or nil. It needs the gateway's lock.
 func (g *Gateway) closeTask(o *output, given *order) *switchgear.Task {
-	if o.Level || o.lower == nil || g.state.Agent == "" || given.Question != closePrefix+g.state.Agent+"/"+o.name {
+	names := []string{g.state.Agent}
+	if f := o.feeder.of; f != nil { // A standby must know of its closer's order too.
+		names = f.table.Gateways(o.feeder.at)
+	}
+	named := func(agent string) bool { return agent != "" && given.Question == closePrefix+agent+"/"+o.name }
+	if o.Level || o.lower == nil || !slices.ContainsFunc(names, named) {
 		return nil
 	}
 	return &switchgear.Task{Order: &given.Order, Kind: switchgear.Close, Refused: !given.ByHand || given.Stranger}

@@ -55,6 +55,8 @@ type meshConfig struct {
 	OtherAuthorities     []string `toml:"other_authorities"`
 	Operators            []string `toml:"operators"`
 	Standby              bool     `toml:"standby"`
+	WatchOnly            bool     `toml:"watch_only"`
+	ReportTo             []string `toml:"report_to"`
 	State                string   `toml:"state"`
 }
 

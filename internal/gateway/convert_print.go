@@ -23,7 +23,7 @@ func (g *Gateway) Print(path string) ([]byte, error) {
 		return nil, err
 	}
 	for name, c := range g.config.Breakers {
-		breaker := table{"position": c.Position, "lockout": c.Lockout, "operations": c.Operations}
+		breaker := table{"position": c.Position, "lockout": c.Lockout, "operations": c.Operations, "load": c.Load}
 		for key, command := range map[string]*commandConfig{"trip": c.Trip, "close": c.Close} {
 			if command != nil {
 				breaker[key] = command.with(table{"value": *command.Value})

@@ -31,6 +31,7 @@ type breakerConfig struct {
 	Position      any            `toml:"position"`
 	Lockout       string         `toml:"lockout"`
 	Operations    string         `toml:"operations"`
+	Load          string         `toml:"load"`
 	ConfirmWithin field.Duration `toml:"confirm_within"`
 
 	// guessed is set if its close is an old row that may as well be a trip.
@@ -106,7 +107,7 @@ func (g *Gateway) addBreaker(name string, c breakerConfig) error {
 		return under("close.", err)
 	}
 	first := o.commands()[0]
-	o.Relayed = first.Relayed
+	o.Relayed, o.TripOnly = first.Relayed, true
 	if o.raise != nil && o.lower != nil {
 		o.Apart = o.raise.Cells[0] != o.lower.Cells[0]
 		o.Toggles = !o.Apart && o.raise.value == o.lower.value
@@ -118,6 +119,9 @@ func (g *Gateway) addBreaker(name string, c breakerConfig) error {
 		o.needs = append(o.needs, "lockout: a breaker that can be closed needs a point that bars it, and reads 0 while it may be closed")
 	}
 	if o.operations, err = g.optionalPoint("operations", c.Operations); err != nil {
+		return err
+	}
+	if o.load, err = g.optionalPoint("load", c.Load); err != nil {
 		return err
 	}
 	return under("position: ", g.addPosition(o, c.Position))

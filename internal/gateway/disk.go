@@ -32,19 +32,19 @@ type disk struct {
 	mu sync.Mutex
 	// waiting holds those who want word of the next save.
 	waiting []chan error
-	// began is when the write that is under way did, or zero.
-	began time.Time
+	// began is when the write that is under way did, or zero. The file holds all changes up to stored.
+	began, stored time.Time
 	// failures holds the last error of each writer in the folder.
 	failures map[string]error
 }
 
-func newDisk(folder string) *disk {
+func newDisk(path string) *disk {
 	return &disk{
 		wake: make(chan struct{}, 1), failures: map[string]error{},
-		replace: func(data []byte) error { return durable.Replace(filepath.Join(folder, stateFile), data) },
+		replace: func(data []byte) error { return durable.Replace(path, data) },
 		// It is gone before the system would write it out, so it wears no flash.
 		probe: func() error {
-			path := filepath.Join(folder, "probe")
+			path := filepath.Join(filepath.Dir(path), "probe")
 			return cmp.Or(os.WriteFile(path, make([]byte, probeBytes), 0o600), os.Remove(path))
 		},
 	}
@@ -72,6 +72,13 @@ func (d *disk) note(writer string, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.failures[writer] = err
+}
+
+// holds reports whether a change of some moment would survive a power cut.
+func (d *disk) holds(changed time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !changed.After(d.stored)
 }
 
 // trouble returns why a close could not be recorded now.
@@ -116,6 +123,9 @@ func (d *disk) keep(ctx context.Context, snapshot func() ([]byte, error)) {
 			d.note("probe", d.probe())
 		}
 		d.mu.Lock()
+		if err == nil {
+			d.stored = d.began
+		}
 		d.began = time.Time{}
 		d.mu.Unlock()
 	}

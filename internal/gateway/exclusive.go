@@ -89,6 +89,9 @@ func (g *Gateway) mayShow(out field.Output, peer string) error {
 
 // mayCommand reports why an output must not be written at an address. It makes a standby of a gateway that finds another there.
 func (g *Gateway) mayCommand(o *output, c *command, peer string) error {
+	if g.mesh.WatchOnly {
+		return nil
+	}
 	err := g.owners.reach(c.Output, peer)
 	g.locked(func() {
 		if err != nil || o.standby {
@@ -117,7 +120,7 @@ func (g *Gateway) becomeCloser(cells []string) error {
 // excludeOthers refuses an output that another gateway on this machine writes for other authorities: neither would know which order is newer.
 func (g *Gateway) excludeOthers() error {
 	for _, o := range g.outputs {
-		if o.standby = g.mesh.Standby; o.standby {
+		if o.standby = g.mesh.Standby; o.standby || g.mesh.WatchOnly {
 			continue
 		}
 		if err := g.becomeCloser(o.cells()); errors.Is(err, errStandby) {

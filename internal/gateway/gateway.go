@@ -56,14 +56,23 @@ type Gateway struct {
 	// config is the file, with the rows of earlier releases converted. converted is set if it had any.
 	config    config
 	converted bool
+	// file is the same as it is written.
+	file table
 	// unsound is what Check refuses, and Run only logs.
 	unsound error
 	machine machine
 	disk    *disk
 
-	// mu guards state, and what the outputs and the questions say it does.
+	// mu guards the next five, and what the outputs and the questions say it does.
 	mu    sync.Mutex
 	state state
+	// feeders is by authority, and differs says how the file differs from their tables.
+	feeders map[string]*feeders
+	differs []string
+	// newSteps have been verified, and not entered yet.
+	newSteps []savedStep
+	answers  map[string]answer
+
 	// started is when Run began.
 	started time.Time
 	// sources has the actuator of each authority. wall is this machine's clock.
@@ -90,8 +99,15 @@ func loadWith(path string, log *slog.Logger, known map[string]func(field.Setting
 	}
 	g := &Gateway{
 		log: log, mesh: c.Mesh, authorities: append([]string{c.Mesh.Authority}, c.Mesh.OtherAuthorities...),
-		config: c, machine: thisMachine(), disk: newDisk(c.Mesh.State), wall: time.Now, metrics: c.Metrics.Address, devices: map[string]field.Device{},
+		config: c, machine: thisMachine(), disk: newDisk(c.Mesh.statePath()), wall: time.Now, metrics: c.Metrics.Address, devices: map[string]field.Device{},
 		points: map[string]*point{}, questions: map[string]*question{}, health: map[string]field.Output{}, owners: owners{of: map[string]owner{}},
+	}
+	g.feeders, g.answers = map[string]*feeders{}, map[string]answer{}
+	for _, authority := range g.authorities {
+		g.feeders[authority] = new(feeders)
+	}
+	if err := settings.Read(path, &g.file); err != nil {
+		return nil, err
 	}
 	// The other tables refer to these, and would only repeat their errors.
 	err = errors.Join(under("mesh.", g.connect()), each("device", c.Devices, func(name string, given field.Settings) error {
@@ -221,11 +237,15 @@ func (g *Gateway) Run(ctx context.Context) error {
 	if err := g.excludeOthers(); err != nil {
 		return err
 	}
+	if g.mesh.WatchOnly {
+		g.log.Warn("this gateway only watches, and sends no command")
+	}
 	g.complain(ctx, "the file has a flaw", g.unsound)
 	for _, need := range g.Needs() {
 		g.log.Warn("the file needs a setting", "key", need)
 	}
 	tasks := append(g.tasks(func(ctx context.Context, q *question) error { return g.ask(ctx, g.agent, q) }), g.vote, g.showHealth, g.feedWatchdog)
+	tasks = append(tasks, func(ctx context.Context) { g.persist(ctx, "reporting", g.mailReports) })
 	if g.metrics != "" {
 		tasks = append(tasks, func(ctx context.Context) { g.persist(ctx, "the metrics server", g.serveMetrics) })
 	}

@@ -44,6 +44,7 @@ func (g *Gateway) look() {
 	g.age()
 	for _, o := range g.outputs {
 		v := g.view(o)
+		o.noteBefore()
 		o.Observe(v)
 		if o.attempt != nil && o.Withdrawn(*o.attempt, v) {
 			o.abort()
@@ -150,13 +151,17 @@ func (a *attempt) run(ctx context.Context, wait time.Duration) error {
 			return err
 		}
 	}
-	return to.Write(ctx, field.Command{
+	command := field.Command{
 		Value: value, Order: a.ID, Expires: expires, Sending: func(peer string) error { return a.leave(ctx, to, peer) },
 		Left: func() (left time.Duration) {
 			a.locked(func() { left = a.clocks().Left(a.Order) })
 			return left
 		},
-	})
+	}
+	if a.mesh.WatchOnly {
+		return a.pretend(ctx, command)
+	}
+	return to.Write(ctx, command)
 }
 
 // ask has newer orders entered.
@@ -209,7 +214,9 @@ func (a *attempt) end(ctx context.Context, err error) {
 		if result == switchgear.Accepted || result == switchgear.Unanswered {
 			a.o.read = field.Sample{Err: errUnread}
 		}
-		if a.o.attempt = nil; result == switchgear.Accepted {
+		if a.o.attempt = nil; result == switchgear.Accepted && a.mesh.WatchOnly {
+			a.logOutput(slog.LevelInfo, "output would have been written", a.o, a.Task)
+		} else if result == switchgear.Accepted {
 			a.logOutput(slog.LevelInfo, "output written", a.o, a.Task)
 		}
 		a.o.End(a.Command, result, trouble, a.view(a.o))

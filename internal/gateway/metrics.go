@@ -45,7 +45,7 @@ func (g *Gateway) collect(to chan<- prometheus.Metric) {
 				gauge(alarmMetric, 1, a.Kind, c.device, c.At, strings.ToValidUTF8(a.Task.ID, "?"))
 			}
 			gauge(outputMetric, flag(o.Permit != nil), o.name, "permit")
-			gauge(outputMetric, flag(o.Hold() != nil), o.name, "hold")
+			gauge(outputMetric, flag(o.Hold() != nil || o.StepHold() != nil), o.name, "hold")
 			gauge(outputMetric, flag(o.standby), o.name, "standby")
 			if r := o.reading(); r.Known {
 				gauge(outputMetric, r.Level*o.sign+0, o.name, "position")

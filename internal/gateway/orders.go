@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 	"github.com/quarantine-mesh/qmesh/verify"
@@ -28,6 +29,7 @@ type source interface {
 	Trouble() (unjudged []*client.Result, refusal error)
 	Expires(*verify.Outcome) time.Time
 	Proposers(*verify.Outcome) []verify.Proposer
+	Feeders() *verify.FeederTable
 	PrunedBefore() time.Time
 	Ageless(opened time.Time) bool
 	HostTime() time.Time
@@ -37,6 +39,10 @@ type source interface {
 // order is a saved tally that asks for something.
 type order struct {
 	switchgear.Order
+	// Trips, Keeps and Releases name the breakers that a step opens, leaves open and lets go.
+	Trips    []string `json:"trips,omitempty"`
+	Keeps    []string `json:"keeps,omitempty"`
+	Releases []string `json:"releases,omitempty"`
 	// Stranger is set if it is no gateway's proposal, and its proposer may be no operator.
 	Stranger bool `json:"stranger,omitempty"`
 	// Cleared is set if the condition has been false for long enough while this was its subject's newest order.
@@ -58,6 +64,13 @@ func (g *Gateway) sourceOf(authority string) source {
 	return g.sources[slices.Index(g.authorities, authority)]
 }
 
+func orderOf(o *verify.Outcome, question string) *order {
+	return &order{Order: switchgear.Order{
+		Authority: o.Authority, Slot: o.Slot, Previous: o.Previous, Term: o.Manifest, ID: o.ID, Question: question, Winner: o.Winner,
+		Calm: calmIn(o.ID, o.Opened), Opened: o.Opened, Expires: o.Expires,
+	}}
+}
+
 // orderIn returns the order that a tally holds, if any. One for the option that asks for nothing must not supersede a
 // real order, unless somebody has asked for it on purpose and it has something to switch.
 func (g *Gateway) orderIn(o *verify.Outcome) (given *order, ok bool) {
@@ -65,10 +78,7 @@ func (g *Gateway) orderIn(o *verify.Outcome) (given *order, ok bool) {
 	if q == nil || !q.asks(o.Options, o.Ordered) {
 		return nil, false
 	}
-	given = &order{Order: switchgear.Order{
-		Authority: o.Authority, Slot: o.Slot, Previous: o.Previous, Term: o.Manifest, ID: o.ID, Question: q.name, Winner: o.Winner,
-		Calm: calmIn(o.ID, o.Opened), Opened: o.Opened, Expires: o.Expires,
-	}}
+	given = orderOf(o, q.name)
 	if o.Winner == "" && o.Amount != nil && !q.restoring() && q.purpose(o.Amount.AtLeast) == "+" {
 		given.Winner, given.Bound = o.Amount.AtLeast, true
 	}
@@ -99,6 +109,9 @@ func (g *Gateway) steps(body []byte) []string {
 }
 
 func (g *Gateway) subject(o *verify.Outcome) (string, bool) {
+	if _, is := o.Step(); is {
+		return stepQuestion, true
+	}
 	given, ok := g.orderIn(o)
 	if !ok {
 		return "", false
@@ -111,6 +124,9 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, outcome := range outcomes {
+		if m, is := outcome.Step(); is {
+			g.newSteps = append(g.newSteps, savedStep{m, outcome})
+		}
 		given, ok := g.orderIn(outcome)
 		if !ok {
 			continue
@@ -119,30 +135,39 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 			maybe, surely := g.fromOperator(outcome)
 			given.ByHand, given.Stranger = maybe, !surely
 		}
+		g.oweAnswer(outcome)
 		given.watchedFrom = time.Now().Add(min(0, given.Opened.Sub(g.clock.Own())))
 		if g.add(given) {
 			g.voidFarOrders(given)
 		}
 	}
+	g.enterSteps()
 	g.prune()
 	g.look()
 	g.disk.ask()
 }
 
+func (g *Gateway) placeOf(given *order) (at int, found bool) {
+	return slices.BinarySearchFunc(g.state.Orders, given, func(a, b *order) int { return a.Compare(&b.Order) })
+}
+
 // add gives each output its part in an order, unless that is known already. It needs the gateway's lock.
 func (g *Gateway) add(given *order) (isNew bool) {
 	q := g.questionFor(given.Question)
-	at, found := slices.BinarySearchFunc(g.state.Orders, given, func(a, b *order) int { return a.Compare(&b.Order) })
-	if found || q == nil {
+	at, found := g.placeOf(given)
+	if found || (q == nil && !given.Step) {
 		return false
 	}
 	given.Seen, given.End = time.Now(), g.clock.End(given.Opened, given.Expires)
-	ours := !q.namesBreaker
+	ours := given.Step || !q.namesBreaker
 	for _, o := range g.outputs {
-		if t := g.closeTask(o, given); t != nil {
+		switch t := g.closeTask(o, given); {
+		case given.Step:
+			given.giveStep(o)
+		case t != nil:
 			o.Take(t)
 			ours = true
-		} else if o.subject == q.subject && (q.lowerBound || !given.Bound) {
+		case o.subject == q.subject && (q.lowerBound || !given.Bound):
 			o.Take(q.taskFor(o, given))
 		}
 	}
@@ -164,7 +189,9 @@ func (g *Gateway) voidFarOrders(o *order) {
 	for _, far := range g.state.Orders {
 		unknownToIt := o.Authority != far.Authority || o.Slot > far.Previous
 		if !far.Void && far.Opened.Sub(now.Latest) > tally.ClockAllowance && unknownToIt && o.Seen.Sub(far.Seen) > justNow {
-			far.Void = true
+			if far.Void = true; far.Step && g.hasTable(far.Authority) {
+				g.feeders[far.Authority].ledger.DropFrom(far.Slot)
+			}
 			g.log.Warn("order is passed over, since it was saved under clocks that ran ahead", "authority", far.Authority, "slot", far.Slot, "id", far.ID)
 		}
 	}
@@ -191,8 +218,10 @@ func (g *Gateway) prune() {
 	g.state.Orders = kept
 }
 
-// age ends the orders whose time has run out, and brings an expiry forward if a later manifest has. It needs the gateway's lock.
+// age ends the orders whose time has run out, and brings an expiry forward if a later manifest has. It also takes up that one's feeder table.
+// It needs the gateway's lock.
 func (g *Gateway) age() {
+	g.followTables()
 	for _, o := range g.state.Orders {
 		if o.Over = o.Over || time.Now().After(o.End); o.Over || !slices.Contains(g.authorities, o.Authority) {
 			continue
@@ -224,20 +253,30 @@ func (g *Gateway) askForNewer(ctx context.Context, since time.Time, limit time.D
 
 // noteStray takes a verified tally that is no order here. If it is on a question of the file, the file differs from the fleet's.
 func (g *Gateway) noteStray(outcome *verify.Outcome) {
-	q := g.questions[string(outcome.Body)]
-	if q == nil || q.asks(outcome.Options, outcome.Ordered) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	q := g.questionFor(string(outcome.Body))
+	if q == nil {
+		return
+	}
+	if q.asks(outcome.Options, outcome.Ordered) {
+		g.oweAnswer(outcome)
 		return
 	}
 	stray := &unusable{
 		Order: switchgear.Order{Authority: outcome.Authority, Slot: outcome.Slot, ID: outcome.ID, Opened: outcome.Opened, Expires: outcome.Expires},
 		why:   "its options or steps are not those of question." + q.name + ", so this file differs from the voters'",
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	for _, o := range g.outputs {
-		if o.subject == q.subject && (o.stray == nil || o.stray.Opened.Before(stray.Opened)) {
-			o.stray = stray
+		if o.subject == q.subject {
+			o.noteStray(stray)
 		}
+	}
+}
+
+func (o *output) noteStray(stray *unusable) {
+	if o.stray == nil || o.stray.Opened.Before(stray.Opened) {
+		o.stray = stray
 	}
 }
 
@@ -255,7 +294,8 @@ func (g *Gateway) noteTrouble() (refusal error) {
 		for _, r := range results {
 			m := r.GetMotion()
 			q, winner := g.questions[string(m.GetBody())], cmp.Or(r.GetWinner(), r.GetAmount().GetAtLeast())
-			if q != nil && q.rowFor(o, winner) != nil && q.mayOrder(m.GetId(), winner) {
+			isStep := o.feeder.of != nil && step.Is(m.GetBody()) && winner == step.Switch
+			if isStep || (q != nil && q.rowFor(o, winner) != nil && q.mayOrder(m.GetId(), winner)) {
 				o.unjudged = &unusable{
 					Order: switchgear.Order{Authority: r.GetAuthority(), Slot: r.GetSlot(), ID: m.GetId(), Opened: m.GetOpened().AsTime()},
 					why:   "its host calls it saved, and that cannot be verified",

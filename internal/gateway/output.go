@@ -23,8 +23,8 @@ type output struct {
 	position    *point
 	readsItself bool
 	// levelOf returns the level that a value of its position stands for.
-	levelOf             func(value float64) (level float64, known bool)
-	lockout, operations *point
+	levelOf                   func(value float64) (level float64, known bool)
+	lockout, operations, load *point
 	// needs says what its table must add, since it is of an earlier release.
 	needs []string
 	wake  chan struct{}
@@ -46,6 +46,10 @@ type output struct {
 	// unjudged and stray are saved orders for it that cannot be verified, and that do not match the file. Each may be nil.
 	unjudged, stray *unusable
 	logged          logged
+	feeder          feeder
+	before          before
+	// pretended is nil unless the gateway only watches.
+	pretended *pretence
 }
 
 // command is a point that is written, with the value of a breaker's command.
@@ -108,7 +112,7 @@ func (o *output) reading() (r switchgear.Reading) {
 		count, _ := o.operations.undisputed()
 		r.Operations, r.Counted = count.Value, count.Err == nil
 	}
-	return r
+	return o.pretended.over(r)
 }
 
 // clocks reads the time.
@@ -122,7 +126,12 @@ func (g *Gateway) view(o *output) switchgear.View {
 	if q := g.questions[o.subject]; q != nil {
 		v.Event = q.inEvent()
 	}
+	v.Sag = func() bool {
+		sag, _ := g.sag() // The voters' meters speak for one that cannot be read.
+		return sag
+	}
 	v.Lock = func(t *switchgear.Task) (lock switchgear.Lock) {
+		lock.Unsigned = g.unsigned(o, t)
 		opened := slices.MinFunc([]time.Time{t.Seen, v.Now.Add(t.Opened.Sub(v.Latest))}, time.Time.Compare)
 		for _, p := range g.lockoutsOf(o, t, v.Position) {
 			if s, _ := p.undisputed(); (s.Err == nil && s.Value != 0) || p.setSince(opened) {

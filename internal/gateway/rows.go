@@ -76,7 +76,7 @@ func (g *Gateway) addRow(q *question, list string, c rowConfig) (err error) {
 	case list == "open":
 		c.Value = new(switchgear.Open)
 	case list == "close":
-		c.Value = new(switchgear.Closed)
+		c.Value, o.TripOnly = new(switchgear.Closed), false
 	}
 	o.subject = q.subject
 	row := &switching{output: o, amount: c.Value == nil, inferred: g.converted && o.Level && !q.ordered && q.propose == nil}

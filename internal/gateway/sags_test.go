@@ -90,22 +90,19 @@ func (s *station) restoreOne(proposer string, stage int) {
 	s.open[breaker.contact] = false
 }
 
-// calmDown lasts until all orders have expired. The gateway may be down meanwhile. An operator then ends what is still shed.
+// calmDown lasts until all orders have expired. The gateway may be down meanwhile. What is still shed is then put back by hand.
 func (s *station) calmDown() {
 	if s.hertz(50); s.happens("down in the calm", 2) {
 		s.restart(time.Minute)
 	} else {
 		time.Sleep(time.Minute)
 	}
-	for stage, breaker := range stationBreakers {
-		if s.open[breaker.contact] {
-			s.set(breaker.contact, 0)
-			s.order([]string{"restore", "second"}[stage], "restore")
-		}
+	for contact := range s.open {
+		s.with(func() { s.move(contact, 0) })
 	}
 	clear(s.open)
-	s.order("shed", "0")
-	s.want(5*second, "mw=0", "")
+	s.set("mw", 0)
+	s.want(5*second, "", "")
 	s.meterIsDead = s.happens("dead meter", 4)
 }
 
@@ -137,18 +134,19 @@ func (s *station) playDrill() {
 		s.set("position", 0)
 		s.want(5*second, "", mismatched)
 		s.order("restore", "restore")
-		s.want(second, "", "")
 	} else {
 		s.restoreOne("dispatcher", 0)
 	}
+	s.order("shed", "0")
+	s.want(5*second, "mw=0", "")
 }
 
-func TestSagsThatEndWithOrdersAreAllShedAndPageJustForWhatIsNotAsOrdered(t *testing.T) {
+func TestFeedersAreShedInEverySagAndPageJustWhenTheyAreNotAsOrdered(t *testing.T) {
 	tooltest.Slow(t)
 	tables := `level.mw = { device = "rtu", at = "mw", read_back = "mw", sheds = "up" }` +
 		strings.NewReplacer("open = [", "set = [{ level = 'mw' }]\nopen = [", `"2s"`, `"1h"`, `"8s"`, `"1h"`).Replace(withTie)
 	counts := map[string]int{}
-	for seed := range tooltest.Sweep(4, 48) {
+	for seed := range tooltest.Sweep(12, 48) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			onBenchWithTie(t, tables, func(b *bench) {
 				s := &station{bench: b, random: rand.New(rand.NewPCG(uint64(seed), 1)), counts: counts, open: map[string]bool{}}

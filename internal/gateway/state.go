@@ -47,6 +47,13 @@ type stored struct {
 	Tasks map[string]*switchgear.Task `json:"tasks,omitempty"`
 }
 
+func (c meshConfig) statePath() string {
+	if c.WatchOnly {
+		return filepath.Join(c.State, watchFile)
+	}
+	return filepath.Join(c.State, stateFile)
+}
+
 func keyOf(o *switchgear.Order) string { return fmt.Sprint(o.Slot, " ", o.Authority) }
 
 func (o *output) wiring() string {
@@ -79,7 +86,7 @@ func (g *Gateway) snapshot() ([]byte, error) {
 
 // loadState takes up what the last process left. A file that cannot be read counts as lost, so that it stops no shed.
 func (g *Gateway) loadState() error {
-	path := filepath.Join(g.mesh.State, stateFile)
+	path := g.mesh.statePath()
 	var s state
 	data, err := os.ReadFile(path)
 	if err == nil {
@@ -128,7 +135,7 @@ func (o *output) resume(kept stored, sameBoot bool) {
 	}
 	for _, t := range o.Tasks {
 		if was := kept.Tasks[keyOf(t.Order)]; was != nil && was.Kind == t.Kind && was.To == t.To {
-			t.Stage, t.Lowered, t.Accepted, t.Trouble = was.Stage, was.Lowered, was.Accepted, was.Trouble
+			t.Stage, t.Lowered, t.Accepted, t.Undone, t.Trouble = was.Stage, was.Lowered, was.Accepted, was.Undone, was.Trouble
 		}
 	}
 }
@@ -138,6 +145,7 @@ func (g *Gateway) noteAgent(name string) {
 	g.locked(func() {
 		if g.state.Agent == "" {
 			g.state.Agent = name
+			g.enterSteps()
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -51,6 +52,9 @@ func (g *Gateway) answer(ctx context.Context, m *client.Motion) error {
 
 // choose returns the gateway's vote, or why it abstains.
 func (g *Gateway) choose(m *client.Motion) (string, error) {
+	if step.Is(m.GetBody()) {
+		return g.chooseOnStep(m)
+	}
 	q := g.questionFor(string(m.GetBody()))
 	switch validFor := m.GetExpires().AsTime().Sub(m.GetDeadline().AsTime()); {
 	case q == nil || (q.point == nil && !q.namesBreaker) || !slices.Contains(g.authorities, m.GetAuthority()):

@@ -410,7 +410,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [QH3](QH3-upgrade-bars-an-agents-own-restore.md) | After the upgrade an agent could not restore its own shed | fixed |
 | [QH4](QH4-upgrade-revives-an-operators-shed.md) | The upgrade revived an operator's shed that had been restored | fixed |
 | [GW1](GW1-unreadable-amount-is-lowered.md) | After a lost state, a proposal lowers an amount that cannot be read | fixed |
-| [GW2](GW2-false-pages.md) | Three false pages of a gateway | **open** |
+| [GW2](GW2-false-pages.md) | Three false pages of a gateway | fixed |
 | [QH5](QH5-new-gateway-holds-its-first-amount-back.md) | A new gateway holds an amount back because of an operator's order of any age | fixed |
 | [QH6](QH6-retired-operators-restore-is-forgotten.md) | A new state forgets the restore of an operator who has since been retired | fixed |
 | [QH7](QH7-restore-comes-back-after-an-unread-lockout.md) | A restore that had expired with its lockout unreadable was proposed again | fixed |

@@ -55,7 +55,7 @@ type Report struct {
 	// Steps holds the slot of each authority's newest step that the gateway has seen, and Refused why it does not obey one of those.
 	Steps   map[string]uint64 `json:"steps,omitempty"`
 	Refused string            `json:"refused,omitempty"`
-	// Orders holds the slot of each authority's newest order that is on the gateway's disk.
+	// Orders holds the slot of each authority's newest order by hand that the gateway has on its disk, other than steps.
 	Orders   map[string]uint64 `json:"orders,omitempty"`
 	Breakers []Breaker         `json:"breakers"`
 }

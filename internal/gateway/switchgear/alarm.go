@@ -59,12 +59,10 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 	clearAlready := o.Sense == Coil && t.ByHand && !t.raised
 	unseen := o.Sense == Blind || o.Once || (t.Lowered && (clearAlready || !o.showsRest())) || (o.Level && r.Absent)
 	switch {
-	case released(t, v), o.needless(t):
+	case released(t, v), o.needless(t), o.leftOpen(t), over && o.outlived(t):
 		return "", ""
 	case t.Stage == Done:
-		// Once an event is over, people are free to undo by hand what it did.
-		free := over && !v.Event && !t.ByHand && !t.takesBack()
-		if r.Known && !o.shows(t, r) && !free && !o.movedOn(t) {
+		if r.Known && !o.shows(t, r) && !t.Undone && !o.free(t, v) && !o.movedOn(t) {
 			return Mismatched, "it had taken, and has moved since"
 		}
 		return "", ""
@@ -92,6 +90,25 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 		return Missed, cmp.Or(t.Trouble, "it expired before it could be sent")
 	}
 	return o.late(t, v, cmp.Or(t.Trouble, "nothing shows that a command has arrived"))
+}
+
+// free reports whether others may undo a shed: its event is over, or a restore has come that nothing here carries out.
+func (o *Output) free(t *Task, v View) bool {
+	restored := func(later *Task) bool { return later.Kind == RestoresOthers && later.overtakes(t) }
+	eventOver := v.Left(t.Order) == 0 && !v.Event && !t.ByHand
+	return !t.takesBack() && (eventOver || (o.TripOnly && slices.ContainsFunc(o.after(t), restored)))
+}
+
+// outlived reports whether a task is gateways' shed, and that of a later event has taken.
+func (o *Output) outlived(t *Task) bool {
+	return t.Kind == Shed && !t.ByHand && slices.ContainsFunc(o.after(t), func(later *Task) bool {
+		return later.Kind == Shed && later.Stage == Done && !later.ByHand && !later.Follows(t.Order)
+	})
+}
+
+// leftOpen reports whether a restore has nothing to do, since another shed's own restore will close the output.
+func (o *Output) leftOpen(t *Task) bool {
+	return !t.Lowered && t.Stage != Done && !t.Refused && o.keptOpen(t)
 }
 
 // late is Missed, once the equipment has had its time.
@@ -122,6 +139,8 @@ func (o *Output) closeTrouble(t *Task, v View) (kind, why string) {
 		return "", ""
 	case unknown && !o.Level:
 		return HeldBack, "its position is unknown"
+	case forbidden == duringSag && !over:
+		return "", ""
 	case forbidden != "":
 		return HeldBack, forbidden
 	case lock.Unread != "":

@@ -16,6 +16,8 @@ const (
 	noContact  = "it has no status contact to show that a shed opened it. Only an order by hand for this one breaker closes it"
 	onHold     = "an operator has shed, so only an operator restores"
 	manualOnly = "an earlier restore was held back, so only an operator restores"
+	otherShed  = "another shed keeps it open"
+	duringSag  = "a dispatcher's step closes nothing during a sag"
 	mayLower   = "it may lower what is in effect, and a proposal lowers nothing. An operator's order sets it"
 )
 
@@ -48,6 +50,8 @@ func (o *Output) bar(t *Task, v View) {
 	switch {
 	case t.Refused:
 		t.Trouble = noOperator
+	case lock.Unsigned != "":
+		t.Trouble = lock.Unsigned
 	case lock.Set != "":
 		t.Trouble = "its lockout " + lock.Set + " is set, or has been since the order was opened"
 	case v.Standby:
@@ -74,12 +78,16 @@ func (o *Output) forbids(t *Task, v View) string {
 		return ""
 	case !o.Level && o.Sense != Contact:
 		return noContact
-	case !t.ByHand && o.Hold() != nil:
+	case !t.inPerson() && o.Hold() != nil:
 		return onHold
+	case o.keptOpen(t):
+		return otherShed
 	case !o.permitted(v) || !t.Opened.After(o.Permit.Shed) || o.Permit.Level <= t.To:
 		return noPermit
 	case !t.ByHand && o.Permit.Manual:
 		return manualOnly
+	case t.Step && v.Sag():
+		return duringSag
 	}
 	return ""
 }
@@ -111,7 +119,7 @@ func (o *Output) Next(v View) (Command, bool) {
 	for _, t := range slices.Backward(o.Tasks) {
 		if t.Stage == Due && o.mayClose(t, v) && v.Now.Sub(t.failed) >= o.Within/2 {
 			c := Command{Task: t, Closes: true, News: t.Opened}
-			if t.Kind == Restore && o.Permit != nil && !t.ByHand {
+			if t.Kind == Restore && o.Permit != nil && !t.inPerson() {
 				c.News = o.Permit.Shed
 			}
 			return c, true

@@ -33,6 +33,9 @@ type Order struct {
 	Winner   string `json:"winner"`
 	// ByHand is set if an operator gave it. Any other order is a proposal.
 	ByHand bool `json:"byHand,omitempty"`
+	// Step is set if it is one of a dispatcher's steps, which are by hand too. All steps of one order of theirs have one Plan.
+	Step bool  `json:"step,omitempty"`
+	Plan int64 `json:"plan,omitempty"`
 	// Bound is set if Winner is only the least that the voters ask for.
 	Bound bool `json:"bound,omitempty"`
 	// Calm, unless it is zero, is the proposer's word that the orders up to that date were of earlier events, and no later ones.
@@ -142,6 +145,8 @@ type Task struct {
 	// Lowered is set if its command was one that closes, and Accepted once the device or broker has accepted one.
 	Lowered  bool `json:"lowered,omitempty"`
 	Accepted bool `json:"accepted,omitempty"`
+	// Undone is set once people have undone a shed, as they were free to.
+	Undone bool `json:"undone,omitempty"`
 	// Trouble is why it is barred, or why its last attempt failed.
 	Trouble string `json:"trouble,omitempty"`
 
@@ -155,7 +160,12 @@ type Task struct {
 	raised bool
 }
 
-func (t *Task) elsewhere() bool { return t.Kind == ShedsOthers || t.Kind == RestoresOthers }
+func (t *Task) elsewhere() bool    { return t.Kind == ShedsOthers || t.Kind == RestoresOthers }
+func (t *Task) closesByHand() bool { return t.Kind == Close && t.ByHand }
+
+// inPerson reports whether an operator has chosen the moment of an order. A step's is chosen by a program.
+func (t *Task) inPerson() bool { return t.ByHand && !t.Step }
+
 func (t *Task) takesBack() bool {
 	return t.Kind == Restore || t.Kind == Close || t.Kind == RestoresOthers
 }
@@ -165,6 +175,8 @@ func (t *Task) overtakes(earlier *Task) bool {
 	switch {
 	case t.Refused || t.Void:
 		return false
+	case t.Step != earlier.Step:
+		return t.closesByHand() || (t.Kind == Shed && earlier.takesBack())
 	case earlier.takesBack():
 		return t.Kind != RestoresOthers && (t.ByHand || !t.takesBack())
 	case t.takesBack():
@@ -178,6 +190,8 @@ func (t *Task) replaces(earlier *Task) bool {
 	switch {
 	case t.Void, t.Refused && !earlier.Refused, t.Kind == RestoresOthers:
 		return false
+	case t.Step != earlier.Step && (!t.takesBack() || !earlier.takesBack()):
+		return t.overtakes(earlier)
 	case t.Kind == ShedsOthers:
 		return !earlier.takesBack() && !t.OnlyAdds() && (t.Amount || earlier.Stage != Due)
 	case t.takesBack() && earlier.takesBack():

@@ -27,6 +27,8 @@ type Equipment struct {
 	Once, Toggles bool
 	// Apart is set if a breaker is closed by another output than trips it.
 	Apart bool
+	// TripOnly is set if no order closes it here, so that a restore leaves that to other equipment.
+	TripOnly bool
 	// Unsigned is set if nothing says which way of a level sheds, so that each command counts as a close.
 	Unsigned bool
 	// Relayed is set if commands go to a broker, whose answer says nothing of the device.
@@ -50,10 +52,12 @@ type Reading struct {
 	Counted    bool
 }
 
-// Lock is the state of a task's lockouts. Each field names one, or is empty.
+// Lock is what bars a task from outside. The zero value bars nothing.
 type Lock struct {
-	// Set has been set since the order was opened, however briefly. Unread cannot be read now.
+	// Set names a lockout that has been set since the order was opened, however briefly, and Unread one that cannot be read now.
 	Set, Unread string
+	// Unsigned is why the operators' feeder table bars it, if it does.
+	Unsigned string
 }
 
 // View is the world at one moment.
@@ -66,6 +70,8 @@ type View struct {
 	Since   time.Time
 	// Event is set while the gateway's own reading shows that the event of the output's last shed goes on.
 	Event bool
+	// Sag reports whether anything shows that load should be shed now.
+	Sag func() bool
 }
 
 // Output is one breaker or level. It is for one goroutine at a time.
@@ -118,23 +124,10 @@ func (o *Output) watched() (tasks []*Task) {
 	return tasks
 }
 
-// Hold returns the operator's shed that no operator has taken back, or nil.
-func (o *Output) Hold() *Task {
-	for _, t := range slices.Backward(o.Tasks) {
-		if t.ByHand && !t.Void && !t.Refused && !t.elsewhere() {
-			if t.To > o.Rest {
-				return t
-			}
-			break
-		}
-	}
-	return nil
-}
-
 // Needs reports whether an order still bears on the output. The caller may forget any other.
 func (o *Output) Needs(order *Order) bool {
 	is := func(t *Task) bool { return t != nil && t.Order == order }
-	return is(o.Hold()) || is(o.command) || slices.ContainsFunc(o.watched(), is)
+	return is(o.Hold()) || is(o.newest(func(t *Task) bool { return t.Step })) || is(o.command) || slices.ContainsFunc(o.watched(), is)
 }
 
 // Forget drops the task of an order.
@@ -229,6 +222,7 @@ func (o *Output) Observe(v View) {
 		if pulsed := o.Once && t.Stage == Done && r.Known && r.Level < t.To && r.Taken.Sub(t.sent) < o.Within; pulsed {
 			t.Stage = Sent
 		}
+		t.Undone = t.Undone || (t.Stage == Done && r.Known && !o.shows(t, r) && o.free(t, v))
 	}
 }
 

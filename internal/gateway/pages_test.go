@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestBreakerThatOthersCloseOnAnOrderPagesNobody(t *testing.T) {
-	tooltest.ExpectFailure(t, "GW2", `alarms "mismatched"`)
 	onBench(t, declared[:strings.LastIndex(declared, "close = [")], func(b *bench) {
 		b.order("shed", "30")
 		b.want(5*second, "trip=1", "")
@@ -21,7 +19,6 @@ func TestBreakerThatOthersCloseOnAnOrderPagesNobody(t *testing.T) {
 }
 
 func TestAmountThatWasMissedInAnEventThatIsOverPagesNoLaterOne(t *testing.T) {
-	tooltest.ExpectFailure(t, "GW2", `commands "mw=30" and alarms "missed"`)
 	onBench(t, level, func(b *bench) {
 		b.with(func() { b.answer = field.ErrNotSent })
 		b.automatic("shed", "60")
@@ -33,7 +30,6 @@ func TestAmountThatWasMissedInAnEventThatIsOverPagesNoLaterOne(t *testing.T) {
 }
 
 func TestBreakerThatWasClosedByHandAfterADeepSagPagesNoLaterSmallerOne(t *testing.T) {
-	tooltest.ExpectFailure(t, "GW2", `and alarms "mismatched", want`)
 	onBench(t, strings.Replace(declared, "at_least = 30", "at_least = 60", 1), func(b *bench) {
 		b.sag(48.5, "60")
 		b.set("frequency", 49.7)

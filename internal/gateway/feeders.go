@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
+)
+
+// tuning lists the keys that a file may add to the tables that come from the feeder table. None changes what is switched.
+var tuning = []string{
+	"timeout", "poll", "pause", "connect_pause", "low_word_first", "direct_operate", "username", "password_file", "ca_file", "cert_file", "key_file",
+	"max_age", "valid", "confirm_within",
+}
+
+// feeders is one authority's signed feeder table, and its dispatchers' steps. The gateway's lock guards it.
+type feeders struct {
+	// table is nil until the manifests have been read, and the gateway knows its name.
+	table  *step.Table
+	ledger step.Ledger
+	// refusal is why the table forbids the newest saved step that it does.
+	refusedSlot uint64
+	refusal     error
+}
+
+// feeder is a breaker's row in a table. It is zero if there is none.
+type feeder struct {
+	of *feeders
+	at int
+	// miswired is how the file's commands, contact or lockout differ from the row's, if they do.
+	miswired string
+}
+
+// followTables takes up a new manifest's tables, and compares the file with them. It needs the gateway's lock.
+func (g *Gateway) followTables() {
+	changed := false
+	for i, s := range g.sources {
+		if f, table := g.feeders[g.authorities[i]], s.Feeders(); table != f.table && g.state.Agent != "" {
+			f.table, changed = table, true
+		}
+	}
+	if !changed {
+		return
+	}
+	g.differs = nil
+	for _, o := range g.outputs {
+		o.feeder = feeder{}
+	}
+	listed := false
+	for _, authority := range g.authorities {
+		if f := g.feeders[authority]; f.table != nil {
+			for _, at := range f.table.Of(g.state.Agent) {
+				g.differs, listed = append(g.differs, g.matchFeeder(f, at)...), true
+			}
+		}
+	}
+	for _, o := range g.outputs {
+		if listed && !o.Level && o.feeder.of == nil {
+			g.differs = append(g.differs, o.table()+": the table has no such feeder for this gateway")
+		}
+	}
+	g.differs = slices.Compact(slices.Sorted(slices.Values(g.differs)))
+	for _, difference := range g.differs {
+		g.log.Error("the file differs from the signed feeder table", "key", difference)
+	}
+}
+
+// matchFeeder joins a row to its breaker, and returns how they differ.
+func (g *Gateway) matchFeeder(f *feeders, at int) (differs []string) {
+	row, wanted := f.table.Feeder(at), f.table.Equipment([]int{at})
+	for kind, tables := range map[string]map[string]step.Keys{"device": wanted.Devices, "point": wanted.Points, "breaker": wanted.Breakers} {
+		for name, keys := range tables {
+			if differing := differingKeys(within(g.file, kind)[name], keys); differing != "" {
+				differs = append(differs, fmt.Sprintf("%s.%s: %s", kind, name, differing))
+			}
+		}
+	}
+	o := g.outputNamed(row.Name)
+	if o == nil || o.Level {
+		return differs
+	}
+	o.feeder = feeder{of: f, at: at}
+	slices.Sort(differs)
+	for _, difference := range differs {
+		if !strings.HasPrefix(difference, "point."+row.Name+"/load:") {
+			o.feeder.miswired = cmp.Or(o.feeder.miswired, difference)
+		}
+	}
+	if o.subject != "" && !row.UnderFrequency {
+		differs = append(differs, fmt.Sprintf("question.%s: it switches %q, which is %s", o.subject, o.name, row.Use()))
+	}
+	if standby := f.table.Gateways(at)[0] != g.state.Agent; standby != g.mesh.Standby {
+		differs = append(differs, fmt.Sprintf("mesh.standby: it must be %t", standby))
+	}
+	return differs
+}
+
+// differingKeys says how a table of the file differs from what it should be, if it does.
+func differingKeys(given any, wanted step.Keys) string {
+	its, found := given.(table)
+	if !found {
+		return "it is missing"
+	}
+	has := table{}
+	for key, value := range its {
+		has[strings.ToLower(key)] = value
+	}
+	for _, key := range slices.Sorted(maps.Keys(wanted)) {
+		if fmt.Sprint(has[key]) != fmt.Sprint(wanted[key]) {
+			return fmt.Sprintf("%s must be %s", key, strings.TrimPrefix(fmt.Sprint(wanted[key]), "map"))
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(has)) {
+		if wanted[key] == nil && !slices.Contains(tuning, key) {
+			return key + " must be left out"
+		}
+	}
+	return ""
+}
+
+// unsigned says why the newest feeder table bars a task, if it does. It needs the gateway's lock.
+func (g *Gateway) unsigned(o *output, t *switchgear.Task) string {
+	trips := t.To > o.Rest
+	switch {
+	case t.Step && (o.raise == nil || (!trips && o.lower == nil)):
+		return "the file has no such command for it"
+	case o.feeder.of == nil && t.Step && trips && g.hasTable(t.Authority):
+		return "the feeder table has no such feeder for this gateway"
+	case o.feeder.of == nil:
+		return ""
+	}
+	table := o.feeder.of.table
+	switch row := table.Feeder(o.feeder.at); {
+	case trips && t.Step && !row.Ordered, trips && !t.Step && !row.UnderFrequency:
+		return "by the feeder table it is " + row.Use()
+	case trips && t.Step && o.feeder.miswired != "":
+		return "the file differs from the feeder table in " + o.feeder.miswired
+	case !trips && !o.standby && table.Gateways(o.feeder.at)[0] != g.state.Agent:
+		return "by the feeder table another gateway closes it"
+	}
+	return ""
+}
+
+func (g *Gateway) hasTable(authority string) bool {
+	return g.feeders[authority] != nil && g.feeders[authority].table != nil
+}

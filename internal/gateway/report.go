@@ -1,0 +1,230 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"math"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+const (
+	// reportGap is the least time between two reports, so that breakers which move one after another share one.
+	reportGap = 200 * time.Millisecond
+	// An operator gets reports for answerFor after an order, and every answerEvery: its command may begin to listen late.
+	answerFor, answerEvery = 5 * time.Second, time.Second
+	// A meter may follow its breaker late. For so long after a move, a change of its load by loadStep MW is news.
+	settlesWithin, loadStep = 10 * time.Second, 0.1
+)
+
+// answer is an authority's newest motion of an operator on one of the gateway's questions.
+type answer struct {
+	to           string
+	slot         uint64
+	opened, seen time.Time
+}
+
+// oweAnswer needs the gateway's lock.
+func (g *Gateway) oweAnswer(o *verify.Outcome) {
+	_, byOperator := g.fromOperator(o)
+	isNew := o.Opened.After(g.answers[o.Authority].opened) && g.clock.Own().Sub(o.Opened).Abs() < report.Every
+	if byOperator && isNew && o.Proposer != "" && !automatic(o.ID) {
+		g.answers[o.Authority] = answer{o.Proposer, o.Slot, o.Opened, time.Now()}
+		g.disk.ask()
+	}
+}
+
+// reportEvery needs the gateway's lock.
+func (g *Gateway) reportEvery() time.Duration {
+	for _, a := range g.answers {
+		if time.Since(a.seen) < answerFor {
+			return answerEvery
+		}
+	}
+	return report.Every
+}
+
+// before is what a breaker read when its newest order came.
+type before struct {
+	task     *switchgear.Task
+	position report.Position
+	mw       *float64
+}
+
+// noteBefore comes ahead of any command for a new order. It needs the gateway's lock.
+func (o *output) noteBefore() {
+	if t := o.Newest(); t != o.before.task {
+		position, _ := o.stands()
+		o.before = before{t, position, o.megawatts()}
+	}
+}
+
+func (o *output) stands() (_ report.Position, moved time.Time) {
+	r := o.reading()
+	if o.Sense != switchgear.Contact || !r.Known {
+		return report.Unknown, time.Time{}
+	}
+	return positionAt(r.Level), r.Changed
+}
+
+func positionAt(level float64) report.Position {
+	if level == switchgear.Open {
+		return report.Open
+	}
+	return report.Closed
+}
+
+func (o *output) megawatts() *float64 {
+	if o.load == nil {
+		return nil
+	}
+	value, err := o.load.read()
+	switch r := o.reading(); {
+	case err != nil:
+		return nil
+	case o.pretended != nil && r.Known && r.Level == switchgear.Open:
+		return new(0.0)
+	}
+	return &value
+}
+
+// mailReports sends reports through the gateway's host.
+func (g *Gateway) mailReports(ctx context.Context) error {
+	var mail *client.Mail
+	defer func() {
+		if mail != nil {
+			mail.Close()
+		}
+	}()
+	return g.keepReporting(ctx, func(to string, payload []byte) (err error) {
+		if mail == nil { // Most gateways have nobody to tell for months.
+			if mail, err = g.agent.Mail(client.MailOptions{OnReceipt: g.noteReceipt}); err != nil {
+				return err
+			}
+		}
+		_, err = mail.Send(to, payload, report.Every)
+		return err
+	})
+}
+
+func (g *Gateway) noteReceipt(r client.Receipt) {
+	if r.Reason != "" {
+		g.log.Warn("a report is refused", "to", r.To, "why", r.Reason)
+	}
+}
+
+// keepReporting tells each reader of every change, and repeats that now and then. No command waits for it.
+func (g *Gateway) keepReporting(ctx context.Context, send func(to string, payload []byte) error) error {
+	var last *report.Report
+	var sent time.Time
+	var told []string
+	for field.Sleep(ctx, observeEvery) {
+		var next *report.Report
+		var readers []string
+		var every time.Duration
+		g.locked(func() {
+			if readers = g.readers(); len(readers) > 0 {
+				next, every = g.report(), g.reportEvery()
+			}
+		})
+		newReader := slices.ContainsFunc(readers, func(name string) bool { return !slices.Contains(told, name) })
+		if told = readers; next == nil || (!newReader && time.Since(sent) < every && !isNews(next, last)) {
+			continue
+		}
+		last, sent = next, time.Now()
+		payload, err := next.Encode()
+		if err != nil {
+			return err
+		}
+		for _, reader := range readers {
+			err = errors.Join(err, send(reader, payload))
+		}
+		if err != nil {
+			return err
+		}
+		field.Sleep(ctx, reportGap-observeEvery)
+	}
+	return nil
+}
+
+// readers names the agents that get reports now. It needs the gateway's lock.
+func (g *Gateway) readers() []string {
+	names := slices.Clone(g.mesh.ReportTo)
+	for _, f := range g.feeders {
+		if f.table != nil {
+			names = append(names, f.table.Dispatchers()...)
+		}
+	}
+	for _, a := range g.answers {
+		if time.Since(a.seen) < answerFor {
+			names = append(names, a.to)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// report needs the gateway's lock.
+func (g *Gateway) report() *report.Report {
+	r := &report.Report{Sent: g.clock.Own(), WatchOnly: g.mesh.WatchOnly, Differs: g.differs, Steps: map[string]uint64{}, Orders: map[string]uint64{}}
+	for authority, f := range g.feeders {
+		if slot := f.ledger.Newest().Slot; slot > 0 {
+			r.Steps[authority] = slot
+		}
+		if f.refusal != nil && f.refusedSlot == r.Steps[authority] {
+			r.Refused = f.refusal.Error()
+		}
+	}
+	for authority, a := range g.answers {
+		if g.disk.holds(a.seen) {
+			r.Orders[authority] = a.slot
+		}
+	}
+	for _, o := range g.outputs {
+		if !o.Level {
+			r.Breakers = append(r.Breakers, g.reportOn(o, r.Sent))
+		}
+	}
+	return r
+}
+
+func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
+	stored := func(hold *switchgear.Task) bool { return hold != nil && g.disk.holds(hold.Seen) }
+	position, moved := o.stands()
+	b := report.Breaker{
+		Name: o.name, Position: position, MW: o.megawatts(), Permit: o.Permit != nil, Hold: stored(o.Hold()) || stored(o.StepHold()),
+		Standby: o.standby, Alarm: o.logged.alarm.Kind, Why: o.logged.alarm.Why,
+	}
+	if !moved.IsZero() {
+		b.Moved = now.Add(-time.Since(moved))
+	}
+	if o.lockout != nil {
+		s, _ := o.lockout.undisputed()
+		b.LockedOut = s.Err != nil || s.Value != 0
+	}
+	if t := o.before.task; t != nil {
+		stages := map[switchgear.Stage]report.Stage{switchgear.Due: report.Due, switchgear.Sent: report.Sent, switchgear.Done: report.Done, switchgear.Barred: report.Barred}
+		b.Order = &report.Order{Authority: t.Authority, Slot: t.Slot, ID: t.ID, Wants: positionAt(t.To), Stage: stages[t.Stage], Before: o.before.position, MWBefore: o.before.mw}
+	}
+	return b
+}
+
+// isNews reports whether a report differs from the last by more than the time, the wording of an alarm and the drift of the loads.
+func isNews(next, last *report.Report) bool {
+	calm := *next
+	calm.Sent, calm.Breakers = last.Sent, slices.Clone(next.Breakers)
+	for i := range calm.Breakers {
+		b, was := &calm.Breakers[i], last.Breakers[i]
+		if b.MW != nil && was.MW != nil && (next.Sent.Sub(b.Moved) > settlesWithin || math.Abs(*b.MW-*was.MW) < loadStep) {
+			b.MW = was.MW
+		}
+		b.Moved, b.Why = was.Moved, was.Why
+	}
+	return !reflect.DeepEqual(&calm, last)
+}

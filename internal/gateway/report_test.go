@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+)
+
+func (s *site) mailTo(reader string) (reports []*report.Report) {
+	s.with(func() { reports = s.mail[reader] })
+	return reports
+}
+
+func (s *site) lastReport(reader string) *report.Report {
+	s.t.Helper()
+	reports := s.mailTo(reader)
+	if len(reports) == 0 {
+		s.t.Fatalf("%s has had no report", reader)
+	}
+	return reports[len(reports)-1]
+}
+
+func TestReportGivesTheOrderAndTheLoadBeforeAndAfter(t *testing.T) {
+	for _, stuck := range []bool{false, true} {
+		onTable(t, tabled, func(b *bench) {
+			b.with(func() { b.stuck = stuck })
+			b.set("mw", 4.2)
+			b.rotate(ours)
+			time.Sleep(3 * second)
+			b.set("mw", 4.2*flag(stuck))
+			r := b.lastReport("chief")
+			got, want := r.Breakers[0], report.Breaker{Position: report.Open, Permit: true, Order: &report.Order{Stage: report.Done}}
+			if stuck {
+				want = report.Breaker{Position: report.Closed, Alarm: missed, Order: &report.Order{Stage: report.Sent}}
+			}
+			if got.Position != want.Position || got.Permit != want.Permit || got.Alarm != want.Alarm || !got.Hold || *got.MW != 4.2*flag(stuck) {
+				t.Errorf("stuck: %v, and it reports %+v", stuck, got)
+			}
+			if o := got.Order; o.Stage != want.Order.Stage || o.Slot != 1 || o.Before != report.Closed || *o.MWBefore != 4.2 || r.Steps["main"] != 1 {
+				t.Errorf("stuck: %v, and it reports the order as %+v", stuck, o)
+			}
+		})
+	}
+}
+
+func TestReportComesForEveryStepAndEveryMinuteAndNotForTheDriftOfALoad(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		for i := range 300 {
+			b.set("mw", float64(i%7))
+		}
+		if n := len(b.mailTo("chief")); n != 2 {
+			t.Errorf("%d reports in 90 s", n)
+		}
+		b.rotate(theirs)
+		if time.Sleep(reportGap); b.lastReport("chief").Steps["main"] != 1 {
+			t.Error("a step for others' feeders is not answered")
+		}
+	})
+}
+
+func TestHoldIsAcknowledgedToItsOperatorOnlyOnceItIsOnDisk(t *testing.T) {
+	onBench(t, "", func(b *bench) {
+		s := b.addSite(strings.Replace(stationTables, meshKeys, meshKeys+`, report_to = ["centre"]`, 1) + declared)
+		b.site = s
+		b.with(func() { s.diskError = errFull })
+		b.order("shed", "30")
+		for _, stored := range []bool{false, true} {
+			time.Sleep(3 * second)
+			for _, reader := range []string{"dispatcher", "centre"} {
+				if r := s.lastReport(reader); r.Breakers[0].Hold != stored || (r.Orders["main"] == 1) != stored || r.Breakers[0].Position != report.Open {
+					t.Errorf("stored: %v, and %s is told %+v", stored, reader, r)
+				}
+			}
+			b.with(func() { s.diskError = nil })
+		}
+		had := len(s.mailTo("dispatcher"))
+		if time.Sleep(5 * time.Minute); len(s.mailTo("dispatcher")) != had {
+			t.Error("the operator gets reports for ever")
+		}
+	})
+}

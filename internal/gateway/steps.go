@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// stepQuestion stands for the question of a dispatcher's steps, which is in no file.
+const stepQuestion = "step {}"
+
+// chooseOnStep returns the gateway's vote on a dispatcher's step, or why it abstains.
+func (g *Gateway) chooseOnStep(m *client.Motion) (string, error) {
+	round := step.Round{
+		Slot: m.GetSlot(), Opener: m.GetOpener(), Proposer: m.GetProposer(),
+		Opened: m.GetOpened().AsTime(), Deadline: m.GetDeadline().AsTime(), Expires: m.GetExpires().AsTime(),
+	}
+	motion, err := step.Read(round, m.GetBody(), m.GetOptions(), m.GetOrdered())
+	if err != nil {
+		return "", err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.followTables()
+	f := g.feeders[m.GetAuthority()]
+	if f == nil || f.table == nil || g.unread.Load() > 0 {
+		return "", fmt.Errorf("the feeder table and the earlier steps of %q have not been read", m.GetAuthority())
+	}
+	sag, unread := g.sag()
+	if why := f.table.Vote(motion, &f.ledger, sag || unread != nil); why != nil {
+		g.log.Warn("voting against a step", "slot", m.GetSlot(), "id", m.GetId(), "why", errors.Join(why, unread))
+		return step.Hold, nil
+	}
+	return step.Switch, nil
+}
+
+// sag reports whether gateways' shed is in force, or the gateway's own reading has asked for one of late.
+// It also returns why such a reading is missing. It needs the gateway's lock.
+func (g *Gateway) sag() (sag bool, unread error) {
+	now := g.clocks()
+	for _, q := range g.questions {
+		if !q.shedsLoad() {
+			continue
+		}
+		sag = sag || q.inEvent() || slices.ContainsFunc(g.state.Orders, func(o *order) bool {
+			return o.Question == q.name && !o.ByHand && !o.Void && !q.takesBack(o.Winner) && now.Left(&o.Order) > 0
+		})
+		if q.point == nil {
+			continue
+		}
+		value, err := q.point.read()
+		option, _ := q.vote(value) // No vote asks for nothing.
+		sag, unread = sag || (err == nil && option != "" && option != q.otherwise && !q.takesBack(option)), errors.Join(unread, err)
+	}
+	return sag, unread
+}
+
+// shedsLoad reports whether a question opens a breaker here, or is an amount that may elsewhere. One for a transformer's fans is neither.
+func (q *question) shedsLoad() bool {
+	opens := func(row *switching) bool { return !row.output.Level && row.output.raise != nil }
+	return !q.restoring() && (q.ordered || len(q.restoredBy) > 0 || slices.ContainsFunc(q.switches, opens))
+}
+
+// enterSteps takes the saved steps that have come, once the gateway knows its own name. It needs the gateway's lock.
+func (g *Gateway) enterSteps() {
+	if g.state.Agent == "" {
+		return
+	}
+	g.followTables()
+	for _, s := range g.newSteps {
+		g.feeders[s.outcome.Authority].ledger.Add(s.Motion)
+	}
+	for _, s := range g.newSteps {
+		g.enterStep(s)
+	}
+	g.newSteps = nil
+	for _, o := range g.outputs {
+		g.release(o)
+	}
+}
+
+// savedStep is a step that has won its round.
+type savedStep struct {
+	*step.Motion
+	outcome *verify.Outcome
+}
+
+func (g *Gateway) enterStep(s savedStep) {
+	f, given := g.feeders[s.outcome.Authority], orderOf(s.outcome, stepQuestion)
+	given.ByHand, given.Step, given.Plan = true, true, s.Order.Given
+	if _, known := g.placeOf(given); known {
+		return
+	}
+	refusal := f.table.Check(s.Motion, &f.ledger)
+	if refusal != nil && s.Slot > f.refusedSlot {
+		f.refusedSlot, f.refusal = s.Slot, refusal
+		g.log.Error("step is saved, and the feeder table forbids it", "authority", given.Authority, "slot", given.Slot, "id", given.ID, "why", refusal)
+	}
+	for _, o := range g.outputs {
+		switch action := s.Action(o.feeder.at); {
+		case o.feeder.of != f:
+		case refusal != nil && (action == step.Trip || o.StepHold() != nil):
+			o.noteStray(&unusable{Order: given.Order, why: "the feeder table forbids the step: " + refusal.Error()})
+		case action == step.Trip:
+			given.Trips = append(given.Trips, o.name)
+		case action == step.Keep:
+			given.Keeps = append(given.Keeps, o.name)
+		}
+	}
+	if refusal == nil && g.add(given) {
+		g.voidFarOrders(given)
+	}
+}
+
+// release gives an output its part in the steps that do not name it: the first after one that did, and the newest if that is still undone.
+func (g *Gateway) release(o *output) {
+	last := map[string]*order{}
+	for _, given := range g.state.Orders {
+		if !given.Step || given.Void {
+			continue
+		}
+		if before := last[given.Authority]; before != nil && before.names(o) {
+			given.release(o)
+		}
+		last[given.Authority] = given
+	}
+	for authority, given := range last {
+		if o.feeder.of == g.feeders[authority] && o.AwaitsRelease(&given.Order) && g.clocks().Left(&given.Order) > 0 {
+			given.release(o)
+		}
+	}
+}
+
+func (given *order) names(o *output) bool {
+	return slices.Contains(given.Trips, o.name) || slices.Contains(given.Keeps, o.name)
+}
+
+func (given *order) release(o *output) {
+	if !given.names(o) && !slices.Contains(given.Releases, o.name) {
+		given.Releases = append(given.Releases, o.name)
+		given.giveStep(o)
+	}
+}
+
+// giveStep hands an output its part in a step, if it has one.
+func (given *order) giveStep(o *output) {
+	switch {
+	case o.Level:
+	case slices.Contains(given.Trips, o.name):
+		o.Take(&switchgear.Task{Order: &given.Order, Kind: switchgear.Shed, To: switchgear.Open})
+	case slices.Contains(given.Releases, o.name):
+		o.Take(&switchgear.Task{Order: &given.Order, Kind: switchgear.Restore})
+	}
+}

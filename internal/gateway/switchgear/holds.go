@@ -1,0 +1,52 @@
+package switchgear
+
+import "slices"
+
+// One breaker may serve both a question of the file and a dispatcher's steps. Each takes back only its own sheds,
+// and the breaker is closed by whichever of them lets go last.
+
+// standing returns the newest task of some kind that asks anything of the output, if that is a shed.
+func (o *Output) standing(counts func(*Task) bool) *Task {
+	if t := o.newest(counts); t != nil && t.To > o.Rest {
+		return t
+	}
+	return nil
+}
+
+func (o *Output) newest(counts func(*Task) bool) *Task {
+	for _, t := range slices.Backward(o.Tasks) {
+		if !t.Void && !t.Refused && !t.elsewhere() && counts(t) {
+			return t
+		}
+	}
+	return nil
+}
+
+// Newest returns the last task that asks anything of the output, or nil.
+func (o *Output) Newest() *Task { return o.newest(func(*Task) bool { return true }) }
+
+// Hold returns the operator's shed that no operator has taken back, or nil. A step is none.
+func (o *Output) Hold() *Task { return o.standing((*Task).inPerson) }
+
+// StepHold returns the step that has opened the output, if no later one has released it and no operator has closed it.
+func (o *Output) StepHold() *Task {
+	return o.standing(func(t *Task) bool { return t.Step || t.closesByHand() })
+}
+
+// keptOpen reports whether a restore leaves the output to a shed of the other kind. One that ended before the permit was earned
+// has been undone by hand.
+func (o *Output) keptOpen(t *Task) bool {
+	other := o.StepHold()
+	if t.Step {
+		other = o.standing(func(t *Task) bool { return !t.Step })
+	}
+	return t.Kind == Restore && other != nil && o.Permit != nil && other.Expires.After(o.Permit.Shed)
+}
+
+// AwaitsRelease reports whether a step that does not name the output must try again what an earlier one has left undone.
+// Steps renew themselves, so after a lockout that takes a person's new order.
+func (o *Output) AwaitsRelease(step *Order) bool {
+	last := o.newest(func(t *Task) bool { return t.Step })
+	undone := last != nil && last.Kind == Restore && last.Compare(step) < 0 && (last.Stage == Due || last.Stage == Barred)
+	return undone && o.Permit != nil && (!o.Permit.Manual || step.Plan != last.Plan)
+}
