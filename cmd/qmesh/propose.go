@@ -18,7 +18,7 @@ func newProposeCommand() *cobra.Command {
 	var as, body, amounts string
 	var ordered, urgent, dated bool
 	var options []string
-	var validFor, timeout time.Duration
+	var validFor, timeout, answersWithin time.Duration
 	command := &cobra.Command{
 		Use:   "propose AUTHORITY MOTION-ID --as AGENT",
 		Short: "Put a motion to the vote, and wait for its tally",
@@ -28,8 +28,12 @@ until the time is up.
 With --amounts or --ordered the options are steps. The amount is the highest step that the
 winning share of all agents asked for or exceeded.
 
+If the authority has a feeder table, or with --answers, it then waits for the gateways, and names
+the breakers that are held, and those that have not answered. It is the agent's receiver meanwhile.
+
 Exit status: 0 an option won and the tally is in force, 1 the tally is undecided, inconclusive or
-not in force (an id that was saved long ago gives its old tally), 2 no tally was seen.`,
+not in force (an id that was saved long ago gives its old tally), or a gateway has not answered,
+2 no tally was seen.`,
 		Args: cobra.ExactArgs(2),
 	}
 	host, out, flags := targetFlags(command), outputFlag(command), command.Flags()
@@ -43,6 +47,7 @@ not in force (an id that was saved long ago gives its old tally), 2 no tally was
 	command.MarkFlagsMutuallyExclusive("amounts", "options")
 	flags.DurationVar(&validFor, "valid-for", 0, "how long after the deadline the result holds (default: as long again as a round may take)")
 	flags.DurationVar(&timeout, "timeout", 30*time.Second, "how long to keep trying")
+	flags.DurationVar(&answersWithin, "answers", 5*time.Second, "how long to wait for the gateways' answers; with no feeder table, give it to wait for every voter's")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if validFor < 0 || validFor.Milliseconds() > math.MaxUint32 {
 			return fmt.Errorf("--valid-for must be from 0 to the manifest's cap, not %v", validFor)
@@ -82,9 +87,14 @@ not in force (an id that was saved long ago gives its old tally), 2 no tally was
 		} else if err != nil {
 			return inPlainWords(err)
 		}
-		return out.show(result, statusIf(result.GetWinner() == ""), func(p *page) {
+		var heard answers
+		if result.GetWinner() != "" && answersWithin > 0 {
+			heard = awaitAnswers(command.Context(), conn.Agent(credential), result, answersWithin, flags.Changed("answers"))
+		}
+		return out.show(result, statusIf(result.GetWinner() == "" || heard.lacking()), func(p *page) {
 			p.line("%s: %s", roundName(result), verdictOf(result))
 			p.line("%s", result.GetReason())
+			heard.write(p)
 		})
 	}
 	return command

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// answerOrders has an agent report a hold for each tally. One that lags speaks of an earlier slot.
+func answerOrders(t *testing.T, agent *client.Agent, lag uint64) {
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		mail := tooltest.Must(agent.Mail(client.MailOptions{}))
+		defer mail.Close()
+		for events := range agent.Follow(t.Context(), &client.Interest{Results: true}) {
+			for _, result := range events.GetResults() {
+				r := report.Report{Orders: map[string]uint64{"main": result.GetSlot() - lag}, Breakers: []report.Breaker{{Name: "mill", Hold: true}, {Name: "spare"}}}
+				tooltest.Must(mail.Send("a", tooltest.Must(r.Encode()), time.Minute))
+			}
+		}
+	})
+}
+
+func TestProposeNamesTheBreakersThatHaveNotAnswered(t *testing.T) {
+	tooltest.Slow(t)
+	for i, c := range []struct {
+		table       bool
+		lag         uint64
+		flags, ends string
+	}{
+		{true, 1, "", "Held: b/mill\nNot answered: c/quarry\n"},
+		{true, 0, "", "Held: b/mill c/mill\n"},
+		{false, 1, "--answers 2s", "Held: b/mill\nNot answered: a c\n"},
+		{false, 1, "", ""},
+	} {
+		hosttest.Test(t, func(t *testing.T) {
+			body := sim.Layout("a-b b-c c-a")
+			if c.table {
+				body.Feeders = []manifest.Feeder{
+					{Name: "mill", Substation: "b", Device: "rtu", Gateways: []manifest.AgentID{1}, UnderFrequency: true},
+					{Name: "quarry", Substation: "c", Device: "rtu", Gateways: []manifest.AgentID{2}, UnderFrequency: true},
+					{Name: "hospital", Substation: "c", Device: "rtu", Gateways: []manifest.AgentID{2}},
+				}
+			}
+			mesh := hosttest.Start(t, body)
+			mesh.AwaitReady("a", "b", "c")
+			run := mailCommandsOn(t, mesh)
+			hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"))
+			answerOrders(t, mesh.Agent("b"), 0)
+			answerOrders(t, mesh.Agent("c"), c.lag)
+			tooltest.Must(run("b", "", "send", "a", "hello", "--until", "acknowledged"))
+
+			said, err := run("a", "", strings.Fields(fmt.Sprintf("propose main storm-%d/ --options shed,hold --valid-for 30s %s", i, c.flags))...)
+			lacking := strings.Contains(c.ends, "Not answered")
+			if !strings.Contains(said, c.ends) || strings.Contains(said, "Not answered") != lacking || errors.Is(err, needsAttention) != lacking {
+				t.Errorf("%+v: it returns %v, and says:\n%s", c, err, said)
+			}
+			if heard := tooltest.Must(run("a", "", "listen", "--count", "3")); !strings.Contains(heard, "hello") {
+				t.Errorf("it has taken the agent's own message. These are left:\n%s", heard)
+			}
+		})
+	}
+}
