@@ -57,6 +57,8 @@ type Config struct {
 	Timeout time.Duration
 	// Events, if set, is given events before they are confirmed. It must not block. They say what was, and never what is.
 	Events func(events []dnp3.Reading, unsolicited bool)
+	// ReadSoon, if set, is called when the outstation says by itself that it has restarted or lost events. It must not block.
+	ReadSoon func()
 }
 
 // Session is the master's side of that conversation. It is safe for concurrent use.

@@ -18,6 +18,8 @@ const (
 	maxSilences = 2
 	// It is also given up before one outstation's sequence numbers come round, when a very late answer would pass for a new one.
 	maxUnanswered = dnp3.Sequences - 2
+	// lostTrack has the indications after which all classes are read again.
+	lostTrack = dnp3.Restarted | dnp3.Overflowed
 )
 
 // connection is a socket, and the goroutine that reads it.
@@ -137,6 +139,9 @@ func (p *peer) receive(frame link.Frame) error {
 		return nil
 	case dnp3.Unsolicited:
 		_, err := p.accept(f)
+		if f.Indications&lostTrack != 0 && p.config.ReadSoon != nil {
+			p.config.ReadSoon()
+		}
 		return err
 	}
 	return fmt.Errorf("%w: function %d is not supported", dnp3.ErrMalformed, f.Function)
@@ -148,7 +153,10 @@ func (p *peer) accept(f dnp3.Fragment) ([]dnp3.Reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.restarted.Store(f.Indications&dnp3.Restarted != 0); f.Indications&(dnp3.Restarted|dnp3.Overflowed) != 0 {
+	if f.Indications&dnp3.Restarted != 0 {
+		p.restarted.Store(true)
+	}
+	if f.Indications&lostTrack != 0 {
 		p.current.Store(false)
 	}
 	var events []dnp3.Reading

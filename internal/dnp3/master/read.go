@@ -33,9 +33,17 @@ func (s *Session) Read(ctx context.Context, points []dnp3.Point) (values []Value
 }
 
 func (p *peer) read(ctx context.Context, points []dnp3.Point) ([]Value, error) {
-	if err := p.prepare(ctx); err != nil {
-		return nil, err
+	values, err := p.gather(ctx, points)
+	if err == nil && !p.current.Load() {
+		values, err = p.gather(ctx, points)
 	}
+	if err == nil {
+		p.settle(ctx)
+	}
+	return values, err
+}
+
+func (p *peer) gather(ctx context.Context, points []dnp3.Point) ([]Value, error) {
 	// A simple outstation answers only polls of classes, and another leaves some points out of class 0. So what one way misses is asked in the other.
 	byClass := p.classesOnly || !p.current.Load()
 	values := make([]Value, len(points))
@@ -54,25 +62,22 @@ func (p *peer) read(ctx context.Context, points []dnp3.Point) ([]Value, error) {
 	return values, nil
 }
 
-// prepare clears the restart flag, or invites unsolicited reports once all classes have been read. The outstation may refuse either.
-func (p *peer) prepare(ctx context.Context) (err error) {
-	switch {
-	case p.restarted.Swap(false):
+// settle clears the restart flag, and invites unsolicited reports. No reading depends on either, so the outstation may refuse or ignore them.
+func (p *peer) settle(ctx context.Context) {
+	if p.restarted.Swap(false) {
 		p.enabled = false
-		_, err = p.ask(ctx, p.config.Timeout, dnp3.Write, []byte(dnp3.ClearRestart))
-	case p.current.Load() && !p.enabled:
-		p.enabled = true
-		_, err = p.ask(ctx, p.config.Timeout, dnp3.EnableUnsolicited, []byte(dnp3.EventClasses))
+		_, _ = p.ask(ctx, p.config.Timeout, dnp3.Write, []byte(dnp3.ClearRestart))
 	}
-	return err
+	if !p.enabled {
+		p.enabled = true
+		_, _ = p.ask(ctx, p.config.Timeout, dnp3.EnableUnsolicited, []byte(dnp3.EventClasses))
+	}
 }
 
 // poll fills in the values that the outstation gives, and returns how many are still missing.
 func (p *peer) poll(ctx context.Context, byClass bool, points []dnp3.Point, values []Value) (missing int, err error) {
 	request := []byte(dnp3.AllClasses)
-	if byClass {
-		p.current.Store(true)
-	} else {
+	if !byClass {
 		request = appendRanges([]byte(dnp3.EventClasses), points)
 	}
 	a, err := p.ask(ctx, p.config.Timeout, dnp3.Read, request)
@@ -80,6 +85,9 @@ func (p *peer) poll(ctx context.Context, byClass bool, points []dnp3.Point, valu
 		return 0, err
 	} else if a.indications&dnp3.CorruptSettings != 0 {
 		return 0, errCorrupt
+	}
+	if byClass {
+		p.current.Store(true)
 	}
 	given := make(map[dnp3.Point]*dnp3.Reading, len(a.values))
 	for i, r := range a.values {

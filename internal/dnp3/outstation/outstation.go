@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -70,7 +69,7 @@ type Outstation struct {
 // reader is what is kept for a master from one connection to the next.
 type reader struct {
 	Master
-	conn      net.Conn
+	caller    *caller
 	events    [dnp3.Kinds]queue
 	restarted bool
 }

@@ -258,7 +258,7 @@ func TestAnOperateNeedsItsOwnFreshSelectAndActsOnce(t *testing.T) {
 		c := call(t, r.Outstation, 1)
 		wantStatus(t, c.ask(dnp3.Operate, trip), dnp3.NotSelected)
 		for _, between := range []func(){
-			func() { c.ask(dnp3.Read, classZero) },
+			func() { selected := c.sequence; c.ask(dnp3.Read, classZero); c.sequence = selected },
 			func() { c.ask(dnp3.Select, closing) },
 			func() { c.sequence = c.sequence.Next() },
 			func() { next := call(t, r.Outstation, 1); next.sequence, c = c.sequence, next },
@@ -316,6 +316,20 @@ func TestAMasterNeedsItsOwnNetworkAndLinkAddress(t *testing.T) {
 			if answered := call(t, o, address).ask(dnp3.Read, classZero).Function == dnp3.Response; answered != want {
 				t.Errorf("master %d is answered: %v", address, answered)
 			}
+		}
+	})
+}
+
+func TestALateFrameOnAnOldConnectionDoesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := rtu.NewDNP3(1)
+		old := call(t, r.Outstation, 1)
+		time.Sleep(time.Second)
+		current := call(t, r.Outstation, 1)
+		current.ask(dnp3.Read, classZero)
+		old.ask(dnp3.DirectOperate, trip)
+		if !r.Closed(0) || current.ask(dnp3.Read, classZero).Function != dnp3.Response {
+			t.Fatal("the old connection has taken over")
 		}
 	})
 }

@@ -64,7 +64,7 @@ func closeWith(ctx context.Context, closeIt func() error) (now func()) {
 // ServeConn answers on one connection until that or ctx ends, and closes it.
 func (o *Outstation) ServeConn(ctx context.Context, conn net.Conn) {
 	defer closeWith(ctx, conn.Close)()
-	c := &caller{session: session{Outstation: o}, conn: conn, wire: bufio.NewReader(conn)}
+	c := &caller{session: session{Outstation: o}, conn: conn, opened: time.Now(), wire: bufio.NewReader(conn)}
 	for err := c.extend(); err == nil; {
 		err = c.serveFrame()
 	}
@@ -80,6 +80,7 @@ func (o *Outstation) mastersAt(conn net.Conn) []*reader {
 type caller struct {
 	session
 	conn    net.Conn
+	opened  time.Time
 	wire    *bufio.Reader
 	station link.Station
 	// probed is set while a request for the link's status is unanswered.
@@ -126,24 +127,33 @@ func (c *caller) reply(wire []byte) error {
 	return err
 }
 
-// takes reports whether a frame is from this connection's master. The first such frame ends that master's last connection.
+// takes reports whether a frame is from this connection's master.
 func (c *caller) takes(frame link.Frame) bool {
 	if c.master != nil {
 		return c.station.Takes(frame)
 	}
 	for _, m := range c.mastersAt(c.conn) {
 		if c.station = (link.Station{Local: c.config.Address, Remote: m.Address}); c.station.Takes(frame) {
-			c.mu.Lock()
-			last := m.conn
-			c.master, m.conn = m, c.conn
-			c.mu.Unlock()
-			if last != nil {
-				_ = last.Close() // It may be closed already.
-			}
-			return true
+			return c.become(m)
 		}
 	}
 	return false
+}
+
+// become makes this a master's one connection, unless that has a newer one. The older of the two is closed.
+func (c *caller) become(m *reader) bool {
+	c.mu.Lock()
+	older := m.caller
+	if older != nil && older.opened.After(c.opened) {
+		older = c
+	} else {
+		c.master, m.caller = m, c
+	}
+	c.mu.Unlock()
+	if older != nil {
+		_ = older.conn.Close() // It may be closed already.
+	}
+	return older != c
 }
 
 func (c *caller) dropped(err error) {

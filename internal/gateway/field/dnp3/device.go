@@ -80,7 +80,7 @@ func (all *Masters) New(s field.Settings) (field.Device, error) {
 	}
 	l.taken[*s.Outstation] = true
 	d := &device{settings: s, line: l, news: make(chan struct{}, 1), passed: map[dnp3.Point][2]bool{}}
-	d.session = l.Session(master.Config{Master: *s.Master, Outstation: *s.Outstation, Timeout: s.Timeout.Or(defaultTimeout), Events: d.noteEvents})
+	d.session = l.Session(master.Config{Master: *s.Master, Outstation: *s.Outstation, Timeout: s.Timeout.Or(defaultTimeout), Events: d.noteEvents, ReadSoon: d.wake})
 	return d, nil
 }
 

@@ -144,6 +144,20 @@ func TestACommandThatCannotLeaveIsNotQueued(t *testing.T) {
 	})
 }
 
+func TestACommandWaitsForOnePollAtMost(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		trip := tooltest.Must(r.device(10, "").Output(field.Address{At: "trip 0"}))
+		for absent := 11; absent < 16; absent++ {
+			r.device(absent, "", "analog 4")
+		}
+		r.run()
+		began := time.Now()
+		if err := trip.Write(t.Context(), order(1)); err != nil || time.Since(began) > defaultTimeout {
+			t.Fatal(err, time.Since(began))
+		}
+	})
+}
+
 func TestMistakesInTheFileAreNamed(t *testing.T) {
 	const sound = "address = 'RTU:20000'\noutstation = 10\n"
 	var all Masters

@@ -90,9 +90,16 @@ func (d *device) noteEvents(events []dnp3.Reading, unsolicited bool) {
 			passed[int(e.Value)] = true
 			d.passed[e.Point] = passed
 		}
-		if watched && unsolicited && len(d.news) == 0 {
-			d.news <- struct{}{}
+		if watched && unsolicited {
+			d.wake()
 		}
+	}
+}
+
+func (d *device) wake() {
+	select {
+	case d.news <- struct{}{}:
+	default:
 	}
 }
 

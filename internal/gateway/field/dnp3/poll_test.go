@@ -19,17 +19,32 @@ func TestAllClassesArePolledAtAStartARestartAndAnOverflow(t *testing.T) {
 	play(t, func(_ *testing.T, r *rig) {
 		r.device(10, "", "binary 0")
 		r.run()
-		r.wantAsked("classes confirm clear classes enable poll")
-		for indications, want := range map[string]string{"\x80\x00": "poll clear classes enable poll", "\x00\x08": "poll classes poll"} {
+		r.wantAsked("classes confirm clear enable poll poll")
+		for indications, want := range map[string]string{"\x80\x00": "poll classes clear enable poll", "\x00\x08": "poll classes poll"} {
 			r.tamper(func(p *passage) {
 				if p.answers(dnp3.Read) {
 					copy(p.Data[3:], indications)
 					r.tamper(func(*passage) {})
 				}
 			})
-			time.Sleep(3 * defaultPoll)
+			time.Sleep(2 * defaultPoll)
 			r.wantAsked(want)
 		}
+	})
+}
+
+func TestReportsAreInvitedWithoutWaitingForTheNextPoll(t *testing.T) {
+	play(t, func(_ *testing.T, r *rig) {
+		r.device(10, "poll = '1h'", "binary 0")
+		r.run()
+		r.wantAsked("classes confirm clear enable")
+		r.tamper(func(p *passage) {
+			if p.answers(dnp3.Read) {
+				copy(p.Data[3:], "\x80\x00")
+			}
+		})
+		r.inject("\xf0\x82\x80\x00")
+		r.wantAsked("confirm classes clear enable")
 	})
 }
 
@@ -74,7 +89,7 @@ func TestAnEventShowsAChangeButIsNoReading(t *testing.T) {
 		check()
 		r.asked()
 		r.inject("\xf3\x82\x00\x00" + "\x02\x01\x17\x01\x00\x01" + "\x20\x02\x17\x01\x04\x01\x3a\x00")
-		r.wantAsked("confirm classes")
+		r.wantAsked("confirm poll")
 		check()
 	})
 }
@@ -226,15 +241,16 @@ func TestLinkStatusFindsADeadOutstationBetweenRarePolls(t *testing.T) {
 		trip := tooltest.Must(r.device(10, "poll = '1h'").Output(field.Address{At: "trip 0"}))
 		r.run()
 		time.Sleep(10 * time.Second)
-		if asked := r.asked(); trip.Fault() != nil || !strings.HasSuffix(asked, "confirm link link link") {
+		if asked := r.asked(); trip.Fault() != nil || !strings.HasSuffix(asked, "enable link link link") {
 			t.Fatal(trip.Fault(), asked)
 		}
+		forgotten := r.connections()[0]
 		r.tamper(func(p *passage) { p.lost = true })
 		time.Sleep(10 * time.Second)
 		if !errors.Is(trip.Fault(), master.ErrSilent) {
 			t.Fatal(trip.Fault())
 		}
-		r.tamper(func(*passage) {})
+		r.tamper(func(p *passage) { p.lost = p.conn == forgotten })
 		time.Sleep(5 * time.Second)
 		if trip.Fault() != nil {
 			t.Fatal(trip.Fault())

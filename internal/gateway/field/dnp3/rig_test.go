@@ -148,9 +148,9 @@ func nameOf(f link.Frame) string {
 func (r *rig) dial(ctx context.Context, _ string, _ time.Duration) (net.Conn, error) {
 	near, conn := rtu.Pipe()
 	var asked dnp3.Function
-	// forward passes frames on until either side ends. Each RTU believes that it has the same address.
+	// forward passes frames on until their source ends. Each RTU believes that it has the same address.
 	forward := func(from net.Conn, deliver func(link.Frame)) {
-		defer func() { _ = conn.Close() }()
+		defer func() { _ = from.Close() }()
 		for wire := bufio.NewReader(from); ; {
 			frame, err := link.ReadFrame(wire)
 			if err != nil {
