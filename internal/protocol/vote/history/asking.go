@@ -115,7 +115,7 @@ func (h *History) send(a asking) bool {
 		h.takeMarks(a.to, marks, func() { a.done(r) })
 	})
 	if sent {
-		wait()
+		overdue = h.env.After(h.overdueAfter(&a), wait)
 	}
 	return sent
 }
