@@ -34,6 +34,7 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 	flags := command.Flags()
 	flags.StringVar(&meshFile, "topology", "topology.csv", "the links, as CSV, GraphML or GML; relative to --dir")
 	flags.StringVar(&inventoryFile, "inventory", "inventory.csv", "the agents and authorities, as CSV; relative to --dir")
+	sheets := sheetFlags(command, folder)
 	flags.StringVar(&enrolments, "enrolments", "enrolments", "the folder of hosts' enrolments; relative to --dir")
 	flags.StringVar(&wanted.Note, "note", "", "why, for the record")
 	flags.StringArrayVar(&operators, "operator", nil, "an operator's public key, or NAME=KEY; give all of them to set or change the list")
@@ -67,6 +68,7 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 		if err != nil {
 			return err
 		}
+		wanted.Sheets = sheets()
 		wanted.Enrolments, wanted.Vouchers, err = enrol.ReadAll(folder.Path(enrolments))
 		if err != nil {
 			return err

@@ -71,7 +71,7 @@ func (g *Gateway) followTables() {
 
 // matchFeeder joins a row to its breaker, and returns how they differ.
 func (g *Gateway) matchFeeder(f *feeders, at int) (differs []string) {
-	row, wanted := f.table.Feeder(at), f.table.Equipment([]int{at})
+	row, wanted := f.table.Feeder(at), f.table.Equipment(g.state.Agent, []int{at})
 	for kind, tables := range map[string]map[string]step.Keys{"device": wanted.Devices, "point": wanted.Points, "breaker": wanted.Breakers} {
 		for name, keys := range tables {
 			if differing := differingKeys(within(g.file, kind)[name], keys); differing != "" {

@@ -32,7 +32,7 @@ type Feeder struct {
 	Points []Point
 	// UsualKW is what it carries when nothing has been measured.
 	UsualKW uint64
-	// Group is empty, or names the feeders that rotate together.
+	// Group is empty, or names feeders that take their turns one after another.
 	Group string
 	// Priority orders feeders: the lowest is shed first.
 	Priority uint64

@@ -58,7 +58,7 @@ func (t *Table) TripsLeft(g *manifest.Grant, l *Ledger, now time.Time) uint64 {
 
 // Covers returns nil if a grant allows an order.
 func Covers(g *manifest.Grant, o *Order) error {
-	foreign := func(group string) bool { return !among(g.Groups, group) }
+	foreign := func(group string) bool { return !Among(g.Groups, group) }
 	switch {
 	case o.KW > g.LimitKW:
 		return fmt.Errorf("%s MW are over the dispatcher's limit of %s MW", MW(o.KW), MW(g.LimitKW))
@@ -119,7 +119,7 @@ func (t *Table) Vote(m *Motion, l *Ledger, sag bool) error {
 		case m.Action(at) != Release:
 		case sag:
 			return ErrSag
-		case f != nil && !among(g.Groups, f.Group):
+		case f != nil && !Among(g.Groups, f.Group):
 			return fmt.Errorf("the dispatcher may not restore feeder %q", f.Name)
 		}
 	}

@@ -2,6 +2,7 @@ package step
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -18,21 +19,25 @@ type Equipment struct {
 	Breakers map[string]Keys `toml:"breaker,omitempty"`
 }
 
-// Equipment returns the tables for some feeders, such as those of one gateway.
-func (t *Table) Equipment(feeders []int) Equipment {
+// Equipment returns the tables for some of a gateway's feeders.
+func (t *Table) Equipment(gateway string, feeders []int) Equipment {
 	e := Equipment{map[string]Keys{}, map[string]Keys{}, map[string]Keys{}}
 	for _, at := range feeders {
-		e.add(t.Feeder(at))
+		e.add(t.Feeder(at), slices.Index(t.Gateways(at), gateway))
 	}
 	return e
 }
 
-func (e Equipment) add(f *manifest.Feeder) {
+func (e Equipment) add(f *manifest.Feeder, standby int) {
 	device := Keys{"protocol": f.Point("protocol"), "address": f.Point("address")}
 	for _, key := range []string{"unit", "outstation", "master"} {
 		if n, err := strconv.Atoi(f.Point(key)); err == nil {
 			device[key] = n
 		}
+	}
+	if standby > 0 && f.Point("protocol") == "dnp3" { // An outstation gives each master's address one connection.
+		first, _ := strconv.Atoi(cmp.Or(f.Point("master"), "1"))
+		device["master"] = first + standby
 	}
 	breaker := Keys{"device": f.Device}
 	for _, key := range []string{"trip", "close"} {

@@ -16,20 +16,24 @@ type Table struct {
 	// Feeders lists the positions of those that are not retired.
 	Feeders []int
 
-	body   *manifest.Body
-	id     manifest.AuthorityID
-	byName map[string]int
+	body      *manifest.Body
+	id        manifest.AuthorityID
+	byName    map[string]int
+	byGateway map[string][]int
 }
 
 // NewTable returns an authority's table, which is empty if the manifest has no such authority.
 func NewTable(b *manifest.Body, authority string) *Table {
-	t := &Table{Authority: authority, Manifest: b.Number, body: b, id: manifest.MaxAuthorities, byName: map[string]int{}}
+	t := &Table{Authority: authority, Manifest: b.Number, body: b, id: manifest.MaxAuthorities, byName: map[string]int{}, byGateway: map[string][]int{}}
 	if at := slices.IndexFunc(b.Authorities, func(a manifest.Authority) bool { return a.Name == authority }); at >= 0 {
 		t.id = manifest.AuthorityID(at)
 	}
 	for at := range b.Feeders {
 		if f := &b.Feeders[at]; f.Authority == t.id && !f.Retired {
 			t.Feeders, t.byName[f.Name] = append(t.Feeders, at), at
+			for _, gateway := range t.Gateways(at) {
+				t.byGateway[gateway] = append(t.byGateway[gateway], at)
+			}
 		}
 	}
 	return t
@@ -53,9 +57,7 @@ func (t *Table) Find(name string) (at int, found bool) {
 func (t *Table) Gateways(at int) []string { return t.body.AgentNames(t.body.Feeders[at].Gateways) }
 
 // Of returns the feeders that a gateway switches.
-func (t *Table) Of(gateway string) []int {
-	return slices.DeleteFunc(slices.Clone(t.Feeders), func(at int) bool { return !slices.Contains(t.Gateways(at), gateway) })
-}
+func (t *Table) Of(gateway string) []int { return slices.Clone(t.byGateway[gateway]) }
 
 // Dispatchers names the agents that have a grant. Gateways report to them.
 func (t *Table) Dispatchers() (names []string) {
@@ -94,14 +96,14 @@ func (t *Table) MayOpen(o *Order, at int) error {
 		return fmt.Errorf("%q has no feeder %d in manifest %d", t.Authority, at, t.Manifest)
 	case f.Retired || !f.Ordered:
 		return fmt.Errorf("feeder %q is %s", f.Name, f.Use())
-	case !among(o.Groups, f.Group):
+	case !Among(o.Groups, f.Group):
 		return fmt.Errorf("feeder %q is in none of the groups %q", f.Name, o.Groups)
 	}
 	return nil
 }
 
-// among takes an empty list for all groups.
-func among(groups []string, group string) bool {
+// Among reports whether a group is in a list. An empty one stands for all.
+func Among(groups []string, group string) bool {
 	return len(groups) == 0 || slices.Contains(groups, group)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/feeders"
 	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
@@ -18,6 +19,7 @@ import (
 type Wanted struct {
 	Mesh       *topology.Topology
 	Inventory  *inventory.Inventory
+	Sheets     feeders.Sheets
 	Enrolments map[string]manifest.Host
 	// Vouchers holds, for each host that has enrolled a next key, the word of its present one.
 	Vouchers  map[string]keys.Signature
@@ -74,6 +76,13 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 	}
 	if err := agents.Lay(&draft.Body, wanted.Mesh); err != nil {
 		return nil, err
+	}
+	notes, err := wanted.Sheets.Lay(&draft.Body)
+	if err != nil {
+		return nil, err
+	}
+	for i := 0; wanted.Remark != nil && i < len(notes); i++ {
+		wanted.Remark(notes[i])
 	}
 	if err := giveKeys(&draft.Body, chain, wanted); err != nil {
 		return nil, err

@@ -164,18 +164,14 @@ func (r *reader) addAgent(agent Agent, row sheet.Row) error {
 }
 
 func (r *reader) addArchiver(host string, row sheet.Row) error {
-	switch text := row.Cell(r.archiver); strings.ToLower(text) {
-	case "":
-	case "no", "n", "false", "0":
-		if r.Archivers == nil {
-			r.Archivers = []string{}
-		}
-	case "yes", "y", "true", "1", "x":
-		if !slices.Contains(r.Archivers, host) {
-			r.Archivers = append(r.Archivers, host)
-		}
-	default:
-		return fmt.Errorf(`%s %q is not "yes", "no" or empty`, r.archiver.Text, text)
+	text := row.Cell(r.archiver)
+	switch archives, err := sheet.ReadYes(text); {
+	case err != nil:
+		return fmt.Errorf("%s %q %w", r.archiver.Text, text, err)
+	case archives && !slices.Contains(r.Archivers, host):
+		r.Archivers = append(r.Archivers, host)
+	case text != "" && r.Archivers == nil:
+		r.Archivers = []string{}
 	}
 	return nil
 }

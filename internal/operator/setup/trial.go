@@ -69,11 +69,16 @@ func (t Trial) Body(mesh *topology.Topology) (body manifest.Body, err error) {
 
 // HostFolder is where Write puts a host. Names are escaped, so that none can lead out of the folder.
 func HostFolder(dir, name string) config.Folder {
+	return config.Folder(filepath.Join(dir, "hosts", FileName(name)))
+}
+
+// FileName makes one visible element of a path from any name.
+func FileName(name string) string {
 	escaped := url.PathEscape(name)
 	if rest, hidden := strings.CutPrefix(escaped, "."); hidden {
 		escaped = "%2E" + rest
 	}
-	return config.Folder(filepath.Join(dir, "hosts", escaped))
+	return escaped
 }
 
 // Write makes dir, with the operator's key, the first manifest and a folder for each host. It overwrites nothing.

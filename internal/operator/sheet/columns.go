@@ -98,6 +98,17 @@ func Unread(columns []Column) []string {
 	return []string{"these columns mean nothing to qmesh, and were not read: " + strings.Join(titles, ", ")}
 }
 
+// ReadYes reads a mark. An empty cell is a no.
+func ReadYes(text string) (bool, error) {
+	switch strings.ToLower(text) {
+	case "", "no", "n", "false", "0":
+		return false, nil
+	case "yes", "y", "true", "1", "x":
+		return true, nil
+	}
+	return false, errors.New(`is not "yes", "no" or empty`)
+}
+
 // Quantity is a number and the unit that follows it, which may be empty.
 type Quantity struct {
 	Number float64
@@ -108,7 +119,7 @@ type Quantity struct {
 func ReadQuantity(text, unit string) (Quantity, error) {
 	compact := strings.Join(strings.Fields(norm.NFKC.String(text)), "")
 	rest := strings.TrimLeft(compact, "+0123456789.,")
-	if exponent := strings.TrimLeft(rest, "eE+-"); len(exponent) < len(rest) && strings.IndexAny(exponent, "0123456789") == 0 {
+	if exponent := strings.TrimLeft(rest, "eE+-"); strings.IndexAny(rest, "eE") == 0 && strings.IndexAny(exponent, "0123456789") == 0 {
 		rest = strings.TrimLeft(exponent, "0123456789")
 	}
 	digits := compact[:len(compact)-len(rest)]

@@ -20,3 +20,8 @@ qmesh_credentials_file: /root/qmesh-credentials.json
 # With a binary there is no unit, and the host is started with no supervisor, behind this command, such as [ip, netns, exec, NAME].
 qmesh_start_prefix: []
 qmesh_ready_within_s: 120
+
+# For gateways.yml. With qmesh_binary it only writes and checks the files, and you install and restart the gateways yourself.
+qmesh_gateway_command: /usr/bin/qmesh-gateway
+qmesh_gateways_dir: /var/lib/qmesh-gateway
+qmesh_gateway_user: qmesh-gateway

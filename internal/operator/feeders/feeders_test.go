@@ -1,0 +1,134 @@
+package feeders_test
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/operator/feeders"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func network() *manifest.Body {
+	return &manifest.Body{
+		Hosts:       []manifest.Host{{Name: "mill"}, {Name: "ferry"}, {Name: "centre"}},
+		Agents:      []manifest.Agent{{Name: "mill"}, {Name: "shed-2", Host: 1}, {Name: "dispatcher", Host: 2}, {Name: "relief", Host: 2}},
+		Authorities: []manifest.Authority{{Name: "south"}, {Name: "north", Voters: []manifest.AgentID{0, 1}, Proposers: []manifest.AgentID{2, 3}}},
+	}
+}
+
+// lay reads the example sheets, with pairs of texts replaced.
+func lay(t *testing.T, body *manifest.Body, edits ...string) ([]string, error) {
+	edited := func(name string) string {
+		path, text := filepath.Join(t.TempDir(), name), tooltest.Must(os.ReadFile(tooltest.InRepository(t, "examples/dispatch/"+name)))
+		return tooltest.Must(path, os.WriteFile(path, []byte(strings.NewReplacer(edits...).Replace(string(text))), 0o600))
+	}
+	return feeders.Sheets{Feeders: edited("feeders.csv"), Dispatchers: edited("dispatchers.csv")}.Lay(body)
+}
+
+func TestExampleSheetsGiveTheirTable(t *testing.T) {
+	body := network()
+	if notes := tooltest.Must(lay(t, body)); len(notes) > 0 {
+		t.Error(notes)
+	}
+	var uses []string
+	for _, f := range body.Feeders {
+		uses = append(uses, f.Use())
+	}
+	ferry := body.Feeders[4]
+	got := []any{uses[1:4], ferry.UsualKW, ferry.Gateways, ferry.Authority, ferry.LongestOff, body.Feeders[0].Point("address"), body.Feeders[0].Point("lockout"), body.Grants[1]}
+	want := []any{
+		[]string{"shed by order or on under-frequency", "kept for under-frequency", "exempt"}, uint64(7250), []manifest.AgentID{1}, manifest.AuthorityID(1), 45 * time.Minute, "192.0.2.7:20000", "binary 8",
+		manifest.Grant{Authority: 1, Agent: 3, Groups: []string{"A", "B"}, Rotation: 10 * time.Minute, LimitKW: 12_500, AloneKW: 12_500},
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got  %v\nwant %v", got, want)
+	}
+
+	saved := network()
+	tooltest.Must(lay(t, saved, "Feeder,", "\ufeffShed plan 2027\r\n\r\nFEEDER;", "Usual MW", "Load (MW)", "7.25", "7,25", "0.001", "0,001", "1.8,,,yes", "1800 kW;;;X",
+		"6.5", "6,5", "4.2", "4,2", ",8,", ";8.0;", "dnp3", "DNP3", `"A, B"`, "A,B", ",", ";", "\n", "\r\n"))
+	if !reflect.DeepEqual(saved, body) {
+		t.Errorf("a spreadsheet's file gives %+v", saved.Feeders)
+	}
+}
+
+func TestMistakesInASheetAreNamed(t *testing.T) {
+	for want, edits := range map[string][]string{
+		`no column is headed "exempt"`:                   {"Exempt", "Essential"},
+		`line 5: Exempt "hospital" is not "yes"`:         {"1.8,,,yes", "1.8,,,hospital"},
+		`line 3: feeder "Mill 1" is listed twice`:        {"Mill 2", "Mill 1"},
+		"another spelling":                               {"Mill 2", "MILL 1"},
+		`"trip 0" of device "rtu" is a point of feeder`:  {"10,1,1,1", "10,trip 0 for 2s,1,1"},
+		`has the outstation "11" here, and "10"`:         {"10,1,1,1", "11,1,1,1"},
+		`line 2: "lockout" is empty`:                     {",8,", ",,"},
+		"needs its usual load":                           {"6.5", ""},
+		`Usual MW "-6.5" is not a number`:                {"6.5", "-6.5"},
+		"thousands separator":                            {"6.5", `"6,500"`},
+		"needs the unit MW or kW":                        {"Usual MW", "Load"},
+		`Trip "20" is not a kind and a number`:           {"coil 0", "20"},
+		"also marked for under-frequency":                {"5,,,no,yes", "5,,,yes,yes"},
+		"has a stage, and is not marked":                 {"both", "no"},
+		`no agent is called "centre"`:                    {"ferry", "centre"},
+		`dispatchers.csv: line 3: there is no agent "x"`: {"relief", "x"},
+		`there is no feeder in the group "C"`:            {"A, B", "A, C"},
+		"has two rows for one authority":                 {"relief", "dispatcher"},
+	} {
+		if _, err := lay(t, network(), edits...); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
+func TestFeedersKeepTheirPositionsAndAGrantEndsWithItsProposer(t *testing.T) {
+	body := network()
+	tooltest.Must(lay(t, body))
+	tooltest.Must(lay(t, body, "Mill 1", "Mill 9"))
+	if f := body.Feeders; len(f) != 6 || !f[0].Retired || f[1].Retired || f[1].Name != "Mill 2" || f[5].Name != "Mill 9" {
+		t.Errorf("%+v", f)
+	}
+	body.Authorities[1].Proposers = []manifest.AgentID{3}
+	if notes := tooltest.Must(feeders.Sheets{}.Lay(body)); len(notes) != 1 || len(body.Grants) != 1 || body.Feeders[1].Retired {
+		t.Error(notes, body.Grants)
+	}
+}
+
+func TestGatewaysFileJoinsTheOfficesSettingsToTheTable(t *testing.T) {
+	body := network()
+	tooltest.Must(lay(t, body))
+	if _, err := feeders.GatewayFile(body, "id", 0); err == nil || !strings.Contains(err.Error(), "needs [question.shed]") {
+		t.Errorf("a stage with no question gives %v", err)
+	}
+	var shared step.Keys
+	tooltest.Must(0, toml.Unmarshal([]byte("question = { shed.amounts = [0, 100, 10], restore = {} }\ndevice.rtu = { poll = '1s', address = 'elsewhere' }"), &shared))
+	for agent, counts := range []map[string]int{
+		{"poll = '1s'": 1, "elsewhere": 0, "at_least = 30.0": 1, "when = 'restore'": 2, "Hospital": 0, "authority = 'north'": 1},
+		{"type = 'uint16'": 1, "scale = 0.001": 1, "Mill": 0},
+	} {
+		file := string(tooltest.Must(feeders.GatewayFile(body, "id", manifest.AgentID(agent), shared)))
+		for text, want := range counts {
+			if strings.Count(file, text) != want {
+				t.Errorf("want %q %d times in\n%s", text, want, file)
+			}
+		}
+	}
+}
+
+func TestStandbyGetsItsOwnMasterAddressAndClosesNothing(t *testing.T) {
+	body := network()
+	tooltest.Must(lay(t, body))
+	body.Feeders[0].Gateways = []manifest.AgentID{0, 3, 1}
+	if file := string(tooltest.Must(feeders.GatewayFile(body, "id", 3))); !strings.Contains(file, "master = 2") || !strings.Contains(file, "standby = true") {
+		t.Error(file)
+	}
+	if _, err := feeders.GatewayFile(body, "id", 1); err == nil || !strings.Contains(err.Error(), "an agent of its own") {
+		t.Errorf("a closer that also stands by gives %v", err)
+	}
+}

@@ -1,0 +1,118 @@
+package feeders
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+)
+
+const madeFile = "# Made by `qmesh gateways` from the signed feeder table. Edit the office's files, and not this one.\n\n"
+
+// Gateways returns the running agents that the table names, in rising order.
+func Gateways(b *manifest.Body) (agents []manifest.AgentID) {
+	for i := range b.Feeders {
+		agents = append(agents, b.Feeders[i].Gateways...)
+	}
+	slices.Sort(agents)
+	return slices.DeleteFunc(slices.Compact(agents), func(id manifest.AgentID) bool { return b.Agents[id].Retired || !b.Active(b.Agents[id].Host) })
+}
+
+// GatewayFile returns one gateway's file. The operator's own settings overrule the defaults and each other in turn, and the table overrules them.
+func GatewayFile(b *manifest.Body, network string, agent manifest.AgentID, own ...step.Keys) ([]byte, error) {
+	file := step.Keys{"mesh": step.Keys{
+		"api": "unix:/var/lib/qmesh/api.sock", "credential_file": "agent.credential", "viewer_credential_file": "viewer.credential", "state": "state",
+	}}
+	for _, settings := range own {
+		merge(file, settings)
+	}
+	var feeders []int
+	var authorities []string
+	roles := map[bool]string{} // A feeder for which it stands by, and one for which it does not.
+	for at := range b.Feeders {
+		f := &b.Feeders[at]
+		if !slices.Contains(f.Gateways, agent) {
+			continue
+		}
+		if a := &b.Authorities[f.Authority]; !slices.Contains(authorities, a.Name) && !a.Retired {
+			authorities = append(authorities, a.Name)
+		}
+		if !f.Retired {
+			feeders, roles[f.Gateways[0] != agent] = append(feeders, at), f.Name
+			if err := addStage(file, f); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if len(roles) > 1 {
+		return nil, fmt.Errorf("it is the first gateway of %q and a standby for %q: give the standby an agent of its own", roles[false], roles[true])
+	}
+	mesh := table(file, "mesh")
+	mesh["network"], mesh["standby"] = network, roles[true] != ""
+	addAuthorities(mesh, authorities)
+	equipment := step.NewTable(b, "").Equipment(b.Agents[agent].Name, feeders)
+	for kind, tables := range map[string]map[string]step.Keys{"device": equipment.Devices, "point": equipment.Points, "breaker": equipment.Breakers} {
+		for name, keys := range tables {
+			merge(table(table(file, kind), name), keys)
+		}
+	}
+	text, err := toml.Marshal(file)
+	return append([]byte(madeFile), text...), err
+}
+
+// addAuthorities keeps those that the operator has named.
+func addAuthorities(mesh step.Keys, names []string) {
+	for _, name := range names {
+		others, _ := mesh["other_authorities"].([]any)
+		if mesh["authority"] = cmp.Or[any](mesh["authority"], name); mesh["authority"] != name && !slices.Contains(others, any(name)) {
+			appendRow(mesh, "other_authorities", name)
+		}
+	}
+}
+
+// addStage gives a feeder its rows in the automatic shed and restore.
+func addStage(file step.Keys, f *manifest.Feeder) error {
+	kw, _ := strconv.ParseFloat(f.Point("stage_kw"), 64) // It is 0 for a feeder with no stage.
+	if kw == 0 || !f.UnderFrequency {
+		return nil
+	}
+	questions := table(file, "question")
+	if table(questions, "shed")["amounts"] == nil {
+		return fmt.Errorf("feeder %q has a stage of the automatic shed, so the office's gateway.toml needs [question.shed], with amounts in MW", f.Name)
+	}
+	appendRow(table(questions, "shed"), "open", step.Keys{"breaker": f.Name, "at_least": kw / 1000})
+	if questions["restore"] != nil && f.Point("close") != "" {
+		appendRow(table(questions, "restore"), "close", step.Keys{"breaker": f.Name, "when": "restore"})
+	}
+	return nil
+}
+
+func appendRow(in step.Keys, key string, row any) {
+	rows, _ := in[key].([]any)
+	in[key] = append(slices.Clip(rows), row)
+}
+
+// table returns the table under a key, which it makes if need be.
+func table(in step.Keys, key string) step.Keys {
+	inner, is := in[key].(step.Keys)
+	if !is {
+		inner = step.Keys{}
+		in[key] = inner
+	}
+	return inner
+}
+
+func merge(into, from step.Keys) {
+	for key, value := range from {
+		if inner, is := value.(step.Keys); is {
+			merge(table(into, key), inner)
+		} else {
+			into[key] = value
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package feeders
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
+)
+
+const maxFileBytes = 64 << 20
+
+// layout describes one kind of sheet. Each column has a key, by which messages call it.
+type layout struct {
+	// headings holds the names that a column may have, as sheet.Heading reduces them.
+	headings map[string][]string
+	// The first of required finds the header.
+	required []string
+	// decimals are the columns whose numbers must share a decimal mark.
+	decimals []string
+}
+
+// read visits a sheet's rows, and returns remarks on what had no effect.
+func (l *layout) read(path string, visit func(*row)) (notes []string, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }() // It was only read.
+	text, err := sheet.Text(file, maxFileBytes)
+	if err == nil {
+		notes, err = l.parse(text, visit)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for i := range notes {
+		notes[i] = path + ": " + notes[i]
+	}
+	return notes, nil
+}
+
+func (l *layout) isHeader(t sheet.Table) bool {
+	has := func(key string) bool {
+		column, _ := t.Column(l.headings[key]...) // parse reports one that is there twice.
+		return column.At >= 0
+	}
+	return has(l.required[0]) && slices.ContainsFunc(l.required[1:], has)
+}
+
+func (l *layout) parse(text string, visit func(*row)) (notes []string, err error) {
+	table, found := sheet.Find(text, l.isHeader)
+	if !found {
+		return nil, fmt.Errorf("no header with the columns %q", l.required)
+	}
+	columns := map[string]sheet.Column{}
+	for _, key := range slices.Sorted(maps.Keys(l.headings)) {
+		if columns[key], err = table.Column(l.headings[key]...); err != nil {
+			return nil, err
+		} else if columns[key].At < 0 && slices.Contains(l.required, key) {
+			return nil, fmt.Errorf("no column is headed %q", key)
+		}
+	}
+	var decimals []sheet.Column
+	for _, key := range l.decimals {
+		decimals = append(decimals, columns[key])
+	}
+	if err := table.CheckDecimalMarks(decimals...); err != nil {
+		return nil, err
+	}
+	return sheet.Unread(table.Others(slices.Collect(maps.Values(columns))...)), table.Each(func(cells sheet.Row) error {
+		r := &row{cells: cells, columns: columns}
+		visit(r)
+		return r.err
+	})
+}
+
+// row reads cells by their columns' keys, and keeps its first error. An empty cell gives the zero value.
+type row struct {
+	cells   sheet.Row
+	columns map[string]sheet.Column
+	err     error
+}
+
+func (r *row) fail(format string, args ...any) { r.check(fmt.Errorf(format, args...)) }
+func (r *row) check(err error)                 { r.err = cmp.Or(r.err, err) }
+func (r *row) text(key string) string          { return r.cells.Cell(r.columns[key]) }
+
+// refuse puts a column and its cell before an error that goes on from there, such as "is not a number".
+func (r *row) refuse(key string, err error) {
+	if err != nil {
+		r.fail("%s %.60q %w", r.columns[key].Text, r.text(key), err)
+	}
+}
+
+func (r *row) need(why string, keys ...string) {
+	for _, key := range keys {
+		if r.text(key) == "" {
+			r.fail("%q is empty, and %s", key, why)
+		}
+	}
+}
+
+func (r *row) quantity(key, unit string) sheet.Quantity {
+	if r.text(key) == "" {
+		return sheet.Quantity{}
+	}
+	q, err := sheet.ReadQuantity(r.text(key), unit)
+	r.refuse(key, err)
+	return q
+}
+
+func (r *row) whole(key string) uint64 {
+	q := r.quantity(key, "")
+	if q.Unit != "" || q.Number != math.Trunc(q.Number) || q.Number > math.MaxUint32 {
+		r.refuse(key, errors.New("is not a whole number"))
+	}
+	return uint64(q.Number)
+}
+
+func (r *row) kilowatts(key string) uint64 {
+	q := r.quantity(key, r.columns[key].Unit)
+	for unit, scale := range map[string]float64{"mw": 1000, "kw": 1} {
+		given := strings.EqualFold(q.Unit, unit) || q.Unit == "" && strings.HasSuffix(r.columns[key].Name, unit)
+		if given && q.Number*scale <= manifest.MaxKW {
+			return uint64(math.Round(q.Number * scale))
+		}
+	}
+	if q != (sheet.Quantity{}) {
+		r.refuse(key, fmt.Errorf("needs the unit MW or kW, in the cell or the heading, and must be at most %d MW", manifest.MaxKW/1000))
+	}
+	return 0
+}
+
+func (r *row) time(key string) time.Duration {
+	if r.text(key) == "" {
+		return 0
+	}
+	d, err := sheet.ReadTime(r.text(key), r.columns[key].Unit)
+	r.refuse(key, err)
+	return d
+}
+
+func (r *row) yes(key string) bool {
+	yes, err := sheet.ReadYes(r.text(key))
+	r.refuse(key, err)
+	return yes
+}
+
+// list splits a cell at commas and semicolons.
+func (r *row) list(key string) (names []string) {
+	for name := range strings.FieldsFuncSeq(r.text(key), func(c rune) bool { return c == ',' || c == ';' || c == '\n' }) {
+		if name = strings.TrimSpace(name); name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// index finds the entries of one of a manifest's lists by name, in whichever Unicode form.
+type index struct {
+	kind  string
+	names []string
+	at    map[string]int
+}
+
+func indexOf[T any](kind string, list []T, name func(*T) string) *index {
+	x := &index{kind: kind, at: map[string]int{}}
+	for i := range list {
+		x.names, x.at[norm.NFC.String(name(&list[i]))] = append(x.names, name(&list[i])), i
+	}
+	return x
+}
+
+func (x *index) lookUp(name string) (at int, known bool) {
+	at, known = x.at[norm.NFC.String(name)]
+	return at, known
+}
+
+// find fails the row, and returns 0, for a name that the list lacks.
+func (x *index) find(r *row, name string) int {
+	at, known := x.lookUp(name)
+	if !known {
+		r.check(errors.Join(fmt.Errorf("there is no %s %.60q", x.kind, name), sheet.Misspelt(name, x.names)))
+	}
+	return at
+}
