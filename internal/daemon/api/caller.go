@@ -79,6 +79,7 @@ func (s *Server) admit(env *core.Env) {
 		}
 	}
 	s.feed.dropEnded()
+	s.staffDesks(env)
 }
 
 // identify returns the holder of a credential, if it has one of the allowed roles.

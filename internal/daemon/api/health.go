@@ -22,7 +22,7 @@ const (
 )
 
 var serviceNames = []string{
-	qmeshv1connect.AgentServiceName, qmeshv1connect.MailServiceName, qmeshv1connect.OperatorServiceName,
+	qmeshv1connect.AgentServiceName, qmeshv1connect.MailServiceName, qmeshv1connect.DispatchServiceName, qmeshv1connect.OperatorServiceName,
 	qmeshv1connect.AdminServiceName, qmeshv1connect.AuditServiceName, grpchealth.HealthV1ServiceName,
 }
 

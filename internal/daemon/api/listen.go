@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"strings"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
@@ -19,12 +20,17 @@ const maxSocketPath = 103
 // ErrBadAddress marks an address that can never be served as it is set.
 var ErrBadAddress = errors.New("bad address")
 
+// ListenFunc is the type of Listen.
+type ListenFunc = func(at endpoint.Endpoint, certFile, keyFile string) (net.Listener, error)
+
 // Listen opens a Unix socket or a port. A port is served under TLS if a certificate is given, and
 // must be unless it is on loopback. A socket left behind by an earlier process is replaced, so the
 // caller must hold the lock on the host's folder.
 func Listen(at endpoint.Endpoint, certFile, keyFile string) (listener net.Listener, err error) {
 	var secure *tls.Config
 	switch {
+	case at.Network == "unix" && strings.HasPrefix(at.Address, "@"): // An abstract socket has no file to keep.
+		listener, err = net.Listen(at.Network, at.Address)
 	case at.Network == "unix":
 		listener, err = keepUnix(at.Address)
 	case certFile != "" || keyFile != "":

@@ -101,6 +101,7 @@ func (m *metrics) read(ctx context.Context) (readings, error) {
 	read.add("api_bad_credentials_total", "Calls that were refused for a credential that belongs to nobody.", float64(s.bad.count.Load()))
 	read.add("api_over_share_total", "Calls, connections and answers that were refused because their caller was past its share.", float64(s.shares.refusals()))
 	read.addStatus(status)
+	read.addShedding(s.shedding())
 	for _, a := range status.GetAuthorities() {
 		read.addAuthority(a, status.GetTaken().AsTime())
 		// A series that first appears at 1 would hide the first failure from increase().

@@ -48,7 +48,7 @@ func requestLimit(path string) int {
 		return maxBatch
 	case service == qmeshv1connect.AdminServiceName:
 		return maxAdminRequest
-	case service == qmeshv1connect.AgentServiceName, service == qmeshv1connect.OperatorServiceName:
+	case service == qmeshv1connect.AgentServiceName, service == qmeshv1connect.OperatorServiceName, service == qmeshv1connect.DispatchServiceName:
 		return maxAgentRequest
 	}
 	return maxRequest
@@ -77,6 +77,7 @@ type Server struct {
 	shares  *shares
 	bad     badCredentials
 	keyFile keyFile
+	desks   desks
 	// now is the loop's clock, which any goroutine may read. It is set before the first call is served.
 	now func() time.Duration
 
@@ -99,7 +100,7 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.metrics = newMetrics(s)
+	s.metrics, s.desks.restaffed = newMetrics(s), make(chan staff, 1)
 	s.callers.Store(&callers{})
 	loop.Do(func(n *node.Node) {
 		n.Watch.Start()
@@ -120,6 +121,7 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := s.watchRoutes()
 	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions)))
+	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewDispatchServiceHandler(dispatchService{s}, handlerOptions)))
 	mux.Handle(s.guard(agentRole)(qmeshv1connect.NewMailServiceHandler(mailService{s}, handlerOptions)))
 	mux.Handle(s.guard(agentRole)("GET "+pipe.MailPath, http.HandlerFunc(mailService{s}.servePipe)))
 	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAdminServiceHandler(adminService{s}, handlerOptions, connect.WithReadMaxBytes(maxAdminRequest))))
@@ -130,6 +132,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 // ServeConsole is Serve for only what watches the host: the console, metrics, readiness, and reads of results and proofs.
 func (s *Server) ServeConsole(ctx context.Context, listener net.Listener) error {
 	mux := s.watchRoutes()
+	mux.Handle(s.guard(viewerRole)(qmeshv1connect.NewDispatchServiceHandler(dispatchService{s}, handlerOptions)))
 	_, reads := qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions)
 	for _, procedure := range []string{
 		qmeshv1connect.AgentServiceGetResultProcedure, qmeshv1connect.AgentServiceListSlotsProcedure, qmeshv1connect.AgentServiceExportProcedure,

@@ -61,6 +61,11 @@ func (s *Server) status(ctx context.Context, rounds int) (*qmeshv1.StatusRespons
 	for _, view := range views {
 		status.Authorities, status.Concerns = append(status.Authorities, view.AuthorityView), append(status.Concerns, view.GetConcerns()...)
 	}
+	for _, view := range s.shedding() {
+		for _, concern := range view.GetConcerns() {
+			status.Concerns = append(status.Concerns, view.GetAuthority()+": "+concern)
+		}
+	}
 	return status, nil
 }
 

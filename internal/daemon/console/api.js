@@ -24,8 +24,8 @@ async function post(method, request) {
     method: "POST",
     headers: { "Content-Type": "application/json", Authorization: `Bearer ${encodeURIComponent(credential)}` },
     body: JSON.stringify(request),
-    // Anything but a status may have to ask the mesh.
-    signal: AbortSignal.timeout(method.endsWith("/Status") ? 5000 : 30000),
+    // Any other call may have to ask the mesh.
+    signal: AbortSignal.timeout(/\/(Status|Shedding)$/.test(method) ? 5000 : 30000),
   }).catch(() => undefined);
   if (response?.ok) return response;
   if (response?.status === 401 || response?.status === 403) {

@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
+	"github.com/quarantine-mesh/qmesh/internal/dispatch"
 )
 
 // reopenEvery paces attempts on a port that cannot be served.
@@ -81,6 +82,8 @@ func (h *incarnation) serveAll(ctx context.Context, noData bool, opened chan<- e
 		go server.WatchDisk(ctx, hostlog.In(h.Folder.Data()).Available)
 	}
 	var serving sync.WaitGroup
+	desks := dispatch.Config{Dir: h.Folder.Path("dispatch"), Now: h.Wall, Log: h.env.Log}
+	serving.Go(func() { server.RunDesks(ctx, h.ListenAPI, desks) })
 	serving.Go(func() { h.keepServing(ctx, server, agents, listener) })
 	serving.Go(func() { h.keepServing(ctx, server, port{"console", h.settings.Console, server.ServeConsole}, nil) })
 	serving.Wait()

@@ -86,10 +86,10 @@ func CostOfRevocations(chain *manifest.Chain, next *manifest.Body) (lost, unende
 
 // checkEnforced refuses rules that the format has room for, and that hosts of this release would pass over.
 func checkEnforced(b *manifest.Body) error {
-	if b.Release.Name != "" || b.ArchiveKeep != 0 || len(b.Feeders)+len(b.Grants) > 0 {
-		return refuse("the manifest names a release, a time to keep archived rounds, feeders or grants, and this release acts on none of those")
+	if b.Release.Name != "" || b.ArchiveKeep != 0 {
+		return refuse("the manifest names a release or a time to keep archived rounds, and this release acts on none of those")
 	}
-	return nil
+	return checkGrants(b)
 }
 
 // checkThreshold sees that any two sets of signers share a key, whose record then refuses a second manifest with one number.

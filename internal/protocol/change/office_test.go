@@ -45,6 +45,9 @@ func TestOfficeRefusesWhatNoClearanceCouldMakeSafe(t *testing.T) {
 		{changes{drop(5), force}, "forces a handover, and retires"},
 		{changes{drop(5)}, "still an archiver"},
 		{changes{drop(6)}, "still opens the rounds"},
+		{changes{func(b *manifest.Body) {
+			b.Grants = []manifest.Grant{{Agent: b.Authorities[0].Proposers[0], Rotation: time.Minute, Approvers: []manifest.AgentID{4}}}
+		}}, "second person's approval"},
 		{changes{func(b *manifest.Body) { b.ArchiveKeep = time.Hour }}, "acts on none of those"},
 	} {
 		w.want(c.want, change.CheckDraft(w.Chain, &w.draft(c.each...).Body))

@@ -21,6 +21,7 @@ var rules = []struct{ packages, forbidden, why string }{
 	{`^internal/protocol/vote/agreement$`, `^internal/protocol/(node|vote|mail|mesh|audit)`, "the safety rules stand alone"},
 	{`^internal/protocol/vote/(quorum|term|standby|history)$`, `^internal/protocol/vote/round`, "they see the rounds only through an interface"},
 	{`^internal/gateway/switchgear$`, `^(client|internal/(gateway/field|daemon|durable))`, "what a breaker is sent is decided with no I/O"},
+	{`^internal/dispatch/desk$`, `^(client|internal/(gateway|daemon|durable))`, "which feeders an order sheds is decided with no I/O"},
 	{`^internal/daemon/`, `^internal/(operator|testkit)`, "a host needs no planning tool"},
 	{`^internal/operator/`, `^internal/testkit`, "operators' tools ship"},
 	{`^verify`, `^internal/(protocol|daemon|operator|testkit)`, "checks are offline"},

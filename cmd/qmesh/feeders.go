@@ -1,0 +1,115 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+func newFeedersCommand() *cobra.Command {
+	var request qmeshv1.SheddingRequest
+	command := &cobra.Command{
+		Use:   "feeders [AUTHORITY]",
+		Short: "Say how much load is ordered off, how much is off, and which feeders have failed",
+		Long: `Say how much load is ordered off, how much is off, and which feeders have failed or are silent. Ask a dispatcher's host.
+Positions and MW are the gateways' own word.
+
+Exit status: 0 all is well, 1 something needs attention, 2 an error.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	host, out := targetFlags(command), outputFlag(command)
+	command.Flags().BoolVar(&request.All, "all", false, "list the feeders that are on, too")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		request.Authority = strings.Join(args, "")
+		answer, err := ask(command.Context(), host, dispatchService, dispatchCalls.Shedding, &request)
+		if err != nil {
+			return err
+		}
+		if len(answer.GetAuthorities()) == 0 {
+			return errors.New("this host has no dispatcher, so gateways do not report to it")
+		}
+		return showShedding(out, answer)
+	}
+	return command
+}
+
+func showShedding(out *output, answer *qmeshv1.SheddingResponse) error {
+	concerns := 0
+	for _, v := range answer.GetAuthorities() {
+		concerns += len(v.GetConcerns())
+	}
+	return out.show(answer, statusIf(concerns > 0), func(p *page) {
+		for _, v := range answer.GetAuthorities() {
+			p.line("%s: %s%s", v.GetAuthority(), totalsOf(v), rotationOf(v.GetRotateS()))
+			for _, f := range v.GetFeeders() {
+				p.row("  "+f.GetName(), f.GetGroup(), loadOf(f), stateOf(f))
+			}
+			for _, concern := range v.GetConcerns() {
+				p.line("ATTENTION: %s", concern)
+			}
+		}
+	})
+}
+
+func totalsOf(v *qmeshv1.SheddingView) string {
+	if v.GetWatchOnly() {
+		return fmt.Sprintf("ordered %v MW, WATCH ONLY, %v MW would be off", v.GetOrderedMw(), v.GetOffMw())
+	}
+	return fmt.Sprintf("ordered %v MW, off %v MW", v.GetOrderedMw(), v.GetOffMw())
+}
+
+func rotationOf(seconds uint32) string {
+	if seconds == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", rotating every %v", time.Duration(seconds)*time.Second)
+}
+
+func loadOf(f *qmeshv1.FeederView) string {
+	if f.GetMeasured() {
+		return fmt.Sprintf("%v MW", f.GetMw())
+	}
+	return fmt.Sprintf("%v MW (usual)", f.GetMw())
+}
+
+func stateOf(f *qmeshv1.FeederView) string {
+	text := word(f.GetState(), "STATE_")
+	if f.GetOffSince() != nil {
+		text += ", opened at " + f.GetOffSince().AsTime().Local().Format(time.DateTime)
+	}
+	if f.GetTooLong() {
+		text += ", TOO LONG"
+	}
+	if f.GetWhy() != "" {
+		text += ": " + f.GetWhy()
+	}
+	return text
+}
+
+func newOutagesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "outages AUTHORITY [--from DATE]",
+		Short: "List the times for which orders have had each feeder off, as CSV",
+		Args:  cobra.ExactArgs(1),
+	}
+	host, from := targetFlags(command), command.Flags().String("from", "", `leave out what had ended before this, such as 2027-03-01 or "2027-03-01 14:30", in UTC`)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		since, _, err := parseDates(*from, "", time.Now())
+		if err != nil {
+			return err
+		}
+		answer, err := ask(command.Context(), host, dispatchService, dispatchCalls.Outages, &qmeshv1.OutagesRequest{Authority: args[0], Since: timestamppb.New(since)})
+		if err != nil {
+			return err
+		}
+		return archive.WriteOutages(command.OutOrStdout(), answer.GetOutages())
+	}
+	return command
+}

@@ -1,0 +1,188 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+const orderHelp = `
+It shows its plan, and asks before it acts. The dispatchers' hosts then carry the order out, whether or not this command still runs.
+It waits until the breakers have settled, and names each feeder that failed or is silent.
+
+Exit status: 0 done, 1 something needs attention or the order was not confirmed, 2 an error.`
+
+type dispatchCalls = qmeshv1connect.DispatchServiceClient
+
+var dispatchService = qmeshv1connect.NewDispatchServiceClient
+
+func newShedCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "shed AUTHORITY MW [--rotate TIME] --as DISPATCHER",
+		Short: "Order an amount of load off, in rotation",
+		Long:  "Order load off. The amount is the whole that is to be off, so it replaces the last order." + orderHelp,
+		Args:  cobra.ExactArgs(2),
+	}
+	o := orderFlags(command)
+	command.Flags().DurationVar(&o.rotate, "rotate", 0, "how long each feeder stays off, such as 30m (default: no rotation)")
+	command.Flags().StringArrayVar(&o.request.Groups, "group", nil, "shed only this group; give it once for each")
+	command.RunE = func(_ *cobra.Command, args []string) error {
+		mw, err := strconv.ParseFloat(strings.TrimSpace(strings.TrimSuffix(strings.ToUpper(args[1]), "MW")), 64)
+		if err != nil {
+			return fmt.Errorf("%q is no amount of MW, such as 40 or 12.5", args[1])
+		}
+		return o.give(args[0], mw)
+	}
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore AUTHORITY --as DISPATCHER",
+		Short: "End an order, and close the feeders that it opened, in stages",
+		Long:  "Close the feeders that orders have opened, in stages. To restore a part, order a lower amount with `qmesh shed`." + orderHelp,
+		Args:  cobra.ExactArgs(1),
+	}
+	o := orderFlags(command)
+	command.RunE = func(_ *cobra.Command, args []string) error { return o.give(args[0], 0) }
+	return command
+}
+
+// ordering is one run of shed or restore.
+type ordering struct {
+	*output
+	host          *target
+	as            string
+	yes, planOnly bool
+	rotate, stage time.Duration
+	request       qmeshv1.OrderRequest
+}
+
+func orderFlags(command *cobra.Command) *ordering {
+	o, flags := &ordering{output: outputFlag(command), host: targetFlags(command)}, command.Flags()
+	flags.StringVar(&o.as, "as", "", "the dispatcher's agent")
+	flags.BoolVar(&o.yes, "yes", false, "act without asking")
+	flags.BoolVar(&o.planOnly, "plan", false, "show the plan, and do nothing")
+	flags.Float64Var(&o.request.StageMw, "stage", 0, "how many MW come back at a time (default 10)")
+	flags.DurationVar(&o.stage, "stage-every", 0, "the pause between two stages (default 30s)")
+	command.MarkFlagsMutuallyExclusive("yes", "plan")
+	return o
+}
+
+func wholeSeconds(flag string, d time.Duration, into *uint32) error {
+	if d < 0 || d%time.Second != 0 || d/time.Second > math.MaxUint32 {
+		return fmt.Errorf("--%s %v is not a whole number of seconds, from 1", flag, d)
+	}
+	*into = uint32(d / time.Second)
+	return nil
+}
+
+func (o *ordering) give(authority string, mw float64) error {
+	ctx := o.command.Context()
+	o.request.Authority, o.request.Mw = authority, &mw
+	if err := cmp.Or(wholeSeconds("rotate", o.rotate, &o.request.RotateS), wholeSeconds("stage-every", o.stage, &o.request.StageS)); err != nil {
+		return err
+	}
+	conn, credential, err := o.host.agent(ctx, o.as)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	desk := client.Service(conn, credential, dispatchService)
+	for {
+		answer, err := desk.Order(ctx, connect.NewRequest(&o.request))
+		switch {
+		case err != nil && o.request.Give != nil:
+			return errors.Join(inPlainWords(err), errors.New("`qmesh feeders` shows which order stands"))
+		case err != nil:
+			return inPlainWords(err)
+		case answer.Msg.GetSlot() != 0:
+			o.tell("Ordered, in %s/%d. The order goes on if you interrupt this.\n", authority, answer.Msg.GetSlot())
+			return o.awaitResult(desk, answer.Msg.GetSlot())
+		case o.request.Give != nil:
+			o.tell("The plan has changed meanwhile, and nothing was ordered.\n")
+		}
+		if err := o.show(answer.Msg, 0, func(p *page) { o.writePlan(p, answer.Msg) }); err != nil || o.planOnly {
+			return err
+		}
+		if !o.yes && !o.confirmed() {
+			o.tell("Nothing was ordered. A script needs --yes.\n")
+			return needsAttention
+		}
+		o.request.Give = &qmeshv1.OrderRequest_Confirm{Confirm: answer.Msg.GetDigest()}
+	}
+}
+
+func (o *ordering) tell(format string, args ...any) {
+	fmt.Fprintf(o.command.ErrOrStderr(), format, args...)
+}
+
+func (o *ordering) confirmed() bool {
+	o.tell("Type yes to give this order: ")
+	typed := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(o.command.InOrStdin()).ReadString('\n') // Whatever is not a yes is a no.
+		typed <- line
+	}()
+	select {
+	case line := <-typed:
+		return strings.EqualFold(strings.TrimSpace(line), "yes")
+	case <-o.command.Context().Done():
+		return false
+	}
+}
+
+func (o *ordering) writePlan(p *page, plan *qmeshv1.OrderResponse) {
+	const named = 8
+	p.line("%s: order %v MW off%s. About %v MW should be off then.", o.request.GetAuthority(), o.request.GetMw(), rotationOf(o.request.GetRotateS()), plan.GetExpectedMw())
+	for i, feeders := range [][]*qmeshv1.FeederView{plan.GetOpen(), plan.GetKeep(), plan.GetRestore()} {
+		for _, f := range feeders {
+			p.row([]string{"  open", "  keep off", "  restore"}[i], f.GetName(), f.GetGroup(), loadOf(f))
+		}
+	}
+	var next []string
+	for _, f := range plan.GetWaiting() {
+		next = append(next, f.GetName())
+	}
+	if len(next) > named {
+		next = append(next[:named], fmt.Sprintf("and %d more", len(next)-named))
+	}
+	if len(next) > 0 && o.request.GetMw() > 0 {
+		p.line("Next in line: %s", strings.Join(next, ", "))
+	}
+	for _, warning := range plan.GetWarnings() {
+		p.line("NOTE: %s", warning)
+	}
+}
+
+func (o *ordering) awaitResult(desk dispatchCalls, slot uint64) error {
+	ctx, told := o.command.Context(), ""
+	for {
+		answer, err := desk.Shedding(ctx, connect.NewRequest(&qmeshv1.SheddingRequest{Authority: o.request.GetAuthority()}))
+		if err != nil {
+			return errors.Join(errors.New("the order stands, and `qmesh feeders` on any dispatcher's host shows its result"), cmp.Or(ctx.Err(), inPlainWords(err)))
+		}
+		for _, v := range answer.Msg.GetAuthorities() {
+			if v.GetSettled() && v.GetSlot() >= slot {
+				return showShedding(o.output, answer.Msg)
+			}
+			if now := printable(strings.Join(append([]string{totalsOf(v)}, v.GetConcerns()...), "; ")); now != told {
+				told = now
+				o.tell("%s  %s\n", time.Now().Format(time.TimeOnly), now)
+			}
+		}
+		time.Sleep(250 * time.Millisecond)
+	}
+}

@@ -1,0 +1,155 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
+	"github.com/quarantine-mesh/qmesh/internal/dispatch"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+// desks are where this host's dispatchers' orders are carried out. Most hosts have none.
+type desks struct {
+	room atomic.Pointer[dispatch.Room]
+	// staff belongs to the loop, and restaffed holds the newest that RunDesks has yet to take.
+	staff     staff
+	restaffed chan staff
+}
+
+// staff holds the credential for each of a host's grants.
+type staff map[dispatcher]string
+
+type dispatcher struct {
+	authority manifest.AuthorityID
+	name      string
+}
+
+// staffDesks follows a change of the manifest or of credentials. It runs on the loop.
+func (s *Server) staffDesks(env *core.Env) {
+	now := staff{}
+	for _, g := range env.Manifest().Grants {
+		if agent := env.Manifest().Agents[g.Agent]; agent.Host == env.Self && !env.Manifest().Authorities[g.Authority].Retired {
+			now[dispatcher{g.Authority, agent.Name}] = s.book.Agent(env.Chain, g.Agent)
+		}
+	}
+	if maps.Equal(now, s.desks.staff) {
+		return
+	}
+	select {
+	case <-s.desks.restaffed:
+	default:
+	}
+	s.desks.staff = now
+	s.desks.restaffed <- now
+}
+
+// RunDesks carries out the orders of this host's dispatchers, until ctx ends. It fills in the dispatchers and the manifest of config.
+func (s *Server) RunDesks(ctx context.Context, listen ListenFunc, config dispatch.Config) {
+	var running sync.WaitGroup
+	for present := staff(nil); ctx.Err() == nil; running.Wait() {
+		shift, end := context.WithCancel(ctx)
+		if staff := present; len(staff) > 0 {
+			running.Go(func() { s.runRoom(shift, staff, listen, config) })
+		}
+		select {
+		case <-ctx.Done():
+		case present = <-s.desks.restaffed:
+		}
+		end()
+	}
+}
+
+// runRoom gives the desks a socket of their own, since the API's may need TLS, or be on a disk that has failed. It takes the same credentials.
+func (s *Server) runRoom(ctx context.Context, staff staff, listen ListenFunc, config dispatch.Config) {
+	address := "unix:@qmesh-desks-" + rand.Text()
+	listener, err := listen(endpoint.Parse(address), "", "")
+	if err != nil {
+		s.SetTrouble("dispatch", "this host cannot carry out its dispatchers' orders until it restarts: "+err.Error())
+		return
+	}
+	conn, _ := client.Dial(address) // It refuses only addresses beyond this machine.
+	defer conn.Close()
+	config.Dispatchers, config.Manifest = map[string]*client.Agent{}, func() *manifest.Manifest { return s.loop.Chain().Latest() }
+	for who, credential := range staff {
+		config.Dispatchers[who.name] = conn.Agent(credential)
+	}
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	serving.Go(func() { _ = s.Serve(ctx, listener) }) // The desks complain of a host that does not answer.
+	room := dispatch.New(config)
+	s.desks.room.Store(room)
+	defer s.desks.room.Store(nil)
+	room.Run(ctx)
+}
+
+// shedding returns the view of each desk.
+func (s *Server) shedding() []*qmeshv1.SheddingView {
+	response, _ := inRoom(s, &qmeshv1.SheddingRequest{}, (*dispatch.Room).Shedding) // It fails only if there is none.
+	return response.GetAuthorities()
+}
+
+func inRoom[In, Out any](s *Server, request *In, call func(*dispatch.Room, *In) (*Out, error)) (*Out, error) {
+	if room := s.desks.room.Load(); room != nil {
+		return call(room, request)
+	}
+	return nil, refuse(connect.CodeFailedPrecondition, "the manifest has no dispatcher on this host: ask one that has, or name one in the office's dispatchers.csv")
+}
+
+type dispatchService struct{ *Server }
+
+func (s dispatchService) Order(ctx context.Context, r *connect.Request[qmeshv1.OrderRequest]) (*connect.Response[qmeshv1.OrderResponse], error) {
+	who := callerOf(ctx)
+	if err := who.may(agentRole); err != nil {
+		return nil, err
+	}
+	return respond(inRoom(s.Server, r.Msg, func(room *dispatch.Room, order *qmeshv1.OrderRequest) (*qmeshv1.OrderResponse, error) {
+		return room.Order(ctx, who.name, order)
+	}))
+}
+
+func (s dispatchService) Shedding(_ context.Context, r *connect.Request[qmeshv1.SheddingRequest]) (*connect.Response[qmeshv1.SheddingResponse], error) {
+	if r.Msg.GetAuthority() == "" && s.desks.room.Load() == nil {
+		return respond(&qmeshv1.SheddingResponse{}, nil)
+	}
+	return respond(inRoom(s.Server, r.Msg, (*dispatch.Room).Shedding))
+}
+
+func (s dispatchService) Outages(_ context.Context, r *connect.Request[qmeshv1.OutagesRequest]) (*connect.Response[qmeshv1.OutagesResponse], error) {
+	return respond(inRoom(s.Server, r.Msg, (*dispatch.Room).Outages))
+}
+
+var feederTroubles = map[qmeshv1.FeederView_State]string{
+	qmeshv1.FeederView_STATE_FAILED_TO_OPEN: "failed_to_open", qmeshv1.FeederView_STATE_FAILED_TO_CLOSE: "failed_to_close", qmeshv1.FeederView_STATE_SILENT: "silent",
+}
+
+func (r *readings) addShedding(views []*qmeshv1.SheddingView) {
+	for _, v := range views {
+		add := func(name, help string, value float64) {
+			r.add("dispatch_"+name, help, value, "authority", v.GetAuthority())
+		}
+		add("ordered_megawatts", "The load that a dispatcher has ordered off.", v.GetOrderedMw())
+		add("off_megawatts", "The load that gateways report off by that order.", v.GetOffMw())
+		add("lapsed", "1 if the order has lapsed, so that nothing more is switched.", oneIf(v.GetLapsed()))
+		add("watch_only", "1 if no gateway sends commands, so that the figures are what would have happened.", oneIf(v.GetWatchOnly()))
+		for _, f := range v.GetFeeders() {
+			trouble := func(kind string) {
+				r.add("dispatch_feeder_trouble", "1 for each feeder that has failed, is silent, or is off for too long.", 1, "authority", "feeder", "trouble", v.GetAuthority(), f.GetName(), kind)
+			}
+			if kind := feederTroubles[f.GetState()]; kind != "" {
+				trouble(kind)
+			}
+			if f.GetTooLong() {
+				trouble("too_long")
+			}
+		}
+	}
+}

@@ -1,0 +1,232 @@
+package desk_test
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+const turn = 5 * time.Minute
+
+func TestOrderGoesByPriorityAndMeasuredLoadAndSparesWhatCouldNotClose(t *testing.T) {
+	w := newWorld(t, 100, 0, 10, 10, 10, 10, 10, 10)
+	w.body.Feeders[1].Priority, w.breakers[2].LockedOut, w.breakers[3].Position, w.breakers[4].mw = 1, true, report.Open, 16
+	w.report()
+	if plan := w.order(0, 25, 0); plan.GetExpectedMw() != 26 || len(plan.GetWarnings()) != 1 {
+		t.Error(plan)
+	}
+	w.run(time.Hour)
+	w.wantOff("f3 f4 f5")
+	w.wantView(1, 25, 26)
+}
+
+func TestStuckAndSilentBreakersAreNamedAndMadeUpFor(t *testing.T) {
+	w := newWorld(t, 100, tens(8)...)
+	w.breakers[0].stuck, w.gateways[1].cut = true, true
+	w.order(0, 40, 0)
+	w.wantView(0, 40, 10, "failed to open: f0")
+	w.run(15 * time.Second)
+	w.wantOff("f1 f4 f5 f6")
+	w.wantView(1, 40, 40, "failed to open: f0", "silent: f2, f3")
+	w.desks[0] = nil
+	w.run(time.Minute, func() { w.wantView(1, 40, 40, "failed to open: f0", "silent: f2, f3") })
+}
+
+func TestSilentBreakersCountAgainstTheLimit(t *testing.T) {
+	w := newWorld(t, 50, tens(8)...)
+	w.gateways[1].lie = func(r *report.Report) { r.Steps = nil } // It obeys, and its answers are old.
+	w.order(0, 40, 0)
+	w.gateways[1].cut = true
+	w.run(turn, w.within(40, 50))
+	w.wantView(0, 40, 30, "10 MW of the order are not off", "silent: f2, f3")
+}
+
+func TestRotationOpensFirstAndSharesTheOutage(t *testing.T) {
+	for _, limit := range []uint64{40, 60} {
+		w := newWorld(t, limit, tens(10)...)
+		w.body.Feeders[0].Priority = 9
+		w.order(0, 30, turn)
+		seconds := make([]int, 10)
+		w.run(30*turn, w.within(30, float64(limit)), func() {
+			for i, b := range w.breakers {
+				seconds[i] += len(b.moves) % 2
+			}
+		})
+		if spread := slices.Max(seconds) - slices.Min(seconds); spread > int(turn.Seconds())+10 {
+			t.Errorf("with a limit of %d MW the feeders were off for %v s", limit, seconds)
+		}
+	}
+}
+
+func TestOrderAtTheLimitStillRotates(t *testing.T) {
+	w := newWorld(t, 20, tens(6)...)
+	if plan := w.order(0, 20, turn); !strings.Contains(strings.Join(plan.GetWarnings(), ""), "leaves little room") {
+		t.Error(plan)
+	}
+	w.run(turn+10*time.Second, w.within(10, 20))
+	w.wantOff("f2 f3")
+}
+
+func TestRestoreComesInStagesAndRecordsTheTimesOff(t *testing.T) {
+	w := newWorld(t, 100, 4, 4, 4, 15)
+	w.order(0, 27, 0)
+	w.run(59 * time.Second)
+	w.order(1, 0, 0)
+	for _, left := range []string{"f2 f3", "f3", ""} {
+		w.wantOff(left)
+		w.run(29 * time.Second)
+		w.wantOff(left)
+		w.run(time.Second)
+	}
+	var seconds []float64
+	for _, o := range w.desks[0].Ended {
+		seconds = append(seconds, o.GetOn().AsTime().Sub(o.GetOff().AsTime()).Seconds())
+	}
+	steps := len(w.saved)
+	if w.run(time.Hour); !slices.Equal(seconds, []float64{60, 60, 90, 120}) || len(w.saved) != steps {
+		t.Errorf("off for %v s, and %d steps after the end", seconds, len(w.saved)-steps)
+	}
+	w.wantView(0, 0, 0)
+}
+
+func TestLongSagClosesNothingAndEndsNoOrder(t *testing.T) {
+	w := newWorld(t, 100, tens(8)...)
+	w.order(0, 20, turn)
+	w.sag = true
+	w.run(2*turn - time.Second)
+	w.wantOff("f0 f1 f2 f3")
+	w.run(turn, w.within(40, 40))
+	w.wantView(0, 20, 40, "off for too long: f0, f1")
+	w.sag = false
+	w.run(30 * time.Second)
+	w.wantOff("f4 f5")
+}
+
+func TestAnyDeskGoesOnFromTheTalliesInMidRotation(t *testing.T) {
+	for name, replace := range map[string]func(*world){
+		"the standby": func(w *world) { w.desks[0] = nil },
+		"a restart":   func(w *world) { w.desks[1] = nil; w.start(0, w.desks[0].Memory) },
+		"a new disk":  func(w *world) { w.desks[0] = nil; w.start(1, desk.Memory{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 100, tens(8)...)
+			w.order(0, 20, turn)
+			w.run(turn)
+			w.wantOff("f0 f1 f2 f3")
+			replace(w)
+			w.run(desk.TakeOverAfter+2*time.Second, w.within(20, 40))
+			w.wantOff("f2 f3")
+			w.run(turn, w.within(20, 40))
+			w.wantOff("f4 f5")
+		})
+	}
+}
+
+func TestOrderLapsesWithoutAQuorumAndABlankDeskStillRestoresItInStages(t *testing.T) {
+	w := newWorld(t, 100, tens(6)...)
+	w.order(0, 20, turn)
+	w.stopped = true
+	w.run(step.Lapse)
+	w.stopped = false
+	w.run(2 * time.Hour)
+	w.wantOff("f0 f1")
+	w.wantView(0, 20, 20, "the order has lapsed", "off for too long: f0, f1")
+	w.start(1, desk.Memory{})
+	w.run(time.Minute)
+	w.wantView(1, 0, 20, "the order has lapsed")
+	w.order(1, 0, 0)
+	w.wantOff("f1")
+	w.run(time.Minute)
+	w.wantOff("")
+}
+
+func TestFeederThatDoesNotCloseIsNeverForgotten(t *testing.T) {
+	w := newWorld(t, 100, tens(6)...)
+	w.body.Feeders[0].LongestOff = time.Hour
+	w.order(0, 20, 0)
+	w.breakers[0].LockedOut = true
+	w.order(0, 0, 0)
+	w.run(time.Minute)
+	w.wantView(0, 0, 10, "failed to close: f0")
+	w.run(2 * time.Hour)
+	w.wantView(0, 0, 10, "failed to close: f0", "off for too long: f0")
+	w.start(1, desk.Memory{})
+	w.run(time.Minute)
+	w.wantView(1, 0, 10, "failed to close: f0", "off for too long: f0")
+	w.breakers[0].Position = report.Closed
+	w.report()
+	w.wantView(0, 0, 0)
+}
+
+func TestFeederThatACrewHasClosedIsReplacedAndNotTrippedAgain(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 20, 0)
+	w.breakers[0].Position = report.Closed
+	w.run(time.Hour)
+	w.wantOff("f1 f2")
+}
+
+func TestLiarSpeaksOnlyForItsOwnFeedersAndTwiceTheirLoad(t *testing.T) {
+	w := newWorld(t, 100, 5, 0, 10, 10, 10, 10)
+	w.gateways[0].lie = func(r *report.Report) {
+		if b := &r.Breakers[0]; b.Order != nil {
+			b.Order.MWBefore = new(math.MaxFloat64)
+		}
+		r.Breakers[0].MW = new(500.0)
+		r.Breakers = append(r.Breakers, report.Breaker{Name: "f2", Position: report.Open})
+	}
+	w.report()
+	w.order(0, 40, 0)
+	w.run(turn)
+	w.wantOff("f0 f2 f3 f4")
+	w.wantView(0, 40, 40)
+}
+
+func TestGatewayThatOnlyWatchesCountsOnlyIfAllDo(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.gateways[0].watchOnly = true
+	w.order(0, 20, 0)
+	w.run(time.Minute)
+	w.wantOff("f2 f3")
+
+	w = newWorld(t, 100, tens(4)...)
+	w.gateways[0].watchOnly, w.gateways[1].watchOnly = true, true
+	w.order(0, 20, 0)
+	w.run(time.Minute)
+	if w.wantView(0, 20, 20); !w.desks[0].View(w.now, false).GetWatchOnly() || !w.desks[0].Ongoing()[0].GetWatchOnly() {
+		t.Error("a drill passes for a real shed")
+	}
+}
+
+func TestDeskCarriesOutNoOrderThatTheTableForbids(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.desks[0].Saved(w.now, &step.Motion{Round: step.Round{Slot: 5, Opener: "d1", Proposer: "g0", Opened: w.now}, Step: step.Step{Order: step.Order{KW: 20_000}}})
+	w.run(time.Minute)
+	w.wantOff("")
+	for words, r := range map[string]*qmeshv1.OrderRequest{
+		"give mw": {}, "NaN MW": {Mw: new(math.NaN())}, "-1 MW": {Mw: new(-1.0)}, "1e-09 MW": {Mw: new(1e-9)}, "limit of 100 MW": {Mw: new(101.0)},
+		"shortest rotation": {Mw: new(1.0), RotateS: 59}, `group "x"`: {Mw: new(1.0), Groups: []string{"x"}},
+	} {
+		if _, _, err := w.desks[0].Plan("d0", r, w.now); err == nil || !strings.Contains(err.Error(), words) {
+			t.Errorf("got %v, want %q", err, words)
+		}
+	}
+}
+
+func TestStepFromAFastClockOutranksNoTrueOrder(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, 0)
+	w.now, w.ledger = w.now.Add(-24*time.Hour), step.Ledger{}
+	w.report()
+	w.wantView(0, 10, 10, "the order has lapsed")
+	w.order(0, 0, 0)
+	w.wantOff("")
+	w.wantView(1, 0, 0)
+}

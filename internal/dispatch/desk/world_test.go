@@ -1,0 +1,232 @@
+package desk_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+const perGateway = 2
+
+// world is two desks, and gateways that do just what a step says. Each second is a slot. Package gateway has the same stories with real ones.
+type world struct {
+	*testing.T
+	now      time.Time
+	body     manifest.Body
+	table    *step.Table
+	ledger   step.Ledger
+	saved    []*step.Motion
+	desks    [2]*desk.Desk
+	breakers []*breaker
+	gateways []*gateway
+	// stopped is set while there is no quorum.
+	sag, stopped bool
+}
+
+type breaker struct {
+	report.Breaker
+	mw    float64
+	stuck bool
+	// moves holds when the mesh has opened and closed it, in turn.
+	moves []time.Time
+}
+
+type gateway struct {
+	cut, watchOnly bool
+	step           uint64
+	lie            func(*report.Report)
+}
+
+// newWorld has feeders f0, f1 and so on with the given MW, of which 0 marks an exempt one, and the dispatchers d0 and d1.
+func newWorld(t *testing.T, limitMW uint64, mw ...float64) *world {
+	w := &world{T: t, now: time.Unix(1_800_000_000, 0), body: manifest.Body{Authorities: []manifest.Authority{{Name: "north"}}}}
+	b := &w.body
+	for i := range w.desks {
+		b.Hosts, b.Agents = append(b.Hosts, manifest.Host{Name: fmt.Sprint("d", i)}), append(b.Agents, manifest.Agent{Name: fmt.Sprint("d", i), Host: manifest.HostID(i)})
+		b.Grants = append(b.Grants, manifest.Grant{Agent: manifest.AgentID(i), LimitKW: 1000 * limitMW, AloneKW: 1000 * limitMW, Rotation: time.Minute})
+	}
+	for i, load := range mw {
+		if i%perGateway == 0 {
+			b.Agents, w.gateways = append(b.Agents, manifest.Agent{Name: fmt.Sprint("g", len(w.gateways))}), append(w.gateways, &gateway{})
+		}
+		name := fmt.Sprint("f", i)
+		b.Feeders = append(b.Feeders, manifest.Feeder{Name: name, UsualKW: uint64(1000 * load), Ordered: load > 0, Gateways: []manifest.AgentID{manifest.AgentID(len(b.Agents) - 1)}})
+		w.breakers = append(w.breakers, &breaker{Breaker: report.Breaker{Name: name, Position: report.Closed}, mw: load})
+	}
+	w.table = step.NewTable(b, "north")
+	w.start(0, desk.Memory{})
+	w.start(1, desk.Memory{})
+	w.report()
+	return w
+}
+
+func tens(n int) []float64 { return slices.Repeat([]float64{10}, n) }
+
+// start gives a desk a copy of a memory, and the last hour's steps one by one, from the newest.
+func (w *world) start(i int, memory desk.Memory) {
+	w.desks[i] = desk.New(w.table, []string{fmt.Sprint("d", i)}, stored(memory), w.now)
+	for _, m := range slices.Backward(w.saved) {
+		if w.now.Sub(m.Opened) < time.Hour {
+			w.desks[i].Saved(w.now, m)
+		}
+	}
+}
+
+func stored(memory desk.Memory) (read desk.Memory) {
+	if err := json.Unmarshal(tooltest.Must(json.Marshal(memory)), &read); err != nil {
+		panic(err)
+	}
+	return read
+}
+
+func (w *world) order(i int, mw float64, rotate time.Duration) *qmeshv1.OrderResponse {
+	w.Helper()
+	w.now = w.now.Add(time.Second)
+	first, plan, err := w.desks[i].Plan(fmt.Sprint("d", i), &qmeshv1.OrderRequest{Mw: &mw, RotateS: uint32(rotate.Seconds())}, w.now)
+	if err != nil {
+		w.Fatal(err)
+	}
+	w.propose(i, first)
+	return plan
+}
+
+func (w *world) propose(i int, s *step.Step) {
+	name := fmt.Sprint("d", i)
+	round := step.Round{Slot: uint64(w.now.Unix()), Opener: name, Proposer: name, Opened: w.now, Deadline: w.now, Expires: w.now.Add(step.ValidFor)}
+	m := tooltest.Must(step.Read(round, s.Body(), step.Options(), false))
+	if w.stopped {
+		return
+	}
+	if err := w.table.Vote(m, &w.ledger, false); err != nil {
+		w.Fatalf("an honest desk's step was refused: %v", err)
+	} else if w.table.Vote(m, &w.ledger, w.sag) != nil {
+		w.desks[i].Held()
+		return
+	}
+	w.ledger.Add(m)
+	w.saved = append(w.saved, m)
+	for _, d := range w.running() {
+		d.Saved(w.now, m)
+	}
+	for at, b := range w.breakers {
+		if g := w.gateways[at/perGateway]; !g.cut {
+			g.step = m.Slot
+			w.obey(b, m, m.Action(at))
+		}
+	}
+	w.report()
+}
+
+func (w *world) obey(b *breaker, m *step.Motion, action step.Action) {
+	order := &report.Order{Authority: "north", Slot: m.Slot, ID: desk.IDPrefix, Before: b.Position, MWBefore: &b.mw, Stage: report.Done}
+	move := func() { b.Position, b.Moved, b.moves = order.Wants, w.now, append(b.moves, w.now) }
+	switch {
+	case action == step.Trip:
+		b.Order, order.Wants, b.Hold, b.Alarm = order, report.Open, true, ""
+		if b.stuck {
+			b.Alarm, order.Stage = "missed", report.Sent
+		} else if b.Position == report.Closed {
+			b.Permit = true
+			move()
+		}
+	case action == step.Release && b.Hold:
+		b.Order, order.Wants, b.Hold, b.Alarm = order, report.Closed, false, ""
+		if b.Permit && !b.LockedOut {
+			move()
+		} else if b.Position == report.Open {
+			order.Stage = report.Barred
+		}
+		b.Permit = false
+	}
+}
+
+func (w *world) running() []*desk.Desk {
+	return slices.DeleteFunc(slices.Clone(w.desks[:]), func(d *desk.Desk) bool { return d == nil })
+}
+
+func (w *world) report() {
+	for i, g := range w.gateways {
+		r := &report.Report{Steps: map[string]uint64{"north": g.step}, WatchOnly: g.watchOnly}
+		for _, b := range w.breakers[i*perGateway : min(len(w.breakers), (i+1)*perGateway)] {
+			if b.MW = new(b.mw); b.Position == report.Open {
+				b.MW = new(0.0)
+			}
+			r.Breakers = append(r.Breakers, b.Breaker)
+		}
+		if g.lie != nil {
+			g.lie(r)
+		}
+		for _, d := range w.running() {
+			if !g.cut {
+				d.Reported(fmt.Sprint("g", i), r, w.now)
+			}
+		}
+	}
+}
+
+// run calls each check after every second.
+func (w *world) run(length time.Duration, checks ...func()) {
+	w.Helper()
+	for range length / time.Second {
+		if w.now = w.now.Add(time.Second); w.now.Second() == 0 {
+			w.report()
+		}
+		for i, d := range w.desks {
+			if d == nil {
+				continue
+			}
+			if next, _ := d.Next(w.now); next != nil {
+				w.propose(i, next)
+				break
+			}
+		}
+		for _, check := range checks {
+			check()
+		}
+	}
+}
+
+// off goes by the breakers, and by no report.
+func (w *world) off() (names string, mw float64) {
+	for _, b := range w.breakers {
+		if b.Position == report.Open {
+			names, mw = names+" "+b.Name, mw+b.mw
+		}
+	}
+	return strings.TrimSpace(names), mw
+}
+
+func (w *world) wantOff(want string) {
+	w.Helper()
+	if got, _ := w.off(); got != want {
+		w.Fatalf("%q are open, want %q\n%v", got, want, w.running()[0].View(w.now, false))
+	}
+}
+
+// within checks that the load off stays within bounds.
+func (w *world) within(least, most float64) func() {
+	return func() {
+		if names, mw := w.off(); mw < least || mw > most {
+			w.Fatalf("%v MW are off (%s), want %v to %v", mw, names, least, most)
+		}
+	}
+}
+
+// wantView checks the totals, and that each concern begins as given.
+func (w *world) wantView(i int, ordered, off float64, concerns ...string) {
+	w.Helper()
+	v := w.desks[i].View(w.now, false)
+	if v.GetOrderedMw() != ordered || v.GetOffMw() != off || !slices.EqualFunc(v.GetConcerns(), concerns, strings.HasPrefix) {
+		w.Fatalf("desk %d shows %v\nwant %v ordered, %v off and %q", i, v, ordered, off, concerns)
+	}
+}

@@ -1,0 +1,162 @@
+// Package dispatch runs a desk on a host for each authority in which the host has a dispatcher.
+// The desks are agents like any other: they reach the mesh only through the host's API, with those dispatchers' credentials.
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+// retryAfter is the pause after a part has failed. It lets a command that has borrowed a dispatcher's messages finish.
+const retryAfter = 5 * time.Second
+
+// Config describes a host's desks.
+type Config struct {
+	// Dispatchers holds the host's agents that have a grant, by name.
+	Dispatchers map[string]*client.Agent
+	// Manifest returns the newest. If it gives the host other grants, the caller makes a new Room.
+	Manifest func() *manifest.Manifest
+	// Dir is a folder for what the desks remember.
+	Dir string
+	Now func() time.Time
+	Log *slog.Logger
+}
+
+// Room is one host's desks. It is safe for concurrent use.
+type Room struct {
+	config Config
+	posts  map[string]*post
+}
+
+// New reads what the desks remember. It does not call the host.
+func New(config Config) *Room {
+	r := &Room{config: config, posts: map[string]*post{}}
+	m, local := config.Manifest(), map[manifest.AuthorityID][]string{}
+	for _, g := range m.Grants {
+		if name := m.Agents[g.Agent].Name; config.Dispatchers[name] != nil {
+			local[g.Authority] = append(local[g.Authority], name)
+		}
+	}
+	for id, dispatchers := range local {
+		r.posts[m.Authorities[id].Name] = newPost(config, id, dispatchers)
+	}
+	return r
+}
+
+// Run carries out orders until ctx ends.
+func (r *Room) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	persist := func(what string, run func(context.Context) error) {
+		running.Go(func() {
+			for err := run(ctx); ctx.Err() == nil; err = run(ctx) {
+				r.config.Log.Warn(what, "error", err)
+				pause(ctx, retryAfter)
+			}
+		})
+	}
+	readers := map[string][]*post{} // Gateways report to every dispatcher, and a desk needs one copy.
+	for _, p := range r.posts {
+		readers[p.dispatchers[0]] = append(readers[p.dispatchers[0]], p)
+		persist("a desk cannot follow the saved steps", p.follow)
+		running.Go(func() { p.lead(ctx) })
+		running.Go(func() { p.keep(ctx) })
+	}
+	for dispatcher, posts := range readers {
+		persist("a desk gets no reports", func(ctx context.Context) error { return collect(ctx, r.config.Dispatchers[dispatcher], posts) })
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// collect confirms only reports, so the sender of any other message is told that nobody has consumed it.
+func collect(ctx context.Context, dispatcher *client.Agent, posts []*post) error {
+	mail, err := dispatcher.Mail(client.MailOptions{Receive: true})
+	if err != nil {
+		return err
+	}
+	defer mail.Close()
+	for {
+		messages, err := mail.Receive(ctx)
+		if err != nil {
+			return err
+		}
+		for _, m := range messages {
+			r, err := report.Decode(m.Payload)
+			for i := 0; err == nil && i < len(posts); i++ {
+				posts[i].reported(m.From, r)
+			}
+			if err == nil || m.Gap > 0 {
+				mail.Confirm(m)
+			}
+		}
+	}
+}
+
+func (r *Room) post(authority string) (*post, error) {
+	if p := r.posts[authority]; p != nil {
+		return p, nil
+	}
+	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this host has dispatchers for %q, and none for %.80q", slices.Sorted(maps.Keys(r.posts)), authority))
+}
+
+// Order serves that call of DispatchService.
+func (r *Room) Order(ctx context.Context, dispatcher string, request *qmeshv1.OrderRequest) (*qmeshv1.OrderResponse, error) {
+	p, err := r.post(request.GetAuthority())
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Contains(p.dispatchers, dispatcher) {
+		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the manifest does not let %q give orders in %q", dispatcher, p.authority))
+	}
+	return p.order(ctx, dispatcher, request)
+}
+
+// Shedding serves that call of DispatchService.
+func (r *Room) Shedding(request *qmeshv1.SheddingRequest) (*qmeshv1.SheddingResponse, error) {
+	names, response := slices.Sorted(maps.Keys(r.posts)), &qmeshv1.SheddingResponse{}
+	if request.GetAuthority() != "" {
+		names = []string{request.GetAuthority()}
+	}
+	for _, name := range names {
+		p, err := r.post(name)
+		if err != nil {
+			return nil, err
+		}
+		response.Authorities = append(response.Authorities, p.view(request.GetAll()))
+	}
+	return response, nil
+}
+
+// Outages serves that call of DispatchService.
+func (r *Room) Outages(request *qmeshv1.OutagesRequest) (*qmeshv1.OutagesResponse, error) {
+	p, err := r.post(request.GetAuthority())
+	if err != nil {
+		return nil, err
+	}
+	all, err := p.outages()
+	if err != nil {
+		return nil, connect.NewError(connect.CodeDataLoss, errors.Join(errors.New("the record of outages cannot be read"), err))
+	}
+	return &qmeshv1.OutagesResponse{Outages: slices.DeleteFunc(all, func(o *qmeshv1.Outage) bool {
+		return o.GetOn() != nil && o.GetOn().AsTime().Before(request.GetSince().AsTime())
+	})}, nil
+}

@@ -1,0 +1,228 @@
+package dispatch
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/client/actuator"
+	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+const (
+	// lookEvery is the pause between two looks for a step that is due. So one step makes up for all that has failed together.
+	lookEvery = 500 * time.Millisecond
+	// decideWithin bounds the wait for a step's tally.
+	decideWithin = step.ValidFor
+)
+
+// notAgreed explains a tally that Switch has not won.
+func notAgreed(r *client.Result) error {
+	votes := r.GetVotes()
+	why := "Gateways abstain while they start, and other programs know no steps"
+	if votes[1] > 0 {
+		why = "Gateways hold any close during a sag or with a dead meter, and a step that another dispatcher's has overtaken"
+	}
+	return fmt.Errorf("only %d of %d voters agreed to the step, and %d voted to hold. %s. Each logs its reason", votes[0], r.GetElectorate(), votes[1], why)
+}
+
+// post joins one desk to its host.
+type post struct {
+	Config
+	authority   string
+	dispatchers []string
+	// proposing is held from a step's planning until its tally. caughtUp is closed once the saved steps have been read.
+	proposing, caughtUp chan struct{}
+	catchUp             func()
+	orders              atomic.Pointer[actuator.Actuator]
+	// files is held while outages move from the desk to their file.
+	files sync.Mutex
+
+	mu   sync.Mutex
+	desk *desk.Desk
+	// stepTrouble is why the last step that was due failed, and diskTrouble why the last save did.
+	stepTrouble, diskTrouble error
+}
+
+func newPost(config Config, id manifest.AuthorityID, dispatchers []string) *post {
+	m := config.Manifest()
+	p := &post{Config: config, authority: m.Authorities[id].Name, dispatchers: dispatchers, proposing: make(chan struct{}, 1), caughtUp: make(chan struct{})}
+	p.Dir, p.Log = filepath.Join(config.Dir, fmt.Sprintf("%.16s-%d", m.NetworkID(), id)), config.Log.With("desk", p.authority)
+	p.catchUp = sync.OnceFunc(func() { close(p.caughtUp) })
+	p.desk = desk.New(step.NewTable(&m.Body, p.authority), dispatchers, p.recall(), p.Now())
+	return p
+}
+
+// at gives a function the desk, with the newest table.
+func (p *post) at(use func(d *desk.Desk, now time.Time)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if m := p.Manifest(); m.Number != p.desk.Table.Manifest {
+		p.desk.Table = step.NewTable(&m.Body, p.authority)
+	}
+	use(p.desk, p.Now())
+}
+
+func (p *post) reported(from string, r *report.Report) {
+	p.at(func(d *desk.Desk, now time.Time) { d.Reported(from, r, now) })
+}
+
+func (p *post) saved(outcomes []*verify.Outcome) {
+	var steps []*step.Motion
+	for _, o := range outcomes {
+		if m, is := o.Step(); is {
+			steps = append(steps, m)
+		}
+	}
+	p.at(func(d *desk.Desk, now time.Time) { d.Saved(now, steps...) })
+}
+
+// follow gives the desk each verified step, from the last hour's on.
+func (p *post) follow(ctx context.Context) error {
+	state := filepath.Join(p.Dir, "orders.state")
+	if err := os.MkdirAll(p.Dir, 0o700); err != nil {
+		return err
+	}
+	orders, err := actuator.Open(actuator.Config{
+		Host: p.Dispatchers[p.dispatchers[0]], Network: p.Manifest().NetworkID().String(), Authority: p.authority, State: state,
+		Subject: func(o *verify.Outcome) (string, bool) { return "step", o.Winner == step.Switch && step.Is(o.Body) },
+		Seen:    p.saved, CaughtUp: p.catchUp, Missed: func(actuator.Order) {}, Saved: func(error) {}, Log: p.Log, Now: p.Now,
+	})
+	if errors.Is(err, actuator.ErrDamaged) { // It holds nothing that the tallies cannot give again.
+		return errors.Join(err, os.Remove(state))
+	} else if err != nil {
+		return err
+	}
+	p.orders.Store(orders)
+	return errors.Join(orders.Run(ctx, func(context.Context, actuator.Order) error { return nil }), orders.Close())
+}
+
+// takeTurn waits until the desk knows the saved steps, and none of its own is under way.
+func (p *post) takeTurn(ctx context.Context) (done func(), err error) {
+	select {
+	case <-p.caughtUp:
+	case <-ctx.Done():
+		return nil, errors.New("the host has not read the saved steps yet. Its log says why")
+	}
+	select {
+	case p.proposing <- struct{}{}:
+		return func() { <-p.proposing }, nil
+	case <-ctx.Done():
+		return nil, errors.New("an earlier step still waits for its tally. `qmesh status` says whether there is a quorum")
+	}
+}
+
+// lead proposes each step that is due, until ctx ends.
+func (p *post) lead(ctx context.Context) {
+	for wait := lookEvery; ctx.Err() == nil; pause(ctx, wait) {
+		wait = lookEvery
+		err := p.advance(ctx)
+		if err != nil && ctx.Err() == nil {
+			p.Log.Warn("a step of the order was not saved", "error", err)
+			wait = retryAfter
+		}
+		p.at(func(*desk.Desk, time.Time) { p.stepTrouble = err })
+	}
+}
+
+func (p *post) advance(ctx context.Context) error {
+	done, err := p.takeTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	var next *step.Step
+	var dispatcher string
+	var renewed time.Time
+	p.at(func(d *desk.Desk, now time.Time) {
+		next, dispatcher = d.Next(now)
+		renewed = d.Standing.Opened
+	})
+	if next == nil || p.orders.Load().Ageless(renewed) { // All clocks may have stood still in a blackout.
+		return nil
+	}
+	_, err = p.propose(ctx, dispatcher, next)
+	return err
+}
+
+// propose returns once the desk has the saved step.
+func (p *post) propose(ctx context.Context, dispatcher string, s *step.Step) (slot uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, decideWithin)
+	defer cancel()
+	agent := p.Dispatchers[dispatcher]
+	id, err := agent.Dated(ctx, p.authority, desk.IDPrefix+rand.Text()[:10])
+	if err != nil {
+		return 0, err
+	}
+	result, err := agent.Decide(ctx, &client.Proposal{
+		Authority: p.authority, Id: id, Body: s.Body(), Options: step.Options(), ValidForMs: uint32(step.ValidFor.Milliseconds()), Urgent: len(s.Open) > 0,
+	})
+	switch {
+	case errors.Is(err, client.ErrUncertain):
+		return 0, fmt.Errorf("the step's round has no outcome yet, and may still be saved: %w", err)
+	case err != nil:
+		return 0, err
+	case result.GetWinner() != step.Switch:
+		p.at(func(d *desk.Desk, _ time.Time) { d.Held() })
+		return 0, notAgreed(result)
+	}
+	p.Log.Info("step saved", "slot", result.GetSlot(), "dispatcher", dispatcher, "ordered_mw", step.MW(s.Order.KW), "opens", len(s.Open), "keeps", len(s.Keep))
+	for known := uint64(0); ctx.Err() == nil; pause(ctx, 5*time.Millisecond) {
+		if p.at(func(d *desk.Desk, _ time.Time) { known = d.Standing.Slot }); known >= result.GetSlot() {
+			break
+		}
+	}
+	return result.GetSlot(), nil
+}
+
+func (p *post) order(ctx context.Context, dispatcher string, request *qmeshv1.OrderRequest) (plan *qmeshv1.OrderResponse, err error) {
+	waiting, cancel := context.WithTimeout(ctx, decideWithin)
+	defer cancel()
+	done, err := p.takeTurn(waiting)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	defer done()
+	var first *step.Step
+	if p.at(func(d *desk.Desk, now time.Time) { first, plan, err = d.Plan(dispatcher, request, now) }); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if request.GetUnseen() || request.GetConfirm() == plan.GetDigest() {
+		if plan.Slot, err = p.propose(ctx, dispatcher, first); err != nil {
+			return nil, connect.NewError(connect.CodeAborted, err)
+		}
+	}
+	return plan, nil
+}
+
+func (p *post) view(all bool) (v *qmeshv1.SheddingView) {
+	p.at(func(d *desk.Desk, now time.Time) {
+		v = d.View(now, all)
+		if p.stepTrouble != nil {
+			v.Concerns = append(v.Concerns, "the next step is not saved: "+p.stepTrouble.Error())
+		}
+		if p.diskTrouble != nil {
+			v.Concerns = append(v.Concerns, "the times off cannot be written to disk: "+p.diskTrouble.Error())
+		}
+	})
+	select {
+	case <-p.caughtUp:
+	default:
+		v.Settled, v.Concerns = false, append(v.Concerns, "this host has not read the saved steps yet, so there may be a newer order")
+	}
+	return v
+}

@@ -1,0 +1,20 @@
+package change
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	orders "github.com/quarantine-mesh/qmesh/internal/format/step"
+)
+
+// checkGrants refuses one under which no order could be given.
+func checkGrants(b *manifest.Body) error {
+	const longestPeriod = orders.ValidFor / 3
+	for _, g := range b.Grants {
+		if len(g.Approvers) > 0 {
+			return refuse("dispatcher %q needs a second person's approval, and this release cannot take one: lower its limit instead", b.Agents[g.Agent].Name)
+		}
+		if a := &b.Authorities[g.Authority]; a.MaxValidity < orders.Lapse || a.Period > longestPeriod {
+			return refuse("authority %q has a dispatcher, so it needs a max_validity of %v or more, and a period of %v or less", a.Name, orders.Lapse, longestPeriod)
+		}
+	}
+	return nil
+}

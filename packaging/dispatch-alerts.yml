@@ -1,0 +1,36 @@
+# Prometheus alert rules for orders to shed load. Scrape the host of every dispatcher: each has the whole result.
+groups:
+  - name: qmesh-dispatch
+    interval: 10s
+    rules:
+      - alert: QmeshShedFallsShort
+        # Making up for a silent gateway takes about 15 s.
+        expr: qmesh_dispatch_ordered_megawatts - qmesh_dispatch_off_megawatts > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanize }} MW of the order in {{ $labels.authority }} are not off"
+          runbook: docs/dispatch.md#when-something-fails
+
+      - alert: QmeshFeederFailed
+        expr: max by (authority, feeder, trouble) (qmesh_dispatch_feeder_trouble{trouble!="silent"})
+        labels: {severity: page}
+        annotations:
+          summary: "Feeder {{ $labels.feeder }} in {{ $labels.authority }}: {{ $labels.trouble }}"
+          runbook: docs/dispatch.md#when-something-fails
+
+      - alert: QmeshFeederSilent
+        # A host that has just started waits up to a minute for reports.
+        expr: max by (authority, feeder) (qmesh_dispatch_feeder_trouble{trouble="silent"})
+        for: 90s
+        labels: {severity: page}
+        annotations:
+          summary: "No gateway says where feeder {{ $labels.feeder }} in {{ $labels.authority }} stands"
+          runbook: docs/dispatch.md#when-something-fails
+
+      - alert: QmeshOrderLapsed
+        expr: max by (authority) (qmesh_dispatch_lapsed) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The order in {{ $labels.authority }} has lapsed, and its feeders stay as they are"
+          runbook: docs/dispatch.md#with-no-quorum

@@ -1,0 +1,35 @@
+rule_files: [dispatch-alerts.yml]
+evaluation_interval: 10s
+tests:
+  - interval: 20s
+    input_series:
+      - {series: 'qmesh_dispatch_ordered_megawatts{authority="north"}', values: 40x9}
+      - {series: 'qmesh_dispatch_off_megawatts{authority="north"}', values: 0 41 41 26.5x6}
+      - {series: 'qmesh_dispatch_lapsed{authority="north"}', values: 0x5 1x3}
+      - {series: 'qmesh_dispatch_feeder_trouble{authority="north", feeder="Mill 1", trouble="too_long", instance="a"}', values: 1x9}
+      - {series: 'qmesh_dispatch_feeder_trouble{authority="north", feeder="Mill 1", trouble="too_long", instance="b"}', values: 1x9}
+      - {series: 'qmesh_dispatch_feeder_trouble{authority="north", feeder="Mill 2", trouble="silent"}', values: 1x9}
+    alert_rule_test:
+      - {eval_time: 50s, alertname: QmeshShedFallsShort}
+      - {eval_time: 50s, alertname: QmeshOrderLapsed}
+      - {eval_time: 70s, alertname: QmeshFeederSilent}
+      - eval_time: 10s
+        alertname: QmeshFeederFailed
+        exp_alerts:
+          - exp_labels: {severity: page, authority: north, feeder: Mill 1, trouble: too_long}
+            exp_annotations: {summary: "Feeder Mill 1 in north: too_long", runbook: "docs/dispatch.md#when-something-fails"}
+      - eval_time: 100s
+        alertname: QmeshShedFallsShort
+        exp_alerts:
+          - exp_labels: {severity: page, authority: north}
+            exp_annotations: {summary: 13.5 MW of the order in north are not off, runbook: "docs/dispatch.md#when-something-fails"}
+      - eval_time: 100s
+        alertname: QmeshFeederSilent
+        exp_alerts:
+          - exp_labels: {severity: page, authority: north, feeder: Mill 2}
+            exp_annotations: {summary: No gateway says where feeder Mill 2 in north stands, runbook: "docs/dispatch.md#when-something-fails"}
+      - eval_time: 130s
+        alertname: QmeshOrderLapsed
+        exp_alerts:
+          - exp_labels: {severity: page, authority: north}
+            exp_annotations: {summary: "The order in north has lapsed, and its feeders stay as they are", runbook: "docs/dispatch.md#with-no-quorum"}
