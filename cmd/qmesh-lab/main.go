@@ -28,6 +28,7 @@ func execute(ctx context.Context, args []string) (status int) {
 	root.AddCommand(
 		newDemoCommand(&status),
 		newGridCommand(),
+		newDispatchCommand(),
 		newRunCommand(&status),
 		newDrawCommand(),
 		newCheckCommand(&status),

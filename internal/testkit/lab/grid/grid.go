@@ -1,5 +1,5 @@
-// Package grid is a demonstration from measurement to breaker: a simulated grid, and at each
-// substation a Modbus RTU, a gateway and a host process. One substation is in an intruder's hands.
+// Package grid holds two demonstrations, of an automatic shed and of a dispatcher's: a simulated grid, and at each
+// substation an RTU, a gateway and a host process. One substation is in an intruder's hands.
 package grid
 
 import (
@@ -8,21 +8,13 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
-	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
-	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
-	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -36,13 +28,11 @@ const (
 )
 
 type demo struct {
-	out     io.Writer
-	network *setup.Network
-	power   power
-	tripped atomic.Pointer[time.Time]
-	proved  atomic.Bool
-	// undo ends what has been started, last first.
-	undo     []func() error
+	hosts
+	out      io.Writer
+	power    power
+	tripped  atomic.Pointer[time.Time]
+	proved   atomic.Bool
 	printing sync.Mutex
 }
 
@@ -51,22 +41,18 @@ type demo struct {
 func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, waitLimit)
 	defer cancel()
-	d := &demo{out: out, power: power{hertz: nominalHertz}}
-	defer func() {
-		for _, undo := range slices.Backward(d.undo) {
-			err = errors.Join(err, undo())
-		}
-	}()
+	d := &demo{hosts: hosts{dir: dir}, out: out, power: power{hertz: nominalHertz}}
+	defer func() { err = errors.Join(err, d.Close()) }()
 	fmt.Fprintf(out, "%d substations, each with a Modbus RTU, a gateway and a host.\nAn intruder holds %s: its meter will ask for 100 MW, and its host will sign two ballots.\n", len(substations), substations[liar].name)
-	if err := d.build(ctx, dir); err != nil {
+	if err := d.build(ctx); err != nil {
 		return err
 	}
-	observer, err := d.awaitHosts(ctx, dir)
+	conns, err := d.awaitReady(ctx)
 	if err != nil {
 		return err
 	}
 	told := make(chan error, 1)
-	go func() { told <- d.narrate(ctx, observer) }()
+	go func() { told <- d.narrate(ctx, conns[0].Agent(d.network.Credential(0))) }()
 
 	d.tripped.Store(new(time.Now()))
 	d.power.generate(-firstMW)
@@ -80,7 +66,7 @@ func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 	d.awaitShed(ctx, feederMW, "close")
 	field.Sleep(ctx, afterwards)
 	cancel()
-	return errors.Join(<-told, d.judge(dir))
+	return errors.Join(<-told, d.judge())
 }
 
 func (d *demo) say(format string, args ...any) {
@@ -104,27 +90,6 @@ func (d *demo) awaitShed(ctx context.Context, mw int, verb string) {
 		}
 	}
 	d.say("%s %s their breakers: %d MW is shed", strings.Join(moved, ", "), verb, mw)
-}
-
-// awaitHosts returns an agent of an honest host, once every host is able to vote.
-func (d *demo) awaitHosts(ctx context.Context, dir string) (observer *client.Agent, err error) {
-	for i, s := range slices.Backward(substations[:]) {
-		conn, err := client.Dial("unix:" + setup.HostFolder(dir, s.name).Path("api.sock"))
-		if err != nil {
-			return nil, err
-		}
-		context.AfterFunc(ctx, conn.Close)
-		observer = conn.Agent(d.network.Credential(manifest.AgentID(i)))
-		viewer := client.Service(conn, credential.FirstViewer(d.network.Secrets[i]), qmeshv1connect.NewOperatorServiceClient)
-		for ready := false; !ready; {
-			if !field.Sleep(ctx, lookEvery) {
-				return nil, fmt.Errorf("host %s is not ready: %w", s.name, ctx.Err())
-			}
-			answer, err := viewer.Ready(ctx, connect.NewRequest(&qmeshv1.ReadyRequest{}))
-			ready = err == nil && answer.Msg.GetReady()
-		}
-	}
-	return observer, nil
 }
 
 // narrate tells of tallies and proofs, by their evidence alone, until ctx ends.
@@ -175,8 +140,8 @@ func describe(o *verify.Outcome) string {
 	return fmt.Sprintf("%s asks %s. The votes: %s\n         the tally verifies, and orders %s", o.Opener, question, strings.Join(votes, ", "), order)
 }
 
-func (d *demo) judge(dir string) error {
-	log, err := os.ReadFile(setup.HostFolder(dir, substations[lockedOut].name).Path("gateway.log"))
+func (d *demo) judge() error {
+	log, err := os.ReadFile(d.Folder(lockedOut).Path("gateway.log"))
 	if !strings.Contains(string(log), "alarm=held_back") {
 		err = errors.Join(err, fmt.Errorf("%s raised no alarm for its lockout", substations[lockedOut].name))
 	}

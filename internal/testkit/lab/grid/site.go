@@ -5,22 +5,15 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"math/rand/v2"
 	"os"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/gateway"
-	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/emulate"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/rtu"
 )
 
@@ -44,18 +37,13 @@ const (
 )
 
 // build makes the network and its folders, and starts every substation.
-func (d *demo) build(ctx context.Context, dir string) (err error) {
+func (d *demo) build(ctx context.Context) (err error) {
 	ip := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 	body := manifest.Body{Authorities: []manifest.Authority{{Name: authority, Period: period}}}
 	main := &body.Authorities[0]
 	for i, s := range substations {
-		port, err := hostproc.ReservePort()
-		if err != nil {
-			return err
-		}
-		d.undo = append(d.undo, port.Close)
 		id := manifest.HostID(i)
-		body.Hosts = append(body.Hosts, manifest.Host{Name: s.name, Address: port.Address})
+		body.Hosts = append(body.Hosts, manifest.Host{Name: s.name})
 		body.Agents = append(body.Agents, manifest.Agent{Name: s.name, Host: id})
 		for hop := range 2 {
 			body.Links = append(body.Links, manifest.Link{A: id, B: manifest.HostID((i + hop + 1) % len(substations))})
@@ -65,48 +53,19 @@ func (d *demo) build(ctx context.Context, dir string) (err error) {
 			main.Openers, main.Proposers = append(main.Openers, id), append(main.Proposers, manifest.AgentID(i))
 		}
 	}
-	d.network, err = setup.Build(keys.Standard, keys.NewSecret().Signing, body)
-	if err != nil {
-		return err
-	}
-	if err := d.network.Write(dir); err != nil {
-		return err
-	}
-	meter, err := hostproc.NewMeter(len(substations))
-	if err != nil {
-		return err
-	}
-	d.undo = append(d.undo, meter.Close)
-	for i := range substations {
-		if err := errors.Join(d.startHost(dir, i, meter), d.startGateway(ctx, dir, i, ip)); err != nil {
-			return err
+	err = d.start(body, func(config *hostproc.Config) {
+		if config.Host == liar {
+			lie(config)
 		}
-	}
-	return nil
-}
-
-func (d *demo) startHost(dir string, i int, meter *hostproc.Meter) error {
-	folder, m := setup.HostFolder(dir, substations[i].name), d.network.Chain.Latest()
-	config := hostproc.Config{Dir: string(folder), Host: i, Listen: m.Hosts[i].Address, Socket: folder.Path("api.sock"), LogBudgetMiB: 16, Corruptible: i == liar}
-	for peer := range substations {
-		config.State.Peers = append(config.State.Peers, emulate.Peer{Host: peer})
-	}
-	if i == liar {
-		config.State.Attacks = []hostproc.Attack{{Event: scenario.Event{Do: scenario.EquivocateBallot}}}
-	}
-	process, err := hostproc.Start(config, meter, folder.Path("host.log"), func(hostproc.Report) {})
-	if err == nil {
-		d.undo = append(d.undo, func() error {
-			process.Signal(syscall.SIGKILL)
-			<-process.Exited()
-			return nil
-		})
+	})
+	for i := 0; err == nil && i < len(substations); i++ {
+		err = d.startGateway(ctx, i, ip)
 	}
 	return err
 }
 
-// startGateway runs what qmesh-gateway runs, from a file, against an RTU on a real socket.
-func (d *demo) startGateway(ctx context.Context, dir string, i int, ip string) error {
+// startGateway runs a gateway against an RTU on a real socket.
+func (d *demo) startGateway(ctx context.Context, i int, ip string) error {
 	address, err := rtu.FreeAddress(ip)
 	if err != nil {
 		return err
@@ -127,27 +86,15 @@ func (d *demo) startGateway(ctx context.Context, dir string, i int, ip string) e
 	if err != nil {
 		return err
 	}
-	folder := setup.HostFolder(dir, substations[i].name)
+	folder := d.Folder(i)
 	text := strings.NewReplacer("{network}", d.identity(), "{rtu}", address, "{threshold}", strconv.Itoa((i+1)*feederMW)).Replace(gatewayFile)
-	log, err := os.Create(folder.Path("gateway.log"))
-	d.undo = append(d.undo, stopRTU, log.Close)
-	err = errors.Join(err, os.WriteFile(folder.Path("gateway.toml"), []byte(text), 0o600),
+	d.undo = append(d.undo, stopRTU)
+	err = errors.Join(os.WriteFile(folder.Path("gateway.toml"), []byte(text), 0o600),
 		os.WriteFile(folder.Path("agent.credential"), []byte(d.network.Credential(manifest.AgentID(i))), 0o600))
 	if err != nil {
 		return err
 	}
-	g, err := gateway.Load(folder.Path("gateway.toml"), slog.New(slog.NewTextHandler(log, nil)))
-	if err != nil {
-		return err
-	}
-	running, stop := context.WithCancel(ctx)
-	ended := make(chan error, 1)
-	go func() { ended <- g.Run(running) }()
-	d.undo = append(d.undo, func() error {
-		stop()
-		return <-ended
-	})
-	return nil
+	return d.runGateway(ctx, i)
 }
 
 // meterError is 0 until the generator trips, so that the intruder strikes with the event.
@@ -157,5 +104,3 @@ func (d *demo) meterError(i int) float64 {
 	}
 	return substations[i].meterError
 }
-
-func (d *demo) identity() string { return d.network.Chain.Latest().NetworkID().String() }

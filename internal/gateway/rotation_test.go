@@ -1,0 +1,236 @@
+package gateway
+
+import (
+	"context"
+	flags "flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/dnp3"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	driver "github.com/quarantine-mesh/qmesh/internal/gateway/field/dnp3"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/rtu"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/utility"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
+)
+
+var (
+	firstRotation = flags.Uint64("rotation-seed", 1, "the seed of the first drawn rotation")
+	rotations     = flags.Uint64("rotations", 2, "how many rotations to draw")
+)
+
+// wholeUtility is real hosts, desks, gateways and DNP3 RTUs on a fake clock.
+type wholeUtility struct {
+	*testing.T
+	utility.Utility
+	mesh  *hosttest.Mesh
+	yards []*yard
+	desks []qmeshv1connect.DispatchServiceClient
+	// down is the host that is stopped, if any. sagSince is zero at 60 Hz.
+	down          string
+	sagSince      time.Time
+	trips, closes int
+}
+
+// yard is one substation.
+type yard struct {
+	*rtu.DNP3
+	machine *site
+	stop    func()
+	// judged counts the controls that have been judged. open and byMesh say where each breaker stood after those, and whether a trip had put it there.
+	judged              int
+	open, byMesh, stuck map[int]bool
+}
+
+func newWholeUtility(t *testing.T) *wholeUtility {
+	u := &wholeUtility{T: t, Utility: utility.Utility{Substations: 5, Breakers: 4, LimitMW: 60, Period: time.Second, ShortestRotation: 20 * time.Second}}
+	u.mesh = hosttest.Start(t, tooltest.Must(u.Body(t.TempDir(), slices.Repeat([]string{"127.0.0.1"}, u.Substations))))
+	for i := range u.Substations {
+		path := tooltest.Must(u.WriteGateway(u.mesh.Network, i, u.mesh.Folder(u.Substation(i))))
+		y := &yard{DNP3: u.RTU(i), open: map[int]bool{}, byMesh: map[int]bool{}, stuck: map[int]bool{}}
+		y.machine = &site{bench: &bench{t: t, locks: map[string]*site{}}, booted: time.Now(), path: path}
+		u.yards = append(u.yards, y)
+		u.mesh.AwaitReady(u.Substation(i))
+		u.startGateway(y)
+		t.Cleanup(func() { y.stop() })
+	}
+	for _, name := range utility.Dispatchers {
+		conn, credential := u.mesh.Dial(name)
+		u.desks = append(u.desks, client.Service(conn, credential, qmeshv1connect.NewDispatchServiceClient))
+	}
+	time.Sleep(5 * time.Second)
+	return u
+}
+
+func (u *wholeUtility) startGateway(y *yard) {
+	protocols := map[string]func(field.Settings) (field.Device, error){"dnp3": (&driver.Masters{Dial: y.Dial}).New}
+	g := tooltest.Must(loadWith(y.machine.path, slog.New(slog.NewTextHandler(y.machine.bench, nil)), protocols))
+	g.machine = y.machine
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { tooltest.Must(0, g.Run(ctx)) })
+	y.stop = func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (u *wholeUtility) order(centre int, mw float64) error {
+	_, err := u.desks[centre].Order(hosttest.Context(u.T), connect.NewRequest(&qmeshv1.OrderRequest{
+		Authority: utility.Authority, Mw: &mw, RotateS: 20, StageS: 2, Give: &qmeshv1.OrderRequest_Unseen{Unseen: true},
+	}))
+	return err
+}
+
+func (u *wholeUtility) view(centre int) *qmeshv1.SheddingView {
+	return tooltest.Must(u.desks[centre].Shedding(hosttest.Context(u.T), connect.NewRequest(&qmeshv1.SheddingRequest{}))).Msg.GetAuthorities()[0]
+}
+
+// judge goes through the controls that the RTUs have had since the last call. It comes before each change to the equipment.
+func (u *wholeUtility) judge() {
+	for i, y := range u.yards {
+		for _, c := range y.Controls()[y.judged:] {
+			b, closes := int(c.Index), c.Code == dnp3.Close
+			switch name := u.Feeder(i, b); {
+			case b == 0:
+				u.Errorf("%v: %s is exempt, and got a command", c.At, name)
+			case closes && y.open[b] && !y.byMesh[b]:
+				u.Errorf("%v: %s was closed, and the mesh had not opened it", c.At, name)
+			case closes && !u.sagSince.IsZero() && c.At.Sub(u.sagSince) > 2*time.Second:
+				u.Errorf("%v: %s was closed in a sag", c.At, name)
+			}
+			switch y.judged++; {
+			case y.stuck[b] || y.open[b] != closes:
+			case closes:
+				y.open[b], y.byMesh[b], u.closes = false, false, u.closes+1
+			default:
+				y.open[b], y.byMesh[b], u.trips = true, true, u.trips+1
+			}
+		}
+	}
+}
+
+// replace stops a host, or none, and starts the one that was stopped.
+func (u *wholeUtility) replace(host string, wipe bool) {
+	if u.down != "" {
+		u.mesh.Start(u.down)
+		u.mesh.AwaitCaughtUp(u.down)
+	}
+	if u.down = host; host != "" {
+		u.mesh.Stop(host)
+	}
+	if wipe {
+		u.mesh.Wipe(host)
+		tooltest.Must(0, os.RemoveAll(u.mesh.Folder(host).Path("dispatch")))
+	}
+}
+
+// forge proposes a step that sheds a hospital, or one that passes the limit, with a dispatcher's stolen credential.
+func (u *wholeUtility) forge(centre int, hospital bool) {
+	s := step.Step{Order: step.Order{KW: 1000}, After: 1 << 60, Open: []int{u.Breakers}}
+	if !hospital {
+		s.Open = []int{1, 2, 3, 5, 6, 7, 9, 10, 11, 13, 14, 15, 17}
+	}
+	ctx, cancel := context.WithTimeout(u.Context(), 10*time.Second)
+	defer cancel()
+	thief := u.mesh.Agent(utility.Dispatchers[centre])
+	id, _ := thief.Dated(ctx, utility.Authority, "step/forged") // Its host may be down.
+	result, _ := thief.Decide(ctx, &client.Proposal{Authority: utility.Authority, Id: id, Body: s.Body(), Options: step.Options(), ValidForMs: 30_000})
+	if result.GetWinner() == step.Switch {
+		u.Errorf("the voters agreed to %s", s.Body())
+	}
+}
+
+func (u *wholeUtility) strike(draw *rand.Rand) {
+	centre, i, b, coin := draw.IntN(2), draw.IntN(u.Substations), 1+draw.IntN(u.Breakers-1), draw.IntN(2) == 0
+	y := u.yards[i]
+	faults := []struct {
+		name string
+		do   func()
+	}{
+		{"a new order", func() { _ = u.order(centre, float64(10*draw.IntN(4))) }}, // It may fail: only the breakers are judged.
+		{"a centre is lost", func() { u.replace(utility.Centres[centre], coin) }},
+		{"a gateway is cut off from the mesh", func() { u.replace(u.Substation(i), false) }},
+		{"all hosts run", func() { u.replace("", false) }},
+		{"a gateway restarts", func() { y.stop(); time.Sleep(time.Duration(draw.IntN(15)) * time.Second); u.startGateway(y) }},
+		{"a breaker sticks or is freed", func() { y.stuck[b] = !y.stuck[b]; y.Stick(b, y.stuck[b]) }},
+		{"a crew switches", func() { y.Move(b, y.open[b]); y.open[b], y.byMesh[b] = !y.Closed(b), false }},
+		{"the frequency changes", func() { u.setSag(u.sagSince.IsZero() && coin) }},
+		{"a thief proposes", func() { u.forge(centre, coin) }},
+	}
+	fault := faults[draw.IntN(len(faults))]
+	u.judge()
+	u.Logf("%s: %s (centre %d, %s, %v)", time.Now().Format(time.TimeOnly), fault.name, centre, u.Feeder(i, b), coin)
+	fault.do()
+}
+
+func (u *wholeUtility) setSag(sag bool) {
+	hertz := 60.0
+	if u.sagSince = (time.Time{}); sag {
+		hertz, u.sagSince = 59.2, time.Now()
+	}
+	for _, y := range u.yards {
+		y.SetFrequency(hertz)
+	}
+}
+
+func TestDrawnRotationsCloseOnlyWhatTheyOpenedSpareHospitalsAndForgetNoFeeder(t *testing.T) {
+	tooltest.Slow(t)
+	for seed := *firstRotation; seed < *firstRotation+*rotations; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			hosttest.Test(t, func(t *testing.T) { playRotation(newWholeUtility(t), rand.New(rand.NewPCG(seed, 0))) })
+		})
+	}
+}
+
+func playRotation(u *wholeUtility, draw *rand.Rand) {
+	tooltest.Must(0, u.order(0, 20))
+	time.Sleep(30 * time.Second)
+	if u.judge(); u.closes == 0 || u.view(1).GetOffMw() < 20 {
+		u.Fatalf("with no fault, %d breakers have closed again, and the standby shows %v", u.closes, u.view(1))
+	}
+	for range 16 {
+		u.strike(draw)
+		time.Sleep(3*time.Second + time.Duration(draw.IntN(15_000))*time.Millisecond)
+	}
+	u.judge()
+	u.setSag(false)
+	u.replace("", false)
+	time.Sleep(45 * time.Second)
+	if err := u.order(draw.IntN(2), 0); err != nil {
+		u.Fatal(err)
+	}
+	time.Sleep(45 * time.Second)
+	u.judge()
+	left := 0
+	for centre := range u.desks {
+		v := u.view(centre)
+		for i, y := range u.yards {
+			for b, open := range y.byMesh {
+				paged := slices.ContainsFunc(v.GetFeeders(), func(f *qmeshv1.FeederView) bool {
+					return f.GetName() == u.Feeder(i, b) && f.GetState() == qmeshv1.FeederView_STATE_FAILED_TO_CLOSE
+				})
+				if open && !paged {
+					u.Errorf("%s is forgotten: centre %d shows %v\n%s", u.Feeder(i, b), centre, v, y.machine.logged())
+				} else if open && centre == 0 {
+					left++
+				}
+			}
+		}
+	}
+	u.Logf("%d trips, %d closes, and %d feeders that are left to a person: %v", u.trips, u.closes, left, u.view(0).GetFeeders())
+}
