@@ -128,14 +128,13 @@ func (p *post) takeTurn(ctx context.Context) (done func(), err error) {
 
 // lead proposes each step that is due, until ctx ends.
 func (p *post) lead(ctx context.Context) {
-	for wait := lookEvery; ctx.Err() == nil; pause(ctx, wait) {
-		wait = lookEvery
+	for ; ctx.Err() == nil; pause(ctx, lookEvery) {
 		err := p.advance(ctx)
+		p.at(func(*desk.Desk, time.Time) { p.stepTrouble = err })
 		if err != nil && ctx.Err() == nil {
 			p.Log.Warn("a step of the order was not saved", "error", err)
-			wait = retryAfter
+			pause(ctx, retryAfter)
 		}
-		p.at(func(*desk.Desk, time.Time) { p.stepTrouble = err })
 	}
 }
 

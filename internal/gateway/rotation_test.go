@@ -103,7 +103,7 @@ func (u *wholeUtility) view(centre int) *qmeshv1.SheddingView {
 func (u *wholeUtility) judge() {
 	for i, y := range u.yards {
 		for _, c := range y.Controls()[y.judged:] {
-			b, closes := int(c.Index), c.Code == dnp3.Close
+			b, closes := c.Index, c.Code == dnp3.Close
 			switch name := u.Feeder(i, b); {
 			case b == 0:
 				u.Errorf("%v: %s is exempt, and got a command", c.At, name)
