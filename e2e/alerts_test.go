@@ -31,6 +31,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -274,6 +275,13 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	runUntilEnd(t, clone)
 	await("QmeshAuthorityQuiet", "QmeshAgentsSilent", "QmeshRoundsUndecided", "QmeshRoundsNearDeadline", "QmeshClockWrong", "QmeshDiskStuck", "QmeshDiskFilling", "QmeshTwin")
 
+	mesh.Do("b", func(n *node.Node) { // As if it had copied a second tally of an id.
+		log := n.Rounds.History.Log(0)
+		known := n.Rounds.History.Known(0, 0, 100)
+		again := *known[slices.IndexFunc(known, func(r round.Result) bool { return r.State == round.Saved })].Record
+		again.Slot.Number -= 100
+		log.Keep(&again, nil)
+	})
 	mesh.Stop("j")
 	mesh.Stop("k")
 	mesh.Convict("d", "a")

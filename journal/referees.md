@@ -76,6 +76,16 @@ To make every first start wait for all voters would end the second way too. It w
 Two ways are left, and each needs the faults of N1 and one more. The clocks are put back past the tally *before* the restored voter starts: it then sees a plain restart and a new date.
 Or a whole folder is restored from before its first start, and says that it has never run.
 
+A second model tried to break the first of these. In one history C is dead, B has restarted, and the id is new. In the other A, B and C saved it under clocks that were ahead, while D was cut off. B and D see the same bytes in both.
+
+| Try | Why it does not end the limit |
+| --- | --- |
+| B waits for its referees, whatever the date | In the first history three honest voters of four then save nothing |
+| D, which saw its own clock go back, wants referees for the dates that come again | D's clock need not have been wrong. Where it was, a step back of four hours beside a dead voter would stop all rounds for as long |
+| The date names the voters' incarnations, so that an id shows that it was made after B's start | That does tell the ids apart. But B also gives the *slot* a second tally when its time comes, under any new id, and gateways could no longer make one id without talking |
+
+So B counts as a second liar, and the limit holds. It needs 3f+1 voters: with one more, two quorums share an honest holder. A host that comes to hold both tallies pages.
+
 The simulator owes a round to an undated id only if every host is well. When it was made to owe one wherever the referees could be heard, 9 of 3,000 schedules failed.
 In the three that were read, a colluder was a relay, and 6 s into the calm a restarted opener had yet to hear a referee. That stricter check waits for a quicker way round such relays.
 

@@ -92,6 +92,13 @@ groups:
           summary: "The new electorate of authority {{ $labels.authority }} has not taken over, and the old one's orders may not be obeyed"
           runbook: docs/runbook.md#a-handover-waits
 
+      - alert: QmeshTallyInConflict
+        expr: min by (authority) (qmesh_authority_conflict_slot > 0)
+        labels: {severity: page}
+        annotations:
+          summary: 'The tally in slot {{ $value | printf "%.0f" }} of authority {{ $labels.authority }} is void, or its id was saved twice'
+          runbook: docs/runbook.md#a-tally-is-in-conflict
+
       - alert: QmeshHostQuarantined
         expr: max by (host) (qmesh_host_quarantined)
         labels: {severity: page}

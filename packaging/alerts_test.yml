@@ -113,3 +113,16 @@ tests:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{alertname="QmeshCulpritUnsettled",severity="page"}', value: 1}]
+
+  - name: one host that holds a voided tally pages, and names its slot
+    interval: 1m
+    input_series:
+      - {series: 'qmesh_authority_conflict_slot{authority="north",instance="a"}', values: 899704512x5}
+    alert_rule_test:
+      - alertname: QmeshTallyInConflict
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {authority: north, severity: page}
+            exp_annotations:
+              summary: The tally in slot 899704512 of authority north is void, or its id was saved twice
+              runbook: docs/runbook.md#a-tally-is-in-conflict

@@ -10,4 +10,4 @@ what the override is for. So both terms can save in a slot after the new start. 
 **Cost.** See FH12.
 
 **A model-made second reading** tried a wait for the old voters, which never ends if they are dead, and a lease that the office must renew. The lease would end it, but would stop a joined quorum that is cut off from the office, and that must keep voting.
-So the limit holds. The voided tally is marked, and no alert names it.
+So the limit holds. The voided tally is marked, and `QmeshTallyInConflict` pages with its slot: `TestOldVotersNameTheTallyThatAnOverrideHasVoided`.

@@ -12,6 +12,9 @@ Found by an outside check on nine real hosts under churn, seed 80821.
 
 **Why it is still an error.** The lost voters may have certified an outcome there, and a host cannot tell a stranded round from one that only an operator's archive holds.
 
-**What is left.** With no archivers, a host does not ask whether some voter has yet to delete a pruned round, and an error still joins all runs into one span. A cursor that passing a gap takes over 1,024 runs still has its oldest gap closed and named, without asking.
+**With no archivers** an error also names one run, and the host first asks the voters, once, whether one has yet to delete it. A full cursor passes no gap until there is room, which it makes as for any outcome.
+
+Seed 80834 of that check seemed to show more: a follower missed 42 outcomes behind 557 errors. The check then polled again with the cursor that had been refused. With the one that the error offers, that seed gives 8 errors, and no follower misses a tally that was not pruned.
 
 **Test.** `TestGapOfAStrandedRoundNamesNoTallyThatAnArchiverHolds`. It strands the round by losing three of seven voters.
+With no archivers: `TestFollowerGetsAPrunedTallyThatOneVoterHasYetToDelete` and `TestGapWithoutArchiversReachesOverNoTallyThatTheFollowerHas`.

@@ -40,9 +40,9 @@ func copyingConcerns(n *node.Node) (concerns []string) {
 	return concerns
 }
 
-func historyConcerns(n *node.Node) (concerns []string) {
-	concerns = copyingConcerns(n)
-	archiving, _ := n.Rounds.History.Archiving()
+func historyConcerns(hosts survey) (concerns []string) {
+	concerns = append(hosts.conflictConcerns(), copyingConcerns(hosts.node)...)
+	archiving, _ := hosts.node.Rounds.History.Archiving()
 	if archiving.Refilling {
 		concerns = append(concerns, "this archiver is still copying pruned rounds from the others: replace no other archiver's disk yet")
 	}

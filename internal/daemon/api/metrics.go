@@ -95,6 +95,7 @@ func (m *metrics) read(ctx context.Context) (readings, error) {
 		read.addFaults(survey{node: n, watch: s.watch})
 		read.addOpeners(survey{node: n, watch: s.watch})
 		read.addHandovers(n)
+		read.addConflicts(survey{node: n, watch: s.watch})
 		read.addTraffic(n)
 		return read, nil
 	})

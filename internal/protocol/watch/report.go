@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -43,6 +44,8 @@ type Report struct {
 	// Lost and Skewed list neighbours: those that it does not hear, and those whose clocks differ from its own.
 	Lost, Skewed []core.HostID
 	Silent       []round.Voter
+	// Conflicts holds, for each authority that has one, the slot of a tally that is void or whose id was saved twice.
+	Conflicts []tally.Slot
 }
 
 type heldReport struct {
@@ -61,7 +64,7 @@ func (h *heldReport) replace(next *Report, now time.Time) {
 }
 
 func (r *Report) empty() bool {
-	return r.Faults == 0 && len(r.Lost)+len(r.Skewed)+len(r.Silent) == 0
+	return r.Faults == 0 && len(r.Lost)+len(r.Skewed)+len(r.Silent)+len(r.Conflicts) == 0
 }
 
 // Put appends the report.
@@ -73,6 +76,7 @@ func (r *Report) Put(w *wire.Writer) {
 		wire.PutID(w, v.Authority)
 		wire.PutID(w, v.Agent)
 	})
+	wire.PutList(w, r.Conflicts[:min(len(r.Conflicts), maxListed)], func(w *wire.Writer, slot tally.Slot) { slot.Put(w) })
 }
 
 func readReport(r *wire.Reader) *Report {
@@ -81,6 +85,7 @@ func readReport(r *wire.Reader) *Report {
 		Silent: wire.List(r, maxListed, func(r *wire.Reader) round.Voter {
 			return round.Voter{Authority: wire.ID[manifest.AuthorityID](r), Agent: wire.ID[manifest.AgentID](r)}
 		}),
+		Conflicts: wire.List(r, maxListed, tally.ReadSlot),
 	}
 }
 
@@ -102,6 +107,11 @@ func (w *Watch) Own() *Report {
 		}
 	}
 	slices.SortFunc(own.Silent, byVoter)
+	for id := range manifest.AuthorityID(len(w.env.Manifest().Authorities)) {
+		if c, found := w.rounds.History.Log(id).Conflict(); found {
+			own.Conflicts = append(own.Conflicts, tally.Slot{Authority: id, Number: c.Slot})
+		}
+	}
 	note := func(fault Faults, present bool) {
 		if present {
 			own.Faults |= fault
@@ -123,6 +133,7 @@ func (w *Watch) takeReport(from core.HostID, r *wire.Reader) {
 	}
 	stranger := func(host core.HostID) bool { return !m.Active(host) || !m.Linked(from, host) }
 	report.Lost, report.Skewed = slices.DeleteFunc(report.Lost, stranger), slices.DeleteFunc(report.Skewed, stranger)
+	report.Conflicts = slices.DeleteFunc(report.Conflicts, func(slot tally.Slot) bool { return slot.Number == 0 || int(slot.Authority) >= len(m.Authorities) })
 	slices.SortFunc(report.Silent, byVoter)
 	report.Silent = slices.DeleteFunc(slices.Compact(report.Silent), func(v round.Voter) bool {
 		if int(v.Authority) >= len(m.Authorities) {

@@ -66,8 +66,9 @@ func (f *Feed) prunedUpTo(p *place, slot uint64) interval.Set {
 	return log.ArchivedIn(interval.Span{From: from, Below: slot + 1})
 }
 
-// passPruned moves a place past the pruned rounds that it is known to lack and that no archiver can give, and returns their slots.
-func (f *Feed) passPruned(p *place) (missed interval.Set) {
+// passPruned moves a place past pruned rounds that it is known to lack and that no host can give, and returns their slots.
+// It takes one run, since an error names one span, which must not reach over a tally that can be had.
+func (f *Feed) passPruned(p *place) interval.Set {
 	log := f.rounds.History.Log(p.authority)
 	for _, slot := range f.lacksPruned(p) {
 		pruned := f.prunedUpTo(p, slot)
@@ -76,18 +77,13 @@ func (f *Feed) passPruned(p *place) (missed interval.Set) {
 		}
 		if at, early := p.findEarly(slot); early {
 			p.early[at].given = true
-		} else {
-			p.pass(pruned, log.LastDecided(slot))
+			return pruned
 		}
-		if missed = missed.With(pruned...); f.hasArchivers() { // An error names one span, which must not reach over a tally that can be had.
-			break
+		if p.pass(pruned, log.LastDecided(slot), f.barren(p.authority)) {
+			return pruned
 		}
 	}
-	for len(p.done) > maxSpans {
-		missed = missed.With(p.gap(1).Span)
-		p.merge(1)
-	}
-	return missed
+	return nil
 }
 
 // passUnsettled makes room in a full place, by closing the gaps that a quorum has been asked about in vain, and returns their slots.
@@ -134,12 +130,5 @@ func (f *Feed) barren(id manifest.AuthorityID) barren {
 			return f.fetcher.empty(id, gap.Span) && log.LastUsed(gap.Below) < gap.From
 		}
 		return log.Settled(gap.Span) && log.LastUsed(gap.Below) < gap.From
-	}
-}
-
-// pass records slots of one gap as done, though nothing was delivered. If the round before them is still owed, the next host may know of it only from here.
-func (p *place) pass(slots interval.Set, before uint64) {
-	for _, s := range slots {
-		p.add(span{s, before})
 	}
 }

@@ -289,14 +289,51 @@ func TestCursorPastAGapStillAwaitsTheRoundsThatItsHostHeld(t *testing.T) {
 	r.prune(owed[3]+1, "a", "b", "c")
 	r.Host("d").Start()
 	r.Run(10 * time.Second)
+	other := *r // Its poll has the voters asked.
+	other.pollPastGaps("d")
 	err := r.poll("d")
 	if gapOf(err) == nil || !r.Host("d").Node.Rounds.History.Log(0).Decided(owed[1]) {
 		t.Fatalf("d says %v, or has pruned", err)
 	}
 	r.interest.Cursor = gapOf(err).Past
 	r.save(0, "later")
+	r.Host("d").Crash() // Or b would read them there.
 	named := r.pollPastGaps("b")
 	if !named.Has(owed[0]) || !named.Has(owed[1]) {
 		t.Errorf("slots %v neither came nor are among %v", owed[:2], named)
+	}
+}
+
+func TestFollowerGetsAPrunedTallyThatOneVoterHasYetToDelete(t *testing.T) {
+	for _, host := range []string{"b", "e"} {
+		r := newRoamer(t, nil)
+		r.want(host)
+		r.save(0, "first")
+		r.prune(r.save(0, "second")+1, "a", "b", "c")
+		r.save(0, "held")
+		if named := r.pollPastGaps(host); len(named) > 0 {
+			t.Errorf("%s calls %v lost, which d holds", host, named)
+		}
+		r.want(host, "first", "second", "held")
+	}
+}
+
+// The follower gets the middle round from host d, which has missed the first.
+func TestGapWithoutArchiversReachesOverNoTallyThatTheFollowerHas(t *testing.T) {
+	r := newRoamer(t, nil)
+	r.want("d")
+	r.Host("d").Node.Env.Ports[core.PortHistory] = func(core.Packet) {}
+	r.Partition(3)
+	first := r.save(0, "first")
+	r.Run(10 * time.Second)
+	r.Heal()
+	r.Run(5 * time.Second)
+	middle := r.save(0, "middle")
+	r.want("d", "middle")
+	r.Host("d").Crash()
+	last := r.save(0, "last")
+	r.prune(last+1, "a", "b", "c")
+	if named := r.pollPastGaps("b"); !named.Has(first) || named.Has(middle) || !named.Has(last) {
+		t.Errorf("the errors name %v, with %d and %d pruned, and %d delivered", named, first, last, middle)
 	}
 }

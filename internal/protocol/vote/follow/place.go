@@ -106,11 +106,19 @@ func (p *place) takeOutcome(slot, previous uint64, empty barren) bool {
 		p.early[at].given = true
 		return true
 	}
+	return p.pass(interval.Set{{From: slot, Below: slot + 1}}, previous, empty)
+}
+
+// pass records slots of one gap as done, and returns false if there is no room for that.
+// If the round before them is still owed, the next host may know of it only from here.
+func (p *place) pass(slots interval.Set, previous uint64, empty barren) bool {
 	var before []span
-	if len(p.done) >= maxSpans {
+	if len(p.done)+len(slots) > maxSpans {
 		before = slices.Clone(p.done)
 	}
-	p.add(span{interval.Span{From: slot, Below: slot + 1}, previous})
+	for _, s := range slots {
+		p.add(span{s, previous})
+	}
 	p.closeGaps(fewSpans, empty)
 	if len(p.done) > maxSpans {
 		p.done, p.heldBack = before, true

@@ -133,7 +133,7 @@ func (f *Feed) present(id manifest.AuthorityID) place {
 	p := placeAt(id, start)
 	p.earliest, p.begun = min(start, max(log.LastDecided(start)+1, log.ArchivedBelow())), max(f.env.Now(), time.Millisecond)
 	p.dated = f.env.Wall().UnixMilli()
-	p.pass(log.ArchivedIn(interval.Span{From: start, Below: log.ArchivedBelow()}), 0)
+	p.pass(log.ArchivedIn(interval.Span{From: start, Below: log.ArchivedBelow()}), 0, f.barren(p.authority))
 	f.awaitOverdue(&p)
 	f.replay(&p, func(r *round.Result) bool {
 		f.take(&p, r, false)

@@ -10,8 +10,9 @@ import (
 
 // Where there are archivers, a pruned round is not lost. A host reads it from them, and tells a follower of a gap only once each has said
 // that it holds nothing there. It reads backwards from a round that the follower is known to lack, since each motion names the one before.
+// With no archivers it asks the voters, once, since one of them may have yet to delete the round.
 
-// recalled is what the archivers have said of an authority's pruned slots.
+// recalled is what others have said of an authority's pruned slots.
 type recalled struct {
 	// unheld holds the slots of which none has an outcome, and unsure those on which some were silent.
 	unheld, unsure interval.Set
@@ -30,9 +31,12 @@ func (f *Feed) recalledOf(id manifest.AuthorityID) *recalled {
 	return f.recalled[id]
 }
 
-// mayBeRecalled returns those of some pruned slots whose outcomes an archiver may hold.
+// mayBeRecalled returns those of some pruned slots whose outcomes another host may hold.
 func (f *Feed) mayBeRecalled(id manifest.AuthorityID, pruned interval.Set) interval.Set {
-	if !f.hasArchivers() || len(pruned) == 0 {
+	if len(pruned) == 0 {
+		return nil
+	}
+	if newest := pruned[len(pruned)-1].Below - 1; !f.hasArchivers() && f.recalledOf(id).unheld.Has(newest) { // Voters delete the oldest first.
 		return nil
 	}
 	if pruned[0].From <= 1 { // A place may begin at the first slot ever, long before the authority did.
@@ -54,10 +58,10 @@ func (f *Feed) beforeFirstTerm(id manifest.AuthorityID) uint64 {
 	return f.env.Manifest().Authorities[id].SlotAt(first.Issued.Add(-lookBack))
 }
 
-// recall has the archivers asked for the next pruned slots that a place lacks.
+// recall has other hosts asked for the next pruned slots that a place lacks.
 func (f *Feed) recall(p *place) {
 	id := p.authority
-	if p.use != followed || !f.hasArchivers() || f.recalledOf(id).busy {
+	if p.use != followed || f.recalledOf(id).busy {
 		return
 	}
 	var wanted interval.Set
@@ -83,7 +87,7 @@ func (f *Feed) recall(p *place) {
 	a.busy = true
 	err := f.rounds.Slots(id, last.Below-count, int(count), func(results []round.Result) {
 		f.fetcher.keepOutcomes(id, results)
-		pause(a.keep(results))
+		pause(a.keep(results, f.hasArchivers()))
 	})
 	if err != nil {
 		pause(fetchPause)
@@ -91,7 +95,7 @@ func (f *Feed) recall(p *place) {
 }
 
 // keep notes the slots in which a read has found nothing, and returns how long to wait for the next.
-func (a *recalled) keep(results []round.Result) (pause time.Duration) {
+func (a *recalled) keep(results []round.Result, hasArchivers bool) (pause time.Duration) {
 	if len(a.unheld)+len(a.unsure) > maxEmptyRuns {
 		a.unheld, a.unsure = nil, nil
 	}
@@ -99,7 +103,7 @@ func (a *recalled) keep(results []round.Result) (pause time.Duration) {
 	for _, r := range results {
 		switch slot := (interval.Span{From: r.Slot, Below: r.Slot + 1}); {
 		case r.Record != nil:
-		case r.Unheld:
+		case r.Unheld, !hasArchivers:
 			unheld = append(unheld, slot)
 		default:
 			unsure, pause = append(unsure, slot), fetchPause

@@ -180,6 +180,7 @@ type Log struct {
 	// emptyAsOf is when the voters were last asked whether any of empty has failed since.
 	emptyAsOf time.Duration
 	late      lateRuns
+	conflict  Conflict
 }
 
 // Log returns the history of an authority of the newest manifest.
@@ -190,6 +191,7 @@ func (h *History) Log(id manifest.AuthorityID) *Log {
 		l.loadPledges()
 		l.loadLate()
 		l.loadAwaited()
+		l.loadConflict()
 		l.loadCustody()
 		l.loadRefereed()
 		l.loadTracer()

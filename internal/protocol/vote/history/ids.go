@@ -32,6 +32,7 @@ func (l *Log) indexRecord(record *tally.Record) {
 			l.env.Disk.Delete(stateTable, l.key(rowIndexed))
 		}
 	case record.Saved():
+		l.findSecondTally(record)
 		l.env.PutNumber(idTable, l.idKey(id), slot)
 	default:
 		l.unindex(id, slot)

@@ -185,3 +185,32 @@ func TestBackupFromBeforeTheFirstQuorumMakesNoFounder(t *testing.T) {
 	}
 	w.wantNeitherEmptyNorSavedAgain(0, id, slot)
 }
+
+// Hosts 0 to 2 are all restored, which is past the limits. Host 3 still holds the first tally, and its answers are lost.
+func TestHostThatHoldsBothTalliesOfAnIDSaysSo(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	w.save()
+	var backups []*sim.Disk
+	for _, h := range w.Hosts[:3] {
+		backups = append(backups, h.Disk.Copy())
+	}
+	w.setClocks(time.Minute)
+	w.dated = true
+	first := w.save()
+	id := w.idOf(first)
+	w.setClocks(0)
+	w.Partition(3)
+	for host, backup := range backups {
+		w.restart(host, backup)
+	}
+	w.Run(2 * time.Minute)
+	w.nextSlot()
+	again := tooltest.Must(w.try(0, question(id))).Motion.Slot.Number
+	w.Run(period)
+	w.Heal()
+	w.save()
+	w.Run(2 * time.Minute)
+	if c, found := w.Hosts[3].Node.Rounds.History.Log(0).Conflict(); !found || c.ID != id || c.Slot != first || c.Again != again {
+		t.Errorf("it reports %+v, and not slots %d and %d", c, first, again)
+	}
+}

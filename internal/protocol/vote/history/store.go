@@ -46,6 +46,7 @@ const (
 	rowRefereed  uint64 = 32
 	rowUnvouched uint64 = 33
 	rowUnnoted   uint64 = 34
+	rowConflict  uint64 = 35
 	rowLate      uint64 = 40
 	rowAwaited   uint64 = 47
 )

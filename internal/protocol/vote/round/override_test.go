@@ -109,3 +109,23 @@ func TestStopForOneManifestStartsNoOtherOfItsNumber(t *testing.T) {
 		t.Error("readiness for one is readiness for the other")
 	}
 }
+
+func TestOldVotersNameTheTallyThatAnOverrideHasVoided(t *testing.T) {
+	w := twoElectorates(t)
+	w.Partition(0, 1, 2, 3)
+	w.publish(4, func(b *manifest.Body) {
+		toSecondElectorate(&b.Authorities[0])
+		b.Authorities[0].ForcedFrom = w.slot() + 1
+	})
+	w.Run(5 * period)
+	void := w.want(round.Saved, w.propose(0), period, 0, 1)
+	w.want(round.Saved, w.propose(0), period, 0, 1)
+	w.Heal()
+	w.Run(10 * period)
+	w.restart(1, nil)
+	for _, host := range w.Hosts[:2] {
+		if c, found := host.Node.Rounds.History.Log(0).Conflict(); !found || c.Slot != void.Slot || c.ID != void.Motion.ID || c.More != 1 {
+			t.Errorf("%s reports %+v, and not the two tallies from slot %d on", host.Name, c, void.Slot)
+		}
+	}
+}

@@ -251,6 +251,9 @@ func (t *Terms) keep(b *tally.Boundaries, handovers ...*tally.Handover) {
 		}
 	}
 	t.refresh()
+	if certified {
+		t.book.History.Log(t.id).FindVoid(earliestAfter(b, before.Term))
+	}
 	t.book.History.Log(t.id).TermsChanged()
 	if p := t.part; p != nil {
 		p.slots.Move()
@@ -258,4 +261,15 @@ func (t *Terms) keep(b *tally.Boundaries, handovers ...*tally.Handover) {
 			p.driveSoon()
 		}
 	}
+}
+
+// earliestAfter returns the first slot that b gives to any term after the given one.
+func earliestAfter(b *tally.Boundaries, term uint64) uint64 {
+	earliest := uint64(endOfTime)
+	for _, later := range b.Starts {
+		if later.Term > term {
+			earliest = min(earliest, later.Start)
+		}
+	}
+	return earliest
 }
