@@ -13,7 +13,10 @@ import (
 const marks core.Table = "round-marks"
 
 // An authority's rows there.
-const rowNoStop, rowIndexed, rowOldCustody, rowCustody, rowUnnoted = 6, 17, 23, 31, 34
+const (
+	rowFloor, rowNoStop, rowMarks, rowIndexed           = 1, 6, 16, 17
+	rowMarkTerms, rowOldCustody, rowCustody, rowUnnoted = 21, 23, 31, 34
+)
 
 // schemaKey holds the form of the rows. Version 4 wrote 1 there, and those before it nothing.
 var schemaKey = []byte("custody")
@@ -31,6 +34,7 @@ func Rows(env *core.Env) {
 	for at := range env.Manifest().Authorities {
 		id := manifest.AuthorityID(at)
 		leases(env, id)
+		archiveMarks(env, id)
 		if beforeVersion4 { // Such a disk has what its host signed, and perhaps nothing of the terms before. Only openers indexed ids.
 			putCustody(env, id, custody{intact: true})
 			env.Disk.Delete(marks, core.RowKey(id, rowIndexed))

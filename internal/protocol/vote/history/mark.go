@@ -169,26 +169,19 @@ func (l *Log) loadMarks() {
 	m.taken, m.hearsay.term = rank{terms[0], floor}, terms[1]
 	r := wire.NewReader(l.env.Disk.Get(stateTable, l.key(rowMarks)))
 	deletable, dropped, hearsay, shown, held := r.Uint(), r.Uint(), r.Uint(), r.Uint(), readMarks(r)
-	if r.Left() > 0 {
-		m.excepted, m.kept = interval.ReadSet(r), interval.ReadSet(r)
-	}
-	if r.Finish() != nil {
-		m.excepted, m.kept = nil, nil
-		if err == nil { // Its exceptions are lost with the row. Peers show the marks again.
-			m.taken = rank{}
-		}
-		if err != nil && len(l.numbers(stateTable, Span{From: rowMarks, Below: rowMarks + 1}, 1)) == 0 { // Format version 1 had no marks. A damaged row has a key.
-			m.shown, m.dropped = floor, floor
-		}
+	excepted, kept := interval.ReadSet(r), interval.ReadSet(r)
+	if r.Finish() != nil { // The floor's exceptions are lost with the row. Peers show the marks again.
+		m.taken = rank{}
 		return
 	}
+	m.excepted, m.kept = excepted, kept
 	m.deletable, m.dropped, m.hearsay.below, m.shown = deletable, dropped, hearsay, shown
 	if !hasFloor { // The marks must be news when peers show them again.
 		return
 	}
 	for _, mark := range held {
 		m.best[mark.Stage], m.unnamed = mark, m.unnamed.With(mark.Unnamed...)
-		if err != nil && mark.Slot.Number == floor { // Format version 2 has no rowMarkTerms.
+		if err != nil && mark.Slot.Number == floor { // The row of terms is damaged.
 			m.taken = mark.rank()
 		}
 	}

@@ -97,6 +97,7 @@ func TestHostsThatPrunedBeforeThereWereMarksCertifyTheirOwn(t *testing.T) {
 		disk := w.Hosts[host].Disk
 		disk.Delete("outcomes", rowKey(first))
 		disk.Put("round-marks", rowKey(1), binary.AppendUvarint(nil, below))
+		disk.Delete("round-marks", []byte("custody")) // So it has not been converted.
 		if below > second {
 			disk.Delete("outcomes", rowKey(second))
 		}

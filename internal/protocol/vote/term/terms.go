@@ -1,8 +1,6 @@
 package term
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -46,33 +44,9 @@ func (b *Book) Of(id manifest.AuthorityID) *Terms {
 	}
 	t := &Terms{env: b.env, desk: b.desk, book: b, id: id, inherited: map[uint64]*tally.Handover{}}
 	t.certified = history.Load(b.env, boundaryTable, id, 0, tally.ReadBoundaries)
-	b.env.ScanRows(handoverTable, id, t.certified.Last().Term+1, func(term uint64, value []byte) bool {
-		if h, err := tally.Decode(value, tally.ReadHandover); err == nil {
-			t.inherited[term] = h
-		}
-		return true
-	})
-	t.refresh()
+	t.loadInherited()
 	b.known[id] = t
 	return t
-}
-
-func (t *Terms) refresh() {
-	t.starts = t.certified
-	newest := slices.Max(append(slices.Collect(maps.Keys(t.inherited)), 0))
-	for _, forced := range t.overrides {
-		if !quorum.AwaitsStart(forced) {
-			newest = max(newest, forced.Slot.Term)
-		}
-	}
-	if starts, err := t.certified.Extend(t.env.Chain, t.id, newest, t.handovers()); err == nil {
-		t.starts = starts
-	}
-}
-
-func (t *Terms) handovers() []*tally.Handover {
-	all := slices.SortedFunc(maps.Values(t.inherited), func(x, y *tally.Handover) int { return cmp.Compare(x.Successor, y.Successor) })
-	return all[max(0, len(all)-quorum.MaxHandovers):]
 }
 
 // Spec returns the authority's entry in the newest manifest.
@@ -149,11 +123,7 @@ func (t *Terms) News(kind quorum.CallKind, number uint64) *quorum.Call {
 
 // knowsMore reports whether this host's news would tell the sender of c something.
 func (t *Terms) knowsMore(c *quorum.Call) bool {
-	lacks := func(own *tally.Handover) bool {
-		return own.Successor > c.Boundaries.Last().Term &&
-			!slices.ContainsFunc(c.Handovers, func(h *tally.Handover) bool { return h.Successor == own.Successor && h.Slot.Number <= own.Slot.Number })
-	}
-	return t.supersedes(t.certified, c.Boundaries) || slices.ContainsFunc(t.handovers(), lacks) || t.At(c.Slot.Number) > c.Slot.Term
+	return t.supersedes(t.certified, c.Boundaries) || t.inheritedMore(c) || t.At(c.Slot.Number) > c.Slot.Term
 }
 
 // supersedes orders certificates. A term can certify two starts only if it saves nothing between them, and
@@ -161,18 +131,6 @@ func (t *Terms) knowsMore(c *quorum.Call) bool {
 func (t *Terms) supersedes(b, other *tally.Boundaries) bool {
 	last, known := b.Last(), other.Last()
 	return last.Term > known.Term || (last.Term == known.Term && last.Start < known.Start && t.Next(last.Term) == 0)
-}
-
-// inherits reports whether a handover of the first release is news, and undoes no outcome that this host holds.
-func (t *Terms) inherits(h *tally.Handover) bool {
-	known := t.inherited[h.Successor]
-	if !h.FirstRelease || h.Successor <= t.certified.Last().Term {
-		return false
-	}
-	if known != nil && (known.Slot.Number <= h.Slot.Number || t.book.History.Log(t.id).Archived(h.Slot.Number)) {
-		return false
-	}
-	return !t.undoes(h)
 }
 
 // undoes reports whether the first outcome that this host holds after a handover is still the old term's.
@@ -237,20 +195,13 @@ func (t *Terms) keep(b *tally.Boundaries, handovers ...*tally.Handover) {
 		}
 		t.certified = b
 		t.env.Disk.Put(boundaryTable, core.RowKey(t.id, 0), tally.Encode(b))
-		maps.DeleteFunc(t.inherited, func(term uint64, _ *tally.Handover) bool { return term <= b.Last().Term })
 	}
 	for _, h := range handovers {
-		switch {
-		case !h.FirstRelease:
-			if first := t.FirstStop(h.Successor); (first == nil || h.Slot.Number < first.Slot.Number) && !t.undoes(h) {
-				t.env.Disk.Put(firstStopTable, core.RowKey(t.id, h.Successor), tally.Encode(h))
-			}
-		case t.inherits(h):
-			t.inherited[h.Successor] = h
-			t.env.Disk.Put(handoverTable, core.RowKey(t.id, h.Successor), tally.Encode(h))
+		if first := t.FirstStop(h.Successor); !h.FirstRelease && (first == nil || h.Slot.Number < first.Slot.Number) && !t.undoes(h) {
+			t.env.Disk.Put(firstStopTable, core.RowKey(t.id, h.Successor), tally.Encode(h))
 		}
 	}
-	t.refresh()
+	t.inherit(handovers)
 	if certified {
 		t.book.History.Log(t.id).FindVoid(earliestAfter(b, before.Term))
 	}
