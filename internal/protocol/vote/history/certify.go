@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -94,6 +95,7 @@ type claimRequest struct {
 	rank
 	receipt         bool
 	except, unnamed Spans
+	keysOf          uint64
 }
 
 func (q claimRequest) Put(w *wire.Writer) {
@@ -101,6 +103,7 @@ func (q claimRequest) Put(w *wire.Writer) {
 	w.Bool(q.receipt)
 	q.except.Put(w)
 	q.unnamed.Put(w)
+	w.Uint(q.keysOf)
 }
 
 // certify tries to have the voters certify a mark, in place of any try for another that is under way.
@@ -123,6 +126,10 @@ func (l *Log) tryMark(below uint64, receipt bool, tryLower func(uint64), done fu
 	c.canvass.stop()
 	a, err := l.Newest()
 	mark := l.newMark(a.Slot.Term, below, c.goal.receipt)
+	if err == nil && l.rekeyedSince(a) {
+		mark.KeysOf = l.env.Manifest().Number
+		a, err = mark.signers(l.env.Chain)
+	}
 	if below = mark.Slot.Number; err != nil || l.certified(below) {
 		done()
 		return
@@ -138,13 +145,23 @@ func (l *Log) tryMark(below uint64, receipt bool, tryLower func(uint64), done fu
 		tryLower(lower)
 		return true
 	}
-	l.collect(a, mark, l.query(kindClaim, claimRequest{mark.rank(), receipt, mark.Except, mark.Unnamed}), onClaim, short, func(claimed *Mark) {
-		l.collect(a, &Mark{Slot: mark.Slot, Stage: Synced, Except: mark.Except, Unnamed: mark.Unnamed}, l.query(kindSync, claimed), func(int, *wire.Reader) {}, func() bool { return false }, func(synced *Mark) {
+	l.collect(a, mark, l.query(kindClaim, claimRequest{mark.rank(), receipt, mark.Except, mark.Unnamed, mark.KeysOf}), onClaim, short, func(claimed *Mark) {
+		l.collect(a, mark.toSync(), l.query(kindSync, claimed), func(int, *wire.Reader) {}, func() bool { return false }, func(synced *Mark) {
 			l.keepMark(synced)
 			l.spread(synced)
 			done()
 		})
 	})
+}
+
+// rekeyedSince reports whether a voter of a retired authority's last term has had a new key since.
+func (l *Log) rekeyedSince(last tally.Agreement) bool {
+	return l.spec().Retired && slices.ContainsFunc(last.HostIDs(), func(host core.HostID) bool { return !last.Holds(host, l.env.Manifest().Hosts[host].Key) })
+}
+
+// toSync returns the unsigned mark that follows a Claimed one.
+func (m *Mark) toSync() *Mark {
+	return &Mark{Slot: m.Slot, Stage: Synced, Except: m.Except, Unnamed: m.Unnamed, KeysOf: m.KeysOf}
 }
 
 func (l *Log) endCertify() {
@@ -210,11 +227,11 @@ func (l *Log) collect(a tally.Agreement, mark *Mark, q query, head func(member i
 
 // onClaim tells this host's claim, and signs the mark if that reaches far enough.
 func (l *Log) onClaim(asker core.HostID, r *wire.Reader, answer func([]byte)) {
-	q := claimRequest{readRank(r), r.Bool(), readExceptions(r), readUnnamed(r)}
+	q := claimRequest{readRank(r), r.Bool(), readExceptions(r), readUnnamed(r), r.Uint()}
 	if r.Finish() != nil {
 		return
 	}
-	mark := &Mark{Slot: tally.Slot{Authority: l.id, Term: q.term, Number: q.below}, Except: q.except, Unnamed: q.unnamed}
+	mark := &Mark{Slot: tally.Slot{Authority: l.id, Term: q.term, Number: q.below}, Except: q.except, Unnamed: q.unnamed, KeysOf: q.keysOf}
 	if q.receipt && slices.Contains(l.env.Manifest().Archivers, asker) {
 		l.marks.receipts[asker] = receipt{q.below, mark.covers(q.below)}
 	}
@@ -247,7 +264,7 @@ func (l *Log) onSync(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		}
 		l.env.Disk.Sync(func(err error) {
 			if err == nil {
-				l.signMark(asker, &Mark{Slot: claimed.Slot, Stage: Synced, Except: claimed.Except, Unnamed: claimed.Unnamed}, answer)
+				l.signMark(asker, claimed.toSync(), answer)
 			}
 		})
 	})
@@ -260,7 +277,8 @@ func (l *Log) signMark(asker core.HostID, mark *Mark, answer func([]byte)) {
 		answer(nil)
 		return
 	}
-	if _, votes := a.Member(l.env.Self); !votes || !a.Holds(l.env.Self, l.env.Signer.Public()) {
+	key, _, err := l.env.Chain.KeyAt(cmp.Or(mark.KeysOf, mark.Slot.Term), l.env.Self)
+	if _, votes := a.Member(l.env.Self); !votes || err != nil || key != l.env.Signer.Public() {
 		answer(nil)
 		return
 	}

@@ -317,6 +317,20 @@ func retiredAndRotated(t *testing.T) (*world, uint64) {
 	return w, slot
 }
 
+func TestRetiredAuthorityIsPrunedAfterItsHostsHaveRotatedTheirKeys(t *testing.T) {
+	w, slot := retiredAndRotated(t)
+	if w.prune(slot+1, 0); len(w.holders(slot)) != 4 {
+		t.Error("one host's word was enough")
+	}
+	if w.prune(slot+1, 1, 2, 3); len(w.holders(slot)) > 0 {
+		t.Error("nothing is pruned")
+	}
+	for host := range 4 {
+		w.replaceDisk(host, sim.NewDisk())
+	}
+	w.want(history.Archived, slot)
+}
+
 func TestRetiredAuthoritysRotatedHostsMayGoOnceTheyHaveBeenShownAnArchive(t *testing.T) {
 	w, slot := retiredAndRotated(t)
 	if w.prune(slot+1, 0); w.mayRetire(4, false, 0, 1, 2, 3) {

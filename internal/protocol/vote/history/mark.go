@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -37,6 +38,38 @@ type Mark struct {
 	Except      Spans
 	// Unnamed holds the slots below Slot with a round that the next round's motion does not name, and perhaps others.
 	Unnamed Spans
+	// KeysOf, unless 0, is the manifest whose keys the voters sign with. A rotation gives a retired authority no new term.
+	KeysOf uint64
+}
+
+// What follows a mark's stage is added to that as it is encoded.
+const withLists, withKeys = 2, 4
+
+// signers returns the voters of the mark's term, with the keys that sign it.
+func (m *Mark) signers(chain *manifest.Chain) (tally.Agreement, error) {
+	a, err := tally.Of(chain, m.Slot)
+	if err != nil || m.KeysOf == 0 {
+		return a, err
+	}
+	later, err := chain.At(m.KeysOf)
+	if err != nil {
+		return a, err
+	}
+	revivedIn := cmp.Or(tally.NextTerm(chain, m.Slot.Authority, m.Slot.Term), endOfTime)
+	if m.KeysOf <= m.Slot.Term || m.KeysOf >= revivedIn || !later.Authorities[m.Slot.Authority].Retired {
+		return a, fmt.Errorf("%w: the mark's term was not retired under manifest %d", tally.ErrInvalid, m.KeysOf)
+	}
+	var roster []keys.SeatKey
+	for _, member := range a.Members {
+		seats := later.Hosts[member.Host].Seats
+		if len(seats) == 0 {
+			seats = a.Manifest.Hosts[member.Host].Seats
+		}
+		roster = append(roster, seats[0].Key)
+	}
+	rekeyed := *a.Electorate
+	rekeyed.Hosts, a.Electorate = later.Suite.NewRoster(roster), &rekeyed
+	return a, nil
 }
 
 // Digest returns what the voters of the mark's term sign.
@@ -61,7 +94,7 @@ func (m *Mark) enough(a tally.Agreement, members wire.Bits) bool {
 
 // Verify checks the mark's certificate.
 func (m *Mark) Verify(chain *manifest.Chain) error {
-	a, err := tally.Of(chain, m.Slot)
+	a, err := m.signers(chain)
 	if err != nil {
 		return err
 	}
@@ -74,20 +107,30 @@ func (m *Mark) Verify(chain *manifest.Chain) error {
 // Put appends the mark.
 func (m *Mark) Put(w *wire.Writer) {
 	m.Slot.Put(w)
-	if !m.hasLists() {
-		w.Count(int(m.Stage))
-	} else {
-		w.Count(int(numStages + m.Stage))
-		m.Except.Put(w)
-		m.Unnamed.Put(w)
+	form := int(m.Stage)
+	var rest wire.Writer
+	if m.hasLists() {
+		form += withLists
+		m.Except.Put(&rest)
+		m.Unnamed.Put(&rest)
 	}
+	if m.KeysOf != 0 {
+		form += withKeys
+		rest.Uint(m.KeysOf)
+	}
+	w.Count(form)
+	w.Raw(rest)
 	m.Certificate.Put(w)
 }
 
 func readMark(r *wire.Reader) *Mark {
-	m := &Mark{Slot: tally.ReadSlot(r), Stage: Stage(r.Below(int(2 * numStages)))}
-	if m.Stage >= numStages {
-		m.Stage, m.Except, m.Unnamed = m.Stage-numStages, readExceptions(r), readUnnamed(r)
+	slot, form := tally.ReadSlot(r), r.Below(2*withKeys)
+	m := &Mark{Slot: slot, Stage: Stage(form) % numStages}
+	if form&withLists != 0 {
+		m.Except, m.Unnamed = readExceptions(r), readUnnamed(r)
+	}
+	if form&withKeys != 0 {
+		m.KeysOf = r.Uint()
 	}
 	m.Certificate = tally.ReadCertificate(r)
 	return m
