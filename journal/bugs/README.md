@@ -105,7 +105,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [FR10](FR10-review-misses-a-lost-handover.md) | The review did not say that a manifest would stop an authority | fixed |
 | [FR11](FR11-export-expires-at-a-handover.md) | Any change of term made an export expire at its deadline | fixed |
 | [FR12](FR12-rounds-in-the-past.md) | A round in 1970 stopped pruning, and one saved years ago hung `archive` and `decisions` | fixed |
-| [XC2](XC2-rotating-a-quorum-loses-slots.md) | Rotating all voters' keys at once loses slots | **open** |
+| [XC2](XC2-rotating-a-quorum-loses-slots.md) | Rotating all voters' keys at once loses slots | **partly fixed** |
 
 ## Messages
 
@@ -532,7 +532,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [UH1](UH1-new-machines-replace-the-last-holders.md) | `publish` let new machines replace the last holders, or the voters of a waiting handover | fixed |
 | [UH4](UH4-upgraded-voters-refuse-to-prune.md) | After the upgrade, one dead voter made all the others refuse `prune` | fixed |
 | [UH5](UH5-lagging-archiver-vouches.md) | `publish` retired the only archiver with a retired authority's last tallies | fixed |
-| [UH6](UH6-rotated-hosts-never-prune.md) | A retired authority is never pruned once its hosts have rotated their keys | **partly fixed** |
+| [UH6](UH6-rotated-hosts-never-prune.md) | A retired authority is never pruned once its hosts have rotated their keys | fixed |
 | [UH7](UH7-last-standby-is-retired.md) | `publish` retired the last holder of saved tallies, if it was a standby or the others had lost their disks | fixed |
 | [UM1](UM1-new-records-under-an-old-link-version.md) | Two builds with different records took each other's links | fixed |
 | [UM2](UM2-simulated-restart-drops-a-proof.md) | A simulated restart within the process dropped a proof that a real one keeps | fixed |

@@ -1,6 +1,6 @@
 # UH6: a retired authority is never pruned once its hosts have rotated their keys
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of the operator's tools, on real hosts. `prune` deleted nothing, and `publish` refused to retire those hosts until it had. Version 3 does not prune either.
 
@@ -10,10 +10,8 @@ Found by a model-run test of the operator's tools, on real hosts. `prune` delete
 
 **Test.** `TestRetiredAuthoritysRotatedHostsMayGoOnceTheyHaveBeenShownAnArchive`.
 
-**What is left.** Its rounds stay on their disks, and grow no more. `TestRetiredAuthorityIsPrunedAfterItsHostsHaveRotatedTheirKeys` is the expected failure.
-Old keys are deleted after a day, and a mark under new keys needs a new form of certificate. That was not built, since nothing is lost.
-
-**Cost.** Once such hosts have gone, those slots read `catching up`, and not `archived`.
+**Second fix.** A retired authority's mark may name a later manifest, and the same hosts then sign it with their keys of that one. It takes as many of them as before.
+`TestRetiredAuthorityIsPrunedAfterItsHostsHaveRotatedTheirKeys` shows it, and that four new disks in turn still read `archived`.
 
 **Not built: pruning by the term's end.** A host could delete what it has been shown once the manifest names the end. But a new disk learns only from a mark that slots were pruned, so after enough new disks they would read `empty`.
 To take the end itself for a mark calls slots archived that no archive holds yet. It needs a later end with the archive's hash in its seal, as the operators' word that those rounds are archived.

@@ -1,17 +1,20 @@
 # XC2: rotating all voters' keys at once loses slots
 
-State: open
+State: partly fixed
 
 Found by a model-run pilot, on real hosts. Four voters rotated in one manifest, and three slots had no decision. The manual said that none is lost.
 
 **Cause.** A host takes up a new key by beginning a new incarnation, as soon as it has the manifest. One that has restarted votes in no slot that it may have voted in before, and the handover then waits for its referees.
 
-**What is mended.** Only the warning. The review names each authority whose quorum restarts, and the manual no longer promises otherwise.
+**Fix.** The incarnation that ends for a new key has a last event. In it, it gives up its lease on the next slot, and leaves word of which terms it can have forgotten nothing of. A disk that has those writes has all before them.
+In the simulator, four voters that rotate at once lost two slots at each of 14 moments in a slot. They now lose none.
+
+**What is left.** The slot of the rotation itself, if its round has not ended by then. The review says so.
 
 | Option | Why not |
 | --- | --- |
 | Let the hosts restart in turn | What a host signs under the new manifest with its old key is void, so it cannot wait |
 | Refuse such a draft | After a suspected theft, all keys at once is right. With two or three voters, no rotation would be left |
-| Change the key without a new incarnation | The links' certificates, the log's chain and every proof rest on one key for each incarnation. That is the real fix, and was not tried |
+| Change the key without a new incarnation | The links' certificates, the log's chain and every proof rest on one key for each incarnation. It would save the last slot too, and was not tried |
 
-**Test.** `TestRotatingAllVotersAtOnceLosesNoSlot` is the expected failure.
+**Test.** `TestRotatingAllVotersAtOnceLosesNoSlot`. As an expected failure it had crashed the hosts, which is a blackout and no rotation.

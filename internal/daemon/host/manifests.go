@@ -168,6 +168,7 @@ func (h *incarnation) adopt() {
 	h.env.Chain = chain
 	h.env.Log.Info("new manifest", "number", m.Number, "note", m.Note)
 	if !m.Trusts(h.env.Self, h.env.Signer.Public()) {
+		h.env.KeyEnded.Fire()
 		// No core runs again: whatever it signed under this manifest would be void.
 		h.loop.Restart("the manifest has ended this host's key")
 		h.links.HandOn()

@@ -55,7 +55,7 @@ func (c comparison) outages() []string {
 		f.note(!a.Retired && id < len(c.was.Authorities) && c.cannotHandOver(manifest.AuthorityID(id), after.Stranded),
 			"AUTHORITIES THAT WILL STOP, since no quorum of the old electorate is left to hand over; replace fewer hosts at a time, or force the handover", "%q", a.Name)
 		f.note(!a.Retired && known && c.restartsQuorum(manifest.AuthorityID(id)),
-			"authorities that pause for a few slots while hosts take up new keys; rotate fewer at a time to avoid that", "%q", a.Name)
+			"authorities that may lose the slot in which hosts take up new keys; rotate fewer at a time to avoid that", "%q", a.Name)
 		if points := after.SinglePoints[id]; !a.Retired && len(points) > 0 && (!known || len(before.SinglePoints[id]) == 0) {
 			f.note(true, "authorities that the loss of one host would stop", "%q (%q)", a.Name, c.now.Hosts[points[0]].Name)
 		}

@@ -74,6 +74,8 @@ type Env struct {
 	StandingChanged Signal
 	// ProofsHeard fires when Standing becomes informed.
 	ProofsHeard Signal
+	// KeyEnded is the last event of an incarnation whose key a manifest has replaced. Cores may write to the disk, and nothing else.
+	KeyEnded Signal
 	// OldKeysDone fires when no term needs OldSigners any more, so that they can be deleted.
 	OldKeysDone Signal
 	// RowsLost fires when damage has cost a table rows that had been synced, or with AnyTable if nobody knows which.

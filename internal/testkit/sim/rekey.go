@@ -37,6 +37,9 @@ func (m *Mesh) Rekey(h, through *Host, rebuilt bool) {
 
 // Rotate gives a host the key that a longer chain names. One that runs goes on in the same process, as a real one does.
 func (h *Host) Rotate(signer keys.Signer, chain *manifest.Chain) {
+	if h.life != nil {
+		h.life.env.KeyEnded.Fire()
+	}
 	var replaces uint64
 	if l := h.life; l != nil && l.sync(l.written) == nil {
 		replaces = l.env.Incarnation.Number

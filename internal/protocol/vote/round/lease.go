@@ -40,7 +40,15 @@ func loadLease(env *core.Env, id manifest.AuthorityID) *lease {
 	key := append([]byte(leaseRow), core.RowPrefix(id)...)
 	row := env.Disk.Get(term.MarkTable, key)
 	stored, _ := tally.Decode(row, func(r *wire.Reader) []interval.Span { return wire.List(r, len(row), interval.ReadSpan) })
-	return &lease{env: env, key: key, inherited: stored[max(0, len(stored)-maxInherited):]}
+	l := &lease{env: env, key: key, inherited: stored[max(0, len(stored)-maxInherited):]}
+	env.KeyEnded.Watch(l.giveUp)
+	return l
+}
+
+// giveUp lets the next incarnation vote at once. A disk that has this last write also has every slot in which this one voted.
+func (l *lease) giveUp() {
+	l.written, l.synced = interval.Span{}, interval.Span{}
+	l.env.Disk.Put(term.MarkTable, l.key, tally.Encode(interval.Set(l.inherited)))
 }
 
 func nanos(t time.Time) uint64 { return uint64(max(0, t.UnixNano())) }

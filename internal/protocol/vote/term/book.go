@@ -26,6 +26,8 @@ type Book struct {
 	firstReading time.Time
 	// caughtUpWith is the newest manifest when this host had caught up. No earlier incarnation knew a later one.
 	caughtUpWith uint64
+	// lostRows is set once damage has cost the store any.
+	lostRows bool
 }
 
 // NewBook returns the book of env's host.
@@ -33,6 +35,7 @@ func NewBook(env *core.Env, desk *quorum.Desk, takeUp func(tally.Slot)) *Book {
 	b := &Book{env: env, desk: desk, takeUp: takeUp, known: map[manifest.AuthorityID]*Terms{}}
 	env.Started.Watch(func() { b.firstReading = env.Wall().Add(-env.Now()) })
 	env.CatchUp.Done.Watch(func() { b.caughtUpWith = env.Manifest().Number })
+	env.RowsLost.Watch(func(core.Table) { b.lostRows = true })
 	return b
 }
 

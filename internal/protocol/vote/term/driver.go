@@ -42,7 +42,8 @@ type putOffCall struct {
 
 // CaughtUp lets this host take its part, now that it has caught up.
 func (p *Part) CaughtUp() {
-	p.promises.atStart, p.driver.lastAsked = p.terms.Spec().Term, p.env.Rand.IntN(manifest.MaxElectorate)
+	p.noteNewestAtStart()
+	p.driver.lastAsked = p.env.Rand.IntN(manifest.MaxElectorate)
 	for _, call := range p.driver.putOff {
 		p.env.After(0, call.answer)
 	}

@@ -39,9 +39,6 @@ func (t *Terms) Join(slots Slots) *Part {
 	t.part = &Part{env: t.env, desk: t.desk, book: t.book, id: t.id, terms: t, history: t.book.History.Log(t.id), slots: slots}
 	t.findForced()
 	t.part.loadPromises()
-	if term, ok := t.env.Bequest(MarkTable, core.RowKey(t.id, markSure)); ok {
-		t.part.waiting.released = term
-	}
 	return t.part
 }
 
@@ -59,6 +56,21 @@ func (p *Part) OnCall(req *gather.Incoming, c *quorum.Call) {
 		p.onceCaughtUp(req, c, p.onProbe)
 	default:
 	}
+}
+
+// noteNewestAtStart goes by the start of the process, if that has only taken up a new key since. It has then forgotten nothing.
+func (p *Part) noteNewestAtStart() {
+	p.promises.atStart = p.terms.Spec().Term
+	p.keepOverRotations(markAtStart, &p.promises.atStart)
+	p.keepOverRotations(markReleased, &p.waiting.released)
+}
+
+func (p *Part) keepOverRotations(mark uint64, term *uint64) {
+	row := core.RowKey(p.id, mark)
+	if left, ok := p.env.Bequest(MarkTable, row); ok && !p.book.lostRows {
+		*term = left
+	}
+	p.env.KeyEnded.Watch(func() { p.env.Bequeath(MarkTable, row, *term) })
 }
 
 // NewestAtStart returns the newest term when this host had caught up, or 0 before that.

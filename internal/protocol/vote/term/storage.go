@@ -31,8 +31,11 @@ const (
 	markSigned  uint64 = 2 // No later slot has this host's endorsement or commitment, unless markNoStop covers it.
 	markWaiting uint64 = 5 // This host has seen this term in force.
 	markNoStop  uint64 = 6 // This host has promised to sign no new stop up to this slot.
-	markSure    uint64 = 8 // This incarnation has forgotten no stop of this term. It serves only across a rotation.
 	markLocked  uint64 = 7 // A peer has shown this host a lock in this slot.
+
+	// These two serve only across a rotation.
+	markReleased uint64 = 8
+	markAtStart  uint64 = 9
 )
 
 // endOfTime is above every slot.

@@ -14,24 +14,10 @@ type waiting struct {
 	stopAsking func()
 	// released is the term in which their answers have shown that no such stop can be certified.
 	released uint64
-	// bequeathed is the term in markSure.
-	bequeathed uint64
 }
 
 func (p *Part) mayHaveStopped(term uint64) bool {
 	return term < p.promises.atStart && term != p.waiting.released
-}
-
-func (p *Part) release(term uint64) {
-	p.waiting.released = term
-	p.bequeath(term)
-}
-
-func (p *Part) bequeath(term uint64) {
-	if p.waiting.bequeathed != term {
-		p.waiting.bequeathed = term
-		p.env.Bequeath(MarkTable, core.RowKey(p.id, markSure), term)
-	}
 }
 
 // voteOn notes the term in force on disk, or after a restart asks to be released. Only a host whose disk has seen that term
@@ -53,15 +39,12 @@ func (p *Part) voteOn() {
 	if err != nil || !p.env.CatchUp.Complete() {
 		return
 	}
-	if !p.mayHaveStopped(term) {
-		p.bequeath(term)
-	}
 	switch waited, _ := p.env.GetNumber(MarkTable, key); {
 	case waited != term && !p.mayHaveStopped(term):
 		p.env.PutNumber(MarkTable, key, term)
 		p.slots.Sync(func(error) {})
 	case waited == term && p.mayHaveStopped(term) && w.asked != old.Slot && old.Slot.Number < p.terms.Present():
-		w.asked, w.stopAsking = old.Slot, p.history.AskUnstopped(old, func() { p.release(term) })
+		w.asked, w.stopAsking = old.Slot, p.history.AskUnstopped(old, func() { w.released = term })
 	}
 }
 
