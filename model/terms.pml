@@ -104,6 +104,8 @@ byte goneBackOn;
 /* voteOn and promiseNoStop. Host 0 knows by its clock that it can have signed stops up to slot s only. */
 #ifdef RELEASE_UNASKED
 #define OTHERS_GO_ON true
+#elif defined(RELEASE_BY_QUORUM)
+#define OTHERS_GO_ON (s < host[1].stop || s < host[2].stop)
 #else
 #define OTHERS_GO_ON (s < host[1].stop && s < host[2].stop)
 #endif

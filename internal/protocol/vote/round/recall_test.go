@@ -154,3 +154,22 @@ func TestEmptiedVoterOfAnotherElectorateHelpsToCertifyNoSecondStart(t *testing.T
 		t.Error("the term has begun a second time")
 	}
 }
+
+// Hosts 1 and 3 see just what they would if host 2 were dead, and host 1 had only been down when the manifest came. Host 0 is the liar.
+func TestRestoredVoterSavesNothingInATermThatItHasHelpedToEnd(t *testing.T) {
+	w := newWorld(t, 4)
+	w.want(round.Saved, w.propose(0), period)
+	w.Partition(3)
+	hiding, backup := w.Hosts[0].Disk.Copy(), w.Hosts[1].Disk.Copy()
+	w.publish(0, changeRules)
+	w.wantTerm(2)
+	w.Hosts[2].Crash()
+	w.Hosts[1].Crash()
+	w.restart(0, hiding)
+	w.restart(1, backup)
+	w.Heal()
+	w.Run(20 * period)
+	if w.dated = true; w.savesIn(0) == 1 {
+		t.Error("term 1 has saved a tally that the boundaries on host 2 make void")
+	}
+}
