@@ -31,4 +31,4 @@ A clearance is given hours before its manifest is published, so it must be about
 
 **The simulator.** Its operator signs and publishes through the core, and withdraws what that refuses. One schedule in six ends with a hasty operator on a mesh of its own. With the fix taken out, seed 55 found PB1, and seed 259 a judge that clears the last copies.
 The first 3,000 schedules found [XC1](bugs/XC1-retired-voter-takes-a-fresh-tally.md). An earlier failure, seed 403, was the scenario's: it counted a survivor's copy that was not on disk, after it had destroyed a quorum.
-At first the operator waited only one period for a verdict in a storm. That withdrew half of its new keys, so the storm now goes on while it waits. The mesh on which mailboxes are damaged still takes its moves unjudged, since it tests what follows when a judge could not have known.
+At first the operator waited only one period for a verdict in a storm. That withdrew half of its new keys, so the storm now goes on while it waits. On the mesh whose mailboxes are damaged, the judge refused 66 of 562 moves and rotations in 500 schedules.

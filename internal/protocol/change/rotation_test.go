@@ -12,6 +12,7 @@ import (
 )
 
 func TestRotatingAllVotersAtOnceLosesNoSlot(t *testing.T) {
+	tooltest.Slow(t)
 	for opener := range manifest.HostID(2) { // Host 0 has no vote, and keeps its key.
 		for offset := period / 8; offset < period; offset += period / 8 {
 			t.Run(fmt.Sprint("opener ", opener, " at ", offset), func(t *testing.T) {

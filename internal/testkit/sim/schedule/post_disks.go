@@ -188,32 +188,50 @@ func (m *mishaps) damage() {
 
 func (m *mishaps) move() {
 	agent, to := pick(m.Rand, writer, reader), pick(m.Rand, m.Hosts...)
-	if to != m.hostOf(agent) {
+	if to == m.hostOf(agent) {
+		return
+	}
+	if longer := m.judged(func(draft *manifest.Draft) { draft.Agents[agent].Host = to.ID }); longer != nil {
 		m.tell("agent %d moves to host %d", agent, to.ID)
 		m.detach()
-		m.amend(func(draft *manifest.Draft) { draft.Agents[agent].Host = to.ID })
+		m.adopt(longer)
 	}
 }
 
 func (m *mishaps) rotate() {
-	h := m.either()
-	m.tell("host %d gets a new key", h.ID)
-	h.Crash()
-	h.Signer = sim.Cheap.NewSigner(keys.Seed{9, byte(m.Chain.Latest().Number)})
-	m.amend(func(draft *manifest.Draft) {
-		draft.Hosts[h.ID] = setup.Enrol(h.Name, draft.Hosts[h.ID].Address, h.Signer, len(draft.Hosts[h.ID].Seats))
+	h, next := m.either(), sim.Cheap.NewSigner(keys.Seed{9, byte(m.Chain.Latest().Number)})
+	h.NextKey = next.Public()
+	longer := m.judged(func(draft *manifest.Draft) {
+		draft.Hosts[h.ID] = setup.Enrol(h.Name, draft.Hosts[h.ID].Address, next, len(draft.Hosts[h.ID].Seats))
+		draft.SetRotations(m.Chain.Latest())
 	})
-	h.Start()
+	if longer != nil {
+		m.tell("host %d gets a new key", h.ID)
+		h.Crash()
+		h.Signer = next
+		m.adopt(longer)
+		h.Start()
+	}
 }
 
-func (m *mishaps) amend(change func(*manifest.Draft)) {
-	draft := m.Chain.Latest().Next(sim.Epoch, "")
+// judged returns a chain with one more manifest, or nil if the host that is asked to publish it refuses.
+func (m *mishaps) judged(change func(*manifest.Draft)) *manifest.Chain {
+	draft, at := m.Chain.Latest().Next(sim.Epoch, ""), pick(m.Rand, m.Hosts...)
 	change(draft)
-	draft.Sign(sim.Cheap.NewSigner(m.Operator.Signing))
-	longer, err := m.Chain.Extend(draft.Encode())
+	longer, err := m.Sign(m.Chain, draft, at)
 	if err != nil {
-		m.broke("no panic", "a manifest is refused: %v", err)
+		m.broke("no panic", "a manifest cannot be signed: %v", err)
 	}
+	if err := at.Judge(longer); err != nil {
+		m.tell("host %d does not publish manifest %d: %v", at.ID, draft.Number, err)
+		m.w.count("manifests withdrawn among mishaps")
+		return nil
+	}
+	m.w.count("manifests published among mishaps")
+	return longer
+}
+
+func (m *mishaps) adopt(longer *manifest.Chain) {
 	m.Chain = longer
 	for _, h := range m.Hosts {
 		h.Install(longer)
