@@ -13,8 +13,8 @@ import (
 func newHostsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "hosts [HOST...]",
-		Short: "Show each host's state, the reason, and who depends on a confined host",
-		Long: `Show each host's state, the reason, and who depends on a confined host.
+		Short: "Show each host's release, its state, the reason, and who depends on a confined host",
+		Long: `Show the release that each host runs and those that it has staged, its state, the reason, and who depends on a confined host.
 
 "verified" follows from signatures that "qmesh export" and "qmesh verify" can check.
 "claimed" is only the word of the answering host, or of the hosts that report to it.
@@ -23,7 +23,7 @@ Exit status: 0 all is well, 1 a listed host is neither ok nor retired, 2 no answ
 	}
 	host, out := targetFlags(command), outputFlag(command)
 	command.RunE = func(command *cobra.Command, names []string) error {
-		list, err := ask(command.Context(), host, operatorService, operatorCalls.Hosts, &qmeshv1.HostsRequest{})
+		list, err := ask(command.Context(), host, operatorService, operatorCalls.Hosts, &qmeshv1.HostsRequest{Releases: true})
 		if err != nil {
 			return err
 		}
@@ -36,7 +36,10 @@ Exit status: 0 all is well, 1 a listed host is neither ok nor retired, 2 no answ
 		troubled := slices.ContainsFunc(list.GetHosts(), func(h *qmeshv1.HostView) bool {
 			return h.GetState() != qmeshv1.HostView_STATE_OK && h.GetState() != qmeshv1.HostView_STATE_RETIRED
 		})
-		return out.show(list, statusIf(troubled), func(p *page) { writeHosts(p, list.GetHosts()) })
+		return out.show(list, statusIf(troubled), func(p *page) {
+			writeReleases(p, list)
+			writeHosts(p, list.GetHosts())
+		})
 	}
 	return command
 }

@@ -40,7 +40,7 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 	flags.StringArrayVar(&operators, "operator", nil, "an operator's public key, or NAME=KEY; give all of them to set or change the list")
 	flags.IntVar(&wanted.Threshold, "threshold", 0, "how many operators must sign: over half of them")
 	flags.StringArrayVar(&wanted.Archivers, "archiver", nil, "a host that keeps all outcomes; give all of them, two or more, to set or change the list")
-	wanted.Caps = capsFlags(command)
+	wanted.Caps, wanted.Switch = capsFlags(command), switchFlags(command)
 	flags.StringArrayVar(&wanted.Revoke, "revoke", nil, "a host whose key must never be trusted again")
 	flags.StringArrayVar(&wanted.Readmit, "readmit", nil, "a host that has been cleaned, and whose new key ends its quarantine or revocation")
 	flags.IntVar(&wanted.Settings.Witnesses, "witnesses", 0, "how many hosts audit each host (at first, 5)")

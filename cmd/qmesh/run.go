@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -11,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/launch"
 )
 
 // folderFlag adds --dir, by which every command that works on one host finds it.
@@ -22,13 +21,16 @@ func folderFlag(command *cobra.Command) *config.Folder {
 func newRunCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Run a host; exit with 3 if it met its twin, its key is revoked or its data is another's", Args: cobra.NoArgs}
 	folder := folderFlag(command)
+	var options launch.Options
+	command.Flags().StringVar(&options.Releases, "releases", cmp.Or(os.Getenv("QMESH_RELEASES"), launch.DefaultReleases), "the `folder` in which releases are staged; $QMESH_RELEASES sets the default")
+	command.Flags().DurationVar(&options.StartLimit, "start-limit", launch.DefaultStartLimit, "how long a new release may take to start, before the host goes back to the old one")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		// A log's reader may go away, and certificates are read again without being asked.
 		signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
-		err := host.Run(command.Context(), host.Options{Folder: *folder})
-		if errors.Is(err, host.ErrHalted) {
-			fmt.Fprintln(command.ErrOrStderr(), "qmesh:", err)
-			return exitCode(3)
+		options.Folder = *folder
+		err := launch.Run(command.Context(), options)
+		if status, ok := errors.AsType[launch.ExitStatus](err); ok {
+			return exitCode(status)
 		}
 		return err
 	}

@@ -40,15 +40,21 @@ func New(t testing.TB, links string, flags ...string) *Mesh {
 // FromFile is New for a topology file.
 func FromFile(t testing.TB, topology string, flags ...string) *Mesh {
 	t.Helper()
+	m := Empty(t)
+	printed := Qmesh(t, append([]string{"init", topology, "--out", m.Dir, "--ip", m.IP, "--period", "1s"}, flags...)...).Want(0, "network ")
+	m.Network = strings.Fields(printed)[1]
+	return m
+}
+
+// Empty has a folder and an address, and no network yet.
+func Empty(t testing.TB) *Mesh {
+	t.Helper()
 	dir, err := os.MkdirTemp("", "qm") // t.TempDir is too long for a socket's path.
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	m := &Mesh{t: t, Dir: dir, IP: fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250)), hosts: map[string]*Host{}}
-	printed := Qmesh(t, append([]string{"init", topology, "--out", dir, "--ip", m.IP, "--period", "1s"}, flags...)...).Want(0, "network ")
-	m.Network = strings.Fields(printed)[1]
-	return m
+	return &Mesh{t: t, Dir: dir, IP: fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250)), hosts: map[string]*Host{}}
 }
 
 // Unhurried is the flag with which no round fails because the machine is busy.

@@ -27,6 +27,7 @@ var faults = []struct {
 	{watch.CatchingUp, "catching_up", "it is still catching up"},
 	{watch.DiskLow, "disk_space", "its disk will be full within a week"},
 	{watch.Keyless, "old_key", "it lacks the earlier key that a handover needs"},
+	{watch.OffRelease, "release", "it or a neighbour lacks the manifest's release, or has gone back from it"},
 }
 
 // survey is what one host knows of each host of the mesh, at one moment.

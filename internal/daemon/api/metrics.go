@@ -97,6 +97,7 @@ func (m *metrics) read(ctx context.Context) (readings, error) {
 		read.addHandovers(n)
 		read.addConflicts(survey{node: n, watch: s.watch})
 		read.addTraffic(n)
+		read.addReleases(n)
 		return read, nil
 	})
 	read.add("api_bad_credentials_total", "Calls that were refused for a credential that belongs to nobody.", float64(s.bad.count.Load()))
@@ -125,7 +126,7 @@ func (r readings) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-// add adds a counter if the name ends in "_total", and else a gauge. label is nothing, or a name and a value.
+// add adds a counter if the name ends in "_total", and else a gauge. label has the names of its labels, and then their values.
 func (r *readings) add(name, help string, value float64, label ...string) {
 	kind := prometheus.GaugeValue
 	if strings.HasSuffix(name, "_total") {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -88,9 +89,26 @@ func (s operatorService) Counters(ctx context.Context, _ *connect.Request[qmeshv
 }
 
 func (s operatorService) Hosts(ctx context.Context, r *connect.Request[qmeshv1.HostsRequest]) (*connect.Response[qmeshv1.HostsResponse], error) {
+	var census upgrade.Census
+	if r.Msg.GetReleases() {
+		var err error
+		census, err = await(ctx, s.Server, func(n *node.Node, done func(upgrade.Census, error)) {
+			n.Upgrade.Glance(func(census upgrade.Census) { done(census, nil) })
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.HostsResponse, error) {
 		m := n.Env.Manifest()
 		answer := &qmeshv1.HostsResponse{Hosts: s.survey(n).views(r.Msg.GetTroubledOnly()), Manifest: m.Number}
+		for _, view := range answer.GetHosts() {
+			host, _ := m.HostByName(view.GetName())
+			view.Releases = releasesView(census[host])
+		}
+		if m.Switch.Named() {
+			answer.Switch = m.Switch.String()
+		}
 		if r.Msg.GetLinks() {
 			for _, link := range m.Links {
 				answer.Links = append(answer.Links, &qmeshv1.Link{A: m.Hosts[link.A].Name, B: m.Hosts[link.B].Name})

@@ -91,6 +91,10 @@ func (s *Server) submit(n *node.Node, p *proposal) {
 		p.answer(opened, err)
 		return
 	}
+	if s.leaving {
+		p.done(nil, errLeaving)
+		return
+	}
 	if s.proposals[id] == nil {
 		s.proposals[id] = &proposalQueue{node: n, authority: id}
 	}

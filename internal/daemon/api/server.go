@@ -90,6 +90,7 @@ type Server struct {
 	diskDays  *float64          // How long the disk lasts, if that is known and finite.
 	troubles  map[string]string // By setting.
 	proposals map[manifest.AuthorityID]*proposalQueue
+	leaving   bool
 }
 
 // New returns a server that checks credentials against the secret and the replacements of a host's folder.
@@ -104,6 +105,7 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	s.callers.Store(&callers{})
 	loop.Do(func(n *node.Node) {
 		n.Watch.Start()
+		n.Env.Leaving.Watch(s.turnProposalsAway)
 		s.feed, s.watch, s.escrow, s.now = newFeed(n), n.Watch, n.Escrow, n.Env.Now
 		s.pipes.watch(n.Env)
 		s.awaitManifests(n.Env)

@@ -50,6 +50,9 @@ func (f Folder) KeyFile() string { return f.Path("host.key") }
 // NextKeyFile holds a key that waits for the manifest that names it.
 func (f Folder) NextKeyFile() string { return f.Path("next.key") }
 
+// ReleaseFile notes how far the host has come with a switch of releases.
+func (f Folder) ReleaseFile() string { return f.Path("release.json") }
+
 // Data is the folder of all that the host can get back from its peers.
 func (f Folder) Data() string { return f.Path("data") }
 

@@ -7,7 +7,9 @@
  * @typedef {{authority: string, slot: string, state: string, late: boolean, winner: string, verdict?: string, learned?: string, motion?: MotionView}} RoundView
  * @typedef {{slot: string, state: string, late: boolean, undecided: boolean, opened: string, tookMs: number}} MarkView
  * @typedef {{kind: string, fromSlot: string, toSlot: string, rounds: number, partial: boolean}} IncidentView
- * @typedef {{name: string, state: string, reason: string, basis: string, dependents: string[], since?: string, evidence: boolean, down?: boolean}} HostView
+ * @typedef {{name: string, state: string, reason: string, basis: string, dependents: string[], since?: string, evidence: boolean, down?: boolean, releases?: ReleasesView}} HostView
+ * @typedef {{release: string, sha256: string}} BinaryView
+ * @typedef {{architecture: string, running: BinaryView, staged: BinaryView[], trouble: string}} ReleasesView
  * @typedef {{name: string, acting: string, hosts: number, spare: number, spareUnknown: boolean, followed: boolean, quiet: boolean, stopped: string, mayHaveStopped: string, deadlineMs: number,
  *   periodNs: string, offsetNs: string, marks: MarkView[], incidents: IncidentView[], missing: string[], concerns: string[]}} AuthorityView
  * @typedef {{a: string, b: string}} LinkView

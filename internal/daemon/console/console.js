@@ -15,6 +15,8 @@ class MeshConsole {
     this.host = "";
     /** What was said of the chosen host when it was opened, since a status leaves out those that are ok. @type {HostView | undefined} */
     this.hostView = undefined;
+    /** @type {Map<string, ReleasesView | undefined>} */
+    this.releases = new Map();
     /** @type {{authority: string, slot: string, reading?: boolean, settled?: boolean} | undefined} */
     this.round = undefined;
     this.updated = 0;
@@ -139,6 +141,10 @@ class MeshConsole {
     const { hosts } = await call("OperatorService/Hosts", {}).catch(() => ({ hosts: [] }));
     this.hostView = hosts.find((host) => host.name === name && host.state === "STATE_OK");
     this.showDetail();
+    /** @type {{hosts: HostView[]}} */
+    const asked = await call("OperatorService/Hosts", { releases: true }).catch(() => ({ hosts: [] })); // It may take seconds.
+    this.releases = new Map(asked.hosts.map((host) => [host.name, host.releases]));
+    this.showDetail();
   }
 
   /** @param {string} host @param {string[]} related */
@@ -161,7 +167,8 @@ class MeshConsole {
     const host = [...troubled, this.hostView].find((view) => view?.name === this.host) ?? { name: this.host, state: "STATE_OK", reason: "", basis: "", dependents: [], evidence: false };
     const neighbours = map.graph.links.flatMap(([a, b]) => (a === at || b === at ? map.graph.hosts[a + b - at] : []));
     this.shade(host.name, host.dependents);
-    this.fillDetail([host, neighbours], () => hostPanel(host, neighbours, network, this.open));
+    const releases = this.releases.get(host.name);
+    this.fillDetail([host, neighbours, releases], () => hostPanel({ ...host, releases }, neighbours, network, this.open));
   }
 
   /** @param {NonNullable<MeshConsole["round"]>} round @param {string} network */

@@ -81,6 +81,13 @@ const MEANINGS = {
   retired: "It is no longer part of the mesh. That is no quarantine.",
 };
 
+/** @param {ReleasesView} releases */
+function releaseLines({ architecture, running, staged, trouble }) {
+  const others = staged.map((binary) => binary.release).join(", ") || "no other";
+  const line = make("p", "", `It says that it runs release ${running.release} on ${architecture}, and has ${others} staged.`);
+  return trouble ? [line, make("p", "bad", `It says that ${trouble}.`)] : [line];
+}
+
 /** @param {HostView} host @param {string[]} neighbours @param {string} network @param {Openers} open */
 function hostPanel(host, neighbours, network, open) {
   const state = word(host.state);
@@ -89,6 +96,7 @@ function hostPanel(host, neighbours, network, open) {
   parts.push(make("p", "", host.down && state === "confined" ? "Quarantined: it has no vote. While it is down, it carries nothing for the hosts that depend on it." : MEANINGS[state]));
   if (host.dependents.length) parts.push(make("p", "", `Hosts that depend on it (${host.dependents.length}, shaded on the map): `, ...hostLinks(host.dependents, open)));
   parts.push(make("p", "", "Neighbours: ", ...(neighbours.length ? hostLinks(neighbours, open) : ["none"])));
+  if (host.releases) parts.push(...releaseLines(host.releases));
   if (host.since) parts.push(make("p", "hint", `Known here since ${dateAndTime(Date.parse(host.since))}.`));
   if (host.evidence) parts.push(...downloadOffer("proof", host.name, { host: host.name }, network));
   return parts;

@@ -24,14 +24,18 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
 )
 
 // ErrHalted is wrapped by the error of a host that stopped itself, and should not be started again until someone has looked.
 var ErrHalted = errors.New("halted")
 
-// Options say which host to run. All but Folder are seams for the lab, and default to the real thing.
+// Options say which host to run. All but the first three are seams for the lab, and default to the real thing.
 type Options struct {
 	Folder config.Folder
+	// Launcher, unless nil, lets the host switch releases, and Record is how far it has come with that.
+	Launcher upgrade.Machine
+	Record   upgrade.Record
 	// SharesProcess leaves the Go runtime as it is, for a host that runs inside a test.
 	SharesProcess bool
 	// Configure may change the settings read from the folder.
@@ -115,6 +119,9 @@ func Run(ctx context.Context, options Options) error {
 		last = legacy{life.env.LastStart, life.env.Incarnation.Number, life.identity, max(last.newestManifest, chain.Latest().Number), last.proofs}
 		if life.node != nil {
 			last.proofs = life.node.Quarantine.Encoded()
+			if record := life.node.Upgrade.Record(); record.Switch.Named() {
+				options.Record = record
+			}
 		}
 		if damage := life.damage.Load(); damage != nil {
 			if chain, err = shelf.before(*damage); err != nil {
@@ -203,6 +210,9 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 		return err
 	}
 	defer stopServing()
+	if h.Launcher != nil {
+		h.loop.Post(func() { h.node.Upgrade.Start(h.Launcher, h.Record) })
+	}
 
 	h.env.Log.Info("started", "incarnation", h.env.Incarnation.String(), "manifest", h.env.Manifest().Number, "listen", h.links.Listener.Addr().String())
 	err = h.loop.Run(ctx, func() {
@@ -233,7 +243,7 @@ func (h *incarnation) connect(kept core.Disk) (closeLinks func() error, err erro
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for neighbours: %w", err)
 	}
-	h.links, err = link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Vet: h.vet, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post})
+	h.links, err = link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Vet: h.vet, Releases: releases{h}, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}

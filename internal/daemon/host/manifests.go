@@ -55,6 +55,9 @@ func (h *incarnation) Install(file []byte) error {
 	if errors.Is(err, manifest.ErrHeld) {
 		return nil
 	} else if err != nil {
+		if errors.Is(err, manifest.ErrUnknownVersion) {
+			releases{h}.learnFrom(file)
+		}
 		return err
 	}
 	h.save(chain)

@@ -33,10 +33,11 @@ const (
 
 // protocol names what hosts speak to each other. Hosts that differ in it refuse each other's links, and blame nobody.
 // Raise it whenever a host sends something that the last release takes for malformed.
-const protocol = "qmesh/6"
+// It is a variable so that a test can link a build which speaks another.
+var protocol = "qmesh/6"
 
 // dialledProtocols also names the earlier ones, only so that a dialler can say which its neighbour speaks.
-var dialledProtocols = []string{protocol, "qmesh/5", "qmesh/4", "qmesh/3", "qmesh/2", "qmesh/1"}
+var dialledProtocols = []string{protocol, frozenGreeting, "qmesh/5", "qmesh/4", "qmesh/3", "qmesh/2", "qmesh/1"}
 
 var (
 	errOtherProtocol = errors.New("the neighbour runs another release; upgrade all hosts to the same one")
@@ -58,7 +59,7 @@ func newTLSConfig(seed keys.Seed) (*tls.Config, error) {
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // See above.
-		NextProtos:                  []string{protocol},
+		NextProtos:                  []string{protocol, frozenGreeting},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}, nil
@@ -133,7 +134,8 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer, 
 	if err := secure.HandshakeContext(c.ctx); err != nil {
 		return err
 	}
-	if theirs := secure.ConnectionState().NegotiatedProtocol; theirs != protocol {
+	theirs := secure.ConnectionState().NegotiatedProtocol
+	if theirs != protocol && theirs != frozenGreeting {
 		return fmt.Errorf("%w: it speaks %q, and this host %q", errOtherProtocol, theirs, protocol)
 	}
 	timeout.Reset(greetingTimeout)
@@ -149,6 +151,9 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer, 
 		if err := dial.answeredBy(c.peerKey, l.Manifests.Chain()); err != nil {
 			return err
 		}
+	}
+	if theirs == frozenGreeting {
+		return l.greetOtherRelease(c.ctx, secure, c.peerKey, dial)
 	}
 	// One greeting of each neighbour may bring more, or a neighbour could fill memory with many at once.
 	if peer, known := m.HostByKey(c.peerKey); known && m.Linked(l.self, peer) {

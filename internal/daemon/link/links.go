@@ -40,6 +40,8 @@ type Options struct {
 	Listener net.Listener
 	Dial     func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
 	Post     func(func())
+	// Releases, unless nil, lets the host greet neighbours of another protocol.
+	Releases Releases
 	// LookUp gives a name's addresses. It defaults to the system's resolver.
 	LookUp func(ctx context.Context, name string) ([]string, error)
 }

@@ -52,12 +52,7 @@ func (b *Body) thirdFacts() (lines []string) {
 	if b.Trial {
 		say("the network is a trial")
 	}
-	if b.Release.Name != "" {
-		say("release %v", b.Release)
-	}
-	for _, build := range b.Release.Builds {
-		say("release %q: SHA-256 %v on %s", b.Release.Name, build.SHA256, build.Architecture)
-	}
+	lines = append(lines, b.Switch.facts()...)
 	if b.ArchiveKeep != 0 {
 		say("voters keep archived rounds for %v", b.ArchiveKeep)
 	}

@@ -70,8 +70,8 @@ type Body struct {
 	Rotations []Rotation
 
 	// Trial marks a network that switches nothing real, and may have electorates that cannot recover from a lost disk.
-	Trial   bool
-	Release Release
+	Trial  bool
+	Switch Switch
 	// ArchiveKeep, unless 0, is how long voters keep a round that is archived.
 	ArchiveKeep time.Duration
 	Feeders     []Feeder

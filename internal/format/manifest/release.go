@@ -1,9 +1,11 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -16,17 +18,25 @@ const (
 	maxExtension = 16 << 10
 )
 
-// Release names the build that all hosts run from a time on. The zero value names none.
+// Switch says which release all hosts run before a time, and which from then on. Both may be the same.
+// The zero value holds hosts to none.
+type Switch struct {
+	From, To Release
+	At       time.Time // To the second.
+	// Format is the newest in which hosts may store anything. No later manifest lowers it.
+	Format uint64
+}
+
+// Release is one version of the host's program.
 type Release struct {
 	Name string
-	From time.Time // To the second.
-	// Final says that hosts may store what the release before it cannot read, so there is no way back.
-	Final bool
+	// Reads is the newest stored format that it can read.
+	Reads uint64
 	// Builds are in the order of their architectures.
 	Builds []Build
 }
 
-// Build is a release's binary for one architecture, such as "arm64".
+// Build is a release's binary for one architecture, by Go's name for that, such as "arm64".
 type Build struct {
 	Architecture string
 	SHA256       keys.Hash
@@ -35,26 +45,50 @@ type Build struct {
 // folderName matches what is safe as one element of a path.
 var folderName = regexp.MustCompile(`^[0-9A-Za-z][0-9A-Za-z._+~-]{0,63}$`)
 
-// putExtension ends the frozen header. A later format may append to the extension, and readers pass over what they do not know.
-func (b *Body) putExtension(w *wire.Writer) {
-	var extension wire.Writer
-	extension.Text(b.Release.Name)
-	if b.Release.Name != "" {
-		extension.Int(b.Release.From.Unix())
-		extension.Bool(b.Release.Final)
-		wire.PutList(&extension, b.Release.Builds, func(w *wire.Writer, build Build) {
+// IsReleaseName reports whether a release may have this name.
+func IsReleaseName(name string) bool { return folderName.MatchString(name) }
+
+// Same reports whether two releases have one name and the same binaries.
+func (r *Release) Same(other *Release) bool {
+	return r.Name == other.Name && slices.Equal(r.Builds, other.Builds)
+}
+
+// Named reports whether hosts are held to a release at all.
+func (s *Switch) Named() bool { return s.To.Name != "" }
+
+// Moves reports whether hosts change their release.
+func (s *Switch) Moves() bool { return !s.From.Same(&s.To) }
+
+// CanGoBack reports whether the release that hosts leave can read all that they store afterwards.
+func (s *Switch) CanGoBack() bool { return s.Moves() && s.From.Reads >= s.Format }
+
+// ID tells switches apart. It covers nothing that a later format adds, so every release works out the same.
+func (s *Switch) ID() keys.Hash { return keys.Sum(s.encode()) }
+
+func (s *Switch) encode() (w wire.Writer) {
+	if w.Bool(s.Named()); !s.Named() {
+		return w
+	}
+	for _, r := range []*Release{&s.From, &s.To} {
+		w.Text(r.Name)
+		w.Uint(r.Reads)
+		wire.PutList(&w, r.Builds, func(w *wire.Writer, build Build) {
 			w.Text(build.Architecture)
 			w.Raw(build.SHA256[:])
 		})
 	}
-	w.Bytes(extension)
+	w.Int(s.At.Unix())
+	w.Uint(s.Format)
+	return w
 }
+
+// putExtension ends the frozen header. A later format may append to the extension, and readers pass over what they do not know.
+func (b *Body) putExtension(w *wire.Writer) { w.Bytes(b.Switch.encode()) }
 
 func (b *Body) readExtension(head *wire.Reader) {
 	r := wire.NewReader(head.Bytes(maxExtension))
-	if b.Release.Name = r.Text(MaxName); b.Release.Name != "" {
-		b.Release.From, b.Release.Final = time.Unix(r.Int(), 0).UTC(), r.Bool()
-		b.Release.Builds = wire.List(r, maxBuilds, func(r *wire.Reader) Build { return Build{r.Text(MaxName), readHash(r)} })
+	if r.Bool() {
+		b.Switch = Switch{readRelease(r), readRelease(r), time.Unix(r.Int(), 0).UTC(), r.Uint()}
 	}
 	if b.Settings.Version > Version {
 		r.Rest()
@@ -64,14 +98,34 @@ func (b *Body) readExtension(head *wire.Reader) {
 	}
 }
 
-func (r *Release) validate() error {
-	if r.Name == "" {
-		if !r.From.IsZero() || r.Final || len(r.Builds) > 0 {
-			return errors.New("the release has no name")
-		}
+func readRelease(r *wire.Reader) Release {
+	return Release{r.Text(MaxName), r.Uint(), wire.List(r, maxBuilds, func(r *wire.Reader) Build { return Build{r.Text(MaxName), readHash(r)} })}
+}
+
+func (s *Switch) validate() error {
+	switch {
+	case !s.Named() && (s.Moves() || !s.At.IsZero() || s.Format != 0):
+		return errors.New("the release has no name")
+	case !s.Named():
 		return nil
+	case s.To.Reads < s.Format:
+		return fmt.Errorf("release %q reads stored formats up to %d, and format %d is final: there is no way back to it", s.To.Name, s.To.Reads, s.Format)
 	}
-	if !folderName.MatchString(r.Name) {
+	return cmp.Or(s.From.validate(), s.To.validate())
+}
+
+func (s *Switch) follows(last *Switch) error {
+	switch {
+	case last.Named() && !s.Named():
+		return errors.New("once a manifest has named a release, each later one names one")
+	case s.Format < last.Format:
+		return fmt.Errorf("stored format %d is final, and cannot be lowered to %d", last.Format, s.Format)
+	}
+	return nil
+}
+
+func (r *Release) validate() error {
+	if !IsReleaseName(r.Name) {
 		return fmt.Errorf("release %q: a name is up to 64 ASCII letters, digits and any of ._+~-, and begins with a letter or digit", r.Name)
 	}
 	if len(r.Builds) == 0 || len(r.Builds) > maxBuilds {
@@ -85,11 +139,31 @@ func (r *Release) validate() error {
 	return nil
 }
 
-// String says when the release takes over, and whether hosts can go back.
-func (r Release) String() string {
-	way := "the next manifest can go back"
-	if r.Final {
-		way = "FINAL, with no way back"
+// String says what hosts run, and whether they can go back.
+func (s Switch) String() string {
+	if !s.Moves() {
+		return fmt.Sprintf("stay on release %q, and store formats up to %d", s.To.Name, s.Format)
 	}
-	return fmt.Sprintf("%q from %s, %s", r.Name, r.From.UTC().Format(time.RFC3339), way)
+	way := "the next manifest can go back"
+	if !s.CanGoBack() {
+		way = "FINAL, with no way back, even if the build fails"
+	}
+	return fmt.Sprintf("switch from release %q to %q at %s, %s", s.From.Name, s.To.Name, s.At.UTC().Format(time.RFC3339), way)
+}
+
+func (s *Switch) facts() (lines []string) {
+	if !s.Named() {
+		return nil
+	}
+	releases := []Release{s.To}
+	if s.Moves() {
+		releases = append(releases, s.From)
+	}
+	lines = append(lines, "hosts "+s.String())
+	for _, r := range releases {
+		for _, build := range r.Builds {
+			lines = append(lines, fmt.Sprintf("release %q: SHA-256 %v on %s, for formats up to %d", r.Name, build.SHA256, build.Architecture, r.Reads))
+		}
+	}
+	return lines
 }

@@ -126,5 +126,5 @@ func (b *Body) follows(last *Manifest) error {
 			return fmt.Errorf("authority %q: its term must be %d, not %d", now.Name, want, now.Term)
 		}
 	}
-	return nil
+	return b.Switch.follows(&last.Switch)
 }

@@ -35,7 +35,7 @@ func (b *Body) readThird(r *wire.Reader) {
 // validateThird checks what only the third layout can hold.
 func (b *Body) validateThird() error {
 	lists := len(b.Feeders) + len(b.Grants) + len(b.Ends)
-	used := lists > 0 || b.Trial || b.ArchiveKeep != 0 || b.Release.Name != "" || b.Clearance != nil
+	used := lists > 0 || b.Trial || b.ArchiveKeep != 0 || b.Switch.Named() || b.Clearance != nil
 	switch {
 	case used && !b.thirdLayout():
 		return fmt.Errorf("it holds what needs format %d", frozenVersion)
@@ -44,5 +44,5 @@ func (b *Body) validateThird() error {
 	case b.Clearance != nil && int(b.Clearance.Host) >= len(b.Hosts):
 		return errors.New("its clearance is from an unknown host")
 	}
-	return cmp.Or(b.Release.validate(), b.validateEnds(), b.validateDispatch())
+	return cmp.Or(b.Switch.validate(), b.validateEnds(), b.validateDispatch())
 }

@@ -53,7 +53,11 @@ func (o office) clear(d *manifest.Draft, host manifest.HostID) {
 func (o office) fill(d *manifest.Draft) {
 	slot := d.Authorities[0].SlotAt(sim.Epoch)
 	d.Trial, d.ArchiveKeep = true, 48*time.Hour
-	d.Release = manifest.Release{Name: "6.1", From: sim.Epoch.Add(72 * time.Hour), Final: true, Builds: []manifest.Build{{Architecture: "amd64", SHA256: keys.Hash{1}}, {Architecture: "arm", SHA256: keys.Hash{2}}}}
+	d.Switch = manifest.Switch{
+		From: manifest.Release{Name: "5", Reads: 5, Builds: []manifest.Build{{Architecture: "amd64", SHA256: keys.Hash{5}}}},
+		To:   manifest.Release{Name: "6.1", Reads: 6, Builds: []manifest.Build{{Architecture: "amd64", SHA256: keys.Hash{1}}, {Architecture: "arm", SHA256: keys.Hash{2}}}},
+		At:   sim.Epoch.Add(72 * time.Hour), Format: 6,
+	}
 	d.Feeders = []manifest.Feeder{
 		{
 			Name: "Mill 3", Substation: "Mill", Gateways: []manifest.AgentID{1, 0}, Device: "rtu", Points: []manifest.Point{{Key: "position", Value: "bi:3"}, {Key: "trip", Value: "bo:3"}},
@@ -74,7 +78,7 @@ func TestThirdLayoutKeepsEveryFieldAndItsPublishedBytes(t *testing.T) {
 	o.clear(draft, 1)
 	m := tooltest.Must(o.extend(draft)).Latest()
 	fields := func(b *manifest.Body) []any {
-		return []any{b.Trial, b.ArchiveKeep, b.Release, b.Feeders[0], b.Feeders[1].Retired, b.Grants, b.Ends, b.Clearance}
+		return []any{b.Trial, b.ArchiveKeep, b.Switch, b.Feeders[0], b.Feeders[1].Retired, b.Grants, b.Ends, b.Clearance}
 	}
 	if !reflect.DeepEqual(fields(&m.Body), fields(&draft.Body)) {
 		t.Errorf("it came back as %+v", fields(&m.Body))
@@ -94,9 +98,10 @@ func TestThirdLayoutKeepsEveryFieldAndItsPublishedBytes(t *testing.T) {
 func TestBadThirdLayoutIsRefusedWithItsCause(t *testing.T) {
 	o := newOffice()
 	for want, change := range map[string]func(*manifest.Draft){
-		"begins with a letter":          func(d *manifest.Draft) { d.Release.Name = "../bin" },
-		"needs 1 to 16 builds":          func(d *manifest.Draft) { d.Release.Builds = nil },
-		`"amd64" is misspelt, repeated`: func(d *manifest.Draft) { d.Release.Builds[1].Architecture = "amd64" },
+		"begins with a letter":          func(d *manifest.Draft) { d.Switch.To.Name = "../bin" },
+		"there is no way back to it":    func(d *manifest.Draft) { d.Switch.To = d.Switch.From },
+		"needs 1 to 16 builds":          func(d *manifest.Draft) { d.Switch.To.Builds = nil },
+		`"amd64" is misspelt, repeated`: func(d *manifest.Draft) { d.Switch.To.Builds[1].Architecture = "amd64" },
 		`"Mill 3" is listed twice`:      func(d *manifest.Draft) { d.Feeders[1].Name = "Mill 3" },
 		"different, known gateways":     func(d *manifest.Draft) { d.Feeders[0].Gateways[0] = 2 },
 		"its authority is unknown":      func(d *manifest.Draft) { d.Feeders[0].Authority = 1 },
@@ -129,6 +134,8 @@ func TestEndsAndFeedersStayAndAClearanceDoesNot(t *testing.T) {
 	o.Chain = tooltest.Must(o.extend(draft))
 	for want, change := range map[string]func(*manifest.Draft){
 		"may not be changed or deleted": func(d *manifest.Draft) { d.Ends[0].Below-- },
+		"cannot be lowered to 5":        func(d *manifest.Draft) { d.Switch.Format-- },
+		"each later one names one":      func(d *manifest.Draft) { d.Switch = manifest.Switch{} },
 		"but not deleted":               func(d *manifest.Draft) { d.Feeders = d.Feeders[:1] },
 		`"Hospital" may not be renamed`: func(d *manifest.Draft) { d.Feeders[1].Name = "Mall" },
 	} {
@@ -154,7 +161,7 @@ func TestHeaderOfALaterFormatIsCheckedAloneAndNamesItsRelease(t *testing.T) {
 	last, operator, content := o.Chain.Latest(), keys.Standard.NewSigner(o.Operator.Signing), []byte("to come")
 	network, key, contentHash := last.NetworkID(), operator.Public(), keys.Sum(content)
 	header := wire.Writer(slices.Concat(network[:], []byte{3}, last.Hash[:], []byte{0, 0, 1}, key[:], []byte{1, manifest.Version + 1, 5, 100, 0, 1, 1}, contentHash[:], make([]byte, 32)))
-	header.Bytes([]byte("\x037.0\x00\x00\x00a field to come"))
+	header.Bytes([]byte("\x01\x016\x06\x00\x037.0\x07\x00\x00\x07a field to come"))
 	signature := operator.Sign(keys.Digest(network, 6, "manifest", header))
 	file := slices.Concat([]byte("QMESH-MANIFEST\n\x06"), header, []byte{1}, key[:], signature[:], content)
 	if _, err := o.Chain.Extend(file); !errors.Is(err, manifest.ErrUnknownVersion) || !strings.Contains(err.Error(), `release "7.0"`) {

@@ -57,8 +57,8 @@ func (b *Body) validateVersion() error {
 		return nil
 	}
 	err := fmt.Errorf("%w %d: this build speaks up to %d", ErrUnknownVersion, b.Settings.Version, Version)
-	if b.Release.Name != "" {
-		return fmt.Errorf("%w, and the manifest names release %q", err, b.Release.Name)
+	if b.Switch.Named() {
+		return fmt.Errorf("%w, and the manifest names release %q", err, b.Switch.To.Name)
 	}
 	return err
 }

@@ -26,6 +26,7 @@ const (
 	PortBundles
 	PortCredentials
 	PortLives
+	PortUpgrade
 	NumPorts
 )
 

@@ -33,6 +33,8 @@ type Wanted struct {
 	Threshold int
 	Settings  manifest.Settings
 	Trial     *bool
+	// Switch changes what the last manifest says of releases.
+	Switch func(*manifest.Switch) error
 	// Revoke names hosts whose present keys must never be used again.
 	Revoke []string
 	// Readmit names hosts that have been cleaned. No other comes back once it has been revoked or retired.
@@ -63,6 +65,11 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 	draft.Threshold = cmp.Or(wanted.Threshold, draft.Threshold)
 	if wanted.Trial != nil {
 		draft.Trial = *wanted.Trial
+	}
+	if wanted.Switch != nil {
+		if err := wanted.Switch(&draft.Switch); err != nil {
+			return nil, err
+		}
 	}
 	draft.Settings = manifest.Settings{
 		Version:    manifest.Version,

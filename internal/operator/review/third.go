@@ -2,7 +2,6 @@ package review
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -12,11 +11,11 @@ import (
 func (c comparison) releaseRisks() (lines []string) {
 	was, now := c.was, c.now
 	switch {
-	case reflect.DeepEqual(was.Release, now.Release):
-	case now.Release.Name == "":
-		lines = append(lines, fmt.Sprintf("hosts are no longer held to release %q", was.Release.Name))
+	case was.Switch.ID() == now.Switch.ID():
+	case !now.Switch.Moves() && was.Switch.Named() && now.Switch.Format > was.Switch.Format:
+		lines = append(lines, fmt.Sprintf("RELEASE %q BECOMES FINAL: hosts store format %d, and can never go back to a release that cannot read it", now.Switch.To.Name, now.Switch.Format))
 	default:
-		lines = append(lines, fmt.Sprintf("ALL HOSTS SWITCH to release %v; compare its hashes with the published ones", now.Release))
+		lines = append(lines, fmt.Sprintf("ALL HOSTS %v; compare the hashes with the published ones", now.Switch))
 	}
 	if now.Trial && !was.Trial {
 		lines = append(lines, "THE NETWORK IS A TRIAL: it may have electorates that one lost disk makes unsafe, so let it switch nothing real")

@@ -40,7 +40,7 @@ func (j *Judge) FromNewcomer(offer Offer) error {
 	if err := CheckCulprits(j.env.Chain, &offer.newest.Body, j.guilty()); err != nil || !j.reachesMost(j.env.Manifest().Active) {
 		return err
 	}
-	return refuse("its manifest %d retires a host, replaces a key or moves an agent, and has not been published: run `qmesh manifest publish`", offer.unjudged)
+	return refuse("its manifest %d retires a host, replaces a key, moves an agent or switches releases, and has not been published: run `qmesh manifest publish`", offer.unjudged)
 }
 
 // unjudged returns how far past held a chain can be taken without Publish: up to the last manifest that must be, and on until one needs it.

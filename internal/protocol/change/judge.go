@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 )
@@ -25,11 +26,12 @@ type Judge struct {
 	rounds  *round.Service
 	mailbox *mailbox.Mailbox
 	watch   *watch.Watch
+	pilot   *upgrade.Pilot
 }
 
 // New returns the judge of a host with these cores.
-func New(env *core.Env, proofs *quarantine.Keeper, rounds *round.Service, mail *mailbox.Mailbox, w *watch.Watch) *Judge {
-	return &Judge{env, proofs, rounds, mail, w}
+func New(env *core.Env, proofs *quarantine.Keeper, rounds *round.Service, mail *mailbox.Mailbox, w *watch.Watch, pilot *upgrade.Pilot) *Judge {
+	return &Judge{env, proofs, rounds, mail, w, pilot}
 }
 
 // hearing is the judging of one manifest.
@@ -63,7 +65,7 @@ func inTurn(done func(error), questions ...question) {
 // Publish judges the checked manifest that follows a chain. It calls done once, with nil if the host may take it and pass it on.
 func (j *Judge) Publish(chain *manifest.Chain, next *manifest.Manifest, done func(error)) {
 	h := &hearing{Judge: j, step: newStep(chain.Latest(), &next.Body), chain: chain}
-	inTurn(done, h.ownKnowledge, h.machines, h.inTouch, h.tallies, h.messages, h.ownKnowledge)
+	inTurn(done, h.ownKnowledge, h.machines, h.inTouch, h.tallies, h.messages, h.releases, h.ownKnowledge)
 }
 
 // Clear judges a draft of the next manifest. Unless it refuses, it has added the ends of retired authorities and its clearance when it calls done.

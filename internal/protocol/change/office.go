@@ -86,8 +86,8 @@ func CostOfRevocations(chain *manifest.Chain, next *manifest.Body) (lost, unende
 
 // checkEnforced refuses rules that the format has room for, and that hosts of this release would pass over.
 func checkEnforced(b *manifest.Body) error {
-	if b.Release.Name != "" || b.ArchiveKeep != 0 {
-		return refuse("the manifest names a release or a time to keep archived rounds, and this release acts on none of those")
+	if b.ArchiveKeep != 0 {
+		return refuse("the manifest names a time to keep archived rounds, and this release does not act on that")
 	}
 	return checkGrants(b)
 }

@@ -59,7 +59,7 @@ func (s *step) retiresUncleared() bool { return len(s.retired) > 0 && !s.cleared
 
 // needsPublish reports whether only the running mesh can tell if the manifest is safe to take.
 func (s *step) needsPublish() bool {
-	return s.retiresUncleared() || len(s.readmitted)+len(s.rotated)+len(s.vacated) > 0
+	return s.retiresUncleared() || len(s.readmitted)+len(s.rotated)+len(s.vacated) > 0 || (s.switches() && !s.goesBack())
 }
 
 // forces reports whether the manifest forces a handover. Its new voters begin whatever the old ones do, so nothing may keep it from those.

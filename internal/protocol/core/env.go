@@ -55,6 +55,8 @@ type Env struct {
 	CatchUp CatchUp
 	// ShortUntil is for rounds to set. See ShortOfCPU.
 	ShortUntil time.Duration
+	// Switching, unless nil, reports whether the host is about to change its release.
+	Switching func() bool
 
 	// Started fires once, when all cores exist.
 	Started Signal
@@ -68,6 +70,8 @@ type Env struct {
 	Flush Signal
 	// Hurry has messages leave with this Flush, and be read at once by the next host. It is for an agent that awaits each answer.
 	Hurry Signal
+	// Leaving fires a moment before the process ends for another release.
+	Leaving Signal
 	// ManifestChanged fires when Chain has grown.
 	ManifestChanged Signal
 	// StandingChanged fires when a host has lost its vote, or may carry less or more than before.

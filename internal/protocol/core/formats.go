@@ -37,6 +37,7 @@ const (
 	PortBundles     = wire.PortBundles
 	PortCredentials = wire.PortCredentials
 	PortLives       = wire.PortLives
+	PortUpgrade     = wire.PortUpgrade
 	NumPorts        = wire.NumPorts
 	ClassProof      = wire.ClassProof
 	ClassRound      = wire.ClassRound

@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/follow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -32,7 +33,9 @@ type Node struct {
 	Witness    *witness.Witness
 	Escrow     *escrow.Escrow
 	// Watch does nothing until its Start is called.
-	Watch   *watch.Watch
+	Watch *watch.Watch
+	// Upgrade changes no release until its Start is called.
+	Upgrade *upgrade.Pilot
 	Changes *change.Judge
 }
 
@@ -51,7 +54,8 @@ func New(env *core.Env) *Node {
 	n.Witness = witness.New(env, n.Relay)
 	n.Escrow = escrow.New(env)
 	n.Watch = watch.New(env, n.Relay, n.Rounds)
-	n.Changes = change.New(env, n.Quarantine, n.Rounds, n.Mailbox, n.Watch)
+	n.Upgrade = upgrade.New(env, n.Watch)
+	n.Changes = change.New(env, n.Quarantine, n.Rounds, n.Mailbox, n.Watch, n.Upgrade)
 	return n
 }
 

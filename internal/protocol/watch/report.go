@@ -24,7 +24,7 @@ const (
 // Faults is a set of things that are wrong with a host. The bits are part of the wire format.
 type Faults uint8
 
-// All but the last two stop a host from voting.
+// All but the last three stop a host from voting.
 const (
 	WrongClock Faults = 1 << iota
 	DiskFailing
@@ -33,10 +33,12 @@ const (
 	DiskLow
 	// Keyless is a host that a handover counts on, and that lacks its key of the old term.
 	Keyless
+	// OffRelease is a host that lacks the manifest's release or has gone back from it, or whose neighbour is cut off by that.
+	OffRelease
 )
 
 // StopVoting reports whether a host with these faults cannot vote.
-func (f Faults) StopVoting() bool { return f&^(DiskLow|Keyless) != 0 }
+func (f Faults) StopVoting() bool { return f&^(DiskLow|Keyless|OffRelease) != 0 }
 
 // Report is a host's word on itself, its own agents and its own links. So a liar can slander nothing else.
 type Report struct {
@@ -81,7 +83,7 @@ func (r *Report) Put(w *wire.Writer) {
 
 func readReport(r *wire.Reader) *Report {
 	return &Report{
-		Faults: Faults(r.Below(2 * int(Keyless))), Lost: wire.List(r, maxListed, wire.ID[core.HostID]), Skewed: wire.List(r, maxListed, wire.ID[core.HostID]),
+		Faults: Faults(r.Below(2 * int(OffRelease))), Lost: wire.List(r, maxListed, wire.ID[core.HostID]), Skewed: wire.List(r, maxListed, wire.ID[core.HostID]),
 		Silent: wire.List(r, maxListed, func(r *wire.Reader) round.Voter {
 			return round.Voter{Authority: wire.ID[manifest.AuthorityID](r), Agent: wire.ID[manifest.AgentID](r)}
 		}),
@@ -123,6 +125,7 @@ func (w *Watch) Own() *Report {
 	note(CatchingUp, w.env.Now() > slowStart && !w.env.CatchUp.Complete())
 	note(DiskLow, w.DiskLow)
 	note(Keyless, w.lacksOldKey())
+	note(OffRelease, w.OffRelease != nil && w.OffRelease())
 	return own
 }
 

@@ -45,6 +45,8 @@ type Host struct {
 	// Overload and Saturated are what the loop reports. Simulated timers are never late, so a test sets them.
 	Overload  time.Duration
 	Saturated bool
+	// Launcher, unless nil, lets it switch releases.
+	Launcher *Launcher
 
 	mesh   *Mesh
 	life   *life
@@ -95,6 +97,9 @@ func (h *Host) start(lastStart []byte, replaces uint64, proofs [][]byte) {
 		h.Node.Quarantine.Recall(proofs)
 	}
 	l.run(l.env.Started.Fire)
+	if h.Launcher != nil {
+		h.launch(l)
+	}
 	l.dialAll()
 }
 
@@ -104,6 +109,7 @@ func (c clock) LogValue() slog.Value { return slog.DurationValue(c.mesh.now) }
 
 // Crash ends the incarnation, and loses some or all of its unsynced writes.
 func (h *Host) Crash() {
+	h.Launcher.stop()
 	l := h.life
 	if l == nil {
 		return

@@ -126,7 +126,7 @@ func (l *life) connect(peer *life, link *Link) bool {
 	if peer.host.Chain.Latest().Number > newest.Latest().Number {
 		newest = peer.host.Chain
 	}
-	if !mayLink(newest, l.host, peer.host) {
+	if !mayLink(newest, l.host, peer.host) || !sharesProtocol(l.host, peer.host) {
 		return false
 	}
 	l.host.Install(newest)

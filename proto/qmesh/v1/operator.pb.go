@@ -1029,7 +1029,9 @@ type HostsRequest struct {
 	// Include the links.
 	Links bool `protobuf:"varint,1,opt,name=links,proto3" json:"links,omitempty"`
 	// Leave out the hosts whose state is OK.
-	TroubledOnly  bool `protobuf:"varint,2,opt,name=troubled_only,json=troubledOnly,proto3" json:"troubled_only,omitempty"`
+	TroubledOnly bool `protobuf:"varint,2,opt,name=troubled_only,json=troubledOnly,proto3" json:"troubled_only,omitempty"`
+	// Ask the hosts which releases they run and have staged. That takes up to a few seconds, and the answers serve again for up to half a minute.
+	Releases      bool `protobuf:"varint,3,opt,name=releases,proto3" json:"releases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,11 +1080,20 @@ func (x *HostsRequest) GetTroubledOnly() bool {
 	return false
 }
 
+func (x *HostsRequest) GetReleases() bool {
+	if x != nil {
+		return x.Releases
+	}
+	return false
+}
+
 type HostsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hosts         []*HostView            `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
-	Manifest      uint64                 `protobuf:"varint,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Hosts    []*HostView            `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Links    []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	Manifest uint64                 `protobuf:"varint,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// What that manifest says of releases, in words, if anything.
+	Switch        string `protobuf:"bytes,4,opt,name=switch,proto3" json:"switch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1147,13 @@ func (x *HostsResponse) GetManifest() uint64 {
 		return x.Manifest
 	}
 	return 0
+}
+
+func (x *HostsResponse) GetSwitch() string {
+	if x != nil {
+		return x.Switch
+	}
+	return ""
 }
 
 type Link struct {
@@ -1203,7 +1221,9 @@ type HostView struct {
 	// Export gives a proof or a twin alarm against it. That may be against a key that it no longer has: reason says so.
 	Evidence bool `protobuf:"varint,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// Its neighbours have lost it, although its state is the graver CONFINED or TWIN.
-	Down          bool `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`
+	Down bool `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`
+	// The host's own word. Absent unless the request asked, and the host answered.
+	Releases      *Releases `protobuf:"bytes,9,opt,name=releases,proto3" json:"releases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1294,6 +1314,137 @@ func (x *HostView) GetDown() bool {
 	return false
 }
 
+func (x *HostView) GetReleases() *Releases {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
+type Releases struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By Go's name for it, such as "arm64".
+	Architecture string  `protobuf:"bytes,1,opt,name=architecture,proto3" json:"architecture,omitempty"`
+	Running      *Binary `protobuf:"bytes,2,opt,name=running,proto3" json:"running,omitempty"`
+	// The others that it could switch to, the newest first.
+	Staged []*Binary `protobuf:"bytes,3,rep,name=staged,proto3" json:"staged,omitempty"`
+	// Why it or a neighbour is not on the release that the manifest names, or will not be.
+	Trouble       string `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Releases) Reset() {
+	*x = Releases{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Releases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Releases) ProtoMessage() {}
+
+func (x *Releases) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Releases.ProtoReflect.Descriptor instead.
+func (*Releases) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Releases) GetArchitecture() string {
+	if x != nil {
+		return x.Architecture
+	}
+	return ""
+}
+
+func (x *Releases) GetRunning() *Binary {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
+func (x *Releases) GetStaged() []*Binary {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
+func (x *Releases) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+type Binary struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Release string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// In hexadecimal.
+	Sha256        string `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Binary) Reset() {
+	*x = Binary{}
+	mi := &file_qmesh_v1_operator_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Binary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Binary) ProtoMessage() {}
+
+func (x *Binary) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_operator_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Binary.ProtoReflect.Descriptor instead.
+func (*Binary) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Binary) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Binary) GetSha256() string {
+	if x != nil {
+		return x.Sha256
+	}
+	return ""
+}
+
 type WhyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With no slot, it may be followed by "/" and the id of a motion that this host holds.
@@ -1306,7 +1457,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[13]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1469,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[13]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1482,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WhyRequest) GetAuthority() string {
@@ -1365,7 +1516,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[14]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1528,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[14]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1541,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WhyResponse) GetResult() *Result {
@@ -1445,7 +1596,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1608,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[15]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1621,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Finding) GetText() string {
@@ -1503,7 +1654,7 @@ type SeatView struct {
 
 func (x *SeatView) Reset() {
 	*x = SeatView{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1666,7 @@ func (x *SeatView) String() string {
 func (*SeatView) ProtoMessage() {}
 
 func (x *SeatView) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[16]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1679,7 @@ func (x *SeatView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatView.ProtoReflect.Descriptor instead.
 func (*SeatView) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SeatView) GetAgent() string {
@@ -1576,7 +1727,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1739,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[17]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1752,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RouteRequest) GetFrom() string {
@@ -1636,7 +1787,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1799,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[18]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1812,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RouteResponse) GetPath() []string {
@@ -1708,7 +1859,7 @@ type RoutePath struct {
 
 func (x *RoutePath) Reset() {
 	*x = RoutePath{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[19]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1871,7 @@ func (x *RoutePath) String() string {
 func (*RoutePath) ProtoMessage() {}
 
 func (x *RoutePath) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[19]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1884,7 @@ func (x *RoutePath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutePath.ProtoReflect.Descriptor instead.
 func (*RoutePath) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RoutePath) GetHosts() []string {
@@ -1756,7 +1907,7 @@ type Avoided struct {
 
 func (x *Avoided) Reset() {
 	*x = Avoided{}
-	mi := &file_qmesh_v1_operator_proto_msgTypes[20]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1919,7 @@ func (x *Avoided) String() string {
 func (*Avoided) ProtoMessage() {}
 
 func (x *Avoided) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_operator_proto_msgTypes[20]
+	mi := &file_qmesh_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1932,7 @@ func (x *Avoided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Avoided.ProtoReflect.Descriptor instead.
 func (*Avoided) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_qmesh_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Avoided) GetHost() string {
@@ -1891,17 +2042,19 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\x0eKIND_NOT_SAVED\x10\x01\x12\x12\n" +
 	"\x0eKIND_UNDECIDED\x10\x02\x12\x0e\n" +
 	"\n" +
-	"KIND_QUIET\x10\x03\"I\n" +
+	"KIND_QUIET\x10\x03\"e\n" +
 	"\fHostsRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x01(\bR\x05links\x12#\n" +
-	"\rtroubled_only\x18\x02 \x01(\bR\ftroubledOnly\"{\n" +
+	"\rtroubled_only\x18\x02 \x01(\bR\ftroubledOnly\x12\x1a\n" +
+	"\breleases\x18\x03 \x01(\bR\breleases\"\x93\x01\n" +
 	"\rHostsResponse\x12(\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x12.qmesh.v1.HostViewR\x05hosts\x12$\n" +
 	"\x05links\x18\x02 \x03(\v2\x0e.qmesh.v1.LinkR\x05links\x12\x1a\n" +
-	"\bmanifest\x18\x03 \x01(\x04R\bmanifest\"\"\n" +
+	"\bmanifest\x18\x03 \x01(\x04R\bmanifest\x12\x16\n" +
+	"\x06switch\x18\x04 \x01(\tR\x06switch\"\"\n" +
 	"\x04Link\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
-	"\x01b\x18\x02 \x01(\tR\x01b\"\xd5\x03\n" +
+	"\x01b\x18\x02 \x01(\tR\x01b\"\x85\x04\n" +
 	"\bHostView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.qmesh.v1.HostView.StateR\x05state\x12\x16\n" +
@@ -1912,7 +2065,8 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"dependents\x120\n" +
 	"\x05since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x1a\n" +
 	"\bevidence\x18\a \x01(\bR\bevidence\x12\x12\n" +
-	"\x04down\x18\b \x01(\bR\x04down\"\xc3\x01\n" +
+	"\x04down\x18\b \x01(\bR\x04down\x12.\n" +
+	"\breleases\x18\t \x01(\v2\x12.qmesh.v1.ReleasesR\breleases\"\xc3\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSTATE_OK\x10\x01\x12\x11\n" +
@@ -1925,7 +2079,15 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"STATE_DOWN\x10\a\x12\x11\n" +
 	"\rSTATE_CUT_OFF\x10\b\x12\x15\n" +
-	"\x11STATE_CANNOT_VOTE\x10\t\">\n" +
+	"\x11STATE_CANNOT_VOTE\x10\t\"\x9e\x01\n" +
+	"\bReleases\x12\"\n" +
+	"\farchitecture\x18\x01 \x01(\tR\farchitecture\x12*\n" +
+	"\arunning\x18\x02 \x01(\v2\x10.qmesh.v1.BinaryR\arunning\x12(\n" +
+	"\x06staged\x18\x03 \x03(\v2\x10.qmesh.v1.BinaryR\x06staged\x12\x18\n" +
+	"\atrouble\x18\x04 \x01(\tR\atrouble\":\n" +
+	"\x06Binary\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12\x16\n" +
+	"\x06sha256\x18\x02 \x01(\tR\x06sha256\">\n" +
 	"\n" +
 	"WhyRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
@@ -1986,7 +2148,7 @@ func file_qmesh_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_qmesh_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_qmesh_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_qmesh_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_qmesh_v1_operator_proto_goTypes = []any{
 	(Basis)(0),                    // 0: qmesh.v1.Basis
 	(Incident_Kind)(0),            // 1: qmesh.v1.Incident.Kind
@@ -2004,58 +2166,63 @@ var file_qmesh_v1_operator_proto_goTypes = []any{
 	(*HostsResponse)(nil),         // 13: qmesh.v1.HostsResponse
 	(*Link)(nil),                  // 14: qmesh.v1.Link
 	(*HostView)(nil),              // 15: qmesh.v1.HostView
-	(*WhyRequest)(nil),            // 16: qmesh.v1.WhyRequest
-	(*WhyResponse)(nil),           // 17: qmesh.v1.WhyResponse
-	(*Finding)(nil),               // 18: qmesh.v1.Finding
-	(*SeatView)(nil),              // 19: qmesh.v1.SeatView
-	(*RouteRequest)(nil),          // 20: qmesh.v1.RouteRequest
-	(*RouteResponse)(nil),         // 21: qmesh.v1.RouteResponse
-	(*RoutePath)(nil),             // 22: qmesh.v1.RoutePath
-	(*Avoided)(nil),               // 23: qmesh.v1.Avoided
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
-	(*Result)(nil),                // 25: qmesh.v1.Result
-	(State)(0),                    // 26: qmesh.v1.State
+	(*Releases)(nil),              // 16: qmesh.v1.Releases
+	(*Binary)(nil),                // 17: qmesh.v1.Binary
+	(*WhyRequest)(nil),            // 18: qmesh.v1.WhyRequest
+	(*WhyResponse)(nil),           // 19: qmesh.v1.WhyResponse
+	(*Finding)(nil),               // 20: qmesh.v1.Finding
+	(*SeatView)(nil),              // 21: qmesh.v1.SeatView
+	(*RouteRequest)(nil),          // 22: qmesh.v1.RouteRequest
+	(*RouteResponse)(nil),         // 23: qmesh.v1.RouteResponse
+	(*RoutePath)(nil),             // 24: qmesh.v1.RoutePath
+	(*Avoided)(nil),               // 25: qmesh.v1.Avoided
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*Result)(nil),                // 27: qmesh.v1.Result
+	(State)(0),                    // 28: qmesh.v1.State
 }
 var file_qmesh_v1_operator_proto_depIdxs = []int32{
-	24, // 0: qmesh.v1.StatusResponse.taken:type_name -> google.protobuf.Timestamp
+	26, // 0: qmesh.v1.StatusResponse.taken:type_name -> google.protobuf.Timestamp
 	4,  // 1: qmesh.v1.StatusResponse.readiness:type_name -> qmesh.v1.ReadyResponse
 	15, // 2: qmesh.v1.StatusResponse.troubled:type_name -> qmesh.v1.HostView
 	9,  // 3: qmesh.v1.StatusResponse.authorities:type_name -> qmesh.v1.AuthorityView
 	14, // 4: qmesh.v1.StatusResponse.links_down:type_name -> qmesh.v1.Link
-	25, // 5: qmesh.v1.AuthorityView.rounds:type_name -> qmesh.v1.Result
+	27, // 5: qmesh.v1.AuthorityView.rounds:type_name -> qmesh.v1.Result
 	10, // 6: qmesh.v1.AuthorityView.marks:type_name -> qmesh.v1.RoundMark
 	11, // 7: qmesh.v1.AuthorityView.incidents:type_name -> qmesh.v1.Incident
-	26, // 8: qmesh.v1.RoundMark.state:type_name -> qmesh.v1.State
-	24, // 9: qmesh.v1.RoundMark.opened:type_name -> google.protobuf.Timestamp
+	28, // 8: qmesh.v1.RoundMark.state:type_name -> qmesh.v1.State
+	26, // 9: qmesh.v1.RoundMark.opened:type_name -> google.protobuf.Timestamp
 	1,  // 10: qmesh.v1.Incident.kind:type_name -> qmesh.v1.Incident.Kind
 	15, // 11: qmesh.v1.HostsResponse.hosts:type_name -> qmesh.v1.HostView
 	14, // 12: qmesh.v1.HostsResponse.links:type_name -> qmesh.v1.Link
 	2,  // 13: qmesh.v1.HostView.state:type_name -> qmesh.v1.HostView.State
 	0,  // 14: qmesh.v1.HostView.basis:type_name -> qmesh.v1.Basis
-	24, // 15: qmesh.v1.HostView.since:type_name -> google.protobuf.Timestamp
-	25, // 16: qmesh.v1.WhyResponse.result:type_name -> qmesh.v1.Result
-	18, // 17: qmesh.v1.WhyResponse.findings:type_name -> qmesh.v1.Finding
-	19, // 18: qmesh.v1.WhyResponse.seats:type_name -> qmesh.v1.SeatView
-	0,  // 19: qmesh.v1.Finding.basis:type_name -> qmesh.v1.Basis
-	22, // 20: qmesh.v1.RouteResponse.disjoint:type_name -> qmesh.v1.RoutePath
-	23, // 21: qmesh.v1.RouteResponse.avoided:type_name -> qmesh.v1.Avoided
-	3,  // 22: qmesh.v1.OperatorService.Ready:input_type -> qmesh.v1.ReadyRequest
-	5,  // 23: qmesh.v1.OperatorService.Counters:input_type -> qmesh.v1.CountersRequest
-	7,  // 24: qmesh.v1.OperatorService.Status:input_type -> qmesh.v1.StatusRequest
-	12, // 25: qmesh.v1.OperatorService.Hosts:input_type -> qmesh.v1.HostsRequest
-	16, // 26: qmesh.v1.OperatorService.Why:input_type -> qmesh.v1.WhyRequest
-	20, // 27: qmesh.v1.OperatorService.Route:input_type -> qmesh.v1.RouteRequest
-	4,  // 28: qmesh.v1.OperatorService.Ready:output_type -> qmesh.v1.ReadyResponse
-	6,  // 29: qmesh.v1.OperatorService.Counters:output_type -> qmesh.v1.CountersResponse
-	8,  // 30: qmesh.v1.OperatorService.Status:output_type -> qmesh.v1.StatusResponse
-	13, // 31: qmesh.v1.OperatorService.Hosts:output_type -> qmesh.v1.HostsResponse
-	17, // 32: qmesh.v1.OperatorService.Why:output_type -> qmesh.v1.WhyResponse
-	21, // 33: qmesh.v1.OperatorService.Route:output_type -> qmesh.v1.RouteResponse
-	28, // [28:34] is the sub-list for method output_type
-	22, // [22:28] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	26, // 15: qmesh.v1.HostView.since:type_name -> google.protobuf.Timestamp
+	16, // 16: qmesh.v1.HostView.releases:type_name -> qmesh.v1.Releases
+	17, // 17: qmesh.v1.Releases.running:type_name -> qmesh.v1.Binary
+	17, // 18: qmesh.v1.Releases.staged:type_name -> qmesh.v1.Binary
+	27, // 19: qmesh.v1.WhyResponse.result:type_name -> qmesh.v1.Result
+	20, // 20: qmesh.v1.WhyResponse.findings:type_name -> qmesh.v1.Finding
+	21, // 21: qmesh.v1.WhyResponse.seats:type_name -> qmesh.v1.SeatView
+	0,  // 22: qmesh.v1.Finding.basis:type_name -> qmesh.v1.Basis
+	24, // 23: qmesh.v1.RouteResponse.disjoint:type_name -> qmesh.v1.RoutePath
+	25, // 24: qmesh.v1.RouteResponse.avoided:type_name -> qmesh.v1.Avoided
+	3,  // 25: qmesh.v1.OperatorService.Ready:input_type -> qmesh.v1.ReadyRequest
+	5,  // 26: qmesh.v1.OperatorService.Counters:input_type -> qmesh.v1.CountersRequest
+	7,  // 27: qmesh.v1.OperatorService.Status:input_type -> qmesh.v1.StatusRequest
+	12, // 28: qmesh.v1.OperatorService.Hosts:input_type -> qmesh.v1.HostsRequest
+	18, // 29: qmesh.v1.OperatorService.Why:input_type -> qmesh.v1.WhyRequest
+	22, // 30: qmesh.v1.OperatorService.Route:input_type -> qmesh.v1.RouteRequest
+	4,  // 31: qmesh.v1.OperatorService.Ready:output_type -> qmesh.v1.ReadyResponse
+	6,  // 32: qmesh.v1.OperatorService.Counters:output_type -> qmesh.v1.CountersResponse
+	8,  // 33: qmesh.v1.OperatorService.Status:output_type -> qmesh.v1.StatusResponse
+	13, // 34: qmesh.v1.OperatorService.Hosts:output_type -> qmesh.v1.HostsResponse
+	19, // 35: qmesh.v1.OperatorService.Why:output_type -> qmesh.v1.WhyResponse
+	23, // 36: qmesh.v1.OperatorService.Route:output_type -> qmesh.v1.RouteResponse
+	31, // [31:37] is the sub-list for method output_type
+	25, // [25:31] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_operator_proto_init() }
@@ -2071,7 +2238,7 @@ func file_qmesh_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_operator_proto_rawDesc), len(file_qmesh_v1_operator_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -126,6 +126,7 @@ func Run(seed uint64, options Options) (report Report) {
 	w.succeed()
 	w.tryKeys()
 	w.playTenure()
+	w.playFleet()
 	return w.report
 }
 

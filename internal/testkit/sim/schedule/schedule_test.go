@@ -32,6 +32,7 @@ func TestNoScheduleBreaksAPromise(t *testing.T) {
 		"messages sent again", "gaps delivered", "mail packets held", "restores under a new key", "possible repeats marked", "messages refused by a full table",
 		"agents moved", "sessions left to age", "updates turned down", "mailboxes restored", "rows of mailboxes damaged", "losses told by a mark",
 		"retirements of hosts", "forced handovers", "manifests installed by hand", "steps refused in a tenure",
+		"orderly switches", "switches in a storm", "flawed builds given up",
 	}
 	sample := uint64(tooltest.Sweep(100, all))
 	for from := uint64(1); from <= all && len(lacking) > 0; from += sample {

@@ -13,7 +13,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -68,23 +67,8 @@ func (t *tenure) broke(promise, format string, args ...any) {
 }
 
 func (t *tenure) build(env *core.Env) *node.Node {
-	n := node.New(env)
+	n := votingNode(env, t.saved, t.broke)
 	n.Rounds.History.KeepFor = shortKeep
-	env.Started.Watch(n.Watch.Start)
-	n.Rounds.Motions.Watch(func(open round.Open) {
-		for _, agent := range open.Agents {
-			env.After(time.Millisecond, func() { n.Rounds.Vote(agent, 0, open.Motion.Slot.Number, 0) })
-		}
-	})
-	n.Rounds.Results.Watch(func(r round.Result) {
-		if r.State != round.Saved {
-			return
-		}
-		if first, known := t.saved[r.Slot]; known && first != r.Motion.Hash {
-			t.broke("T3", "host %d has saved a second tally in slot %d", env.Self, r.Slot)
-		}
-		t.saved[r.Slot] = r.Motion.Hash
-	})
 	return n
 }
 

@@ -1,0 +1,64 @@
+package enrol
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/settings"
+)
+
+// releaseFile is what packaging/release writes beside the packages.
+type releaseFile struct {
+	Name string `toml:"name"`
+	// The release can keep to any stored format from the oldest to the newest.
+	OldestFormat uint64               `toml:"oldest_format"`
+	NewestFormat uint64               `toml:"newest_format"`
+	SHA256       map[string]keys.Hash `toml:"sha256"`
+}
+
+func readRelease(path string) (release manifest.Release, oldestFormat uint64, err error) {
+	var file releaseFile
+	if err := settings.Read(path, &file); err != nil {
+		return release, 0, err
+	}
+	if file.Name == "" || len(file.SHA256) == 0 || file.OldestFormat == 0 || file.NewestFormat < file.OldestFormat {
+		return release, 0, fmt.Errorf("%s lacks a release's name, formats or hashes: give the .release file that came with the packages", path)
+	}
+	release = manifest.Release{Name: file.Name, Reads: file.NewestFormat}
+	for _, architecture := range slices.Sorted(maps.Keys(file.SHA256)) {
+		release.Builds = append(release.Builds, manifest.Build{Architecture: architecture, SHA256: file.SHA256[architecture]})
+	}
+	return release, file.OldestFormat, nil
+}
+
+// SetSwitch replaces the last manifest's switch with one between the releases that two files describe.
+// It keeps the stored format as old as both allow, so that hosts can go back if there is any way.
+func SetSwitch(s *manifest.Switch, fromFile, toFile string, at time.Time) error {
+	from, stored, err := readRelease(fromFile)
+	if err != nil {
+		return err
+	}
+	to, needed, err := readRelease(toFile)
+	if err != nil {
+		return err
+	}
+	*s = manifest.Switch{From: from, To: to, At: at.UTC().Truncate(time.Second), Format: max(s.Format, stored, needed)}
+	return nil
+}
+
+// MakeFinal lets the release of the last manifest's switch store its own format.
+func MakeFinal(s *manifest.Switch, now time.Time) error {
+	switch {
+	case !s.Named():
+		return errors.New("no manifest has named a release that could be made final")
+	case s.Moves() && now.Before(s.At):
+		return fmt.Errorf("hosts switch to release %q only at %s: make it final once it has run for a while", s.To.Name, s.At.Format(time.RFC3339))
+	}
+	s.From, s.Format = s.To, s.To.Reads
+	return nil
+}

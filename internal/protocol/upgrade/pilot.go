@@ -1,0 +1,218 @@
+package upgrade
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
+)
+
+const (
+	tickEvery = time.Second
+	// stockEvery is how soon a host finds a binary that has been staged or spoilt.
+	stockEvery = 10 * time.Second
+	// quietTime is how long before a switch no round opens. Most rounds take far less, so few are cut short.
+	quietTime = time.Second
+	// linger lets a host's last word and its newest manifest reach its neighbours.
+	linger = 150 * time.Millisecond
+	// lagAfter is longer than neighbours differ in an orderly switch.
+	lagAfter = 3 * time.Second
+)
+
+// The kinds of packet.
+const (
+	kindWord byte = iota + 1
+	kindAsk
+	kindAnswer
+)
+
+// Pilot takes a running host through a switch. Only the loop may call it.
+type Pilot struct {
+	env   *core.Env
+	watch *watch.Watch
+	// machine is nil on a host that cannot change its release.
+	machine      Machine
+	record, kept Record
+	timer        core.Timer
+	leaving      bool
+
+	// stock is nil until the machine has first been looked at. takers wait for the look after the one under way.
+	stock     *Stock
+	stockedAt time.Duration
+	stocking  bool
+	takers    []func()
+
+	words  map[core.HostID]*heard
+	told   Word
+	toldAt time.Duration
+
+	trial trial
+	polls
+}
+
+// New takes over the port of upgrades. The pilot can ask other hosts, but steers nothing until Start.
+func New(env *core.Env, w *watch.Watch) *Pilot {
+	p := &Pilot{env: env, watch: w, words: map[core.HostID]*heard{}}
+	p.asked = pace.Allowances[core.HostID]{}
+	env.Ports[core.PortUpgrade] = p.receive
+	return p
+}
+
+// Start begins with the record that the last process left, on a node whose watch has started.
+func (p *Pilot) Start(machine Machine, record Record) {
+	p.machine, p.record, p.kept = machine, record, record
+	p.env.Switching = p.switching
+	p.watch.OffRelease = func() bool { return p.Trouble() != "" }
+	machine.Keep(record)
+	p.beginTrial()
+	p.env.LinkUp.Watch(p.tell)
+	p.env.ManifestChanged.Watch(func() { p.Learn(p.env.Manifest().Notice()) })
+	// Hashing would lengthen the pause of a host that has just switched.
+	if isNew := p.record.Learn(p.env.Manifest().Notice()); p.record.Switch.Named() && (isNew || !p.record.Stage.OnNew()) {
+		p.takeStock(nil)
+	}
+	p.tick()
+}
+
+// Record returns the host's as it stands.
+func (p *Pilot) Record() Record { return p.record }
+
+func (p *Pilot) receive(packet core.Packet) {
+	r := wire.NewReader(packet.Payload)
+	switch kind := r.Byte(); {
+	case kind == kindWord && !packet.Flooded && len(packet.Path) == 2:
+		if word := ReadWord(r); r.Finish() == nil {
+			p.Hear(packet.Origin, word)
+		}
+	case kind == kindAsk && packet.Flooded:
+		p.answer(packet, r)
+	case kind == kindAnswer:
+		p.takeAnswer(r)
+	}
+}
+
+func (p *Pilot) tick() {
+	if p.timer != nil {
+		p.timer.Stop()
+	}
+	wait := stockEvery
+	if s := &p.record.Switch; s.Moves() {
+		wait = tickEvery
+		if left := s.At.Sub(p.env.Wall()); left > 0 {
+			wait = min(wait, left)
+		}
+		p.examine()
+	}
+	p.timer = p.env.After(wait, p.tick)
+	if !p.stocking && p.env.Now() >= p.stockedAt+stockEvery {
+		p.takeStock(nil)
+	}
+	p.steer()
+}
+
+// takeStock looks at the machine afresh, and then calls done unless that is nil.
+func (p *Pilot) takeStock(done func()) {
+	if done != nil {
+		p.takers = append(p.takers, done)
+	}
+	if p.stocking {
+		return
+	}
+	takers := p.takers
+	p.stocking, p.stockedAt, p.takers = true, p.env.Now(), nil
+	var stock Stock
+	p.env.Work(core.Lengthy, func() { stock = p.machine.Stock() }, func() {
+		p.stock, p.stocking = &stock, false
+		p.steer()
+		for _, take := range takers {
+			take()
+		}
+		if len(p.takers) > 0 {
+			p.takeStock(nil)
+		}
+	})
+}
+
+// steer acts on all that the host knows now.
+func (p *Pilot) steer() {
+	if p.machine == nil || !p.record.Switch.Named() {
+		return
+	}
+	r := &p.record
+	if r.Switch.Moves() && !p.leaving {
+		if r.Stage.OnNew() {
+			p.judgeTrial()
+		} else {
+			p.awaitMoment()
+		}
+	}
+	if p.env.Now() >= steadyAfter {
+		r.Starts = 0
+	}
+	p.keep()
+	p.tellAll()
+	if p.mustLeave() && !p.leaving {
+		p.leaving = true
+		p.env.Log.Info("switching releases", "from", p.stock.Running.Name, "to", r.Wanted().Name, "manifest", r.Number)
+		p.env.Leaving.Fire()
+		p.env.After(linger, p.machine.Leave)
+	}
+}
+
+func (p *Pilot) keep() {
+	r, was := &p.record, &p.kept
+	if r.Number != was.Number || r.Stage != was.Stage || r.Tries != was.Tries || r.Starts != was.Starts || r.Switch.ID() != was.Switch.ID() {
+		p.kept = *r
+		p.machine.Keep(*r)
+	}
+}
+
+func (p *Pilot) mustLeave() bool {
+	return p.stock != nil && !p.stock.Runs(p.record.Wanted()) && p.stock.Has(p.record.Wanted())
+}
+
+// switching reports whether a round that opened now would be cut short.
+func (p *Pilot) switching() bool {
+	r := &p.record
+	return p.leaving || (r.Stage <= Due && r.Switch.At.Sub(p.env.Wall()).Abs() < quietTime)
+}
+
+// awaitMoment lets no single clock decide. A host switches when most clocks around it have passed the time, or when a neighbour has switched.
+// One that went back follows only a neighbour that has seen the mesh work.
+func (p *Pilot) awaitMoment() {
+	r, s := &p.record, p.street()
+	called := len(s.at[Settled]) > 0
+	if r.Stage != WentBack {
+		due := len(s.at[Due])
+		if r.Stage = Waiting; !p.env.Wall().Before(r.Switch.At) {
+			r.Stage, due = Due, due+1
+		}
+		unheard := s.heard == 0 && len(p.env.Manifest().Neighbours(p.env.Self)) > 0
+		mostAreDue := 2*due > s.heard+1 && !unheard
+		called = called || len(s.at[Trying]) > 0 || mostAreDue
+	}
+	if called && r.mayTry() && p.stock != nil && p.stock.Has(&r.Switch.To) {
+		r.try()
+		p.trial.since = p.env.Now()
+	}
+}
+
+// Trouble says what needs the operator's attention, or returns "".
+func (p *Pilot) Trouble() string {
+	r, s := &p.record, &p.record.Switch
+	if p.stock == nil || !s.Named() || p.leaving {
+		return ""
+	}
+	switch lagging := p.street().lagging; {
+	case !p.stock.Has(&s.To):
+		return fmt.Sprintf("it lacks the binary of release %q for %s that manifest %d names: stage it", s.To.Name, p.stock.Architecture, r.Number)
+	case r.Stage == WentBack:
+		return fmt.Sprintf("it has gone back from release %q, because %s", s.To.Name, r.Why)
+	case r.Stage.OnNew() && len(lagging) > 0:
+		return fmt.Sprintf("its neighbour %s lacks release %q, or has gone back from it", p.env.Manifest().Hosts[lagging[0]].Name, s.To.Name)
+	}
+	return ""
+}

@@ -1,0 +1,64 @@
+package upgrade_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestPublishRefusesASwitchThatWouldLeaveNoConnectedQuorum(t *testing.T) {
+	for name, c := range map[string]struct {
+		links   string
+		lacking []string
+	}{
+		"too few":       {square, []string{"c", "d"}},
+		"not connected": {"a-b b-c c-a c-d d-e e-f f-g g-e", []string{"d"}},
+		"no opener":     {"a-b b-c c-d d-e e-f f-g g-h h-i i-j j-a", []string{"a", "b", "c"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, c.links)
+			for _, host := range c.lacking {
+				w.Host(host).Launcher.Staged[1] = "another"
+			}
+			longer := w.sign("old", "new", time.Minute)
+			w.wantRefusal(longer, `staged on "`+c.lacking[0])
+			w.Host(c.lacking[0]).Launcher.Staged[1] = "new"
+			w.publish(longer)
+		})
+	}
+}
+
+func TestPublishRefusesASwitchFromAReleaseThatDoesNotRun(t *testing.T) {
+	w := newWorld(t, square)
+	w.wantRefusal(w.sign("new", "new", 0), "is not what runs")
+}
+
+func TestSwitchIsNotInstalledByHandButTheWayBackIsAndNeedsNoAnswers(t *testing.T) {
+	w := newWorld(t, square)
+	forward := w.sign("old", "new", 0)
+	w.Host("d").Crash()
+	if w.Host("d").InstallByHand(forward) {
+		t.Fatal("a switch has gone round publish")
+	}
+	w.publish(forward)
+	w.Run(3 * time.Second)
+	w.Host("c").Crash()
+	back := w.sign("new", "old", 0)
+	if !w.Host("c").InstallByHand(back) {
+		t.Error("the way back cannot be installed")
+	}
+	w.publish(back)
+	w.Host("c").Start()
+	w.Run(3 * time.Second)
+	w.want("")
+}
+
+func TestSwitchThatIsCalledOffRestartsNobody(t *testing.T) {
+	w := newWorld(t, square)
+	before := w.Host("c").Node
+	w.publish(w.sign("old", "new", 5*time.Second))
+	w.publish(w.sign("old", "old", 0))
+	w.Run(10 * time.Second)
+	if w.want(""); w.Host("c").Node != before {
+		t.Error("a host has restarted")
+	}
+}
