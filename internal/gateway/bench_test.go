@@ -233,6 +233,14 @@ func (s *site) restart(down time.Duration) {
 	synctest.Wait()
 }
 
+// shutDown is a stop that leaves time for a last save.
+func (s *site) shutDown() {
+	s.stop()
+	if s.diskError == nil {
+		tooltest.Must(0, os.WriteFile(s.stateFile(), tooltest.Must(s.g.snapshot(true)), 0o600))
+	}
+}
+
 // replace restarts on a new disk, after a boot.
 func (s *site) replace() {
 	s.stop()
@@ -334,7 +342,10 @@ func (s *site) hold(what ...any) (held bool) {
 	return held
 }
 
-func (*site) othersHold(...any) bool { return false }
+func (s *site) othersHold(what ...any) (held bool) {
+	s.with(func() { held = s.locks[fmt.Sprint(what...)] != nil && s.locks[fmt.Sprint(what...)] != s })
+	return held
+}
 
 func (s *site) release() {
 	s.with(func() { maps.DeleteFunc(s.locks, func(_ string, holder *site) bool { return holder == s }) })

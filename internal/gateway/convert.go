@@ -36,6 +36,8 @@ type write struct {
 	values map[string]float64
 	// closes is its direction, which is guessed if nothing in the file shows it.
 	closes, guessed bool
+	// mayShed is set if nothing speaks against its being a trip either. If gateways propose it, it is taken for one, as in version 4.
+	mayShed bool
 }
 
 func (w *write) hasContact() bool { return w.Confirm != "" && w.Confirm != nothingShows }
@@ -202,8 +204,10 @@ func (g *Gateway) convertBreaker(rows []*write, old oldState) {
 	// A trip that is only guessed to be one may close, so it must never be repeated.
 	doubted := trip != nil && !slices.ContainsFunc(rows, func(w *write) bool { return !w.closes && !w.guessed })
 	switch latched := trip != nil && trip.Confirm == "" && trip.out.Read != nil; {
-	case !doubted && main.hasContact() && contact["open"] != contact["closed"]:
-		c.Position = contact
+	case main.hasContact() && contact["open"] != contact["closed"]:
+		if c.Position = contact; doubted {
+			contact[guessedTrip] = true
+		}
 	case !doubted && latched && old.holds(trip) && (shut == nil || *shut.Value != *trip.Value):
 		c.Position = ownCoil
 	case latched:
@@ -212,7 +216,7 @@ func (g *Gateway) convertBreaker(rows []*write, old oldState) {
 	c.guessed = shut != nil && shut.guessed
 	g.config.Breakers[name] = c
 	for _, w := range rows {
-		row, q := rowConfig{Breaker: name, When: w.When, AtLeast: w.AtLeast}, g.config.Questions[w.question.name]
+		row, q := rowConfig{Breaker: name, When: w.When, AtLeast: w.AtLeast, mayShed: w.closes && w.mayShed}, g.config.Questions[w.question.name]
 		if !w.closes || w.Lockout != c.Lockout {
 			row.Lockout = w.Lockout
 		}
@@ -253,7 +257,9 @@ func (g *Gateway) markByHand(all []*write) {
 		general := slices.ContainsFunc(all, func(w *write) bool {
 			return w.question == q && w.closes && (w.isFor(q.otherwise) || restoreName.MatchString(fmt.Sprint(w.When)))
 		})
-		if len(c.Write) > 0 && len(c.Close) == 1 && !general && !q.ordered && !q.restoring() && len(q.restoredBy) == 0 && q.propose == nil {
+		closing := slices.DeleteFunc(slices.Clone(all), func(w *write) bool { return w.question != q || !w.closes })
+		oneBreaker := len(c.Close) > 0 && len(closing) > 0 && !slices.ContainsFunc(closing, func(w *write) bool { return !w.sharesEquipment(closing[0]) })
+		if oneBreaker && !general && !q.ordered && !q.restoring() && len(q.restoredBy) == 0 && q.propose == nil {
 			q.byHand, c.ByHand = true, true
 			g.config.Questions[name] = c
 		}

@@ -14,6 +14,9 @@ var (
 	closingName = regexp.MustCompile(`(?i)^((re)?(close|connect|energi[sz]e)|restore)($|[^a-z])`)
 	openingName = regexp.MustCompile(`(?i)^(open|trip|shed|disconnect|de-?energi[sz]e)$`)
 	restoreName = regexp.MustCompile(`(?i)restore`)
+	// A name that begins like a stage is guessed to be one, unless it has a word that may end or reverse that.
+	stageName  = regexp.MustCompile(`(?i)^(load[-_ ]?)?(stage|step|block|tier|ufls|shed|trip|open)($|[^a-z])`)
+	endingName = regexp.MustCompile(`(?i)(^|[^a-z])(on|off|in|end|stop|reset|cancel|clear|undo|unshed|back|return|release|resume|normal|restore|(re)?(close|connect|energi[sz]e))($|[^a-z])`)
 	// numberedName is that of a stage, such as "stage-2".
 	numberedName = regexp.MustCompile(`^(\D*)(\d{1,6})(\D*)$`)
 )
@@ -72,7 +75,16 @@ func (w *write) direction(all []*write) (closes, guessed bool) {
 	case proposed, undoes && !undoesUntold, !undoes && len(q.restoredBy) > 0:
 		return false, false
 	}
+	if stageName.MatchString(winner) && !endingName.MatchString(winner) && !undoes {
+		return false, true
+	}
+	w.mayShed = !undoes && !endingName.MatchString(winner) && !q.votedForAbove(winner)
 	return !staged || undoes || alternatives || w.Lockout != "", true
+}
+
+// votedForAbove reports whether a high reading alone asks for an option, as a healthy frequency asks for a restore.
+func (q *question) votedForAbove(option string) bool {
+	return slices.ContainsFunc(q.rows, func(r row) bool { return r.option == option && r.Below == nil })
 }
 
 // stages reports whether two options look like more and less of one action: the same reading asks for both as it worsens,

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -77,17 +78,97 @@ func TestRowsThatOnlyLookLikeStagesAreSentOnce(t *testing.T) {
 	onBench(t, tables, func(b *bench) {
 		b.with(func() { b.stuck = true })
 		b.automatic("shed", "two")
-		b.want(10*second, "trip=1", unconfirmed)
+		b.want(10*second, "trip=1", missed)
 		b.wantNeed("position")
 	})
 }
 
 func TestOldFileThatOnlyObeysShedsForAProposalWhateverItsOptionIsCalled(t *testing.T) {
-	tooltest.ExpectFailure(t, "GV1", `commands "" and alarms "held_back"`)
-	onBench(t, loneRow("stage-a", ""), func(b *bench) {
-		b.automatic("breaker", "stage-a")
-		b.want(10*second, "trip=1", "")
+	for _, option := range []string{"stage-a", "lastabwurf"} {
+		onBench(t, loneRow(option, ""), func(b *bench) {
+			b.automatic("breaker", option)
+			b.want(time.Minute, "trip=1", "")
+			b.with(func() { b.stuck = true })
+			b.set("position", 0)
+			b.automatic("breaker", option)
+			b.automatic("breaker", option)
+			if time.Sleep(time.Minute); len(b.sent()) != 1 || b.g.countAlarms()["bad_outputs"] != 1 {
+				t.Errorf("a stuck breaker gets %q, and has the alarms %q", b.sent(), b.alarms())
+			}
+			b.wantNeed("closes = false")
+		})
+	}
+}
+
+func TestOldRowThatMayCloseGoesForNoOtherAgentAndNoHealthyReading(t *testing.T) {
+	onBench(t, loneRow("zuschalten", ""), func(b *bench) {
+		b.give(b.outcome("gateway", "breaker", "zuschalten"))
+		b.want(10*second, "", heldBack)
 	})
+	votes := `point = "frequency", vote = [{ above = 49.9, choose = "zuschalten" }], otherwise`
+	onBench(t, strings.Replace(loneRow("zuschalten", ""), "otherwise", votes, 1), func(b *bench) {
+		b.automatic("breaker", "zuschalten")
+		b.want(10*second, "", heldBack)
+	})
+}
+
+func TestStagesWhoseCodesHaveNoOrderGoByThatOfTheirProposer(t *testing.T) {
+	onBench(t, strings.NewReplacer("stage-1", "light", "stage-2", "deep").Replace(oldStages), func(b *bench) {
+		for _, step := range [][2]string{{"light", "mw=1"}, {"deep", "mw=2"}, {"light", ""}} {
+			b.stage(step[0], "10")
+			b.want(5*second, step[1], "")
+		}
+	})
+}
+
+func TestPlainCoilIsTrippedForAnOrderFromBeforeTheStartOnlyIfNothingCanHaveLeft(t *testing.T) {
+	pulse := func(b *bench) {
+		b.restart(0)
+		b.want(3*second, "trip=1", unconfirmed)
+	}
+	for name, c := range map[string]struct {
+		stop, then       func(*bench)
+		commands, alarms string
+	}{
+		"a stop":          {(*bench).shutDown, func(*bench) {}, "trip=1", unconfirmed},
+		"two stops":       {(*bench).shutDown, func(b *bench) { b.start(); b.shutDown() }, "trip=1", unconfirmed},
+		"a stop after it": {(*bench).shutDown, func(b *bench) { pulse(b); b.shutDown() }, "", unconfirmed},
+		"a kill":          {func(b *bench) { b.stop() }, func(*bench) {}, "", heldBack},
+		"a kill with no record": {(*bench).shutDown, func(b *bench) {
+			b.with(func() { b.diskError = errFull })
+			pulse(b)
+		}, "", heldBack},
+		"a copy of the stop's state": {(*bench).shutDown, func(b *bench) {
+			backup := tooltest.Must(os.ReadFile(b.stateFile()))
+			pulse(b)
+			b.shutDown()
+			tooltest.Must(0, os.WriteFile(b.stateFile(), backup, 0o600))
+		}, "", heldBack},
+		"a standby that took over": {func(b *bench) {
+			b.addSite(stationTables + oldPulse)
+			b.shutDown()
+			time.Sleep(second)
+		}, func(b *bench) {
+			b.sites[1].g.enter(b.saved)
+			b.sites[1].want(3*second, "trip=1", unconfirmed)
+			b.sites[1].stop()
+		}, "", heldBack},
+		"the upgrade": {func(b *bench) {
+			b.stop()
+			tooltest.Must(0, errors.Join(os.RemoveAll(b.g.mesh.State), os.Mkdir(b.g.mesh.State, 0o700)))
+			tooltest.Must(0, os.WriteFile(filepath.Join(b.g.mesh.State, oldStateFile), []byte(`{"format":4,"whole":"2000-01-01T00:00:00Z"}`), 0o600))
+		}, func(*bench) {}, "trip=1", unconfirmed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, oldPulse, func(b *bench) {
+				c.stop(b)
+				b.save(b.outcome("", "shed", "30"))
+				c.then(b)
+				b.restart(second)
+				b.want(5*second, c.commands, c.alarms)
+			})
+		})
+	}
 }
 
 // withGenerator returns old files whose first stage only closes a generator, and whose second also sheds.

@@ -20,6 +20,8 @@ const oldStateFile = "events.json"
 
 // oldState is the layout of version 4.
 type oldState struct {
+	// Whole is the date from which it has every command, since that release recorded each before it left.
+	Whole   time.Time             `json:"whole"`
 	Orders  []*oldOrder           `json:"orders"`
 	Outputs map[string]*oldMemory `json:"outputs"`
 }
@@ -147,7 +149,7 @@ func (g *Gateway) carryOver() (s state, err error) {
 }
 
 func (g *Gateway) carryOutput(o *output, old oldState, orders map[string]*order) stored {
-	kept := stored{Name: o.name, Tasks: map[string]*switchgear.Task{}}
+	kept := stored{Name: o.name, Recorded: old.Whole, Tasks: map[string]*switchgear.Task{}}
 	stages := map[string]switchgear.Stage{"sent": switchgear.Sent, "taken": switchgear.Done, "barred": switchgear.Barred}
 	for _, c := range o.commands() {
 		cell := old.cellOf(c.device, c.At, c.Cells[0])

@@ -23,6 +23,9 @@ const (
 	unprovedCoil = "unproved coil"
 )
 
+// guessedTrip is a key of a position that only the converter writes.
+const guessedTrip = "guessed"
+
 type breakerConfig struct {
 	Device string         `toml:"device"`
 	Trip   *commandConfig `toml:"trip"`
@@ -107,7 +110,7 @@ func (g *Gateway) addBreaker(name string, c breakerConfig) error {
 		return under("close.", err)
 	}
 	first := o.commands()[0]
-	o.Relayed, o.TripOnly = first.Relayed, true
+	o.Relayed, o.TripOnly, o.CloseOnly = first.Relayed, true, o.raise == nil
 	if o.raise != nil && o.lower != nil {
 		o.Apart = o.raise.Cells[0] != o.lower.Cells[0]
 		o.Toggles = !o.Apart && o.raise.value == o.lower.value
@@ -176,6 +179,9 @@ func (g *Gateway) addContact(o *output, table map[string]any) (err error) {
 		switch key = strings.ToLower(key); {
 		case key == "point":
 			name = fmt.Sprint(given)
+		case key == guessedTrip && given == true:
+			o.Once = true
+			o.needs = append(o.needs, "position: its trip is only guessed to be one, and so goes once in an event. Give its old row closes = false, or remove the key guessed")
 		case (key == "open" || key == "closed") && isNumber:
 			values[key] = value
 		default:
@@ -263,7 +269,7 @@ func (g *Gateway) addLevel(name string, c levelConfig) error {
 		o.sign = -1
 	case undeclared:
 		o.Unsigned = true
-		o.needs = append(o.needs, `sheds: say "up" or "down". Until then only operators' orders write it`)
+		o.needs = append(o.needs, `sheds: say "up" or "down". Until then each write counts as a close`)
 	default:
 		return errors.New(`sheds: say "up" if a higher value sheds more, or "down"`)
 	}

@@ -95,7 +95,7 @@ func (d *disk) trouble() (err error) {
 }
 
 // keep saves each new snapshot, and a last one when ctx ends.
-func (d *disk) keep(ctx context.Context, snapshot func() ([]byte, error)) {
+func (d *disk) keep(ctx context.Context, snapshot func(last bool) ([]byte, error)) {
 	var saved []byte
 	var probed time.Time
 	for last := false; !last; {
@@ -109,7 +109,7 @@ func (d *disk) keep(ctx context.Context, snapshot func() ([]byte, error)) {
 		waiting := d.waiting
 		d.waiting, d.began = nil, time.Now()
 		d.mu.Unlock()
-		data, err := snapshot()
+		data, err := snapshot(last)
 		if err == nil && !bytes.Equal(data, saved) {
 			if saved, err = data, d.replace(data); err != nil {
 				saved = nil

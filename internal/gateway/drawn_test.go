@@ -4,6 +4,7 @@ import (
 	"cmp"
 	flags "flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -12,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
@@ -22,11 +25,13 @@ var (
 	seedCount = flags.Uint64("drawn.count", 0, "how many stories to draw, if not the usual number")
 )
 
-// drawnFiles are the files of the stories, each with the name of its breaker. Their gateways only obey.
-var drawnFiles = []struct {
+// drawnFile is the file of a story, with the name of its breaker. Its gateways only obey.
+type drawnFile struct {
 	tables, breaker string
 	contact, once   bool
-}{
+}
+
+var drawnFiles = []drawnFile{
 	{declared, "feeder", true, false}, {oldContact, "position", true, false}, {declared, "feeder", true, false},
 	{latched, "feeder", false, false}, {oldCoil, "rtu-a", false, true},
 }
@@ -102,9 +107,11 @@ func (s *story) byHand(open float64) {
 	time.Sleep(300 * time.Millisecond)
 }
 
-// kill has things happen while a gateway is down.
+// kill has things happen while a gateway is down. Half of the time it may save its state first.
 func (s *story) kill(victim *site, meanwhile func()) {
-	victim.stop()
+	if victim.stop(); len(s.saved)%2 == 0 {
+		victim.shutDown()
+	}
 	s.with(func() { s.blind(victim, true) })
 	meanwhile()
 	for range s.random.IntN(4) {
@@ -189,8 +196,7 @@ func (s *story) sag() {
 	}
 }
 
-// heal ends all faults. The newest order must then have taken or page, and a new one must take.
-func (s *story) heal() {
+func (s *story) endFaults() {
 	s.with(func() {
 		for _, at := range s.sites {
 			at.cutOff, at.answer, at.lost, at.dark, at.diskError, at.diskDelay, s.cutAt[at], s.lags[at] = false, nil, false, "", nil, 0, time.Now(), false
@@ -201,7 +207,16 @@ func (s *story) heal() {
 	})
 	s.deliver()
 	time.Sleep(20 * second)
-	paged := slices.ContainsFunc(s.sites, func(at *site) bool { return at != s.remote && at.alarms() != "" })
+}
+
+func (s *story) paged() bool {
+	return slices.ContainsFunc(s.sites, func(at *site) bool { return at != s.remote && at.alarms() != "" })
+}
+
+// heal ends all faults. The newest order must then have taken or page, and a new one must take.
+func (s *story) heal() {
+	s.endFaults()
+	paged := s.paged()
 	s.with(func() { s.judgeEffect(s, paged) })
 	s.byHand(0)
 	for _, step := range [][2]string{{"shed", "30"}, {"close site/" + s.breaker, "close"}} {
@@ -235,6 +250,9 @@ type judge struct {
 	// closed holds the orders that have sent a close, and tripped the events that have sent a trip.
 	closed  map[string]bool
 	tripped map[time.Time]bool
+	// exempt is set once the feeder table has made the breaker so. sagSince is zero unless the frequency is low.
+	exempt   bool
+	sagSince time.Time
 }
 
 func (j *judge) note(what ...any) {
@@ -302,7 +320,7 @@ func (j *judge) excuse(at *site, twin bool) string {
 	return ""
 }
 
-func sheds(o *verify.Outcome) bool { return string(o.Body) == "shed" }
+func sheds(o *verify.Outcome) bool { return string(o.Body) == "shed" || actionOf(o) == step.Trip }
 
 // witness judges a command.
 func (s *story) witness(at *site, point string, c field.Command) {
@@ -314,16 +332,17 @@ func (s *story) witness(at *site, point string, c field.Command) {
 		return slices.ContainsFunc(after, func(n *verify.Outcome) bool { return is(n) && time.Since(n.Opened) > justNow })
 	}
 	rules := map[string]bool{"after its order's expiry": time.Now().After(o.Expires), "for an order that asks the opposite": trip != sheds(o)}
+	maps.Copy(rules, s.rotationRules(at, place, trip))
 	if trip {
 		informed := !at.cutOff && time.Since(s.cutAt[at]) > 3*second
-		rules["after an operator's newer restore"] = informed && newer(func(n *verify.Outcome) bool { return !sheds(n) && n.Proposer == "dispatcher" })
+		rules["after an operator's newer restore"] = informed && !step.Is(o.Body) && newer(func(n *verify.Outcome) bool { return !sheds(n) && n.Proposer == "dispatcher" })
 		rules["twice in one event, though the file does not say that it may"] = s.once && s.tripped[s.events[o.ID]]
 		s.trips[at], s.tripped[s.events[o.ID]] = append(s.trips[at], time.Now()), true
 		if s.counts["trips"]++; !isOpen && !at.lost {
 			s.byMesh, s.openAt = true, time.Now()
 		}
 	} else {
-		restore, held := string(o.Body) == "restore", false
+		restore, held := string(o.Body) == "restore" || step.Is(o.Body), false
 		for _, earlier := range before {
 			if earlier.Proposer == "dispatcher" {
 				held = sheds(earlier)
@@ -338,9 +357,9 @@ func (s *story) witness(at *site, point string, c field.Command) {
 		rules["for a restore, with no status contact"] = restore && !s.contact
 		rules["twice for one order"] = s.closed[o.ID]
 		rules["from a standby on another machine"] = at == s.remote
-		rules["after a newer order to shed"] = newer(sheds)
-		rules["by hand, of an agent that is no operator"] = o.Proposer != "dispatcher" && (!automatic(o.ID) || !restore)
-		rules["for gateways, though an operator has shed"] = automatic(o.ID) && held
+		rules["after a newer order to shed"] = newer(func(n *verify.Outcome) bool { return sheds(n) && (!s.exempt || !step.Is(n.Body)) })
+		rules["by hand, of an agent that is no operator"] = o.Proposer != "dispatcher" && !step.Is(o.Body) && (!automatic(o.ID) || !restore)
+		rules["for gateways, though an operator has shed"] = (automatic(o.ID) || step.Is(o.Body)) && held
 		rules["though it has been locked out"] = slices.ContainsFunc(s.lockedOut, func(when map[*site]time.Time) bool { return when[at].After(o.Opened) })
 		if s.closed[o.ID] = true; !at.lost {
 			s.byMesh, s.shutAt = false, time.Now()
@@ -375,29 +394,46 @@ func (j *judge) judgeEffect(s *story, paged bool) {
 }
 
 func TestBreakerIsClosedOnlyIfAShedOpenedItAndMissesNoOrderInSilence(t *testing.T) {
+	playStories(t, drawnFiles, []string{"restore of gateway", "restore of dispatcher"}, func(s *story) {
+		for range 8 {
+			s.sag()
+		}
+		s.save(0)
+		for range s.random.IntN(5) {
+			s.draw()
+		}
+		s.heal()
+	})
+}
+
+// playStories wants each of some kinds of close to be common.
+func playStories(t *testing.T, files []drawnFile, closes []string, play func(*story)) {
 	tooltest.Slow(t)
 	counts, n := map[string]int{}, *seedCount
 	if n == 0 {
 		n = uint64(tooltest.Sweep(100, 1000))
 	}
 	for seed := *firstSeed; seed < *firstSeed+n; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { playStory(t, seed, counts) })
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { playStory(t, seed, files, counts, play) })
 	}
 	t.Log(counts)
-	restores, excused := counts["restore of gateway"]+counts["restore of dispatcher"], 0
+	restores, excused, rare := 0, 0, false
+	for _, kind := range closes {
+		restores, rare = restores+counts[kind], rare || counts[kind] < int(n/4)
+	}
 	for what, count := range counts {
 		if strings.Contains(what, "by hand") {
 			excused += count
 		}
 	}
-	if n >= 100 && (counts["restore of gateway"] < int(n/4) || counts["restore of dispatcher"] < int(n/4) || excused > restores/10) {
+	if n >= 100 && (rare || excused > restores/10) {
 		t.Errorf("too little happened for the test to show anything, or too much was excused: %v", counts)
 	}
 }
 
-func playStory(t *testing.T, seed uint64, counts map[string]int) {
+func playStory(t *testing.T, seed uint64, files []drawnFile, counts map[string]int, play func(*story)) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	file := drawnFiles[random.IntN(len(drawnFiles))]
+	file := files[random.IntN(len(files))]
 	tables := strings.ReplaceAll(file.tables, "propose =", "#")
 	onBench(t, tables, func(b *bench) {
 		s := &story{
@@ -408,6 +444,9 @@ func playStory(t *testing.T, seed uint64, counts map[string]int) {
 				gaps: map[*site][][2]time.Time{}, closed: map[string]bool{}, tripped: map[time.Time]bool{},
 			},
 		}
+		if strings.HasPrefix(tables, tabled) {
+			b.sign(func(*manifest.Feeder) {})
+		}
 		switch random.IntN(3) {
 		case 0:
 			s.remote = b.addRemote(tables)
@@ -415,15 +454,7 @@ func playStory(t *testing.T, seed uint64, counts map[string]int) {
 			b.addSite(stationTables + tables)
 		}
 		b.with(func() { b.witness = s.witness })
-		for range 8 {
-			s.sag()
-		}
-		s.save(0)
-		for range random.IntN(5) {
-			s.draw()
-		}
-		s.heal()
-		if len(s.wrongs) > 0 {
+		if play(s); len(s.wrongs) > 0 {
 			t.Errorf("%s\nwith %d gateways, remote %v, and the breaker %q:\n%s\n\n%s", s.wrongs[0], len(b.sites), s.remote != nil, s.breaker, strings.Join(s.told, "\n"), b.logged())
 		}
 	})

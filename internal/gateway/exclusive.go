@@ -137,8 +137,11 @@ func (g *Gateway) excludeOthers() error {
 func (g *Gateway) takeOver(o *output) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if o.standby && o.isPlainCoil() {
+		g.machine.hold(standbyClaim, o.raise.Cells[0])
+	}
 	if o.standby && !g.mesh.Standby && g.becomeCloser(o.cells()) == nil {
-		o.standby, o.since = false, time.Now()
+		o.standby, o.since, o.Recorded = false, time.Now(), time.Time{}
 		g.log.Info("output is taken over", "output", o.name)
 	}
 }

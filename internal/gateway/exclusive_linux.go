@@ -69,6 +69,16 @@ func (*sockets) uptime() time.Duration {
 	return time.Duration(now.Nano())
 }
 
+// stampOf returns a file's content with the date of its last change, which no copy can keep, or nothing if it cannot be read.
+func stampOf(path string) string {
+	var status unix.Stat_t
+	content, err := os.ReadFile(path)
+	if err != nil || unix.Stat(path, &status) != nil {
+		return ""
+	}
+	return fmt.Sprintf("%s %d", content, status.Ctim.Nano())
+}
+
 // turnAway keeps a claim's queue empty, so that it can always be asked who holds it.
 func turnAway(claim net.Listener) {
 	for conn, err := claim.Accept(); err == nil; conn, err = claim.Accept() {

@@ -16,3 +16,5 @@ func (blind) boot() string           { return "" }
 
 // uptime takes the wall clock too, since only that counts a suspension.
 func (b blind) uptime() time.Duration { return max(time.Since(b.began), time.Since(b.began.Round(0))) }
+
+func stampOf(string) string { return "" }

@@ -95,7 +95,7 @@ func TestStandbyGoesByTheReadBackAndNotByWhatWasOrdered(t *testing.T) {
 			standby.replace()
 			b.automatic("shed", "30")
 			time.Sleep(5 * second)
-			standby.want(0, want, standby.alarms())
+			standby.want(0, want, "")
 		})
 	}
 }

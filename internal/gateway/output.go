@@ -63,6 +63,14 @@ func (o *output) commands() []*command {
 	return slices.DeleteFunc(slices.Compact([]*command{o.raise, o.lower}), func(c *command) bool { return c == nil })
 }
 
+// identity is the same for two outputs with one contact. An old file's pair of commands that nothing tells apart makes those.
+func (o *output) identity() any {
+	if o.position != nil {
+		return o.position
+	}
+	return o
+}
+
 // commandFor returns where a task is written, and what.
 func (o *output) commandFor(t *switchgear.Task) (c *command, value float64) {
 	switch {

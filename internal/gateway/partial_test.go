@@ -127,6 +127,8 @@ func TestSmallerShedClearsNoAlarmOfAMissedRestore(t *testing.T) {
 		b.set("position", 0)
 		b.automatic("shed", "30")
 		b.want(time.Minute, "trip=1", missed)
+		b.restart(0)
+		b.want(5*second, "", missed)
 		b.set("tie", 0)
 		b.want(5*second, "", "")
 	})

@@ -30,6 +30,8 @@ type state struct {
 	Caller string `json:"caller,omitempty"`
 	// Boot names the run of the machine from whose start the permits count their time.
 	Boot string `json:"boot,omitempty"`
+	// Stamp is that of the start whose process wrote this.
+	Stamp string `json:"stamp,omitempty"`
 	// Orders is sorted from the oldest to the newest.
 	Orders  []*order `json:"orders"`
 	Outputs []stored `json:"outputs"`
@@ -43,6 +45,8 @@ type stored struct {
 	Wiring string             `json:"wiring"`
 	Permit *switchgear.Permit `json:"permit,omitempty"`
 	Given  *float64           `json:"given,omitempty"`
+	// Recorded is zero unless the gateway wrote this as it stopped.
+	Recorded time.Time `json:"recorded,omitzero"`
 	// Tasks holds those that have begun, by their orders' keys.
 	Tasks map[string]*switchgear.Task `json:"tasks,omitempty"`
 }
@@ -68,7 +72,7 @@ func (o *output) wiring() string {
 }
 
 // snapshot returns the state file as it should be now.
-func (g *Gateway) snapshot() ([]byte, error) {
+func (g *Gateway) snapshot(stopping bool) ([]byte, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.state
@@ -78,6 +82,9 @@ func (g *Gateway) snapshot() ([]byte, error) {
 			if t.Stage != switchgear.Due {
 				kept.Tasks[keyOf(t.Order)] = t
 			}
+		}
+		if stopping {
+			kept.Recorded = g.recordedSince(o)
 		}
 		s.Outputs = append(s.Outputs, kept)
 	}
@@ -101,9 +108,11 @@ func (g *Gateway) loadState() error {
 		s = state{}
 		g.log.Error("the state cannot be read, so no breaker has a permit", "folder", g.mesh.State, "error", err)
 	}
+	lastStamp, stamp := g.renewStamp()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.state = state{Format: stateFormat, Caller: g.caller, Boot: g.machine.boot()}
+	g.state = state{Format: stateFormat, Caller: g.caller, Boot: g.machine.boot(), Stamp: stamp}
+	isLast := stamp != "" && s.Stamp == lastStamp && (s.Boot == g.state.Boot || s.Format < stateFormat)
 	if s.Caller == g.caller {
 		g.state.Agent = s.Agent
 	}
@@ -120,6 +129,9 @@ func (g *Gateway) loadState() error {
 		}
 		if at >= 0 {
 			o.resume(s.Outputs[at], s.Boot != "" && s.Boot == g.state.Boot)
+		}
+		if at >= 0 && isLast && o.isPlainCoil() {
+			o.Recorded = s.Outputs[at].Recorded
 		}
 		o.since, o.PastUnread = g.started, o.Level
 	}

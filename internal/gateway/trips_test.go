@@ -88,7 +88,7 @@ func TestGatewaysRestoreLeavesAnOperatorsShedToFinish(t *testing.T) {
 		b.automatic("restore", "restore")
 		b.with(func() { b.answer = nil })
 		time.Sleep(5 * second)
-		b.want(0, "trip=1", b.alarms())
+		b.want(0, "trip=1", "")
 	})
 }
 
@@ -240,7 +240,7 @@ func TestLongPulseIsNotTakenForACoilThatHasLostItsValue(t *testing.T) {
 		time.Sleep(5 * second)
 		b.automatic("shed", "30")
 		time.Sleep(5 * second)
-		b.want(0, "a=1", b.alarms())
+		b.want(0, "a=1", unconfirmed)
 	})
 }
 

@@ -87,7 +87,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [FG26](FG26-conflict-unseen.md) | Conflicting orders raised no alarm, or did not page | fixed |
 | [FG27](FG27-dead-units-starve.md) | Dead units behind a converter made a sound meter stale | fixed |
 | [FG28](FG28-proposes-for-nothing.md) | A gateway proposed while its reading asked for nothing | fixed |
-| [GV1](GV1-old-row-of-unknown-direction-is-not-shed.md) | An old row that sheds under an unknown name is held back after the upgrade | **open** |
+| [GV1](GV1-old-row-of-unknown-direction-is-not-shed.md) | An old row that sheds under an unknown name is held back after the upgrade | fixed |
 
 ## Handovers, open slots, and voting that stopped
 

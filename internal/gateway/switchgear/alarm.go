@@ -57,7 +57,7 @@ func released(t *Task, v View) bool { return !v.Event && v.Own.Sub(t.Expires) > 
 func (o *Output) trouble(t *Task, v View) (kind, why string) {
 	r, over := o.position(v), v.Left(t.Order) == 0
 	clearAlready := o.Sense == Coil && t.ByHand && !t.raised
-	unseen := o.Sense == Blind || o.Once || (t.Lowered && (clearAlready || !o.showsRest())) || (o.Level && r.Absent)
+	unseen := o.Sense == Blind || (o.Once && o.Sense != Contact) || (t.Lowered && (clearAlready || !o.showsRest())) || (o.Level && r.Absent)
 	switch {
 	case released(t, v), o.needless(t), o.leftOpen(t), over && o.outlived(t):
 		return "", ""
@@ -92,11 +92,16 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 	return o.late(t, v, cmp.Or(t.Trouble, "nothing shows that a command has arrived"))
 }
 
-// free reports whether others may undo a shed: its event is over, or a restore has come that nothing here carries out.
+// free reports whether others may undo a task: it is gateways' shed and its event is over, or an order has come that only others can carry out.
 func (o *Output) free(t *Task, v View) bool {
-	restored := func(later *Task) bool { return later.Kind == RestoresOthers && later.overtakes(t) }
+	overtakenBy := func(kind Kind) bool {
+		return slices.ContainsFunc(o.after(t), func(later *Task) bool { return later.Kind == kind && later.overtakes(t) })
+	}
+	if t.takesBack() {
+		return o.CloseOnly && t.ByHand && overtakenBy(ShedsOthers)
+	}
 	eventOver := v.Left(t.Order) == 0 && !v.Event && !t.ByHand
-	return !t.takesBack() && (eventOver || (o.TripOnly && slices.ContainsFunc(o.after(t), restored)))
+	return eventOver || (o.TripOnly && overtakenBy(RestoresOthers))
 }
 
 // outlived reports whether a task is gateways' shed, and that of a later event has taken.
@@ -108,7 +113,8 @@ func (o *Output) outlived(t *Task) bool {
 
 // leftOpen reports whether a restore has nothing to do, since another shed's own restore will close the output.
 func (o *Output) leftOpen(t *Task) bool {
-	return !t.Lowered && t.Stage != Done && !t.Refused && o.keptOpen(t)
+	cameBeforeTheTrip := t.Kind == Restore && t.Stage == Done && !t.inPerson() && o.Hold() != nil
+	return !t.Lowered && !t.Refused && (o.keptOpen(t) || cameBeforeTheTrip)
 }
 
 // late is Missed, once the equipment has had its time.

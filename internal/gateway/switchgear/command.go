@@ -58,7 +58,7 @@ func (o *Output) bar(t *Task, v View) {
 		return
 	case t.Kind == Restore && lock.Unread != "" && v.Left(t.Order) == 0 && !t.Ageless:
 		t.Trouble = "its lockout " + lock.Unread + " could not be read, and may have been set"
-	case old(t, v) && (o.Once || o.Closes(t, o.position(v))):
+	case o.Once && o.unrecorded(t, v), old(t, v) && o.Closes(t, o.position(v)):
 		t.Trouble = fromBefore
 	default:
 		return
@@ -71,7 +71,9 @@ func (o *Output) bar(t *Task, v View) {
 
 // forbids says why a task may not lower the output now, if it may not.
 func (o *Output) forbids(t *Task, v View) string {
-	switch {
+	switch r := v.Position; {
+	case t.ranked() && r.Known && (r.Level == o.Rest || slices.Contains(t.Stages, r.Level)):
+		return "" // One that reads a deeper stage shows the task already.
 	case t.Kind == Shed, o.Unsigned && !t.ByHand:
 		return mayLower
 	case t.Kind != Restore, o.Level && t.ByHand:
@@ -138,7 +140,7 @@ func (o *Output) mayTrip(t *Task, v View) bool {
 	case v.Standby:
 		return !o.Once && (r.Known || !o.Level)
 	}
-	return !o.Once || !old(t, v)
+	return !o.Once || !o.unrecorded(t, v)
 }
 
 // tripIsDue paces the trips of one order.
@@ -175,7 +177,7 @@ func (o *Output) mayClose(t *Task, v View) bool {
 		return false
 	case o.Sense == Contact && (!r.Known || o.shows(t, r)) && (!o.Level || r.Known || !t.ByHand):
 		return false
-	case t.ByHand:
+	case t.ByHand, t.ranked():
 		return true
 	}
 	// Gateways close once for each shed, however many of their proposals are saved.

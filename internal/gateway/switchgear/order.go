@@ -10,6 +10,7 @@ package switchgear
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -138,6 +139,8 @@ type Task struct {
 	To     float64 `json:"to"`
 	// Amount is set if its order is one. A smaller amount withdraws a shed that was never sent, and another option does not.
 	Amount bool `json:"amount,omitempty"`
+	// Stages, for a level whose values have no order, gives those that its proposer ranks, from the one that sheds least.
+	Stages []float64 `json:"-"`
 	// Refused is set if its proposer may not give such an order. It then ends no other.
 	Refused bool `json:"refused,omitempty"`
 
@@ -145,7 +148,7 @@ type Task struct {
 	// Lowered is set if its command was one that closes, and Accepted once the device or broker has accepted one.
 	Lowered  bool `json:"lowered,omitempty"`
 	Accepted bool `json:"accepted,omitempty"`
-	// Undone is set once people have undone a shed, as they were free to.
+	// Undone is set once people have undone it, as they were free to.
 	Undone bool `json:"undone,omitempty"`
 	// Trouble is why it is barred, or why its last attempt failed.
 	Trouble string `json:"trouble,omitempty"`
@@ -162,6 +165,8 @@ type Task struct {
 
 func (t *Task) elsewhere() bool    { return t.Kind == ShedsOthers || t.Kind == RestoresOthers }
 func (t *Task) closesByHand() bool { return t.Kind == Close && t.ByHand }
+
+func (t *Task) ranked() bool { return slices.Contains(t.Stages, t.To) }
 
 // inPerson reports whether an operator has chosen the moment of an order. A step's is chosen by a program.
 func (t *Task) inPerson() bool { return t.ByHand && !t.Step }

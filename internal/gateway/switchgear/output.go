@@ -27,8 +27,8 @@ type Equipment struct {
 	Once, Toggles bool
 	// Apart is set if a breaker is closed by another output than trips it.
 	Apart bool
-	// TripOnly is set if no order closes it here, so that a restore leaves that to other equipment.
-	TripOnly bool
+	// TripOnly is set if no order closes it here, and CloseOnly if none trips it. Other equipment may.
+	TripOnly, CloseOnly bool
 	// Unsigned is set if nothing says which way of a level sheds, so that each command counts as a close.
 	Unsigned bool
 	// Relayed is set if commands go to a broker, whose answer says nothing of the device.
@@ -84,6 +84,8 @@ type Output struct {
 	// Given is the most that a level may have been left with, or nil. PastUnread is set while orders from before the start may add to that.
 	Given      *float64
 	PastUnread bool
+	// Recorded, unless it is zero, is a date before the start from which Tasks has every command that has left.
+	Recorded time.Time
 
 	// armed is the permit that the last trip will earn, if the breaker is now seen to open. unarmed is what it was before that trip.
 	armed, unarmed *Permit
@@ -155,6 +157,8 @@ func (o *Output) shows(t *Task, r Reading) bool {
 		return false
 	case t.takesBack():
 		return r.Level <= t.To && o.showsRest()
+	case t.ranked():
+		return slices.Index(t.Stages, r.Level) >= slices.Index(t.Stages, t.To)
 	case t.Kind == Set, o.Unsigned:
 		return r.Level == t.To
 	}
@@ -176,6 +180,11 @@ func (o *Output) lowers(t *Task, r Reading) bool {
 
 // old reports whether an order is from before this gateway became the output's closer. Another process may have carried it out.
 func old(t *Task, v View) bool { return t.Seen.Before(v.Since) || t.Opened.Before(v.Date(v.Since)) }
+
+// unrecorded reports whether a trip may have left for an order though its task does not say so.
+func (o *Output) unrecorded(t *Task, v View) bool {
+	return old(t, v) && (o.Recorded.IsZero() || t.Opened.Before(o.Recorded))
+}
 
 // sameEvent returns the other tasks of a task's event that go as far the same way.
 func (o *Output) sameEvent(t *Task) (alike []*Task) {
@@ -254,7 +263,7 @@ func (o *Output) inherit(t *Task, v View) {
 			t.Stage, t.Accepted, t.Trouble, t.sent = Sent, other.Accepted, other.Trouble, other.sent
 			return
 		}
-		if o.Once && !v.Standby && old(other, v) {
+		if o.Once && !v.Standby && o.unrecorded(other, v) {
 			t.Stage, t.Trouble = Barred, fromBefore
 			return
 		}

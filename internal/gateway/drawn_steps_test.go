@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// noAction is that of a tally which is no step, or one that every table forbids.
+const noAction step.Action = -1
+
+func actionOf(o *verify.Outcome) step.Action {
+	m, is := o.Step()
+	if !is || o.Proposer != "chief" || m.Action(hospital) == step.Trip {
+		return noAction
+	}
+	return m.Action(ours)
+}
+
+func (s *story) saveStep(proposer string, open, keep []int) {
+	o := s.stepOf(int64(len(s.saved)/8), open, keep)
+	o.Proposer = proposer
+	s.tell("saved ", o.ID, " of ", proposer, ": ", string(o.Body))
+	s.bench.save(o)
+	s.deliver()
+}
+
+func (s *story) setSag(low bool) {
+	s.with(func() {
+		s.note("the frequency is low: ", low)
+		if s.values["frequency"] = 50 - flag(low); !low {
+			s.sagSince = time.Time{}
+		} else if s.sagSince.IsZero() {
+			s.sagSince = time.Now()
+		}
+	})
+}
+
+// disturb draws a few faults, sags, crews and orders.
+func (s *story) disturb() {
+	for range s.random.IntN(4) {
+		switch drawn := s.random.IntN(100); {
+		case drawn < 1:
+			s.tell("the feeder is made exempt")
+			s.sign(func(f *manifest.Feeder) { f.Ordered, f.UnderFrequency = false, false })
+			s.with(func() { s.exempt = true })
+		case drawn < 8:
+			s.saveStep("chief", []int{ours, hospital}, nil)
+		case drawn < 15:
+			s.saveStep("other", []int{s.random.IntN(2)}, nil)
+		case drawn < 35:
+			s.setSag(drawn < 22)
+		default:
+			s.draw()
+		}
+	}
+}
+
+// turn is one turn of the feeder in a rotation.
+func (s *story) turn() {
+	if s.random.IntN(3) == 0 {
+		s.saveAs("dispatcher", 2)
+	}
+	for _, parts := range [][2][]int{{{ours}, nil}, {{theirs}, {ours}}, {nil, {theirs}}, {nil, {theirs}}} {
+		s.disturb()
+		s.saveStep("chief", parts[0], parts[1])
+		time.Sleep(time.Duration(150+s.random.IntN(5000)) * time.Millisecond)
+	}
+}
+
+// rotationRules judges a command by the steps and the feeder table. It needs the bench's lock.
+func (s *story) rotationRules(at *site, place int, trip bool) map[string]bool {
+	o, isStep := s.saved[place], step.Is(s.saved[place].Body)
+	rules := map[string]bool{
+		"for a step that the table forbids": isStep && actionOf(o) == noAction,
+		"though the feeder is exempt":       trip && s.exempt,
+	}
+	known := slices.DeleteFunc(slices.Clone(s.saved), func(n *verify.Outcome) bool { return n != o && time.Since(n.Opened) <= justNow })
+	var hold *verify.Outcome
+	for _, n := range known {
+		if action := actionOf(n); action == step.Trip {
+			hold = n
+		} else if action == step.Release || (n.Proposer == "dispatcher" && n.Winner == "close") {
+			hold = nil
+		}
+	}
+	switch {
+	case trip:
+		informed := !at.cutOff && time.Since(s.cutAt[at]) > 3*second
+		rules["after a step has released it"] = isStep && informed && hold == nil
+	case isStep:
+		shedInForce := func(n *verify.Outcome) bool { return automatic(n.ID) && sheds(n) && time.Now().Before(n.Expires) }
+		seesSag := !s.sagSince.IsZero() && time.Since(s.sagSince) > 200*time.Millisecond
+		rules["for a step that keeps it open"] = actionOf(o) != step.Release
+		rules["for a step, during a sag"] = seesSag || slices.ContainsFunc(known, shedInForce)
+	case !s.exempt: // A gateway that hears of a step only then sets no hold.
+		newest := known[len(known)-1] == s.saved[len(s.saved)-1] && len(known) == len(s.saved)
+		rules["for a restore, though a step holds it"] = o.Winner == "restore" && newest && hold != nil && s.shutAt.Before(hold.Opened)
+	}
+	return rules
+}
+
+// endRotation ends all faults and all sheds. The feeder must then be closed or page, and a new turn must take.
+func (s *story) endRotation() {
+	s.setSag(false)
+	s.endFaults()
+	s.saveAs("dispatcher", 1)
+	s.saveStep("chief", nil, nil)
+	time.Sleep(2 * step.ValidFor)
+	wantOpen := func(open bool, complaint string) {
+		s.with(func() {
+			if (s.values["position"] == 1) != open {
+				s.wrong(complaint)
+			}
+		})
+	}
+	if s.byMesh && !s.paged() {
+		wantOpen(false, "the feeder is forgotten")
+	}
+	s.byHand(0)
+	s.saveStep("chief", []int{ours}, nil)
+	time.Sleep(3 * second)
+	wantOpen(!s.exempt, "with all faults ended, a step did not switch as the table says")
+	s.saveStep("chief", nil, nil)
+	time.Sleep(3 * second)
+	wantOpen(false, "with all faults ended, a release did not take")
+}
+
+func TestRotationClosesOnlyWhatAShedOpenedAndShedsNoExemptFeeder(t *testing.T) {
+	playStories(t, []drawnFile{{dualUse, "feeder", true, false}}, []string{"switch of chief"}, func(s *story) {
+		for range 6 {
+			s.turn()
+		}
+		s.endRotation()
+	})
+}
