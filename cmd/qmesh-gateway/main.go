@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarantine-mesh/qmesh/internal/dispatch/centre"
 	"github.com/quarantine-mesh/qmesh/internal/gateway"
 	"github.com/quarantine-mesh/qmesh/internal/logqueue"
 	"github.com/quarantine-mesh/qmesh/internal/release"
@@ -29,7 +30,11 @@ func newRoot() *cobra.Command {
 		return &cobra.Command{Use: name + " FILE", Short: short, Args: cobra.ExactArgs(1), RunE: func(cmd *cobra.Command, args []string) error {
 			lines := logqueue.New(cmd.ErrOrStderr())
 			defer lines.End()
-			g, err := gateway.Load(args[0], slog.New(slog.NewTextHandler(lines, nil)))
+			log := slog.New(slog.NewTextHandler(lines, nil))
+			if name != "convert" && centre.Describes(args[0]) {
+				return withOutstation(cmd, args[0], log)
+			}
+			g, err := gateway.Load(args[0], log)
 			if err != nil {
 				return err
 			}

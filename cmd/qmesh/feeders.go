@@ -49,7 +49,7 @@ func showShedding(out *output, answer *qmeshv1.SheddingResponse) error {
 		for _, v := range answer.GetAuthorities() {
 			p.line("%s: %s%s", v.GetAuthority(), totalsOf(v), rotationOf(v.GetRotateS()))
 			for _, f := range v.GetFeeders() {
-				p.row("  "+f.GetName(), f.GetGroup(), loadOf(f), stateOf(f))
+				p.row("", f.GetNumber(), f.GetName(), f.GetGroup(), loadOf(f), stateOf(f))
 			}
 			for _, concern := range v.GetConcerns() {
 				p.line("ATTENTION: %s", concern)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/hostproc"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/rtu"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -31,6 +33,9 @@ const actionTime = 300 * time.Millisecond
 func TestMain(m *testing.M) {
 	if os.Getenv(asActuator) != "" {
 		log.Fatal(actuate(os.Args[1], os.Args[2], os.Args[3], os.Args[4]))
+	}
+	if slices.Contains(os.Args[1:], hostproc.Subcommand) {
+		log.Fatal(hostproc.Serve(context.Background()))
 	}
 	harness.Main(m)
 }

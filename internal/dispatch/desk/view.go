@@ -54,7 +54,7 @@ func (p *planner) views(feeders []*feeder) (views []*qmeshv1.FeederView) {
 	for _, f := range feeders {
 		v := &qmeshv1.FeederView{
 			Name: f.Name, Substation: f.Substation, Group: f.Group, State: f.state, Why: f.why,
-			Mw: megawatts(loadKW(f)), Measured: f.load.Measured, TooLong: p.tooLong(f),
+			Mw: megawatts(loadKW(f)), Measured: f.load.Measured, TooLong: p.tooLong(f), Number: uint32(f.at),
 		}
 		if f.turn.isOff() {
 			v.OffSince = stamp(f.turn.Off)

@@ -346,11 +346,13 @@ type FeederView struct {
 	Group      string                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	State      FeederView_State       `protobuf:"varint,4,opt,name=state,proto3,enum=qmesh.v1.FeederView_State" json:"state,omitempty"`
 	// The load that it carries, or did before its trip. That is the table's figure unless it was measured, and at most twice that.
-	Mw            float64                `protobuf:"fixed64,5,opt,name=mw,proto3" json:"mw,omitempty"`
-	Measured      bool                   `protobuf:"varint,6,opt,name=measured,proto3" json:"measured,omitempty"`
-	OffSince      *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=off_since,json=offSince,proto3" json:"off_since,omitempty"`
-	TooLong       bool                   `protobuf:"varint,8,opt,name=too_long,json=tooLong,proto3" json:"too_long,omitempty"`
-	Why           string                 `protobuf:"bytes,9,opt,name=why,proto3" json:"why,omitempty"`
+	Mw       float64                `protobuf:"fixed64,5,opt,name=mw,proto3" json:"mw,omitempty"`
+	Measured bool                   `protobuf:"varint,6,opt,name=measured,proto3" json:"measured,omitempty"`
+	OffSince *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=off_since,json=offSince,proto3" json:"off_since,omitempty"`
+	TooLong  bool                   `protobuf:"varint,8,opt,name=too_long,json=tooLong,proto3" json:"too_long,omitempty"`
+	Why      string                 `protobuf:"bytes,9,opt,name=why,proto3" json:"why,omitempty"`
+	// Its position in the manifest's table, which never changes.
+	Number        uint32 `protobuf:"varint,10,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +448,13 @@ func (x *FeederView) GetWhy() string {
 		return x.Why
 	}
 	return ""
+}
+
+func (x *FeederView) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 type SheddingRequest struct {
@@ -917,7 +926,7 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"expectedMw\x12\x1a\n" +
 	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12\x16\n" +
 	"\x06digest\x18\a \x01(\tR\x06digest\x12\x12\n" +
-	"\x04slot\x18\b \x01(\x04R\x04slot\"\xd4\x03\n" +
+	"\x04slot\x18\b \x01(\x04R\x04slot\"\xec\x03\n" +
 	"\n" +
 	"FeederView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
@@ -930,7 +939,9 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\bmeasured\x18\x06 \x01(\bR\bmeasured\x127\n" +
 	"\toff_since\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\boffSince\x12\x19\n" +
 	"\btoo_long\x18\b \x01(\bR\atooLong\x12\x10\n" +
-	"\x03why\x18\t \x01(\tR\x03why\"\xb7\x01\n" +
+	"\x03why\x18\t \x01(\tR\x03why\x12\x16\n" +
+	"\x06number\x18\n" +
+	" \x01(\rR\x06number\"\xb7\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSTATE_ON\x10\x01\x12\x11\n" +

@@ -26,6 +26,8 @@ import (
 type Utility struct {
 	utility.Utility
 	hosts
+	// Lies puts one substation's host in an intruder's hands.
+	Lies bool
 	RTUs []*rtu.DNP3
 	// Desks and Dispatchers have an entry for each control centre. Console is the address of the second's.
 	Desks       []qmeshv1connect.DispatchServiceClient
@@ -55,10 +57,9 @@ func (u *Utility) Start(ctx context.Context, dir string) error {
 		return err
 	}
 	err = u.start(body, func(config *hostproc.Config) {
-		switch config.Host {
-		case liar:
+		if u.Lies && config.Host == liar {
 			lie(config)
-		case u.Substations + 1:
+		} else if config.Host == u.Substations+1 {
 			config.Console = shown
 		}
 	})

@@ -1,0 +1,23 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarantine-mesh/qmesh/internal/dispatch/centre"
+)
+
+// withOutstation runs or checks the file of a control centre's outstation.
+func withOutstation(cmd *cobra.Command, path string, log *slog.Logger) error {
+	display, err := centre.Load(path, log)
+	if err != nil {
+		return err
+	}
+	if cmd.Name() == "run" {
+		return display.Run(cmd.Context())
+	}
+	_, err = fmt.Fprintln(cmd.OutOrStdout(), "The file is sound. It describes an outstation.")
+	return err
+}

@@ -1,0 +1,74 @@
+package field
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/dnp3"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/grid"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/utility"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+// BenchmarkOrder sheds every feeder but the hospitals in one step, and restores them. Hosts and gateways are processes. It gives the worst of its runs.
+func BenchmarkOrder(b *testing.B) {
+	for _, size := range [][2]int{{5, 2}, {5, 50}, {100, 11}} {
+		b.Run(fmt.Sprintf("substations=%d/breakers=%d", size[0], size[0]*size[1]), func(b *testing.B) {
+			u := &grid.Utility{Utility: utility.Utility{Substations: size[0], Breakers: size[1], LimitMW: 10_000, Period: 2 * time.Second, ShortestRotation: time.Second}}
+			dir := tooltest.Must(os.MkdirTemp("", "qm"))
+			b.Cleanup(func() { _, _ = u.Close(), os.RemoveAll(dir) })
+			tooltest.Must(0, u.Start(b.Context(), dir))
+			var gateways []*harness.Process
+			for i := range u.Substations {
+				gateways = append(gateways, harness.Start(b, nil, harness.Build(b, "cmd/qmesh-gateway"), "run", u.Folder(i).Path("gateway.toml")))
+			}
+			tooltest.Must(u.Await(b.Context(), 0, grid.AllOn))
+			var trip, result time.Duration
+			for b.Loop() {
+				time.Sleep(5 * time.Second)
+				tripped, known := shedAll(b, u)
+				trip, result = max(trip, tripped), max(result, known)
+			}
+			var peak uint64
+			for _, gateway := range gateways {
+				peak = max(peak, tooltest.Must(tooltest.Must(procfs.NewProc(gateway.PID())).NewStatus()).VmHWM)
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(trip.Milliseconds()), "tally-to-last-trip-ms")
+			b.ReportMetric(float64(result.Milliseconds()), "last-position-to-result-ms")
+			b.ReportMetric(float64(peak)/(1<<20), "gateway-MiB")
+		})
+	}
+}
+
+func shedAll(b *testing.B, u *grid.Utility) (toLastTrip, toResult time.Duration) {
+	ctx, began, feeders := b.Context(), time.Now(), u.Substations*(u.Breakers-1)
+	slot := tooltest.Must(u.Order(ctx, 0, &qmeshv1.OrderRequest{Mw: new(float64(u.LimitMW))}))
+	view := tooltest.Must(u.Await(ctx, 0, (*qmeshv1.SheddingView).GetSettled))
+	whole, last, trips := time.Now(), began, 0
+	for _, station := range u.RTUs {
+		for _, c := range station.Controls() {
+			if c.At.After(began) && c.Code == dnp3.Trip {
+				if trips++; c.At.After(last) {
+					last = c.At
+				}
+			}
+		}
+	}
+	if open, mw := u.Open(); len(open) != feeders || trips != feeders || fmt.Sprintf("%.1f", mw) != fmt.Sprintf("%.1f", view.GetOffMw()) {
+		b.Fatalf("%d trips have opened %d of %d feeders with %.1f MW, and the desk says %v MW, %q", trips, len(open), feeders, mw, view.GetOffMw(), view.GetConcerns())
+	}
+	saved := tooltest.Must(u.Dispatchers[0].Result(ctx, utility.Authority, slot)).GetLearned().AsTime()
+	tooltest.Must(u.Order(ctx, 0, &qmeshv1.OrderRequest{Mw: new(0.0), StageMw: float64(u.LimitMW)}))
+	tooltest.Must(u.Await(ctx, 0, grid.AllOn))
+	if open, _ := u.Open(); len(open) > 0 {
+		b.Fatalf("%q are open after the restore", open)
+	}
+	return last.Sub(saved), whole.Sub(last)
+}

@@ -1,0 +1,61 @@
+package console_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/console"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/browsertest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func TestConsoleAndMetricsSayWhatCameOffAndOnlyADispatcherOrders(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	body := sim.Layout("a-b")
+	body.Authorities[0].Period, body.Authorities[0].Deadline = 200*time.Millisecond, 8*time.Second
+	body.Grants = []manifest.Grant{{LimitKW: 50_000, AloneKW: 50_000, Rotation: time.Hour}}
+	for _, name := range []string{"Mill", "Ferry", "Quarry"} {
+		body.Feeders = append(body.Feeders, manifest.Feeder{Name: name, Substation: "b", Device: "rtu", Gateways: []manifest.AgentID{1}, UsualKW: 14_000, Ordered: true})
+	}
+	mesh := hosttest.New(t, body)
+	address, viewer := startWithConsole(t, mesh)
+	mesh.Start("b")
+	mesh.AwaitReady("a", "b")
+	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"))
+	order := func(credential string) int {
+		status, _ := hosttest.HTTP(mesh.Socket("a"), "POST", "/qmesh.v1.DispatchService/Order", credential, `{"authority": "main", "mw": 40, "unseen": true}`)
+		return status
+	}
+	if status := order(viewer); status != 403 {
+		t.Errorf("the viewer's order gives status %d", status)
+	}
+	hosttest.Eventually(t, "an order", func() bool { return order(mesh.Credential(0)) == 200 })
+
+	state := report.Report{Steps: map[string]uint64{"main": 1 << 60}, Refused: markup, Breakers: []report.Breaker{
+		{Name: "Mill", Position: report.Open, Order: &report.Order{Authority: "main", ID: "step/", Wants: report.Open, MWBefore: new(26.6)}},
+		{Name: "Ferry", Position: report.Closed},
+	}}
+	mail := tooltest.Must(mesh.Agent("b").Mail(client.MailOptions{}))
+	defer mail.Close()
+	tooltest.Must(mail.Send("a", tooltest.Must(state.Encode()), time.Minute))
+	page := browsertest.Open(t, console.Address(address, viewer))
+	for _, text := range []string{"ordered 40 MW, off 26.6 MW", "Ferry: failed to open", markup, "Quarry: silent"} {
+		page.Await("#shedding", text)
+	}
+	page.Await("#concerns", "13.4 MW of the order are not off")
+	hosttest.Eventually(t, "the same in the metrics", func() bool {
+		_, metrics := hosttest.HTTP(mesh.Socket("a"), "GET", "/metrics", viewer, "")
+		return !slices.ContainsFunc([]string{
+			`ordered_megawatts{authority="main"} 40`, `off_megawatts{authority="main"} 26.6`, `lapsed{authority="main"} 0`,
+			`feeder_trouble{authority="main",feeder="Ferry",trouble="failed_to_open"} 1`, `feeder_trouble{authority="main",feeder="Quarry",trouble="silent"} 1`,
+		}, func(line string) bool { return !strings.Contains(string(metrics), "qmesh_dispatch_"+line) })
+	})
+}

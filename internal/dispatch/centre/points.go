@@ -1,0 +1,93 @@
+package centre
+
+import (
+	"math"
+
+	"github.com/quarantine-mesh/qmesh/internal/dnp3"
+	"github.com/quarantine-mesh/qmesh/internal/dnp3/outstation"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+// Control centres are configured with these indexes, which docs/dnp3.md lists, so none may ever move.
+const (
+	hostUp = iota
+	quorum
+	attention
+	lapsed
+	watchOnly
+)
+
+const (
+	orderedMW = iota
+	offMW
+	failedFeeders
+	silentFeeders
+	overdueFeeders
+	spareHosts
+	quarantinedHosts
+)
+
+// Each feeder has two binaries and two analogs, from firstFeeder on. DNP3's indexes end at lastIndex.
+const firstFeeder, lastIndex = 16, math.MaxUint16
+
+func binary(index int) dnp3.Point { return dnp3.Point{Kind: dnp3.Binary, Index: index} }
+func analog(index int) dnp3.Point { return dnp3.Point{Kind: dnp3.Analog, Index: index} }
+
+func indexOf(f *qmeshv1.FeederView) int { return firstFeeder + 2*int(min(f.GetNumber(), lastIndex)) }
+
+func oneIf(so bool) float64 { return map[bool]float64{true: 1}[so] }
+
+// pointsFor returns how many points of each kind a view needs.
+func pointsFor(v *qmeshv1.SheddingView) (size int) {
+	for _, f := range v.GetFeeders() {
+		size = max(size, indexOf(f)+2)
+	}
+	return min(size, lastIndex+1)
+}
+
+func show(o *outstation.Outstation, v *qmeshv1.SheddingView, status *qmeshv1.StatusResponse) {
+	totals := [...]float64{orderedMW: v.GetOrderedMw(), offMW: v.GetOffMw(), spareHosts: math.NaN(), quarantinedHosts: 0}
+	for _, f := range v.GetFeeders() {
+		state := f.GetState()
+		failed, silent := state == qmeshv1.FeederView_STATE_FAILED_TO_OPEN || state == qmeshv1.FeederView_STATE_FAILED_TO_CLOSE, state == qmeshv1.FeederView_STATE_SILENT
+		totals[failedFeeders] += oneIf(failed)
+		totals[silentFeeders] += oneIf(silent)
+		totals[overdueFeeders] += oneIf(f.GetTooLong())
+		if at := indexOf(f); at < lastIndex {
+			o.Set(binary(at), closed(state, v.GetWatchOnly()))
+			o.Set(binary(at+1), oneIf(failed || silent || f.GetTooLong()))
+			o.Set(analog(at), float64(state))
+			o.Set(analog(at+1), f.GetMw())
+		}
+	}
+	for _, host := range status.GetTroubled() {
+		totals[quarantinedHosts] += oneIf(host.GetState() == qmeshv1.HostView_STATE_CONFINED || host.GetState() == qmeshv1.HostView_STATE_REMOVED)
+	}
+	hasQuorum := math.NaN()
+	for _, a := range status.GetAuthorities() {
+		if a.GetName() == v.GetAuthority() && !a.GetSpareUnknown() {
+			totals[spareHosts], hasQuorum = float64(a.GetSpare()), oneIf(a.GetSpare() >= 0)
+		}
+	}
+	for index, value := range totals {
+		o.Set(analog(index), value)
+	}
+	o.Set(binary(quorum), hasQuorum)
+	o.Set(binary(attention), oneIf(len(status.GetConcerns()) > 0))
+	o.Set(binary(lapsed), oneIf(v.GetLapsed()))
+	o.Set(binary(watchOnly), oneIf(v.GetWatchOnly()))
+}
+
+// closed gives NaN, which marks a point as lost, for a position that is unknown or only pretended.
+func closed(state qmeshv1.FeederView_State, pretended bool) float64 {
+	switch state {
+	case qmeshv1.FeederView_STATE_ON, qmeshv1.FeederView_STATE_FAILED_TO_OPEN:
+		return 1
+	case qmeshv1.FeederView_STATE_OFF, qmeshv1.FeederView_STATE_FAILED_TO_CLOSE, qmeshv1.FeederView_STATE_OUT:
+		if !pretended {
+			return 0
+		}
+	default:
+	}
+	return math.NaN()
+}
