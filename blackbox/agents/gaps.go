@@ -11,7 +11,7 @@ import (
 func gapNamedBy(told error) (gap record.Gap, err error) {
 	_, words, _ := strings.Cut(told.Error(), `outcomes of "`)
 	_, err = fmt.Sscanf(`"`+words, "%q in slots %d to %d", &gap.Last.Authority, &gap.First, &gap.Last.Number)
-	gap.Pruned = strings.Contains(words, "have pruned")
+	gap.Pruned, gap.LateFailures = strings.Contains(words, "have pruned"), strings.Contains(words, "rounds have failed there after")
 	return gap, err
 }
 

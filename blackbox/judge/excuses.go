@@ -20,12 +20,14 @@ const (
 	outsideLoad   excuse = "an intruder saved it outside the load"
 	earlyGap      excuse = "its gap came first, after a slow round trip, which no-early-gap judges"
 	prunedGap     excuse = "a follower's gap names only what may be pruned on every host"
+	lateFailure   excuse = "a follower's gap names a failure from before the 64 that its cursor lists"
 	unheard       excuse = "no quorum heard of it"
 )
 
 // ceilings give the share of one check's cases, in percent, for which an excuse may be used. Above that, the check is broken.
 var ceilings = map[excuse]int{
-	notJoined: 70, noQuorum: 85, noSpareQuorum: 50, notRunning: 60, diskLost: 25, paused: 10, pruned: 75, outsideLoad: 10, unheard: 10, earlyGap: 0, prunedGap: 1,
+	notJoined: 70, noQuorum: 85, noSpareQuorum: 50, notRunning: 60, diskLost: 25, paused: 10, pruned: 75, outsideLoad: 10, unheard: 10, earlyGap: 0,
+	prunedGap: 1, lateFailure: 0,
 }
 
 // freeExcuses are allowed besides, since a share of a few cases says little.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/blackbox/record"
+	"github.com/quarantine-mesh/qmesh/client"
 )
 
 // tripMemory is how long a host may go by a round trip that has ended.
@@ -22,6 +23,18 @@ func (r *run) pruningExplains(gap record.Gap) bool {
 		}
 	}
 	return true
+}
+
+// failuresExplain reports whether a follower's gap names a round that has failed, behind more failures than its cursor lists.
+func (r *run) failuresExplain(gap record.Gap) bool {
+	const listed = 64
+	named, failed := false, map[uint64]bool{}
+	for _, result := range r.Results {
+		if result.State == client.Failed && result.Authority == gap.Last.Authority && result.Number >= gap.First && r.beganBy(result.Slot, gap.At) {
+			named, failed[result.Number] = named || result.Number <= gap.Last.Number, true
+		}
+	}
+	return gap.LateFailures && named && len(failed) > listed
 }
 
 // trips holds, for each message of a pair that was consumed, the time from its sending to that receipt.

@@ -54,3 +54,18 @@ func TestOnlyASlowRoundTripExcusesAnEarlyGap(t *testing.T) {
 		}
 	}
 }
+
+func TestAGapForALateFailureIsExcusedOnlyBehindOver64(t *testing.T) {
+	for failures, excused := range map[uint64]bool{64: false, 65: true} {
+		st := newWideStory(t)
+		first := record.Slot{Authority: site.Shared, Number: 1000}
+		for n := range failures {
+			slot := record.Slot{Authority: site.Shared, Number: first.Number + n}
+			st.Results = append(st.Results, record.Result{Round: record.Round{Slot: slot}, Source: record.Listed, State: client.Failed})
+		}
+		st.Gaps = []record.Gap{{Host: st.honest[0], At: time.Hour, First: first.Number, Last: first, LateFailures: true}}
+		if v := st.verdict("followed-once"); v.Kept() != excused {
+			t.Errorf("with %d failures: %+v", failures, v)
+		}
+	}
+}

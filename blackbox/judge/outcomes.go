@@ -193,6 +193,9 @@ func (r *run) followedOnce(v *Verdict) {
 		}
 	}
 	for _, gap := range r.Gaps {
+		if v.excuses(lateFailure, r.failuresExplain(gap)) {
+			continue
+		}
 		v.wantOr(false, prunedGap, r.pruningExplains(gap), "at %v %s told a follower of a gap from slot %d to %v; for pruning: %t", gap.At, r.name(gap.Host), gap.First, gap.Last, gap.Pruned)
 	}
 	had := map[[2]int]bool{}

@@ -131,11 +131,12 @@ type Result struct {
 
 // Gap is a host's word to a follower that it may have missed the outcomes of some slots.
 type Gap struct {
-	Host   int
-	At     time.Duration
-	First  uint64
-	Last   Slot
-	Pruned bool // the host gave that as the cause
+	Host  int
+	At    time.Duration
+	First uint64
+	Last  Slot
+	// The host gave as the cause that they were pruned, or that rounds failed there after the cursor had passed.
+	Pruned, LateFailures bool
 }
 
 // Alarm is a proof or a twin alarm as a host reported it.

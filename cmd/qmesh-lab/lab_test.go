@@ -67,6 +67,31 @@ func wantVerdict(t *testing.T, cmd *exec.Cmd, dir string) string {
 	return string(output)
 }
 
+// longEnough makes a run of some duration in a new folder. A stall can take up all of a short run, which then shows nothing. So on
+// a machine that is not idle, one that lacks a tally or its culprits is followed by a longer one. Each must pass wantVerdict.
+func longEnough(t *testing.T, duration time.Duration, hosts, guilty int, run func(dir, duration string)) (dir string) {
+	t.Helper()
+	for longest := 8 * duration; ; duration *= 2 {
+		dir = t.TempDir()
+		run(dir, duration.String())
+		var result struct {
+			Hosts      int
+			Rounds     struct{ Saved, Verified int } // The first counts only those in time.
+			Quarantine struct{ Guilty int }
+		}
+		text := tooltest.Must(os.ReadFile(filepath.Join(dir, "result.json")))
+		tooltest.Must(0, json.Unmarshal(text, &result))
+		showsEnough := result.Rounds.Saved > 0 && result.Rounds.Verified > 0 && result.Quarantine.Guilty == guilty
+		mayGoOn := !tooltest.Idle() && duration < longest
+		if result.Hosts != hosts || result.Quarantine.Guilty > guilty || !showsEnough && !mayGoOn {
+			t.Fatalf("got %s", text)
+		}
+		if showsEnough {
+			return dir
+		}
+	}
+}
+
 func TestTheDemoAndTheFaultsKeepEveryTimeLimit(t *testing.T) {
 	tooltest.Slow(t)
 	t.Parallel()
@@ -79,9 +104,11 @@ func TestSlowTimeSavesRoundsAndSaysWhereTheirTimeWent(t *testing.T) {
 		t.Skip("slow time needs cgo")
 	}
 	tooltest.Alone(t)
-	out, began := t.TempDir(), time.Now()
-	wantVerdict(t, lab(t, "run", "testdata/calm.toml", "--dilate", "2", "--trace", "--profile", "--out", out), out)
-	wantFigures(t, out, 7, 0)
+	var began time.Time
+	out := longEnough(t, 6*time.Second, 7, 0, func(dir, duration string) {
+		began = time.Now()
+		wantVerdict(t, lab(t, "run", "testdata/calm.toml", "--set", "duration="+duration, "--dilate", "2", "--trace", "--profile", "--out", dir), dir)
+	})
 	busiest, _ := filepath.Glob(filepath.Join(out, "profiles", "busiest", "*.cpu"))
 	trace := string(tooltest.Must(os.ReadFile(filepath.Join(out, "trace.txt"))))
 	if took := time.Since(began); took < 2*6*time.Second || len(busiest) != 1 || !strings.Contains(trace, "One of the slowest") {
@@ -89,33 +116,17 @@ func TestSlowTimeSavesRoundsAndSaysWhereTheirTimeWent(t *testing.T) {
 	}
 }
 
-func wantFigures(t *testing.T, dir string, hosts, guilty int) {
-	t.Helper()
-	var result struct {
-		Hosts      int
-		Rounds     struct{ Saved, Verified int }
-		Quarantine struct{ Guilty int }
-	}
-	text, err := os.ReadFile(filepath.Join(dir, "result.json"))
-	if err := errors.Join(err, json.Unmarshal(text, &result)); err != nil {
-		t.Fatal(err)
-	}
-	noneSaved := result.Rounds.Verified == 0 || (tooltest.Idle() && result.Rounds.Saved == 0) // The second counts only those in time.
-	if result.Hosts != hosts || noneSaved || result.Quarantine.Guilty != guilty {
-		t.Errorf("got %s", text)
-	}
-}
-
 func TestTheDemoCatchesItsCheat(t *testing.T) {
 	tooltest.Alone(t)
-	out := t.TempDir()
-	output := wantVerdict(t, lab(t, "demo", "--duration", "10s", "--out", out), out)
+	var output string
+	longEnough(t, 10*time.Second, 13, 1, func(dir, duration string) {
+		output = wantVerdict(t, lab(t, "demo", "--duration", duration, "--out", dir), dir)
+	})
 	for _, want := range []string{"Live console: http://127.0.0.1:", "its tally verifies", "against ridge verifies offline", "have contained ridge"} {
 		if !strings.Contains(output, want) {
 			t.Errorf("the demo never said %q:\n%s", want, output)
 		}
 	}
-	wantFigures(t, out, 13, 1)
 }
 
 func TestTheDemoKeepsItsConsoleInATerminal(t *testing.T) {
@@ -177,19 +188,20 @@ func TestTwoLabsShareOneRunThroughFaults(t *testing.T) {
 	defer func() { _ = port.Close() }()
 	unique := netip.MustParseAddrPort(port.Address).Port()
 	machines := fmt.Sprintf("127.%d.%d.1,127.%[1]d.%[2]d.2", unique>>8, unique&0xff)
-	start, dirs := fmt.Sprint(time.Now().Unix()), []string{t.TempDir(), t.TempDir()}
-	done := make(chan struct{})
-	for index, dir := range dirs {
-		go func() {
-			defer func() { done <- struct{}{} }()
-			wantStatus(t, lab(t, "run", "testdata/faults.toml", "--out", dir,
-				"--machines", machines, "--index", fmt.Sprint(index), "--ports", "12000-12010", "--start", start), 0)
-		}()
-	}
-	<-done
-	<-done
-	wantVerdict(t, lab(t, "check", dirs[0], dirs[1]), dirs[0])
-	wantFigures(t, dirs[0], 7, 0)
+	longEnough(t, 8*time.Second, 7, 0, func(first, duration string) {
+		start, dirs := fmt.Sprint(time.Now().Unix()), []string{first, t.TempDir()}
+		done := make(chan struct{})
+		for index, dir := range dirs {
+			go func() {
+				defer func() { done <- struct{}{} }()
+				wantStatus(t, lab(t, "run", "testdata/faults.toml", "--set", "duration="+duration, "--out", dir,
+					"--machines", machines, "--index", fmt.Sprint(index), "--ports", "12000-12010", "--start", start), 0)
+			}()
+		}
+		<-done
+		<-done
+		wantVerdict(t, lab(t, "check", dirs[0], dirs[1]), dirs[0])
+	})
 }
 
 func TestALabThatIsStoppedLeavesNoHostRunning(t *testing.T) {
