@@ -15,6 +15,7 @@ import (
 )
 
 func TestMotionNamesItsAgentInEveryFormat(t *testing.T) {
+	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
 		voter, dispatcher := verify.Proposer{Name: "a", Votes: true}, verify.Proposer{Name: "dispatcher"}
 		for _, version := range []byte{1, manifest.Version} {

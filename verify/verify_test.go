@@ -54,6 +54,7 @@ func makeRecord(t *testing.T) (r record) {
 }
 
 func TestEvidenceFromRealHosts(t *testing.T) {
+	tooltest.Slow(t)
 	var r record
 	hosttest.Test(t, func(t *testing.T) { r = makeRecord(t) })
 	t.Run("a tally allows its winner, for its authority, until it expires", r.testAllows)

@@ -98,6 +98,7 @@ func upgradeConn(t *testing.T, mesh *hosttest.Mesh, credential, protocol, early 
 }
 
 func TestPipeRefusesStrangersAndBadFrames(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := startPair(t)

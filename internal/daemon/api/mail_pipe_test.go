@@ -100,6 +100,7 @@ func TestPipeStopsReadingAnAgentThatReadsNoRefusalsAndLosesNone(t *testing.T) {
 }
 
 func TestPipesHoldFewUnfinishedFramesOfOneAgent(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := startPair(t)

@@ -160,6 +160,7 @@ func TestReceiverWithoutACursorGetsNoRepeatFromAnOldDisk(t *testing.T) {
 }
 
 func TestWaitingMessageOfAQuarantinedHostIsWithheld(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, a, b := startMailPair(t)
@@ -185,6 +186,7 @@ func TestCursorKeepsSendersThatTheHostDoesNotKnowYet(t *testing.T) {
 }
 
 func TestNoFileHoldsAPayloadInClear(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh, a, _ := startMailPair(t)

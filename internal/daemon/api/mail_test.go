@@ -102,6 +102,7 @@ func TestMailOverJSONSurvivesLostDisks(t *testing.T) {
 }
 
 func TestHostNumbersMessagesThatHaveNoSession(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		a := mailCaller(t, hosttest.Start(t, sim.Layout("a-b")), "a")

@@ -114,6 +114,7 @@ func TestDecodedCallsThatWaitCountAgainstTheirAgent(t *testing.T) {
 }
 
 func TestAgentsTogetherHoldOnlyTheHostsShareOfUnfinishedCalls(t *testing.T) {
+	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		body := sim.Layout("a-b")

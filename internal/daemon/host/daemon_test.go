@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestTheWatchdogIsFedOnlyWhileTheLoopRuns(t *testing.T) {
+	tooltest.Slow(t)
 	path := filepath.Join(t.TempDir(), "n")
 	systemd, err := net.ListenPacket("unixgram", path)
 	if err != nil {

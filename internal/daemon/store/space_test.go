@@ -27,6 +27,7 @@ func (b *bench) fillWithRows() {
 }
 
 func TestDeletingGivesSpaceBackAndKeepsTheRest(t *testing.T) {
+	tooltest.Slow(t)
 	b := newBench(t)
 	used := func() int64 {
 		var info syscall.Stat_t

@@ -176,6 +176,7 @@ func TestALogCutAtAnyByteKeepsWholeRecordsInOrder(t *testing.T) {
 }
 
 func TestFailingEachWriteInTurnLosesNothingThatWasConfirmed(t *testing.T) {
+	tooltest.Slow(t)
 	for failing := range 14 {
 		b, calls, failed := newBench(t), 0, 0
 		b.fail = func() error {

@@ -104,6 +104,7 @@ func exploreCursors(t *testing.T, c conduct) {
 }
 
 func TestHighestLifeOfACursorIsThatOfItsLastMessage(t *testing.T) {
+	tooltest.Slow(t)
 	exploreCursors(t, dropsThem)
 	exploreCursors(t, namesThem)
 }

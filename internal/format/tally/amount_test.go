@@ -141,6 +141,7 @@ func naiveVerdict(a tally.Agreement, q tally.Question, votes []int) tally.Verdic
 }
 
 func TestVerdictsAndEarlyClosingAgreeWithTheirDefinitions(t *testing.T) {
+	tooltest.Slow(t)
 	random, seen := rand.New(rand.NewPCG(1, 2)), map[string]int{}
 	for range 8000 {
 		agents, q := 1+random.IntN(11), steps(2+random.IntN(3))

@@ -70,6 +70,7 @@ func TestFeederThatLosesItsExemptionOrItsPointsIsARisk(t *testing.T) {
 }
 
 func TestAChangeToEveryHostFitsAPage(t *testing.T) {
+	tooltest.Slow(t)
 	var links []string
 	for host := range 200 {
 		links = append(links, fmt.Sprintf("h%d-h%d", host, (host+1)%200))

@@ -245,6 +245,7 @@ func TestTermThatHasHandedOverGetsNoEnd(t *testing.T) {
 }
 
 func TestHostThatMayHaveMissedAProofPublishesNoRotation(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t)
 	culprit := w.Hosts[8]
 	w.Partition(culprit.ID, w.at.ID)

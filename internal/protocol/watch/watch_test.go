@@ -249,6 +249,7 @@ func TestWhoWasMissingIsTheSameOnEveryVoterAndLater(t *testing.T) {
 }
 
 func TestStoredRollsAreBoundedForEachOpener(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, sim.Layout(ring(4, 0)))
 	honest := w.rounds(1)
 	for slot := uint64(0); slot < 1200; slot += 6 {

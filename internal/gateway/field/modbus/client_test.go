@@ -264,6 +264,7 @@ func TestUnitsThatAConverterAnswersForLeaveTheLinkToTheSoundOnes(t *testing.T) {
 }
 
 func TestLateReplyIsNotTakenForAnother(t *testing.T) {
+	tooltest.Slow(t)
 	r := newRig(t, hasty)
 	var late atomic.Pointer[rtu.Request]
 	r.Answer(func(q *rtu.Request) {

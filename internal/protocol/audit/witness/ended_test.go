@@ -308,6 +308,7 @@ func restartAfterAFork(t *testing.T, lasts time.Duration, restarts int) {
 }
 
 func TestHeadsAreStoredOnlyWhileAPartnerIsSilent(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, sim.Layout("f-a f-b a-x x-b"), 1)
 	f, b := w.Host("f"), w.Host("b")
 	stored := func() bool {

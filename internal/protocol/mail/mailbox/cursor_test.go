@@ -11,10 +11,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Default limits, one restored disk, and an agent that keeps its cursor. The sender's host is only out of reach.
 func TestOneOldDiskRepeatsNothingToAnAgentThatKeptItsCursor(t *testing.T) {
+	tooltest.Slow(t)
 	for _, sessions := range []uint64{100, 1100} {
 		mesh := newCrowd()
 		a, c := mesh.Host("a"), mesh.Host("c")

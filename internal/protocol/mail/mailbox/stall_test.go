@@ -81,6 +81,7 @@ func TestLateConfirmGetsPastARelayThatHasJustFallenSilent(t *testing.T) {
 
 // The links are idle but for the flow, and carry twice what it offers.
 func TestBacklogOfAnOutageIsNoReasonToRefuse(t *testing.T) {
+	tooltest.Slow(t)
 	for seed := range uint64(3) {
 		w := newWorld(t, "a-b b-c c-d d-e", seed)
 		for host := range core.HostID(4) {

@@ -7,9 +7,11 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestOlderReceiverDoesNotEndTheNewerWhateverTheClocksOfTheirStarts(t *testing.T) {
+	tooltest.Slow(t)
 	for _, clocks := range [][2]time.Duration{{0, 0}, {0, to1970}, {time.Hour, 0}} {
 		mesh := newCrowd()
 		c := mesh.Host("c")

@@ -204,6 +204,7 @@ func TestRoundsThatOpenedLateAreJudgedBeforeTheNextSlot(t *testing.T) {
 
 // The overload has gone, and the processors are busy for three quarters of the time.
 func TestOverdueRoundsThatARogueMakesUpKeepNoSlotClosed(t *testing.T) {
+	tooltest.Slow(t)
 	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
 		m.run(20)
 		m.speed, m.otherUse = 3, 0.75

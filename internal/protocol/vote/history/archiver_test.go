@@ -200,6 +200,7 @@ func TestArchivingAndPruningWorkWhenEveryVotersDiskIsFull(t *testing.T) {
 }
 
 func TestVotersDoNotAllAskTheArchiversAtOnce(t *testing.T) {
+	tooltest.Slow(t)
 	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = time.Minute }}).start(withArchivers())
 	old := w.save()
 	began := w.RunUntil(5*time.Minute, func() bool { return len(w.holders(old)) == 6 }) && w.RunUntil(5*time.Minute, func() bool { return len(w.holders(old)) < 6 })

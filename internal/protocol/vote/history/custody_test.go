@@ -389,6 +389,7 @@ func TestArchiverSaysThatItRefillsThoughItKnowsNoMark(t *testing.T) {
 }
 
 func TestArchiverRefillsWhatItsStoreHasLost(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	old := w.save()
 	w.age()
@@ -489,6 +490,7 @@ func TestRestoredVoterWaitsForTheRoundsThatItMissedBeforeItIsReady(t *testing.T)
 }
 
 func TestVotersThatReturnAfterARestartCopyBeforeTheOldTermStops(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, firstSiteAlone(2))
 	w.save()
 	w.amend(moveTo(1, true))

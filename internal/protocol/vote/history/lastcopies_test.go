@@ -233,6 +233,7 @@ func TestHostsThatAHandoverStillNeedsAreNotRetired(t *testing.T) {
 }
 
 func TestOnlyVotersHelperIsNotRetiredWhileItHasTheOnlyCopies(t *testing.T) {
+	tooltest.Slow(t)
 	for name, addHelper := range map[string]func(*manifest.Body){
 		"a standby":   func(b *manifest.Body) { b.Authorities[0].Openers = []manifest.HostID{0, 3} },
 		"an archiver": func(b *manifest.Body) { b.Archivers = []manifest.HostID{3} },
@@ -342,6 +343,7 @@ func TestRetiredAuthoritysRotatedHostsMayGoOnceTheyHaveBeenShownAnArchive(t *tes
 }
 
 func TestRetiredAuthoritysLastHostsMayGoAfterBothArchiversHaveHadNewDisks(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	first := w.save()
 	w.Run(5 * period)

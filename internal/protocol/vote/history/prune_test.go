@@ -193,6 +193,7 @@ func TestKeysOfAnEndedTermDeleteNothingAndBarNoLaterSlot(t *testing.T) {
 }
 
 func TestMarkOutlivesItsElectorate(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(8, 4))
 	slot := w.save()
 	w.Run(period)

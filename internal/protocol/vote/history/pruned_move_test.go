@@ -84,6 +84,7 @@ func TestFormerArchiversThatBecomeVotersKnowTheIDsThatTheyHavePruned(t *testing.
 }
 
 func TestPrunedTallyIsReadFromAFormerArchiverUntilTheNewOnesHaveIt(t *testing.T) {
+	tooltest.Slow(t)
 	body := layout(8, 4)
 	body.Archivers = []manifest.HostID{4, 5}
 	w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = 2 * period }}).start(body)

@@ -24,6 +24,7 @@ func (w *world) scatter(host int) {
 }
 
 func TestScatteredReadsCostNoVoteAfterAClockJump(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(5, 4))
 	w.scatter(4)
 	w.Run(3 * period)
@@ -309,6 +310,7 @@ func TestFalseMarkGetsItsSenderIgnored(t *testing.T) {
 
 // After a blackout the voters come back without an earlier release's notes of the last round, and the opener stays away.
 func TestEmptyStaysEmptyUnderScatteredReads(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(7, 7))
 	w.scatter(6)
 	w.save()
@@ -523,6 +525,7 @@ func TestReadAsksAgainForALostPageBeforeItGivesUp(t *testing.T) {
 }
 
 func TestDeadArchiverHoldsUpNoReadForFiveSeconds(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	old := w.save()
 	w.Run(5 * period)

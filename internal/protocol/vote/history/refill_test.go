@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // timeRefill gives an archiver a new disk, and returns how long it says that it is refilling.
@@ -22,6 +23,7 @@ func (w *world) timeRefill(archiver int) time.Duration {
 }
 
 func TestArchiverWithLittleToCopyRefillsAtOnce(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	old := w.save()
 	w.age()
@@ -35,6 +37,7 @@ func TestArchiverWithLittleToCopyRefillsAtOnce(t *testing.T) {
 
 // The short way between the archivers leads through a relay that drops what the one sends to the other.
 func TestArchiverRefillsByAnotherPathSoon(t *testing.T) {
+	tooltest.Slow(t)
 	body := sim.Layout("h0-h1 h1-h2 h2-h3 h3-h0 h0-h4 h2-h5 h4-h6 h6-h5")
 	body.Issued, body.Archivers, body.Authorities[0].Voters = sim.Epoch, []manifest.HostID{4, 5}, body.Authorities[0].Voters[:4]
 	w := newWorld(t, body)

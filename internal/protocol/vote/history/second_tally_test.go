@@ -73,6 +73,7 @@ func TestVoterThatStartsLateHelpsToNoSecondFirstStart(t *testing.T) {
 
 // All the others hold the round. Only the opener has yet to copy it.
 func TestOpenerWithANewDiskSavesNoOldIDThatTheOthersHold(t *testing.T) {
+	tooltest.Slow(t)
 	const day = 2 * time.Minute
 	for _, dated := range []bool{false, true} {
 		t.Run(fmt.Sprint("dated ", dated), func(t *testing.T) {

@@ -72,6 +72,7 @@ func TestFormerArchiverKeepsAllUntilTwoPresentOnesHoldIt(t *testing.T) {
 }
 
 func TestArchiversFetchARoundThatTheyMissedBeforeVotersDeleteIt(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())
 	missed := w.save()
 	w.save()
@@ -139,6 +140,7 @@ func TestTwoArchiversStopNoRound(t *testing.T) {
 // Term 1 (hosts 0-3) has ended and its keys are stolen. Term 2 is hosts 3-6. Honest voter 3 is restored from a backup
 // made before the change, and hears from the thief (host 2) first. Term 2 has one liar, host 4.
 func TestEndedTermBarsNoSlotThroughARestoredVoter(t *testing.T) {
+	tooltest.Slow(t)
 	for _, liar := range []bool{false, true} {
 		w := newWorld(t, layout(7, 4))
 		w.save()
@@ -226,6 +228,7 @@ func TestMarkOverSlotsThatAreStillToComeIsNotTaken(t *testing.T) {
 
 // The thief's mark ends at the present, so only the start of the next term shows that it is false.
 func TestEndedTermsMarkStopsWhereTheNextTermBegan(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, layout(7, 4))
 	w.save()
 	backup, first := w.Hosts[3].Disk.Copy(), w.Hosts[3].Chain

@@ -69,6 +69,7 @@ func (w *world) forceThirdSite() {
 }
 
 func TestForcedTermListsAndCopiesTheTermThatItReplaces(t *testing.T) {
+	tooltest.Slow(t)
 	w := movedForGood(t, 3)
 	slot := w.saveAt(4, "shed")
 	w.forceThirdSite()
@@ -81,6 +82,7 @@ func TestForcedTermListsAndCopiesTheTermThatItReplaces(t *testing.T) {
 }
 
 func TestForcedTermWaitsForTheHistoryOfATermThatItDoesNotList(t *testing.T) {
+	tooltest.Slow(t)
 	w := movedForGood(t, 3)
 	slot := w.saveAt(4, "shed")
 	w.Partition(4, 5)
@@ -193,6 +195,7 @@ func TestRestoredVoterAndOneThatMissedAMoveDoNotHideItsTerm(t *testing.T) {
 
 // The quorum needs host 2, which is asked whether it could stop while it still copies the ids.
 func TestHandoverGoesOnAsSoonAsANewDiskHasTheIDs(t *testing.T) {
+	tooltest.Slow(t)
 	for muted := period / 4; muted < 3*period; muted += period / 4 {
 		w := newWorld(t, layout(5, 5))
 		w.save()

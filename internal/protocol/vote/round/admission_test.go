@@ -49,6 +49,7 @@ func TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver(t *testing.T) {
 }
 
 func TestMeshWithIdleTimeLeavesNoSlotOutWhenRoundsFail(t *testing.T) {
+	tooltest.Slow(t)
 	if left := starve(t, false).leftOut(40); left > 0 {
 		t.Errorf("%d slots were left out", left)
 	}

@@ -33,6 +33,7 @@ func (w *world) export(host int, record *tally.Record) (*verify.Network, []byte)
 }
 
 func TestLaterManifestGivesARetiredAuthoritysKeysNoMoreSlots(t *testing.T) {
+	tooltest.Slow(t)
 	for name, c := range map[string]struct {
 		revoked []int
 		want    error
@@ -97,6 +98,7 @@ func TestCapThatIsRaisedAgainRevivesNoTally(t *testing.T) {
 }
 
 func TestExportAllowsATallyThatHasOutlastedSeveralTerms(t *testing.T) {
+	tooltest.Slow(t)
 	w := realPilot(t)
 	q := question("shed")
 	q.ValidFor = w.Chain.Latest().Authorities[0].MaxValidity
@@ -125,6 +127,7 @@ func TestSecondOverrideEndsTheTermThatTheFirstLeftRunning(t *testing.T) {
 }
 
 func TestTallyOfAWaitVerifiesAfterAnOverridePassesTheWaitingTerm(t *testing.T) {
+	tooltest.Slow(t)
 	w := growing(t, keys.Standard, nothingElse)
 	record := w.want(round.Saved, w.propose(0), period, 0).Record
 	w.publish(0, func(b *manifest.Body) {
@@ -145,6 +148,7 @@ func TestTallyOfAWaitVerifiesAfterAnOverridePassesTheWaitingTerm(t *testing.T) {
 }
 
 func TestHostAndExportAgreeOnTheExpiryOfAnEndedTermsTally(t *testing.T) {
+	tooltest.Slow(t)
 	for limit, lasts := range map[time.Duration]time.Duration{2 * time.Hour: 30 * time.Minute, time.Minute: time.Minute} {
 		w := realPilot(t)
 		q := question("shed")

@@ -267,6 +267,7 @@ func TestVoterThatIsCatchingUpAnswersADriverOnceItMay(t *testing.T) {
 
 // Hosts 0 and 1 voted with their clocks ahead, and cannot stop. If the other two did, neither pair would be a quorum.
 func TestTermVotesOnWhileHalfOfItsVotersCannotStop(t *testing.T) {
+	tooltest.Slow(t)
 	const ahead = 2 * time.Minute
 	w := newWorld(t, 4)
 	w.tap = func(host core.HostID, call *quorum.Call) bool { return host < 2 || call.Kind == quorum.CallMotion }

@@ -286,6 +286,7 @@ func TestVoterThatHasLostItsDiskSignsNoStartThatWasOnOfferBefore(t *testing.T) {
 
 // Their signatures are true, so their sender is never caught in a lie.
 func TestRecordsOfAnEndedTermCostTheirSenderAndHoldUpNoCloser(t *testing.T) {
+	tooltest.Slow(t)
 	w, grow := pilot(t)
 	w.publish(4, grow)
 	w.Run(3 * period)

@@ -33,6 +33,7 @@ func (w *world) dropRecordsAtH1(notices bool) {
 
 // On a ring, h1 passes every call and reply. It drops only records, and in the second case also the notices that ask for them.
 func TestRelayThatDropsOnlyRecordsIsRoutedAround(t *testing.T) {
+	tooltest.Slow(t)
 	for _, notices := range []bool{false, true} {
 		w := worldOf(t, sim.Options{Body: sim.Layout("h0-h1 h1-h2 h2-h3 h3-h4 h4-h5 h5-h6 h6-h7 h7-h8 h8-h9 h9-h0"), Seed: 1})
 		w.dropRecordsAtH1(notices)

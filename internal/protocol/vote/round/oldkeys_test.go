@@ -11,9 +11,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestClaimOfAReplacedKeyStarvesNoHost(t *testing.T) {
+	tooltest.Slow(t)
 	w := worldWithOpeners(t, 0, 1)
 	w.Hosts[1].Do(func(n *node.Node) {
 		c := standby.Claim{Incarnation: core.Incarnation{Number: math.MaxUint32 << 20}, Serial: 1}

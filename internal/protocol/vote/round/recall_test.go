@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestDeadVoterAndANewDiskStopNoHandover(t *testing.T) {
@@ -136,6 +137,7 @@ func twoStarts(t *testing.T) (first, second uint64) {
 
 // The old voters have missed the start, and would sign a later stop. Host 4 hides the start, host 5 loses it, and host 7 has not heard of it.
 func TestEmptiedVoterOfAnotherElectorateHelpsToCertifyNoSecondStart(t *testing.T) {
+	tooltest.Slow(t)
 	w := twoElectorates(t)
 	backup := w.Hosts[4].Disk.Copy()
 	w.tap = func(host core.HostID, call *quorum.Call) bool { return host >= 4 || call.Kind != quorum.CallTerms }

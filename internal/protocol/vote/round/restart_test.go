@@ -277,6 +277,7 @@ func TestPrunedSlotsAreArchivedAndNotCopiedBack(t *testing.T) {
 }
 
 func TestBacklogOfALongPartitionClosesSoonAfterItHeals(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 7)
 	w.Partition(0, 1, 2)
 	var slots []uint64
@@ -293,6 +294,7 @@ func TestBacklogOfALongPartitionClosesSoonAfterItHeals(t *testing.T) {
 
 // Each step takes longer than a deadline here, so closers that gave up or overtook each other too soon would never finish.
 func TestSlotsCloseOnAMeshThatIsTooSlowForAnyRound(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, 7)
 	for _, h := range w.Hosts {
 		h.WorkTime = period / 3

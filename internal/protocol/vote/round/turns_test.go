@@ -309,6 +309,7 @@ func TestLoneProposerOpensAtOnceAndClaimsNothing(t *testing.T) {
 }
 
 func TestStandbyTakesOverInTheNextSlotAndThenNeedsNoClaim(t *testing.T) {
+	tooltest.Slow(t)
 	for phase := range 3 {
 		w := worldWithOpeners(t, 0, 1, 2)
 		w.Run(time.Duration(phase) * period)

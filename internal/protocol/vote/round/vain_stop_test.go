@@ -103,6 +103,7 @@ func TestOldTermVotesOnAfterABlackoutWhileTheNextHasNoQuorum(t *testing.T) {
 
 // Host 2 and the liar could complete the stop that host 1 has forgotten. Hosts 1 and 3 would then help the liar to a second tally.
 func TestVoterThatForgotItsStopIsNotReleasedWhileTheStopCouldBeCertified(t *testing.T) {
+	tooltest.Slow(t)
 	w := twoElectorates(t)
 	r := w.rogue()
 	at := w.slot() + 2

@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -120,6 +121,7 @@ func TestSplitAmountStillCertifiesItsLowerBound(t *testing.T) {
 }
 
 func TestTallyIsUndecidedOnlyIfNoOptionCouldWin(t *testing.T) {
+	tooltest.Slow(t)
 	for name, c := range map[string]struct {
 		last int
 		down bool

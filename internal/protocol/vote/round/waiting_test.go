@@ -55,6 +55,7 @@ func (w *world) allows(network *verify.Network, evidence []byte) error {
 }
 
 func TestTallyOfAWaitIsAnOrderUntilALaterTermIsSeenToBegin(t *testing.T) {
+	tooltest.Slow(t)
 	w := growing(t, keys.Standard, nothingElse)
 	record := w.want(round.Saved, w.propose(0), period, 0).Record
 	evidence, actuator := w.Hosts[0].Node.Rounds.Terms.Evidence(record), w.verifier(0)

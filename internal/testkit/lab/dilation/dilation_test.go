@@ -17,6 +17,7 @@ const factor, asChild = 10, "QMESH_DILATION_TEST_CHILD"
 
 // A pause of the process only lengthens the true times, so it cannot fail this test.
 func TestEveryWaitAndClockIsSlowedAlike(t *testing.T) {
+	tooltest.Slow(t)
 	if os.Getenv(asChild) == "" {
 		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name())
 		child.Env = append(os.Environ(), asChild+"=1")
