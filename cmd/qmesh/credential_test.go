@@ -158,6 +158,9 @@ func TestRestoredFolderRevivesNoCredentialWithNoNeighbour(t *testing.T) {
 		if credentialWorks(t, mesh, dead) {
 			t.Error("the replaced credential works again")
 		}
+		if status, _ := hosttest.HTTP(mesh.Socket("a"), http.MethodPost, qmeshv1connect.OperatorServiceHostsProcedure, dead, "{}"); status == http.StatusOK {
+			t.Error("the replaced credential lists the hosts")
+		}
 		printedCredential(t, folder, "--all", "--replace")
 		renewed := printedCredential(t, folder)
 		if credentialWorks(t, mesh, dead) || !credentialWorks(t, mesh, renewed) {

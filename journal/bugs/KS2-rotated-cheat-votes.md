@@ -21,5 +21,6 @@ A certificate of two thirds of the mesh for each rotation was considered. It shu
 **A model-made second reading** could not break the argument for a proof that comes after the rotation is signed. Where the proof came first, it asked for a refusal.
 
 **Second fix.** `publish` went by its host's proofs, even on the small side of a partition, or just after a start. It now takes a rotation only at a host that has heard the others' proofs and reaches most hosts. `TestHostThatMayHaveMissedAProofPublishesNoRotation`.
+The outside check broke that with one culprit, at a cut vertex, that dropped only proofs. The hosts behind it reached most, and had asked only at their start. So `publish` now asks each running neighbour of the rotated host, under a fresh nonce. `TestHostBehindACulpritPublishesNoRotationOfIt`.
 
 **Not taken:** a clearance for each rotation. It is one host's word, so an office that publishes at a compromised host would clear at that one too. It would help only if the office hands out a rotation that `publish` has refused, and it would add a step to every rotation.

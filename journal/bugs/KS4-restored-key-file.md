@@ -20,11 +20,13 @@ The store notes the key file's ctime while the host runs. If it differs at a sta
 
 **The first neighbour to answer** may have missed the replacement. The host waits for all, or for 1 s after the first. `TestRestoredFolderHearsTheNeighbourThatAnswersSecond`.
 
+**During the wait** a replaced credential could still make every call of a viewer, as the outside check found. Only status, readiness and metrics stay open now.
+
 **What stays.**
 
 | Case | The only cure | Why not |
 | --- | --- | --- |
-| A disk's image is put back, or a folder from before stores noted the ctime | Wait for a neighbour at every start | A substation that restarts while it is cut off would refuse its own agents. They could not queue a message, read a tally or hear `overdue`, all of which is promised |
+| A disk's image, a snapshot or a folder that was moved aside is put back, or a folder from before stores noted the ctime | Wait for a neighbour at every start | A substation that restarts while it is cut off would refuse its own agents. They could not queue a message, read a tally or hear `overdue`, all of which is promised |
 | Every neighbour that has the copy is silent, and another answers | Wait for all | One dead or lying neighbour would keep an honest host from voting |
 | No neighbour heard of the replacement | None: no disk records it | |
 

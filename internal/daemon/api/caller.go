@@ -124,12 +124,6 @@ func (s *Server) holderOf(token string) (caller, bool) {
 // host then reads the folder's record of those again.
 func (s *Server) identifyAfresh(ctx context.Context, token string, allowed role) (caller, error) {
 	payer := connectionOf(ctx).payer.Load()
-	// Watching stays open, to show why no neighbour answers.
-	if _, known := s.holderOf(token); known && allowed != viewerRole {
-		if err := s.awaitSure(ctx); err != nil {
-			return caller{}, err
-		}
-	}
 	if _, known := s.holderOf(token); known || token == "" {
 		return s.identify(token, allowed)
 	}

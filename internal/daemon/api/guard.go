@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,6 +38,11 @@ func (s *Server) guard(allowed role) func(string, http.Handler) (string, http.Ha
 func (s *Server) admitRequest(w http.ResponseWriter, r *http.Request, allowed role, next http.Handler) error {
 	conn := connectionOf(r.Context())
 	conn.payer.Load().charge(requestPrice)
+	if _, known := s.holderOf(bearer(r.Header)); known && !slices.Contains(openWhileUnsure, r.URL.Path) {
+		if err := s.awaitSure(r.Context()); err != nil {
+			return err
+		}
+	}
 	who, err := s.identifyAfresh(r.Context(), bearer(r.Header), allowed)
 	if err != nil {
 		return err

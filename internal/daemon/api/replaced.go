@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 const (
@@ -55,6 +56,9 @@ func (s *Server) heedNeighbours(n *node.Node) {
 	}
 	n.Escrow.Answered.Watch(func() { close(s.sure) })
 }
+
+// openWhileUnsure are the calls that show why no neighbour answers.
+var openWhileUnsure = []string{qmeshv1connect.OperatorServiceStatusProcedure, qmeshv1connect.OperatorServiceReadyProcedure, qmeshv1connect.OperatorServiceCountersProcedure, "/readyz", "/metrics"}
 
 // awaitSure refuses a call while the host has a blank or restored folder and no neighbour has answered: an old key file may have revived its credential.
 func (s *Server) awaitSure(ctx context.Context) error {

@@ -3,7 +3,6 @@ package change
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -15,9 +14,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 )
-
-// startupPoll is how often a host that has just started looks whether it knows enough to judge.
-const startupPoll = 100 * time.Millisecond
 
 // Judge is a running host's say on the next manifest. It asks through the other cores, and stores nothing.
 type Judge struct {
@@ -155,24 +151,6 @@ func (h *hearing) machines(done func(error)) {
 		}
 		done(nil)
 	})
-}
-
-// inTouch refuses a rotation at a host that may have missed a proof against the old key.
-func (h *hearing) inTouch(done func(error)) {
-	if len(h.rotated) > 0 && !h.proofs.Canvassed() && !h.watch.PastStartup() {
-		h.env.After(startupPoll, func() { h.inTouch(done) })
-		return
-	}
-	// A rotated host that is silent counts for neither side: it may be down, and would bring no proof against itself.
-	counts := func(host core.HostID) bool {
-		return h.next.Active(host) && (!slices.Contains(slices.Concat(h.rotated, h.readmitted), host) || !h.outOfReach(host))
-	}
-	if len(h.rotated) == 0 || (h.proofs.Informed() && h.reachesMost(counts)) {
-		done(nil)
-		return
-	}
-	done(refuse("the manifest rotates %s, and this host has heard too few others to know whether an old key has been convicted: "+
-		"publish at a host that reaches most, or start them", h.next.HostNames(h.rotated)))
 }
 
 // outOfReach reports whether a host is known to be down or cut off.

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
@@ -259,4 +260,18 @@ func TestHostThatMayHaveMissedAProofPublishesNoRotation(t *testing.T) {
 	w.Heal()
 	w.Run(10 * period)
 	w.want("would end its quarantine", w.at.Publish(rotation))
+}
+
+func TestHostBehindACulpritPublishesNoRotationOfIt(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, func(b *manifest.Body) {
+		b.Links = slices.DeleteFunc(b.Links, func(l manifest.Link) bool { return l.B > 6 && l.A < 6 })
+	})
+	culprit := w.Hosts[6]
+	intruder.Tap(culprit.Node.Env, func(p intruder.Parcel) bool { return p.Port == core.PortProof || p.Send(p.Payload) })
+	w.Hosts[0].Do(func(n *node.Node) { n.Quarantine.Report(prooftest.Guilt(culprit)) })
+	if w.Run(period); w.at.Node.Quarantine.Quarantined(culprit.ID) {
+		t.Fatal("the proof has got past the culprit")
+	}
+	w.want("would end its quarantine", w.at.Publish(tooltest.Must(w.sign(w.draft(w.rotate(culprit.ID))))))
 }

@@ -40,9 +40,11 @@ type canvass struct {
 	asked wire.Bits
 	// witnesses holds the path to each host that has signed.
 	witnesses map[core.HostID]core.Path
-	done      bool
-	wait      time.Duration
-	retry     core.Timer
+	// afresh holds those that have signed under the present nonce.
+	afresh wire.Bits
+	done   bool
+	wait   time.Duration
+	retry  core.Timer
 
 	signed, offered pace.Allowances[core.HostID]
 }
@@ -182,7 +184,8 @@ func (c *canvass) enough() bool {
 }
 
 func (c *canvass) finish() {
-	c.done, c.sent, c.witnesses = true, nil, nil
+	c.done = true
+	clear(c.sent)
 	if c.retry != nil {
 		c.retry.Stop()
 	}
@@ -204,6 +207,23 @@ func (c *canvass) ask(path core.Path) {
 	if host := path[len(path)-1]; c.env.Net.Send(path, core.PortProof, core.ClassProof, packet) {
 		c.sent[host] = question{keys.Sum(packet), slices.Clone(path)}
 		c.asked.Add(int(host))
+	}
+}
+
+// AskAfresh forgets who has said that it holds no other proof. The function that it returns asks those of some
+// hosts that have not said so since, and returns them. One that holds such a proof sends it instead.
+func (k *Keeper) AskAfresh() func(hosts []core.HostID) (silent []core.HostID) {
+	c := &k.canvass
+	c.nonce, c.afresh = c.env.Rand.Uint64(), nil
+	clear(c.sent)
+	return func(hosts []core.HostID) []core.HostID {
+		hosts = slices.DeleteFunc(hosts, func(host core.HostID) bool { return !c.counts(host) || c.afresh.Has(int(host)) })
+		for _, host := range hosts {
+			if path := c.env.Routes.Path(host); path != nil {
+				c.ask(path)
+			}
+		}
+		return hosts
 	}
 }
 
@@ -257,6 +277,7 @@ func (c *canvass) takeWord(data []byte) {
 	delete(c.sent, word.Host) // So each question costs one check at most.
 	if word.VerifyCurrent(c.env.Chain) == nil {
 		c.witnesses[word.Host] = q.path
+		c.afresh.Add(int(word.Host))
 		c.advance()
 	}
 }

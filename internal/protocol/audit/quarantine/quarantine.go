@@ -200,9 +200,6 @@ func (k *Keeper) Quarantined(host core.HostID) bool { return k.byHost[host] != n
 // Informed implements core.Standing.
 func (k *Keeper) Informed() bool { return !k.canvass.blank.Pending() }
 
-// Canvassed reports whether enough hosts have said, since this start, that they hold no other proof.
-func (k *Keeper) Canvassed() bool { return k.canvass.done }
-
 // Carriage implements core.Standing.
 func (k *Keeper) Carriage(host core.HostID) core.Carriage {
 	if record := k.byHost[host]; record == nil || !record.drained {
