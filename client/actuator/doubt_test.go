@@ -81,8 +81,9 @@ type holding struct {
 	held []*client.Result
 }
 
-func (h holding) HeldSlots(context.Context, string, uint64, uint32) ([]*client.Result, error) {
-	return h.held, nil
+func (h *holding) HeldSlots(context.Context, string, uint64, uint32) (held []*client.Result, err error) {
+	h.with(func() { held = h.held })
+	return held, nil
 }
 
 // onBegun is a log that stalls where an order has been recorded as begun.
@@ -331,6 +332,15 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 				r.stop()
 			}
 		},
+		"an order that its host holds comes though the stream has stalled": func(t *testing.T, s *ticking) {
+			config, host := s.config(), &holding{script: s.script}
+			config.Now, config.Host = s.trueTime, host
+			r := run(t, config)
+			time.Sleep(5 * time.Second)
+			s.with(func() { host.held = []*client.Result{h.last} })
+			r.patience = 2 * time.Second
+			r.finish(h.last)
+		},
 		"a walk back that ran out of time goes on while the listing waits": func(t *testing.T, s *ticking) {
 			s.until(h.last)
 			s.stalls, s.readTakes, s.latest, s.listed = true, 300*time.Millisecond, h.newer, h.rounds
@@ -350,7 +360,7 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 			s.until(h.last)
 			s.stalls, s.readsStall = true, true
 			config := s.config()
-			config.Now, config.Host = s.trueTime, holding{s.script, []*client.Result{h.last}}
+			config.Now, config.Host = s.trueTime, &holding{s.script, []*client.Result{h.last}}
 			run(t, config).finish(h.last)
 		},
 		"a start finds an order behind one that has expired, with no listing": func(_ *testing.T, s *ticking) {

@@ -37,7 +37,7 @@ func (a *Actuator) watch(ctx context.Context) error {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for _, task := range []func(context.Context){a.follow, a.fillGaps, a.keepUp, a.keepSurveying, a.judgeAgain, a.sweep, a.recall, a.keepBacklog, a.readEarlier, a.readBehind} {
+	for _, task := range []func(context.Context){a.follow, a.lookAhead, a.fillGaps, a.keepUp, a.keepSurveying, a.judgeAgain, a.sweep, a.recall, a.keepBacklog, a.readEarlier, a.readBehind} {
 		tasks.Go(func() { task(ctx) })
 	}
 	// The slots up to the one in which the stream was attached are owed to the reading, which goes on until all are settled.
@@ -73,10 +73,32 @@ func (a *Actuator) walkBack(ctx context.Context) {
 func (a *Actuator) fillGaps(ctx context.Context) {
 	for ; ctx.Err() == nil; pause(ctx, retryAfter, nil) {
 		if pause(ctx, rereadAfter, a.gap) {
-			a.readHeld(ctx)
+			a.readHeld(ctx, 0)
 			a.walkBack(ctx)
 		}
 	}
+}
+
+// lookAhead asks a voting host for rounds beyond the newest that is known. Its stream may stall behind an older one that it is still copying.
+func (a *Actuator) lookAhead(ctx context.Context) {
+	for pause(ctx, justNow, nil); ctx.Err() == nil; pause(ctx, justNow, nil) {
+		if a.hostReports() {
+			a.readHeld(ctx, a.newestKnown())
+		}
+	}
+}
+
+// newestKnown leaves out rounds that are dated ahead of the clock.
+func (a *Actuator) newestKnown() (newest uint64) {
+	_, present := a.window()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for slot := range a.known {
+		if slot <= present {
+			newest = max(newest, slot)
+		}
+	}
+	return newest
 }
 
 // holder is a Host that can list its own results. Programs' own Hosts need not be.
@@ -87,13 +109,13 @@ type holder interface {
 var _ holder = (*client.Agent)(nil)
 
 // readHeld takes the recent rounds that the host holds. Both the walk and the listing wait at each overdue slot, until an order before it may have expired.
-func (a *Actuator) readHeld(ctx context.Context) {
+func (a *Actuator) readHeld(ctx context.Context, after uint64) {
 	host, lists := a.config.Host.(holder)
 	if !lists {
 		return
 	}
 	oldest, _ := a.window()
-	from := max(a.slotAt(a.clock.Own().Add(-heldSince)), oldest, 1)
+	from := max(a.slotAt(a.clock.Own().Add(-heldSince)), oldest, after+1)
 	for a.isKnown(from) {
 		from++
 	}

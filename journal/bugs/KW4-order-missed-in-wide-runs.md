@@ -31,3 +31,10 @@ The third is not explained. Its host had lost its disk 23 s before, and reported
 Seeds 201 to 210 have not been run, and a disk whose two syncs take longer than the time between orders still costs some.
 
 **Version 5.** With `Config.Saved` no order waits for the disk, and the gateway uses that: `TestShedWaitsForNoDiskAndNoAuthority`. An actuator that must record each order first still needs its two syncs.
+
+**Plain actuators.** One save now begins all orders in line, and saves that wait share one write. An order that has been begun on disk waits for the record of the last for half of its time at most.
+So the disk bounds an order's delay, and no longer the rate of orders: `TestNoOrderExpiresInLineBehindASlowDisk` gets 3 of 3, and 2 of 3 before. Never to wait for that record was rejected, since every crash would then repeat more than one order.
+A log that is appended to would halve the syncs, and leave the same bound on the rate.
+
+The miss that was not explained fits a stream that stalled while its host copied history. That is a guess. The actuator now also asks its host each second for newer rounds: the case "…though the stream has stalled".
+An order that reaches a starved host just before its expiry can still be late, and goes to `Config.Missed`.
