@@ -17,7 +17,7 @@ This replaces [gateway-outputs](gateway-outputs.md), and the gateway's part of [
 | A stamp that tells a copied state from the true one | Deleted. On btrfs a power cut passed for a restore. A permit now lapses by the boot clock, and with any restore from before the start |
 
 **What it costs.** Gateways' restores come up to `valid_for` later. A boot, or 10 s without a position, leaves a shed breaker to an operator. No restore closes a breaker that has only a coil.
-An undeclared coil of an old file is not tripped for an event that began before its gateway started, where version 4 would have sent it.
+After a kill or a boot, an undeclared coil of an old file is not tripped for an event that had begun, where version 4 would have sent it. [GV1](bugs/GV1-old-row-of-unknown-direction-is-not-shed.md) brought a stamp back for that coil after a clean stop.
 
 **Events.** A gateway's own meter no longer decides whether an order begins a new event. The proposer's id dates the last earlier event, so all gateways agree, and a frozen meter changes nothing.
 

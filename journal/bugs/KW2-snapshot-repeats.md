@@ -20,5 +20,5 @@ State: fixed
   come again after a lost answer, a kill in mid-command, or a boot with an old or lost folder. Only another pulse could tell them apart. Its expected failure became `TestUndeclaredPulseIsSentAtMostOnceInAnEvent`.
   Likewise a slow machine that hears no better clock sees just what it would if it had been down for a moment, and then a shed must go without waiting. It is marked, and a close is held back.
 
-**Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. A breaker declares its position, or that a second trip is harmless, and is tripped by that. An undeclared row of an old file is sent at most once in an event, and never for one from before the start. Its direction no longer depends on a boot.
+**Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. A breaker declares its position, or that a second trip is harmless, and is tripped by that. An undeclared row of an old file is sent at most once in an event, and for one from before the start only after a clean stop. Its direction no longer depends on a boot.
 Tests: `TestUndeclaredPulseIsSentAtMostOnceInAnEvent`, `TestShedInForceIsTrippedAfterAnyLossOfStateUnlessTheBreakerReadsOpen`.

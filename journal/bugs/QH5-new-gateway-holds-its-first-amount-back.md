@@ -16,7 +16,7 @@ The order's age does not tell, since expiry undoes nothing. Nor does the machine
 
 **Test.** Its test went with the reading of all history, which permits replace.
 
-**Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. A level has a read-back, and no history is read for a proposal or from before a permit.
+**Version 5** [switches by position](../switching.md), which replaces all of the above and its tests. A level has a read-back, and one that gives a reading goes by no history.
 Tests: `TestProposalOnlyRaisesALevelAboveItsReadBack`.
 
 The other side of this is [GW1](GW1-unreadable-amount-is-lowered.md).
