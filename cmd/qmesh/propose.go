@@ -91,6 +91,11 @@ not in force (an id that was saved long ago gives its old tally), or a gateway h
 		if result.GetWinner() != "" && answersWithin > 0 {
 			heard = awaitAnswers(command.Context(), conn.Agent(credential), result, answersWithin, flags.Changed("answers"))
 		}
+		if out.json {
+			var aside page
+			heard.write(&aside)
+			command.PrintErr(aside.text.String())
+		}
 		return out.show(result, statusIf(result.GetWinner() == "" || heard.lacking()), func(p *page) {
 			p.line("%s: %s", roundName(result), verdictOf(result))
 			p.line("%s", result.GetReason())

@@ -54,10 +54,16 @@ func (g *Gateway) sag() (sag bool, unread error) {
 			continue
 		}
 		value, err := q.point.read()
-		option, _ := q.vote(value) // No vote asks for nothing.
-		sag, unread = sag || (err == nil && option != "" && option != q.otherwise && !q.takesBack(option)), errors.Join(unread, err)
+		sag, unread = sag || (err == nil && q.asksToShed(value)), errors.Join(unread, err)
 	}
 	return sag, unread
+}
+
+// asksToShed reports whether a reading passes a threshold for a shed. A question that votes the reading itself has one only in its propose table.
+func (q *question) asksToShed(value float64) bool {
+	option, err := q.vote(value)
+	passes := len(q.rows) > 0 || (q.propose != nil && q.propose.holds(value))
+	return err == nil && passes && option != q.otherwise && !q.takesBack(option)
 }
 
 // shedsLoad reports whether a question opens a breaker here, or is an amount that may elsewhere. One for a transformer's fans is neither.

@@ -207,6 +207,7 @@ func TestFileThatDiffersFromTheTablePagesBeforeAnyOrder(t *testing.T) {
 }
 
 func TestBreakerThatServesBothIsClosedByWhicheverLetsGoLast(t *testing.T) {
+	tooltest.Slow(t)
 	for _, proposer := range []string{"", "dispatcher"} {
 		for _, sequence := range []string{"SAas", "SAsa", "ASas", "ASsa"} {
 			t.Run(proposer+" "+sequence, func(t *testing.T) {
@@ -261,6 +262,15 @@ func TestRotationClosesNothingDuringASagAndForgetsNoFeeder(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAmountThatIsOnlyAReadingIsNoSag(t *testing.T) {
+	onTable(t, tabled+"[question.load]\npoint = 'mw'\namounts = [0, 100, 10]", func(b *bench) {
+		b.set("mw", 40)
+		b.turnOff()
+		b.rotate(theirs)
+		b.want(5*second, "shut=1", "")
+	})
 }
 
 func TestClearingALockoutClosesNothingUntilADispatcherOrdersAgain(t *testing.T) {
