@@ -1,11 +1,12 @@
 /*
- * One slot of one authority with four voters, as internal/protocol/vote/agreement runs it: the opener's
+ * One slot of one authority with four voters or five, as internal/protocol/vote/agreement runs it: the opener's
  * view, the view change, and recovery after a restart. README.md says what it leaves out.
  *
- * The fourth voter is Byzantine and signs everything, so it needs no state, and two
- * honest signatures make a quorum. The opener and every closer are Byzantine too: any
+ * The last voter is Byzantine and signs everything, so it needs no state, and all honest
+ * signatures but one make a quorum. Two honest voters complete the referees. The opener and every closer are Byzantine too: any
  * call that voters would accept may reach any of them at any time, or never. Replies
  * are kept for ever. Any voter may crash, and voter 0 may come back with an old disk.
+ * Five voters bear that with no recovery at all, so there voter 0 loses its whole disk, and voter 1 its own once the first has recovered.
  *
  * The claim: once a quorum has committed to a value in some view, no other value has a
  * lock in that view or a later one. Every outcome rests on a lock, so no slot has two.
@@ -15,6 +16,7 @@
  * a closer's hands, so voters commit only in the decisive view, get no call whose reply would
  * be of no use, and are shown the lowest lock that ends their recovery. With no commitment
  * in them, other closers' views back no value that the opener's does not, so nobody endorses there.
+ * Two values are endorsed in one view only if it is both the decisive and the contested one.
  */
 
 #define VIEWS 4 /* The opener's view 0, and three of the closers'. */
@@ -22,16 +24,42 @@
 #define RESTARTS 2
 #endif
 
+/* Five voters have too many states for a whole search, so these two narrow it. */
+#ifndef LAST_DECISIVE
+#define LAST_DECISIVE (VIEWS - 1)
+#endif
+#ifndef LAST_VIEW
+#define LAST_VIEW (VIEWS - 1)
+#endif
+#ifndef VOTERS
+#define VOTERS 4
+#endif
+#if VOTERS == 4
+#define HONEST 3
+#define COUNT(test) (test(0) + test(1) + test(2))
+#define MAY_CRASH true
+#define FORGETFUL (me == 0)
+#else
+#define HONEST 4
+#define COUNT(test) (test(0) + test(1) + test(2) + test(3))
+#define MAY_CRASH false
+#define FORGETFUL (me == restarts && !voter[0].recovering)
+#endif
+#define EVERYONE ((1 << HONEST) - 1)
+#define SEVERAL(set) (((set) & ((set) - 1)) != 0)
+
+#ifdef FEWER_REFEREES
+#define REFEREES 1
+#else
+#define REFEREES 2
+#endif
+
 #ifdef SMALL_QUORUM
 #define QUORUM(set) ((set) != 0)
 #else
-#define QUORUM(set) (((set) & ((set) - 1)) != 0)
+#define QUORUM(set) (!SEVERAL(EVERYONE ^ (set)))
 #endif
 
-#define FORGETFUL (me == 0)
-
-#define HONEST 3
-#define EVERYONE 7
 #define FAILURE 0 /* Values 1 and 2 are two tallies that the opener has signed. */
 #define VALUES 3
 
@@ -46,9 +74,9 @@ typedef Voter {
 	unsigned syncedRank : 3;
 	bit hasEndorsed; /* In this view. It is never stored. */
 	bit recovering;
-	/* The view in which it will recover, guessed at the restart, and the other two voters' answers to its nonce. */
+	/* The view in which it will recover, guessed at the restart, and the others' answers to its nonce. */
 	unsigned recoversIn : 3;
-	unsigned firstAnswers : 3;
+	unsigned firstAnswers : 4;
 	byte secondAnswer[HONEST]
 }
 Voter voter[HONEST];
@@ -86,7 +114,7 @@ hidden byte i;
 #define WANTS_SECOND(h) (h != me && voter[h].recoversIn == v && LOWER(ME.rank + 1, voter[h].secondAnswer[me]))
 #define WANTS_ANSWER(h) (WANTS_FIRST(h) || WANTS_SECOND(h))
 #define MAY_POLL (OPEN && v > 0 && (v == 1 || QUORUM(entered[v - 1])) && \
-	(WANTS_ENTRY || WANTS_CHANGE || WANTS_ANSWER(0) || WANTS_ANSWER(1) || WANTS_ANSWER(2)))
+	(WANTS_ENTRY || WANTS_CHANGE || COUNT(WANTS_ANSWER) > 0))
 
 /* A closer must propose a lock as high as its view changes show. Only if that shows none may it propose failure. */
 #define BACKED(w, x) (w < v && lowest[v] <= w + 2 && LOCK(w, x))
@@ -94,16 +122,16 @@ hidden byte i;
 /* The two tallies are alike, so the first to be endorsed is called 1. */
 #define SIGNED_TALLY(x) (x == 1 || x == 2 && ENDORSED(0, 1) != 0)
 #define MAY_ENDORSE(x) (OPEN && VOTING && !ME.recovering && !(ME.hasEndorsed && ME.view == v) && !LOCK(v, x) && \
-	(v == decisive || ENDORSED(v, (x + 1) % VALUES) + ENDORSED(v, (x + 2) % VALUES) == 0) && \
+	(v == decisive && v == contested || ENDORSED(v, (x + 1) % VALUES) + ENDORSED(v, (x + 2) % VALUES) == 0) && \
 	(v == 0 -> SIGNED_TALLY(x) : PROPOSABLE(x)))
 
 #define MAY_COMMIT(x) (v == decisive && OPEN && !ME.recovering && LOCK(v, x) && !QUORUM(committed[x]) && (v > 0 || ME.rank == 0))
 
-/* The call that ends recovery carries both others' two answers, and a lock as high as the second answers show. */
-#define SECOND(k) ME.secondAnswer[(me + k) % HONEST]
-#define SHOWN (MAX(SECOND(1), SECOND(2)) - 1)
-#define ANSWERED(k) (ME.firstAnswers & 1 << (me + k) % HONEST && SECOND(k) != 0)
-#define MAY_RECOVER (OPEN && ME.recovering && ME.recoversIn == v && ANSWERED(1) && ANSWERED(2) && SHOWN <= v)
+/* The call that ends recovery carries its referees' two answers, and a lock as high as the second answers show. */
+#define SECOND(h, most) (ME.secondAnswer[h] != 0 && ME.secondAnswer[h] <= (most) + 1)
+#define SECOND_BELOW_VIEW(h) SECOND(h, v)
+#define SECOND_WITHIN_RANK(h) SECOND(h, ME.rank)
+#define MAY_RECOVER (OPEN && ME.recovering && ME.recoversIn == v && ME.firstAnswers == EVERYONE && COUNT(SECOND_BELOW_VIEW) >= REFEREES)
 
 #define LOCKED_SINCE(x) (LOCK(3, x) || decisive <= 2 && LOCK(2, x) || decisive <= 1 && LOCK(1, x) || decisive == 0 && LOCK(0, x))
 #define KEPT(x) (!QUORUM(committed[x]) || !LOCKED_SINCE((x + 1) % VALUES) && !LOCKED_SINCE((x + 2) % VALUES))
@@ -119,12 +147,13 @@ inline enter() {
 	ME.view = v
 }
 
+#define SHOWS_AT_MOST_I(h) ((CHANGED(h) != 0 && CHANGED(h) <= i) << h)
+
 inline sendViewChange() {
 	CHANGED(me) = ME.rank + 1;
-	for (i : 0 .. HONEST - 1) {
+	for (i : 1 .. VIEWS + 1) {
 		if
-		:: CHANGED(i) != 0 && QUORUM(1 << i | 1 << me) && LOWER(MAX(CHANGED(i), CHANGED(me)), lowest[v]) ->
-			lowest[v] = MAX(CHANGED(i), CHANGED(me))
+		:: QUORUM(COUNT(SHOWS_AT_MOST_I)) && LOWER(i, lowest[v]) -> lowest[v] = i
 		:: else
 		fi
 	}
@@ -145,7 +174,7 @@ inline answerPoll() {
 	fi;
 	for (i : 0 .. HONEST - 1) {
 		if
-		:: WANTS_FIRST(i) -> voter[i].firstAnswers = voter[i].firstAnswers | 1 << me
+		:: WANTS_FIRST(i) -> voter[i].firstAnswers = (REFEREES == 1 || voter[i].firstAnswers != 0 -> EVERYONE : 1 << me)
 		:: WANTS_SECOND(i) -> voter[i].secondAnswer[me] = ME.rank + 1
 		:: else
 		fi
@@ -181,12 +210,17 @@ inline setRecovery(on) {
 	ME.recovering = on;
 	ME.recoversIn = 0;
 	ME.firstAnswers = 0;
-	SECOND(1) = 0;
-	SECOND(2) = 0
+	for (i : 0 .. HONEST - 1) {
+		ME.secondAnswer[i] = 0
+	}
+	skip
 }
 
 inline recover() {
-	ME.rank = MAX(ME.rank, SHOWN);
+	do
+	:: COUNT(SECOND_WITHIN_RANK) < REFEREES -> ME.rank++
+	:: else -> break
+	od;
 	setRecovery(false);
 	answerPoll()
 }
@@ -205,7 +239,7 @@ inline loseDisk() {
 	do
 	:: ME.syncedView > 0 -> ME.syncedView--
 	:: ME.syncedRank > 0 -> ME.syncedRank--
-	:: ME.syncedRank <= ME.syncedView + 1 -> break
+	:: ME.syncedRank <= ME.syncedView + 1 && (VOTERS == 4 || ME.syncedRank + ME.syncedView == 0) -> break
 	od;
 	restart();
 #ifdef VOTE_AFTER_OLD_DISK
@@ -216,8 +250,8 @@ inline loseDisk() {
 active [HONEST * VIEWS] proctype calls() {
 end:
 	do
-	:: d_step { decisive == VIEWS && me == 0 -> decisive = v }
-	:: d_step { !BEGUN && v >= decisive && me == 0 -> contested = v }
+	:: d_step { decisive == VIEWS && v <= LAST_DECISIVE && me == 0 -> decisive = v }
+	:: d_step { !BEGUN && v >= decisive && v <= LAST_VIEW && me == 0 -> contested = v }
 	:: d_step { MAY_POLL -> answerPoll() }
 	:: d_step { MAY_ENDORSE(0) -> endorse(0) }
 	:: d_step { MAY_ENDORSE(1) -> endorse(1) }
