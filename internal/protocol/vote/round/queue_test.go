@@ -169,3 +169,25 @@ func TestEvidenceOfAConfirmedTallyNeedsNoOtherBoundariesWhileTermsAreQueued(t *t
 		t.Error("the first term still holds the present slot")
 	}
 }
+
+// The former voters fall silent as term 2 begins, so its hosts never get the last ids. Term 3 would lack no more than term 2 does.
+func TestTermWithTheSameHostsWaitsForNoIDs(t *testing.T) {
+	w := twoElectorates(t)
+	w.want(round.Saved, w.propose(0), period, 0)
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind != quorum.CallStop }
+	w.publish(0, func(b *manifest.Body) { toSecondElectorate(&b.Authorities[0]) })
+	w.Run(12 * period)
+	w.tap = nil
+	begun := func() uint64 { return w.Hosts[4].Node.Rounds.Terms.Of(0).Certified().Last().Term }
+	for _, h := range w.Hosts[:4] {
+		h.Node.Env.Ports[core.PortHistory] = func(core.Packet) {}
+	}
+	w.RunUntil(time.Minute, func() bool { return w.Hosts[4].Node.Rounds.Terms.Of(0).InForce() == 2 })
+	w.restart(5, nil)
+	w.restart(6, nil)
+	w.Run(period / 8)
+	w.publish(0, changeRules)
+	if w.Run(period / 8); begun() != 3 {
+		t.Errorf("term %d is the last that has begun", begun())
+	}
+}
