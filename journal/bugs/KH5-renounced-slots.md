@@ -6,7 +6,9 @@ Known from [empty-slots.md](../empty-slots.md). Voters that might have lost an u
 
 **Fix.** Every endorsement is synced before it leaves ([FH10](FH10-one-id-in-two-slots.md)), so this release renounces no slot of its own. `TestNoEndorsementLeavesBeforeItIsOnDisk` shows it.
 
-**What is left.** The slots of the blackout itself read `catching up` for as long as it lasted, or until a newer manifest comes. A blackout and a jump of all
+**Second fix.** A machine's own clock outlives a process and never jumps, so a host counts the time for which it was only stopped. `TestSlotsThatPassedWhileTheMachinesRanAreSoonEmpty` shows that, and that a jump is still not counted.
+
+**What is left.** If the machines were off, the slots of the blackout itself read `catching up` for as long as it lasted, or until a newer manifest comes. A blackout and a jump of all
 clocks are the same input to a host, so that is the true answer.
 
 **Cost.** One more sync in each round.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -18,10 +19,11 @@ const (
 	maxRuns = 16
 )
 
-var passedKey = []byte("passed")
+// passedKey holds the runs, and uptimeKey what the machine's own clock read when they were stored.
+var passedKey, uptimeKey = []byte("passed"), []byte("uptime")
 
 // steadyClock tells the times that have really passed from those that the wall clock may only have jumped
-// over. A time in which the host was down counts as a jump, since it cannot tell the two apart.
+// over. A time in which the machine was off counts as a jump, since it cannot tell the two apart.
 type steadyClock struct {
 	env    *core.Env
 	jumped func()
@@ -44,6 +46,10 @@ func (c *steadyClock) start(env *core.Env, jumped func()) {
 	if len(c.runs) == 0 && env.Manifest().Issued.IsZero() { // An undated manifest leaves nothing to hold the clock against.
 		c.adopt(Span{From: 0, Below: now})
 	}
+	r := wire.NewReader(env.Disk.Get(stateTable, uptimeKey))
+	if boot, stored := r.Fixed64(), tally.ReadDuration(r); r.Finish() == nil && boot == env.Boot.ID && stored < env.Boot.Uptime {
+		c.grow(uint64((env.Boot.Uptime - stored).Milliseconds()), now)
+	}
 	c.tick()
 	env.Idle.Watch(func() { // A step can end this incarnation, and each moment in which one goes unnoticed must pass a second time.
 		if c.hasJumped(env.Now(), millis(env.Wall())) {
@@ -60,6 +66,12 @@ func (c *steadyClock) tick() {
 func (c *steadyClock) store() {
 	c.passed()
 	c.env.Disk.Put(stateTable, passedKey, tally.Encode(c.runs))
+	if boot := c.env.Boot; boot.ID != 0 {
+		var w wire.Writer
+		w.Fixed64(boot.ID)
+		tally.PutDuration(&w, boot.Uptime+c.readAt)
+		c.env.Disk.Put(stateTable, uptimeKey, w)
+	}
 }
 
 func (c *steadyClock) hasJumped(now time.Duration, wall uint64) bool {
@@ -70,11 +82,20 @@ func (c *steadyClock) hasJumped(now time.Duration, wall uint64) bool {
 // passed reads the clock, and returns the times that have passed.
 func (c *steadyClock) passed() Spans {
 	now, wall := c.env.Now().Truncate(time.Millisecond), millis(c.env.Wall())
-	ran, leeway := uint64((now - c.readAt).Milliseconds()), uint64(leastJump.Milliseconds())
 	if c.hasJumped(now, wall) {
 		c.landed = wall
 		c.jumped()
 	}
+	c.grow(uint64((now - c.readAt).Milliseconds()), wall)
+	c.wall, c.readAt = wall, now
+	// The operator's signature on a manifest vouches for its date.
+	c.adopt(Span{From: 0, Below: min(wall, millis(c.env.Manifest().Issued))})
+	return c.runs.Within(Span{From: 0, Below: wall})
+}
+
+// grow adds the milliseconds that have really gone by to each run, as far as the wall clock has come.
+func (c *steadyClock) grow(ran, wall uint64) {
+	leeway := uint64(leastJump.Milliseconds())
 	grown := make(Spans, len(c.runs))
 	for i, run := range c.runs {
 		grown[i] = Span{From: run.From, Below: max(run.Below, min(run.Below+ran, wall))}
@@ -84,10 +105,7 @@ func (c *steadyClock) passed() Spans {
 			grown[i].Below = max(run.Below, wall)
 		}
 	}
-	c.runs, c.wall, c.readAt = grown, wall, now
-	// The operator's signature on a manifest vouches for its date.
-	c.adopt(Span{From: 0, Below: min(wall, millis(c.env.Manifest().Issued))})
-	return c.runs.Within(Span{From: 0, Below: wall})
+	c.runs = grown
 }
 
 // confirm notes that a quorum's clocks are not behind this one.

@@ -212,3 +212,26 @@ func TestHostThatIsCutOffDoesNotSayThatASlotIsStillOpen(t *testing.T) {
 		t.Errorf("a saved slot reads %v", state)
 	}
 }
+
+// The machines' own clocks run on while the processes are stopped, and never jump. The wall clocks jump another hour.
+func TestSlotsThatPassedWhileTheMachinesRanAreSoonEmpty(t *testing.T) {
+	body := sim.Layout(complete(4))
+	body.Issued = sim.Epoch
+	w := worldOf(t, sim.Options{Body: body})
+	for _, h := range w.Hosts {
+		h.Boot = 1
+	}
+	w.restartAll()
+	w.Run(time.Minute)
+	for _, h := range w.Hosts {
+		h.Crash()
+	}
+	w.Run(time.Hour)
+	passed, skipped := w.slot()-10, w.slot()+100
+	w.setClocks(time.Hour)
+	w.restartAll()
+	w.Run(time.Minute)
+	if was, coming := w.slots(2, passed, 1)[0].State, w.slots(2, skipped, 1)[0].State; was != round.Empty || coming != round.CatchingUp {
+		t.Errorf("a slot that has passed reads %v, and one that was skipped %v", was, coming)
+	}
+}
