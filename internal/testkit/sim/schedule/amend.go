@@ -105,20 +105,29 @@ func (w *world) publish(draft *manifest.Draft, change string) bool {
 	}
 	w.tell("manifest %d changes the %s: %+v", draft.Number, change, draft.Authorities)
 	w.count("manifests: " + change)
+	running := w.healthy()
 	w.chain = longer
 	for _, h := range w.originals() {
 		if !longer.Latest().Active(h.ID) || longer.Latest().Hosts[h.ID].Key == h.Signer.Public() {
 			continue
 		}
-		w.knockOut(h)
-		h.OldSigners = append(h.OldSigners, h.Signer)
 		if !last.Active(h.ID) {
-			h.OldSigners = nil
 			w.past.revokedKeys = append(w.past.revokedKeys, w.past.signers[h.ID]...)
 		}
 		w.past.seeds[h.ID] = w.nextSeed(h, draft)
-		h.Signer, h.Chain = sim.Cheap.NewSigner(w.past.seeds[h.ID]), longer
-		w.past.signers[h.ID] = append(w.past.signers[h.ID], h.Signer)
+		next := sim.Cheap.NewSigner(w.past.seeds[h.ID])
+		w.past.signers[h.ID] = append(w.past.signers[h.ID], next)
+		if slices.Contains(running, h.ID) && w.oneIn(2) {
+			w.tell("host %d takes up its new key", h.ID)
+			w.count("keys taken up by running hosts")
+			h.Rotate(next, longer)
+			continue
+		}
+		w.knockOut(h)
+		h.OldSigners, h.Signer, h.Chain = append(h.OldSigners, h.Signer), next, longer
+		if !last.Active(h.ID) {
+			h.OldSigners = nil
+		}
 	}
 	return true
 }

@@ -18,7 +18,7 @@ const shortKeep = 8 * time.Second
 
 // keepHistory ends a schedule with one of the things that can befall those who prune.
 func (a authority) keepHistory(healthy []core.HostID) {
-	if !a.live(healthy) || a.firstOpener(healthy) == nil || len(healthy) < 4 {
+	if !a.owesNewTerm(healthy) || a.firstOpener(healthy) == nil || len(healthy) < 4 {
 		return
 	}
 	pick(a.Rand, a.moveArchivers, a.moveArchivers, a.stealArchivers, a.robRestoredVoter, a.pruneAlone, a.strandSlot)(healthy)
