@@ -160,28 +160,40 @@ func BenchmarkTimeToDetect(b *testing.B) {
 	}
 }
 
-func TestHostWithOneBusyLinkIsCheckedAsOftenAsAnyOther(t *testing.T) {
+// checksOfABusyHost counts what it is asked for in 20 s, by neighbours that have so much other background work for each packet.
+func checksOfABusyHost(t *testing.T, otherWork time.Duration) (challenges, briefs int) {
 	w := newWorld(t, sim.Layout("x-a x-b x-c a-b b-c"), 1)
 	x, b := w.Host("x"), w.Host("b")
 	var send func()
 	send = func() {
 		x.Do(func(n *node.Node) { n.Env.Net.Send(core.Path{x.ID, b.ID}, core.PortRelay, core.ClassMessage, nil) })
+		b.Do(func(n *node.Node) { n.Env.SpendSpare(otherWork) })
 		w.After(20*time.Millisecond, send)
 	}
 	send()
 	w.Run(10 * time.Second)
-	briefs := 0
 	serve := x.Node.Env.Ports[core.PortWitness]
 	x.Node.Env.Ports[core.PortWitness] = func(p core.Packet) {
 		if p.Payload[0] == witness.PacketChallenge {
 			r := wire.NewReader(p.Payload[1:])
 			_, _, _ = r.Fixed64(), core.ReadIncarnation(r), r.Bool()
-			briefs += r.Count(128)
+			challenges, briefs = challenges+1, briefs+r.Count(128)
 		}
 		serve(p)
 	}
 	w.Run(20 * time.Second)
-	if briefs < 5*20 {
+	return challenges, briefs
+}
+
+func TestHostWithOneBusyLinkIsCheckedAsOftenAsAnyOther(t *testing.T) {
+	if _, briefs := checksOfABusyHost(t, 0); briefs < 5*20 {
 		t.Errorf("%d blocks were checked in 20 s", briefs)
+	}
+}
+
+func TestHostWhoseSpareTimeIsSpentChecksAsManyBlocksInFewerChallenges(t *testing.T) {
+	usual, _ := checksOfABusyHost(t, 0)
+	if challenges, briefs := checksOfABusyHost(t, time.Second); briefs < 5*20 || challenges > usual*2/3 {
+		t.Errorf("%d blocks were checked in 20 s, by %d challenges where %d are usual", briefs, challenges, usual)
 	}
 }

@@ -14,7 +14,8 @@ import (
 // A frame costs far more than a packet in it, so audits follow the traffic: every
 // second where there is plenty to ride along with, seldom where there is little, and
 // hardly ever for a chain that only audits have moved. All hosts act at the same
-// instants of the wall clock, so that their packets share frames.
+// instants of the wall clock, so that their packets share frames. A host
+// whose time for background work is spent asks seldom, for as many blocks.
 const (
 	busyPeriod  = time.Second
 	quietPeriod = pace.QuietPeriod
@@ -111,7 +112,7 @@ func (w *Witness) accepted(frame *relay.Accepted) {
 			n.runBegan = now
 		}
 		n.runLast = now
-		if now-n.runBegan >= busyAfter {
+		if now-n.runBegan >= busyAfter && w.env.HasSpare() {
 			period = busyPeriod
 		}
 	}

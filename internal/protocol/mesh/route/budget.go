@@ -15,6 +15,8 @@ const (
 	pathPrice, pricePerHost = 25 * time.Millisecond, 10 * time.Microsecond
 	// pricePerWork is about how many times the processor time that is.
 	pricePerWork = 50
+	// A host whose time for background work is spent works out one path in scarcePrice.
+	scarcePrice = 250 * time.Millisecond
 	// copyRate is the bytes a second that copies and trials may add, each with about packetOverhead.
 	copyRate, packetOverhead = 16 << 10, 300
 	// Those may run the budget into a debt of spareDebt. Past mostDebt a lost path is tried again.
@@ -25,8 +27,11 @@ func (r *Router) affords(debt time.Duration) bool { return r.budget.Debt(r.env.N
 
 func (r *Router) spendOnPath(searches int) {
 	price := pathPrice + time.Duration(searches*len(r.env.Manifest().Hosts))*pricePerHost
-	r.budget.Spend(r.env.Now(), price)
 	r.env.SpendSpare(price / pricePerWork)
+	if !r.env.HasSpare() {
+		price = max(price, scarcePrice)
+	}
+	r.budget.Spend(r.env.Now(), price)
 }
 
 func (r *Router) spendOnPacket(size int) {

@@ -282,12 +282,12 @@ func TestSearchHasItsPublishedEncoding(t *testing.T) {
 	}
 }
 
-func TestHostThatLosesEverythingWorksOutFewNewPaths(t *testing.T) {
-	const seconds = 20
+// newPathsIn counts those of a host that loses every packet, and has so much other background work twice a second.
+func newPathsIn(t *testing.T, seconds int, otherWork time.Duration) (changes int) {
 	e := withEchoes(routetest.New(routetest.Body(t, "../../../../topologies/grid300.csv"), 1))
-	changes := 0
 	for range 2 * seconds {
 		e.Hosts[0].Do(func(n *node.Node) {
+			n.Env.SpendSpare(otherWork)
 			for to := core.HostID(1); to < 300; to++ {
 				path := n.Routes.Path(to)
 				if n.Routes.Lost(path); !slices.Equal(path, n.Routes.Path(to)) {
@@ -297,7 +297,19 @@ func TestHostThatLosesEverythingWorksOutFewNewPaths(t *testing.T) {
 		})
 		e.Run(500 * time.Millisecond)
 	}
-	if changes == 0 || changes > 40*seconds+60 {
+	return changes
+}
+
+func TestHostThatLosesEverythingWorksOutFewNewPaths(t *testing.T) {
+	const seconds = 20
+	if changes := newPathsIn(t, seconds, 0); changes == 0 || changes > 40*seconds+60 {
+		t.Errorf("%d new paths in %d s", changes, seconds)
+	}
+}
+
+func TestHostWhoseSpareTimeIsSpentStillWorksOutAFewPaths(t *testing.T) {
+	const seconds = 20
+	if changes := newPathsIn(t, seconds, time.Minute); changes < 2*seconds || changes > 4*seconds+12 {
 		t.Errorf("%d new paths in %d s", changes, seconds)
 	}
 }
