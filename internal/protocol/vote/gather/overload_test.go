@@ -1,6 +1,7 @@
 package gather_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -113,7 +114,8 @@ func TestOpenerThatNoFloodCanHelpKeepsNoVoterFlooding(t *testing.T) {
 // With links of 90 ms the tree is still bringing replies when the cutoff and the overload have both passed.
 func TestTreeThatKeepsUpGetsItsExtraTimeFromAnOverloadedCallerToo(t *testing.T) {
 	p := newPoll(t, "grid118.csv", sized(1, 100, 1)...)
-	p.Hosts[p.openers[0]].Overload = period / 4
+	opener := p.Hosts[p.openers[0]]
+	opener.Overload, opener.Saturated = period/4, true
 	for _, delay := range []time.Duration{25 * time.Millisecond, 25 * time.Millisecond, 90 * time.Millisecond} {
 		for _, edge := range p.Graph.Edges() {
 			p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay = delay
@@ -138,6 +140,32 @@ func TestOverloadPutsOffNoListOnceAWaitForBallotsHasUsedUpTheTime(t *testing.T) 
 		d.dropRouted("x", "q")
 		if took := d.call(series, gather.Request{}); (took > period/4) != late {
 			t.Errorf("with %v needed, the reply took %v", needed, took)
+		}
+	}
+}
+
+// Timers ring late on a host that has bursts of work and idle time between them.
+func TestHeldRepliesCostARoundOneTimeoutThoughItsCallersTimersRingLate(t *testing.T) {
+	for _, hold := range []time.Duration{350 * time.Millisecond, 450 * time.Millisecond, 600 * time.Millisecond, 800 * time.Millisecond} {
+		p := newPoll(t, "grid118.csv", sized(6, 60, 4)...)
+		for _, edge := range p.Graph.Edges() {
+			p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay = 10 * time.Millisecond
+		}
+		for _, opener := range p.openers {
+			p.Hosts[opener].Overload = period / 4
+		}
+		p.run()
+		p.run()
+		p.corrupt(p.central(4), func(_ core.HostID, packet *core.Packet) time.Duration {
+			if isReply(packet) {
+				return hold
+			}
+			return 0
+		})
+		for round := range 3 {
+			if took := p.run(); slices.Max(took) > period*4/5 {
+				t.Errorf("held for %v, the rounds of period %d took %v", hold, round, took)
+			}
 		}
 	}
 }

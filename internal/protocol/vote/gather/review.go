@@ -40,7 +40,7 @@ type electorate struct {
 type arrivals struct {
 	// heard holds the voters that have replied in any way, and routed those whose route brought them in time.
 	heard, routed wire.Bits
-	// rescued holds when each voter was heard that its route had not brought yet.
+	// rescued holds the voters that were heard before their routes brought them, and until when those still count as sound.
 	rescued map[core.HostID]time.Duration
 	// trips holds the time that each voter's first reply, and the call before it, spent on the way.
 	trips []time.Duration
@@ -62,16 +62,16 @@ func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration
 		c.heard.Add(v)
 		c.trips, c.lastNews, c.thought = append(c.trips, trip), age, max(c.thought, held)
 		if !byRoute {
-			c.rescued[voter] = age
+			c.rescued[voter] = soundUntil(age, trip)
 		}
 	}
-	// A flood takes short cuts through relays that drop only some, so a sound detour may well come a little after it.
-	if rescued, ok := c.rescued[voter]; !byRoute || c.routed.Has(v) || ok && age > rescued*3/2+timeoutMargin {
+	if until, ok := c.rescued[voter]; !byRoute || c.routed.Has(v) || ok && age > until {
 		return
 	}
 	c.routed.Add(v)
 	c.slowest, c.routedAt = max(c.slowest, trip), append(c.routedAt, age)
 	if e := c.series.electorate; len(c.routedAt) == c.quorum() && !c.reviewed {
+		c.series.braced = c.series.braced || c.turnedSlow()
 		follow(&e.roundTrip, c.slowest)
 		follow(&e.usual[c.step], age)
 		if e.quickest == 0 {
@@ -79,6 +79,18 @@ func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration
 		}
 		e.quickest = min(c.slowest, e.quickest+(c.slowest-e.quickest)/8)
 	}
+}
+
+// soundUntil returns how long a route may take over a reply that a flood has brought. A flood takes short cuts through relays
+// that drop only some, so a sound detour may well come a little after it. That goes by the flood's own trip: it may have left a timeout later.
+func soundUntil(age, trip time.Duration) time.Duration { return age + trip/2 + timeoutMargin }
+
+// turnedSlow reports whether the tree has brought its quorum so late that relays may be holding replies back. Only floods can show
+// that, and a round whose every step is nearly too slow has no time left for them at the end.
+func (c *Call) turnedSlow() bool {
+	s := c.series
+	quickest := s.electorate.quickest
+	return c.tree != nil && quickest > 0 && c.slowest > max(s.longestTimeout(), 2*quickest) && s.hasIdleTime()
 }
 
 // follow rises at once and falls slowly: a timeout that is too short adds to
