@@ -27,6 +27,8 @@ func backoff(failures int) time.Duration { return min(firstRetry<<min(failures, 
 type canvass struct {
 	*History
 	query query
+	// renew, unless nil, gives the query anew for each request, if it tells something that changes.
+	renew func() query
 	gap   time.Duration
 	// onAnswer is given each answer, and returns false if the host must be asked again.
 	onAnswer func(host core.HostID, r *wire.Reader) bool
@@ -68,8 +70,8 @@ func (c *canvass) try(host core.HostID, failures int) {
 }
 
 func (c *canvass) put(host core.HostID, failures int, ended func()) {
-	if c.query.kind == kindGreeting { // It tells this host's uptime and marks as they are now.
-		c.query = c.greetingQuery()
+	if c.renew != nil {
+		c.query = c.renew()
 	}
 	blame := c.gap == readGap || (failures >= blameAfter && !c.lenient)
 	began := c.env.Now()

@@ -201,3 +201,47 @@ func TestRefereeThatAnsweredLateIsAskedAgainSoon(t *testing.T) {
 		t.Error("4 s after its referee could be reached, the host has not heard it")
 	}
 }
+
+func TestNewDiskOfALargeElectorateGetsEachListOfPrunedIDsFromOnlyAFew(t *testing.T) {
+	tooltest.Slow(t)
+	const voters, ids = 100, 6000
+	w := newWorld(t, tree(voters))
+	w.Run(time.Minute)
+	last := w.save()
+	w.Run(5 * period)
+	var all []int
+	for host := range voters {
+		all = append(all, host)
+	}
+	w.prune(last+1, all...)
+	w.Run(period)
+	for _, h := range w.Hosts {
+		h.Do(func(n *node.Node) {
+			for slot := last - ids; slot < last; slot++ {
+				n.Rounds.History.Log(0).NotePrunedID(slot, fmt.Sprint("shed-stage-1-", slot))
+			}
+		})
+	}
+	w.Link(9, 99).BytesPerSecond = 10e6 / 8
+	w.restart(99, sim.NewDisk())
+	w.Run(0)
+	log, began := w.Hosts[99].Node.Rounds.History.Log(0), w.Now()
+	w.RunUntil(5*time.Minute, func() bool { return log.Recall("any", w.spec().Term).Kept })
+	if took := w.Now() - began; took > 16*time.Second {
+		t.Errorf("%d ids took %v", ids, took)
+	}
+	for slot := last - ids; slot < last; slot++ {
+		if round, taken := log.RoundOf(fmt.Sprint("shed-stage-1-", slot)); !taken || round.Slot != slot {
+			t.Fatalf("it puts the id of slot %d in slot %d", slot, round.Slot)
+		}
+	}
+}
+
+// tree returns voters of which the first ten relay for the rest.
+func tree(voters int) manifest.Body {
+	var edges []string
+	for host := 1; host < voters; host++ {
+		edges = append(edges, fmt.Sprintf("h%d-h%d", host/10, host))
+	}
+	return sim.Layout(strings.Join(edges, " "))
+}

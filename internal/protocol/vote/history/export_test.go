@@ -42,3 +42,6 @@ func asks(p core.Packet, what kind) bool {
 	_, _, _ = r.Uint(), r.Fixed64(), r.Uint()
 	return err == nil && p.Payload[0] == packetRequest && kind(r.Uint()) == what
 }
+
+// NotePrunedID stores an id as pruning does.
+func (l *Log) NotePrunedID(slot uint64, id string) { l.keepPrunedID(usedID{slot, id}) }

@@ -91,7 +91,7 @@ func (h *History) greetVoters() {
 	g.due = true
 	h.env.After(0, func() {
 		g.canvass.stop()
-		c := &canvass{History: h, query: h.greetingQuery(), gap: backgroundGap, onAnswer: h.onWelcome}
+		c := &canvass{History: h, query: h.greetingQuery(), renew: h.greetingQuery, gap: backgroundGap, onAnswer: h.onWelcome}
 		g.canvass, g.answers, g.due = c, map[core.HostID]welcome{}, false
 		g.sampled = nil
 		h.widen(c, h.env.Rand.Perm(len(h.env.Manifest().Hosts)), sampleSize)

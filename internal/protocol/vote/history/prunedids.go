@@ -11,37 +11,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// pageIDs is how many slots one answer lists.
-const pageIDs = 128
-
-// usedID is the motion id of a slot's saved round. It is empty for one that failed.
-type usedID struct {
-	slot uint64
-	id   string
-}
-
-// onIDs lists the first ids of a span.
-func (l *Log) onIDs(r *wire.Reader, answer func([]byte)) {
-	span := Span{From: r.Uint(), Below: r.Uint()}
-	if r.Finish() != nil {
-		return
-	}
-	slots := slices.Concat(l.numbers(prunedIDTable, span, pageIDs), l.decided(span, pageIDs))
-	slices.Sort(slots)
-	slots = slices.Compact(slots)
-	var w wire.Writer
-	l.standing(true).Put(&w)
-	wire.PutList(&w, slots[:min(len(slots), pageIDs)], func(w *wire.Writer, slot uint64) {
-		id := string(l.env.Disk.Get(prunedIDTable, l.key(slot)))
-		if record := l.Record(slot); record != nil && record.Saved() {
-			id = record.Motion.ID
-		}
-		w.Uint(slot)
-		w.Text(id)
-	})
-	answer(w)
-}
-
 // copyIDs fetches the ids of the rounds, from a slot on, that were pruned before this host could copy them and are too young to be
 // forgotten. There are none unless rounds are kept for less than a day. No record is left to prove an id, so it takes over a third's word.
 // An only voter has no peers, and takes any helper's.
@@ -49,10 +18,10 @@ func (l *Log) copyIDs(from uint64) {
 	if stored, ok := l.state(rowIDGap); ok {
 		from = min(from, stored)
 	}
-	l.copyIDsFrom(from)
+	l.copyIDsFrom(from, 0)
 }
 
-func (l *Log) copyIDsFrom(from uint64) {
+func (l *Log) copyIDsFrom(from uint64, doublings int) {
 	l.ids.stop()
 	span := Span{From: max(from, l.rememberedFrom()), Below: l.archivedBelow()}
 	if l.rounds == nil || span.From >= span.Below {
@@ -62,14 +31,11 @@ func (l *Log) copyIDsFrom(from uint64) {
 		return
 	}
 	l.setState(rowIDGap, span.From)
-	page := &idPage{hearing: l.newHearing(span.From), span: span, reached: span.Below, vouchers: map[usedID]wire.Bits{}}
+	page := &idPage{hearing: l.newHearing(span.From), span: span, reached: span.Below, vouchers: map[usedID]wire.Bits{}, doublings: doublings, began: l.env.Now()}
 	for term, ok := l.nextHolding(nil, span.From); ok; term, ok = l.nextHolding(page.held, span.From) {
 		page.held = append(page.held, term)
 	}
-	var w wire.Writer
-	w.Uint(span.From)
-	w.Uint(span.Below)
-	page.canvass = &canvass{History: l.History, query: query{kindIDs, l.id, w}, gap: backgroundGap, onAnswer: page.onAnswer}
+	page.canvass = &canvass{History: l.History, query: page.request(), renew: page.request, gap: backgroundGap, onAnswer: page.onAnswer}
 	l.ids = page.canvass
 	for _, term := range page.held {
 		page.canvass.add(slices.DeleteFunc(slices.Concat(term.HostIDs(), l.helpers(term.Agreement)), func(host core.HostID) bool { return !l.inMesh(host) }))
@@ -90,28 +56,38 @@ type idPage struct {
 	// answered and vouchers hold hosts.
 	answered wire.Bits
 	vouchers map[usedID]wire.Bits
+	lists    idLists
+	// doublings is its size. firstTook is how long after it began half of those who were asked at once had answered.
+	doublings        int
+	began, firstTook time.Duration
+}
+
+func (p *idPage) request() query {
+	var w wire.Writer
+	w.Uint(p.span.From)
+	w.Uint(p.span.Below)
+	w.Count(p.doublings)
+	w.Raw(p.lists.commonest[:])
+	return query{kindIDs, p.id, w}
 }
 
 func (p *idPage) onAnswer(host core.HostID, r *wire.Reader) bool {
-	next, standing := p.span.From, readStanding(r)
-	list := wire.List(r, pageIDs, func(r *wire.Reader) usedID {
-		used := usedID{r.Uint(), r.Text(tally.MaxMotionID)}
-		if used.slot < next || used.slot >= p.span.Below {
-			r.Fail("slot %d is out of order", used.slot)
-		}
-		next = used.slot + 1
-		return used
-	})
-	if r.Finish() != nil {
+	standing := readStanding(r)
+	list, ok := p.lists.read(r, p.span)
+	if !ok {
 		return false
 	}
-	if len(list) == pageIDs {
-		p.reached = min(p.reached, next)
+	p.peer(host).asked.Spend(p.env.Now(), time.Duration(list.extraRequests())*requestGap)
+	if list.fills(p.doublings) {
+		p.reached = min(p.reached, list.ids[len(list.ids)-1].slot+1)
 	}
-	for _, used := range list {
+	for _, used := range list.ids {
 		hosts := p.vouchers[used]
 		hosts.Add(int(host))
 		p.vouchers[used] = hosts
+	}
+	if 2*p.answered.Count() < min(p.canvass.asked.Count(), askAtOnce) {
+		p.firstTook = p.env.Now() - p.began
 	}
 	p.answered.Add(int(host))
 	if host != p.env.Self {
@@ -167,13 +143,28 @@ func (p *idPage) finish() {
 		switch first, taken := p.RoundOf(used.id); {
 		case used.id == "" || (taken && first.Slot == used.slot):
 		case p.vouched(used):
-			p.env.Disk.Put(prunedIDTable, p.key(used.slot), []byte(used.id))
-			p.env.PutNumber(idTable, p.idKey(used.id), used.slot)
+			p.keepPrunedID(used)
 		case used.slot < p.reached: // It may be a lie, or the only honest referee's word.
 			p.setState(rowUnvouched, max(p.unvouchedBelow(), used.slot+1))
 		}
 	}
-	p.copyIDsFrom(p.reached)
+	p.copyIDsFrom(p.reached, p.nextDoublings())
+}
+
+// nextDoublings sizes the next page by how soon the first answers came. Those are the long ones.
+func (p *idPage) nextDoublings() int {
+	switch {
+	case p.firstTook > slowTrip/2 || p.env.ShortOfCPU():
+		return max(p.doublings-1, 0)
+	case p.firstTook < slowTrip/4:
+		return min(p.doublings+1, maxIDDoublings)
+	}
+	return p.doublings
+}
+
+func (l *Log) keepPrunedID(used usedID) {
+	l.env.Disk.Put(prunedIDTable, l.key(used.slot), []byte(used.id))
+	l.env.PutNumber(idTable, l.idKey(used.id), used.slot)
 }
 
 // unvouchedBelow returns the slot below which too few hosts have named some pruned round's id for this one to take it, or 0.
