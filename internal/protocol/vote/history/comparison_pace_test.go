@@ -134,3 +134,33 @@ func TestVoterThatCopiesItsHistoryLearnsNewTalliesAndAnswersReadsMeanwhile(t *te
 		t.Errorf("at its deadline a new round is %v. The host is catching up: %t", state, w.catchingUp(voters-1))
 	}
 }
+
+// pagesBeside returns the bytes with which the voters of a new network compare their histories, once their first requests are over.
+func pagesBeside(t *testing.T, rounds bool) (bytes int) {
+	const voters = 50
+	body := tree(voters)
+	body.Authorities[0].Period, body.Authorities[0].Deadline = period/4, period
+	w := newWorld(t, body)
+	for host := core.HostID(1); host < voters; host++ {
+		w.Link(host/10, host).Delay = 40 * time.Millisecond
+	}
+	w.tap = func(_ core.HostID, p core.Packet) bool {
+		bytes += len(p.Payload)
+		return true
+	}
+	for range 40 {
+		if rounds {
+			w.open()
+		} else {
+			w.nextSlot()
+		}
+	}
+	return bytes
+}
+
+func TestPeersOfALargeComparisonLeaveOutTheRoundsThatBeganSince(t *testing.T) {
+	tooltest.Slow(t)
+	if idle, voting := pagesBeside(t, false), pagesBeside(t, true); idle == 0 || voting > idle*5/4 {
+		t.Errorf("comparing took %d bytes beside rounds, and %d without", voting, idle)
+	}
+}

@@ -45,7 +45,10 @@ func digestOf(boundaries []byte) boundaryDigest {
 }
 
 // pageStyle says whether a page should be brief, and whether the peer should seal the slots of ended terms before it lists them.
-type pageStyle struct{ brief, seal bool }
+type pageStyle struct {
+	brief, seal bool
+	spared      spared
+}
 
 func (q pageRequest) Put(w *wire.Writer) {
 	w.Uint(q.From)
@@ -53,6 +56,7 @@ func (q pageRequest) Put(w *wire.Writer) {
 	q.have.Put(w)
 	w.Bool(q.brief)
 	w.Bool(q.seal)
+	q.spared.Put(w)
 	w.Count(q.doublings)
 	w.Raw(q.boundaries[:])
 }
@@ -120,7 +124,7 @@ func readPage(r *wire.Reader) *page {
 }
 
 func (l *Log) onPage(asker core.HostID, r *wire.Reader, answer func([]byte)) {
-	q := pageRequest{Span{From: r.Uint(), Below: r.Uint()}, interval.ReadSet(r), pageStyle{r.Bool(), r.Bool()}, r.Below(maxDoublings + 1), boundaryDigest{}}
+	q := pageRequest{Span{From: r.Uint(), Below: r.Uint()}, interval.ReadSet(r), pageStyle{r.Bool(), r.Bool(), readSpared(r)}, r.Below(maxDoublings + 1), boundaryDigest{}}
 	r.Fill(q.boundaries[:])
 	if r.Finish() != nil {
 		return
@@ -143,7 +147,7 @@ func (l *Log) onPage(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		p.reached = slot
 		if at, has := q.have.Find(slot); has {
 			p.reached = max(q.have[at].From, q.From)
-		} else {
+		} else if !l.spares(q.spared, slot) {
 			size += l.addToPage(p, slot)
 		}
 	}
