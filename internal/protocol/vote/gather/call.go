@@ -105,8 +105,8 @@ func (c *Call) chooseWays() {
 	if s.tree != nil && s.tree.Manifest == c.g.env.Manifest() && (last == nil || !s.flooding) {
 		c.tree = s.tree
 	}
-	if s.flooding || s.braced && len(c.voters) > 0 {
-		m.FloodAll, m.Flood = true, nil
+	if s.flooding || (s.braced || s.suspect) && len(c.voters) > 0 {
+		m.FloodAll, m.Flood, s.suspect = true, nil, false
 	}
 }
 

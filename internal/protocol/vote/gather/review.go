@@ -71,7 +71,7 @@ func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration
 	c.routed.Add(v)
 	c.slowest, c.routedAt = max(c.slowest, trip), append(c.routedAt, age)
 	if e := c.series.electorate; len(c.routedAt) == c.quorum() && !c.reviewed {
-		c.series.braced = c.series.braced || c.turnedSlow()
+		c.series.suspect = c.series.suspect || c.turnedSlow()
 		follow(&e.roundTrip, c.slowest)
 		follow(&e.usual[c.step], age)
 		if e.quickest == 0 {
@@ -86,11 +86,12 @@ func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration
 func soundUntil(age, trip time.Duration) time.Duration { return age + trip/2 + timeoutMargin }
 
 // turnedSlow reports whether the tree has brought its quorum so late that relays may be holding replies back. Only floods can show
-// that, and a round whose every step is nearly too slow has no time left for them at the end.
+// that, and a round whose every step is nearly too slow has no time left for them at the end. Floods are slow on full links, so one step tries them.
 func (c *Call) turnedSlow() bool {
 	s := c.series
 	quickest := s.electorate.quickest
-	return c.tree != nil && quickest > 0 && c.slowest > max(s.longestTimeout(), 2*quickest) && s.hasIdleTime()
+	untried := c.step == 0 && c.tree != nil && !s.flooding
+	return untried && quickest > 0 && c.slowest > max(s.longestTimeout(), 2*quickest) && s.hasIdleTime()
 }
 
 // follow rises at once and falls slowly: a timeout that is too short adds to
