@@ -27,7 +27,7 @@ func TestOverloadedCallerStartsNoFloodForRepliesThatAreOnlyLate(t *testing.T) {
 	for _, overload := range []time.Duration{0, period / 4} {
 		d := newDetour(t)
 		d.round()
-		d.Host("a").Overload = overload
+		d.Host("a").Overload, d.Host("a").Saturated = overload, true
 		d.delay(period/10, "x", "q")
 		if lists := d.round(); (lists > 0) != (overload == 0) {
 			t.Errorf("an overload of %v gave %d lists", overload, lists)
@@ -131,7 +131,7 @@ func TestOverloadPutsOffNoListOnceAWaitForBallotsHasUsedUpTheTime(t *testing.T) 
 	for needed, late := range map[time.Duration]bool{period: false, period / 2: true} {
 		d := newDetour(t)
 		d.round()
-		d.Host("a").Overload = period / 4
+		d.Host("a").Overload, d.Host("a").Saturated = period/4, true
 		series := d.series("a")
 		var first *gather.Call
 		d.Host("a").Do(func(*node.Node) { first = series.Call(gather.Request{Voters: d.IDs("q")}) })
