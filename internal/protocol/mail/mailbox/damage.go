@@ -43,7 +43,7 @@ func (m *Mailbox) markLoss() {
 		for _, s := range lane.streams {
 			for _, r := range s.runs {
 				if r.afterLoss = true; r.stored {
-					m.unsaved.outRuns = append(m.unsaved.outRuns, r)
+					m.saveRun(r, true)
 				}
 			}
 		}
@@ -105,7 +105,7 @@ func (m *Mailbox) refillOut(hole, again *outRun) {
 		r.stored, r.held = false, 0
 		m.own(&r.run)
 		m.charge(s, r)
-		m.unsaved.outRuns = append(m.unsaved.outRuns, r)
+		m.saveRun(r, true)
 	}
 	at := slices.Index(s.runs, hole)
 	s.runs = slices.Replace(s.runs, at, at+1, pieces...)

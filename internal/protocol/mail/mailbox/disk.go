@@ -1,6 +1,8 @@
 package mailbox
 
 import (
+	"slices"
+
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/oldrows"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
@@ -67,7 +69,13 @@ func (m *Mailbox) entry(s Stream, r *run) rows.Entry {
 
 func (s *outStream) encode() []byte {
 	row := rows.Sent{Accepted: s.accepted, Consumed: s.consumed, KeepUntil: s.keepUntil, Brief: s.brief, Life: s.life}
+	if at := slices.IndexFunc(s.runs, func(r *outRun) bool { return r.ahead && !r.stored }); at >= 0 {
+		row.Accepted = s.runs[at].first - 1 // After a restart, the rest must count as new.
+	}
 	for _, o := range s.outcomes {
+		if o.first > row.Accepted {
+			break
+		}
 		row.Outcomes = append(row.Outcomes, rows.Outcome{First: o.first, Last: o.last, Place: o.place, Consumed: o.state == Consumed})
 	}
 	if len(s.runs) > 0 {

@@ -57,6 +57,9 @@ type inLane struct {
 	newest, era uint64
 	// last is the run that was given the last place.
 	last *inRun
+	// aheadFrom is the place of the first tentative run, or 0, and aheadOn the channel that brought it.
+	aheadFrom uint64
+	aheadOn   spell
 	// missing counts the runs that are, and waitedUntil is when the wait for the last to become a gap ran out.
 	missing     int
 	waitedUntil time.Duration
@@ -152,6 +155,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	if s == nil {
 		return false
 	}
+	p.retract(s.lane)
 	s.settled = max(s.settled, h.settled)
 	s.vouch(p, r.last())
 	m.confirmKnown(s, h.known)
@@ -205,6 +209,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 		}
 	}
 	m.appendRun(p, r)
+	p.noteAhead(r)
 	return true
 }
 

@@ -3,8 +3,8 @@
 // The sender's host holds a message until the receiving agent has confirmed it or it has expired,
 // and sends it again whenever either host restarts. The receiver's host holds a second copy, and
 // drops repeats by the Mark that it, the agent and the sender's host each keep. So no one disk
-// matters. A message leaves only once it is on the sender's disk. Delivery waits for no sync, and the
-// receiver's host never writes a message that is consumed before anybody asks for its acknowledgement.
+// matters. A first try waits for no sync, and a busy host never writes a
+// message that is consumed before anybody asks for its receipt.
 //
 // Agents are told, senders' hosts answered and the disk written on the host's tick. Only lone messages do not wait for it.
 package mailbox

@@ -70,6 +70,7 @@ func (m *Mailbox) takeLeft(p *peer, h *runHeader, r *inRun) bool {
 	if s == nil {
 		return false
 	}
+	p.takeWritten(s.lane) // That host is alive, and about to write them.
 	now := m.env.Now()
 	if _, placed := m.hostOf(s.From); placed {
 		if s.era >= m.movedIn(s.From) { // The session has gone on, so its own host tells of its gaps.
@@ -91,7 +92,7 @@ func (m *Mailbox) takeLeft(p *peer, h *runHeader, r *inRun) bool {
 	}
 	r.trim(s.have)
 	r.makeBlank()
-	r.stream, r.takenAt, r.owner, r.size, r.mayRepeat = s, now, &p.held, 0, true
+	r.stream, r.takenAt, r.owner, r.size, r.mayRepeat, r.ahead = s, now, &p.held, 0, true, false
 	if r.missing && s.lane.missing < maxMissing {
 		if s.lane.missing++; s.lane.era >= m.movedIn(s.From) { // Later messages have gone ahead.
 			m.waitAtMost(r, now+resendGrace)

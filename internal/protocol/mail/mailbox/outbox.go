@@ -63,6 +63,12 @@ type outLane struct {
 	left, farewell bool
 	// lacked says that the receiver's host has asked for a run again, on this channel. It may be waiting for the agent's repeat.
 	lacked bool
+	// unwritten has the runs for its next save, which is at once if it is awaited. syncs counts its saves that wait for the disk.
+	unwritten []*outRun
+	awaited   bool
+	syncs     int
+	// sentAhead says that a run has left since the last of those, and written that the receiver's host is owed word of that save.
+	sentAhead, written bool
 }
 
 type outStream struct {
@@ -110,7 +116,7 @@ type outRun struct {
 }
 
 // Send takes a batch, or refuses all of it that is new. Messages that it has taken before are passed over.
-// It copies the payloads, and returns the numbers of the batch, which are not on disk until a Sync. Nothing of it leaves before then.
+// It copies the payloads, and returns the numbers of the batch, which are not on disk until a Sync.
 func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	if err := m.check(&b); err != nil {
 		return Stream{}, 0, err
@@ -136,7 +142,7 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	r := &outRun{run: run{
 		first: b.First, payloads: b.Payloads, size: len(b.Payloads.data) + runOverhead,
 		takenAt: now, deadline: now + b.Expiry, prompt: b.Prompt, lone: lane.sender.idle(now),
-		mayRepeat: again, origin: origin{life: m.lifeOf(b.From)},
+		ahead: b.FirstTry && !b.Prompt, mayRepeat: again, origin: origin{life: m.lifeOf(b.From)},
 	}}
 	if s != nil && b.NoLateRepeats {
 		m.redateByAgent(s, r)
@@ -203,9 +209,12 @@ func (m *Mailbox) take(s *outStream, r *outRun) {
 	lane.sender.last = r
 	m.enqueue(s, r)
 	lane.peer.noteLifetime(r.deadline-r.takenAt, r.takenAt)
-	m.unsaved.outRuns = append(m.unsaved.outRuns, r)
-	if r.lone {
+	r.ahead = r.ahead && m.mayGoAhead(r)
+	if m.saveRun(r, !r.ahead); r.lone {
 		m.unsaved.restUntil = 0
+	}
+	if r.lone && r.ahead && m.hold() == 0 {
+		m.env.Hurry.Fire()
 	}
 }
 
@@ -285,12 +294,8 @@ func (m *Mailbox) charge(s *outStream, r *outRun) {
 	m.expiry.By(r.deadline)
 }
 
-// hasMore counts no run that is not on the disk. If one left, a restart would forget a message that its receiver waits for.
 func (l *outLane) hasMore() bool {
-	if len(l.unsent) > 0 && !l.unsent[0].synced && l.unsent[0].blank == 0 && !l.unsent[0].done {
-		return !l.paused && l.rest != nil
-	}
-	return !l.paused && (len(l.unsent) > 0 || l.rest != nil || l.resume || l.saysFarewell())
+	return l.written || !l.paused && (len(l.unsent) > 0 && l.mayLeave(l.unsent[0]) || l.rest != nil || l.resume || l.saysFarewell())
 }
 
 func (l *outLane) saysFarewell() bool {

@@ -89,6 +89,9 @@ func (p *peer) Reset() {
 		lane.restart()
 	}
 	for _, lane := range p.m.in.list {
+		if lane.aheadOn.peer == p {
+			p.retract(lane)
+		}
 		if host, ok := p.m.hostOf(lane.From); ok && host == p.channel.Host {
 			for _, s := range lane.streams {
 				s.lacks, s.told = false, 0 // All is about to come again.
@@ -161,6 +164,11 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 }
 
 func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
+	if lane.written && lane.rest == nil {
+		lane.written = false
+		putRecord(w, kindWritten, lane.put)
+		return
+	}
 	if lane.resume {
 		lane.resume = false
 		putRecord(w, kindResume, lane.put)
@@ -225,6 +233,8 @@ func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 	}
 	r.mayRepeat = r.mayRepeat || r.sentTo != 0 && r.sentTo != p.channel.Life()
 	record.mayRepeat, r.sentTo = r.mayRepeat, p.channel.Life()
+	record.ahead = !r.synced && record.blank == 0
+	s.lane.sentAhead = s.lane.sentAhead || record.ahead
 	putRun(w, runHeader{
 		stream: s.Stream, known: s.consumed.Keep(mark.FewGaps), settled: s.doneWith(), brief: s.brief, left: s.lane.left, lifetime: lifetime,
 		present: present, retaken: retaken,
@@ -305,6 +315,10 @@ func (p *peer) Record(record []byte) error {
 	case kindResume:
 		if resumed := readPair(r); r.Finish() == nil {
 			p.takeResume(resumed)
+		}
+	case kindWritten:
+		if lane := p.m.in.lanes[readPair(r)]; r.Finish() == nil && lane != nil {
+			p.takeWritten(lane)
 		}
 	case kindLives:
 		if tags := rows.ReadTags(r); r.Finish() == nil {

@@ -29,7 +29,7 @@ type pieces struct {
 
 // mayBegin has large records begin in the order in which they found no room, so that smaller ones cannot keep the largest out.
 func (p *peer) mayBegin(l *outLane) bool {
-	if l.rest != nil || l.resume || l.saysFarewell() {
+	if l.rest != nil || l.resume || l.written || l.saysFarewell() {
 		return true
 	}
 	if l.unsent[0].date != nil && !p.m.knowsTime() {

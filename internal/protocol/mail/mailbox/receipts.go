@@ -72,7 +72,10 @@ func (s *outStream) describeAll(first, last uint64) (receipts []Receipt) {
 // doneWith returns how far the receiver's host may join its gaps. While this host answers for a message, its agent may
 // yet ask, and after the loss of this disk only the receiver's mark could tell.
 func (s *outStream) doneWith() uint64 {
-	if len(s.consumed.Gaps) == 0 || len(s.outcomes) == 0 {
+	if len(s.consumed.Gaps) == 0 {
+		return s.consumed.Sequence
+	}
+	if len(s.outcomes) == 0 {
 		return s.settled
 	}
 	return min(s.settled, s.outcomes[0].first-1)

@@ -48,6 +48,8 @@ const (
 	kindDropped
 	// The answer, once it has confirmed them or their gap.
 	kindMovedOn
+	// From the sender's host: it has written all that it has sent of a pair.
+	kindWritten
 )
 
 // The flags of a run's record.
@@ -58,11 +60,12 @@ const (
 	flagEarlierLife
 	flagBlank
 	flagMayRepeat
-	flagLeft
+	flagAhead
 	flagLost
 	flagRetaken
 	flagByWall
 	flagAfterLoss
+	flagLeft
 )
 
 // The flags of a status.
@@ -98,6 +101,8 @@ type run struct {
 	stored, done bool
 	// prompt is Batch.Prompt. lone says that its agent had nothing else on its way, so there is no company to wait for.
 	prompt, lone bool
+	// ahead says that it may leave before it is on its sender's disk, and at the receiver's host that it has.
+	ahead bool
 	// mayRepeat says that its receiver may have had it before.
 	mayRepeat bool
 	// lost is for a blank whose payloads damage has taken. They may come again.
@@ -194,7 +199,7 @@ func putRun(w *wire.Writer, h runHeader, r *run) {
 		rows.PutMark(w, h.known)
 		w.Uint(h.known.Sequence - h.settled)
 		w.Uint(bit(h.brief, flagBrief) | bit(r.prompt, flagPrompt) | bit(r.lone, flagLone) | bit(!h.present, flagEarlierLife) |
-			bit(r.blank > 0, flagBlank) | bit(r.mayRepeat, flagMayRepeat) | bit(h.left, flagLeft) |
+			bit(r.blank > 0, flagBlank) | bit(r.mayRepeat, flagMayRepeat) | bit(r.ahead, flagAhead) | bit(h.left, flagLeft) |
 			bit(r.lost, flagLost) | bit(h.retaken, flagRetaken) | bit(r.byWall, flagByWall) | bit(r.afterLoss, flagAfterLoss))
 		rows.PutMillis(w, r.deadline)
 		w.Count(int(max(h.lifetime, 0) / lifetimeUnit))
@@ -227,7 +232,7 @@ func readRun(r *wire.Reader) (runHeader, run) {
 	messages := run{
 		first: rows.ReadNumber(r), payloads: readPayloads(r, r.Count(MaxMessages)), deadline: deadline,
 		prompt: has(flagPrompt), lone: has(flagLone), mayRepeat: has(flagMayRepeat), lost: has(flagLost) && has(flagBlank),
-		byWall: has(flagByWall), afterLoss: has(flagAfterLoss),
+		byWall: has(flagByWall), afterLoss: has(flagAfterLoss), ahead: has(flagAhead),
 	}
 	messages.size = len(messages.payloads.data) + runOverhead
 	if has(flagBlank) {
