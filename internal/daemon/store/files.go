@@ -39,7 +39,7 @@ func openFiles(options Options, replay func(record []byte) error, damage *damage
 	if err != nil {
 		return nil, err
 	}
-	f := &files{Options: options, base: base, log: &writeAhead{}, reserveBytes: options.ReserveBytes, opened: map[string]os.FileInfo{}}
+	f := &files{Options: options, base: base, log: &writeAhead{path: filepath.Join(options.Dir, logName)}, reserveBytes: options.ReserveBytes, opened: map[string]os.FileInfo{}}
 	f.log.file, err = options.FS.Open(f.logPath())
 	if err != nil {
 		return nil, errors.Join(err, base.close())
@@ -48,7 +48,7 @@ func openFiles(options Options, replay func(record []byte) error, damage *damage
 	if err != nil {
 		return nil, errors.Join(err, f.log.file.Close(), base.close())
 	}
-	err = f.log.recover(f.logPath(), base.epoch, replay, damage)
+	err = f.log.recover(base.epoch, replay, damage)
 	if err == nil && !base.fresh { // The last process may have ended in a commit, or after one that failed.
 		f.unsettled, err = base.roots()
 	}
@@ -172,7 +172,7 @@ func (f *files) checkpoint(rows *btree.BTreeG[row]) error {
 	}
 	freed := f.base.shrink()
 	if !f.reserved {
-		_ = f.log.release(f.logPath()) // The log uses the space again if it stays.
+		_ = f.log.release() // The log uses the space again if it stays.
 	}
 	if freed || (f.reserved && f.reserveBytes < f.ReserveBytes) {
 		f.reserveWhatFits()

@@ -241,7 +241,7 @@ func (s *Store) sealPlainRows() {
 	if s.unread != nil || !s.checkpointNow() {
 		return
 	}
-	if err := errors.Join(s.files.log.release(s.files.logPath()), s.files.base.releaseFreePages()); err != nil {
+	if err := errors.Join(s.files.log.release(), s.files.base.releaseFreePages()); err != nil {
 		s.log.Warn("old messages may still be readable in the store's files", "error", err)
 		return
 	}

@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 )
 
@@ -43,6 +45,7 @@ func (e epoch) mark() []byte  { return binary.BigEndian.AppendUint64([]byte(mark
 // A record is a length, a checksum, the mark of the checkpoint that it follows, and rows. Each checksum continues the
 // last, and the first continues the checkpoint's salt. The log ends at a record of which neither copy is sound.
 type writeAhead struct {
+	path        string
 	file        disk.File
 	mark        []byte
 	end, filled int64
@@ -58,15 +61,16 @@ type head struct {
 }
 
 // recover replays the log that follows a checkpoint, and reports what no crash can explain.
-func (w *writeAhead) recover(path string, after epoch, replay func([]byte) error, damage *damage) error {
+func (w *writeAhead) recover(after epoch, replay func([]byte) error, damage *damage) error {
 	w.mark, w.checksum = after.mark(), after.salt()
+	defer w.uncache()
 	size, err := w.file.Size()
 	if err != nil {
 		return err
 	}
 	data := make([]byte, endAt+endBytes)
 	if _, err := w.file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
-		return &readError{path, 0, int64(len(data)), err}
+		return &readError{w.path, 0, int64(len(data)), err}
 	}
 	copies, oneCopyAt := [2][]byte{data[:logBytes], data[secondCopy:logBytes]}, int64(-1)
 	for {
@@ -157,7 +161,9 @@ func (w *writeAhead) append(rows []byte) error {
 	end, filled := w.end+int64(len(w.buffer)), w.filled
 	if end > filled {
 		filled = (end + growBytes - 1) / growBytes * growBytes
-		w.buffer = append(w.buffer, make([]byte, filled-end)...)
+		if err := errors.Join(w.fill(end, filled), w.fill(secondCopy+end, secondCopy+filled)); err != nil {
+			return err
+		}
 	}
 	for _, at := range [...]int64{w.end, secondCopy + w.end} {
 		if _, err := w.file.WriteAt(w.buffer, at); err != nil {
@@ -172,6 +178,22 @@ func (w *writeAhead) append(rows []byte) error {
 	// The note needs no sync, and may be lost: it never says more than has been synced.
 	_, _ = w.file.WriteAt(w.endNote(uint32(end)), endAt)
 	return nil
+}
+
+// fill writes zeros, a page at a time. Linux caches a larger write or read in one piece, which each small write would then dirty whole.
+func (w *writeAhead) fill(from, to int64) (err error) {
+	for zeros := make([]byte, pageBytes); from < to && err == nil; from += pageBytes - from%pageBytes {
+		_, err = w.file.WriteAt(zeros[from%pageBytes:], from)
+	}
+	return err
+}
+
+// uncache drops the pieces that reading the whole file has left.
+func (w *writeAhead) uncache() {
+	if file, err := os.Open(w.path); err == nil {
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // It is only advice.
+		_ = file.Close()
+	}
 }
 
 // endNote tells damage to both copies of the last record from a write that a crash tore.
@@ -224,8 +246,8 @@ func (w *writeAhead) restart(after epoch) error {
 
 // release erases a log that a checkpoint has just made void, and gives its space back.
 // It leaves the first step of each copy, which a process's first record overwrites.
-func (w *writeAhead) release(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+func (w *writeAhead) release() error {
+	file, err := os.OpenFile(w.path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
