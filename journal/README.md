@@ -50,7 +50,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 
 | Question | Answer | Earlier designs |
 | --- | --- | --- |
-| How does a message outlive any one disk? | [mail-durability](mail-durability.md) | |
+| How does a message outlive any one disk? | [mail-durability](mail-durability.md), [mail-ahead](mail-ahead.md) | |
 | How do order and expiry hold across restores and new keys? | [mail-lives](mail-lives.md), [mail-order](mail-order.md) | [waiting-messages-at-rotation-and-restore](waiting-messages-at-rotation-and-restore.md) |
 | Which clock ends a message after a restart, and what can no host know? | [mail-limits](mail-limits.md) | |
 | What happens when a table is full? | [mail-tables](mail-tables.md) | |

@@ -23,3 +23,14 @@ These are single runs, and any change of timing draws them anew.
 [mail-credit.md](../mail-credit.md) and [mail-queues.md](../mail-queues.md) have the rules that were tried before, and what each gained. `TestMessagesWithRoomArriveBehindAFlooderOnThinChains` still fails.
 
 **In version 5** one more cause is gone: the backlog of an outage, and a window that stayed shut after it ([mail-credit.md](../mail-credit.md#after-an-outage-and-in-a-messages-last-seconds)). `TestBacklogOfAnOutageIsNoReasonToRefuse` shows it. The case behind a flooder still fails.
+
+Two more rules were tried on the build that [sends ahead of the sync](../mail-ahead.md). Each figure is the owed messages missed in one played run, and a comma parts seeds.
+
+| | `messages-expire-in-play`: 2038, 1, 2 | `messages-under-an-exhauster`: 5014, 1, 2 | `round-late-behind-messages`: 5029 |
+| --- | --- | --- | --- |
+| As it is | 26, 0, 333 | 0, 0, 0 | 1 |
+| No refusal until the lane's first message has waited for a fifth of the expiry | 26, 0, 333 | 0, 0, 0 | 0 |
+| Each repeat of a segment is sent twice | 79, 45, 442 | 0, 0, 55 | 8 |
+
+Neither was kept. We traced the worst flow of the 333. The flooder was on its path of 4 hops, and the only other has 25, where a round trip took 2.3 to 4.2 s behind the flood.
+Its tries got no answer for 9 s, and its messages live for 10. Only the relays could shorten those queues.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+**In version 5.** A first try may leave unsynced again, but the receiver's host then keeps no trace of it ([mail-ahead.md](../mail-ahead.md)). `TestMessageThatLeftUnwrittenIsNotGivenUpEarly` tells this story of such a one. The rest of this page tells of version 4.
+
 **Found by** the simulator, in seeds 1400176975 and 1600089975 of f74d572.
 
 **Cause.** A message left its host before it was on the disk. The host stopped and got a new key, and the receiver held the message as missing. Nobody had it to send again, and a later short-lived message ended the wait.

@@ -20,4 +20,7 @@ A gap must come ahead of later messages. So if one of those must be handed over 
 | No gap until 0.9 s before the latest that the expiry can be | 0, 23 | 0, **0** |
 | A later message waits until it has 0.3 s left | 3, 23 | 9, 3 |
 
+**Tried in version 5.** The manual lets a message be 1 s late. We spent half of that wherever the bounds on the sender's clock are over 2 s apart ([the patch](../patches/benefit-of-doubt.patch)).
+The test then passes, at its 2.2 s. But answers of 2.3 s give 6 early gaps, and most delays up to 4 s give 2 to 8. That moves the edge by 0.3 s, for messages that a relay can then have delivered after their expiry, so it was not kept.
+
 **Test.** `TestNoGapComesEarlyThoughAnswersAreSlow` is an expected failure.

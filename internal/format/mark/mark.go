@@ -123,3 +123,22 @@ func CursorRoom(long int) int { return min(FewGaps+MaxGaps/max(long, 1), cursorG
 func (m Mark) Equal(other Mark) bool {
 	return m.Sequence == other.Sequence && slices.Equal(m.Gaps, other.Gaps)
 }
+
+// Reconcile returns the gaps that the host or the agent knows of, beyond those of before. The agent's
+// first may be several joined, if it begins with one of the host's. It then says nothing against fresh messages.
+func Reconcile(before, seen, told Mark, fresh []Range) Mark {
+	if len(told.Gaps) == 0 {
+		return seen
+	}
+	first, gaps := told.Gaps[0], slices.Concat(seen.Gaps, told.Gaps[1:])
+	_, missedBefore := before.Stretch(first.First)
+	if _, missed := seen.Stretch(first.First); missed || missedBefore {
+		for _, had := range fresh {
+			if first.First < had.First {
+				gaps = append(gaps, Range{First: first.First, Last: min(first.Last, had.First-1)})
+			}
+			first.First = max(first.First, had.Last+1)
+		}
+	}
+	return New(seen.Sequence, slices.DeleteFunc(append(gaps, first), func(gap Range) bool { return gap.First > gap.Last }))
+}

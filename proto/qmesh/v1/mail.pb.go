@@ -104,8 +104,8 @@ type Batch struct {
 	// No earlier call can have carried these messages, and if the host refuses them because their path is full
 	// they are given up. The batches behind them then need not be sent again.
 	FirstTry bool `protobuf:"varint,7,opt,name=first_try,json=firstTry,proto3" json:"first_try,omitempty"`
-	// Has the receiver's host write the messages at once, as Send always does. Otherwise a busy host waits
-	// for up to 1.5 s, in case they are consumed first and need no `acknowledged` receipt.
+	// Has both hosts write the messages at once, as Send always does. Otherwise a busy host waits
+	// for up to 1.5 s, in case they are consumed first and need no earlier receipt.
 	Prompt bool `protobuf:"varint,8,opt,name=prompt,proto3" json:"prompt,omitempty"`
 	// Promises that the sender neither repeats these messages nor asks about them once they have expired.
 	// Without it, both hosts keep room for the session for 24 h longer.

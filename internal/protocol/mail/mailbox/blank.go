@@ -3,6 +3,8 @@ package mailbox
 import (
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/expiry"
 )
 
 // A run that the inbox lets go keeps its place in its pair's queue, as a blank. Either it is a gap, or it is
@@ -91,8 +93,8 @@ func (m *Mailbox) limitWait(lane *inLane) {
 		switch {
 		case r.missing:
 			m.waitAtMost(r, limit)
-		case r.blank == 0 && r.deadline > now:
-			limit = min(limit, now+resendGrace, (max(r.takenAt, now-expiryStep)+r.deadline)/2)
+		case r.blank == 0 && r.Deadline > now:
+			limit = min(limit, now+resendGrace, (max(r.takenAt, now-expiryStep)+r.Deadline)/2)
 		}
 	}
 }
@@ -150,10 +152,10 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun) bool {
 // hearAgain takes what the sender's host says of a run that is held.
 func (m *Mailbox) hearAgain(r, again *inRun) {
 	if guess := again.blank > 0 && again.byWall; r.restored && r.last() <= again.last() && !guess {
-		r.deadline, r.sent = min(r.deadline, again.deadline), sentFor{}
-		m.expiry.By(r.deadline)
+		r.Deadline, r.sent = min(r.Deadline, again.Deadline), sentFor{}
+		m.expiry.By(r.Deadline)
 		if again.blank == 0 { // Its sender's host knows better than this one's clocks.
-			r.date, r.restored, r.byWall = nil, false, again.byWall
+			r.Expiry, r.restored, r.byWall = expiry.At(r.Deadline), false, again.byWall
 		}
 	}
 	if r.named = false; again.blank == 0 && again.first <= r.first && r.last() <= again.last() {
@@ -213,8 +215,8 @@ func (m *Mailbox) joinLost(lane *inLane) {
 			}
 			continue
 		}
-		if r.deadline > before.deadline {
-			before.deadline, before.date = r.deadline, r.date
+		if r.Deadline > before.Deadline {
+			before.Expiry = r.Expiry
 		}
 		before.blank, r.done, lane.changed = before.blank+r.blank, true, true
 		r.setMissing(false)

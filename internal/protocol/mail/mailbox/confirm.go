@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 )
 
 // pageGaps is how many new gaps one status tells of.
@@ -19,7 +20,7 @@ func (m *Mailbox) Confirm(cursor []Position) (err error) {
 			err = fmt.Errorf("%w: this host has no room for the %d sessions of the cursor", ErrSessions, len(cursor))
 			continue
 		}
-		if !s.listed {
+		if s.placeKnown = s.placeKnown || !s.given; !s.listed {
 			m.listUnlessOver(s, position.Sequence)
 		}
 		m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)), position.Life == 0)
@@ -112,7 +113,7 @@ func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 	s.runs = slices.Delete(s.runs, 0, finished)
 	// Beyond what this host has had, it knows of no gaps but the agent's.
 	pass(min(to.Sequence, s.have))
-	m.setConsumed(s, s.consumed.Extend(reconcile(s.consumed, mark.New(to.Sequence, gaps), to, fresh)))
+	m.setConsumed(s, s.consumed.Extend(mark.Reconcile(s.consumed, mark.New(to.Sequence, gaps), to, fresh)))
 	s.have, s.handed = max(s.have, to.Sequence), s.handed.Extend(to).After(to.Sequence)
 	m.saveIn(s)
 	s.statusDue(m.peerOf(s.From))
@@ -121,36 +122,17 @@ func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 	}
 }
 
-// reconcile returns the gaps that the host or the agent knows of, beyond those of before. The agent's
-// first may be several joined, if it begins with one of the host's. It then says nothing against fresh messages.
-func reconcile(before, seen, told Mark, fresh []mark.Range) Mark {
-	if len(told.Gaps) == 0 {
-		return seen
-	}
-	first, gaps := told.Gaps[0], slices.Concat(seen.Gaps, told.Gaps[1:])
-	_, missedBefore := before.Stretch(first.First)
-	if _, missed := seen.Stretch(first.First); missed || missedBefore {
-		for _, had := range fresh {
-			if first.First < had.First {
-				gaps = append(gaps, mark.Range{First: first.First, Last: min(first.Last, had.First-1)})
-			}
-			first.First = max(first.First, had.Last+1)
-		}
-	}
-	return mark.New(seen.Sequence, slices.DeleteFunc(append(gaps, first), func(gap mark.Range) bool { return gap.First > gap.Last }))
-}
-
 // setConsumed keeps every gap apart until the sender's host is done with it, as far as the stream's accounts have room.
 func (m *Mailbox) setConsumed(s *inStream, to Mark) {
 	to = to.Settle(s.settled)
-	if more := gapsCost(to) - gapsCost(s.consumed); more > 0 && !m.Limits.fitsSession(s.charged, more, m.agents+len(m.env.Manifest().Hosts)) {
+	if more := gapsCost(to) - gapsCost(s.consumed); more > 0 && !m.Limits.FitsSession(s.charged, more, m.agents+len(m.env.Manifest().Hosts)) {
 		to = to.Keep(max(len(s.consumed.Gaps), mark.FewGaps))
 	}
-	s.charged.addSessions(gapsCost(to) - gapsCost(s.consumed))
+	s.charged.AddSessions(gapsCost(to) - gapsCost(s.consumed))
 	s.consumed = to
 }
 
-func gapsCost(m Mark) int { return max(len(m.Gaps)-mark.FewGaps, 0) * gapBytes }
+func gapsCost(m Mark) int { return max(len(m.Gaps)-mark.FewGaps, 0) * room.GapBytes }
 
 // nextPage returns the mark for the next status, and whether that is all.
 func (s *inStream) nextPage() (page Mark, last bool) {

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/expiry"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/oldrows"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
@@ -59,7 +61,7 @@ func (m *Mailbox) cutInbox() {
 				continue
 			}
 			all := &inRun{stream: s, owner: m.ownerOf(s.Stream), placed: true, unplaced: true, run: run{
-				place: s.runs[0].place, first: s.consumed.Sequence + 1, blank: s.have - s.consumed.Sequence, deadline: m.env.Now() + MaxExpiry, mayRepeat: true,
+				place: s.runs[0].place, first: s.consumed.Sequence + 1, blank: s.have - s.consumed.Sequence, Expiry: expiry.At(m.env.Now() + MaxExpiry), mayRepeat: true,
 			}}
 			for _, r := range s.runs {
 				r.setMissing(false)
@@ -121,10 +123,10 @@ func (m *Mailbox) awaitUnknown(s *outStream, first, last uint64) {
 	next, latest := uint64(1), s.latestDeadline(m)
 	for _, known := range append(s.describe(1, s.accepted), Receipt{First: s.accepted + 1}) {
 		if next < known.First && next <= last && first < known.First {
-			r := &outRun{run: run{first: next, blank: known.First - next, size: runOverhead, deadline: latest}, stream: s, synced: true}
+			r := &outRun{run: run{first: next, blank: known.First - next, size: room.RunOverhead, Expiry: expiry.At(latest)}, stream: s, synced: true}
 			at, _ := slices.BinarySearchFunc(s.runs, next, compareLast)
 			s.runs = slices.Insert(s.runs, at, r)
-			s.lane.charged.addRuns(r.size)
+			s.lane.charged.AddRuns(r.size)
 		}
 		next = known.Last + 1
 	}

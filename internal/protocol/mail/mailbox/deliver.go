@@ -47,9 +47,9 @@ func (m *Mailbox) noteConfirmed(r *inRun, count int) {
 	lane := r.stream.lane
 	lane.box.confirmedAt = m.env.Now()
 	r.stream.unanswered += r.size * count / r.payloads.count
-	left := r.deadline - m.env.Now()
+	left := r.Deadline - m.env.Now()
 	if p := m.peerOf(lane.From); p != nil && 0 < left && left < lastMoments {
-		p.channel.Press(r.deadline)
+		p.channel.Press(r.Deadline)
 	}
 	if r.lone || r.stream.unanswered >= fullBytes {
 		r.stream.unanswered = 0
@@ -125,7 +125,7 @@ func (p *Port) stopReading() {
 			for _, r := range s.runs {
 				if r.handed {
 					r.handed, r.handedBefore = false, true
-					p.m.expiry.By(r.deadline)
+					p.m.expiry.By(r.Deadline)
 				}
 			}
 		}
@@ -223,6 +223,7 @@ func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	d.Life, d.AfterStart = mark.LifeShown(r.given, lane.passed), d.AfterStart || r.afterLoss
 	p.update.Deliveries = append(p.update.Deliveries, d)
 	r.handed, r.cleared, s.handed.Sequence, s.handedLife = true, true, r.last(), r.given
+	s.placeKnown, s.given = s.placeKnown || !d.MayRepeat, true
 	lane.window.bytes += r.size
 	lane.window.messages += r.payloads.count
 	return r.size
@@ -243,7 +244,7 @@ func (p *Port) takeBack() {
 			r.handed = false
 			s.lane.window.bytes -= r.size
 			s.lane.window.messages -= r.payloads.count
-			p.m.expiry.By(r.deadline)
+			p.m.expiry.By(r.Deadline)
 		}
 		if !s.lane.queued {
 			s.lane.queued, p.turns = true, append(p.turns, s.lane)
@@ -251,12 +252,12 @@ func (p *Port) takeBack() {
 	}
 }
 
-// deliverGap marks one that rests on a disk or on hearsay, in a session of which the agent has had nothing that anybody remembers.
+// deliverGap marks one that rests on a disk, on hearsay or on its sender's skip, unless this start knows how far the agent has come.
 func (p *Port) deliverGap(r *inRun, through uint64) {
 	s := r.stream
 	if first := s.handed.Sequence + 1; first <= through {
-		forgotten := max(s.passed, s.handedLife) == 0
-		p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: first, Gap: through - first + 1, MayRepeat: r.mayRepeat && forgotten})
+		skipped := first < r.first || r.byWall
+		p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: first, Gap: through - first + 1, MayRepeat: (r.mayRepeat || skipped) && !s.placeKnown})
 		s.handed = s.handed.Miss(through)
 	}
 }

@@ -14,7 +14,7 @@ var PayloadTables = []core.Table{rows.Out.Runs, rows.In.Runs, oldrows.OutRuns, o
 func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 	u, disk := &m.unsaved, m.env.Disk
 	if len(outRuns)+len(inRuns) > 0 {
-		m.noteStart()
+		m.calendar.NoteStart()
 	}
 	for _, r := range outRuns {
 		e := m.entry(r.stream.Stream, &r.run)
@@ -63,7 +63,7 @@ func (s Stream) row() []byte { return rows.Stream(s).Key() }
 func (m *Mailbox) entry(s Stream, r *run) rows.Entry {
 	return rows.Entry{
 		Stream: rows.Stream(s), Place: r.place, First: r.first, Last: r.last(), Life: r.life, Follows: r.follows, Leap: r.leap,
-		Deadline: m.storedDeadline(r), Flags: bit(r.eraless, rows.Eraless) | bit(r.byWall, rows.ByWall) | bit(r.afterLoss, rows.AfterLoss),
+		Deadline: m.calendar.Stored(&r.Expiry), Flags: bit(r.eraless, rows.Eraless) | bit(r.byWall, rows.ByWall) | bit(r.afterLoss, rows.AfterLoss),
 	}
 }
 

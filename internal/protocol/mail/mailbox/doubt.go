@@ -53,7 +53,7 @@ func (m *Mailbox) doubtRestored() {
 	for _, lane := range m.in.list {
 		m.doubt(lane)
 	}
-	if m.out.held.runs > 0 || slices.ContainsFunc(m.in.list, func(l *inLane) bool { return l.restored }) {
+	if m.out.held.Runs > 0 || slices.ContainsFunc(m.in.list, func(l *inLane) bool { return l.restored }) {
 		m.undated = true
 		m.env.After(startGrace, m.endDoubt)
 	}
@@ -62,7 +62,7 @@ func (m *Mailbox) doubtRestored() {
 // doubt holds back messages that their agent may have had from another host, or from another life of this one.
 func (m *Mailbox) doubt(lane *inLane) {
 	for _, s := range lane.streams {
-		if s.finished() {
+		if s.placeKnown, s.given = false, false; s.finished() {
 			continue
 		}
 		lane.unsure += change(s.unsure, true)
@@ -96,7 +96,7 @@ func (m *Mailbox) offerRestored() {
 }
 
 func (m *Mailbox) offerIfSure(lane *inLane) {
-	if lane.unsure == 0 && m.env.CatchUp.Complete() && m.knowsTime() {
+	if lane.unsure == 0 && m.env.CatchUp.Complete() && m.calendar.KnowsTime() {
 		lane.trustDisk()
 	}
 }
@@ -114,7 +114,7 @@ func (l *inLane) trustDisk() {
 // This host needs no key to know what it took from its own agents.
 func (m *Mailbox) withdraw(lanes []*inLane) {
 	for _, lane := range lanes {
-		if lane.held.runs == 0 && lane.missing == 0 {
+		if lane.held.Runs == 0 && lane.missing == 0 {
 			continue
 		}
 		host, placed := m.hostOf(lane.From)

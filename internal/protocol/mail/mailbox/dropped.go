@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/expiry"
 )
 
 // An inbox drops acknowledged messages when their receiver moves. Their sender's host sends them again, unless it has lost them.
@@ -38,7 +39,7 @@ func (m *Mailbox) giveUpDropped(s *inStream) {
 	now := m.env.Now()
 	m.confirmKnown(s, Mark{}.Miss(s.dropped.above))
 	s.keepUntil = max(s.keepUntil, m.age(now)+RepeatWithin)
-	gap := run{first: s.have + 1, blank: s.dropped.last - s.have, takenAt: now, deadline: now, mayRepeat: true}
+	gap := run{first: s.have + 1, blank: s.dropped.last - s.have, takenAt: now, Expiry: expiry.At(now), mayRepeat: true}
 	m.appendRun(m.peerOf(s.From), &inRun{run: gap, stream: s, owner: m.ownerOf(s.Stream)})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
@@ -16,7 +17,7 @@ type inbox struct {
 	// The boxes and lanes again, in an order that does not vary.
 	boxList []*box
 	list    []*inLane
-	held    account
+	held    room.Account
 	sweepAt time.Duration
 	// syncing says that a sweep waits for the disk.
 	syncing bool
@@ -27,7 +28,7 @@ type inbox struct {
 // box is what one agent has to receive. It pays for the sessions that only its own cursor tells of.
 type box struct {
 	lanes  []*inLane
-	held   account
+	held   room.Account
 	listed int
 	forget []*inStream
 	reader *Port
@@ -41,7 +42,7 @@ type box struct {
 type inLane struct {
 	pair
 	box     *box
-	held    account
+	held    room.Account
 	streams []*inStream
 	listed  int
 	// head is the cursor's life after all that the reader has been given, and highest the most that it has been in this start, and since the receiver came.
@@ -82,7 +83,7 @@ type inLane struct {
 type inStream struct {
 	Stream
 	lane    *inLane
-	charged accounts
+	charged room.Accounts
 	// have is the highest number that has come. Those above consumed.Sequence that are in none of the runs are gaps too.
 	have       uint64
 	runs       []*inRun
@@ -110,6 +111,9 @@ type inStream struct {
 	// overstay is how much longer that is than at other hosts, because of this start.
 	overstay time.Duration
 
+	// given says that this start has handed a message over. placeKnown says that one was new, or that the agent showed its place before any.
+	given, placeKnown bool
+
 	listed, unsure           bool
 	copied                   bool // in the list
 	asking, lacks, unordered bool // for the next status
@@ -124,7 +128,7 @@ type inRun struct {
 	placed, unplaced bool
 	// key is that of the host that sent it, and owner pays for it.
 	key   keys.Public
-	owner *account
+	owner *room.Account
 	// again has other lives in which its sender's host has taken it. heardOn is the channel that last brought it from that host.
 	again   []origin
 	heardOn spell
@@ -160,9 +164,9 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	s.vouch(p, r.last())
 	m.confirmKnown(s, h.known)
 	lane, now := s.lane, m.env.Now()
-	s.keepUntil = max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
+	s.keepUntil = max(s.keepUntil, m.age(max(r.Deadline, now))+retention(h.brief))
 	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now
-	latest, takenSince := !m.lacksManifest(lane), h.lifetime != longLifetime && r.deadline-h.lifetime-lifetimeUnit > lane.raisedAt
+	latest, takenSince := !m.lacksManifest(lane), h.lifetime != longLifetime && r.Deadline-h.lifetime-lifetimeUnit > lane.raisedAt
 	r.origin, r.heardOn = p.originOf(s, r.origin, h.present, latest || takenSince), p.spell()
 	m.lastID++
 	if r.heardAt = m.lastID; h.retaken {
@@ -188,7 +192,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	switch r.missing = r.missing || r.lost; {
 	case r.isGap() || r.missing && lane.missing >= maxMissing:
 		r.size, r.missing, r.lost, r.sent = 0, false, false, sentFor{}
-		r.deadline = now // The next search for expired runs joins it to its neighbours.
+		r.Deadline = now // The next search for expired runs joins it to its neighbours.
 	case r.missing:
 		r.size, r.sent = 0, sentFor{}
 		lane.missing++
@@ -203,7 +207,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 		p.noteLifetime(h.lifetime, now)
 		r.doubtful = m.doubtsOrder(r)
 		// If this run's mark reached the disk before the runs of an earlier life, a restart would find those overtaken.
-		if s.noteLife(r.life) && lane.held.runs > 0 || r.prompt {
+		if s.noteLife(r.life) && lane.held.Runs > 0 || r.prompt {
 			lane.awaited = true
 			m.savePromptly()
 		}
@@ -222,13 +226,13 @@ func (m *Mailbox) appendRun(p *peer, r *inRun) {
 	if lane.box.reader != nil {
 		lane.waiting = append(lane.waiting, r)
 		lane.offer()
-		if r.lone || lane.held.runs-lane.window.bytes >= fullBytes {
+		if r.lone || lane.held.Runs-lane.window.bytes >= fullBytes {
 			m.hurry()
 		}
 	}
 	if !s.listed {
 		s.setListed(true)
-		if p != nil && m.Limits.crowded(lane) {
+		if p != nil && m.Limits.Crowded(lane.listed, lane.box.listed) {
 			p.tellRoom(s.Stream, false)
 		}
 	}
@@ -241,10 +245,15 @@ func (m *Mailbox) admit(from *peer, key Stream, last uint64) *inStream {
 		return s
 	}
 	m.sweepIn()
-	if lane := m.inLane(key.pair()); lane.listed >= m.Limits.listRoom(lane) {
+	if lane := m.inLane(key.pair()); lane.listed >= m.Limits.ListRoom(lane.box.listed) {
 		return nil
 	}
 	return m.inStream(key, &from.held, len(m.env.Manifest().Hosts))
+}
+
+func (s *inStream) hasRoom(from *peer, size int) bool {
+	m, box := from.m, s.lane.box
+	return m.Limits.Admits(room.Held{Pair: s.lane.held.Runs, Receiver: box.held.Runs, Host: from.held.Runs, All: m.in.held.Runs}, box.reader != nil, size, m.agents)
 }
 
 // keep takes charge of a run that has come.
@@ -255,7 +264,7 @@ func (m *Mailbox) keep(r *inRun) {
 	m.unsaved.taken++
 	m.saveLater()
 	r.charge(m, r.size)
-	m.expiry.By(max(r.deadline, r.takenAt+expiryStep))
+	m.expiry.By(max(r.Deadline, r.takenAt+expiryStep))
 	m.unsaved.inRuns = append(m.unsaved.inRuns, r)
 	m.boundWait(r.stream.lane)
 }
@@ -289,8 +298,8 @@ func (s *inStream) nameHeld() (held []mark.Range) {
 
 func (r *inRun) charge(m *Mailbox, bytes int) {
 	lane := r.stream.lane
-	accounts{&lane.held, r.owner, &m.in.held}.addRuns(bytes)
-	lane.box.held.runs += bytes
+	room.Charged(&lane.held, r.owner, &m.in.held).AddRuns(bytes)
+	lane.box.held.Runs += bytes
 }
 
 func (m *Mailbox) box(agent AgentID) *box {
@@ -315,18 +324,18 @@ func (m *Mailbox) inLane(p pair) *inLane {
 }
 
 // inStream returns a stream, or nil if it is new and its owner, one of so many, has no room.
-func (m *Mailbox) inStream(key Stream, owner *account, owners int) *inStream {
+func (m *Mailbox) inStream(key Stream, owner *room.Account, owners int) *inStream {
 	s := m.in.streams[key]
-	if s == nil && m.Limits.fitsSession(accounts{&m.inLane(key.pair()).held, owner, &m.in.held}, sessionBytes, owners) {
+	if s == nil && m.Limits.FitsSession(room.Charged(&m.inLane(key.pair()).held, owner, &m.in.held), room.SessionBytes, owners) {
 		s = m.addInStream(key, owner)
 	}
 	return s
 }
 
-func (m *Mailbox) addInStream(key Stream, owner *account) *inStream {
+func (m *Mailbox) addInStream(key Stream, owner *room.Account) *inStream {
 	lane := m.inLane(key.pair())
-	s := &inStream{Stream: key, lane: lane, charged: accounts{&lane.held, owner, &m.in.held}, keepUntil: m.age(m.env.Now()) + markMargin}
-	s.charged.addSessions(sessionBytes)
+	s := &inStream{Stream: key, lane: lane, charged: room.Charged(&lane.held, owner, &m.in.held), keepUntil: m.age(m.env.Now()) + markMargin}
+	s.charged.AddSessions(room.SessionBytes)
 	m.in.streams[key] = s
 	lane.streams = append(lane.streams, s)
 	return s

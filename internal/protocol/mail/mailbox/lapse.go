@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/expiry"
 )
 
 // A deadline comes on the clock of the sender's host, which this one knows only between two bounds. It hands nothing over
@@ -21,18 +22,18 @@ type sentFor struct {
 // lapsed reports whether a run that has payloads cannot be handed over. If so, until is how long it may be alive all the same, or 0.
 func (m *Mailbox) lapsed(r *inRun, now time.Duration) (lapsed bool, until time.Duration) {
 	if r.blank == 0 && r.disputed == 0 {
-		r.disputed = m.disputedUntil(&r.run)
+		r.disputed = m.calendar.DisputedUntil(&r.Expiry)
 	}
-	m.redate(&r.run, now)
-	if r.deadline <= now && r.disputed > now+channel.MaxTransit {
+	m.calendar.Redate(&r.Expiry, now)
+	if r.Deadline <= now && r.disputed > now+channel.MaxTransit {
 		return true, r.disputed
 	}
 	p := r.sent.peer
-	if r.deadline > now || p == nil || p.epoch != r.sent.epoch {
-		return r.deadline <= now, 0
+	if r.Deadline > now || p == nil || p.epoch != r.sent.epoch {
+		return r.Deadline <= now, 0
 	}
 	earliest, latest := p.channel.Local(r.sent.deadline), p.channel.Latest(r.sent.deadline)
-	if r.deadline = max(r.deadline, min(earliest, r.takenAt+MaxExpiry)); r.deadline > now {
+	if r.Deadline = max(r.Deadline, min(earliest, r.takenAt+MaxExpiry)); r.Deadline > now {
 		return false, 0
 	}
 	// A run that has waited for longer than the doubt has had time for a better bound, and its agent time to take it.
@@ -45,7 +46,7 @@ func (m *Mailbox) lapsed(r *inRun, now time.Duration) (lapsed bool, until time.D
 
 // doubtedUntil returns how long a run that seems to have expired is kept, in case a reader comes. Only that is worth asking for it again.
 func (r *inRun) doubtedUntil(now time.Duration) time.Duration {
-	if p := r.sent.peer; r.deadline <= now && p != nil && p.epoch == r.sent.epoch {
+	if p := r.sent.peer; r.Deadline <= now && p != nil && p.epoch == r.sent.epoch {
 		return min(p.channel.Latest(r.sent.deadline)-channel.MaxTransit, r.takenAt+MaxExpiry)
 	}
 	return 0
@@ -55,7 +56,7 @@ func (r *inRun) doubtedUntil(now time.Duration) time.Duration {
 func (m *Mailbox) expireRun(r *inRun, now time.Duration) {
 	switch lapsed, until := m.lapsed(r, now); {
 	case until > 0:
-		r.deadline, r.date = until, nil
+		r.Expiry = expiry.At(until)
 		m.miss(r)
 		m.hurryAnswer(r.stream)
 	case lapsed:
@@ -67,6 +68,6 @@ func (m *Mailbox) expireRun(r *inRun, now time.Duration) {
 func (m *Mailbox) judgeArrival(r *inRun, now time.Duration) {
 	if lapsed, until := m.lapsed(r, now); lapsed {
 		r.makeBlank()
-		r.missing, r.deadline, r.sent = until > 0, max(r.deadline, until), sentFor{}
+		r.missing, r.Deadline, r.sent = until > 0, max(r.Deadline, until), sentFor{}
 	}
 }

@@ -201,7 +201,7 @@ func (l *outLane) stateUpTo(id uint64) (unconfirmed, arrived bool) {
 	}
 	l.peer.collect(l.peer.m.env.Now())
 	// The receiver's host acknowledges only payloads. For the rest, the channel's word must do.
-	carried := len(l.unsent) == 0 && l.rest == nil && l.credit.flying == 0 && !l.paused
+	carried := len(l.unsent) == 0 && l.rest == nil && l.credit.Flying == 0 && !l.paused
 	arrived = true
 	for _, s := range l.streams {
 		if s.consumed.Sequence >= s.accepted {

@@ -14,8 +14,9 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/expiry"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/lives"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/spare"
 )
 
@@ -32,7 +33,7 @@ const (
 // Mailbox is a host's outbox and inbox.
 type Mailbox struct {
 	// Limits may be changed before the host has started.
-	Limits Limits
+	Limits room.Limits
 
 	env      *core.Env
 	channels *channel.Set
@@ -40,8 +41,8 @@ type Mailbox struct {
 	lastID   uint64
 	// agents counts those on this host.
 	agents int
-	// ageAtStart is how long the host had run on this disk before this start, and graceEnds is startGrace after that.
-	ageAtStart, graceEnds time.Duration
+	// ageAtStart is how long the host had run on this disk before this start.
+	ageAtStart time.Duration
 	// wasDown is how long its age stood still before this start, by its own wall clock.
 	wasDown time.Duration
 	// starting holds for the batch of events in which the disk is read.
@@ -50,18 +51,9 @@ type Mailbox struct {
 	damaged    []core.Table
 	listMended bool
 	// undated says that runs were read from the disk, and the time is not yet known.
-	undated bool
-	// started is this start, as the disk has it under startID if startStored. The wall clocks are next looked at at clockLookAt.
-	started     rows.Start
-	startID     uint64
-	startStored bool
-	clockLookAt time.Duration
-	// wallAtStart is when Loop.Now read 0, by the wall clock before any step.
-	wallAtStart time.Time
-	// starts has the earlier ones while the disk is read, and startsInUse those that its runs name.
-	starts      map[uint64]rows.Start
-	startsInUse []uint64
-	lives       *lives.Lives
+	undated  bool
+	calendar *expiry.Calendar
+	lives    *lives.Lives
 	// eras remembers those of senders under the present manifest.
 	eras map[AgentID]uint64
 	// formers does the same for the hosts that they have left.
@@ -85,8 +77,9 @@ type Mailbox struct {
 // New returns the host's mailbox, which reads its disk when the host has started.
 func New(env *core.Env) *Mailbox {
 	m := &Mailbox{
-		Limits:    DefaultLimits,
+		Limits:    room.DefaultLimits,
 		env:       env,
+		calendar:  expiry.NewCalendar(env),
 		lives:     lives.New(env),
 		eras:      map[AgentID]uint64{},
 		formers:   map[AgentID][]core.HostID{},
@@ -112,7 +105,7 @@ func New(env *core.Env) *Mailbox {
 type Usage struct{ Outbox, Inbox int }
 
 // Usage returns how much the mailbox holds.
-func (m *Mailbox) Usage() Usage { return Usage{m.out.held.runs, m.in.held.runs} }
+func (m *Mailbox) Usage() Usage { return Usage{m.out.held.Runs, m.in.held.Runs} }
 
 // age converts a time on Loop.Now's clock to one that goes on across restarts. It stands still while
 // the host is down, so no wall clock can make the host forget a session early.
@@ -173,8 +166,8 @@ func (m *Mailbox) expire() {
 		}
 	}
 	m.expireOut(func(r *outRun) bool {
-		m.redate(&r.run, now)
-		ends := r.deadline
+		m.calendar.Redate(&r.Expiry, now)
+		ends := r.Deadline
 		if r.sentTo != 0 && r.blank == 0 {
 			ends += confirmGrace
 		}
@@ -193,7 +186,7 @@ func (m *Mailbox) expire() {
 		}
 		m.expireRun(r, now)
 		if !r.isGap() {
-			lookBy(r.deadline)
+			lookBy(r.Deadline)
 		}
 	})
 }

@@ -53,7 +53,9 @@ func (m *Mailbox) leftBehind(r *outRun) bool {
 }
 
 // roomForFormer leaves most of a pair's sessions to the host that its sender is on.
-func (m *Mailbox) roomForFormer(lane *inLane) bool { return lane.listed < m.Limits.listRoom(lane)/2 }
+func (m *Mailbox) roomForFormer(lane *inLane) bool {
+	return lane.listed < m.Limits.ListRoom(lane.box.listed)/2
+}
 
 // admitLeft is admit for a former host.
 func (m *Mailbox) admitLeft(from *peer, key Stream, last uint64) *inStream {
@@ -80,10 +82,10 @@ func (m *Mailbox) takeLeft(p *peer, h *runHeader, r *inRun) bool {
 		r.origin = p.originOf(s, r.origin, h.present, false)
 		tag, _ := mark.LifeTag(r.life)
 		r.origin = origin{life: mark.NewLife(min(mark.LifeEra(r.life), m.movedIn(s.From)-1), tag)}
-		r.missing = (r.blank == 0 || r.lost) && r.deadline > now
+		r.missing = (r.blank == 0 || r.lost) && r.Deadline > now
 		r.afterLoss = true // That host no longer tells of sessions that have gone on.
 	}
-	s.former, s.keepUntil = p, max(s.keepUntil, m.age(max(r.deadline, now))+retention(h.brief))
+	s.former, s.keepUntil = p, max(s.keepUntil, m.age(max(r.Deadline, now))+retention(h.brief))
 	s.vouch(p, r.last())
 	m.confirmKnown(s, h.known)
 	if r.last() <= s.have {
@@ -98,7 +100,7 @@ func (m *Mailbox) takeLeft(p *peer, h *runHeader, r *inRun) bool {
 			m.waitAtMost(r, now+resendGrace)
 		}
 	} else {
-		r.missing, r.deadline = false, now
+		r.missing, r.Deadline = false, now
 	}
 	m.appendRun(p, r)
 	return true

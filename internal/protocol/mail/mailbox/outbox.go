@@ -9,6 +9,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/credit"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/expiry"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
@@ -20,13 +23,13 @@ type outbox struct {
 	list    []*outLane // the same, in an order that does not vary
 	streams map[Stream]*outStream
 	senders map[AgentID]*sender
-	held    account
+	held    room.Account
 	sweepAt time.Duration
 }
 
 // sender is one agent's part of the outbox.
 type sender struct {
-	held account
+	held room.Account
 	last *outRun
 }
 
@@ -39,8 +42,8 @@ type outLane struct {
 	pair
 	peer    *peer // nil while the receiver is not in the manifest
 	sender  *sender
-	held    account
-	charged accounts
+	held    room.Account
+	charged room.Accounts
 	streams []*outStream
 	// session is the one for batches that the host numbers. Each incarnation draws its own,
 	// because it cannot know how far an earlier one counted.
@@ -55,7 +58,7 @@ type outLane struct {
 	begun int
 	// place is its own in peer.turns, and grows with each byte that it sends.
 	place  int
-	credit credit
+	credit credit.Credit
 	// paused waits for the receiver's host to have room, and resume is the answer owed when it has.
 	paused, resume bool
 	queued, inLine bool // in peer.turns and peer.line
@@ -140,8 +143,8 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 		accepted = s.accepted
 	}
 	r := &outRun{run: run{
-		first: b.First, payloads: b.Payloads, size: len(b.Payloads.data) + runOverhead,
-		takenAt: now, deadline: now + b.Expiry, prompt: b.Prompt, lone: lane.sender.idle(now),
+		first: b.First, payloads: b.Payloads, size: len(b.Payloads.data) + room.RunOverhead,
+		takenAt: now, Expiry: expiry.At(now + b.Expiry), prompt: b.Prompt, lone: lane.sender.idle(now),
 		ahead: b.FirstTry && !b.Prompt, mayRepeat: again, origin: origin{life: m.lifeOf(b.From)},
 	}}
 	if s != nil && b.NoLateRepeats {
@@ -172,7 +175,9 @@ func (m *Mailbox) Send(b Batch) (stream Stream, first uint64, err error) {
 	}
 	if s == nil {
 		s = m.outStream(b.Stream)
-		s.consumed = Mark{}.Miss(min(b.Consumed, r.first-1)) // The receiver is owed no gap for these, though all have forgotten them.
+	}
+	if consumed := min(b.Consumed, r.first-1); consumed > accepted && len(s.runs) == 0 {
+		s.consumed = s.consumed.Miss(consumed) // The receiver is owed no gap for these, though all have forgotten them.
 	}
 	s.brief = s.brief && b.NoLateRepeats
 	r.trim(accepted)
@@ -194,7 +199,7 @@ func (s *outStream) closed() bool {
 // number gives a batch without a session the next numbers of the lane's own.
 func (m *Mailbox) number(lane *outLane, b *Batch) {
 	b.Session, b.First, b.Skip = lane.session, 1, 0
-	if s := m.out.streams[b.Stream]; s != nil && len(s.outcomes) < m.Limits.maxOutcomes() {
+	if s := m.out.streams[b.Stream]; s != nil && len(s.outcomes) < m.Limits.MaxOutcomes() {
 		b.First += s.accepted
 		return
 	}
@@ -208,7 +213,7 @@ func (m *Mailbox) take(s *outStream, r *outRun) {
 	lane := s.lane
 	lane.sender.last = r
 	m.enqueue(s, r)
-	lane.peer.noteLifetime(r.deadline-r.takenAt, r.takenAt)
+	lane.peer.noteLifetime(r.Deadline-r.takenAt, r.takenAt)
 	r.ahead = r.ahead && m.mayGoAhead(r)
 	if m.saveRun(r, !r.ahead); r.lone {
 		m.unsaved.restUntil = 0
@@ -250,9 +255,9 @@ func (m *Mailbox) room(lane *outLane, r *outRun) error {
 	if err := m.env.Disk.Err(); err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
-	if !m.Limits.fitsRun(lane.charged, r.size, m.agents) {
+	if !m.Limits.FitsRun(lane.charged, r.size, m.agents) {
 		return fmt.Errorf("%w: %d bytes are waiting for this receiver, %d from this sender, and %d in all",
-			ErrFull, lane.held.runs, lane.sender.held.runs, m.out.held.runs)
+			ErrFull, lane.held.Runs, lane.sender.held.Runs, m.out.held.Runs)
 	}
 	return nil
 }
@@ -263,7 +268,7 @@ func (m *Mailbox) outLane(p pair) *outLane {
 		return lane
 	}
 	lane = &outLane{pair: p, sender: core.Entry(m.out.senders, p.From), left: !m.local(p.From)}
-	lane.charged = accounts{&lane.held, &lane.sender.held, &m.out.held}
+	lane.charged = room.Charged(&lane.held, &lane.sender.held, &m.out.held)
 	m.out.lanes[p] = lane
 	m.out.list = append(m.out.list, lane)
 	lane.moveTo(m.peerOf(p.To))
@@ -276,7 +281,7 @@ func (m *Mailbox) outStream(key Stream) *outStream {
 		s = &outStream{Stream: key, lane: m.outLane(key.pair()), brief: true}
 		m.out.streams[key] = s
 		s.lane.streams = append(s.lane.streams, s)
-		s.lane.charged.addSessions(sessionBytes)
+		s.lane.charged.AddSessions(room.SessionBytes)
 	}
 	return s
 }
@@ -289,13 +294,14 @@ func (m *Mailbox) enqueue(s *outStream, r *outRun) {
 
 func (m *Mailbox) charge(s *outStream, r *outRun) {
 	r.stream, s.accepted = s, max(s.accepted, r.last())
-	s.keepUntil = max(s.keepUntil, m.age(r.deadline)+retention(s.brief))
-	s.lane.charged.addRuns(r.size)
-	m.expiry.By(r.deadline)
+	s.keepUntil = max(s.keepUntil, m.age(r.Deadline)+retention(s.brief))
+	s.lane.charged.AddRuns(r.size)
+	m.expiry.By(r.Deadline)
 }
 
+// hasMore lets word of a save go alone only once all before it has arrived. A relay may pass just small packets, and would then seem to work.
 func (l *outLane) hasMore() bool {
-	return l.written || !l.paused && (len(l.unsent) > 0 && l.mayLeave(l.unsent[0]) || l.rest != nil || l.resume || l.saysFarewell())
+	return l.written && l.credit.Flying <= 0 || !l.paused && (len(l.unsent) > 0 && l.mayLeave(l.unsent[0]) || l.rest != nil || l.resume || l.saysFarewell())
 }
 
 func (l *outLane) saysFarewell() bool {
@@ -327,9 +333,9 @@ func (l *outLane) moveTo(p *peer) {
 			r.mayRepeat = r.mayRepeat || r.sentTo != 0
 		}
 	}
-	l.peer, l.queued, l.inLine, l.farewell, l.place, l.credit = p, false, false, false, 0, credit{}
+	l.peer, l.queued, l.inLine, l.farewell, l.place, l.credit = p, false, false, false, 0, credit.Credit{}
 	if p != nil {
-		p.lanes, l.credit.at, l.credit.behindFrom = append(p.lanes, l), p.m.env.Now(), p.m.env.Now()
+		p.lanes, l.credit = append(p.lanes, l), credit.New(p.m.env.Now())
 		l.reopen()
 	}
 }
@@ -382,7 +388,7 @@ func (s *outStream) latestDeadline(m *Mailbox) time.Duration {
 func (s *outStream) unheld(latest time.Duration) (runs []*outRun) {
 	known := slices.DeleteFunc(slices.Clone(s.runs), func(r *outRun) bool { return r.blank > 0 && !r.lost })
 	gap := func(place, first, before uint64, deadline time.Duration) *outRun {
-		return &outRun{run: run{place: place, first: first, blank: before - first, deadline: deadline, byWall: deadline != 0, mayRepeat: s.restored}, stream: s}
+		return &outRun{run: run{place: place, first: first, blank: before - first, Expiry: expiry.At(deadline), byWall: deadline != 0, mayRepeat: s.restored}, stream: s}
 	}
 	for _, o := range s.outcomes {
 		if o.last > s.consumed.Sequence {
@@ -469,8 +475,8 @@ func (m *Mailbox) finishRun(r *outRun) bool {
 		if missed {
 			state = Undeliverable
 			// Only a host that makes gaps up can split runs this finely. They are left to expire.
-			madeUp := last < r.last() && len(s.outcomes) > 2*m.Limits.maxOutcomes()
-			if madeUp || now < r.deadline && r.deadline <= now+channel.MaxTransit {
+			madeUp := last < r.last() && len(s.outcomes) > 2*m.Limits.MaxOutcomes()
+			if madeUp || now < r.Deadline && r.Deadline <= now+channel.MaxTransit {
 				return false
 			}
 		}
@@ -485,13 +491,13 @@ func (m *Mailbox) finishRun(r *outRun) bool {
 }
 
 func (m *Mailbox) releaseOut(r *outRun) {
-	r.stream.lane.charged.addRuns(-r.size)
+	r.stream.lane.charged.AddRuns(-r.size)
 	m.release(&r.run, &rows.Out)
 }
 
 func (m *Mailbox) expireOut(passed func(*outRun) bool) {
 	for _, lane := range m.out.list {
-		if lane.held.runs == 0 {
+		if lane.held.Runs == 0 {
 			continue
 		}
 		for _, s := range lane.streams {

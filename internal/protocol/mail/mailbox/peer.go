@@ -9,6 +9,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/credit"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
@@ -50,7 +52,7 @@ type peer struct {
 	line []*outLane
 
 	// As the receiver's host.
-	held     account
+	held     room.Account
 	statuses []*inStream
 	blocked  map[pair]*block
 	waiting  []*block // those that have not been told of room, oldest first
@@ -85,7 +87,7 @@ func (p *peer) Reset() {
 	p.pieces, p.pulse, p.begun, p.taken = pieces{}, pulse{}, 0, nil
 	p.epoch, p.lives, p.toldLives, p.toldAll = p.epoch+1, nil, 0, false
 	for _, lane := range p.lanes {
-		lane.rest, lane.credit = nil, credit{}
+		lane.rest, lane.credit = nil, credit.Credit{}
 		lane.restart()
 	}
 	for _, lane := range p.m.in.list {
@@ -105,7 +107,7 @@ func (p *peer) Reset() {
 
 // Leads implements channel.End.
 func (p *peer) Leads() bool {
-	return slices.ContainsFunc(p.lanes, func(l *outLane) bool { return l.held.runs > 0 })
+	return slices.ContainsFunc(p.lanes, func(l *outLane) bool { return l.held.Runs > 0 })
 }
 
 // Lifetime implements channel.End.
@@ -118,6 +120,7 @@ func (p *peer) noteLifetime(lifetime, now time.Duration) {
 
 // Pending implements channel.End. Statuses can wait for the answers that are due.
 func (p *peer) Pending() bool {
+	p.collect(p.m.env.Now())
 	return len(p.rewinds) > 0 || slices.ContainsFunc(p.turns, (*outLane).hasMore) || !p.due && len(p.statuses)+len(p.early)+len(p.owing) > 0
 }
 
@@ -159,7 +162,7 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 		lane.fade(now)
 		p.fillLane(w, lane, size)
 		p.clock, lane.place = lane.place, lane.place+len(*w)-before
-		p.taken, lane.credit.flying = append(p.taken, taken{lane, segment, len(*w) - before}), lane.credit.flying+len(*w)-before
+		p.taken, lane.credit.Flying = append(p.taken, taken{lane, segment, len(*w) - before}), lane.credit.Flying+len(*w)-before
 	}
 }
 
@@ -211,18 +214,18 @@ func (p *peer) tellLives(w *wire.Writer, all bool) bool {
 // fillRun puts a gap in the place of a run that has expired. No later run may pass it unannounced, since a restart can bring it back to life.
 func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 	now := p.m.env.Now()
-	p.m.redate(&r.run, now)
+	p.m.calendar.Redate(&r.Expiry, now)
 	s, record := r.stream, r.run
 	if r.done && r.blank == 0 {
 		return
 	}
 	present, retaken := r.life == p.m.lifeOf(s.From), r.retaken >= r.last()
-	lifetime := min(r.deadline-r.takenAt, longLifetime)
+	lifetime := min(r.Deadline-r.takenAt, longLifetime)
 	if r.owed && lifetime == longLifetime {
-		lifetime = r.deadline - r.takenAt + lifetimeUnit
+		lifetime = r.Deadline - r.takenAt + lifetimeUnit
 	}
 	switch r.owed = false; {
-	case record.deadline <= now || r.done || r.blank > 0 && !r.lost:
+	case record.Deadline <= now || r.done || r.blank > 0 && !r.lost:
 		record.makeBlank()
 		record.lost, record.byWall = false, r.id == 0 && r.byWall
 	case p.m.leftBehind(r) && retaken:
@@ -395,10 +398,10 @@ func (p *peer) maySend(agents pair) bool {
 
 func (p *peer) receiveRun(h *runHeader, r run) error {
 	agents := h.stream.pair()
-	sent := sentFor{p.spell(), r.deadline}
-	r.deadline = min(p.channel.Local(r.deadline), p.m.env.Now()+MaxExpiry)
+	sent := sentFor{p.spell(), r.Deadline}
+	r.Deadline = min(p.channel.Local(r.Deadline), p.m.env.Now()+MaxExpiry)
 	allowed := p.maySend(agents)
-	waits := allowed && p.m.awaitsFormer(agents, r.deadline)
+	waits := allowed && p.m.awaitsFormer(agents, r.Deadline)
 	if p.blocked[agents] != nil {
 		return nil
 	}
@@ -478,5 +481,5 @@ func (p *peer) hasRoomAgain(b *block) bool {
 		return false
 	}
 	s := m.admit(p, b.stream, MaxSequence)
-	return s != nil && (s.hasRoom(p, b.size+m.Limits.readyBytes()) || s.lane.box.held.runs == 0 && s.lane.box.reader != nil && s.hasRoom(p, b.size))
+	return s != nil && (s.hasRoom(p, b.size+m.Limits.ReadyBytes()) || s.lane.box.held.Runs == 0 && s.lane.box.reader != nil && s.hasRoom(p, b.size))
 }

@@ -32,7 +32,7 @@ func (p *peer) mayBegin(l *outLane) bool {
 	if l.rest != nil || l.resume || l.written || l.saysFarewell() {
 		return true
 	}
-	if l.unsent[0].date != nil && !p.m.knowsTime() {
+	if !l.unsent[0].Sure() && !p.m.calendar.KnowsTime() {
 		return false
 	}
 	size := l.unsent[0].onWire()

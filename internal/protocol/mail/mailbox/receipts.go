@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 )
 
 // outcome is the final state of consecutive messages.
@@ -127,7 +129,7 @@ func (s *outStream) finish(r *outRun, last uint64, state State) {
 		to++
 	}
 	s.outcomes = slices.Replace(s.outcomes, from, to, o)
-	s.lane.charged.addSessions((len(s.outcomes) - before) * outcomeBytes)
+	s.lane.charged.AddSessions((len(s.outcomes) - before) * room.OutcomeBytes)
 }
 
 // tell has the stream's port hear of runs that have become queued or acknowledged.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/expiry"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
@@ -91,9 +93,9 @@ type run struct {
 	// buffer holds the payloads, and is used again once the run is done.
 	buffer []byte
 	// blank is the number of messages in a run that has lost its payloads, and 0 in any other.
-	blank uint64
-	// Both on Loop.Now's clock.
-	takenAt, deadline time.Duration
+	blank   uint64
+	takenAt time.Duration
+	expiry.Expiry
 	origin
 	// size is what the run counts for. It stays the same while the run is confirmed bit by bit,
 	// because the memory does.
@@ -113,8 +115,6 @@ type run struct {
 	afterLoss bool
 	// eraless is for a row of format version 1 or 2, whose life tells nothing of moves.
 	eraless bool
-	// date is set only for a run from the disk, until its deadline is sure.
-	date *dated
 }
 
 func (r *run) last() uint64 { return r.first + uint64(r.payloads.count) + r.blank - 1 }
@@ -147,7 +147,7 @@ func (r *run) cut(first, last uint64) {
 	} else {
 		r.payloads = r.payloads.keep(int(count))
 	}
-	r.size = len(r.payloads.data) + runOverhead
+	r.size = len(r.payloads.data) + room.RunOverhead
 }
 
 func (p pair) put(w *wire.Writer) {
@@ -201,7 +201,7 @@ func putRun(w *wire.Writer, h runHeader, r *run) {
 		w.Uint(bit(h.brief, flagBrief) | bit(r.prompt, flagPrompt) | bit(r.lone, flagLone) | bit(!h.present, flagEarlierLife) |
 			bit(r.blank > 0, flagBlank) | bit(r.mayRepeat, flagMayRepeat) | bit(r.ahead, flagAhead) | bit(h.left, flagLeft) |
 			bit(r.lost, flagLost) | bit(h.retaken, flagRetaken) | bit(r.byWall, flagByWall) | bit(r.afterLoss, flagAfterLoss))
-		rows.PutMillis(w, r.deadline)
+		rows.PutMillis(w, r.Deadline)
 		w.Count(int(max(h.lifetime, 0) / lifetimeUnit))
 		w.Uint(r.first)
 		w.Count(r.payloads.count)
@@ -230,11 +230,11 @@ func readRun(r *wire.Reader) (runHeader, run) {
 	flags, deadline, lifetime := r.Uint(), rows.ReadMillis(r), time.Duration(min(r.Uint(), math.MaxUint32))*lifetimeUnit
 	has := func(flag uint64) bool { return flags&flag != 0 }
 	messages := run{
-		first: rows.ReadNumber(r), payloads: readPayloads(r, r.Count(MaxMessages)), deadline: deadline,
+		first: rows.ReadNumber(r), payloads: readPayloads(r, r.Count(MaxMessages)), Expiry: expiry.At(deadline),
 		prompt: has(flagPrompt), lone: has(flagLone), mayRepeat: has(flagMayRepeat), lost: has(flagLost) && has(flagBlank),
 		byWall: has(flagByWall), afterLoss: has(flagAfterLoss), ahead: has(flagAhead),
 	}
-	messages.size = len(messages.payloads.data) + runOverhead
+	messages.size = len(messages.payloads.data) + room.RunOverhead
 	if has(flagBlank) {
 		messages.blank = max(rows.ReadNumber(r)+1, messages.first) - messages.first
 	}

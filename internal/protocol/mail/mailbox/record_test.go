@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/expiry"
 )
 
 func TestRecordsMatchTheirPage(t *testing.T) {
@@ -22,7 +23,7 @@ func TestRecordsMatchTheirPage(t *testing.T) {
 	}
 	var messages, told wire.Writer
 	stream, known := Stream{From: 1, To: 2, Session: 3}, Mark{Sequence: 6, Gaps: []mark.Range{{First: 4, Last: 5}}}
-	putRun(&messages, runHeader{stream: stream, known: known, settled: 6, brief: true, lifetime: time.Second, present: true}, &run{first: 7, payloads: payloads, deadline: time.Second})
+	putRun(&messages, runHeader{stream: stream, known: known, settled: 6, brief: true, lifetime: time.Second, present: true}, &run{first: 7, payloads: payloads, Expiry: expiry.At(time.Second)})
 	putStatus(&told, stream, status{synced: 8, held: []mark.Range{{First: 7, Last: 8}}, consumed: known})
 	for _, record := range [][]byte{messages, told} {
 		if !strings.Contains(string(page), hex.EncodeToString(record)) {

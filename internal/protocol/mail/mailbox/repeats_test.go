@@ -88,3 +88,29 @@ func TestMovedSendersRepeatIsNotTakenForLaterThanWhatFollowedIt(t *testing.T) {
 	k.pollFor(mesh, 20*time.Second)
 	k.wantTexts(t, "hello", "open", "close")
 }
+
+// The receiver keeps no cursor, and both hosts forget that it consumed "open". A blackout of busy hosts does that too.
+func TestSkipOverForgottenMessagesMakesNoUnmarkedGap(t *testing.T) {
+	for consumed, want := range map[uint64][]string{0: {"gap?", "^close"}, 2: {"^close"}} {
+		for _, pause := range []time.Duration{0, 5 * time.Second} {
+			mesh := newCrowd()
+			a, c := mesh.Host("a"), mesh.Host("c")
+			read(mesh, c, here)
+			mustPost(t, a, toHere(1), 1, "hello")
+			mesh.Run(5 * time.Second)
+			disks := []*sim.Disk{a.Disk.Copy(), c.Disk.Copy()}
+			mustPost(t, a, toHere(1), 2, "open")
+			mesh.Run(time.Second)
+			restart(a, disks[0])
+			restart(c, disks[1])
+			r := read(mesh, c, here)
+			mesh.Run(pause)
+			payloads, _ := mailbox.Pack([][]byte{[]byte("close")})
+			a.Do(func(n *node.Node) {
+				_, _, _ = n.Mailbox.Send(mailbox.Batch{Stream: toHere(1), First: 3, Skip: 2, Consumed: consumed, Payloads: payloads, Expiry: long})
+			})
+			mesh.Run(5 * time.Second)
+			r.wantMarks(t, want...)
+		}
+	}
+}

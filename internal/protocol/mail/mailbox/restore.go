@@ -8,25 +8,27 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/expiry"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/oldrows"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
 // restore reads the disk. A row that does not decode is dropped, like one that was lost.
 func (m *Mailbox) restore() {
 	m.countAgents()
-	m.starting, m.graceEnds = true, m.env.Now()+startGrace
+	m.starting = true
 	damaged := oldrows.Convert(m.env)
 	age := rows.ReadAge(m.env.Disk)
 	if m.ageAtStart = age.Ran; age.Wall != 0 {
 		m.wasDown = max(m.env.Wall().Sub(time.UnixMilli(age.Wall))-m.env.Now(), 0)
 	}
-	m.restoreStarts()
+	m.calendar.Open(startGrace)
 	rows.Scan(m.env.Disk, rows.Out.Streams, m.restoreOutStream)
 	m.restoreEntries(rows.Out, m.restoreOutRun)
 	rows.Scan(m.env.Disk, rows.In.Streams, m.restoreInStream)
 	m.listMended = m.restoreEntries(rows.In, m.restoreInRun)
-	m.forgetStarts()
+	m.calendar.ForgetStarts()
 	for _, lane := range m.out.list {
 		for _, s := range lane.streams {
 			slices.SortFunc(s.runs, func(a, b *outRun) int { return cmp.Compare(a.first, b.first) })
@@ -101,10 +103,10 @@ func (m *Mailbox) runOf(e *rows.Entry) run {
 		mayRepeat: true, eraless: e.Flags&rows.Eraless != 0, afterLoss: e.Flags&rows.AfterLoss != 0,
 	}
 	if len(e.Payloads) > 0 {
-		r.blank, r.payloads, r.size = 0, Payloads{int(r.blank), e.Payloads}, len(e.Payloads)+runOverhead
+		r.blank, r.payloads, r.size = 0, Payloads{int(r.blank), e.Payloads}, len(e.Payloads)+room.RunOverhead
 	}
-	m.restoreDeadline(&r, e.Deadline)
-	r.byWall, m.lastID = r.date != nil || e.Flags&rows.ByWall != 0, max(m.lastID, e.Place)
+	m.calendar.Restore(&r.Expiry, e.Deadline)
+	r.byWall, m.lastID = !r.Sure() || e.Flags&rows.ByWall != 0, max(m.lastID, e.Place)
 	return r
 }
 
@@ -123,7 +125,7 @@ func (m *Mailbox) restoreOutStream(key, r *wire.Reader) bool {
 		}
 		s.outcomes, m.lastID = append(s.outcomes, outcome{o.First, o.Last, state, row.KeepUntil, o.Place}), max(m.lastID, o.Place)
 	}
-	s.lane.charged.addSessions(len(s.outcomes) * outcomeBytes)
+	s.lane.charged.AddSessions(len(s.outcomes) * room.OutcomeBytes)
 	return true
 }
 
@@ -141,11 +143,10 @@ func (m *Mailbox) restoreOutRun(e *rows.Entry, stored run) bool {
 		}
 	}
 	m.keepLife(stored.life)
-	// This process took it, and so has not been down since. Its clock may have been wrong all along, with no neighbour to say so.
-	if tag, tagged := mark.LifeTag(stored.life); tagged && m.lives.OfThisProcess(tag) && stored.date != nil && !stored.date.Heard {
-		stored.deadline, stored.date = min(stored.deadline, m.env.Now()+time.UnixMilli(stored.date.Own).Sub(m.env.Wall())), nil
+	if tag, tagged := mark.LifeTag(stored.life); tagged && m.lives.OfThisProcess(tag) {
+		m.calendar.NeverDown(&stored.Expiry)
 	}
-	stored.size = max(stored.size, runOverhead)
+	stored.size = max(stored.size, room.RunOverhead)
 	m.enqueue(s, &outRun{run: stored, synced: true, held: min(s.acknowledged, stored.last())})
 	return true
 }
@@ -181,7 +182,7 @@ func (m *Mailbox) restoreCopiedStream(key, r *wire.Reader) bool {
 
 func (m *Mailbox) restoreStream(stream Stream, row rows.Had) *inStream {
 	s := m.addInStream(stream, m.ownerOf(stream))
-	s.charged.addSessions(gapsCost(row.Consumed))
+	s.charged.AddSessions(gapsCost(row.Consumed))
 	s.consumed, s.handed, s.have, s.keepUntil = row.Consumed, Mark{Sequence: row.Consumed.Sequence}, row.Consumed.Sequence, max(s.keepUntil, row.KeepUntil)
 	s.overstay = s.keepUntil - row.KeepUntil + min(m.wasDown, row.KeepUntil)
 	s.setListed(row.Listed)
@@ -191,22 +192,22 @@ func (m *Mailbox) restoreStream(stream Stream, row rows.Had) *inStream {
 }
 
 // ownerOf returns who pays for a stream that was read from the disk.
-func (m *Mailbox) ownerOf(s Stream) *account {
+func (m *Mailbox) ownerOf(s Stream) *room.Account {
 	if p := m.peerOf(s.From); p != nil {
 		return &p.held
 	}
-	return &account{}
+	return &room.Account{}
 }
 
 func (m *Mailbox) restoreInRun(e *rows.Entry, stored run) bool {
 	s := m.in.streams[Stream(e.Stream)]
 	if s == nil {
-		s = m.restoreStream(Stream(e.Stream), rows.Had{KeepUntil: m.age(stored.deadline) + RepeatWithin, Listed: true})
+		s = m.restoreStream(Stream(e.Stream), rows.Had{KeepUntil: m.age(stored.Deadline) + RepeatWithin, Listed: true})
 		if e.First > 1 { // Its own row is lost, so nothing says that the numbers before this are gaps.
-			s.runs = []*inRun{{run: run{place: e.Place, first: 1, blank: e.First - 1, deadline: stored.deadline, mayRepeat: true}, missing: true}}
+			s.runs = []*inRun{{run: run{place: e.Place, first: 1, blank: e.First - 1, Expiry: expiry.At(stored.Deadline), mayRepeat: true}, missing: true}}
 		}
 	}
-	r := &inRun{run: stored, stream: s, since: e.Since, key: e.Sender, missing: stored.lost, synced: !stored.lost, restored: stored.date != nil}
+	r := &inRun{run: stored, stream: s, since: e.Since, key: e.Sender, missing: stored.lost, synced: !stored.lost, restored: !stored.Sure()}
 	r.unplaced = e.Flags&rows.Unplaced != 0
 	r.doubtful, r.cleared = r.unplaced || m.doubtsOrder(r), !r.missing && r.place < s.lane.passedAt
 	if s.runs = append(s.runs, r); r.missing { // It moves to its stream's row.
@@ -239,6 +240,6 @@ func (m *Mailbox) arrange(s *inStream) {
 		s.lane.notePlace(r)
 		r.charge(m, r.size)
 		s.setListed(true)
-		m.expiry.By(r.deadline)
+		m.expiry.By(r.Deadline)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
@@ -37,10 +38,10 @@ func (m *Mailbox) roomForReceipts(lane *outLane, s *outStream, b *Batch) error {
 	}
 	before, age := len(s.outcomes), m.age(m.env.Now())
 	s.outcomes = slices.DeleteFunc(s.outcomes, func(o outcome) bool {
-		return o.keepUntil <= age || before >= m.Limits.maxOutcomes() && o.first >= b.First-b.Skip && o.last < b.First
+		return o.keepUntil <= age || before >= m.Limits.MaxOutcomes() && o.first >= b.First-b.Skip && o.last < b.First
 	})
-	lane.charged.addSessions((len(s.outcomes) - before) * outcomeBytes)
-	if len(s.outcomes) >= m.Limits.maxOutcomes() || !m.Limits.fitsSession(lane.charged, outcomeBytes, m.agents) {
+	lane.charged.AddSessions((len(s.outcomes) - before) * room.OutcomeBytes)
+	if len(s.outcomes) >= m.Limits.MaxOutcomes() || !m.Limits.FitsSession(lane.charged, room.OutcomeBytes, m.agents) {
 		return fmt.Errorf("%w: it must remember %d different receipts of this session; count finished messages in skip, or start another",
 			ErrFull, len(s.outcomes))
 	}
@@ -50,8 +51,8 @@ func (m *Mailbox) roomForReceipts(lane *outLane, s *outStream, b *Batch) error {
 // roomForSession says why a session that the outbox does not know is refused. The outbox may have lost it, so the
 // receiver's host is asked. If that knows the session, a repeat needs no new place in the cursor, and the next is taken.
 func (m *Mailbox) roomForSession(lane *outLane, key Stream) error {
-	full := len(lane.streams) >= m.Limits.pairSessions() || m.env.Now() < lane.fullUntil
-	if m.Limits.fitsSession(lane.charged, sessionBytes, m.agents) && (!full || m.local(key.To) && m.in.streams[key] != nil) {
+	full := len(lane.streams) >= m.Limits.PairSessions() || m.env.Now() < lane.fullUntil
+	if m.Limits.FitsSession(lane.charged, room.SessionBytes, m.agents) && (!full || m.local(key.To) && m.in.streams[key] != nil) {
 		return nil
 	}
 	lane.queries++
@@ -63,7 +64,7 @@ func (m *Mailbox) roomForSession(lane *outLane, key Stream) error {
 func (p *peer) tellRoom(key Stream, known bool) {
 	m, fullFor := p.m, time.Duration(0)
 	m.sweepIn()
-	if lane := m.inLane(key.pair()); m.Limits.crowded(lane) {
+	if lane := m.inLane(key.pair()); m.Limits.Crowded(lane.listed, lane.box.listed) {
 		fullFor = MaxExpiry + RepeatWithin
 		sweeps := m.env.Disk.Err() == nil // A session goes only once its confirm is on the disk.
 		for _, s := range lane.streams {
@@ -80,7 +81,7 @@ func (p *peer) tellRoom(key Stream, known bool) {
 
 func (m *Mailbox) takeRoom(lane *outLane, key Stream, known bool, fullFor time.Duration) {
 	lane.fullUntil = m.env.Now() + fullFor
-	if known && lane.queries > 0 && m.Limits.fitsSession(lane.charged, sessionBytes, m.agents) {
+	if known && lane.queries > 0 && m.Limits.FitsSession(lane.charged, room.SessionBytes, m.agents) {
 		s := m.outStream(key)
 		s.keepUntil = max(s.keepUntil, m.age(m.env.Now())+markMargin)
 	}
@@ -92,14 +93,6 @@ func (m *Mailbox) local(agent AgentID) bool {
 	return ok && host == m.env.Self
 }
 
-// spare returns how many of a pair's sessions are worth forgetting.
-func (l Limits) spare(sessions int, all account) int {
-	if all.sessions > l.BoxBytes/4 {
-		return sessions
-	}
-	return sessions - l.Kept
-}
-
 func (m *Mailbox) sweepOut() {
 	now := m.env.Now()
 	if now < m.out.sweepAt {
@@ -107,7 +100,7 @@ func (m *Mailbox) sweepOut() {
 	}
 	m.out.sweepAt = now + sweepEvery
 	m.out.list = slices.DeleteFunc(m.out.list, func(lane *outLane) bool {
-		excess := m.Limits.spare(len(lane.streams), m.out.held)
+		excess := m.Limits.Spare(len(lane.streams), m.out.held)
 		lane.streams = slices.DeleteFunc(lane.streams, func(s *outStream) bool {
 			if excess <= 0 || m.owesGaps(s) || len(s.runs) > 0 || s.keepUntil > m.age(now) {
 				return false
@@ -127,7 +120,7 @@ func (m *Mailbox) sweepOut() {
 
 func (m *Mailbox) forgetOut(s *outStream) {
 	delete(m.out.streams, s.Stream)
-	s.lane.charged.addSessions(-sessionBytes - len(s.outcomes)*outcomeBytes)
+	s.lane.charged.AddSessions(-room.SessionBytes - len(s.outcomes)*room.OutcomeBytes)
 	m.saveOut(s)
 }
 
@@ -145,8 +138,8 @@ func (m *Mailbox) sweepIn() {
 	m.in.sweepAt = now + sweepEvery
 	var unsynced []*inStream
 	for _, lane := range m.in.list {
-		excess := m.Limits.spare(len(lane.streams), m.in.held)
-		if m.Limits.crowded(lane) {
+		excess := m.Limits.Spare(len(lane.streams), m.in.held)
+		if m.Limits.Crowded(lane.listed, lane.box.listed) {
 			excess = len(lane.streams)
 		}
 		lane.streams = slices.DeleteFunc(lane.streams, func(s *inStream) bool {
@@ -166,7 +159,7 @@ func (m *Mailbox) sweepIn() {
 				return false
 			}
 			delete(m.in.streams, s.Stream)
-			s.charged.addSessions(-sessionBytes - gapsCost(s.consumed))
+			s.charged.AddSessions(-room.SessionBytes - gapsCost(s.consumed))
 			m.saveIn(s)
 			return true
 		})
@@ -208,7 +201,7 @@ func (s *inStream) setListed(listed bool) {
 // dropFromCursor tells the agent's reader, or its next, that it need not keep its place in s.
 func (m *Mailbox) dropFromCursor(s *inStream) {
 	b := s.lane.box
-	if !s.forgetDue && len(b.forget) < m.Limits.cursorEntries() { // The agent presents any others again.
+	if !s.forgetDue && len(b.forget) < m.Limits.CursorEntries() { // The agent presents any others again.
 		s.forgetDue = true
 		b.forget = append(b.forget, s)
 	}

@@ -12,12 +12,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-var tiny = mailbox.Limits{BoxBytes: 64 << 10, Kept: 2}
+var tiny = room.Limits{BoxBytes: 64 << 10, Kept: 2}
 
 func newTinyPair(seed uint64) (mesh *sim.Mesh, a, b *sim.Host) {
 	mesh = sim.New(sim.Options{Body: sim.Layout("a-b"), Seed: seed, Build: func(env *core.Env) *node.Node {

@@ -94,7 +94,7 @@ type Entry struct {
 // Flags are those of an Entry.
 type Flags = uint64
 
-// An entry may be Missing, and so no gap yet, and then Unplaced: it goes to the end of the queue if it comes again.
+// An entry may be Missing, and so no gap yet, and Unplaced: damage has left only a guess of its place.
 // One from format version 1 or 2 is Eraless. ByWall says that its deadline has been worked out from wall clocks,
 // and AfterLoss that damage may have taken every trace of an earlier one.
 const (

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 )
 
@@ -23,7 +24,7 @@ const lateAllowance = time.Second
 const nobody core.HostID = 1 << 10
 
 // smallTables overflow within a schedule.
-var smallTables = mailbox.Limits{BoxBytes: 64 << 10, Kept: 2}
+var smallTables = room.Limits{BoxBytes: 64 << 10, Kept: 2}
 
 // post is the agents that send and receive messages by the plain calls, and the check of M1 and M2.
 // A sender has no session, or a new one for each message, which it sends again if its host has no receipt for it.
