@@ -82,7 +82,8 @@ A flow of 50 kB/s over four links of 100 kB/s was cut for 16 s in the simulator,
 | An outage neither ages a backlog nor fades the usual rate | refused, at 63 kB/s |
 | No refusal for a quarter of the outage, up to 2 s | refused. The path carried 20 kB/s for 7 s: its whole window crossed as one frame, and four hops of that looked like a queue |
 | Such a window grows by 4 kB | 80 kB/s after 6 s, but the measured rate lags, and one message is refused |
-| No refusal for half of the outage, up to 8 s | nothing is refused |
+| No refusal for half of the outage, up to 8 s | nothing is refused on three seeds. On a later build, 8 of 40 seeds had a refusal: small tries made the path seem quicker than it is, and the window took 9 s to open |
+| A path that fell silent with no queue on it gets half of its window back at its first quick answer | none of those 40 |
 
 Under true overload, those seconds now take messages that expire. Both ends are told.
 

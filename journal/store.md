@@ -29,3 +29,19 @@ its salt in the same commit. The price is that one sync in each 2 MiB waits for 
 **Damage.** bbolt has no checksums, and meets a bad page with a panic or a fault. Each row therefore carries a CRC, every
 access runs under `recover`, and a file that fails is set aside, never deleted. That is safe only because the protocol
 already treats every disk as possibly old.
+
+## What one sync costs
+
+`BenchmarkLoneSync` saves 600 bytes every 15 ms on one thread, on a busy virtual machine. Its own sleep and the hand-over take 179 µs of processor time.
+
+| Each by itself | µs |
+| --- | --: |
+| As it is | 481 |
+| No note of the log's end, so two pages in place of three | 466 |
+| No check that the files are still there | 431 |
+
+Both guard against a silent loss, so both stay. By a profile, `fdatasync` is a quarter of the whole, and Go's monitor thread a fifth: any blocking call wakes it, and it then polls every 20 µs.
+The log already overwrites blocks that it has, so no sync changes metadata after its first lap. What is left to gain is fewer syncs.
+
+**Pages.** The log grew by writes of 64 KiB, and was read whole at a start. Linux then cached it in large pieces, and charged each sync for a whole one: 65,536 bytes against 4,260 in a bare loop.
+It now grows a page at a time, and drops its cache after the start. That mends the kernel's count. We did not measure whether the device gets less.

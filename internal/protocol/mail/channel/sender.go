@@ -268,6 +268,9 @@ func (c *Channel) checkTimeouts(now time.Duration) (next time.Duration) {
 
 // giveUp has a way's segments sent again by another.
 func (c *Channel) giveUp(w *way, now time.Duration) {
+	if w.queued == 0 {
+		w.former = max(w.former, w.window)
+	}
 	w.silent, w.shunnedUntil, w.window = true, now+memory, min(w.window, firstWindow)
 	if slices.Equal(w.path, c.in.back) {
 		c.in.back = nil

@@ -28,6 +28,8 @@ type way struct {
 	path core.Path
 	// window bounds flying, the cost of the segments that are neither acknowledged nor taken for lost.
 	window, flying int
+	// former is the window at which it fell silent with no queue on it, until it next answers without one.
+	former int
 	// acked is the cost of those acknowledged since the last echo.
 	acked int
 	// unechoed holds the latest packets that have no echo yet.
@@ -147,5 +149,6 @@ func (w *way) measure(roundTrip, patience time.Duration, alone bool, now time.Du
 	w.queued, w.heardAt = max(0, roundTrip-min(w.base, patience/2)-ticks(w.path)), now
 	if w.queued == 0 {
 		w.least, w.leastAt = 0, now
+		w.window, w.former = max(w.window, w.former/2), 0 // It was dead, and not full.
 	}
 }

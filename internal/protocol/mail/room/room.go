@@ -48,9 +48,14 @@ const (
 	ownerShare, smallShare = 3, 7
 
 	mostUnheard = 1 << 10
+)
 
-	// RunOverhead and the others are what a run, a session, a range of final receipts and a gap count for, besides payloads.
-	RunOverhead, SessionBytes, OutcomeBytes, GapBytes = 192, 320, 32, 16
+// What a run, a session, a range of final receipts and a gap count for, besides payloads.
+const (
+	RunOverhead  = 192
+	SessionBytes = 320
+	OutcomeBytes = 32
+	GapBytes     = 16
 )
 
 // Account is what a pair, an agent, a host or a whole box holds, in bytes.
