@@ -5,6 +5,7 @@ import (
 	flags "flag"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -53,6 +54,8 @@ type yard struct {
 	// judged counts the controls that have been judged. open and byMesh say where each breaker stood after those, and whether a trip had put it there.
 	judged              int
 	open, byMesh, stuck map[int]bool
+	// excused holds the breakers that may need a person: since their last trip they have been stuck, or their gateway has restarted.
+	excused map[int]bool
 }
 
 func newWholeUtility(t *testing.T) *wholeUtility {
@@ -60,7 +63,7 @@ func newWholeUtility(t *testing.T) *wholeUtility {
 	u.mesh = hosttest.Start(t, tooltest.Must(u.Body(t.TempDir(), slices.Repeat([]string{"127.0.0.1"}, u.Substations))))
 	for i := range u.Substations {
 		path := tooltest.Must(u.WriteGateway(u.mesh.Network, i, u.mesh.Folder(u.Substation(i))))
-		y := &yard{DNP3: u.RTU(i), open: map[int]bool{}, byMesh: map[int]bool{}, stuck: map[int]bool{}}
+		y := &yard{DNP3: u.RTU(i), open: map[int]bool{}, byMesh: map[int]bool{}, stuck: map[int]bool{}, excused: map[int]bool{}}
 		y.machine = &site{bench: &bench{t: t, locks: map[string]*site{}}, booted: time.Now(), path: path}
 		u.yards = append(u.yards, y)
 		u.mesh.AwaitReady(u.Substation(i))
@@ -117,7 +120,7 @@ func (u *wholeUtility) judge() {
 			case closes:
 				y.open[b], y.byMesh[b], u.closes = false, false, u.closes+1
 			default:
-				y.open[b], y.byMesh[b], u.trips = true, true, u.trips+1
+				y.open[b], y.byMesh[b], y.excused[b], u.trips = true, true, false, u.trips+1
 			}
 		}
 	}
@@ -165,8 +168,14 @@ func (u *wholeUtility) strike(draw *rand.Rand) {
 		{"a centre is lost", func() { u.replace(utility.Centres[centre], coin) }},
 		{"a gateway is cut off from the mesh", func() { u.replace(u.Substation(i), false) }},
 		{"all hosts run", func() { u.replace("", false) }},
-		{"a gateway restarts", func() { y.stop(); time.Sleep(time.Duration(draw.IntN(15)) * time.Second); u.startGateway(y) }},
-		{"a breaker sticks or is freed", func() { y.stuck[b] = !y.stuck[b]; y.Stick(b, y.stuck[b]) }},
+		{"a gateway restarts", func() {
+			y.stop()
+			u.judge()
+			y.excused = maps.Clone(y.byMesh)
+			time.Sleep(time.Duration(draw.IntN(15)) * time.Second)
+			u.startGateway(y)
+		}},
+		{"a breaker sticks or is freed", func() { y.stuck[b], y.excused[b] = !y.stuck[b], true; y.Stick(b, y.stuck[b]) }},
 		{"a crew switches", func() { y.Move(b, y.open[b]); y.open[b], y.byMesh[b] = !y.Closed(b), false }},
 		{"the frequency changes", func() { u.setSag(u.sagSince.IsZero() && coin) }},
 		{"a thief proposes", func() { u.forge(centre, coin) }},
@@ -224,7 +233,7 @@ func playRotation(u *wholeUtility, draw *rand.Rand) {
 				paged := slices.ContainsFunc(v.GetFeeders(), func(f *qmeshv1.FeederView) bool {
 					return f.GetName() == u.Feeder(i, b) && f.GetState() == qmeshv1.FeederView_STATE_FAILED_TO_CLOSE
 				})
-				if open && !paged {
+				if open && (!paged || !y.excused[b]) {
 					u.Errorf("%s is forgotten: centre %d shows %v\n%s", u.Feeder(i, b), centre, v, y.machine.logged())
 				} else if open && centre == 0 {
 					left++

@@ -230,3 +230,27 @@ func TestStepFromAFastClockOutranksNoTrueOrder(t *testing.T) {
 	w.wantOff("")
 	w.wantView(1, 0, 0)
 }
+
+func TestFeederThatACrewOpenedAfterItsTurnCountsForNoOrder(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, turn)
+	backup := stored(w.desks[1].Memory)
+	w.run(turn + time.Minute)
+	w.breakers[0].Position = report.Open
+	for _, memory := range []desk.Memory{backup, {}} {
+		w.start(1, memory)
+		w.run(time.Minute)
+		w.wantView(1, 10, 10)
+	}
+}
+
+func TestBreakerThatOpensAfterItWasGivenUpIsNotForgotten(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.breakers[0].stuck = true
+	w.order(0, 10, 0)
+	w.run(5 * time.Second)
+	w.breakers[0].Position = report.Open
+	w.report()
+	w.run(time.Hour)
+	w.wantView(0, 10, 10, "failed to close: f0")
+}

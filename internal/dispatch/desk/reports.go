@@ -142,7 +142,12 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 			t.Released = t.Tripped
 		}
 	}
-	slow := t.Off.IsZero() && now.Sub(t.Tripped) < 2*step.ValidFor
+	// It has closed unseen, and somebody else has opened it since.
+	if closedSince := byStep && o.Slot > t.Slot && o.Wants == report.Closed && o.Stage == report.Done; closedSince && t.Held && !t.Off.After(t.Released) && !t.wanted() {
+		d.end(at, t.Released)
+		t.Held = false
+	}
+	slow := t.Failed != "" && t.Off.IsZero() && now.Sub(t.Tripped) < 2*step.ValidFor
 	if t.isOff() || !t.Held && !slow || !s.knows(t.Slot, t) {
 		return
 	}
@@ -157,15 +162,20 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 	}
 }
 
+// end records a feeder's outage, if it has had one.
+func (d *Desk) end(at int, on time.Time) {
+	if t := d.turn(at); t.isOff() {
+		t.On = on
+		d.Ended = append(d.Ended, d.outage(at))
+	}
+}
+
 func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 	t := d.turn(at)
 	if !t.Held {
 		return
 	}
-	if t.isOff() {
-		t.On = s.moved(t.Off)
-		d.Ended = append(d.Ended, d.outage(at))
-	}
+	d.end(at, s.moved(t.Off))
 	alarmed := s.Alarm != "" && s.Order != nil && s.Order.Slot == t.Slot
 	switch {
 	case !s.knows(t.Changed, t):
