@@ -43,6 +43,7 @@ func newRootCommand() *cobra.Command {
 		newConsoleCommand(),
 		newShedCommand(),
 		newRestoreCommand(),
+		newApproveCommand(),
 		newFeedersCommand(),
 		newOutagesCommand(),
 		newProposeCommand(),

@@ -35,7 +35,7 @@ func newShedCommand() *cobra.Command {
 		Long:  "Order load off. The amount is the whole that is to be off, so it replaces the last order." + orderHelp,
 		Args:  cobra.ExactArgs(2),
 	}
-	o := orderFlags(command)
+	o := orderFlags(command).withStages()
 	command.Flags().DurationVar(&o.rotate, "rotate", 0, "how long each feeder stays off, such as 30m (default: no rotation)")
 	command.Flags().StringArrayVar(&o.request.Groups, "group", nil, "shed only this group; give it once for each")
 	command.RunE = func(_ *cobra.Command, args []string) error {
@@ -43,7 +43,7 @@ func newShedCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%q is no amount of MW, such as 40 or 12.5", args[1])
 		}
-		return o.give(args[0], mw)
+		return o.give(args[0], &mw)
 	}
 	return command
 }
@@ -55,12 +55,25 @@ func newRestoreCommand() *cobra.Command {
 		Long:  "Close the feeders that orders have opened, in stages. To restore a part, order a lower amount with `qmesh shed`." + orderHelp,
 		Args:  cobra.ExactArgs(1),
 	}
-	o := orderFlags(command)
-	command.RunE = func(_ *cobra.Command, args []string) error { return o.give(args[0], 0) }
+	o := orderFlags(command).withStages()
+	command.RunE = func(_ *cobra.Command, args []string) error { return o.give(args[0], new(0.0)) }
 	return command
 }
 
-// ordering is one run of shed or restore.
+func newApproveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "approve AUTHORITY --as DISPATCHER",
+		Short: "Give the order for which another dispatcher has asked",
+		Long:  "Give the order for which another dispatcher has asked, since it is more than that one may order alone." + orderHelp,
+		Args:  cobra.ExactArgs(1),
+	}
+	o := orderFlags(command)
+	o.request.Approve = true
+	command.RunE = func(_ *cobra.Command, args []string) error { return o.give(args[0], nil) }
+	return command
+}
+
+// ordering is one run of shed, restore or approve.
 type ordering struct {
 	*output
 	host          *target
@@ -75,9 +88,14 @@ func orderFlags(command *cobra.Command) *ordering {
 	flags.StringVar(&o.as, "as", "", "the dispatcher's agent")
 	flags.BoolVar(&o.yes, "yes", false, "act without asking")
 	flags.BoolVar(&o.planOnly, "plan", false, "show the plan, and do nothing")
+	command.MarkFlagsMutuallyExclusive("yes", "plan")
+	return o
+}
+
+func (o *ordering) withStages() *ordering {
+	flags := o.command.Flags()
 	flags.Float64Var(&o.request.StageMw, "stage", 0, "how many MW come back at a time (default 10)")
 	flags.DurationVar(&o.stage, "stage-every", 0, "the pause between two stages (default 30s)")
-	command.MarkFlagsMutuallyExclusive("yes", "plan")
 	return o
 }
 
@@ -89,9 +107,9 @@ func wholeSeconds(flag string, d time.Duration, into *uint32) error {
 	return nil
 }
 
-func (o *ordering) give(authority string, mw float64) error {
+func (o *ordering) give(authority string, mw *float64) error {
 	ctx := o.command.Context()
-	o.request.Authority, o.request.Mw = authority, &mw
+	o.request.Authority, o.request.Mw = authority, mw
 	if err := cmp.Or(wholeSeconds("rotate", o.rotate, &o.request.RotateS), wholeSeconds("stage-every", o.stage, &o.request.StageS)); err != nil {
 		return err
 	}
@@ -108,6 +126,9 @@ func (o *ordering) give(authority string, mw float64) error {
 			return errors.Join(inPlainWords(err), errors.New("`qmesh feeders` shows which order stands"))
 		case err != nil:
 			return inPlainWords(err)
+		case answer.Msg.GetSlot() != 0 && len(answer.Msg.GetApprovers()) > 0:
+			o.tell("Asked, and NOT YET ORDERED. One of %q has five minutes to run `qmesh approve %s`.\n", answer.Msg.GetApprovers(), authority)
+			return needsAttention
 		case answer.Msg.GetSlot() != 0:
 			o.tell("Ordered, in %s/%d. The order goes on if you interrupt this.\n", authority, answer.Msg.GetSlot())
 			return o.awaitResult(desk, answer.Msg.GetSlot())
@@ -146,7 +167,7 @@ func (o *ordering) confirmed() bool {
 
 func (o *ordering) writePlan(p *page, plan *qmeshv1.OrderResponse) {
 	const named = 8
-	p.line("%s: order %v MW off%s. About %v MW should be off then.", o.request.GetAuthority(), o.request.GetMw(), rotationOf(o.request.GetRotateS()), plan.GetExpectedMw())
+	p.line("%s: order %v MW off%s. About %v MW should be off then.", o.request.GetAuthority(), plan.GetOrderedMw(), rotationOf(plan.GetRotateS()), plan.GetExpectedMw())
 	for i, feeders := range [][]*qmeshv1.FeederView{plan.GetOpen(), plan.GetKeep(), plan.GetRestore()} {
 		for _, f := range feeders {
 			p.row([]string{"  open", "  keep off", "  restore"}[i], f.GetName(), f.GetGroup(), loadOf(f))
@@ -159,8 +180,13 @@ func (o *ordering) writePlan(p *page, plan *qmeshv1.OrderResponse) {
 	if len(next) > named {
 		next = append(next[:named], fmt.Sprintf("and %d more", len(next)-named))
 	}
-	if len(next) > 0 && o.request.GetMw() > 0 {
+	if len(next) > 0 && plan.GetOrderedMw() > 0 {
 		p.line("Next in line: %s", strings.Join(next, ", "))
+	}
+	if plan.GetAsker() != "" {
+		p.line("%s has asked for this.", plan.GetAsker())
+	} else if len(plan.GetApprovers()) > 0 {
+		p.line("It needs the approval of one of %q.", plan.GetApprovers())
 	}
 	for _, warning := range plan.GetWarnings() {
 		p.line("NOTE: %s", warning)

@@ -51,8 +51,8 @@ type Turn struct {
 	// Failed is why it did not open, or did not stay open.
 	Failed string `json:"failed,omitempty"`
 
-	// learned is when the desk learned of the step in Changed.
-	learned time.Time
+	// learned is when the desk learned of the step in Changed, and ended when it recorded the outage.
+	learned, ended time.Time
 }
 
 func (t *Turn) wanted() bool { return t.Held && t.Released.IsZero() }
@@ -141,7 +141,7 @@ func (d *Desk) take(m *step.Motion, now time.Time) {
 	for _, at := range d.Standing.Keep {
 		if last := d.turn(at); !last.wanted() && last.isOff() {
 			last.Released = time.Time{}
-		} else if !last.wanted() && d.Table.Feeder(at) != nil { // The step that opened it is not known here.
+		} else if !last.wanted() && d.Table.MayOpen(&step.Order{}, at) == nil { // The step that opened it is not known here.
 			d.Turns[at] = &Turn{Slot: last.Slot, Changed: d.Standing.Slot, Tripped: d.Began, Held: true, learned: now}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -253,4 +254,52 @@ func TestBreakerThatOpensAfterItWasGivenUpIsNotForgotten(t *testing.T) {
 	w.report()
 	w.run(time.Hour)
 	w.wantView(0, 10, 10, "failed to close: f0")
+}
+
+func TestLargeOrderWaitsForItsApprovalWhileTheLastGoesOn(t *testing.T) {
+	w := newWorld(t, 100, tens(8)...)
+	for i := range w.body.Grants {
+		w.body.Grants[i].AloneKW, w.body.Grants[i].Approvers = 20_000, []manifest.AgentID{manifest.AgentID(1 - i)}
+	}
+	approve := func(i int) error {
+		w.now = w.now.Add(time.Second)
+		first, _, err := w.desks[i].Plan(w.desks[i].Dispatchers[0], &qmeshv1.OrderRequest{Approve: true}, w.now)
+		if err == nil {
+			w.propose(i, first)
+		}
+		return err
+	}
+	w.order(0, 30, 0)
+	if w.run(step.Lapse, w.within(0, 0)); approve(1) == nil {
+		t.Error("an old ask was approved")
+	}
+	w.order(0, 10, 0)
+	w.order(0, 30, turn)
+	w.run(2*time.Minute, w.within(10, 10))
+	if w.wantView(1, 10, 10, "d0 asks for 30 MW off"); approve(0) == nil || approve(1) != nil {
+		t.Fatal("only the other dispatcher may approve")
+	}
+	w.desks[1] = nil
+	w.run(turn+time.Minute, w.within(30, 60))
+	w.wantOff("f3 f4 f5")
+}
+
+func TestLiarCannotFillTheRecordOfOutages(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, 0)
+	for i := range 1000 {
+		w.breakers[0].Position = []report.Position{report.Closed, report.Open}[i%2]
+		w.report()
+	}
+	if ended := len(w.desks[0].Ended); ended != 1 {
+		t.Errorf("%d outages in one second", ended)
+	}
+}
+
+func TestThiefWhoKeepsAnExemptFeederUsesUpNoLimit(t *testing.T) {
+	w := newWorld(t, 20, 10, 10, 0)
+	w.body.Feeders[2].UsualKW, w.breakers[2].Position = 20_000, report.Unknown
+	w.propose(0, &step.Step{Keep: []int{2}})
+	w.order(1, 20, 0)
+	w.wantOff("f0 f1")
 }

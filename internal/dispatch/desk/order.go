@@ -23,7 +23,10 @@ func kilowatts(mw float64) (uint64, error) {
 	return 0, fmt.Errorf("%v MW is not 0, or from 0.001 to %d", mw, manifest.MaxKW/1000)
 }
 
-func (d *Desk) readOrder(r *qmeshv1.OrderRequest, g *manifest.Grant, now time.Time) (step.Order, error) {
+func (d *Desk) readOrder(r *qmeshv1.OrderRequest, dispatcher string, g *manifest.Grant, now time.Time) (step.Order, error) {
+	if r.GetApprove() {
+		return d.approve(r, dispatcher, now)
+	}
 	kw, err := kilowatts(r.GetMw())
 	stageKW, stageErr := kilowatts(r.GetStageMw())
 	o := step.Order{
@@ -44,7 +47,7 @@ func (d *Desk) readOrder(r *qmeshv1.OrderRequest, g *manifest.Grant, now time.Ti
 	if r.Mw == nil {
 		err = errors.New("give mw, which is 0 for a restore")
 	}
-	return o, cmp.Or(err, stageErr, step.Covers(g, &o))
+	return o, cmp.Or(err, stageErr)
 }
 
 // Plan returns the first step of a new order, and what to show its dispatcher. It changes nothing.
@@ -54,9 +57,19 @@ func (d *Desk) Plan(dispatcher string, r *qmeshv1.OrderRequest, now time.Time) (
 		return nil, nil, err
 	}
 	p := &planner{Desk: d, grant: grant, now: now, began: now, feeders: d.survey(now)}
-	if p.order, err = d.readOrder(r, grant, now); err != nil {
+	if p.order, err = d.readOrder(r, dispatcher, grant, now); err != nil {
 		return nil, nil, err
 	}
+	if err = step.Covers(grant, &p.order); errors.Is(err, step.ErrNeedsApproval) {
+		return p.ask(dispatcher)
+	} else if err != nil {
+		return nil, nil, err
+	}
+	first, plan := p.begin()
+	return first, plan, nil
+}
+
+func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
 	// A shed waits for no report, so as a last resort the first step tries feeders of which nothing is known.
 	line := append(p.line(func(f *feeder) bool { return f.fit || f.unheard }), p.line(func(f *feeder) bool { return f.state == silent && !f.unheard })...)
 	open, restore := p.pick(line, p.shortKW(), p.roomKW()), p.unneeded()
@@ -71,8 +84,9 @@ func (d *Desk) Plan(dispatcher string, r *qmeshv1.OrderRequest, now time.Time) (
 	first := p.step(open, release)
 	return first, &qmeshv1.OrderResponse{
 		Open: p.views(open), Keep: p.views(keep), Restore: p.views(restore), Waiting: p.views(waiting),
-		ExpectedMw: megawatts(loadKW(open...) + loadKW(keep...)), Warnings: p.warnings(open, keep, waiting), Digest: d.digest(*first),
-	}, nil
+		ExpectedMw: megawatts(loadKW(open...) + loadKW(keep...)), Warnings: p.warnings(open, keep, waiting), Digest: p.digest(*first),
+		OrderedMw: megawatts(int64(p.order.KW)), RotateS: p.order.RotateSeconds, Asker: p.order.Asker,
+	}
 }
 
 // digest stays the same while the standing order is merely renewed.
@@ -94,11 +108,11 @@ func (p *planner) warnings(open, keep, waiting []*feeder) (lines []string) {
 	blind := where(open, func(f *feeder) bool { return f.state == silent })
 	warn(p.drill(p.now), "every gateway only watches, so nothing will be switched")
 	warn(short > 0 && len(waiting) == 0, "it falls %v MW short: no other feeder can be shed", megawatts(short))
-	warn(short > 0 && len(waiting) > 0 && !fits, "it falls %v MW short: no other feeder fits within the limit of %s MW", megawatts(short), step.MW(p.grant.LimitKW))
+	warn(short > 0 && len(waiting) > 0 && !fits, "it falls %v MW short: no other feeder fits within the limit of %s MW", megawatts(short), step.MW(p.limitKW()))
 	warn(short > 0 && fits, "it falls %v MW short for up to %v, since so much has been tripped of late", megawatts(short), p.grant.Rotation)
 	warn(rotates && loadKW(waiting...) < int64(p.order.KW), "only %v MW wait for a turn, so some feeders will stay off for longer than %v", megawatts(loadKW(waiting...)), p.order.Rotation())
 	warn(rotates && slices.ContainsFunc(waiting, func(f *feeder) bool { return usualKW(f) > room }),
-		"the limit of %s MW leaves little room, so a rotation may close a feeder some seconds before it opens the next", step.MW(p.grant.LimitKW))
+		"the limit of %s MW leaves little room, so a rotation may close a feeder some seconds before it opens the next", step.MW(p.limitKW()))
 	warn(len(blind) > 0, "no gateway has reported on %d of the feeders to open", len(blind))
 	for _, f := range unfit {
 		warn(true, "%s is passed over: %s", f.Name, f.why)

@@ -38,9 +38,11 @@ func (p *planner) shortKW() int64 {
 	return -p.surplusKW() - loadKW(where(p.feeders, func(f *feeder) bool { return f.state == opening })...)
 }
 
+func (p *planner) limitKW() uint64 { return step.LimitKW(p.grant, &p.order) }
+
 // roomKW is what the limit leaves. Unlike the voters, it also counts the feeders that have not been seen to close.
 func (p *planner) roomKW() int64 {
-	return int64(p.grant.LimitKW) - usualKW(where(p.feeders, func(f *feeder) bool { return f.turn.Held })...)
+	return int64(p.limitKW()) - usualKW(where(p.feeders, func(f *feeder) bool { return f.turn.Held })...)
 }
 
 func (p *planner) moving() bool {
@@ -76,7 +78,7 @@ func (p *planner) rested(rest time.Duration) []*feeder {
 
 // pick takes feeders from a line until they carry enough, and passes over those for which there is no room.
 func (p *planner) pick(line []*feeder, needKW, roomKW int64) (picked []*feeder) {
-	roomKW = min(roomKW, int64(p.Table.TripsLeft(p.grant, &p.ledger, p.now)))
+	roomKW = min(roomKW, int64(p.Table.TripsLeft(p.grant, &p.order, &p.ledger, p.now)))
 	for _, f := range line {
 		if needKW > 0 && usualKW(f) <= roomKW {
 			picked, needKW, roomKW = append(picked, f), needKW-loadKW(f), roomKW-usualKW(f)
@@ -202,11 +204,13 @@ func (d *Desk) Next(now time.Time) (next *step.Step, dispatcher string) {
 	if p.grant == nil || !leads || !d.live(now) || !p.unfinished() {
 		return nil, ""
 	}
-	if d.held && pause >= RenewEvery { // A long sag must not let the order lapse.
-		return p.step(nil, nil), dispatcher
+	open, release := p.next()
+	if pause < RenewEvery && len(open)+len(release) == 0 {
+		return nil, ""
+	} else if pause >= RenewEvery && d.held { // A long sag must not let the order lapse.
+		open, release = nil, nil
 	}
-	if open, release := p.next(); len(open)+len(release) > 0 || pause >= RenewEvery {
-		return p.step(open, release), dispatcher
-	}
-	return nil, ""
+	next = p.step(open, release)
+	next.Ask = d.asked(now)
+	return next, dispatcher
 }

@@ -3,6 +3,7 @@ package desk
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -57,7 +58,7 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 		refused: clip(r.Refused), differs: clip(strings.Join(r.Differs, "; ")), breakers: map[int]*report.Breaker{},
 	}
 	for _, b := range r.Breakers {
-		if at, listed := d.Table.Find(b.Name); listed { // Only a feeder's own gateways are ever asked about it.
+		if at, listed := d.Table.Find(b.Name); listed && slices.Contains(own, at) {
 			b.Why, h.breakers[at] = clip(b.Why), &b
 		}
 	}
@@ -133,6 +134,9 @@ func (d *Desk) observe(feeders []int, now time.Time) {
 
 func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 	o, t := cmp.Or(s.Order, &report.Order{}), d.turn(at)
+	if now.Sub(t.ended) < report.Every { // Or a liar could fill the record.
+		return
+	}
 	byStep := o.Authority == d.Table.Authority && strings.HasPrefix(o.ID, IDPrefix)
 	// A host with a new disk hears of older steps only so.
 	unknownStep := byStep && o.Slot > t.Changed && o.Slot <= s.step && (o.Wants == report.Open || o.Stage != report.Done)
@@ -144,7 +148,7 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 	}
 	// It has closed unseen, and somebody else has opened it since.
 	if closedSince := byStep && o.Slot > t.Slot && o.Wants == report.Closed && o.Stage == report.Done; closedSince && t.Held && !t.Off.After(t.Released) && !t.wanted() {
-		d.end(at, t.Released)
+		d.end(at, t.Released, now)
 		t.Held = false
 	}
 	slow := t.Failed != "" && t.Off.IsZero() && now.Sub(t.Tripped) < 2*step.ValidFor
@@ -163,9 +167,9 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 }
 
 // end records a feeder's outage, if it has had one.
-func (d *Desk) end(at int, on time.Time) {
+func (d *Desk) end(at int, on, now time.Time) {
 	if t := d.turn(at); t.isOff() {
-		t.On = on
+		t.On, t.ended = on, now
 		d.Ended = append(d.Ended, d.outage(at))
 	}
 }
@@ -175,7 +179,7 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 	if !t.Held {
 		return
 	}
-	d.end(at, s.moved(t.Off))
+	d.end(at, s.moved(t.Off), now)
 	alarmed := s.Alarm != "" && s.Order != nil && s.Order.Slot == t.Slot
 	switch {
 	case !s.knows(t.Changed, t):

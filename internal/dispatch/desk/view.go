@@ -106,6 +106,9 @@ func (p *planner) concerns(v *qmeshv1.SheddingView) (lines []string) {
 	if v.GetLapsed() {
 		lines = append(lines, fmt.Sprintf("the order has lapsed, since no step was saved for %v. Nothing more is switched until a dispatcher orders or restores", step.Lapse))
 	}
+	if ask := p.asked(p.now); ask != nil {
+		lines = append(lines, fmt.Sprintf("%s asks for %s MW off, which one of %q must approve", ask.Asker, step.MW(ask.KW), p.Table.Approvers(ask.Asker)))
+	}
 	if short := -p.surplusKW(); short > 0 && v.GetSettled() {
 		lines = append(lines, fmt.Sprintf("%v MW of the order are not off, and no feeder can make up for that now", megawatts(short)))
 	}

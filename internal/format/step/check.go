@@ -16,6 +16,9 @@ const turnover = 2
 // ErrSag is why a voter holds a step that would put load back while its own reading asks for a shed.
 var ErrSag = errors.New("the step would close feeders during a sag")
 
+// ErrNeedsApproval marks an order that a grant allows, but only with a second person.
+var ErrNeedsApproval = errors.New("the dispatcher needs another's approval")
+
 // Ledger holds an authority's recent saved steps. The zero value is empty. It is for one goroutine at a time.
 type Ledger struct{ steps []*Motion }
 
@@ -45,9 +48,17 @@ func (l *Ledger) DropFrom(slot uint64) {
 	l.steps = slices.DeleteFunc(l.steps, func(m *Motion) bool { return m.Slot >= slot })
 }
 
+// LimitKW returns the most that a grant may have off under an order.
+func LimitKW(g *manifest.Grant, o *Order) uint64 {
+	if o.Approver == "" {
+		return g.AloneKW
+	}
+	return g.LimitKW
+}
+
 // TripsLeft returns how many kW a grant may still trip at a time. Every dispatcher's trips count.
-func (t *Table) TripsLeft(g *manifest.Grant, l *Ledger, now time.Time) uint64 {
-	left := turnover * g.LimitKW
+func (t *Table) TripsLeft(g *manifest.Grant, o *Order, l *Ledger, now time.Time) uint64 {
+	left := turnover * LimitKW(g, o)
 	for _, m := range l.steps {
 		if m.Opened.Before(now) && now.Sub(m.Opened) < g.Rotation {
 			left -= min(left, t.UsualKW(m.Open))
@@ -62,12 +73,12 @@ func Covers(g *manifest.Grant, o *Order) error {
 	switch {
 	case o.KW > g.LimitKW:
 		return fmt.Errorf("%s MW are over the dispatcher's limit of %s MW", MW(o.KW), MW(g.LimitKW))
-	case g.AloneKW < g.LimitKW:
-		return errors.New("the grant demands a second person's approval, which this release cannot take")
 	case len(o.Groups) == 0 && len(g.Groups) > 0, slices.ContainsFunc(o.Groups, foreign):
 		return fmt.Errorf("the dispatcher may order only the groups %q", g.Groups)
 	case o.RotateSeconds > 0 && o.Rotation() < g.Rotation:
 		return fmt.Errorf("the dispatcher's shortest rotation is %v, and not %v", g.Rotation, o.Rotation())
+	case o.KW > LimitKW(g, o):
+		return fmt.Errorf("over %s MW, %w", MW(g.AloneKW), ErrNeedsApproval)
 	}
 	return nil
 }
@@ -90,13 +101,13 @@ func (t *Table) Check(m *Motion, l *Ledger) error {
 			return err
 		}
 	}
-	switch off := t.UsualKW(m.Off()); {
+	switch off, limit := t.UsualKW(m.Off()), LimitKW(g, &m.Order); {
 	case m.Order.KW == 0:
 		return errors.New("a restore opens nothing")
-	case off > g.LimitKW:
-		return fmt.Errorf("%s MW would be off, and the dispatcher's limit is %s MW", MW(off), MW(g.LimitKW))
-	case t.UsualKW(m.Open) > t.TripsLeft(g, l, m.Opened):
-		return fmt.Errorf("over %s MW would be tripped within %v", MW(turnover*g.LimitKW), g.Rotation)
+	case off > limit:
+		return fmt.Errorf("%s MW would be off, and the dispatcher's limit is %s MW", MW(off), MW(limit))
+	case t.UsualKW(m.Open) > t.TripsLeft(g, &m.Order, l, m.Opened):
+		return fmt.Errorf("over %s MW would be tripped within %v", MW(turnover*limit), g.Rotation)
 	}
 	return nil
 }
@@ -112,6 +123,9 @@ func (t *Table) Vote(m *Motion, l *Ledger, sag bool) error {
 	last := l.Newest()
 	if last.Slot > m.After && m.Opened.Sub(last.Opened) < Lapse { // A host on a new disk may not find an older one.
 		return fmt.Errorf("its proposer did not know the step in slot %d", last.Slot)
+	}
+	if err := t.checkApproval(m, last); err != nil {
+		return err
 	}
 	g, _ := t.Grant(m.Proposer) // Check has found it.
 	for _, at := range last.Off() {

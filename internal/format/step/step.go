@@ -42,6 +42,9 @@ type Order struct {
 	// A restore puts back StageKW at a time, with StageSeconds between.
 	StageKW      uint64 `json:"stage_kw,omitempty"`
 	StageSeconds uint32 `json:"stage_s,omitempty"`
+	// An order that takes two people names the dispatcher that has asked for it, and then the one that has approved it.
+	Asker    string `json:"asker,omitempty"`
+	Approver string `json:"approver,omitempty"`
 }
 
 // Rotation is how long each feeder stays off, or 0.
@@ -55,6 +58,8 @@ type Step struct {
 	After uint64 `json:"after"`
 	Open  []int  `json:"open,omitempty"`
 	Keep  []int  `json:"keep,omitempty"`
+	// Ask, unless nil, is an order that waits for its approval. It switches nothing.
+	Ask *Order `json:"ask,omitempty"`
 }
 
 // Action is a step's part in one feeder.

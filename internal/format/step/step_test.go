@@ -12,8 +12,10 @@ import (
 
 const hospital, reserved, retired, southern = 6, 7, 8, 9
 
-// table has feeders of 10 MW: 0 to 2 in group "a", and 3 to 5 in "b". The chief may order 30 MW, and the junior 10 of "a".
-func table() *step.Table {
+func table() *step.Table { return step.NewTable(body(), "north") }
+
+// body has feeders of 10 MW: 0 to 2 in group "a", and 3 to 5 in "b". The chief may order 30 MW, and the junior 10 of "a".
+func body() *manifest.Body {
 	b := &manifest.Body{
 		Hosts:       []manifest.Host{{Name: "centre"}, {Name: "mill"}},
 		Agents:      []manifest.Agent{{Name: "chief"}, {Name: "junior"}, {Name: "gateway", Host: 1}},
@@ -29,7 +31,7 @@ func table() *step.Table {
 	}
 	b.Feeders = append(b.Feeders, manifest.Feeder{Name: "Hospital"}, manifest.Feeder{UnderFrequency: true},
 		manifest.Feeder{Ordered: true, Retired: true}, manifest.Feeder{Ordered: true, Authority: 1})
-	return step.NewTable(b, "north")
+	return b
 }
 
 // motion is the chief's, in a slot that is also its time in seconds.
@@ -131,4 +133,38 @@ func TestStepHasOneSpelling(t *testing.T) {
 	}
 	_, err := step.Read(step.Round{}, []byte(good), []string{step.Hold, step.Switch}, false)
 	wantRefusal(t, err, "has the options")
+}
+
+func TestLargeOrderTakesTwoDispatchersOnTwoHosts(t *testing.T) {
+	b := body()
+	b.Grants[0].AloneKW, b.Grants[0].Approvers = 10_000, []manifest.AgentID{1, 2}
+	b.Grants[1], b.Grants[2] = b.Grants[0], b.Grants[0]
+	b.Grants[1].Agent, b.Grants[2].Agent = 1, 2
+	table, saved := step.NewTable(b, "north"), &step.Ledger{}
+	approval := func(slot uint64, opener, proposer, approver string, kw uint64) *step.Motion {
+		m := motion(slot, slot-1, 0, 1)
+		m.Opener, m.Proposer, m.Order = opener, proposer, step.Order{KW: kw, Asker: "chief", Approver: approver}
+		return m
+	}
+	wantRefusal(t, table.Check(motion(10, 0, 0, 1), saved), "limit is 10 MW")
+	wantRefusal(t, table.Check(approval(10, "centre", "chief", "", 20_000), saved), "needs another's approval")
+	wantRefusal(t, table.Vote(approval(10, "mill", "gateway", "gateway", 20_000), saved, false), "nobody is asking")
+
+	ask := motion(10, 0)
+	ask.Ask, ask.Opener, ask.Proposer = &step.Order{KW: 20_000, Asker: "chief"}, "mill", "gateway"
+	wantRefusal(t, table.Vote(ask, saved, false), "asks in the name of")
+	ask.Opener, ask.Proposer = "centre", "chief"
+	asked := table.Vote(ask, saved, false)
+	saved.Add(ask)
+	wantRefusal(t, table.Vote(approval(11, "mill", "gateway", "gateway", 30_000), saved, false), "nobody is asking")
+	for _, who := range [][2]string{{"chief", "chief"}, {"chief", "gateway"}, {"junior", "junior"}} {
+		wantRefusal(t, table.Vote(approval(11, "centre", who[0], who[1], 20_000), saved, false), "may not approve")
+	}
+
+	approved := table.Vote(approval(11, "mill", "gateway", "gateway", 20_000), saved, false)
+	saved.Add(approval(11, "mill", "gateway", "gateway", 20_000))
+	if err := errors.Join(asked, approved, table.Vote(approval(310, "centre", "chief", "gateway", 20_000), saved, false)); err != nil {
+		t.Error(err)
+	}
+	wantRefusal(t, table.Vote(approval(311, "centre", "chief", "gateway", 20_000), saved, false), "nobody is asking")
 }

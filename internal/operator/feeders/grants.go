@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 )
 
 const defaultRotation = 5 * time.Minute
@@ -51,6 +52,12 @@ func (t *tables) layGrants(path string) (notes []string, err error) {
 		}
 		return !proposes
 	})
+	for _, g := range b.Grants {
+		name := b.Agents[g.Agent].Name
+		if able := step.NewTable(b, b.Authorities[g.Authority].Name).Approvers(name); len(able) < len(g.Approvers) {
+			notes = append(notes, fmt.Sprintf("only %q can approve the orders of %q: an approver must be a dispatcher too, on another host", able, name))
+		}
+	}
 	return notes, nil
 }
 

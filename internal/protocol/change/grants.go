@@ -9,8 +9,10 @@ import (
 func checkGrants(b *manifest.Body) error {
 	const longestPeriod = orders.ValidFor / 3
 	for _, g := range b.Grants {
-		if len(g.Approvers) > 0 {
-			return refuse("dispatcher %q needs a second person's approval, and this release cannot take one: lower its limit instead", b.Agents[g.Agent].Name)
+		for _, id := range g.Approvers {
+			if asker, approver := b.Agents[g.Agent], b.Agents[id]; asker.Host == approver.Host {
+				return refuse("%q cannot give %q a second person's approval, since one host speaks for both: put them on two hosts", approver.Name, asker.Name)
+			}
 		}
 		if a := &b.Authorities[g.Authority]; a.MaxValidity < orders.Lapse || a.Period > longestPeriod {
 			return refuse("authority %q has a dispatcher, so it needs a max_validity of %v or more, and a period of %v or less", a.Name, orders.Lapse, longestPeriod)

@@ -46,7 +46,9 @@ func TestOfficeRefusesWhatNoClearanceCouldMakeSafe(t *testing.T) {
 		{changes{drop(5)}, "still an archiver"},
 		{changes{drop(6)}, "still opens the rounds"},
 		{changes{func(b *manifest.Body) {
-			b.Grants = []manifest.Grant{{Agent: b.Authorities[0].Proposers[0], Rotation: time.Minute, Approvers: []manifest.AgentID{4}}}
+			asker := b.Authorities[0].Proposers[0]
+			b.Grants = []manifest.Grant{{Agent: asker, Rotation: time.Minute, Approvers: []manifest.AgentID{manifest.AgentID(len(b.Agents))}}}
+			b.Agents = append(b.Agents, manifest.Agent{Name: "second", Host: b.Agents[asker].Host})
 		}}, "second person's approval"},
 		{changes{func(b *manifest.Body) { b.ArchiveKeep = time.Hour }}, "acts on none of those"},
 	} {

@@ -113,7 +113,9 @@ type OrderRequest struct {
 	//
 	//	*OrderRequest_Confirm
 	//	*OrderRequest_Unseen
-	Give          isOrderRequest_Give `protobuf_oneof:"give"`
+	Give isOrderRequest_Give `protobuf_oneof:"give"`
+	// The order is the one for which another dispatcher has asked. Give none of its fields.
+	Approve       bool `protobuf:"varint,9,opt,name=approve,proto3" json:"approve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *OrderRequest) GetUnseen() bool {
 	return false
 }
 
+func (x *OrderRequest) GetApprove() bool {
+	if x != nil {
+		return x.Approve
+	}
+	return false
+}
+
 type isOrderRequest_Give interface {
 	isOrderRequest_Give()
 }
@@ -248,7 +257,13 @@ type OrderResponse struct {
 	Warnings   []string `protobuf:"bytes,6,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	Digest     string   `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The slot of the first step, or 0 if the order was not given.
-	Slot          uint64 `protobuf:"varint,8,opt,name=slot,proto3" json:"slot,omitempty"`
+	Slot      uint64  `protobuf:"varint,8,opt,name=slot,proto3" json:"slot,omitempty"`
+	OrderedMw float64 `protobuf:"fixed64,9,opt,name=ordered_mw,json=orderedMw,proto3" json:"ordered_mw,omitempty"`
+	RotateS   uint32  `protobuf:"varint,10,opt,name=rotate_s,json=rotateS,proto3" json:"rotate_s,omitempty"`
+	// Set if the order takes two people. Giving it then only asks for it, and one of these has five minutes to approve it.
+	Approvers []string `protobuf:"bytes,11,rep,name=approvers,proto3" json:"approvers,omitempty"`
+	// The dispatcher that has asked for the order that is being approved.
+	Asker         string `protobuf:"bytes,12,opt,name=asker,proto3" json:"asker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +352,34 @@ func (x *OrderResponse) GetSlot() uint64 {
 		return x.Slot
 	}
 	return 0
+}
+
+func (x *OrderResponse) GetOrderedMw() float64 {
+	if x != nil {
+		return x.OrderedMw
+	}
+	return 0
+}
+
+func (x *OrderResponse) GetRotateS() uint32 {
+	if x != nil {
+		return x.RotateS
+	}
+	return 0
+}
+
+func (x *OrderResponse) GetApprovers() []string {
+	if x != nil {
+		return x.Approvers
+	}
+	return nil
+}
+
+func (x *OrderResponse) GetAsker() string {
+	if x != nil {
+		return x.Asker
+	}
+	return ""
 }
 
 type FeederView struct {
@@ -905,7 +948,7 @@ var File_qmesh_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x17qmesh/v1/dispatch.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x01\n" +
+	"\x17qmesh/v1/dispatch.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x87\x02\n" +
 	"\fOrderRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x13\n" +
 	"\x02mw\x18\x02 \x01(\x01H\x01R\x02mw\x88\x01\x01\x12\x19\n" +
@@ -914,9 +957,10 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\bstage_mw\x18\x05 \x01(\x01R\astageMw\x12\x17\n" +
 	"\astage_s\x18\x06 \x01(\rR\x06stageS\x12\x1a\n" +
 	"\aconfirm\x18\a \x01(\tH\x00R\aconfirm\x12\x18\n" +
-	"\x06unseen\x18\b \x01(\bH\x00R\x06unseenB\x06\n" +
+	"\x06unseen\x18\b \x01(\bH\x00R\x06unseen\x12\x18\n" +
+	"\aapprove\x18\t \x01(\bR\aapproveB\x06\n" +
 	"\x04giveB\x05\n" +
-	"\x03_mw\"\xac\x02\n" +
+	"\x03_mw\"\x9a\x03\n" +
 	"\rOrderResponse\x12(\n" +
 	"\x04open\x18\x01 \x03(\v2\x14.qmesh.v1.FeederViewR\x04open\x12(\n" +
 	"\x04keep\x18\x02 \x03(\v2\x14.qmesh.v1.FeederViewR\x04keep\x12.\n" +
@@ -926,7 +970,13 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"expectedMw\x12\x1a\n" +
 	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12\x16\n" +
 	"\x06digest\x18\a \x01(\tR\x06digest\x12\x12\n" +
-	"\x04slot\x18\b \x01(\x04R\x04slot\"\xec\x03\n" +
+	"\x04slot\x18\b \x01(\x04R\x04slot\x12\x1d\n" +
+	"\n" +
+	"ordered_mw\x18\t \x01(\x01R\torderedMw\x12\x19\n" +
+	"\brotate_s\x18\n" +
+	" \x01(\rR\arotateS\x12\x1c\n" +
+	"\tapprovers\x18\v \x03(\tR\tapprovers\x12\x14\n" +
+	"\x05asker\x18\f \x01(\tR\x05asker\"\xec\x03\n" +
 	"\n" +
 	"FeederView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +

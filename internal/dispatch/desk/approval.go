@@ -1,0 +1,57 @@
+package desk
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+// asked returns the order that waits for an approval, or nil.
+func (d *Desk) asked(now time.Time) *step.Order {
+	if ask := d.Standing.Ask; ask != nil && d.live(now) && now.Sub(time.UnixMilli(ask.Given)).Abs() < step.Lapse {
+		return ask
+	}
+	return nil
+}
+
+func (d *Desk) approve(r *qmeshv1.OrderRequest, dispatcher string, now time.Time) (o step.Order, _ error) {
+	switch ask := d.asked(now); {
+	case r.Mw != nil || r.GetRotateS() != 0 || r.GetGroups() != nil || r.GetStageMw() != 0 || r.GetStageS() != 0:
+		return o, errors.New("an approval takes the order as it was asked for, so give none of its fields")
+	case ask == nil:
+		return o, fmt.Errorf("no dispatcher has asked for an approval in the last %v", step.Lapse)
+	case !slices.Contains(d.Table.Approvers(ask.Asker), dispatcher):
+		return o, fmt.Errorf("only %q may approve an order of %q", d.Table.Approvers(ask.Asker), ask.Asker)
+	default:
+		o = *ask
+	}
+	o.Approver = dispatcher
+	return o, nil
+}
+
+// ask returns a step that only asks for the planner's order, with the plan that an approval would have now.
+func (p *planner) ask(dispatcher string) (*step.Step, *qmeshv1.OrderResponse, error) {
+	wanted, approvers := p.order, p.Table.Approvers(dispatcher)
+	if len(approvers) == 0 {
+		return nil, nil, fmt.Errorf("%w, and the manifest has nobody who could give it", step.Covers(p.grant, &wanted))
+	}
+	wanted.Asker, p.order.Approver = dispatcher, approvers[0]
+	_, plan := p.begin()
+	plan.Approvers = approvers
+
+	if p.order = p.Standing.Order; !p.unfinished() {
+		p.order = step.Order{Given: p.order.Given, Groups: p.grant.Groups}
+	} else if !p.live(p.now) {
+		return nil, nil, errors.New("the last order has lapsed, and asking would take it up again: first restore, or order what needs no approval")
+	}
+	if err := step.Covers(p.grant, &p.order); err != nil {
+		return nil, nil, fmt.Errorf("the dispatcher could not carry on the standing order while it waits: %w", err)
+	}
+	asking := p.step(nil, nil)
+	asking.Ask = &wanted
+	return asking, plan, nil
+}
