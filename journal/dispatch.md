@@ -1,0 +1,46 @@
+# A dispatcher's order
+
+**The problem.** In a trial as a cooperative's engineer, nobody could order an amount at 60 Hz. With three stuck breakers 27 of 42 MW came off, and every screen said "saved". Fifty switchings took 101 s, one a slot.
+
+**The choice.** A [step](../docs/formats/dispatch.md) names all that is to be off. A pure core, `internal/dispatch/desk`, plans the next from saved steps and reports. Each dispatcher's host runs one.
+The rejected options below were weighed on paper, and not built.
+
+## What a step says
+
+| Option | Verdict |
+| --- | --- |
+| Lists to open and to close | The limit then needs all history, and a lost close forgets a feeder |
+| All that is off, as one list | Each renewal would trip again what a crew had closed in an emergency |
+| `open` and `keep`, and the rest is released | Chosen. The limit needs no history, and a standby needs only the newest |
+
+Steps that each keep to the limit could still open everything, if their closes fail, and an opener may make them fail by leaving rounds overdue.
+
+| Option | Verdict |
+| --- | --- |
+| A feeder counts until its own gateway's ballot says that it has closed | A round closes without its slowest ballots, and some gateways do not vote, so honest rotations would stall |
+| Voters read reports | Agents have no keys, so each gateway would write to all others, and one liar could stop every shed |
+| Trips are paced at twice the limit in each shortest rotation; no release in a sag; a fixed validity | Chosen. It bounds the rate, and not the total. Honest desks also count what they have not seen close |
+
+## Where it runs
+
+A process of its own would need a unit, a credential, a port, a console and a way to elect a standby. In the host it needs none, and every dispatcher's host is a standby.
+It is still only a client of the API, off the loop. The outstation is apart, since it parses what the control centre's network sends.
+
+The leader renews the step every 20 s, which is a tenth of the slots. That one mechanism shows that it lives, polls the gateways, gives a returning gateway its close, and lets a blank host find the order in the last hour's slots.
+An order lapses after five minutes without a step: a mesh that came back after SCADA had taken over would otherwise shed the next group.
+
+An approval is a second step from another host. An agent has no key, so two dispatchers on one host would be one word.
+
+## Wrong guesses
+
+| Guess | What showed it |
+| --- | --- |
+| Taking the feeder whose turn is oldest is fair | Ties within one step always favour the same feeders. Of 10 in 30 turns, six were off for 3,010 s and two for 2,108 s. It now goes by the time spent off |
+| A released feeder that reads open has failed to close | After a desk's disk was lost, a crew's later opening counted as load shed. The drawn rotations' leftovers showed it |
+| Silence can be judged by the last 30 s of steps | At a takeover, a quarantined gateway's old report counted again |
+| `after` keeps two hosts' steps apart | Only once the voters have the first tally. A drawn rotation had a restore refused for a renewal, and reading showed worse: a renewal that crossed a restore undid it. The order that was given later now stands |
+| Renewals are harmless to the rest | They looked like a habit, so each finished order ended with "the authority has gone quiet" |
+
+## Measured
+
+FIGURES
