@@ -131,7 +131,7 @@ func (o *ordering) give(authority string, mw *float64) error {
 			return needsAttention
 		case answer.Msg.GetSlot() != 0:
 			o.tell("Ordered, in %s/%d. The order goes on if you interrupt this.\n", authority, answer.Msg.GetSlot())
-			return o.awaitResult(desk, answer.Msg.GetSlot())
+			return o.awaitResult(desk, answer.Msg)
 		case o.request.Give != nil:
 			o.tell("The plan has changed meanwhile, and nothing was ordered.\n")
 		}
@@ -193,7 +193,7 @@ func (o *ordering) writePlan(p *page, plan *qmeshv1.OrderResponse) {
 	}
 }
 
-func (o *ordering) awaitResult(desk dispatchCalls, slot uint64) error {
+func (o *ordering) awaitResult(desk dispatchCalls, given *qmeshv1.OrderResponse) error {
 	ctx, told := o.command.Context(), ""
 	for {
 		answer, err := desk.Shedding(ctx, connect.NewRequest(&qmeshv1.SheddingRequest{Authority: o.request.GetAuthority()}))
@@ -201,7 +201,12 @@ func (o *ordering) awaitResult(desk dispatchCalls, slot uint64) error {
 			return errors.Join(errors.New("the order stands, and `qmesh feeders` on any dispatcher's host shows its result"), cmp.Or(ctx.Err(), inPlainWords(err)))
 		}
 		for _, v := range answer.Msg.GetAuthorities() {
-			if v.GetSettled() && v.GetSlot() >= slot {
+			known := v.GetSlot() >= given.GetSlot()
+			if known && (v.GetOrderedMw() != given.GetOrderedMw() || v.GetRotateS() != given.GetRotateS()) {
+				o.tell("ANOTHER ORDER HAS REPLACED THIS ONE.\n")
+				return cmp.Or(showShedding(o.output, answer.Msg), error(needsAttention))
+			}
+			if known && v.GetSettled() {
 				return showShedding(o.output, answer.Msg)
 			}
 			if now := printable(strings.Join(append([]string{totalsOf(v)}, v.GetConcerns()...), "; ")); now != told {

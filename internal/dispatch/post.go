@@ -188,6 +188,7 @@ func (p *post) propose(ctx context.Context, dispatcher string, s *step.Step) (sl
 	return result.GetSlot(), nil
 }
 
+// order plans again if another host's step has overtaken its first.
 func (p *post) order(ctx context.Context, dispatcher string, request *qmeshv1.OrderRequest) (plan *qmeshv1.OrderResponse, err error) {
 	waiting, cancel := context.WithTimeout(ctx, decideWithin)
 	defer cancel()
@@ -196,16 +197,21 @@ func (p *post) order(ctx context.Context, dispatcher string, request *qmeshv1.Or
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	defer done()
-	var first *step.Step
-	if p.at(func(d *desk.Desk, now time.Time) { first, plan, err = d.Plan(dispatcher, request, now) }); err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	if request.GetUnseen() || request.GetConfirm() == plan.GetDigest() {
-		if plan.Slot, err = p.propose(ctx, dispatcher, first); err != nil {
-			return nil, connect.NewError(connect.CodeAborted, err)
+	var first, overtaken *step.Step
+	for failure := error(nil); ; overtaken = first {
+		if p.at(func(d *desk.Desk, now time.Time) { first, plan, err = d.Plan(dispatcher, request, now) }); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		if failure != nil && (first.After == overtaken.After || waiting.Err() != nil) {
+			return nil, connect.NewError(connect.CodeAborted, failure)
+		}
+		if !request.GetUnseen() && request.GetConfirm() != plan.GetDigest() {
+			return plan, nil
+		}
+		if plan.Slot, failure = p.propose(ctx, dispatcher, first); failure == nil {
+			return plan, nil
 		}
 	}
-	return plan, nil
 }
 
 func (p *post) view(all bool) (v *qmeshv1.SheddingView) {

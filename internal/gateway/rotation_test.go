@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/dnp3"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
@@ -71,8 +72,8 @@ func newWholeUtility(t *testing.T) *wholeUtility {
 		t.Cleanup(func() { y.stop() })
 	}
 	for _, name := range utility.Dispatchers {
-		conn, credential := u.mesh.Dial(name)
-		u.desks = append(u.desks, client.Service(conn, credential, qmeshv1connect.NewDispatchServiceClient))
+		conn, token := u.mesh.Dial(name)
+		u.desks = append(u.desks, client.Service(conn, token, qmeshv1connect.NewDispatchServiceClient))
 	}
 	time.Sleep(5 * time.Second)
 	return u
@@ -221,7 +222,7 @@ func playRotation(u *wholeUtility, draw *rand.Rand) {
 	u.replace("", false)
 	time.Sleep(45 * time.Second)
 	if err := u.order(draw.IntN(2), 0); err != nil {
-		u.Fatal(err)
+		u.Fatal(err, u.yards[0].machine.logged())
 	}
 	time.Sleep(45 * time.Second)
 	u.judge()
@@ -242,4 +243,39 @@ func playRotation(u *wholeUtility, draw *rand.Rand) {
 		}
 	}
 	u.Logf("%d trips, %d closes, and %d feeders that are left to a person: %v", u.trips, u.closes, left, u.view(0).GetFeeders())
+}
+
+func TestFinishedOrderLeavesNothingThatNeedsAttention(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		u := newWholeUtility(t)
+		tooltest.Must(0, u.order(0, 20))
+		time.Sleep(30 * time.Second)
+		tooltest.Must(0, u.order(1, 0))
+		time.Sleep(2 * time.Minute)
+		conn, _ := u.mesh.Dial(utility.Dispatchers[0])
+		viewer := client.Service(conn, credential.FirstViewer(u.mesh.Secrets[u.Substations]), qmeshv1connect.NewOperatorServiceClient)
+		if concerns := tooltest.Must(viewer.Status(t.Context(), connect.NewRequest(&qmeshv1.StatusRequest{}))).Msg.GetConcerns(); len(concerns) > 0 {
+			t.Error(concerns)
+		}
+	})
+}
+
+func TestOrderThatAnotherHostsStepOvertakesIsPutAgain(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		u := newWholeUtility(t)
+		var both sync.WaitGroup
+		for centre, mw := range []float64{10, 20} {
+			both.Go(func() {
+				if err := u.order(centre, mw); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		both.Wait()
+		if time.Sleep(5 * time.Second); u.view(0).GetOrderedMw() != u.view(1).GetOrderedMw() {
+			t.Error(u.view(0), u.view(1))
+		}
+	})
 }

@@ -4,6 +4,7 @@ package desk
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 	"time"
 
@@ -25,9 +26,10 @@ const (
 
 // Memory is what a desk keeps across restarts. Without it, turns from over an hour ago are forgotten.
 type Memory struct {
-	// Standing is the newest step that the table allows, and Began the date of its order's first.
+	// Standing is the newest step that the table allows, with the order that stands. Began and Founded are the date and slot of that order's first step.
 	Standing step.Motion `json:"standing"`
 	Began    time.Time   `json:"began,omitzero"`
+	Founded  uint64      `json:"founded"`
 	// Turns holds each feeder's latest, by its position in the table.
 	Turns map[int]*Turn `json:"turns"`
 }
@@ -118,13 +120,26 @@ func (d *Desk) Saved(now time.Time, steps ...*step.Motion) {
 	d.observe(d.Table.Feeders, now)
 }
 
+// replaces reports whether a step brings a new order. Two steps can cross, so that neither knew the other: the one that was given later then stands.
+func (d *Desk) replaces(m *step.Motion) bool {
+	was, givenLater := &d.Standing.Order, m.Order.Given > d.Standing.Order.Given
+	switch {
+	case reflect.DeepEqual(&m.Order, was):
+		return false
+	case m.Slot > d.Standing.Slot:
+		return m.After >= d.Founded || givenLater || was.Approver != "" || !d.live(m.Opened)
+	}
+	return m.Slot > d.Standing.After && givenLater && m.Order.Approver == "" // The voters forget an approval with its step.
+}
+
 func (d *Desk) take(m *step.Motion, now time.Time) {
-	sameOrder := m.Order.Given == d.Standing.Order.Given
-	if newer := m.Slot > d.Standing.Slot; newer && !sameOrder || sameOrder && m.Opened.Before(d.Began) {
-		d.Began = m.Opened
+	if begins := reflect.DeepEqual(m.Order, d.Standing.Order) && m.Slot < d.Founded; begins || d.replaces(m) {
+		d.Standing.Order, d.Began, d.Founded = m.Order, m.Opened, m.Slot
 	}
 	if m.Slot > d.Standing.Slot {
-		d.Standing, d.held = *m, false
+		standing := *m
+		standing.Order = d.Standing.Order
+		d.Standing, d.held = standing, false
 		answered := d.answered(now)
 		d.polls = slices.DeleteFunc(d.polls, func(p poll) bool { return p.slot < answered.slot })
 		if m.Opened.After(d.started) && now.Before(m.Expires) {
@@ -160,7 +175,7 @@ func (d *Desk) forgetFuture(now time.Time) {
 	if d.Standing.Opened.Sub(now) <= farAhead {
 		return
 	}
-	d.ledger, d.polls, d.Standing.Round, d.Began = step.Ledger{}, nil, step.Round{}, time.Time{}
+	d.ledger, d.polls, d.Standing.Round, d.Began, d.Founded = step.Ledger{}, nil, step.Round{}, time.Time{}, 0
 	for at, t := range d.Turns {
 		if t.Slot, t.Changed, t.Tripped, t.Released = 0, 0, now, (time.Time{}); !t.Held {
 			delete(d.Turns, at)

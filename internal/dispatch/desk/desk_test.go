@@ -303,3 +303,20 @@ func TestThiefWhoKeepsAnExemptFeederUsesUpNoLimit(t *testing.T) {
 	w.order(1, 20, 0)
 	w.wantOff("f0 f1")
 }
+
+func TestRenewalThatCrossesANewOrderDoesNotUndoIt(t *testing.T) {
+	w := newWorld(t, 100, tens(6)...)
+	w.order(0, 30, 0)
+	renewal, _ := w.desks[0].Next(w.now.Add(desk.RenewEvery))
+	before, leader := w.ledger.Newest(), w.desks[0]
+	w.desks[0] = nil
+	w.order(1, 0, 0)
+	restore := w.ledger.Newest()
+	w.desks[0], w.ledger, w.now = leader, step.Ledger{}, w.now.Add(time.Second)
+	w.ledger.Add(before) // The voters have not seen the restore's tally yet either.
+	w.propose(0, renewal)
+	leader.Saved(w.now, restore)
+	w.run(2 * time.Minute)
+	w.wantOff("")
+	w.wantView(1, 0, 0)
+}

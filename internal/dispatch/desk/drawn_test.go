@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var (
@@ -16,6 +17,7 @@ var (
 )
 
 func TestDrawnOrdersKeepTheirLimitAndForgetNoFeeder(t *testing.T) {
+	tooltest.Slow(t)
 	for seed := *firstSeed; seed < *firstSeed+*stories; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -36,7 +37,8 @@ type Mark struct {
 	Opened          time.Time
 	// Took is how long after its opening a saved round's tally was known.
 	Took time.Duration
-	// Retry says that another of the last rounds was on the same motion. id is that motion's, if this host takes part.
+	// Retry says that the round shows no pace: another of the last was on the same motion, or it is a step of a dispatcher's order.
+	// id is its motion's, if this host takes part.
 	Retry bool
 	id    string
 	// Reporter is the host whose word the mark is, if this one takes no part in the authority.
@@ -94,7 +96,7 @@ func (l *Ledger) spec() *manifest.Authority { return &l.w.env.Manifest().Authori
 func (l *Ledger) Followed() bool { return l.w.rounds.Follows(l.id) }
 
 func markOf(r *round.Result) Mark {
-	mark := Mark{Slot: r.Slot, State: r.State, Late: r.Late, Opener: r.Motion.Opener(), Opened: r.Motion.Opened, id: r.Motion.ID}
+	mark := Mark{Slot: r.Slot, State: r.State, Late: r.Late, Opener: r.Motion.Opener(), Opened: r.Motion.Opened, id: r.Motion.ID, Retry: step.Is(r.Motion.Payload)}
 	if r.State == round.Saved {
 		mark.Undecided, mark.Took = r.Count.Winner == tally.Undecided, max(0, r.Learned.Sub(r.Motion.Opened))
 		mark.counted, mark.term = r.Count.Members, r.Motion.Slot.Term
@@ -153,7 +155,7 @@ func (l *Ledger) add(mark Mark) bool {
 		}
 		return true
 	}
-	if mark.id != "" {
+	if mark.id != "" && !mark.Retry {
 		mark.Retry = slices.ContainsFunc(l.Marks, func(m Mark) bool { return m.id == mark.id })
 	}
 	if at == len(l.Marks) {
