@@ -95,6 +95,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How can any host tell of the whole mesh? | [watching](watching.md), [partial-views](partial-views.md) | |
 | When is a host ready? | [readiness](readiness.md) | |
 | What may `plan` claim? | [planning](planning.md), [sizing](sizing.md), [sizing-background](sizing-background.md) | |
+| How does a dispatcher's order run, and what bounds a stolen one? | [dispatch](dispatch.md) | |
 | What may a restore close? | [switching](switching.md) | |
 | How does the gateway live with slow and faulty devices? | [devices](devices.md) | |
 | Why our own DNP3, and what is a fresh reading in it? | [dnp3](dnp3.md) | |

@@ -43,4 +43,4 @@ An approval is a second step from another host. An agent has no key, so two disp
 
 ## Measured
 
-FIGURES
+The goal for 1,000 breakers was 0.5 s from the tally to the last trip. The worst of three orders took 0.60, 0.45 and 0.52 s in three runs, with 202 processes and all RTUs on 32 cores and one disk.

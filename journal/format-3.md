@@ -17,7 +17,7 @@ Only ends, the clearance and the trial mark act. The rest is encoded, validated,
 | A feeder's points are pairs of text | Typed addresses | Modbus, DNP3 and MQTT address a point differently, and a fourth protocol must not change the format. Voters check only the typed fields |
 | Feeders are retired, and never deleted or renamed | Naming them in motions | One motion names all breakers of a step. A position takes two bytes, and must mean the same in an old tally |
 | Kilowatts, as integers | Megawatts as decimals | Voters must agree on a sum |
-| A grant is for one proposer and one kind of order, with two limits | Roles | Above the lower limit a second agent approves. Roles can be expanded by `draft` |
+| A grant is for one proposer, with two limits and [a shortest rotation](dispatch.md) | Roles | Above the lower limit a second agent approves. Roles can be expanded by `draft` |
 | Ends are a list that only grows | An end in the authority's entry | A left branch's terms have numbers that the kept one may use again, so an end names its manifest's hash |
 | A trial is marked in the manifest | A flag of `draft` alone | `sign` and `review` run elsewhere, and must reach the same verdict |
 

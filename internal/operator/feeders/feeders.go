@@ -25,7 +25,7 @@ var feederSheet = layout{
 		"group":           {"group", "block"},
 		"priority":        {"priority"},
 		"exempt":          {"exempt", "critical"},
-		"under-frequency": {"underfrequency", "ufls"},
+		"under-frequency": {"underfrequency", "underfrequencyshedding", "ufls", "uf"},
 		"stage MW":        {"stage", "stagemw", "stagekw"},
 		"longest off":     {"longestoff", "maxoff"},
 		"device":          {"device", "rtu"},
