@@ -20,6 +20,7 @@ func TestAmountIsLoweredOnceThoughItsFeedersTripAgain(t *testing.T) {
 }
 
 func TestProposalLowersNoAmountWhoseReadBackHasFailed(t *testing.T) {
+	tooltest.Slow(t)
 	for shows, commands := range map[float64]string{60: "", 0: "mw=20"} {
 		eachLevel(t, func(b *bench) {
 			b.automatic("shed", "60")
@@ -35,6 +36,7 @@ func TestProposalLowersNoAmountWhoseReadBackHasFailed(t *testing.T) {
 }
 
 func TestStandbyThatTakesOverLowersNoAmountThatTheDeviceMayStillHold(t *testing.T) {
+	tooltest.Slow(t)
 	for _, answer := range []error{field.ErrRefused, field.ErrNotSent, errSilent} {
 		onBench(t, oldAmount, func(b *bench) {
 			standby := b.addSite(stationTables + oldAmount)
@@ -140,6 +142,7 @@ func (b *bench) afterADay() {
 }
 
 func TestProposalLowersNoUnreadableAmountWhenTheStateIsLost(t *testing.T) {
+	tooltest.Slow(t)
 	for name, history := range map[string]func(*bench){
 		"read":   func(*bench) {},
 		"unread": func(b *bench) { b.with(func() { b.pastUnread = true }) },

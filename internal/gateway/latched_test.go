@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // onHeldCoil starts with a latched coil that still holds an earlier shed, though a crew has closed the breaker.
@@ -31,6 +32,7 @@ func TestRepeatedShedIsNotConfirmedUntilItsOwnCommandIsAnswered(t *testing.T) {
 }
 
 func TestStandbyTakesNoEarlierShedForThatOfANewOrder(t *testing.T) {
+	tooltest.Slow(t)
 	for _, answer := range []error{field.ErrNotSent, errSilent} {
 		onHeldCoil(t, func(b *bench) {
 			standby := b.addSite(stationTables + latched)
@@ -55,6 +57,7 @@ func TestRepeatedShedIsSentThoughTheFolderIsLost(t *testing.T) {
 }
 
 func TestGatewayThatWasDownThroughTheCalmWritesACoilThatStillHoldsTheLastShed(t *testing.T) {
+	tooltest.Slow(t)
 	for _, amounts := range [][]string{{"30"}, {"30", "60"}} {
 		onBench(t, latched, func(b *bench) {
 			b.sag(49.3, "30")
@@ -75,6 +78,7 @@ func TestGatewayThatWasDownThroughTheCalmWritesACoilThatStillHoldsTheLastShed(t 
 }
 
 func TestCloseByHandIsSentThoughTheCoilIsClearAlready(t *testing.T) {
+	tooltest.Slow(t)
 	onBench(t, latched, func(b *bench) {
 		standby := b.addRemote(latched)
 		b.order("shed", "30")

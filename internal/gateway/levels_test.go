@@ -18,6 +18,7 @@ func eachLevel(t *testing.T, story func(*bench)) {
 }
 
 func TestProposalOnlyRaisesALevelAboveItsReadBack(t *testing.T) {
+	tooltest.Slow(t)
 	eachLevel(t, func(b *bench) {
 		b.automatic("shed", "60")
 		b.want(time.Minute, "mw=60", "")
@@ -33,6 +34,7 @@ func TestProposalOnlyRaisesALevelAboveItsReadBack(t *testing.T) {
 }
 
 func TestOperatorSetsALevelBothWaysAndLowersItOnce(t *testing.T) {
+	tooltest.Slow(t)
 	eachLevel(t, func(b *bench) {
 		b.order("shed", "60")
 		b.want(second, "mw=60", "")
@@ -47,6 +49,7 @@ func TestOperatorSetsALevelBothWaysAndLowersItOnce(t *testing.T) {
 }
 
 func TestGatewaysRestoreOnlyALevelThatTheyRaisedFromRest(t *testing.T) {
+	tooltest.Slow(t)
 	for before, want := range map[float64][2]string{0: {"mw=0", ""}, 10: {"", heldBack}} {
 		eachLevel(t, func(b *bench) {
 			b.set("mw", before)

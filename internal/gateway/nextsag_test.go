@@ -6,10 +6,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 func TestGatewayThatCouldNotSeeTheCalmSendsTheNextEventsShed(t *testing.T) {
+	tooltest.Slow(t)
 	deadMeter := func(b *bench) {
 		b.set("frequency", 0)
 		time.Sleep(time.Minute)
@@ -41,6 +43,7 @@ func TestGatewayThatCouldNotSeeTheCalmSendsTheNextEventsShed(t *testing.T) {
 }
 
 func TestProposerWhoseMeterWasDeadThroughTheCalmAsksInTheNextSag(t *testing.T) {
+	tooltest.Slow(t)
 	for _, tables := range []string{shedHead, latched} {
 		onBench(t, tables, func(b *bench) {
 			b.sag(49.3, "30")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // A crew may have set the lockout, and cleared it again, while it could not be read.
@@ -67,6 +68,7 @@ func TestHeldBreakerThatMovesAfterGatewaysShedAndRestorePages(t *testing.T) {
 }
 
 func TestShedJustAfterALevelWasPutBackByHandIsWritten(t *testing.T) {
+	tooltest.Slow(t)
 	for phase := time.Duration(0); phase < second; phase += second / 4 {
 		eachLevel(t, func(b *bench) {
 			b.order("shed", "20")

@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var server = *Slower(1, time.Millisecond)
@@ -78,6 +79,7 @@ func TestAgentsThatThinkLeaveLessTimeForLinksAndCores(t *testing.T) {
 }
 
 func TestAMeasurementLeavesNothingBehind(t *testing.T) {
+	tooltest.Slow(t)
 	dir := t.TempDir()
 	m, err := Measure(dir, time.Millisecond)
 	if left, _ := os.ReadDir(dir); err != nil || len(left) > 0 || m.Speed() <= 0 || math.IsInf(m.Speed(), 0) || m.SlowSync <= 0 || m.WriteBytesS <= 0 {

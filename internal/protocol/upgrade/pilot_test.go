@@ -9,9 +9,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestNoFastClockBringsASwitchForwardAndNoSlowRegionIsLeftBehind(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, square+" a-e b-e b-f c-f c-g a-g a-h b-h a-i d-i a-fast d-x x-y y-z z-x")
 	w.publish(w.sign("old", "new", 20*time.Second))
 	w.Run(time.Second)
@@ -40,6 +42,7 @@ func TestNoRoundOpensInTheSecondBeforeASwitch(t *testing.T) {
 }
 
 func TestMeshGivesUpAReleaseThatLinksButSavesNoRound(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, square)
 	w.mute = "new"
 	w.publish(w.sign("old", "new", 0))

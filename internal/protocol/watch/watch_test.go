@@ -404,6 +404,7 @@ func TestBadNewsIsReportedAtItsFixedPaceWhateverTheLoad(t *testing.T) {
 }
 
 func TestOutageThatAHostSawOnlyPartOfIsMarkedPartial(t *testing.T) {
+	tooltest.Slow(t)
 	w := newWorld(t, outsider(8, 3))
 	w.rounds(3)
 	for _, host := range []int{2, 4, 6} {

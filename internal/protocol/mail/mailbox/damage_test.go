@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestDamagedRowOfTheInboxLosesNothingAndKeepsTheOrder(t *testing.T) {
@@ -312,6 +313,7 @@ func TestRepeatAfterDamageIsNotAcknowledgedOverAGap(t *testing.T) {
 }
 
 func TestRepeatOfALostRowFollowsTheGapOfAnOlderSession(t *testing.T) {
+	tooltest.Slow(t)
 	for want, repeated := range map[string][]uint64{"gap m2?": {2}, "m1? m2?": {2, 1}, "m1? gap": {1}} {
 		mesh := newCrowd()
 		a, r := mesh.Host("a"), read(mesh, mesh.Host("c"), here)

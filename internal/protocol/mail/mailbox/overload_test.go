@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // offer sends 500 kB a second from a to b for a while.
@@ -136,6 +137,7 @@ func TestStreamKeepsItsRateThroughRelays(t *testing.T) {
 
 // The relay in use stands still halfway through. Both the batches and the wait for it must leave time for the other.
 func TestOverloadedHostsLeaveUrgentMessagesTimeToGoRoundAFault(t *testing.T) {
+	tooltest.Slow(t)
 	for at := 100; at < 130; at += 3 {
 		urgentMessagesGoRoundAFault(t, at)
 	}

@@ -305,6 +305,7 @@ func TestCursorPastAGapStillAwaitsTheRoundsThatItsHostHeld(t *testing.T) {
 }
 
 func TestFollowerGetsAPrunedTallyThatOneVoterHasYetToDelete(t *testing.T) {
+	tooltest.Slow(t)
 	for _, host := range []string{"b", "e"} {
 		r := newRoamer(t, nil)
 		r.want(host)

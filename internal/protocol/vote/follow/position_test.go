@@ -290,6 +290,7 @@ func TestCursorIsShownAMotionThatComesAfterANewerOne(t *testing.T) {
 }
 
 func TestFollowerIsToldOfRoundsThatWerePrunedWhileItWasAway(t *testing.T) {
+	tooltest.Slow(t)
 	for _, host := range []string{"b", "e"} {
 		r := newRoamer(t, nil)
 		r.want(host)

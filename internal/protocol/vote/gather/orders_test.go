@@ -144,6 +144,7 @@ func TestCallThatWasNeverHeardIsNoReplayHoweverLateItsListComes(t *testing.T) {
 
 // A caller can make a voter flood all that its own allowances let it, and junctions must take that much.
 func TestCallerCannotPushAVoterOverTheJunctionsAllowance(t *testing.T) {
+	tooltest.Slow(t)
 	for _, period := range []time.Duration{2 * time.Second, 250 * time.Millisecond} {
 		body := sim.Layout("a-b b-c a-x x-v v-p p-q q-r r-a")
 		body.Authorities[0].Period, body.Authorities[0].Deadline = period, period

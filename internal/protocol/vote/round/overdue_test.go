@@ -194,6 +194,7 @@ func TestCloserWhoseStepsAreSlowIsLeftAloneForLonger(t *testing.T) {
 // Three voters restart and the fourth is dead, so no slot from before can close. Only host 4, which has no vote, knows of the new one.
 // It may also keep telling closers of an old one, before they can choose for themselves.
 func TestSlotsThatCannotCloseKeepNoOtherFromItsFirstCloser(t *testing.T) {
+	tooltest.Slow(t)
 	for _, pesters := range []bool{false, true} {
 		body := sim.Layout(complete(5))
 		a := &body.Authorities[0]

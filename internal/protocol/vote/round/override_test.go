@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // The manifest waits with host 7 while the old voters work on, past its slot.
@@ -111,6 +112,7 @@ func TestStopForOneManifestStartsNoOtherOfItsNumber(t *testing.T) {
 }
 
 func TestOldVotersNameTheTallyThatAnOverrideHasVoided(t *testing.T) {
+	tooltest.Slow(t)
 	w := twoElectorates(t)
 	w.Partition(0, 1, 2, 3)
 	w.publish(4, func(b *manifest.Body) {

@@ -186,6 +186,7 @@ func TestEndedTermGivesNoSecondOutcome(t *testing.T) {
 }
 
 func TestEndedTermUndoesNoTally(t *testing.T) {
+	tooltest.Slow(t)
 	w, grow := pilot(t)
 	saved := w.propose(4)
 	genuine := w.want(round.Saved, saved, period, 4).Record
