@@ -9,7 +9,7 @@ Found by a model-run test of the gateway's fixes, on real hosts, as PF1 and PF8.
 **Fix.** The host marks such a slot `unused` if it has ended on the clocks of a quorum that has caught up and knows of no round there. That quorum meets any that saved a tally.
 The actuator goes by the mark until its clock is put back, and then reads again all since its last order. The slot still does not read `empty`.
 
-**Tests.** `TestQuorumsWordIsToldThoughASlotCannotBeCalledEmpty`, `TestSlotOfABlackoutIsKnownToBeUnused`, `history/unused_test.go`, and two cases of `TestNoOldOrderPassesForANewOne`.
+**Tests.** `TestRestartedVoterSaysOfNoEarlierSlotThatItIsUnusedUntilItHasHeardItsReferees`, `TestSlotOfABlackoutIsKnownToBeUnused`, `history/unused_test.go`, and two cases of `TestNoOldOrderPassesForANewOne`.
 
 **Cost.** A few bytes in a voter's report.
 
@@ -24,7 +24,7 @@ and any reader marked lost and pruned ones ([QA3](QA3-lost-tally-reads-unused.md
 **Rejected.** Passing over the slots between a round and the one that it names as the last. Only its opener vouches for that name.
 
 **A restore that expired while it was held back** was never proposed again. Now its gateway proposes it once all slots since the shed are known, and only outputs that never got the first take it:
-`TestRestoreThatWasHeldBackForAllItsLifeIsProposedAgain`. A slot that stays `overdue` still bars it, since that may hold an operator's shed.
+`TestRestoreThatWaitedAllItsLifeForNewsIsProposedAgain`. A slot that stays `overdue` still bars it, since that may hold an operator's shed.
 
 **The first of those two ways is closed.** A restarted voter marks nothing until it has heard [its referees](../referees.md). `TestNoSavedSlotIsMarkedUnusedBesideALiarAndARestoredVoter` shows it.
 

@@ -10,7 +10,7 @@ Found by a model-run test of the gateway's fixes, on real hosts.
 
 **Fix.** It looks at the output's last order. A repeated shed that expires unsent is `missed`. With a new state, the machine's memory tells of the last value that was answered.
 
-**Test.** `TestRepeatThatIsNotSentPages`, `TestRepeatedShedIsSentThoughTheFolderIsLost`.
+**Test.** `TestRepeatedShedThatCannotLeavePages`, `TestRepeatedShedThatExpiredWhileTheGatewayWasDownPages`, `TestRepeatedShedIsSentThoughTheFolderIsLost`.
 
 **Cost.** One more small file in memory for each fixed value of an output. After a lost folder and a boot, an output that shows the value still confirms the order, as in version 3. So does one that shows an expired close.
 
