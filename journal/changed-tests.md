@@ -28,6 +28,8 @@ Each case with no successor was written for today's bench, and run.
 
 No test of the gateway's packages failed without the rule of eb9a90e3, that a superseded shed is not proposed again.
 
+The faults are mended since, and the twelve tests that the audit wrote are in `internal/gateway/repeats_test.go`, unchanged. The seeded test is back under its name, and no test compares the alarms with themselves.
+
 ## Since f74d572
 
 A model that wrote none of these changes read every hunk that takes a line out of a test, a checker, a model or a CI script. No scenario changed, and no seed was dropped or replaced.

@@ -50,6 +50,16 @@ A third run, as short of CPU, had two gaps that came 1.8 s early. That is [SC5](
 | Outside check, three runs | no healthy quorum, up to 79% of `takeover`; no healthy path, up to 56% of `delivered`; pruned, up to 42% of `repeat-returns` |
 
 The ceilings lie a little above those. The simulator let a voter count a culprit for a deadline and three periods. It now holds a voter whose clock never jumped to the manual's rule, and that found nothing.
+Five excuses were too wide:
+
+| Excuse | Before | Now |
+| --- | --- | --- |
+| `refused_in_overload` | The scenario's word and the host's | The system must also show the CPU full within 5 s |
+| `proofsUnheard` | Any host that had ever lost its disk. Culprits counted among those that it had to hear | Only until it delivers again, without culprits, and not if it completes a quorum |
+| `lockLeftOpen` | A call for a lock excused whatever a host lacked | Some host has signed the lock, and this one holds every tally that another does |
+| Early gaps | Any 20 | 20, each after a round trip that the agents saw, as long as the life that was cut off |
+| A follower's gap | Any whose text spoke of pruning, uncounted | The judge holds its slots against the prunes and the archivers. 1% at most |
+
 Overload is drawn as short pauses, which keep the order of timers as a late loop does. Delaying each timer by itself would not.
 
 ## Expected failures
@@ -78,9 +88,31 @@ That run and our runs with frozen processes failed five tests by the clock:
 | An archive reaches back | It stopped at two tallies, though the command had said to run it again | It waits until the archive verifies |
 | Kills at random | No round met a deadline of 500 ms while everything compiled | 2 s, and 500 ms on an idle machine |
 
+## Frozen processes
+
+The first `--freeze` run had the 13 steps with real processes or clocks, while other work kept the load of 32 cores between 100 and 400. Eight passed.
+
+| Step | Cause | Now |
+| --- | --- | --- |
+| `check-wide-1` | The product: a host [panicked](bugs/ZP1-paused-host-panics.md), in two runs of two | Fixed |
+| | The run lasted 11 minutes, so an authority had 145 failures, and a follower got the documented gap for a late one. The agent took that for a refusal | A counted excuse. That follower had in fact been given them all: the slot had just left its cursor's list of 64 |
+| `check-fleet` | It hung. The freezer thawed `runuser` before its child, and it then stopped itself | Children are thawed first |
+| `check-alerts` | Stalls failed rounds, so a "healthy" mesh fired an alert | The fake clock judges its figures. On the real one each other alert must end |
+| `check-slow` | The grid's demonstration was still going after 90 s | It counts as hung after five minutes |
+| `check-alone` | The guide's test wanted every round in time | The simulator plays its steps, and wants that |
+| | A lab's run of 8 s saved no tally | A run that shows nothing is followed by a longer one. Each is judged |
+
 ## The README's tests
 
 The goal was four minutes on two cores. With an empty build cache, compiling, vetting and linking alone took 370 s of CPU on a busy machine: 190 for our own packages, 80 for others', 45 to link and 37 to vet.
 So `go test ./...` cannot meet it, and the README now says `-short`, which leaves out about 400 of 1,900 tests. CI runs both.
-From an empty cache it took 261 s on two cores of a busy machine, which misses the goal. We had no idle machine to try.
-CI bounds its CPU at ten times that of compiling the standard library, against 7.8 measured, so that a slow machine fails nothing. The next gain is in packages that are compiled again for each test program of a package below them.
+These are single runs from an empty cache, on two cores that other work shared. The tree grew from 83 to 92 test programs meanwhile.
+
+| Command | Our packages, s of CPU | Libraries | Vet | Time on two cores |
+| --- | --: | --: | --: | --: |
+| `-short` | 216 | 86 | 39 | 261 s |
+| With `-vet=off -gcflags=-l`, and 50 tests fewer, which had taken 70 s | 142 | 86 | 0 | 210 s |
+| With `-gcflags=all=-l`, and 58 fewer. Rejected: the tests ran much slower, though the load had doubled too | 158 | 59 | 0 | 241 s |
+| LASTROW |
+
+CI bounds its CPU at eight times that of compiling the standard library, which is about four minutes, so that a slow machine fails nothing. The next gain is in packages that are compiled again for each test program of a package below them.

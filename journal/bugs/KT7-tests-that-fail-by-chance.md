@@ -1,6 +1,6 @@
 # KT7: tests failed now and then
 
-State: partly fixed
+State: fixed
 
 Found in the logs of earlier runs of CI.
 
@@ -42,7 +42,9 @@ The waits of `.ci/check-field` now count a clock that stops when the machine doe
 
 Hosts inside a test, and the links' tests, now run on [a fake clock](../ci.md), with the true deadline and no second try. Time limits on real processes count only under `.ci/run --idle`.
 
-**What is left.** Tests that start a program still have the real clock. The earlier releases' deadline of 1 s is in their stored manifests. With ten busy loops on each core, and a disk that hung, those hosts saved no round.
-Tests that count an archive's rows, or give a Modbus device 500 ms, can still fail if a stall of seconds falls within a round or a request.
+Thirteen steps of CI then ran with their processes frozen, on a machine with a load of 100 to 400. [ci.md](../ci.md#frozen-processes) has the seven causes that this found, each of which is mended.
+
+**What may be left.** These depend on the real clock by reading, and none failed in that run. The earlier releases' stored manifests have a deadline of 1 s. Some tests give a Modbus device 500 ms.
+The grid's sheds last 1 s, and the guide's first vote has one try. Each needs a stall that begins within one round or request.
 
 **Cost.** Tests with longer deadlines no longer show that their rounds are quick, and a test that hangs takes longer to fail. [Changed tests](../changed-tests.md) lists what each lost.
