@@ -113,6 +113,6 @@ These are single runs from an empty cache, on two cores that other work shared. 
 | `-short` | 216 | 86 | 39 | 261 s |
 | With `-vet=off -gcflags=-l`, and 50 tests fewer, which had taken 70 s | 142 | 86 | 0 | 210 s |
 | With `-gcflags=all=-l`, and 58 fewer. Rejected: the tests ran much slower, though the load had doubled too | 158 | 59 | 0 | 241 s |
-| LASTROW |
+| As the second, and 24 fewer than the third. Chosen. It used 379 s of CPU in all | 145 | 76 | 0 | 215 s |
 
 CI bounds its CPU at eight times that of compiling the standard library, which is about four minutes, so that a slow machine fails nothing. The next gain is in packages that are compiled again for each test program of a package below them.
