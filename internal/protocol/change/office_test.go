@@ -50,7 +50,7 @@ func TestOfficeRefusesWhatNoClearanceCouldMakeSafe(t *testing.T) {
 			b.Grants = []manifest.Grant{{Agent: asker, Rotation: time.Minute, Approvers: []manifest.AgentID{manifest.AgentID(len(b.Agents))}}}
 			b.Agents = append(b.Agents, manifest.Agent{Name: "second", Host: b.Agents[asker].Host})
 		}}, "second person's approval"},
-		{changes{func(b *manifest.Body) { b.ArchiveKeep = time.Hour }}, "acts on none of those"},
+		{changes{func(b *manifest.Body) { b.ArchiveKeep = time.Hour }}, "does not act on that"},
 	} {
 		w.want(c.want, change.CheckDraft(w.Chain, &w.draft(c.each...).Body))
 	}
