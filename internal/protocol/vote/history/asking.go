@@ -74,10 +74,10 @@ func (h *History) send(a asking) bool {
 		}
 		a.done(nil)
 	}
-	var wait func()
+	var wait func() // It looks again and again, since answers may become quicker as well as slower.
 	wait = func() {
 		if left := sentAt + h.overdueAfter(&a) - h.env.Now(); left > 0 {
-			overdue = h.env.After(left, wait)
+			overdue = h.env.After(min(left, answerWait), wait)
 		} else {
 			giveUp()
 		}
@@ -115,7 +115,7 @@ func (h *History) send(a asking) bool {
 		h.takeMarks(a.to, marks, func() { a.done(r) })
 	})
 	if sent {
-		overdue = h.env.After(h.overdueAfter(&a), wait)
+		overdue = h.env.After(answerWait, wait)
 	}
 	return sent
 }
