@@ -18,7 +18,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | Who opens a slot? | [claims](claims.md) | |
 | Whose word does a restarted voter need? | [referees](referees.md) | |
 | What if a rogue takes a motion's id? | [taken-ids](taken-ids.md), [unprovable-history](unprovable-history.md) | |
-| How does an electorate hand over? | [term-boundaries](term-boundaries.md), [signed-readiness](signed-readiness.md), [round-handover](round-handover.md) | |
+| How does an electorate hand over? | [term-boundaries](term-boundaries.md), [signed-readiness](signed-readiness.md), [round-handover](round-handover.md), [waits-of-terms](waits-of-terms.md) | |
 | Which limits of rounds can be lifted? | [what-rounds-cannot-have](what-rounds-cannot-have.md) | |
 | What could one faulty host do between the parts? | [one-faulty-host](one-faulty-host.md) | |
 

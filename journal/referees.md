@@ -23,7 +23,8 @@ after an override, the word of upgraded disks, an only voter's first trace.
 - **Stops and starts** need referees too.
 
 `model/referees.pml` holds with four voters (180,000 states) and five (1.7 million). With four it breaks without either rule that the ballots and the motions add, and with one referee fewer.
-The recovery of one slot is modelled with four voters only. With five it rests on the count, which a test tries for every electorate of up to seven hosts.
+`model/round.pml` has the recovery of one slot. With five voters, two disks that are lost in turn and three views it holds in 31.7 million states, of which CI searches the 2.4 million that protect the opener's tally.
+It breaks with one referee fewer. With four views no search has ended. A test tries the count itself for every electorate of up to seven hosts.
 
 ## Options
 

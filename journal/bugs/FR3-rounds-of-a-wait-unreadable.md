@@ -10,3 +10,5 @@ Found by model-run tests of rounds and of the record. A host took a replaced ter
 It sees the same bytes as when a former quorum has been stolen and it has not heard of the handover. Taking them would give that slot two outcomes.
 
 **Cost.** See FR1.
+
+**Tried again.** See [waits-of-terms.md](../waits-of-terms.md).

@@ -9,3 +9,5 @@ Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md). A restar
 **What is left.** If half of the voters start with clocks that are far behind, and after the manifest's date, the correction and a jump ahead are the same input. They promise nothing until they are restarted.
 
 **Cost.** One request to each voter, if a wait outlasts a restart.
+
+**Tried again.** See [waits-of-terms.md](../waits-of-terms.md).

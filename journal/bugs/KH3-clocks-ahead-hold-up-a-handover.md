@@ -7,8 +7,7 @@ Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md).
 **Fix.** A lease from such a time no longer bars a stop ([FH10](FH10-one-id-in-two-slots.md)), so only a real endorsement does. `TestLeaseFromAFastClockPutsOffNoHandover` shows it.
 The old term's orders are obeyed during the wait ([FR1](FR1-no-order-while-a-handover-waits.md)).
 
-**What is left.** After a real endorsement the term still ends only when that slot has passed, or by an override, which voids the far tally. The way out is a manifest that names the spent slots,
-which the old term keeps and the new one never opens. That changes the manifest and every verifier, and was not tried.
+**What is left.** After a real endorsement the term still ends only when that slot has passed, or by an override, which voids the far tally. Slots that the old term keeps after its end would give its keys a say in the future: see [waits-of-terms.md](../waits-of-terms.md).
 
 **Tried.** A voter whose last endorsement lay far ahead was allowed to stop all the same. The next term still saved nothing, for this bug or for [KH6](KH6-liar-withholds-its-stop.md), and the old one no longer voted on
 (`TestTermThatSavedUnderClocksThatWereAheadVotesOnUntilItCanStop`). It was not kept: had the handover ended, it would have voided the far tally.

@@ -2,4 +2,4 @@
 
 State: open
 
-Known from [term-boundaries.md](../term-boundaries.md), which shows that no rule mends it while a term ends at one slot. It needs the same new manifest field as [KH3](KH3-clocks-ahead-hold-up-a-handover.md), which was not tried. An override ends the wait.
+Known from [term-boundaries.md](../term-boundaries.md), which shows that no rule mends it while a term ends at one slot. It needs slots that the old term keeps, which were tried and not taken: see [waits-of-terms.md](../waits-of-terms.md). An override ends the wait.

@@ -14,3 +14,5 @@ Found by a model-run check of clients' records under changing manifests. Hosts c
 
 **What is left.** If the last electorate keeps under a third of the one that has begun, the order is `unconfirmed` until the queue has passed, and gateways page. The first fix covered that case, and
 [KW11](KW11-forged-round-in-a-wait.md) shows why it cannot be: a thief of the former voters could give the same bytes. Hosts outside the first term may still not read its tally until the queue has passed: that is [FR3](FR3-rounds-of-a-wait-unreadable.md).
+
+**Tried again.** See [waits-of-terms.md](../waits-of-terms.md).

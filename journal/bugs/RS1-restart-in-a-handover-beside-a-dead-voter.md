@@ -8,6 +8,8 @@ Found by the simulator, and shown again by a model-made second reading. Version 
 Version 4 then let it sign the stop, and the next term began. Now it needs [its referees](../referees.md#a-plain-restart-and-a-dead-voter) for that too, or it could void a tally ([KW10](KW10-stop-before-a-far-tally.md)).
 A voter that was merely down when the manifest came is in the same place.
 
+**Why it stays.** The same hosts see the same when voting on would void a tally. [waits-of-terms.md](../waits-of-terms.md) has that history, and the cures that were built.
+
 **What ends it.** The dead voter comes back, is revoked, or the handover is forced. It takes 3f+1 voters with f of them dead, so five voters do not have it.
 
 **Tests.** `TestTermOfFourVotesOnThoughAVoterRestartsWhileItsHandoverWaits` and `TestTermOfFourVotesOnWhenAStoppedVoterStartsWithAManifest`, both expected failures.
