@@ -39,6 +39,8 @@ An approval is a second step from another host. An agent has no key, so two disp
 | A released feeder that reads open has failed to close | After a desk's disk was lost, a crew's later opening counted as load shed. The drawn rotations' leftovers showed it |
 | Silence can be judged by the last 30 s of steps | At a takeover, a quarantined gateway's old report counted again |
 | `after` keeps two hosts' steps apart | Only once the voters have the first tally. A drawn rotation had a restore refused for a renewal, and reading showed worse: a renewal that crossed a restore undid it. The order that was given later now stands |
+| No step means no order | The outside check cut a centre off, and it said that nothing was off. A desk now asks the voters every 4 s |
+| A step that is dated ahead can be dropped at once | The outside check set a clock back for 3 s, and that ended the order |
 | Renewals are harmless to the rest | They looked like a habit, so each finished order ended with "the authority has gone quiet" |
 
 ## Measured

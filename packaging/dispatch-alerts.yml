@@ -34,3 +34,11 @@ groups:
         annotations:
           summary: "The order in {{ $labels.authority }} has lapsed, and its feeders stay as they are"
           runbook: docs/dispatch.md#with-no-quorum
+
+      - alert: QmeshDispatcherCutOff
+        expr: qmesh_dispatch_unsure > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot tell what is ordered in {{ $labels.authority }}"
+          runbook: docs/dispatch.md#when-something-fails

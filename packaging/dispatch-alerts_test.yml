@@ -9,7 +9,14 @@ tests:
       - {series: 'qmesh_dispatch_feeder_trouble{authority="north", feeder="Mill 1", trouble="too_long", instance="a"}', values: 1x9}
       - {series: 'qmesh_dispatch_feeder_trouble{authority="north", feeder="Mill 1", trouble="too_long", instance="b"}', values: 1x9}
       - {series: 'qmesh_dispatch_feeder_trouble{authority="north", feeder="Mill 2", trouble="silent"}', values: 1x9}
+      - {series: 'qmesh_dispatch_unsure{authority="north", instance="a"}', values: 1x9}
     alert_rule_test:
+      - {eval_time: 40s, alertname: QmeshDispatcherCutOff}
+      - eval_time: 70s
+        alertname: QmeshDispatcherCutOff
+        exp_alerts:
+          - exp_labels: {severity: page, authority: north, instance: a}
+            exp_annotations: {summary: a cannot tell what is ordered in north, runbook: "docs/dispatch.md#when-something-fails"}
       - {eval_time: 50s, alertname: QmeshShedFallsShort}
       - {eval_time: 50s, alertname: QmeshOrderLapsed}
       - {eval_time: 70s, alertname: QmeshFeederSilent}

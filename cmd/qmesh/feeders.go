@@ -59,10 +59,14 @@ func showShedding(out *output, answer *qmeshv1.SheddingResponse) error {
 }
 
 func totalsOf(v *qmeshv1.SheddingView) string {
+	format := "ordered %v MW, off %v MW"
 	if v.GetWatchOnly() {
-		return fmt.Sprintf("ordered %v MW, WATCH ONLY, %v MW would be off", v.GetOrderedMw(), v.GetOffMw())
+		format = "ordered %v MW, WATCH ONLY, %v MW would be off"
 	}
-	return fmt.Sprintf("ordered %v MW, off %v MW", v.GetOrderedMw(), v.GetOffMw())
+	if v.GetUnsure() {
+		format = "NOT KNOWN, and last seen as " + format
+	}
+	return fmt.Sprintf(format, v.GetOrderedMw(), v.GetOffMw())
 }
 
 func rotationOf(seconds uint32) string {

@@ -107,7 +107,7 @@ func TestDispatcherGoesFromASheetToARotationThatTheControlCentreSees(t *testing.
 	c.qmesh(c.host, "", "shed", "north", "5", "--yes", "--as", "mill").Want(2, `does not let "mill" give orders`)
 	c.qmesh(c.host, "", "shed", "north", "12", "--plan", "--as", "dispatcher").Want(0, "falls 2 MW short")
 	c.qmesh(c.host, "y\n", "shed", "north", "5", "--as", "dispatcher").Want(1, "Nothing was ordered")
-	if c.qmesh(c.host, "", "feeders").Want(0, "ordered 0 MW"); len(station.Controls()) > 0 {
+	if c.await("north: ordered 0 MW", "", "feeders"); len(station.Controls()) > 0 {
 		t.Fatal("a breaker has moved with no order")
 	}
 	c.rotate()

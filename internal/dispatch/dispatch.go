@@ -73,6 +73,7 @@ func (r *Room) Run(ctx context.Context) {
 		readers[p.dispatchers[0]] = append(readers[p.dispatchers[0]], p)
 		persist("a desk cannot follow the saved steps", p.follow)
 		running.Go(func() { p.lead(ctx) })
+		running.Go(func() { p.confirm(ctx) })
 		running.Go(func() { p.keep(ctx) })
 	}
 	for dispatcher, posts := range readers {

@@ -30,14 +30,19 @@ const (
 	decideWithin = step.ValidFor
 )
 
+var (
+	errAbstained = errors.New("gateways abstain while they start, and other programs know no steps")
+	errHeld      = errors.New("gateways hold any close during a sag or with a dead meter")
+)
+
 // notAgreed explains a tally that Switch has not won.
 func notAgreed(r *client.Result) error {
 	votes := r.GetVotes()
-	why := "Gateways abstain while they start, and other programs know no steps"
+	why := errAbstained
 	if votes[1] > 0 {
-		why = "Gateways hold any close during a sag or with a dead meter, and a step that another dispatcher's has overtaken"
+		why = errHeld
 	}
-	return fmt.Errorf("only %d of %d voters agreed to the step, and %d voted to hold. %s. Each logs its reason", votes[0], r.GetElectorate(), votes[1], why)
+	return fmt.Errorf("only %d of %d voters agreed to the step, and %d voted to hold: %w. Each logs its reason", votes[0], r.GetElectorate(), votes[1], why)
 }
 
 // post joins one desk to its host.
@@ -49,6 +54,8 @@ type post struct {
 	proposing, caughtUp chan struct{}
 	catchUp             func()
 	orders              atomic.Pointer[actuator.Actuator]
+	// confirmed is when the desk was last known to have every recent step.
+	confirmed atomic.Pointer[time.Time]
 	// files is held while outages move from the desk to their file.
 	files sync.Mutex
 
@@ -188,7 +195,7 @@ func (p *post) propose(ctx context.Context, dispatcher string, s *step.Step) (sl
 	return result.GetSlot(), nil
 }
 
-// order plans again if another host's step has overtaken its first.
+// order plans again if another host's step has overtaken its first, or the voters are only starting.
 func (p *post) order(ctx context.Context, dispatcher string, request *qmeshv1.OrderRequest) (plan *qmeshv1.OrderResponse, err error) {
 	waiting, cancel := context.WithTimeout(ctx, decideWithin)
 	defer cancel()
@@ -202,8 +209,11 @@ func (p *post) order(ctx context.Context, dispatcher string, request *qmeshv1.Or
 		if p.at(func(d *desk.Desk, now time.Time) { first, plan, err = d.Plan(dispatcher, request, now) }); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
-		if failure != nil && (first.After == overtaken.After || waiting.Err() != nil) {
+		if failure != nil && (waiting.Err() != nil || first.After == overtaken.After && !errors.Is(failure, errAbstained)) {
 			return nil, connect.NewError(connect.CodeAborted, failure)
+		}
+		if p.unsure() {
+			plan.Warnings = append(plan.Warnings, unconfirmed)
 		}
 		if !request.GetUnseen() && request.GetConfirm() != plan.GetDigest() {
 			return plan, nil
@@ -224,10 +234,8 @@ func (p *post) view(all bool) (v *qmeshv1.SheddingView) {
 			v.Concerns = append(v.Concerns, "the times off cannot be written to disk: "+p.diskTrouble.Error())
 		}
 	})
-	select {
-	case <-p.caughtUp:
-	default:
-		v.Settled, v.Concerns = false, append(v.Concerns, "this host has not read the saved steps yet, so there may be a newer order")
+	if p.unsure() {
+		v.Unsure, v.Concerns = true, append([]string{unconfirmed}, v.Concerns...)
 	}
 	return v
 }

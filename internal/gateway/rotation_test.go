@@ -279,3 +279,23 @@ func TestOrderThatAnotherHostsStepOvertakesIsPutAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestCentreThatReachesNoQuorumDoesNotSayThatAllIsWell(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		u := newWholeUtility(t)
+		wantUnsure := func(want bool) {
+			t.Helper()
+			if time.Sleep(15 * time.Second); u.view(1).GetUnsure() != want || len(u.view(1).GetConcerns()) > 0 != want {
+				t.Errorf("the centre shows %v", u.view(1))
+			}
+		}
+		wantUnsure(false)
+		u.mesh.Stop(u.Substation(0))
+		u.mesh.Stop(u.Substation(1))
+		wantUnsure(true)
+		u.mesh.Start(u.Substation(0))
+		u.mesh.Start(u.Substation(1))
+		wantUnsure(false)
+	})
+}

@@ -136,8 +136,11 @@ func (r *readings) addShedding(views []*qmeshv1.SheddingView) {
 		add := func(name, help string, value float64) {
 			r.add("dispatch_"+name, help, value, "authority", v.GetAuthority())
 		}
-		add("ordered_megawatts", "The load that a dispatcher has ordered off.", v.GetOrderedMw())
-		add("off_megawatts", "The load that gateways report off by that order.", v.GetOffMw())
+		if !v.GetUnsure() {
+			add("ordered_megawatts", "The load that a dispatcher has ordered off.", v.GetOrderedMw())
+			add("off_megawatts", "The load that gateways report off by that order.", v.GetOffMw())
+		}
+		add("unsure", "1 if this host may not know the newest order. The megawatts are then absent.", oneIf(v.GetUnsure()))
 		add("lapsed", "1 if the order has lapsed, so that nothing more is switched.", oneIf(v.GetLapsed()))
 		add("watch_only", "1 if no gateway sends commands, so that the figures are what would have happened.", oneIf(v.GetWatchOnly()))
 		for _, f := range v.GetFeeders() {

@@ -46,7 +46,7 @@ func pointsFor(v *qmeshv1.SheddingView) (size int) {
 }
 
 func show(o *outstation.Outstation, v *qmeshv1.SheddingView, status *qmeshv1.StatusResponse) {
-	totals := [...]float64{orderedMW: v.GetOrderedMw(), offMW: v.GetOffMw(), spareHosts: math.NaN(), quarantinedHosts: 0}
+	totals := [...]float64{orderedMW: ifSure(v, v.GetOrderedMw()), offMW: ifSure(v, v.GetOffMw()), spareHosts: math.NaN(), quarantinedHosts: 0}
 	for _, f := range v.GetFeeders() {
 		state := f.GetState()
 		failed, silent := state == qmeshv1.FeederView_STATE_FAILED_TO_OPEN || state == qmeshv1.FeederView_STATE_FAILED_TO_CLOSE, state == qmeshv1.FeederView_STATE_SILENT
@@ -54,9 +54,9 @@ func show(o *outstation.Outstation, v *qmeshv1.SheddingView, status *qmeshv1.Sta
 		totals[silentFeeders] += oneIf(silent)
 		totals[overdueFeeders] += oneIf(f.GetTooLong())
 		if at := indexOf(f); at < lastIndex {
-			o.Set(binary(at), closed(state, v.GetWatchOnly()))
+			o.Set(binary(at), ifSure(v, closed(state, v.GetWatchOnly())))
 			o.Set(binary(at+1), oneIf(failed || silent || f.GetTooLong()))
-			o.Set(analog(at), float64(state))
+			o.Set(analog(at), ifSure(v, float64(state)))
 			o.Set(analog(at+1), f.GetMw())
 		}
 	}
@@ -78,7 +78,15 @@ func show(o *outstation.Outstation, v *qmeshv1.SheddingView, status *qmeshv1.Sta
 	o.Set(binary(watchOnly), oneIf(v.GetWatchOnly()))
 }
 
-// closed gives NaN, which marks a point as lost, for a position that is unknown or only pretended.
+// ifSure gives NaN, which marks a point as lost, while the host may not know the newest order.
+func ifSure(v *qmeshv1.SheddingView, value float64) float64 {
+	if v.GetUnsure() {
+		return math.NaN()
+	}
+	return value
+}
+
+// closed gives NaN for a position that is unknown or only pretended.
 func closed(state qmeshv1.FeederView_State, pretended bool) float64 {
 	switch state {
 	case qmeshv1.FeederView_STATE_ON, qmeshv1.FeederView_STATE_FAILED_TO_OPEN:

@@ -87,6 +87,8 @@ type Desk struct {
 	started time.Time
 	// held is set if the voters have held a step since the standing one.
 	held bool
+	// aheadSince is when the standing step was first seen to be dated ahead, and passedOver when a new one last was.
+	aheadSince, passedOver time.Time
 }
 
 type poll struct {
@@ -107,10 +109,13 @@ func (d *Desk) turn(at int) *Turn { return cmp.Or(d.Turns[at], &Turn{}) }
 
 // Saved takes the steps of saved tallies, in any order and any number of times.
 func (d *Desk) Saved(now time.Time, steps ...*step.Motion) {
-	d.forgetFuture(now)
 	for _, m := range slices.SortedFunc(slices.Values(steps), func(a, b *step.Motion) int { return cmp.Compare(a.Slot, b.Slot) }) {
 		if m.Opened.Sub(now) > farAhead {
+			d.passedOver = now
 			continue
+		}
+		if d.ahead(now) && m.After >= d.Standing.Slot && d.Table.Check(m, &d.ledger) == nil { // It knew the standing step, so it is the later.
+			d.forgetFuture(now)
 		}
 		// Voters that check nothing could save anybody's order, which this host would then carry out in its own name.
 		if d.ledger.Add(m); d.Table.Check(m, &d.ledger) == nil {
@@ -170,11 +175,23 @@ func (d *Desk) take(m *step.Motion, now time.Time) {
 // Held notes that the voters did not agree to a step.
 func (d *Desk) Held() { d.held = true }
 
+// ahead reports whether the standing step is dated well ahead of the clock.
+func (d *Desk) ahead(now time.Time) bool { return d.Standing.Opened.Sub(now) > farAhead }
+
+// heedClock lets an order lapse that has been dated ahead for that long, or it would come back with its date.
+func (d *Desk) heedClock(now time.Time) {
+	switch {
+	case !d.ahead(now):
+		d.aheadSince = time.Time{}
+	case d.aheadSince.IsZero() || now.Before(d.aheadSince):
+		d.aheadSince = now
+	case now.Sub(d.aheadSince) >= step.Lapse:
+		d.forgetFuture(now)
+	}
+}
+
 // forgetFuture drops what was saved while all clocks ran ahead, and would outrank every true step. Its order lapses.
 func (d *Desk) forgetFuture(now time.Time) {
-	if d.Standing.Opened.Sub(now) <= farAhead {
-		return
-	}
 	d.ledger, d.polls, d.Standing.Round, d.Began, d.Founded = step.Ledger{}, nil, step.Round{}, time.Time{}, 0
 	for at, t := range d.Turns {
 		if t.Slot, t.Changed, t.Tripped, t.Released = 0, 0, now, (time.Time{}); !t.Held {
@@ -184,4 +201,6 @@ func (d *Desk) forgetFuture(now time.Time) {
 }
 
 // live reports whether the standing order has been renewed in time.
-func (d *Desk) live(now time.Time) bool { return now.Sub(d.Standing.Opened) < step.Lapse }
+func (d *Desk) live(now time.Time) bool {
+	return now.Sub(d.Standing.Opened) < step.Lapse && !d.ahead(now)
+}

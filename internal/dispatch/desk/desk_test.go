@@ -226,7 +226,7 @@ func TestStepFromAFastClockOutranksNoTrueOrder(t *testing.T) {
 	w.order(0, 10, 0)
 	w.now, w.ledger = w.now.Add(-24*time.Hour), step.Ledger{}
 	w.report()
-	w.wantView(0, 10, 10, "the order has lapsed")
+	w.wantView(0, 10, 10, "the newest step is dated ahead")
 	w.order(0, 0, 0)
 	w.wantOff("")
 	w.wantView(1, 0, 0)
@@ -319,4 +319,20 @@ func TestRenewalThatCrossesANewOrderDoesNotUndoIt(t *testing.T) {
 	w.run(2 * time.Minute)
 	w.wantOff("")
 	w.wantView(1, 0, 0)
+}
+
+func TestStepOfTheClockEndsNoOrderAndRevivesNone(t *testing.T) {
+	for _, jump := range []time.Duration{-90 * time.Second, -time.Hour, time.Hour} {
+		w := newWorld(t, 100, tens(4)...)
+		w.order(0, 10, turn)
+		if next, _ := w.desks[0].Next(w.now.Add(jump)); next != nil || w.desks[0].View(w.now.Add(jump), false).GetUnsure() != (jump < 0) {
+			t.Errorf("with a clock that is off by %v, the desk proposes %v", jump, next)
+		}
+		w.desks[1] = nil
+		w.run(turn + time.Minute)
+		w.wantOff("f1")
+		w.now = w.now.Add(-time.Hour)
+		w.run(2 * time.Hour)
+		w.wantOff("f1")
+	}
 }

@@ -38,7 +38,7 @@ type feeder struct {
 
 // survey returns the table's feeders as they stand.
 func (d *Desk) survey(now time.Time) []*feeder {
-	d.forgetFuture(now)
+	d.heedClock(now)
 	d.observe(d.Table.Feeders, now)
 	all, drill := make([]*feeder, len(d.Table.Feeders)), d.drill(now)
 	for i, at := range d.Table.Feeders {

@@ -70,7 +70,8 @@ func (d *Desk) View(now time.Time, all bool) *qmeshv1.SheddingView {
 	v := &qmeshv1.SheddingView{
 		Authority: d.Table.Authority, OrderedMw: megawatts(int64(p.order.KW)), OffMw: megawatts(p.surplusKW() + int64(p.order.KW)),
 		RotateS: p.order.RotateSeconds, Given: stamp(d.Began), Slot: d.Standing.Slot, Dispatcher: d.Standing.Proposer,
-		Settled: p.settled(), Lapsed: p.unfinished() && !d.live(now) && !p.moving(), WatchOnly: d.drill(now),
+		Settled: p.settled(), Lapsed: p.unfinished() && !d.live(now) && !d.ahead(now) && !p.moving(), WatchOnly: d.drill(now),
+		Unsure: d.ahead(now) || now.Sub(d.passedOver).Abs() < TakeOverAfter,
 	}
 	for _, f := range p.feeders { // A failure stays in view for as long as its order stands.
 		if f.state == on && f.turn.Failed != "" && !f.turn.Tripped.Before(d.Began) {
@@ -103,6 +104,9 @@ func names(feeders []*feeder) string {
 }
 
 func (p *planner) concerns(v *qmeshv1.SheddingView) (lines []string) {
+	if v.GetUnsure() {
+		lines = append(lines, "the newest step is dated ahead of this host's clock, so the host carries out no order")
+	}
 	if v.GetLapsed() {
 		lines = append(lines, fmt.Sprintf("the order has lapsed, since no step was saved for %v. Nothing more is switched until a dispatcher orders or restores", step.Lapse))
 	}

@@ -617,7 +617,9 @@ type SheddingView struct {
 	WatchOnly bool          `protobuf:"varint,10,opt,name=watch_only,json=watchOnly,proto3" json:"watch_only,omitempty"`
 	Feeders   []*FeederView `protobuf:"bytes,11,rep,name=feeders,proto3" json:"feeders,omitempty"`
 	// What needs a person.
-	Concerns      []string `protobuf:"bytes,12,rep,name=concerns,proto3" json:"concerns,omitempty"`
+	Concerns []string `protobuf:"bytes,12,rep,name=concerns,proto3" json:"concerns,omitempty"`
+	// This host is cut off, has only just started or has a slow clock, so there may be a newer order.
+	Unsure        bool `protobuf:"varint,13,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +736,13 @@ func (x *SheddingView) GetConcerns() []string {
 		return x.Concerns
 	}
 	return nil
+}
+
+func (x *SheddingView) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 type OutagesRequest struct {
@@ -1006,7 +1015,7 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\"L\n" +
 	"\x10SheddingResponse\x128\n" +
-	"\vauthorities\x18\x01 \x03(\v2\x16.qmesh.v1.SheddingViewR\vauthorities\"\x80\x03\n" +
+	"\vauthorities\x18\x01 \x03(\v2\x16.qmesh.v1.SheddingViewR\vauthorities\"\x98\x03\n" +
 	"\fSheddingView\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1d\n" +
 	"\n" +
@@ -1024,7 +1033,8 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"watch_only\x18\n" +
 	" \x01(\bR\twatchOnly\x12.\n" +
 	"\afeeders\x18\v \x03(\v2\x14.qmesh.v1.FeederViewR\afeeders\x12\x1a\n" +
-	"\bconcerns\x18\f \x03(\tR\bconcerns\"`\n" +
+	"\bconcerns\x18\f \x03(\tR\bconcerns\x12\x16\n" +
+	"\x06unsure\x18\r \x01(\bR\x06unsure\"`\n" +
 	"\x0eOutagesRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"=\n" +
