@@ -14,7 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-// controlRoom is one host with a dispatcher, and a gateway for breakers 0 and 1 of an outstation. All of it is made by the commands.
+// controlRoom is two hosts with a dispatcher each, and a gateway for breakers 0 and 1 of an outstation. All of it is made by the commands.
 type controlRoom struct {
 	*testing.T
 	office, host string
@@ -34,8 +34,8 @@ func newControlRoom(t *testing.T, rtuAddress string) controlRoom {
 	c := controlRoom{t, dir, filepath.Join(dir, "mill")}
 	tooltest.Must(0, os.Mkdir(filepath.Join(dir, "enrolments"), 0o700))
 	c.write(dir, "topology.csv", "a,b\nmill,spare\n")
-	c.write(dir, "inventory.csv", "agent,host,authority,role,period,deadline\nmill,mill,north,voter,500ms,8s\ndispatcher,mill,north,proposer\n")
-	c.write(dir, "dispatchers.csv", "dispatcher,limit MW,shortest rotation\ndispatcher,12,1s\n")
+	c.write(dir, "inventory.csv", "agent,host,authority,role,period,deadline\nmill,mill,north,voter,500ms,8s\ndispatcher,mill,north,proposer\nchief,spare,north,proposer\n")
+	c.write(dir, "dispatchers.csv", "dispatcher,limit MW,shortest rotation,alone MW,approvers\ndispatcher,12,1s,10,chief\nchief,12,1s\n")
 	c.write(dir, "feeders.csv", strings.ReplaceAll("feeder,substation,MW,exempt,protocol,address,outstation,trip,close,position,lockout\n"+
 		"Hospital,mill,9,yes\n=east,mill,5,no,dnp3,RTU,10,0,0,0,3\nwest,mill,5,no,dnp3,RTU,10,1,1,1,3\n", "RTU", rtuAddress))
 	patient := "device.rtu = { poll = '50ms', timeout = '1m' }\n"
@@ -114,6 +114,10 @@ func TestDispatcherGoesFromASheetToARotationThatTheControlCentreSees(t *testing.
 	master := poll(t, c.serve(), "", "analog 0", "analog 1", "binary 0", "binary 20", "analog 20")
 	master.run()
 	master.await("analog 0 is 5", "analog 1 is 5", "binary 0 is 1", "binary 20 is 0", "binary 20 is 1", "analog 20 is 3")
+	c.await("NOT YET ORDERED", "", "shed", "north", "11", "--yes", "--as", "dispatcher")
+	other := controlRoom{t, c.office, filepath.Join(c.office, "spare")}
+	other.await(`(?s)dispatcher has asked for this.*north: ordered 11 MW`, "yes\n", "approve", "north", "--as", "chief")
+	c.await("ordered 11 MW, off 10 MW", "", "feeders")
 	if c.restore(); !station.Closed(0) || !station.Closed(1) {
 		t.Error("a breaker is open after the restore")
 	}

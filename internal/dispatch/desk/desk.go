@@ -144,7 +144,7 @@ func (d *Desk) take(m *step.Motion, now time.Time) {
 	if m.Slot > d.Standing.Slot {
 		standing := *m
 		standing.Order = d.Standing.Order
-		d.Standing, d.held = standing, false
+		d.Standing, d.held, d.passedOver = standing, false, time.Time{}
 		answered := d.answered(now)
 		d.polls = slices.DeleteFunc(d.polls, func(p poll) bool { return p.slot < answered.slot })
 		if m.Opened.After(d.started) && now.Before(m.Expires) {
