@@ -102,6 +102,8 @@ The first `--freeze` run had the 13 steps with real processes or clocks, while o
 | `check-alone` | The guide's test wanted every round in time | The simulator plays its steps, and wants that |
 | | A lab's run of 8 s saved no tally | A run that shows nothing is followed by a longer one. Each is judged |
 
+Each of those steps or tests then passed once, frozen. `check-wide-2` was frozen for the first time with them, and [failed](bugs/ZP2-listings-of-pruned-slots-never-complete.md).
+
 ## The README's tests
 
 The goal was four minutes on two cores. With an empty build cache, compiling, vetting and linking alone took 370 s of CPU on a busy machine: 190 for our own packages, 80 for others', 45 to link and 37 to vet.

@@ -42,7 +42,7 @@ The waits of `.ci/check-field` now count a clock that stops when the machine doe
 
 Hosts inside a test, and the links' tests, now run on [a fake clock](../ci.md), with the true deadline and no second try. Time limits on real processes count only under `.ci/run --idle`.
 
-Thirteen steps of CI then ran with their processes frozen, on a machine with a load of 100 to 400. [ci.md](../ci.md#frozen-processes) has the seven causes that this found, each of which is mended.
+Thirteen steps of CI then ran with their processes frozen, on a machine with a load of 100 to 400. [ci.md](../ci.md#frozen-processes) has the seven causes that this found, each of which is mended. A fourteenth step failed for a fault of the product, [ZP2](ZP2-listings-of-pruned-slots-never-complete.md).
 
 **What may be left.** These depend on the real clock by reading, and none failed in that run. The earlier releases' stored manifests have a deadline of 1 s. Some tests give a Modbus device 500 ms.
 The grid's sheds last 1 s, and the guide's first vote has one try. Each needs a stall that begins within one round or request.

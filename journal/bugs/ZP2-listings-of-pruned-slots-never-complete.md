@@ -1,0 +1,13 @@
+# ZP2: under stalls, a long listing of pruned slots stays incomplete
+
+State: open
+
+**Found by** `.ci/run --freeze check-wide-2`, once in one run, on a machine with a load of 100 to 260. It broke `kept` and `all-rounds-end`.
+
+**How it shows.** After the last fault, every honest host listed nine minutes of pruned slots, again and again for 225 s. At the end 786 of 9,967 answers for saved slots were not `saved`.
+Those that we looked at said `catching up`: "an archiver holds this slot's outcome, and has not sent it yet". That is true, and nothing was lost.
+
+**Likely cause,** from reading `history/lookup.go`. A lookup starts with nothing of what the last one fetched from an archiver, and gives up after 6 s without a find, or two fetches from each host.
+So each listing must succeed whole, and those that fail keep the two archivers busy.
+
+**Test.** None yet shows it on the simulator.
