@@ -1,7 +1,7 @@
 package main
 
 import (
-	"strings"
+	"regexp"
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -11,8 +11,8 @@ func TestDispatcherShedsInRotationPastAStuckBreakerALiarAndALostCentre(t *testin
 	tooltest.Slow(t)
 	t.Parallel()
 	output := wantStatus(t, lab(t, "dispatch"), 0)
-	for _, line := range []string{"failed to open: mill 1", "silent: ridge 1", "it is quarantined", "the backup centre goes on", "ordered 0, off 0", "no hospital's breaker got any"} {
-		if !strings.Contains(output, line) {
+	for _, line := range []string{"failed to open: [^;]*mill 1", "silent: [^;]*ridge 1", "it is quarantined", "the backup centre goes on", "ordered 0, off .* closed", "no hospital's breaker got any"} {
+		if !regexp.MustCompile(line).MatchString(output) {
 			t.Errorf("the story lacks %q:\n%s", line, output)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -113,9 +112,7 @@ func readConfig(path string) (c config, err error) {
 	}
 	resolve := func(names ...*string) {
 		for _, name := range names {
-			if *name != "" && !filepath.IsAbs(*name) {
-				*name = filepath.Join(filepath.Dir(path), *name)
-			}
+			*name = settings.Beside(path, *name)
 		}
 	}
 	resolve(&c.Mesh.CredentialFile, &c.Mesh.ViewerCredentialFile, &c.Mesh.State)

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarantine-mesh/qmesh/client"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 	"github.com/quarantine-mesh/qmesh/internal/dnp3"
 	"github.com/quarantine-mesh/qmesh/internal/dnp3/outstation"
 	"github.com/quarantine-mesh/qmesh/internal/settings"
@@ -69,19 +68,19 @@ func Load(path string, log *slog.Logger) (*Display, error) {
 	if err := settings.Read(path, &f); err != nil {
 		return nil, err
 	}
-	d, err := f.display(config.Folder(filepath.Dir(path)), log)
+	d, err := f.display(path, log)
 	if err != nil {
 		return nil, fmt.Errorf("%s: outstation: %w", path, err)
 	}
 	return d, nil
 }
 
-func (f *file) display(folder config.Folder, log *slog.Logger) (*Display, error) {
+func (f *file) display(path string, log *slog.Logger) (*Display, error) {
 	given := f.Outstation
 	if _, _, err := net.SplitHostPort(given.Listen); err != nil || given.API == "" || given.CredentialFile == "" || given.Authority == "" {
 		return nil, errors.New(`it needs api, viewer_credential_file, authority, and listen, such as "192.0.2.1:20000"`)
 	}
-	credential, err := settings.ReadText(folder.Path(given.CredentialFile))
+	credential, err := settings.ReadText(settings.Beside(path, given.CredentialFile))
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +93,7 @@ func (f *file) display(folder config.Folder, log *slog.Logger) (*Display, error)
 		d.config.Masters = append(d.config.Masters, outstation.Master(m))
 	}
 	if given.CertFile+given.KeyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(folder.Path(given.CertFile), folder.Path(given.KeyFile))
+		certificate, err := tls.LoadX509KeyPair(settings.Beside(path, given.CertFile), settings.Beside(path, given.KeyFile))
 		if err != nil {
 			return nil, err
 		}
@@ -105,7 +104,11 @@ func (f *file) display(folder config.Folder, log *slog.Logger) (*Display, error)
 	if _, err := outstation.New(d.config); err != nil {
 		return nil, err
 	}
-	d.conn, err = client.Dial(folder.Endpoint(given.API).String())
+	api := endpoint.Parse(given.API)
+	if api.Network == "unix" {
+		api.Address = settings.Beside(path, api.Address)
+	}
+	d.conn, err = client.Dial(api.String())
 	return d, err
 }
 

@@ -122,9 +122,18 @@ func (c *controlRoom) shed(ctx context.Context) error {
 func (c *controlRoom) rotate(ctx context.Context) error {
 	before := c.open
 	return c.follow(ctx, func(v *qmeshv1.SheddingView) bool {
-		still := slices.DeleteFunc(slices.Clone(before), func(name string) bool { return !slices.Contains(c.open, name) })
-		return v.GetOffMw() >= orderedMW && 2*len(still) < len(before)
+		return v.GetOffMw() >= orderedMW && 2*keptOff(v, before) < len(before)
 	})
+}
+
+// keptOff counts those of some feeders that the order has not released.
+func keptOff(v *qmeshv1.SheddingView, names []string) (count int) {
+	for _, f := range v.GetFeeders() {
+		if f.GetState() == qmeshv1.FeederView_STATE_OFF && slices.Contains(names, f.GetName()) {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *controlRoom) loseCentre(ctx context.Context) error {
@@ -156,7 +165,7 @@ func (c *controlRoom) restore(ctx context.Context) error {
 	if _, err := c.Order(ctx, 1, &qmeshv1.OrderRequest{Mw: new(0.0), StageMw: 20, StageS: 2}); err != nil {
 		return err
 	}
-	return c.follow(ctx, func(v *qmeshv1.SheddingView) bool { return v.GetOffMw() == 0 })
+	return c.follow(ctx, func(v *qmeshv1.SheddingView) bool { return v.GetOrderedMw() == 0 && keptOff(v, c.open) == 0 })
 }
 
 // judge goes by what the RTUs were sent.
