@@ -77,5 +77,6 @@ Eight of 42,000 `mishaps` gave a gap to a sender that had repeated everything in
 | A former host's list had only the later message, which so got the first place | What the running life sent first goes first | `TestRepeatsComeInTheirOrderThoughAFormerHostPlacedTheLaterFirst` |
 | The broken order: damage took a message's place. A backup's copy went to the end of the queue, and took its session's next message behind a later one | It goes last only behind what its own channel has brought. Otherwise it keeps the old place, and gives way as above | `TestBackupFillsALostPlaceAndMovesNoMessageBehindALaterOne`, `TestMessageThatHasLostItsPlaceGetsNoneAheadOfAnEarlierOne` |
 | Such a message first came without its payload, or in doubt of its expiry, and got no place until it came again, behind later ones. The next 400 schedules found that | Any word of it gives it its place | `TestMessageThatHasLostItsPlaceGetsNoneBehindALaterOne` |
+| A backup's message was let go together with all that were not known to follow the cursor, though one of them followed a sound message ahead of it. A general schedule found that | Each is judged against the head as it will be | `TestMessageThatFollowsAWaitingOneIsNotGivenUpWithABackups` |
 
-Our first form of giving way compared arrivals across channels, and itself broke the order in that last test.
+Our first form of giving way compared arrivals across channels, and itself broke the order after such damage.

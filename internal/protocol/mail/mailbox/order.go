@@ -188,9 +188,13 @@ func (m *Mailbox) lifeToHand(lane *inLane) uint64 {
 	if life, good, _ := m.judge(first); good {
 		return life
 	}
+	head := lane.head // As it will be by each run's turn.
 	for _, r := range lane.waiting {
-		if r == first || r.blank == 0 && !r.done && !r.wasInOrder() && !r.hasOrigin(func(o *origin) bool { return m.inOrder(r.stream, o) }) {
+		isGood := func(o *origin) bool { return m.inOrder(r.stream, o) || m.follows(o, lane.From, head) }
+		if r == first || r.blank == 0 && !r.done && !r.wasInOrder() && !r.hasOrigin(isGood) {
 			m.putOff(r)
+		} else if r.blank == 0 && isGood(&r.origin) {
+			head = r.life
 		}
 	}
 	return 0

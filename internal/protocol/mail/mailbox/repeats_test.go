@@ -114,3 +114,23 @@ func TestSkipOverForgottenMessagesMakesNoUnmarkedGap(t *testing.T) {
 		}
 	}
 }
+
+// Only "open" is known to be later than "hello". The life that took "close" knows of none but the one that took "open".
+func TestMessageThatFollowsAWaitingOneIsNotGivenUpWithABackups(t *testing.T) {
+	mesh := newCrowd()
+	a, b, k := mesh.Host("a"), mesh.Host("b"), &keeper{host: mesh.Host("c")}
+	backup := backUpQueued(t, mesh, a, toHere(1), "old")
+	restart(a, sim.NewDisk())
+	mustPost(t, a, toHere(2), 1, "hello")
+	k.pollFor(mesh, 5*time.Second)
+	restart(b, sim.NewDisk())
+	restart(a, backup)
+	mustPost(t, a, toHere(3), 1, "open")
+	mesh.Run(5 * time.Second)
+	restart(a, nil)
+	backUpQueued(t, mesh, a, toHere(4), "close")
+	a.Start()
+	mesh.Run(5 * time.Second)
+	k.pollFor(mesh, 20*time.Second)
+	k.wantTexts(t, "hello", "open", "close")
+}
