@@ -1,6 +1,6 @@
 # ZP2: under stalls, a long listing of pruned slots stays incomplete
 
-State: open
+State: fixed
 
 **Found by** `.ci/run --freeze check-wide-2`, once in one run, on a machine with a load of 100 to 260. It broke `kept` and `all-rounds-end`.
 
@@ -10,4 +10,6 @@ Those that we looked at said `catching up`: "an archiver holds this slot's outco
 **Likely cause,** from reading `history/lookup.go`. A lookup starts with nothing of what the last one fetched from an archiver, and gives up after 6 s without a find, or two fetches from each host.
 So each listing must succeed whole, and those that fail keep the two archivers busy.
 
-**Test.** None yet shows it on the simulator.
+**Fix.** A host that has given a page gets its two tries anew. And what a listing had fetched when it was cut short is kept for two minutes, so that the next goes on from there.
+
+**Tests.** `TestLongListingOfPrunedSlotsOutlastsLostRequests` and `TestListingOfPrunedSlotsGoesOnFromOneThatWasCutShort`.

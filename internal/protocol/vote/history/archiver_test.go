@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"math"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -236,4 +237,62 @@ func TestPrunedTallyWhosePageIsLostDoesNotReadArchived(t *testing.T) {
 	w.want(history.CatchingUp, old, 1)
 	w.tap = nil
 	w.want(history.Saved, old, 1)
+}
+
+// prunedRun has 200 tallies in a row that only the archivers hold. saved lists them on host 1, and counts those that it gets.
+func prunedRun(t *testing.T) (w *world, saved func() int) {
+	const rounds = 200
+	w = newWorld(t, withArchivers())
+	first := w.save()
+	for range rounds - 1 {
+		w.save()
+	}
+	w.age()
+	w.wantHolders(first+rounds-1, 4, 5)
+	return w, func() int {
+		var listed []history.Result
+		w.Hosts[1].Do(func(n *node.Node) {
+			if err := n.Rounds.History.Slots(0, first, rounds, func(results []history.Result) { listed = results }); err != nil {
+				t.Fatal(err)
+			}
+		})
+		w.RunUntil(5*time.Minute, func() bool { return listed != nil })
+		return len(slices.DeleteFunc(listed, func(r history.Result) bool { return r.State != history.Saved }))
+	}
+}
+
+func TestLongListingOfPrunedSlotsOutlastsLostRequests(t *testing.T) {
+	tooltest.Slow(t)
+	w, saved := prunedRun(t)
+	pages := map[core.HostID]int{}
+	w.tap = func(to core.HostID, p core.Packet) bool {
+		if p.Origin != 1 || !isRequest(p, kindPage) {
+			return true
+		}
+		pages[to]++
+		return pages[to]%2 == 1
+	}
+	if got := saved(); got != 200 {
+		t.Errorf("with every other request lost, it lists %d of 200 tallies", got)
+	}
+}
+
+func TestListingOfPrunedSlotsGoesOnFromOneThatWasCutShort(t *testing.T) {
+	tooltest.Slow(t)
+	w, saved := prunedRun(t)
+	got := 0
+	for range 4 {
+		pages := 0
+		w.tap = func(_ core.HostID, p core.Packet) bool {
+			if p.Origin != 1 || !isRequest(p, kindPage) {
+				return true
+			}
+			pages++
+			return pages <= 3
+		}
+		if got = saved(); got == 200 {
+			return
+		}
+	}
+	t.Errorf("the fourth listing of three pages has %d of 200 tallies", got)
 }

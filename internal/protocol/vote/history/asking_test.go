@@ -9,11 +9,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 )
 
-func isGreeting(p core.Packet) bool {
+const kindGreeting, kindPage = 0, 1
+
+func isRequest(p core.Packet, wanted uint64) bool {
 	s, err := core.DecodeStatement(p.Payload[1:], history.PurposeRequest)
 	r := wire.NewReader(s.Body)
 	_, _, _, kind := r.Uint(), r.Fixed64(), r.Uint(), r.Uint()
-	return err == nil && kind == 0
+	return err == nil && kind == wanted
 }
 
 // A pause makes the answers to host 1's greetings look slow. Its requests for pages are lost, and a read then shows that the mesh is quick.
@@ -23,10 +25,10 @@ func TestLostRequestIsRepeatedOnceAnswersAreQuickAgain(t *testing.T) {
 	w.Run(time.Minute)
 	greeted := 0
 	w.tap = func(_ core.HostID, p core.Packet) bool {
-		if p.Origin == 1 && isGreeting(p) {
+		if p.Origin == 1 && isRequest(p, kindGreeting) {
 			greeted++
 		}
-		return p.Origin != 1 || isGreeting(p)
+		return p.Origin != 1 || isRequest(p, kindGreeting)
 	}
 	w.restart(1, w.Hosts[1].Disk.Copy())
 	w.RunUntil(time.Minute, func() bool { return greeted > 0 })

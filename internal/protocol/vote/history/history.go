@@ -181,6 +181,8 @@ type Log struct {
 	emptyAsOf time.Duration
 	late      lateRuns
 	conflict  Conflict
+
+	unfinished unfinished
 }
 
 // Log returns the history of an authority of the newest manifest.
