@@ -141,6 +141,38 @@ func TestBreakerThatACrewOpensWhileNoTripCanLeaveEarnsNoPermit(t *testing.T) {
 	})
 }
 
+func TestOpeningThatIsFirstSeenLongAfterTheTripEarnsNoPermit(t *testing.T) {
+	for _, answer := range []error{nil, errSilent} {
+		eachRestore(t, func(b *bench, restore func()) {
+			b.with(func() {
+				b.stuck, b.answer = true, answer
+				b.witness = func(*site, string, field.Command) { b.dark = "position" }
+			})
+			b.automatic("shed", "30")
+			time.Sleep(5 * second)
+			b.set("position", 1)
+			b.with(func() { b.dark, b.witness, b.answer, b.stuck, b.commands = "", nil, nil, false, nil })
+			b.want(validFor, "", "")
+			restore()
+			b.want(5*second, "", heldBack)
+		})
+	}
+}
+
+func TestPermitEndsTenSecondsAfterTheLastReadingAndNotAfterThatGrewStale(t *testing.T) {
+	for phase := range time.Duration(4) {
+		onBench(t, declared, func(b *bench) {
+			b.shed("trip=1")
+			time.Sleep(phase * second / 2)
+			b.with(func() { b.mute = "position" })
+			time.Sleep(10200 * time.Millisecond)
+			b.with(func() { b.mute = "" })
+			b.order("restore", "restore")
+			b.want(5*second, "", heldBack)
+		})
+	}
+}
+
 func TestOldReadingOfAClosedBreakerEarnsNoPermit(t *testing.T) {
 	slow := `point.slow = { device = "rtu", at = "position", max_age = "1h" }` + strings.Replace(declared, `point = "position"`, `point = "slow"`, 1)
 	onBench(t, slow, func(b *bench) {

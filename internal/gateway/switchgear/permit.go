@@ -10,6 +10,8 @@ const (
 	blindFor = 10 * time.Second
 	// seenEvery is how often a permit's time of last sight moves on, which its keeper then stores.
 	seenEvery = 2 * time.Second
+	// usualAge is the most of a reading's age that counts against a permit. A file that allows more is for a device that reports each change.
+	usualAge = 2 * time.Second
 )
 
 // Permit is the evidence that a shed of the mesh has opened a breaker, and that nobody has moved it since.
@@ -47,16 +49,25 @@ func (o *Output) followPermit(v View) {
 		o.arm(t, v) // The closer's trip is on its way.
 	}
 	if p := o.armed; p != nil {
-		switch {
-		case o.Sense == Blind && o.command == nil, r.Known && r.Level > o.Rest && v.Up-p.Seen <= blindFor:
+		// The time counts from when the trip left until now. A device's answer, or a reading, may have waited through a pause.
+		switch inTime := v.Up-p.Seen <= o.earnsWithin(); {
+		case o.Sense == Blind && o.command == nil, r.Known && r.Level > o.Rest && inTime:
 			o.Permit, o.armed, p.earned, p.Seen = p, nil, v.Now, v.Up
-		case v.Up-p.Seen > blindFor, r.Known && o.command == nil && r.Taken.Sub(p.sent) > o.Within+tryEvery:
+		case !inTime, r.Known && o.command == nil && r.Taken.Sub(p.sent) > o.Within+tryEvery:
 			o.armed = nil
 		}
 	}
 	if o.Permit != nil && !o.keepsPermit(v) {
 		o.Permit = nil
 	}
+}
+
+// earnsWithin is how soon after its trip an output must be seen to have moved. A breaker that is seen open later may have stuck, and been opened by a crew.
+func (o *Output) earnsWithin() time.Duration {
+	if o.Level {
+		return blindFor
+	}
+	return min(o.Within+tryEvery, blindFor)
 }
 
 func (o *Output) keepsPermit(v View) bool {
@@ -85,8 +96,8 @@ func (o *Output) keepsPermit(v View) bool {
 	if r.Counted && p.operations == nil && v.Now.Sub(p.earned) >= o.Within {
 		p.operations = &r.Operations
 	}
-	if v.Up-p.Seen >= seenEvery {
-		p.Seen = v.Up
+	if seen := v.Up - min(v.Now.Sub(r.Taken), usualAge); seen-p.Seen >= seenEvery {
+		p.Seen = seen
 	}
 	return true
 }
