@@ -149,9 +149,6 @@ type Actuator struct {
 	gaveUp time.Time
 	// questions are those that run for held orders.
 	questions sync.WaitGroup
-	// saves are those under way, and saveFailed holds the error of any that has failed.
-	saves      sync.WaitGroup
-	saveFailed atomic.Pointer[error]
 
 	mu    sync.Mutex
 	state *state
@@ -274,7 +271,6 @@ func (a *Actuator) Run(ctx context.Context, act Action) error {
 		return ctx.Err()
 	})
 	err := group.Wait()
-	a.saves.Wait()
 	return cmp.Or(a.unbookAll(), err)
 }
 

@@ -21,9 +21,8 @@ type waiting struct {
 	found, tried time.Time
 	// resumed is set if it was begun before this start, and has not been handed back yet.
 	resumed bool
-	// booked is set while it is recorded as begun, and has not been handed over. recorded is the save that did so, if this process made it. Both are Run's own.
-	booked   bool
-	recorded *saving
+	// booked is set while it is recorded as begun, and has not been handed over. It is Run's own.
+	booked bool
 	// reported is set while it seems to have expired, and the program has been told.
 	reported bool
 	// held is set while it waits for word of newer ones.
@@ -33,9 +32,14 @@ type waiting struct {
 }
 
 // next returns the oldest order that is to be handed over or reported. One that has failed goes after those that have waited longer for a try.
-func (a *Actuator) next() (next *waiting) {
+func (a *Actuator) next() *waiting {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	return a.first()
+}
+
+// first is next, under a.mu.
+func (a *Actuator) first() (next *waiting) {
 	for _, slot := range slices.Sorted(maps.Keys(a.waiting)) {
 		w := a.waiting[slot]
 		due := !a.clock.Own().Before(w.InForceFrom()) && (time.Since(w.tried) >= retryAfter || w.current.holds())
@@ -110,7 +114,11 @@ func (a *Actuator) handOver(ctx context.Context, w *waiting, act Action) error {
 		w.tried = time.Now()
 		return ctx.Err()
 	}
-	return a.finish(w, !order.Superseded, func() { log.Info("order finished") })
+	if err := a.finish(w, !order.Superseded); err != nil {
+		return err
+	}
+	log.Info("order finished")
+	return nil
 }
 
 // askForNewer is Current for an order. A wait that has run out stands for the next orders too, or each would hold up the rest.
@@ -133,6 +141,30 @@ func (a *Actuator) askForNewer(ctx context.Context, w *waiting) error {
 	return err
 }
 
+// record makes a change under a.mu, and saves the state if it says so.
+func (a *Actuator) record(change func() (save bool)) error {
+	a.mu.Lock()
+	if !change() {
+		a.mu.Unlock()
+		return nil
+	}
+	save := a.state.draft()
+	a.unsaved = false
+	a.mu.Unlock()
+	return save()
+}
+
+func (a *Actuator) begin(w *waiting, order Order) error {
+	return a.record(func() bool {
+		r := w.record
+		w.resumed, w.reported, w.held, w.current.yes = false, false, false, time.Time{}
+		w.booked = w.booked || r.Begun == nil
+		changed := r.Begun == nil || r.Superseded != order.Superseded || r.Lapsed
+		r.Begun, r.Superseded, r.Lapsed = w.Outcome, order.Superseded, false
+		return changed
+	})
+}
+
 // lapse reports an order that has expired. Only elapsed time ends it for good, since the clock may have jumped.
 func (a *Actuator) lapse(w *waiting, order Order) error {
 	switch {
@@ -145,7 +177,7 @@ func (a *Actuator) lapse(w *waiting, order Order) error {
 	w.reported = true
 	over := time.Now().After(w.record.end)
 	if over && order.Interrupted {
-		return a.finish(w, false, func() {})
+		return a.finish(w, false)
 	}
 	return a.record(func() bool {
 		a.unbook(w)
@@ -157,5 +189,42 @@ func (a *Actuator) lapse(w *waiting, order Order) error {
 			w.record.Lapsed = true
 		}
 		return !over && order.Interrupted
+	})
+}
+
+// unbook takes back the record that an order has begun, if the program never had it. It needs a.mu.
+func (a *Actuator) unbook(w *waiting) {
+	if w.booked {
+		w.booked, w.record.Begun, w.record.Superseded, a.unsaved = false, nil, false, true
+	}
+}
+
+// unbookAll ends a run. The next would take such an order for one that may be half done.
+func (a *Actuator) unbookAll() error {
+	return a.record(func() bool {
+		for _, w := range a.waiting {
+			a.unbook(w)
+		}
+		return a.unsaved
+	})
+}
+
+// saveOver records the orders that have gone by unhandled. A start may find thousands, so they are saved together.
+func (a *Actuator) saveOver() error {
+	return a.record(func() bool { return a.unsaved || a.state.owesRetry() })
+}
+
+// finish records the next order as begun with the same save, so that orders in line take one each and not two.
+func (a *Actuator) finish(w *waiting, carriedOut bool) error {
+	return a.record(func() bool {
+		r := w.record
+		r.Begun, r.Closed, r.CarriedOut, r.Superseded, r.Lapsed = nil, true, carriedOut, false, false
+		delete(a.waiting, w.Slot)
+		// One from before the start may have to wait, and is not begun until it has.
+		if next := a.first(); next != nil && next.record.Begun == nil && a.left(next) > 0 && !next.Opened.Before(a.clock.Began()) {
+			order, _ := a.state.describe(next.Outcome, next.subject, a.clock.Latest())
+			next.booked, next.record.Begun, next.record.Superseded = true, next.Outcome, order.Superseded
+		}
+		return true
 	})
 }

@@ -58,13 +58,11 @@ type state struct {
 	// Orders is sorted by slot.
 	Orders []*record `json:"orders"`
 
-	path    string
-	lock    *flock.Flock
-	replace func(path string, data []byte) error
-	// newest is the last copy that has been taken for the file. A turn of writing guards written, the one that the file holds.
-	newest  atomic.Pointer[[]byte]
-	written *[]byte
-	writing chan struct{}
+	path string
+	lock *flock.Flock
+	// drafts counts the copies that have been taken for the file. writing guards written, the number of the one that it holds.
+	drafts, written uint64
+	writing         sync.Mutex
 	// saved, if set, is told of each write, which then runs in background. owed is the newest that has not begun, or nil.
 	saved      func(error)
 	owed       atomic.Pointer[func() error]
@@ -110,7 +108,6 @@ func openState(path, network, authority string, saved func(error)) (*state, erro
 		target = path
 	}
 	s := &state{Network: identity.String(), Authority: authority, path: target, lock: flock.New(target + ".lock"), saved: saved}
-	s.replace, s.writing = durable.Replace, make(chan struct{}, 1)
 	locked, err := s.lock.TryLock()
 	if locked {
 		err = s.load()
@@ -144,38 +141,28 @@ func (s *state) load() error {
 // save returns nil only once the state would survive a power cut.
 func (s *state) save() error { return s.draft()() }
 
-// draft copies the state, and returns what saves that copy or a later one. Only the copying needs the actuator's lock, so a slow disk holds up no reading.
+// draft copies the state, and returns what saves that copy. Only the copying needs the actuator's lock, so a slow disk holds up no reading.
 func (s *state) draft() (save func() error) {
 	body, err := json.Marshal(s)
-	if err == nil {
-		s.newest.Store(&body)
-	}
+	s.drafts++
+	number := s.drafts
 	save = func() error {
-		if err != nil {
+		s.writing.Lock()
+		defer s.writing.Unlock()
+		if err != nil || s.written > number {
 			return err
 		}
-		return s.writeNewest()
+		if err := durable.Replace(s.path, fmt.Appendf(nil, header+"\n%s", sha256.Sum256(body), body)); err != nil {
+			return err
+		}
+		s.written = number
+		return nil
 	}
 	if s.saved == nil {
 		return save
 	}
 	s.writeLater(save)
 	return func() error { return nil }
-}
-
-// writeNewest lets all who have waited for one write share the next.
-func (s *state) writeNewest() error {
-	s.writing <- struct{}{}
-	defer func() { <-s.writing }()
-	body := s.newest.Load()
-	if body == s.written {
-		return nil
-	}
-	if err := s.replace(s.path, fmt.Appendf(nil, header+"\n%s", sha256.Sum256(*body), *body)); err != nil {
-		return err
-	}
-	s.written = body
-	return nil
 }
 
 // writeLater has one goroutine at a time write the newest draft.

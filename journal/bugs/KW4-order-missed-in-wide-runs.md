@@ -32,8 +32,8 @@ Seeds 201 to 210 have not been run, and a disk whose two syncs take longer than 
 
 **Version 5.** With `Config.Saved` no order waits for the disk, and the gateway uses that: `TestShedWaitsForNoDiskAndNoAuthority`. An actuator that must record each order first still needs its two syncs.
 
-**Plain actuators.** One save now begins all orders in line, and saves that wait share one write. An order that has been begun on disk waits for the record of the last for half of its time at most.
-So the disk bounds an order's delay, and no longer the rate of orders: `TestNoOrderExpiresInLineBehindASlowDisk` gets 3 of 3, and 2 of 3 before. Never to wait for that record was rejected, since every crash would then repeat more than one order.
+**Plain actuators: built and taken out.** One save began all orders in line, and one that was about to expire did not wait for the record of the last. With saves of 22 s, 3 of 3 orders of a minute came, and 2 of 3 without.
+But a crash could then bring back several finished orders, and the state is promised to be synced around each action. `Config.Saved` offers that trade already. [The patch](../patches/actuator-line.patch) has the code and its test.
 A log that is appended to would halve the syncs, and leave the same bound on the rate.
 
 The miss that was not explained fits a stream that stalled while its host copied history. That is a guess. The actuator now also asks its host each second for newer rounds: the case "…though the stream has stalled".
