@@ -36,8 +36,6 @@ type write struct {
 	values map[string]float64
 	// closes is its direction, which is guessed if nothing in the file shows it.
 	closes, guessed bool
-	// mayShed is set if nothing speaks against its being a trip either. If gateways propose it, it is taken for one, as in version 4.
-	mayShed bool
 }
 
 func (w *write) hasContact() bool { return w.Confirm != "" && w.Confirm != nothingShows }
@@ -216,7 +214,7 @@ func (g *Gateway) convertBreaker(rows []*write, old oldState) {
 	c.guessed = shut != nil && shut.guessed
 	g.config.Breakers[name] = c
 	for _, w := range rows {
-		row, q := rowConfig{Breaker: name, When: w.When, AtLeast: w.AtLeast, mayShed: w.closes && w.mayShed}, g.config.Questions[w.question.name]
+		row, q := rowConfig{Breaker: name, When: w.When, AtLeast: w.AtLeast}, g.config.Questions[w.question.name]
 		if !w.closes || w.Lockout != c.Lockout {
 			row.Lockout = w.Lockout
 		}

@@ -14,9 +14,8 @@ var (
 	closingName = regexp.MustCompile(`(?i)^((re)?(close|connect|energi[sz]e)|restore)($|[^a-z])`)
 	openingName = regexp.MustCompile(`(?i)^(open|trip|shed|disconnect|de-?energi[sz]e)$`)
 	restoreName = regexp.MustCompile(`(?i)restore`)
-	// A name that begins like a stage is guessed to be one, unless it has a word that may end or reverse that.
-	stageName  = regexp.MustCompile(`(?i)^(load[-_ ]?)?(stage|step|block|tier|ufls|shed|trip|open)($|[^a-z])`)
-	endingName = regexp.MustCompile(`(?i)(^|[^a-z])(on|off|in|end|stop|reset|cancel|clear|undo|unshed|back|return|release|resume|normal|restore|(re)?(close|connect|energi[sz]e))($|[^a-z])`)
+	// stageName is a word and a number or a letter. Stage 0 may be the end of a shed.
+	stageName = regexp.MustCompile(`(?i)^([a-z]+)(?:[-_ ]?[1-9]\d*|[-_ ][a-z])$`)
 	// numberedName is that of a stage, such as "stage-2".
 	numberedName = regexp.MustCompile(`^(\D*)(\d{1,6})(\D*)$`)
 )
@@ -75,16 +74,16 @@ func (w *write) direction(all []*write) (closes, guessed bool) {
 	case proposed, undoes && !undoesUntold, !undoes && len(q.restoredBy) > 0:
 		return false, false
 	}
-	if stageName.MatchString(winner) && !endingName.MatchString(winner) && !undoes {
+	if w.namesAStageOfAShed() && !undoes && w.Lockout == "" {
 		return false, true
 	}
-	w.mayShed = !undoes && !endingName.MatchString(winner) && !q.votedForAbove(winner)
 	return !staged || undoes || alternatives || w.Lockout != "", true
 }
 
-// votedForAbove reports whether a high reading alone asks for an option, as a healthy frequency asks for a restore.
-func (q *question) votedForAbove(option string) bool {
-	return slices.ContainsFunc(q.rows, func(r row) bool { return r.option == option && r.Below == nil })
+// namesAStageOfAShed reports whether the bare verb stands in an option such as "trip-2", or names the question of one such as "stage-a".
+func (w *write) namesAStageOfAShed() bool {
+	parts := stageName.FindStringSubmatch(w.winner())
+	return parts != nil && (openingName.MatchString(parts[1]) || (strings.EqualFold(parts[1], "stage") && openingName.MatchString(w.question.name)))
 }
 
 // stages reports whether two options look like more and less of one action: the same reading asks for both as it worsens,

@@ -96,11 +96,11 @@ func TestOldRowsOfGuessedDirectionAreSentOnlyForAnOperatorAndNeverAfterAStart(t 
 	})
 }
 
-func TestOldFileThatOnlyObeysStillShedsItsStages(t *testing.T) {
+func TestOldFileThatOnlyObeysStillShedsItsStagesAndPagesForWhatItCannotTell(t *testing.T) {
 	const question = `question.shed = { options = ["one", "two", "none"], otherwise = "none", write = [{ device = "rtu", at = "mw", when = "one", value = 1 }, %s] }`
 	for row, want := range map[string][2]string{
 		`{ device = "rtu", at = "mw", when = "two", value = 2 }`:                                                        {"mw=2", unconfirmed},
-		`{ device = "rtu", at = "b", when = "two", value = 1 }`:                                                         {"b=1", unconfirmed},
+		`{ device = "rtu", at = "b", when = "two", value = 1 }`:                                                         {"", heldBack},
 		`{ device = "rtu", at = "b", when = "two", value = 1 }, { device = "rtu", at = "mw", when = "two", value = 1 }`: {"", ""},
 	} {
 		onBench(t, fmt.Sprintf(question, row), func(b *bench) {

@@ -269,7 +269,7 @@ func (g *Gateway) addLevel(name string, c levelConfig) error {
 		o.sign = -1
 	case undeclared:
 		o.Unsigned = true
-		o.needs = append(o.needs, `sheds: say "up" or "down". Until then each write counts as a close`)
+		o.needs = append(o.needs, `sheds: say "up" or "down". Until then only operators' orders write it`)
 	default:
 		return errors.New(`sheds: say "up" if a higher value sheds more, or "down"`)
 	}

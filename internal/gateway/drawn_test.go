@@ -43,6 +43,8 @@ type story struct {
 	breaker       string
 	contact, once bool
 	remote        *site
+	// stopsCleanly has most gateways save their state before they go down.
+	stopsCleanly bool
 	// given counts the saved orders that each gateway has been given, and lags holds those that get none unless they ask.
 	given map[*site]int
 	lags  map[*site]bool
@@ -107,9 +109,9 @@ func (s *story) byHand(open float64) {
 	time.Sleep(300 * time.Millisecond)
 }
 
-// kill has things happen while a gateway is down. Half of the time it may save its state first.
+// kill has things happen while a gateway is down.
 func (s *story) kill(victim *site, meanwhile func()) {
-	if victim.stop(); len(s.saved)%2 == 0 {
+	if victim.stop(); s.stopsCleanly && s.random.IntN(4) > 0 {
 		victim.shutDown()
 	}
 	s.with(func() { s.blind(victim, true) })
@@ -313,7 +315,7 @@ func (j *judge) excuse(at *site, twin bool) string {
 	}
 	for _, gap := range j.gaps[at] {
 		holds := func(moment time.Time) bool { return moment.After(gap[0].Add(-poll)) && !moment.After(gap[1]) }
-		if gap[1].Sub(gap[0]) <= blindFor && holds(j.openAt) && (near(gap[0]) || holds(j.shutAt)) {
+		if gap[1].Sub(gap[0]) <= blindFor && holds(j.openAt) && holds(j.shutAt) {
 			return "moved by hand in under 10 s without a reading"
 		}
 	}
@@ -393,16 +395,25 @@ func (j *judge) judgeEffect(s *story, paged bool) {
 	}
 }
 
+func (s *story) sags() {
+	for range 8 {
+		s.sag()
+	}
+	s.save(0)
+	for range s.random.IntN(5) {
+		s.draw()
+	}
+	s.heal()
+}
+
 func TestBreakerIsClosedOnlyIfAShedOpenedItAndMissesNoOrderInSilence(t *testing.T) {
-	playStories(t, drawnFiles, []string{"restore of gateway", "restore of dispatcher"}, func(s *story) {
-		for range 8 {
-			s.sag()
-		}
-		s.save(0)
-		for range s.random.IntN(5) {
-			s.draw()
-		}
-		s.heal()
+	playStories(t, drawnFiles, []string{"restore of gateway", "restore of dispatcher"}, (*story).sags)
+}
+
+func TestPlainCoilIsTrippedOnceInAnEventThroughCleanStops(t *testing.T) {
+	playStories(t, []drawnFile{{oldCoil, "rtu-a", false, true}}, []string{"close of dispatcher"}, func(s *story) {
+		s.stopsCleanly = true
+		s.sags()
 	})
 }
 

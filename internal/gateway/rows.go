@@ -19,8 +19,6 @@ type rowConfig struct {
 	AtLeast *float64 `toml:"at_least,omitempty"`
 	Value   *float64 `toml:"value,omitempty"`
 	Lockout string   `toml:"lockout,omitempty"`
-
-	mayShed bool
 }
 
 // switching is what some winners of a question ask of one output.
@@ -34,8 +32,6 @@ type switching struct {
 	amount bool
 	// inferred is set for an old file's stage of a level, if no propose table gives the order of the stages.
 	inferred bool
-	// mayShed is set for an old file's close that may as well be a trip. Gateways' proposal sends it once, with the care of a close.
-	mayShed bool
 }
 
 func (g *Gateway) addRows(name string, c questionConfig) (err error) {
@@ -83,7 +79,7 @@ func (g *Gateway) addRow(q *question, list string, c rowConfig) (err error) {
 		c.Value, o.TripOnly = new(switchgear.Closed), false
 	}
 	o.subject = q.subject
-	row := &switching{output: o, amount: c.Value == nil, mayShed: c.mayShed, inferred: g.converted && o.Level && !q.ordered && q.propose == nil}
+	row := &switching{output: o, amount: c.Value == nil, inferred: g.converted && o.Level && !q.ordered && q.propose == nil}
 	if row.levels, err = q.valuesOf(c.When, c.AtLeast, c.Value); err != nil {
 		return err
 	}
@@ -203,32 +199,17 @@ func (q *question) taskFor(o *output, given *order) *switchgear.Task {
 		t.Kind = switchgear.Set
 	case t.To > o.Rest:
 		t.Kind = switchgear.Shed
-	case q.reserve, q.byHand && given.ByHand, row.mayShed && automatic(given.ID):
+	case q.reserve, q.byHand && given.ByHand:
 		t.Kind = switchgear.Close
 	default:
 		t.Kind = switchgear.Restore
-	}
-	if purposes, ranked := purposesIn(given.ID); ranked && o.Unsigned && t.Kind == switchgear.Shed {
-		t.Stages = q.stagesOn(o, purposes)
 	}
 	sheds := t.Kind == switchgear.Shed || (t.Kind == switchgear.ShedsOthers && !given.ByHand)
 	t.Refused = (given.Stranger && !sheds) || (t.To < o.Rest && row != nil && t.Kind != switchgear.Set && !given.ByHand && !q.restoring())
 	// No shed opens a breaker that has no trip, so a proposal for it would pass for needless.
 	t.Refused = t.Refused || (t.Kind == switchgear.Restore && o.raise == nil && !given.ByHand && !q.restoring())
-	t.Refused = t.Refused || (t.Kind == switchgear.Shed && row.inferred && !o.Unsigned && q.misranks(row, given))
+	t.Refused = t.Refused || (t.Kind == switchgear.Shed && row.inferred && q.misranks(row, given))
 	return t
-}
-
-// stagesOn returns a level's codes for the options that a proposal is for, from the one that asks for least.
-func (q *question) stagesOn(o *output, purposes string) (codes []float64) {
-	for _, purpose := range purposes {
-		for _, option := range q.options {
-			if row := q.rowFor(o, option); row != nil && q.purpose(option) == string(purpose) && !endingName.MatchString(option) {
-				codes = append(codes, row.levels[option])
-			}
-		}
-	}
-	return codes
 }
 
 // misranks reports whether a proposal's id names a deeper stage than its winner, for which a row has a lower level.
@@ -255,7 +236,7 @@ func (q *question) takesBack(option string) bool {
 func (q *question) sheds(option string) bool {
 	return slices.ContainsFunc(q.switches, func(row *switching) bool {
 		level, is := row.levels[option]
-		return is && (row.mayShed || (level > row.output.Rest && !row.output.Unsigned))
+		return is && level > row.output.Rest && !row.output.Unsigned
 	})
 }
 

@@ -71,9 +71,7 @@ func (o *Output) bar(t *Task, v View) {
 
 // forbids says why a task may not lower the output now, if it may not.
 func (o *Output) forbids(t *Task, v View) string {
-	switch r := v.Position; {
-	case t.ranked() && r.Known && (r.Level == o.Rest || slices.Contains(t.Stages, r.Level)):
-		return "" // One that reads a deeper stage shows the task already.
+	switch {
 	case t.Kind == Shed, o.Unsigned && !t.ByHand:
 		return mayLower
 	case t.Kind != Restore, o.Level && t.ByHand:
@@ -177,7 +175,7 @@ func (o *Output) mayClose(t *Task, v View) bool {
 		return false
 	case o.Sense == Contact && (!r.Known || o.shows(t, r)) && (!o.Level || r.Known || !t.ByHand):
 		return false
-	case t.ByHand, t.ranked():
+	case t.ByHand:
 		return true
 	}
 	// Gateways close once for each shed, however many of their proposals are saved.

@@ -10,7 +10,6 @@ package switchgear
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -139,8 +138,6 @@ type Task struct {
 	To     float64 `json:"to"`
 	// Amount is set if its order is one. A smaller amount withdraws a shed that was never sent, and another option does not.
 	Amount bool `json:"amount,omitempty"`
-	// Stages, for a level whose values have no order, gives those that its proposer ranks, from the one that sheds least.
-	Stages []float64 `json:"-"`
 	// Refused is set if its proposer may not give such an order. It then ends no other.
 	Refused bool `json:"refused,omitempty"`
 
@@ -165,8 +162,6 @@ type Task struct {
 
 func (t *Task) elsewhere() bool    { return t.Kind == ShedsOthers || t.Kind == RestoresOthers }
 func (t *Task) closesByHand() bool { return t.Kind == Close && t.ByHand }
-
-func (t *Task) ranked() bool { return slices.Contains(t.Stages, t.To) }
 
 // inPerson reports whether an operator has chosen the moment of an order. A step's is chosen by a program.
 func (t *Task) inPerson() bool { return t.ByHand && !t.Step }

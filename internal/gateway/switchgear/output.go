@@ -157,8 +157,6 @@ func (o *Output) shows(t *Task, r Reading) bool {
 		return false
 	case t.takesBack():
 		return r.Level <= t.To && o.showsRest()
-	case t.ranked():
-		return slices.Index(t.Stages, r.Level) >= slices.Index(t.Stages, t.To)
 	case t.Kind == Set, o.Unsigned:
 		return r.Level == t.To
 	}
