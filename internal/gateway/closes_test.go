@@ -160,10 +160,10 @@ func TestOpeningThatIsFirstSeenLongAfterTheTripEarnsNoPermit(t *testing.T) {
 }
 
 func TestPermitEndsTenSecondsAfterTheLastReadingAndNotAfterThatGrewStale(t *testing.T) {
-	for phase := range time.Duration(4) {
+	for phase := range 4 {
 		onBench(t, declared, func(b *bench) {
 			b.shed("trip=1")
-			time.Sleep(phase * second / 2)
+			time.Sleep(time.Duration(phase) * second / 2)
 			b.with(func() { b.mute = "position" })
 			time.Sleep(10200 * time.Millisecond)
 			b.with(func() { b.mute = "" })
@@ -171,6 +171,19 @@ func TestPermitEndsTenSecondsAfterTheLastReadingAndNotAfterThatGrewStale(t *test
 			b.want(5*second, "", heldBack)
 		})
 	}
+}
+
+func TestCountOfOperationsShowsACrewsSwitchingJustAfterTheTrip(t *testing.T) {
+	onBench(t, strings.Replace(declared, contactKey, contactKey+"\noperations = 'count'", 1), func(b *bench) {
+		b.order("shed", "30")
+		b.want(second, "trip=1", "")
+		b.with(func() { b.dark = "all" })
+		b.set("position", 0)
+		b.set("position", 1)
+		b.with(func() { b.dark = "" })
+		b.order("restore", "restore")
+		b.want(5*second, "", heldBack)
+	})
 }
 
 func TestOldReadingOfAClosedBreakerEarnsNoPermit(t *testing.T) {

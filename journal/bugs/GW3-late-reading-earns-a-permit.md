@@ -9,7 +9,7 @@ Found by a model-run test from outside, with a paused gateway and with an RTU th
 **Cause.** A trip's claim ended with a later reading of "closed", or after 10 s. With no reading at all, any opening in those 10 s counted. The seeded test had an excuse for just that, which the manual did not admit.
 A permit's own 10 s also counted from when its last reading grew stale.
 
-**Fix.** The breaker must be seen open within `confirm_within` and 0.25 s of when the trip left, by the boot clock. The excuse is gone. A permit counts from when its last reading was taken.
+**Fix.** The breaker must be seen open within `confirm_within` and 0.25 s of when the trip left, by the boot clock. The excuse is gone. A permit counts from when its last reading was taken, and ends if the count of operations has moved by three since before the trip.
 
 **Cost.** On a line that is too slow to show a breaker in that time, restores fall to an operator until `confirm_within` is raised.
 

@@ -12,6 +12,8 @@ const (
 	seenEvery = 2 * time.Second
 	// usualAge is the most of a reading's age that counts against a permit. A file that allows more is for a device that reports each change.
 	usualAge = 2 * time.Second
+	// mostCounted is how far one shed may move a count of operations: by its trip, and by a close just before that had not been counted yet.
+	mostCounted = 2
 )
 
 // Permit is the evidence that a shed of the mesh has opened a breaker, and that nobody has moved it since.
@@ -26,8 +28,8 @@ type Permit struct {
 
 	// earned is when it was last proved, and sent when its last command left.
 	earned, sent time.Time
-	// operations is the breaker's count of them, once it has had time to count the trip.
-	operations *float64
+	// operations is the breaker's count of them, once it has had time to count the trip. untripped is its count before that.
+	operations, untripped *float64
 }
 
 // arm notes a trip that leaves while the output reads Rest. An older reading of a breaker may hide a crew's opening.
@@ -39,6 +41,9 @@ func (o *Output) arm(t *Task, v View) {
 		o.Permit.Level, o.Permit.sent = max(o.Permit.Level, t.To), v.Now
 	case atRest && o.Sense == Contact, o.Level && !r.Known && !o.lowers(&Task{Kind: Shed, To: o.Rest}, r):
 		o.armed = &Permit{Shed: t.Opened, Level: t.To, Seen: v.Up, sent: v.Now}
+		if r.Counted {
+			o.armed.untripped = &r.Operations
+		}
 	}
 }
 
@@ -87,6 +92,8 @@ func (o *Output) keepsPermit(v View) bool {
 	counted := r.Counted && p.operations != nil
 	switch {
 	case r.Changed.After(p.earned), r.Known && r.Level != Open, counted && r.Operations != *p.operations:
+		return false
+	case r.Counted && p.untripped != nil && r.Operations > *p.untripped+mostCounted:
 		return false
 	case v.Up < p.Seen, v.Up-p.Seen > blindFor && p.operations == nil:
 		return false
