@@ -158,6 +158,26 @@ func (u *wholeUtility) forge(centre int, hospital bool) {
 	}
 }
 
+// reopen has a crew close each shed feeder of a substation and open it again, while no step can reach it.
+func (u *wholeUtility) reopen(i int) {
+	u.replace(u.Substation(i), false)
+	time.Sleep(3 * time.Second)
+	u.judge()
+	y := u.yards[i]
+	shed := maps.Clone(y.byMesh)
+	for _, closed := range []bool{true, false} {
+		for b := range u.Breakers {
+			if shed[b] {
+				y.Move(b, closed)
+				y.open[b], y.byMesh[b] = !closed, false
+			}
+		}
+		time.Sleep(time.Second)
+		u.judge()
+	}
+	u.replace("", false)
+}
+
 func (u *wholeUtility) strike(draw *rand.Rand) {
 	centre, i, b, coin := draw.IntN(2), draw.IntN(u.Substations), 1+draw.IntN(u.Breakers-1), draw.IntN(2) == 0
 	y := u.yards[i]
@@ -217,9 +237,10 @@ func playRotation(u *wholeUtility, draw *rand.Rand) {
 		u.strike(draw)
 		time.Sleep(3*time.Second + time.Duration(draw.IntN(15_000))*time.Millisecond)
 	}
+	u.reopen(max(0, slices.IndexFunc(u.yards, func(y *yard) bool { return !y.Closed(1) || !y.Closed(2) || !y.Closed(3) })))
+	u.forge(0, true)
 	u.judge()
 	u.setSag(false)
-	u.replace("", false)
 	time.Sleep(45 * time.Second)
 	if err := u.order(draw.IntN(2), 0); err != nil {
 		u.Fatal(err, u.yards[0].machine.logged())
