@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -29,8 +30,22 @@ func (d *Desk) approve(r *qmeshv1.OrderRequest, dispatcher string, now time.Time
 	default:
 		o = *ask
 	}
-	o.Approver = dispatcher
+	o.Approver, o.ApprovedKW = dispatcher, manifest.MaxKW
 	return o, nil
+}
+
+// narrow cuts an approval down to what its order needs: what will be held, as much again in a rotation, and one more feeder.
+func (p *planner) narrow(open, keep, waiting []*feeder) {
+	planned := max(int64(p.order.KW), usualKW(open...)+usualKW(keep...))
+	needed := max(planned, int64(p.limitKW())-p.roomKW()+usualKW(open...))
+	if p.order.RotateSeconds > 0 {
+		needed = max(needed, 2*planned)
+	}
+	var largest int64
+	for _, f := range waiting {
+		largest = max(largest, usualKW(f))
+	}
+	p.order.ApprovedKW = uint64(needed + largest)
 }
 
 // ask returns a step that only asks for the planner's order, with the plan that an approval would have now.
@@ -39,7 +54,7 @@ func (p *planner) ask(dispatcher string) (*step.Step, *qmeshv1.OrderResponse, er
 	if len(approvers) == 0 {
 		return nil, nil, fmt.Errorf("%w, and the manifest has nobody who could give it", step.Covers(p.grant, &wanted))
 	}
-	wanted.Asker, p.order.Approver = dispatcher, approvers[0]
+	wanted.Asker, p.order.Approver, p.order.ApprovedKW = dispatcher, approvers[0], manifest.MaxKW
 	_, plan := p.begin()
 	plan.Approvers = approvers
 

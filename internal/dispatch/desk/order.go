@@ -81,6 +81,9 @@ func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
 		return (f.counts || f.state == opening) && !slices.Contains(restore, f) && !slices.Contains(release, f)
 	})
 	waiting := slices.DeleteFunc(line, func(f *feeder) bool { return slices.Contains(open, f) })
+	if p.order.Approver != "" {
+		p.narrow(open, keep, waiting)
+	}
 	first := p.step(open, release)
 	return first, &qmeshv1.OrderResponse{
 		Open: p.views(open), Keep: p.views(keep), Restore: p.views(restore), Waiting: p.views(waiting),
@@ -106,6 +109,7 @@ func (p *planner) warnings(open, keep, waiting []*feeder) (lines []string) {
 	fits := slices.ContainsFunc(waiting, func(f *feeder) bool { return usualKW(f) <= room })
 	unfit := where(p.feeders, func(f *feeder) bool { return f.state == on && !f.fit && p.Table.MayOpen(&p.order, f.at) == nil })
 	blind := where(open, func(f *feeder) bool { return f.state == silent })
+	warn(p.order.Approver != "", "an approval lets up to %s MW be off at once, to rotate and to make up for failures", step.MW(p.limitKW()))
 	warn(p.drill(p.now), "every gateway only watches, so nothing will be switched")
 	warn(short > 0 && len(waiting) == 0, "it falls %v MW short: no other feeder can be shed", megawatts(short))
 	warn(short > 0 && len(waiting) > 0 && !fits, "it falls %v MW short: no other feeder fits within the limit of %s MW", megawatts(short), step.MW(p.limitKW()))

@@ -31,7 +31,7 @@ func (t *Table) checkApproval(m, last *Motion) error {
 		return fmt.Errorf("%q asks in the name of %q", m.Proposer, m.Ask.Asker)
 	}
 	asked := m.Order
-	asked.Approver = ""
+	asked.Approver, asked.ApprovedKW = "", 0
 	switch {
 	case m.Order.Approver == "" || reflect.DeepEqual(m.Order, last.Order):
 		return nil

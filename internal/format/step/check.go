@@ -53,7 +53,7 @@ func LimitKW(g *manifest.Grant, o *Order) uint64 {
 	if o.Approver == "" {
 		return g.AloneKW
 	}
-	return g.LimitKW
+	return min(g.LimitKW, max(g.AloneKW, o.ApprovedKW))
 }
 
 // TripsLeft returns how many kW a grant may still trip at a time. Every dispatcher's trips count.

@@ -45,6 +45,8 @@ type Order struct {
 	// An order that takes two people names the dispatcher that has asked for it, and then the one that has approved it.
 	Asker    string `json:"asker,omitempty"`
 	Approver string `json:"approver,omitempty"`
+	// ApprovedKW is the most that the approver lets it have off at once, with room for a rotation.
+	ApprovedKW uint64 `json:"approved_kw,omitempty"`
 }
 
 // Rotation is how long each feeder stays off, or 0.

@@ -143,7 +143,7 @@ func TestLargeOrderTakesTwoDispatchersOnTwoHosts(t *testing.T) {
 	table, saved := step.NewTable(b, "north"), &step.Ledger{}
 	approval := func(slot uint64, opener, proposer, approver string, kw uint64) *step.Motion {
 		m := motion(slot, slot-1, 0, 1)
-		m.Opener, m.Proposer, m.Order = opener, proposer, step.Order{KW: kw, Asker: "chief", Approver: approver}
+		m.Opener, m.Proposer, m.Order = opener, proposer, step.Order{KW: kw, Asker: "chief", Approver: approver, ApprovedKW: kw}
 		return m
 	}
 	wantRefusal(t, table.Check(motion(10, 0, 0, 1), saved), "limit is 10 MW")
@@ -166,5 +166,10 @@ func TestLargeOrderTakesTwoDispatchersOnTwoHosts(t *testing.T) {
 	if err := errors.Join(asked, approved, table.Vote(approval(310, "centre", "chief", "gateway", 20_000), saved, false)); err != nil {
 		t.Error(err)
 	}
+	more := approval(12, "centre", "chief", "gateway", 20_000)
+	more.Open, more.Keep = []int{2}, []int{0, 1}
+	wantRefusal(t, table.Check(more, saved), "limit is 20 MW")
+	more.Order.ApprovedKW = 30_000
+	wantRefusal(t, table.Vote(more, saved, false), "nobody is asking")
 	wantRefusal(t, table.Vote(approval(311, "centre", "chief", "gateway", 20_000), saved, false), "nobody is asking")
 }
