@@ -31,6 +31,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	pilot "github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -205,6 +206,12 @@ func awaitSilence(t *testing.T, alert string) {
 	})
 }
 
+// bareMachine has no release staged.
+type bareMachine struct{ pilot.Machine }
+
+func (bareMachine) Stock() pilot.Stock { return pilot.Stock{} }
+func (bareMachine) Keep(pilot.Record)  {}
+
 func firing() []string { return query(`ALERTS{alertstate="firing"}`, "alertname") }
 
 func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T) {
@@ -281,6 +288,11 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 		again := *known[slices.IndexFunc(known, func(r round.Result) bool { return r.State == round.Saved })].Record
 		again.Slot.Number -= 100
 		log.Keep(&again, nil)
+	})
+	mesh.Do("b", func(n *node.Node) { // As if a neighbour had told it of a later manifest.
+		notice := n.Env.Manifest().Notice()
+		notice.Number, notice.Switch = 99, manifest.Switch{From: sim.Release("5"), To: sim.Release("6"), At: time.Now().Add(time.Hour)}
+		n.Upgrade.Start(bareMachine{}, pilot.Record{Notice: notice})
 	})
 	mesh.Stop("j")
 	mesh.Stop("k")

@@ -145,6 +145,15 @@ groups:
           summary: "The clocks of some hosts disagree with their neighbours' clocks"
           runbook: docs/runbook.md#a-host-cannot-vote
 
+      - alert: QmeshOffRelease
+        # Such a host is cut off from the switch on, so its neighbours report it too.
+        expr: max(qmesh_hosts_with_fault{fault="release"}) > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "Hosts lack the release that the manifest names, or have gone back from it"
+          runbook: docs/runbook.md#a-host-is-not-on-the-manifests-release
+
       - alert: QmeshDiskStuck
         expr: max(qmesh_hosts_with_fault{fault="disk"}) > 0
         for: 30s

@@ -13,6 +13,7 @@ qmesh_seats: 32
 qmesh_command: /usr/bin/qmesh
 qmesh_dir: /var/lib/qmesh
 qmesh_user: qmesh
+qmesh_releases: /usr/lib/qmesh/releases
 
 # Where a host's credentials are written, for whoever sets up its agents. Only root can read it.
 qmesh_credentials_file: /root/qmesh-credentials.json

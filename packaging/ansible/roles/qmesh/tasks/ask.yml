@@ -23,7 +23,7 @@
         echo stopped
       elif [ "$state" = inactive ] || [ "$state" = failed ]; then
         echo stopped
-      elif [ "$pid" != 0 ] && ! cmp -s "/proc/$pid/exe" {{ qmesh_command | quote }}; then
+      elif [ "$pid" != 0 ] && ! cmp -s "/proc/$pid/exe" {{ qmesh_launcher | quote }}; then
         echo stale
       fi
   register: qmesh_process

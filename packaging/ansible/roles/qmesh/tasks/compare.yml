@@ -1,10 +1,4 @@
 ---
-- name: Require one thing to install
-  ansible.builtin.assert:
-    that: (qmesh_package | length > 0) != (qmesh_binary | length > 0)
-    fail_msg: set either qmesh_package or qmesh_binary
-    quiet: true
-
 - name: Examine
   ansible.builtin.import_tasks: examine.yml
 

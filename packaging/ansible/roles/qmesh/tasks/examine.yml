@@ -1,4 +1,10 @@
 ---
+- name: Require one thing to install
+  ansible.builtin.assert:
+    that: (qmesh_package | length > 0) != (qmesh_binary | length > 0)
+    fail_msg: set either qmesh_package or qmesh_binary
+    quiet: true
+
 - name: Ask
   ansible.builtin.import_tasks: ask.yml
 

@@ -10,3 +10,6 @@
 
 - name: Install
   ansible.builtin.import_tasks: install.yml
+
+- name: Have a stopped host start on the new programs
+  ansible.builtin.import_tasks: adopt.yml

@@ -24,8 +24,11 @@
   when: qmesh_must_vote and qmesh_outdated
   changed_when: true
 
-- name: Install, which restarts the package's services
+- name: Install
   ansible.builtin.import_tasks: install.yml
+
+- name: Restart the package's services on its programs
+  ansible.builtin.import_tasks: adopt.yml
 
 - name: Ask
   ansible.builtin.import_tasks: ask.yml
@@ -39,7 +42,7 @@
 
 - name: Stop the old binary
   ansible.builtin.command:
-    argv: [start-stop-daemon, --stop, --oknodo, --retry, "30", --user, "{{ qmesh_user }}", --pidfile, "{{ qmesh_pid_file }}"]
+    argv: "{{ qmesh_stop_binary }}"
   when: qmesh_binary | length > 0 and qmesh_process.stdout == 'stale'
   changed_when: true
 
@@ -56,7 +59,7 @@
       ansible.builtin.fail:
         msg: >-
           {{ inventory_hostname }} cannot vote on the new build, so no further host is upgraded.
-          If the changelog says that old and new hosts refuse each other, run this again with -e qmesh_at_once=100%.
+          If the changelog says that old and new hosts refuse each other, put the old build back, and follow docs/upgrading.md.
           {{ qmesh_ready.stdout_lines[:1] | join }} {{ qmesh_ready.stderr }}
 
 - name: Note in the office that it is back
