@@ -68,7 +68,9 @@ type Outcome struct {
 	// capsLacking lists the later manifests that were not given, and may have ended it before Expires.
 	capsLacking []uint64
 	// grounds says why the votes give the verdict.
-	grounds string
+	grounds   string
+	record    *tally.Record
+	agreement tally.Agreement
 }
 
 // Verdict is what a saved tally shows.
@@ -126,7 +128,7 @@ func (n *Network) outcome(encoded []byte, lenient bool) (*Outcome, error) {
 		Authority: a.Name, Slot: record.Slot.Number, Manifest: record.Slot.Term, Saved: record.Saved(),
 		ID: m.ID, Body: m.Payload, Options: m.Options, Ordered: m.Ordered, Opener: n.chain.Latest().Hosts[m.Opener()].Name, Previous: m.Previous,
 		Opened: m.Opened.UTC(), Deadline: m.Deadline(n.chain).UTC(), Expires: m.Expires(n.chain).UTC(),
-		Agents: len(a.Voters), Hosts: len(a.Members), Unconfirmed: unconfirmed,
+		Agents: len(a.Voters), Hosts: len(a.Members), Unconfirmed: unconfirmed, record: record, agreement: a,
 	}
 	o.Proposer, o.replaced = m.Proposer, n.dateRelied(record)
 	if o.Saved {
@@ -134,6 +136,9 @@ func (n *Network) outcome(encoded []byte, lenient bool) (*Outcome, error) {
 		o.count(a, record.Tally, m)
 	} else if record.Tally != nil {
 		o.Reason, _ = record.Tally.Failure()
+	}
+	if n.OnOutcome != nil {
+		n.OnOutcome(o)
 	}
 	return o, nil
 }

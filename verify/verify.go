@@ -37,6 +37,9 @@ func verdict(what string, err error) error {
 
 // Network is a network's checked manifests. It is safe for concurrent use.
 type Network struct {
+	// OnOutcome, if set before the first check, sees each outcome as soon as it has verified, on any goroutine.
+	OnOutcome func(*Outcome)
+
 	chain *manifest.Chain
 	// decoded holds a *sync.Once for each *manifest.Electorate that has been met.
 	decoded sync.Map

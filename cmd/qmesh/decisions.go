@@ -66,16 +66,22 @@ func listFromHost(command *cobra.Command, host *target, list *archive.Decisions,
 		return err
 	}
 	defer conn.Close()
-	if trust.identity == "" && len(trust.manifests) == 0 { // The host's own network is the one that was asked about.
-		list.Open = func(manifests [][]byte) (*verify.Network, error) {
-			chain, err := manifest.NewChain(keys.Standard, manifests...)
-			if err != nil {
-				return nil, err
-			}
-			return verify.Open(chain.Latest().NetworkID().String(), manifests...)
-		}
-	}
+	list.Open = trust.orHostsOwn()
 	return list.FromHost(command.Context(), command.OutOrStdout(), client.Service(conn, credential, agentService))
+}
+
+// orHostsOwn trusts the network of the host that is asked, unless the flags name one.
+func (v *verifier) orHostsOwn() func([][]byte) (*verify.Network, error) {
+	if v.identity != "" || len(v.manifests) > 0 {
+		return v.open
+	}
+	return func(manifests [][]byte) (*verify.Network, error) {
+		chain, err := manifest.NewChain(keys.Standard, manifests...)
+		if err != nil {
+			return nil, err
+		}
+		return verify.Open(chain.Latest().NetworkID().String(), manifests...)
+	}
 }
 
 // parseDates returns the first moment to list, and the first after that which is not. No clock ends the list, since it may be slow.

@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 		newArchiveCommand(),
 		newPruneCommand(),
 		newDecisionsCommand(),
+		newIncidentCommand(),
 	)
 	return root
 }

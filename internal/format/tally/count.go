@@ -69,12 +69,16 @@ func (a Agreement) Count(t *Tally, m *Motion) Count {
 			}
 		}
 	}
+	a.judgeCount(m, &c)
+	return c
+}
+
+func (a Agreement) judgeCount(m *Motion, c *Count) {
 	if m.Legacy {
-		a.judgeLegacy(&m.Question, &c)
+		a.judgeLegacy(&m.Question, c)
 	} else {
 		c.Verdict = a.judge(&m.Question, c.Votes, c.Abstained)
 	}
-	return c
 }
 
 // judge takes the number of votes for each option. Agents that neither voted nor abstained could have said anything.

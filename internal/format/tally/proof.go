@@ -97,6 +97,15 @@ func accused(chain *manifest.Chain, s *signing.Statement) (culprit keys.Public, 
 	return culprit, fmt.Sprintf("for authority %q in slot %d", a.Name, slot.Number), nil
 }
 
+// SlotOfOffence returns the slot that a true proof is about, if it is of a kind that this package checks.
+func SlotOfOffence(p blame.Proof) (Slot, bool) {
+	if p.Kind > blame.ProofForgedVote && p.Kind != blame.ProofForgedSilentVote {
+		return Slot{}, false
+	}
+	first := signing.ReadStatement(wire.NewReader(p.Evidence), "")
+	return SlotOf(&first)
+}
+
 // Forgery returns the proof that a ballot or a signed share makes, if it is forged.
 func Forgery(s *signing.Statement) blame.Proof {
 	p := blame.Proof{Kind: blame.ProofForgedVote, Evidence: s.Encode()}

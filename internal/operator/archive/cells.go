@@ -29,9 +29,9 @@ func isRewritten(text string) bool {
 	return keyword.MatchString(text) || (strings.ContainsAny(text, "0123456789") && valueLike.MatchString(text) && !plainNumber.MatchString(text))
 }
 
-// cell keeps a user's text as text: no formula or value in a spreadsheet, and no command in a terminal. A spreadsheet
+// Text keeps a user's text as text: no formula or value in a spreadsheet, and no command in a terminal. A spreadsheet
 // that is set to another separator begins a new cell at each semicolon, so a formula after one is guarded too.
-func cell(text string) string {
+func Text(text string) string {
 	var safe strings.Builder
 	begins := !isRewritten(text)
 	if !begins {

@@ -1,11 +1,9 @@
 package archive
 
 import (
-	"bufio"
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"time"
@@ -40,30 +38,49 @@ type Decisions struct {
 	Open func(manifests [][]byte) (*verify.Network, error)
 	// Lacks is set to what the list may be missing, in plain words.
 	Lacks []string
+	// Skips, unless nil, leaves more authorities out. Visit, unless nil, takes each round in place of the CSV.
+	Skips func(*manifest.Authority) bool
+	Visit func(Round) error
 
-	table *bufio.Writer
+	table Table
 }
 
-func (d *Decisions) begin(out io.Writer) error {
-	if _, err := io.WriteString(out, byteOrderMark); err != nil {
-		return err
+// Round is a verified outcome, its evidence, and the bundle whose manifests judged that.
+type Round struct {
+	*verify.Outcome
+	Evidence []byte
+	Source   *qmeshv1.Bundle
+}
+
+func roundsOf(report *verify.Report, evidence [][]byte, source *qmeshv1.Bundle) (rounds []Round) {
+	for at, outcome := range report.Outcomes {
+		rounds = append(rounds, Round{outcome, evidence[at], source})
 	}
-	d.table = bufio.NewWriter(out)
-	return writeRow(d.table, columns)
+	return rounds
 }
 
-func (d *Decisions) end() error { return d.table.Flush() }
-
-func (d *Decisions) add(outcomes []*verify.Outcome) error {
-	for _, o := range outcomes {
-		if o.Opened.Before(d.From) || !o.Opened.Before(d.To) {
+func (d *Decisions) add(rounds []Round) error {
+	visit := d.Visit
+	if visit == nil {
+		visit = func(r Round) error { return d.table.Add(row(r.Outcome)...) }
+	}
+	for _, r := range rounds {
+		if r.Opened.Before(d.From) || !r.Opened.Before(d.To) {
 			continue
 		}
-		if err := writeRow(d.table, row(o)); err != nil {
+		if err := visit(r); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// BodyText returns a motion's body as text if it is some, and otherwise in base 64.
+func BodyText(body []byte) (text, binary string) {
+	if utf8.Valid(body) {
+		return string(body), ""
+	}
+	return "", base64.StdEncoding.EncodeToString(body)
 }
 
 func row(o *verify.Outcome) []string {
@@ -77,14 +94,11 @@ func row(o *verify.Outcome) []string {
 	if o.Unconfirmed {
 		result += " (unconfirmed)"
 	}
-	body, binary := string(o.Body), ""
-	if !utf8.Valid(o.Body) {
-		body, binary = "", base64.StdEncoding.EncodeToString(o.Body)
-	}
+	body, binary := BodyText(o.Body)
 	return slices.Concat(
-		[]string{o.Opened.UTC().Format(timeLayout), cell(o.Authority), strconv.FormatUint(o.Slot, 10), cell(o.ID), result, cell(o.Winner), cell(votesText(o))},
+		[]string{o.Opened.UTC().Format(timeLayout), Text(o.Authority), strconv.FormatUint(o.Slot, 10), Text(o.ID), result, Text(o.Winner), Text(votesText(o))},
 		counts,
-		[]string{cell(o.Opener), o.Expires.UTC().Format(timeLayout), cell(o.Reason), cell(body), cell(binary)},
+		[]string{Text(o.Opener), o.Expires.UTC().Format(timeLayout), Text(o.Reason), Text(body), Text(binary)},
 	)
 }
 
@@ -99,6 +113,9 @@ func (d *Decisions) wanted(m *manifest.Manifest) (authorities []*manifest.Author
 		if len(d.Authorities) == 0 || slices.Contains(d.Authorities, m.Authorities[i].Name) {
 			authorities = append(authorities, &m.Authorities[i])
 		}
+	}
+	if d.Skips != nil {
+		authorities = slices.DeleteFunc(authorities, d.Skips)
 	}
 	return authorities, nil
 }

@@ -28,9 +28,7 @@ func (d *Decisions) FromArchive(out io.Writer, dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := d.begin(out); err != nil {
-		return err
-	}
+	d.table = NewTable(out, columns...)
 	lost := f.lost()
 	for _, a := range authorities {
 		if err := d.addFiles(f, a); err != nil {
@@ -45,7 +43,7 @@ func (d *Decisions) FromArchive(out io.Writer, dir string) error {
 	if f.files.Unindexed() {
 		d.Lacks = append(d.Lacks, "any authority: a signed index of the archive is missing")
 	}
-	return d.end()
+	return d.table.Flush()
 }
 
 func (d *Decisions) lackAll(a *manifest.Authority, ranges []*qmeshv1.SlotRange, why string) {
@@ -93,7 +91,7 @@ func (d *Decisions) addFiles(f *folder, a *manifest.Authority) error {
 	var covered []*verify.Coverage
 	// Only an outcome can tell whether there were rounds before the first file, so the reading goes on to one.
 	err := files.each(from, endOfTime, func(paths []string) (more bool, err error) {
-		var outcomes []*verify.Outcome
+		var outcomes []Round
 		first := len(covered)
 		for _, path := range paths {
 			bundle, report, err := f.judge.File(path)
@@ -104,11 +102,11 @@ func (d *Decisions) addFiles(f *folder, a *manifest.Authority) error {
 				return false, fmt.Errorf("%s does not hold the rounds that its name says", path)
 			}
 			f.files.Add(report)
-			outcomes, covered = append(outcomes, report.Outcomes...), append(covered, report.Coverage)
+			outcomes, covered = append(outcomes, roundsOf(report, bundle.GetOutcomes(), bundle)...), append(covered, report.Coverage)
 		}
-		slices.SortStableFunc(outcomes, func(x, y *verify.Outcome) int { return cmp.Compare(x.Slot, y.Slot) })
+		slices.SortStableFunc(outcomes, func(x, y Round) int { return cmp.Compare(x.Slot, y.Slot) })
 		found = found || len(outcomes) > 0
-		return covered[first].From < below || (!found && from < covered[0].From), d.add(slices.CompactFunc(outcomes, func(x, y *verify.Outcome) bool { return x.Slot == y.Slot }))
+		return covered[first].From < below || (!found && from < covered[0].From), d.add(slices.CompactFunc(outcomes, func(x, y Round) bool { return x.Slot == y.Slot }))
 	})
 	if err != nil {
 		return err

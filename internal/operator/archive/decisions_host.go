@@ -27,6 +27,7 @@ const (
 type hostList struct {
 	*Decisions
 	host      Host
+	export    *qmeshv1.Bundle
 	chain     *manifest.Chain
 	network   *verify.Network
 	a         *manifest.Authority
@@ -57,16 +58,14 @@ func (d *Decisions) FromHost(ctx context.Context, out io.Writer, agent qmeshv1co
 	if err != nil {
 		return err
 	}
-	if err := d.begin(out); err != nil {
-		return err
-	}
+	d.table = NewTable(out, columns...)
 	for _, a := range authorities {
-		l := hostList{Decisions: d, host: Host{Agent: agent}, chain: chain, network: network, a: a}
+		l := hostList{Decisions: d, host: Host{Agent: agent}, export: exported.Msg, chain: chain, network: network, a: a}
 		if err := l.addAll(ctx); err != nil {
 			return err
 		}
 	}
-	return d.end()
+	return d.table.Flush()
 }
 
 func (l *hostList) addAll(ctx context.Context) error {
@@ -139,7 +138,7 @@ func (l *hostList) addOutcomes(slots []*qmeshv1.Result) error {
 	if err != nil {
 		return err
 	}
-	return l.add(report.Outcomes)
+	return l.add(roundsOf(report, page.Outcomes, l.export))
 }
 
 // addSlots lists slots up to below or to the host's present, and returns the first that it has not listed.

@@ -15,7 +15,7 @@ func TestCellsStayTextInSpreadsheetsAndTerminals(t *testing.T) {
 		"a\n=1":           `a\n=1`,
 		"\x1b[2J\u202eok": `\x1b[2J\u202eok`,
 	} {
-		if got := cell(text); got != want {
+		if got := Text(text); got != want {
 			t.Errorf("%q became %q, want %q", text, got, want)
 		}
 	}

@@ -19,7 +19,7 @@ func WriteOutages(to io.Writer, outages []*qmeshv1.Outage) error {
 			on, minutes = o.GetOn().AsTime().Format(timeLayout), fmt.Sprintf("%.2f", o.GetOn().AsTime().Sub(off).Minutes())
 		}
 		rows = append(rows, []string{
-			cell(o.GetFeeder()), cell(o.GetSubstation()), cell(o.GetGroup()), off.Format(timeLayout), on, minutes,
+			Text(o.GetFeeder()), Text(o.GetSubstation()), Text(o.GetGroup()), off.Format(timeLayout), on, minutes,
 			strconv.FormatFloat(o.GetMw(), 'f', -1, 64), marks[o.GetMeasured()], marks[o.GetWatchOnly()], strconv.FormatUint(o.GetSlot(), 10),
 		})
 	}

@@ -242,7 +242,7 @@ func (w *Writer) save(ctx context.Context, name string, bundle *qmeshv1.Bundle) 
 	if bundle.GetIndex() != nil && w.lacks(exported.Msg) { // Earlier files cannot know where their terms were to end.
 		bundle.Boundaries = exported.Msg.GetBoundaries()
 	} else if bundle.GetCovers() != nil || bundle.GetIndex() != nil {
-		if err := cutManifests(bundle); err != nil {
+		if err := CutManifests(bundle, bundle.GetCovers().GetAuthority()); err != nil {
 			return err
 		}
 	}
@@ -253,8 +253,8 @@ func (w *Writer) save(ctx context.Context, name string, bundle *qmeshv1.Bundle) 
 	return disk.WriteNew(filepath.Join(w.dir, name+archivedir.Suffix), data, 0o640)
 }
 
-// cutManifests leaves a file with only the part of the manifests that its outcomes need. That has every host's key, which is all that an index needs.
-func cutManifests(bundle *qmeshv1.Bundle) error {
+// CutManifests leaves a file with only the part of the manifests that its outcomes need. That has every host's key, which is all that an index needs.
+func CutManifests(bundle *qmeshv1.Bundle, authority string) error {
 	chain, err := manifest.NewChain(keys.Standard, bundle.GetManifests()...)
 	if err != nil {
 		return err
@@ -267,7 +267,7 @@ func cutManifests(bundle *qmeshv1.Bundle) error {
 		}
 		terms = slices.Compact(slices.Sorted(slices.Values(append(terms, decoded.Needs(chain)...))))
 	}
-	id, _ := chain.Latest().AuthorityByName(bundle.GetCovers().GetAuthority())
+	id, _ := chain.Latest().AuthorityByName(authority)
 	bundle.Manifests, err = chain.Excerpt(id, terms...)
 	return err
 }

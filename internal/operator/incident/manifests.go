@@ -1,0 +1,96 @@
+package incident
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+)
+
+// dateOffences can date only the proofs that are about a slot.
+func (r *Report) dateOffences(chain *manifest.Chain, proofs [][]byte) {
+	for at, encoded := range proofs {
+		p, _ := proof.Decode(encoded) // It has been verified.
+		if slot, dated := tally.SlotOfOffence(p); dated {
+			r.note(chain.Latest().Authorities[slot.Authority].SlotStart(slot.Number), "The slot of its offence begins. %s", r.Alarms[at].Explanation)
+		}
+	}
+}
+
+// readManifests goes back from the newest to the one that was in force at the first date.
+func (r *Report) readManifests(chain *manifest.Chain, host manifest.HostID, until time.Time) {
+	var later *manifest.Manifest
+	for number := chain.Latest().Number; number > 0; number-- {
+		m, err := chain.At(number)
+		if err != nil {
+			r.Lacks = append(r.Lacks, fmt.Sprintf("the whole of manifest %d, and so the hosts that depended on this one until then", number))
+			break
+		}
+		if later != nil && later.Issued.Before(until) {
+			r.noteChanges(m, later, host)
+		}
+		if later = m; m.Active(host) && m.Issued.Before(until) {
+			mesh := m.Graph()
+			for _, other := range m.Neighbours(host) {
+				r.Neighbours = append(r.Neighbours, m.Hosts[other].Name)
+			}
+			apart := mesh.CutOff()
+			for _, other := range mesh.CutOff(int(host)) {
+				if !slices.Contains(apart, other) {
+					r.Dependants = append(r.Dependants, m.Hosts[other].Name)
+				}
+			}
+		}
+		if !m.Issued.After(r.Since) {
+			break
+		}
+	}
+	slices.Sort(r.Neighbours)
+	slices.Sort(r.Dependants)
+	r.Neighbours, r.Dependants = slices.Compact(r.Neighbours), slices.Compact(r.Dependants)
+}
+
+func (r *Report) noteChanges(was, now *manifest.Manifest, host manifest.HostID) {
+	var deeds []string
+	switch {
+	case !was.Active(host) && now.Active(host):
+		deeds = append(deeds, "admits it")
+	case !was.Active(host):
+		return
+	case !now.Active(host):
+		deeds = append(deeds, "revokes or retires it")
+	case !now.Keeps(was, host):
+		deeds = append(deeds, "readmits it with a new key")
+	case now.Hosts[host].Key != was.Hosts[host].Key:
+		deeds = append(deeds, "rotates its key")
+	}
+	for at, a := range now.Authorities {
+		switch id := manifest.AuthorityID(at); {
+		case hasPart(now, host, id) == hasPart(was, host, id):
+		case hasPart(now, host, id):
+			deeds = append(deeds, fmt.Sprintf("gives it a part in %q", a.Name))
+		default:
+			deeds = append(deeds, fmt.Sprintf("ends its part in %q", a.Name))
+		}
+	}
+	if len(deeds) > 0 {
+		r.note(now.Issued, "Manifest %d is drafted. It %s.", now.Number, strings.Join(deeds, ", and "))
+	}
+}
+
+func hasPart(m *manifest.Manifest, host manifest.HostID, id manifest.AuthorityID) bool {
+	return int(id) < len(m.Authorities) && (m.VotesIn(host, id) || slices.Contains(m.Authorities[id].Openers, host))
+}
+
+// hadNoPart is true only if the chain shows that for every term of an authority.
+func hadNoPart(chain *manifest.Chain, host manifest.HostID, a *manifest.Authority) bool {
+	id, known := chain.Latest().AuthorityByName(a.Name)
+	return known && a.Term <= chain.Latest().Number && !slices.ContainsFunc(append(chain.Terms(id), a.Term), func(term uint64) bool {
+		m, err := chain.Term(id, term)
+		return err != nil || hasPart(m, host, id)
+	})
+}
