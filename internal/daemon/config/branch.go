@@ -107,6 +107,9 @@ func (f Folder) LeaveBranch(left *manifest.Chain, common uint64, archived Archiv
 			return "", err
 		}
 	}
+	if err := os.RemoveAll(f.ReleaseFile()); err != nil { // It may hold the left branch's switch.
+		return "", err
+	}
 	for _, path := range slices.Backward(paths) {
 		if err := os.Rename(path, filepath.Join(aside, filepath.Base(path))); err != nil {
 			return "", err

@@ -2,12 +2,16 @@ package change
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
 )
+
+// votersAnswer is how long a host that has no vote gives the voters to say that they have handed over.
+const votersAnswer = 2 * time.Second
 
 // switches reports whether the manifest says anything new of releases.
 func (s *step) switches() bool { return s.next.Switch.ID() != s.last.Switch.ID() }
@@ -26,6 +30,27 @@ func (h *hearing) releases(done func(error)) {
 	}
 	h.watch.Refresh()
 	h.pilot.Poll(func(census upgrade.Census) { done(h.judgeCensus(census)) })
+}
+
+// handovers refuses to restart every voter while one waits, since each would then need its referees before it could sign.
+func (h *hearing) handovers(done func(error)) {
+	check := func() (refusal error) {
+		for id, a := range h.last.Authorities {
+			switch {
+			case a.Retired:
+			case h.next.Authorities[id].Term != a.Term:
+				return refuse("the manifest switches releases, and also changes the voters or rules of %q: make that two manifests", a.Name)
+			case h.rounds.Terms.HandoverWaits(manifest.AuthorityID(id)):
+				refusal = refuse("the manifest switches releases while a handover of %q waits: try again once `qmesh status` shows none", a.Name)
+			}
+		}
+		return refusal
+	}
+	if !h.switches() || !h.next.Switch.Moves() || h.goesBack() || check() == nil {
+		done(nil)
+		return
+	}
+	h.env.After(votersAnswer, func() { done(check()) })
 }
 
 // The reasons for which a host would not make a switch.

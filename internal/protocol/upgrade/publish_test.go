@@ -3,6 +3,11 @@ package upgrade_test
 import (
 	"testing"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestPublishRefusesASwitchThatWouldLeaveNoConnectedQuorum(t *testing.T) {
@@ -61,4 +66,38 @@ func TestSwitchThatIsCalledOffRestartsNobody(t *testing.T) {
 	if w.want(""); w.Host("c").Node != before {
 		t.Error("a host has restarted")
 	}
+}
+
+func TestPublishRefusesASwitchWhileAHandoverWaits(t *testing.T) {
+	w := newWorld(t, square+" a-e b-e")
+	w.Host("d").Crash()
+	w.Host("e").Crash()
+	draft := w.Chain.Latest().Next(sim.Epoch.Add(w.Now()), "")
+	draft.Authorities[0].Voters = draft.Authorities[0].Voters[:3]
+	w.publish(tooltest.Must(w.Sign(w.Chain, draft, nil)))
+	longer := w.sign("old", "new", time.Hour)
+	w.wantRefusal(longer, "while a handover")
+	w.Host("d").Start()
+	w.Host("e").Start()
+	w.Run(20 * time.Second)
+	w.publish(longer)
+}
+
+func TestHostThatKeepsAskingWhatIsStagedGetsFewAnswers(t *testing.T) {
+	w, answers := newWorld(t, square), 0
+	var last *upgrade.Answer
+	for range 60 {
+		w.Host("b").Do(func(n *node.Node) {
+			n.Upgrade.Poll(func(census upgrade.Census) {
+				if census[0] != nil && census[0] != last {
+					answers, last = answers+1, census[0]
+				}
+			})
+		})
+		w.Run(100 * time.Millisecond)
+	}
+	if answers < 12 || answers > 15 {
+		t.Errorf("it got %d answers in 6 s", answers)
+	}
+	w.publish(w.sign("old", "new", time.Hour))
 }
