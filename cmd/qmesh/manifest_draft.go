@@ -37,7 +37,7 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 	sheets := sheetFlags(command, folder)
 	flags.StringVar(&enrolments, "enrolments", "enrolments", "the folder of hosts' enrolments; relative to --dir")
 	flags.StringVar(&wanted.Note, "note", "", "why, for the record")
-	flags.StringArrayVar(&operators, "operator", nil, "an operator's public key, or NAME=KEY; give all of them to set or change the list")
+	flags.StringArrayVar(&operators, "operator", nil, "an operator's public key, NAME=KEY, or NAME=@FILE for one in PEM or OpenSSH form; give all of them to set or change the list")
 	flags.IntVar(&wanted.Threshold, "threshold", 0, "how many operators must sign: over half of them")
 	flags.StringArrayVar(&wanted.Archivers, "archiver", nil, "a host that keeps all outcomes; give all of them, two or more, to set or change the list")
 	wanted.Caps, wanted.Switch = capsFlags(command), switchFlags(command)
@@ -101,7 +101,12 @@ func parseOperators(texts []string) (operators []keys.Public, names []string, er
 	for i, text := range texts {
 		split := strings.LastIndexByte(text, '=')
 		names[i] = strings.TrimSpace(text[:max(0, split)])
-		if err := operators[i].UnmarshalText([]byte(strings.TrimSpace(text[split+1:]))); err != nil {
+		if key, inFile := strings.CutPrefix(strings.TrimSpace(text[split+1:]), "@"); inFile {
+			operators[i], err = enrol.ReadPublicKey(key)
+		} else {
+			err = operators[i].UnmarshalText([]byte(key))
+		}
+		if err != nil {
 			return nil, nil, fmt.Errorf("--operator %q: %w", text, err)
 		}
 	}

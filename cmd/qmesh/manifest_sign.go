@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/enrol"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -49,17 +48,15 @@ func newManifestClearCommand() *cobra.Command {
 }
 
 func newManifestSignCommand() *cobra.Command {
-	var keyFile, withdrawn string
+	var withdrawn string
 	command := &cobra.Command{
 		Use:   "sign FILE --key KEY",
 		Short: "Check a draft against the folder's manifests, print what it changes, and add an operator's signature",
 		Args:  cobra.ExactArgs(1),
 	}
 	folder, all := folderFlag(command), allFlag(command)
-	source := passphraseFlag(command)
-	command.Flags().StringVar(&keyFile, "key", "", "the operator's key file")
+	signer := addSignerFlags(command)
 	command.Flags().StringVar(&withdrawn, "withdrawn", "", "the `hash` of another manifest with this number that the key has signed, and that no host will keep")
-	cobra.CheckErr(command.MarkFlagRequired("key"))
 	command.RunE = func(command *cobra.Command, args []string) error {
 		chain, err := officeChain(*folder)
 		if err != nil {
@@ -69,21 +66,28 @@ func newManifestSignCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		secret, err := source.load(keyFile)
+		key, sign, err := signer.open()
 		if err != nil {
 			return err
 		}
-		signer := keys.Standard.NewSigner(secret.Signing)
-		complete, err := enrol.Approve(chain, draft, signer)
+		var complete bool
+		if signer.hashTo != "" {
+			err = enrol.CheckSigning(chain, draft, key)
+		} else {
+			complete, err = enrol.Approve(chain, draft, key, sign)
+		}
 		if err == nil {
 			err = enrol.CheckProofs(chain, &draft.Body, folder.Proofs(), remarker(command))
 		}
 		if err == nil {
-			record := enrol.Record{InOffice: folder.Path(fmt.Sprintf("%.16s.signed", signer.Public())), ByKey: keyFile + ".signed", Remark: remarker(command)}
+			record := enrol.Record{InOffice: folder.Path(fmt.Sprintf("%.16s.signed", key)), ByKey: signer.keyFile + ".signed", Remark: remarker(command)}
 			err = record.Note(&draft.Body, withdrawn)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		if hash := draft.Hash(); signer.hashTo != "" {
+			return errors.Join(printReview(command.OutOrStdout(), chain, draft, *all), disk.WriteNew(signer.hashTo, hash[:], 0o644))
 		}
 		if err := errors.Join(disk.Replace(args[0], draft.Encode(), 0o644), printReview(command.OutOrStdout(), chain, draft, *all)); err != nil {
 			return err

@@ -78,7 +78,11 @@ func (b *Body) Hash() keys.Hash {
 
 // Sign adds an operator's signature, unless it is there already.
 func (d *Draft) Sign(operator keys.Signer) {
-	approval := Approval{operator.Public(), operator.Sign(d.Hash())}
+	d.Attach(Approval{operator.Public(), operator.Sign(d.Hash())})
+}
+
+// Attach is Sign for a signature that was made elsewhere.
+func (d *Draft) Attach(approval Approval) {
 	for i := range d.Signatures {
 		if d.Signatures[i].Operator == approval.Operator {
 			d.Signatures[i] = approval

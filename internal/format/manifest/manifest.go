@@ -244,6 +244,26 @@ func (m *Manifest) NetworkID() keys.Hash { return m.network }
 // File returns the signed manifest whole.
 func (m *Manifest) File() []byte { return (&Draft{m.Body, m.signatures}).Encode() }
 
+// SignedBy names those of its operators, and of the last manifest's, whose signatures it has.
+func (m *Manifest) SignedBy(last *Manifest) (names []string) {
+	for _, a := range m.signatures {
+		for _, b := range []*Body{&m.Body, &last.Body} {
+			at := slices.Index(b.Operators, a.Operator)
+			if at < 0 || !m.Suite.Verify(a.Operator, m.Hash, a.Signature) {
+				continue
+			}
+			name := a.Operator.String()
+			if at < len(b.OperatorNames) {
+				name = cmp.Or(b.OperatorNames[at], name)
+			}
+			names = append(names, name)
+			break
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // Digest binds body to this manifest, the format version in force and a purpose, for signing.
 func (m *Manifest) Digest(purpose keys.Purpose, body []byte) keys.Hash {
 	return digest(m.network, m.Hash, m.Settings.Version, purpose, body)

@@ -168,22 +168,45 @@ func Adopt(chain *manifest.Chain, file []byte) (*manifest.Chain, error) {
 	return chain.Extend(file)
 }
 
-// Approve checks a draft, adds an operator's signature, and reports whether it needs no more.
-func Approve(chain *manifest.Chain, draft *manifest.Draft, operator keys.Signer) (complete bool, err error) {
+// CheckSigning checks a draft, and that a key may sign it.
+func CheckSigning(chain *manifest.Chain, draft *manifest.Draft, key keys.Public) error {
 	if err := CheckNew(chain, draft); err != nil {
-		return false, err
+		return err
 	}
 	if err := change.CheckClearance(chain, &draft.Body); err != nil {
-		return false, err
+		return err
 	}
 	if now := time.Now(); draft.Issued.After(now.Add(change.DateAllowance)) {
-		return false, fmt.Errorf("it is dated %v, but it is %v here: hosts take a manifest's date to have passed, so correct the wrong clock", draft.Issued, now.UTC().Truncate(time.Second))
+		return fmt.Errorf("it is dated %v, but it is %v here: hosts take a manifest's date to have passed, so correct the wrong clock", draft.Issued, now.UTC().Truncate(time.Second))
 	}
-	key := operator.Public()
 	if !slices.Contains(draft.Operators, key) && (chain == nil || !slices.Contains(chain.Latest().Operators, key)) {
-		return false, fmt.Errorf("key %v is not an operator's", key)
+		return fmt.Errorf("key %v is not an operator's", key)
 	}
-	draft.Sign(operator)
+	return nil
+}
+
+// Approve checks a draft, adds the signature that sign gives for its hash, and reports whether it needs no more.
+func Approve(chain *manifest.Chain, draft *manifest.Draft, key keys.Public, sign func(keys.Hash) ([]byte, error)) (complete bool, err error) {
+	if err := CheckSigning(chain, draft, key); err != nil {
+		return false, err
+	}
+	hash := draft.Hash()
+	signature, err := sign(hash)
+	if err != nil {
+		return false, err
+	}
+	if len(signature) != len(keys.Signature{}) || !keys.Standard.Verify(key, hash, keys.Signature(signature)) {
+		return false, fmt.Errorf("the signature, of %d bytes, is not that key's on this draft", len(signature))
+	}
+	draft.Attach(manifest.Approval{Operator: key, Signature: keys.Signature(signature)})
 	_, err = Adopt(chain, draft.Encode())
 	return err == nil, nil
+}
+
+// SigningWith is Approve's sign for a key that is at hand.
+func SigningWith(operator keys.Signer) func(keys.Hash) ([]byte, error) {
+	return func(hash keys.Hash) ([]byte, error) {
+		signature := operator.Sign(hash)
+		return signature[:], nil
+	}
 }

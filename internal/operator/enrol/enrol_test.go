@@ -47,7 +47,7 @@ func extend(t *testing.T, chain *manifest.Chain, wanted Wanted) *manifest.Chain 
 	if err != nil {
 		t.Fatal(err)
 	}
-	if complete, err := Approve(chain, draft, operator); err != nil || !complete {
+	if complete, err := Approve(chain, draft, operator.Public(), SigningWith(operator)); err != nil || !complete {
 		t.Fatalf("complete %v: %v", complete, err)
 	}
 	chain, err = Adopt(chain, draft.Encode())
@@ -69,7 +69,7 @@ func TestARevokedHostStaysOutUntilItEnrolsANewKey(t *testing.T) {
 
 	draft := chain.Latest().Next(time.Now(), "")
 	draft.Hosts[2].Retired = false
-	if _, err := Approve(chain, draft, operator); err == nil || !strings.Contains(err.Error(), "revoked") {
+	if _, err := Approve(chain, draft, operator.Public(), SigningWith(operator)); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Fatalf("a draft that brings the old key back: %v", err)
 	}
 
@@ -186,7 +186,7 @@ func TestWhatNoHostCouldUseIsRefusedBeforeAnyoneSigns(t *testing.T) {
 	} {
 		draft := chain.Latest().Next(time.Now(), "")
 		c.change(draft)
-		if _, err := Approve(chain, draft, operator); (err == nil) != (c.want == "") || (err != nil && !strings.Contains(err.Error(), c.want)) {
+		if _, err := Approve(chain, draft, operator.Public(), SigningWith(operator)); (err == nil) != (c.want == "") || (err != nil && !strings.Contains(err.Error(), c.want)) {
 			t.Errorf("want %q, got %v", c.want, err)
 		}
 	}

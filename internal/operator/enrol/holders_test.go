@@ -42,6 +42,6 @@ func TestNoNewHostIsGivenAManifestThatRetiresTheLastHolders(t *testing.T) {
 	wantRefusal(t, err, `still has the agent "ax"`)
 
 	steppedDown := extend(t, archived, withLinks(t, voters+"x,p x,q x,r x,s", "r", "s"))
-	_, err = Approve(steppedDown, tooltest.Must(Draft(steppedDown, withLinks(t, voters+"x,r x,s", "r", "s"), time.Now())), operator)
+	_, err = Approve(steppedDown, tooltest.Must(Draft(steppedDown, withLinks(t, voters+"x,r x,s", "r", "s"), time.Now())), operator.Public(), SigningWith(operator))
 	wantRefusal(t, err, "qmesh manifest clear")
 }

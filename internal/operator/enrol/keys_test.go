@@ -58,7 +58,7 @@ func TestRevokedHostComesBackOnlyByNameAndTheDraftSaysSo(t *testing.T) {
 	draft := chain.Latest().Next(time.Now(), "")
 	draft.Hosts[2] = entry("z", 4)
 	draft.SetRotations(chain.Latest())
-	_, err := Approve(chain, draft, operator)
+	_, err := Approve(chain, draft, operator.Public(), SigningWith(operator))
 	wantRefusal(t, err, "only with --readmit")
 }
 
