@@ -16,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/gateway"
 	"github.com/quarantine-mesh/qmesh/internal/logqueue"
 	"github.com/quarantine-mesh/qmesh/internal/release"
+	"github.com/quarantine-mesh/qmesh/internal/siem"
 )
 
 func newRoot() *cobra.Command {
@@ -30,7 +31,7 @@ func newRoot() *cobra.Command {
 		return &cobra.Command{Use: name + " FILE", Short: short, Args: cobra.ExactArgs(1), RunE: func(cmd *cobra.Command, args []string) error {
 			lines := logqueue.New(cmd.ErrOrStderr())
 			defer lines.End()
-			log := slog.New(slog.NewTextHandler(lines, nil))
+			log := slog.New(siem.Split{Handler: slog.NewTextHandler(lines, nil), Events: slog.NewJSONHandler(lines, nil)})
 			if name != "convert" && centre.Describes(args[0]) {
 				return withOutstation(cmd, args[0], log)
 			}

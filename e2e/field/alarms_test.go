@@ -244,7 +244,9 @@ func TestTwoGatewaysOnOneMachineGiveAnOutputOneCommandAndStandInForEachOther(t *
 	standby.Await("output confirmed")
 	g.Kill()
 	g.order("second", time.Minute)
-	standby.Await("output written")
+	standby.Await(`"msg":"output written"`)
+	standby.Await(`"event":"switching","by":"a`)
+	standby.Await(`"event":"order","by":"a`)
 	if s.commandsTo(0) != 1 || s.commandsTo(1) != 1 {
 		t.Errorf("the coils got %d and %d commands, want 1 each", s.commandsTo(0), s.commandsTo(1))
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/siem"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -186,7 +187,7 @@ func (p *post) propose(ctx context.Context, dispatcher string, s *step.Step) (sl
 		p.at(func(d *desk.Desk, _ time.Time) { d.Held() })
 		return 0, notAgreed(result)
 	}
-	p.Log.Info("step saved", "slot", result.GetSlot(), "dispatcher", dispatcher, "ordered_mw", step.MW(s.Order.KW), "opens", len(s.Open), "keeps", len(s.Keep))
+	p.Log.Info("step saved", siem.Dispatch.By(dispatcher), "slot", result.GetSlot(), "ordered_mw", step.MW(s.Order.KW), "opens", len(s.Open), "keeps", len(s.Keep))
 	for known := uint64(0); ctx.Err() == nil; pause(ctx, 5*time.Millisecond) {
 		if p.at(func(d *desk.Desk, _ time.Time) { known = d.Standing.Slot }); known >= result.GetSlot() {
 			break

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
+	"github.com/quarantine-mesh/qmesh/internal/siem"
 )
 
 const (
@@ -217,7 +218,9 @@ func (a *attempt) end(ctx context.Context, err error) {
 		if a.o.attempt = nil; result == switchgear.Accepted && a.mesh.WatchOnly {
 			a.logOutput(slog.LevelInfo, "output would have been written", a.o, a.Task)
 		} else if result == switchgear.Accepted {
-			a.logOutput(slog.LevelInfo, "output written", a.o, a.Task)
+			a.logOutput(slog.LevelInfo, "output written", a.o, a.Task, siem.Switching.By(a.Proposer), "answered", true)
+		} else if result == switchgear.Unanswered {
+			a.logOutput(slog.LevelInfo, "command sent, with no answer", a.o, a.Task, siem.Switching.By(a.Proposer), "answered", false)
 		}
 		a.o.End(a.Command, result, trouble, a.view(a.o))
 	})

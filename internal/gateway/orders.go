@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
+	"github.com/quarantine-mesh/qmesh/internal/siem"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -67,7 +68,7 @@ func (g *Gateway) sourceOf(authority string) source {
 func orderOf(o *verify.Outcome, question string) *order {
 	return &order{Order: switchgear.Order{
 		Authority: o.Authority, Slot: o.Slot, Previous: o.Previous, Term: o.Manifest, ID: o.ID, Question: question, Winner: o.Winner,
-		Calm: calmIn(o.ID, o.Opened), Opened: o.Opened, Expires: o.Expires,
+		Proposer: o.Proposer, Calm: calmIn(o.ID, o.Opened), Opened: o.Opened, Expires: o.Expires,
 	}}
 }
 
@@ -173,6 +174,7 @@ func (g *Gateway) add(given *order) (isNew bool) {
 	}
 	if ours {
 		g.state.Orders = slices.Insert(g.state.Orders, at, given)
+		g.log.Info("new order", siem.Order.By(given.Proposer), "authority", given.Authority, "slot", given.Slot, "id", given.ID, "question", given.Question, "winner", given.Winner)
 	} else if strings.HasPrefix(q.name, closePrefix+g.state.Agent+"/") {
 		g.log.Error("order names no breaker that this gateway can close", "authority", given.Authority, "slot", given.Slot, "id", given.ID, "body", q.name)
 	}

@@ -5,23 +5,18 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 )
 
 const (
 	// manifestWait is how long after its first link a host has surely had that neighbour's manifests.
 	manifestWait = 5 * time.Second
-	// badCredentialGap is the least time between two log lines about bad credentials.
-	badCredentialGap = 10 * time.Second
 )
 
 // role is a set of kinds of caller.
@@ -83,7 +78,7 @@ func (s *Server) admit(env *core.Env) {
 }
 
 // identify returns the holder of a credential, if it has one of the allowed roles.
-func (s *Server) identify(token string, allowed role) (caller, error) {
+func (s *Server) identify(from *connection, token string, allowed role) (caller, error) {
 	who, known := s.holderOf(token)
 	switch {
 	case token == "":
@@ -91,10 +86,15 @@ func (s *Server) identify(token string, allowed role) (caller, error) {
 	case !known && allowed&agentRole != 0 && !s.informed.Load():
 		return caller{}, refuse(connect.CodeUnavailable, "the credential belongs to no agent that this host knows of, but it has yet to hear the newest manifest from a neighbour")
 	case !known:
-		s.noteBadCredential(token)
+		s.bad.count.Add(1)
+		s.logRefusal(from, "", token, "unknown")
 		return caller{}, refuse(connect.CodeUnauthenticated, "the credential belongs to no agent or operator of this host")
 	}
-	return who, who.may(allowed)
+	err := who.may(allowed)
+	if err != nil {
+		s.logRefusal(from, who.name, token, "not allowed")
+	}
+	return who, err
 }
 
 // awaitManifests notes when the host has had its neighbours' word. Until then its folder may be an old one, which lacks an agent.
@@ -125,31 +125,14 @@ func (s *Server) holderOf(token string) (caller, bool) {
 func (s *Server) identifyAfresh(ctx context.Context, token string, allowed role) (caller, error) {
 	payer := connectionOf(ctx).payer.Load()
 	if _, known := s.holderOf(token); known || token == "" {
-		return s.identify(token, allowed)
+		return s.identify(connectionOf(ctx), token, allowed)
 	}
 	if err := payer.take(requests, 1); err != nil {
-		return s.identify(token, allowed)
+		return s.identify(connectionOf(ctx), token, allowed)
 	}
 	defer payer.adjust(requests, -1)
 	s.reloadBook(ctx)
-	return s.identify(token, allowed)
-}
-
-// badCredentials counts the calls whose credential belongs to nobody.
-type badCredentials struct {
-	count atomic.Uint64
-	// loggedAt is in nanoseconds since the epoch.
-	loggedAt atomic.Int64
-}
-
-// noteBadCredential names the credential by a short hash, since it may be good on another host.
-func (s *Server) noteBadCredential(token string) {
-	count, last, now := s.bad.count.Add(1), s.bad.loggedAt.Load(), time.Now()
-	if now.Sub(time.Unix(0, last)).Abs() >= badCredentialGap && s.bad.loggedAt.CompareAndSwap(last, now.UnixNano()) {
-		s.loop.Do(func(n *node.Node) {
-			n.Env.Log.Warn("refused an unknown credential", "fingerprint", credential.Fingerprint(token), "refused_since_start", count)
-		})
-	}
+	return s.identify(connectionOf(ctx), token, allowed)
 }
 
 func (c caller) may(allowed role) error {

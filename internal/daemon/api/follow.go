@@ -64,7 +64,7 @@ func (s agentService) Follow(ctx context.Context, r *connect.Request[qmeshv1.Fol
 		if !errors.Is(err, errResume) {
 			return err
 		}
-		if _, err := s.identify(bearer(r.Header()), anyRole); err != nil {
+		if _, err := s.identify(connectionOf(ctx), bearer(r.Header()), anyRole); err != nil {
 			return err
 		}
 		r.Msg.Cursor = cursor

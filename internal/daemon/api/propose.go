@@ -15,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/standby"
+	"github.com/quarantine-mesh/qmesh/internal/siem"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -232,6 +233,9 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 	case err == nil:
 		q.moved = env.Now()
 		q.noteOpened(p, opened)
+		if m := opened.Motion; !opened.Repeated {
+			env.Log.Info("round opened", siem.Proposal.By(p.who.name), "authority", a.Name, "slot", m.Slot.Number, "id", m.ID)
+		}
 	}
 	p.answer(opened, err)
 	return nil

@@ -35,6 +35,7 @@ var errManyCalls = refuse(connect.CodeInvalidArgument, "a batch holds at most %d
 // session is one stream that carries the calls of many agents. It is charged to the credential that opened it.
 type session struct {
 	server *Server
+	conn   *connection
 	share  *share
 	// running holds the function that cancels each follow and each waiting proposal. It belongs to the loop.
 	running map[uint64]func()
@@ -58,7 +59,7 @@ func (s agentService) Session(ctx context.Context, stream *sessionStream) error 
 	if err := share.take(sessions, 1); err != nil {
 		return err
 	}
-	session := &session{server: s.Server, share: share, running: map[uint64]func(){}, wake: make(chan struct{}, 1), written: make(chan struct{}, 1)}
+	session := &session{conn: connectionOf(ctx), server: s.Server, share: share, running: map[uint64]func(){}, wake: make(chan struct{}, 1), written: make(chan struct{}, 1)}
 	defer s.loop.Do(func(*node.Node) { session.end() })
 	ctx, cancel := context.WithCancel(ctx)
 	var writer sync.WaitGroup
@@ -198,7 +199,7 @@ func (s *session) handle(n *node.Node, call *qmeshv1.Call) {
 	if call.GetFollow() != nil {
 		allowed = anyRole
 	}
-	who, err := s.server.identify(call.GetCredential(), allowed)
+	who, err := s.server.identify(s.conn, call.GetCredential(), allowed)
 	switch {
 	case err != nil:
 		s.fail(id, err)

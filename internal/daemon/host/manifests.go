@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/siem"
 )
 
 const (
@@ -60,6 +62,8 @@ func (h *incarnation) Install(file []byte) error {
 		}
 		return err
 	}
+	m := chain.Latest()
+	h.env.Log.Info("new manifest", siem.Manifest.By(strings.Join(m.SignedBy(h.Chain().Latest()), ", ")), "number", m.Number, "hash", m.Hash, "note", m.Note)
 	h.save(chain)
 	h.toAdopt.Store(chain)
 	h.loop.Post(h.adopt)
@@ -169,7 +173,6 @@ func (h *incarnation) adopt() {
 	m := chain.Latest()
 	storeManifests(h.env.Disk, chain, h.env.Manifest().Number)
 	h.env.Chain = chain
-	h.env.Log.Info("new manifest", "number", m.Number, "note", m.Note)
 	if !m.Trusts(h.env.Self, h.env.Signer.Public()) {
 		h.env.KeyEnded.Fire()
 		// No core runs again: whatever it signed under this manifest would be void.

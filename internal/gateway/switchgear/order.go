@@ -31,6 +31,8 @@ type Order struct {
 	ID       string `json:"id"`
 	Question string `json:"question"`
 	Winner   string `json:"winner"`
+	// Proposer is for the log. It is the word of the host that opened the round.
+	Proposer string `json:"proposer,omitempty"`
 	// ByHand is set if an operator gave it. Any other order is a proposal.
 	ByHand bool `json:"byHand,omitempty"`
 	// Step is set if it is one of a dispatcher's steps, which are by hand too. All steps of one order of theirs have one Plan.

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/siem"
 )
 
 // alarmTable maps a host to its latest twin alarm, and the same key with one more byte to its first.
@@ -143,7 +144,7 @@ func (p *Presence) raise(evidence []byte) {
 		p.exchange.spread(twin.Host, itemLatestAlarm)
 		p.exchange.spread(twin.Host, itemFirstAlarm)
 	}
-	p.env.Log.Warn("twin alarm", "alarm", twin.Explain(p.env.Chain))
+	p.env.Log.Warn("twin alarm", siem.Twin.By(p.env.Manifest().Hosts[twin.Host].Name), "alarm", twin.Explain(p.env.Chain))
 	p.Alarmed.Fire(twin)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/siem"
 )
 
 // table maps the order of arrival, and the manifest as of which it was first found true, to a proof. Neighbours refill it if it is lost.
@@ -130,7 +131,7 @@ func (k *Keeper) admit(verdict proof.Conviction) *Record {
 	if !k.env.Manifest().Trusts(verdict.Finding.Host, verdict.Finding.Key) {
 		news = "proof against a key that is no longer in use; make sure that its host was cleaned"
 	}
-	k.env.Log.Warn(news, "proof", proof.Explain(k.env.Chain, verdict.Finding))
+	k.env.Log.Warn(news, siem.Quarantine.By(k.env.Manifest().Hosts[verdict.Finding.Host].Name), "proof", proof.Explain(k.env.Chain, verdict.Finding))
 	k.env.After(k.longestRound(), func() {
 		record.drained = true
 		k.env.StandingChanged.Fire()
