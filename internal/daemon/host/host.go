@@ -30,12 +30,14 @@ import (
 // ErrHalted is wrapped by the error of a host that stopped itself, and should not be started again until someone has looked.
 var ErrHalted = errors.New("halted")
 
-// Options say which host to run. All but the first three are seams for the lab, and default to the real thing.
+// Options say which host to run. All but the first four are seams for the lab, and default to the real thing.
 type Options struct {
 	Folder config.Folder
 	// Launcher, unless nil, lets the host switch releases, and Record is how far it has come with that.
 	Launcher upgrade.Machine
 	Record   upgrade.Record
+	// Succeeds is store.Keeper's.
+	Succeeds bool
 	// SharesProcess leaves the Go runtime as it is, for a host that runs inside a test.
 	SharesProcess bool
 	// Configure may change the settings read from the folder.
@@ -103,6 +105,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	keeper := store.NewKeeper(storeOptions(options.Folder, options.FS, settings, options.Log))
+	keeper.Succeeds = options.Succeeds
 	defer keeper.Close()
 	for last := (legacy{newestManifest: newest, proofs: options.copiedProofs()}); ; {
 		life := &incarnation{Options: options, settings: settings, loop: options.Machine.NewLoop(options.Wall), legacy: last}

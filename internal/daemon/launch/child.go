@@ -20,8 +20,8 @@ import (
 const (
 	// A new release that has started must have judged its own trial within so many start limits. This is for one that cannot even do that.
 	trialLimits = 10
-	// stopWait is how long a child has to close its store.
-	stopWait = 30 * time.Second
+	// stopWait is how long a child has to close its store, and exitWait how long to be gone once it has closed its pipe.
+	stopWait, exitWait = 30 * time.Second, 5 * time.Second
 	// programFile is the child's descriptor of its own binary.
 	programFile = reportsFile + 1
 )
@@ -49,19 +49,22 @@ func (l *launcher) supervise(ctx context.Context, program *os.File, record upgra
 	defer runtime.UnlockOSThread()
 	err = child.Start()
 	_ = theirs.Close() // The child has its own.
-	overdue := ""
-	if err == nil {
-		followed := make(chan struct{})
-		go func() {
-			defer close(followed)
-			if overdue = l.follow(reports, record); overdue != "" {
-				_ = child.Process.Kill() // It may have ended just now.
-			}
-		}()
-		err = child.Wait()
-		<-followed
+	if err != nil {
+		return l.judge(err, "")
 	}
-	return l.judge(err, overdue)
+	ended := make(chan error, 1)
+	go func() { ended <- child.Wait() }()
+	overdue := l.follow(reports, record)
+	if overdue != "" {
+		_ = child.Process.Kill() // It may have ended just now.
+	}
+	select {
+	case err := <-ended:
+		return l.judge(err, overdue)
+	case <-time.After(exitWait): // A hung disk holds it. The next process relays meanwhile.
+		_ = child.Process.Kill() // The same.
+		return l.judge(leaves, overdue)
+	}
 }
 
 // follow keeps a child's records until it ends. It returns sooner, with the reason, if a new release is overdue.

@@ -121,7 +121,7 @@ func (l *launcher) runOnce(ctx context.Context) (again bool, err error) {
 	}()
 	l.awaitSaved()
 	if chosen == nil {
-		err := serve(ctx, l.Folder, l.depot, record, l.keep)
+		err := serve(ctx, host.Options{Folder: l.Folder, Record: record}, l.depot, l.keep)
 		go debug.FreeOSMemory()
 		return false, err
 	}
@@ -139,17 +139,20 @@ func runBriefed(ctx context.Context, folder config.Folder, text string) error {
 		return fmt.Errorf("$%s: %w", briefVariable, err)
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte("qmesh"), 0) // Or ps would show a descriptor's number.
-	reports := json.NewEncoder(os.NewFile(reportsFile, "reports"))
-	return serve(ctx, folder, &depot{dir: b.Releases, launcher: b.Launcher}, b.Record, func(record upgrade.Record) {
+	pipe := os.NewFile(reportsFile, "reports")
+	defer func() { _ = pipe.Close() }() // A hung disk may keep the process from ending.
+	reports := json.NewEncoder(pipe)
+	return serve(ctx, host.Options{Folder: folder, Record: b.Record, Succeeds: true}, &depot{dir: b.Releases, launcher: b.Launcher}, func(record upgrade.Record) {
 		_ = reports.Encode(record) // The kernel ends a child whose launcher has gone.
 	})
 }
 
 // serve runs the host in this process.
-func serve(ctx context.Context, folder config.Folder, d *depot, record upgrade.Record, keep func(upgrade.Record)) error {
+func serve(ctx context.Context, options host.Options, d *depot, keep func(upgrade.Record)) error {
 	ctx, leave := context.WithCancelCause(ctx)
 	defer leave(nil)
-	switch err := host.Run(ctx, host.Options{Folder: folder, Launcher: machine{d, keep, leave}, Record: record}); {
+	options.Launcher = machine{d, keep, leave}
+	switch err := host.Run(ctx, options); {
 	case errors.Is(context.Cause(ctx), leaves):
 		return leaves
 	case errors.Is(err, host.ErrHalted):

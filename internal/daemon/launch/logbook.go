@@ -17,10 +17,20 @@ import (
 // diskWait is the longest that a start waits for the record's file. A host switches on a full or hung disk too.
 const diskWait = 2 * time.Second
 
+// openWait is longer, since a launcher that has read nothing runs its own release.
+const openWait = 30 * time.Second
+
+// page is the file. It names the machine's run, so that power cuts are not held against a build.
+type page struct {
+	upgrade.Record
+	Boot string
+}
+
 // logbook holds the record in memory, and its file follows.
 type logbook struct {
 	folder config.Folder
 	log    *slog.Logger
+	boot   string
 
 	mu     sync.Mutex
 	record upgrade.Record
@@ -31,9 +41,15 @@ type logbook struct {
 
 // openLogbook goes by the newest header that holds, if the file is lost or damaged. The host reports what is wrong with its folder.
 func openLogbook(folder config.Folder, log *slog.Logger) *logbook {
-	record, _ := disk.Within(diskWait, func() (record upgrade.Record, _ error) {
-		if file, err := os.ReadFile(folder.ReleaseFile()); err != nil || json.Unmarshal(file, &record) != nil {
-			record = upgrade.Record{}
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, a power cut counts as a death.
+	record, _ := disk.Within(openWait, func() (upgrade.Record, error) {
+		var last page
+		if file, err := os.ReadFile(folder.ReleaseFile()); err != nil || json.Unmarshal(file, &last) != nil {
+			last = page{}
+		}
+		record := last.Record
+		if last.Boot != string(boot) {
+			record.Starts = 0
 		}
 		for number, _ := folder.NewestManifest(); number > 0; number-- {
 			if notice, err := folder.Shelf().Notice(keys.Standard, number); err == nil {
@@ -43,7 +59,7 @@ func openLogbook(folder config.Folder, log *slog.Logger) *logbook {
 		}
 		return record, nil
 	})
-	return &logbook{folder: folder, log: log, record: record}
+	return &logbook{folder: folder, log: log, boot: string(boot), record: record}
 }
 
 func (b *logbook) change(edit func(*upgrade.Record)) upgrade.Record {
@@ -72,7 +88,7 @@ func (b *logbook) save() {
 	b.saving.Lock()
 	defer b.saving.Unlock()
 	record := b.current()
-	file, err := json.Marshal(record)
+	file, err := json.Marshal(page{record, b.boot})
 	if !record.Switch.Named() || (err == nil && bytes.Equal(file, b.saved)) {
 		return
 	}

@@ -24,6 +24,8 @@ var errUnreachable = errors.New("its folder cannot be reached")
 // without files, and goes on trying beside them.
 type Keeper struct {
 	Options
+	// Succeeds says that this process follows another, which a hung disk may keep from letting go of the store.
+	Succeeds bool
 	// every is probeEvery, unless a test is in a hurry.
 	every time.Duration
 	last  *Store
@@ -112,6 +114,9 @@ func (k *Keeper) keepTrying(o *opening, last *Store) {
 	for answered := false; ; answered = true {
 		if o.err = suspect.reread(k.Options); o.err == nil {
 			o.store, o.err = load(k.Options)
+		}
+		if k.Succeeds && errors.Is(o.err, ErrInUse) {
+			o.err = fmt.Errorf("%w: %w", errUnreachable, o.err)
 		}
 		if !answered {
 			o.first = o.err
