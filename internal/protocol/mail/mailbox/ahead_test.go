@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // postAhead makes a first try, just after another message of the same agent, so that the host is not quiet.
@@ -142,5 +143,41 @@ func TestBusySendersHostWritesNoMessageThatIsSoonConsumed(t *testing.T) {
 	}
 	if w.await(time.Second, mailbox.Consumed, w.all()...); disk.rows > 0 {
 		t.Errorf("it wrote %d of 500 messages", disk.rows)
+	}
+}
+
+func TestNothingLeavesABusyHostBeforeItsLifeIsWritten(t *testing.T) {
+	w := newWorld(t, "a-b", 1)
+	a, b := w.agent("a"), w.agent("b")
+	var answer *message
+	for step := range 200 {
+		if a.send(b, 100, long+time.Second); step == 100 {
+			b.host.Node.Env.Disk = &stuckDisk{Disk: b.host.Node.Env.Disk}
+			answer = b.send(a, 100, long)
+		}
+		a.send(b, 100, long)
+		w.Run(20 * time.Millisecond)
+	}
+	if answer.delivered != 0 {
+		t.Error("the receiver's cursor names a life that its sender's host may forget")
+	}
+}
+
+// Five messages a second expire before they are offered, and each receipt is kept for 70 s.
+func TestGapsOfAFlowThatIsNeverWrittenAreJoinedAllTheSame(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, "a-b", 1)
+	a, b := w.agent("a"), w.agent("b")
+	for step := range 3000 {
+		if step%4 == 0 {
+			a.send(b, 10, 0)
+		}
+		for i := range time.Duration(3) {
+			a.send(b, 10, 10*time.Second+i)
+		}
+		w.Run(50 * time.Millisecond)
+	}
+	if gaps := len(b.port.Cursor()[0].Gaps); gaps > 500 {
+		t.Errorf("the receiver's host keeps %d of 750 gaps apart", gaps)
 	}
 }

@@ -657,3 +657,21 @@ func TestMessageThatHasLostItsPlaceGetsNoneAheadOfAnEarlierOne(t *testing.T) {
 	k.pollFor(mesh, 20*time.Second)
 	k.wantTexts(t, "hello", "open")
 }
+
+func TestConfirmedMessageEndsConsumedThoughItsStreamsRowIsLost(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "open")
+	mustPost(t, a, toHere(1), 2, "close")
+	mesh.Run(time.Second)
+	mesh.Partition(a.ID)
+	k.cursor = []mailbox.Position{{Stream: toHere(1), Mark: mailbox.Mark{Sequence: 1}}}
+	k.host.Do(func(n *node.Node) { _ = n.Mailbox.Confirm(k.cursor) })
+	mesh.Run(3 * time.Second)
+	loseRow(k.host, "mail-inbox-streams", 0)
+	mesh.Heal()
+	k.pollFor(mesh, 10*time.Second)
+	if got := statesOf(mesh, a, toHere(1), 2); !slices.Equal(got, []mailbox.State{mailbox.Consumed, mailbox.Consumed}) {
+		t.Errorf("they ended as %v", got)
+	}
+}

@@ -126,11 +126,8 @@ func TestHeldMessagesOfTwoLivesEndConsumedAfterARestart(t *testing.T) {
 // The sender's former host is cut off before the move. The receiver's is then put back to before it, and hears only that host.
 func TestFormerHostOvertakesNothingThoughTheMoveIsForgotten(t *testing.T) {
 	for away, expiry := range map[time.Duration]time.Duration{0: long, 8 * time.Second: 30 * time.Second} {
-		body := sim.Layout("a-b b-c c-a")
-		body.Agents = newCrowd().Chain.Latest().Agents
-		mesh := sim.New(sim.Options{Body: body})
+		mesh := newTriangle()
 		a, b, k, before := mesh.Host("a"), mesh.Host("b"), &keeper{host: mesh.Host("c")}, mesh.Chain
-		mesh.Run(5 * time.Second)
 		mesh.Partition(b.ID)
 		mustPost(t, b, fromThere(1), 1, "open")
 		backup := k.host.Disk.Copy()
@@ -153,4 +150,13 @@ func TestFormerHostOvertakesNothingThoughTheMoveIsForgotten(t *testing.T) {
 		k.pollFor(mesh, 30*time.Second)
 		k.want(t, "close", "gap", "anew")
 	}
+}
+
+// newTriangle is newCrowd with a third link.
+func newTriangle() *sim.Mesh {
+	body := sim.Layout("a-b b-c c-a")
+	body.Agents = newCrowd().Chain.Latest().Agents
+	mesh := sim.New(sim.Options{Body: body})
+	mesh.Run(5 * time.Second)
+	return mesh
 }

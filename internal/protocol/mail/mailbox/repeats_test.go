@@ -134,3 +134,94 @@ func TestMessageThatFollowsAWaitingOneIsNotGivenUpWithABackups(t *testing.T) {
 	k.pollFor(mesh, 20*time.Second)
 	k.wantTexts(t, "hello", "open", "close")
 }
+
+func TestRepeatIsNotAcknowledgedOverAGapThatARestartHasRead(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	postBrief(t, a, toHere(1), 1, "open")
+	mesh.Run(5 * time.Second)
+	restart(a, sim.NewDisk())
+	mustPost(t, a, toHere(1), 1, "open")
+	restart(c, nil)
+	mesh.Run(5 * time.Second)
+	if got := statesOf(mesh, a, toHere(1), 1); !slices.Equal(got, []mailbox.State{mailbox.Queued}) {
+		t.Errorf("its state is %v", got)
+	}
+}
+
+// A neighbour names the life that took "hello" only after "open" has left. Nobody can be asked again.
+func TestMessageGoesByWhatALaterOneOfItsLifeKnows(t *testing.T) {
+	mesh := newTriangle()
+	a, b, k := mesh.Host("a"), mesh.Host("b"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 2*time.Second)
+	b.Crash()
+	restart(a, sim.NewDisk())
+	restart(k.host, sim.NewDisk())
+	mustPost(t, a, toHere(2), 1, "open")
+	mesh.Run(3 * time.Second)
+	b.Start()
+	mesh.Run(3 * time.Second)
+	mustPost(t, a, toHere(2), 2, "close")
+	mesh.Run(time.Second)
+	a.Crash()
+	restart(k.host, nil)
+	k.pollFor(mesh, 20*time.Second)
+	k.wantTexts(t, "hello", "open", "close")
+}
+
+func TestWaitsForTheMessagesOfSeveralBackupsDoNotAddUp(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	var backups []*sim.Disk
+	for session := range uint64(3) {
+		backups = append(backups, backUpQueued(t, mesh, a, toHere(session+1), "old"))
+		restart(a, sim.NewDisk())
+	}
+	mustPost(t, a, toHere(4), 1, "hello")
+	for _, backup := range backups {
+		k.pollFor(mesh, 2*time.Second)
+		restart(a, backup)
+	}
+	mustPost(t, a, toHere(5), 1, "last")
+	k.pollFor(mesh, mailbox.ResendGrace)
+	k.wantTexts(t, "hello", "last")
+}
+
+// Its former host was told to forget the session, which had gone on elsewhere.
+func TestSenderThatComesBackLosesNothingOfASessionThatWentOn(t *testing.T) {
+	mesh := newTriangle()
+	a, b, k := mesh.Host("a"), mesh.Host("b"), &keeper{host: mesh.Host("c")}
+	mesh.Partition(b.ID)
+	mustPost(t, b, fromThere(1), 1, "open")
+	mustPost(t, b, fromThere(1), 2, "close")
+	move(t, mesh, there, a)
+	mustPost(t, a, fromThere(1), 1, "open")
+	k.pollFor(mesh, 8*time.Second)
+	mesh.Heal()
+	k.pollFor(mesh, 8*time.Second)
+	move(t, mesh, there, b)
+	mustSkipTo(t, b, fromThere(1), 2, "close")
+	k.pollFor(mesh, 8*time.Second)
+	k.wantTexts(t, "open", "close")
+}
+
+// The former host says nothing of "lost", whose session has gone on, so no gap stands between the other two.
+func TestRepeatThatFillsAFormerHostsPlaceIsMarked(t *testing.T) {
+	mesh := newTriangle()
+	a, b, k := mesh.Host("a"), mesh.Host("b"), &keeper{host: mesh.Host("c")}
+	mustPost(t, b, fromThere(2), 1, "hello")
+	mesh.Partition(b.ID)
+	mustPost(t, b, fromThere(1), 1, "open")
+	mustPost(t, b, fromThere(2), 2, "lost")
+	mustPost(t, b, fromThere(3), 1, "close")
+	move(t, mesh, there, a)
+	mustPost(t, a, fromThere(2), 1, "hello")
+	k.pollFor(mesh, 8*time.Second)
+	mesh.Heal()
+	mesh.Run(5 * time.Second)
+	mustPost(t, a, fromThere(1), 1, "open")
+	mustPost(t, a, fromThere(3), 1, "close")
+	k.pollFor(mesh, 5*time.Second)
+	k.wantMarks(t, "^hello", "^open", "^close")
+}
