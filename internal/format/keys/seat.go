@@ -5,11 +5,10 @@ import (
 	"crypto/sha256"
 
 	"github.com/cloudflare/circl/ecc/bls12381"
-	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 )
 
 // All that touches a seat's private key is in this file, and uses circl, which multiplies in constant time.
-// Checks handle only public values, and use gnark-crypto, which is faster and does not.
+// Checks and the hashing of digests handle only public values, and use gnark-crypto, which is faster and does not.
 
 // seat derives a seat's private key, as the IETF's BLS draft does.
 func (s Seed) seat(seat int) *bls12381.Scalar {
@@ -60,10 +59,7 @@ func (s *signer) SignShare(seats []int, digest Hash) Share {
 	for _, seat := range seats {
 		sum.Add(&sum, s.seat(seat))
 	}
-	var point bls12381.G1
-	point.Hash(digest[:], shareDomain)
-	// A voter checks the very digests that it has just signed, and copying the point costs less than hashing again.
-	s.suite.hashes.get(digest, maxCachedHashes, func(Hash) *bls.G1Affine { return decode[bls.G1Affine](point.Bytes()) })
-	point.ScalarMult(&sum, &point)
+	point := forSigning(s.suite.hash(digest))
+	point.ScalarMult(&sum, point)
 	return Share(point.BytesCompressed())
 }
