@@ -2,7 +2,6 @@ package keys
 
 import (
 	"errors"
-	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -133,14 +132,7 @@ func TestSingleAndBatchChecksRefuseTheSameOddSignatures(t *testing.T) {
 	host := Standard.NewSigner(Seed{1})
 	good := Signed{host.Public(), Hash{1}, host.Sign(Hash{1})}
 
-	malleated := good // s + the group's order.
-	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
-	s := malleated.Signature[32:]
-	slices.Reverse(s)
-	order.Add(order, new(big.Int).SetBytes(s)).FillBytes(s)
-	slices.Reverse(s)
-
-	odd := []Signed{malleated, {Key: Public{2}}}
+	odd := []Signed{unreduced(good), {Key: Public{2}}}
 	for _, point := range curve.EIGHT_TORSION {
 		var small curve.CompressedEdwardsY
 		small.SetEdwardsPoint(point)

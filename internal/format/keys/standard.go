@@ -40,6 +40,8 @@ type standard struct {
 	seats  cache[SeatKey, *bls.G2Affine]
 	hashes cache[Hash, *bls.G1Affine]
 	shares cache[Share, *bls.G1Affine]
+
+	frequent frequent
 }
 
 type cache[K comparable, V any] struct {
@@ -74,26 +76,36 @@ func expand(key Public) *ed25519.ExpandedPublicKey {
 }
 
 func (s *standard) Verify(key Public, digest Hash, sig Signature) bool {
-	expanded := s.hosts.get(key, maxCachedKeys, expand)
-	return expanded != nil && ed25519.VerifyExpanded(expanded, digest[:], sig[:])
+	signed := Signed{key, digest, sig}
+	return s.frequent.passes(&signed) || s.verifyAlone(&signed)
 }
 
-// minBatch is the smallest batch that is faster than its single checks.
-const minBatch = 3
+func (s *standard) verifyAlone(signed *Signed) bool {
+	expanded := s.hosts.get(signed.Key, maxCachedKeys, expand)
+	return expanded != nil && ed25519.VerifyExpanded(expanded, signed.Digest[:], signed.Signature[:])
+}
+
+// A batch of minBatch is faster than its single checks, and one of largeBatch than checks by table.
+const minBatch, largeBatch = 3, 8
 
 var spareVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
 func (s *standard) VerifyBatch(batch []Signed) []bool {
-	if len(batch) < minBatch {
-		verdicts := make([]bool, len(batch))
-		for i, entry := range batch {
-			verdicts[i] = s.Verify(entry.Key, entry.Digest, entry.Signature)
+	verdicts, open := make([]bool, len(batch)), make([]int, 0, len(batch))
+	for i := range batch {
+		if verdicts[i] = len(batch) < largeBatch && s.frequent.passes(&batch[i]); !verdicts[i] {
+			open = append(open, i)
+		}
+	}
+	if len(open) < minBatch {
+		for _, i := range open {
+			verdicts[i] = s.verifyAlone(&batch[i])
 		}
 		return verdicts
 	}
 	verifier := spareVerifiers.Get().(*ed25519.BatchVerifier)
 	defer func() { spareVerifiers.Put(verifier.Reset()) }()
-	for i := range batch {
+	for _, i := range open {
 		entry := &batch[i]
 		if expanded := s.hosts.get(entry.Key, maxCachedKeys, expand); expanded != nil {
 			verifier.AddExpanded(expanded, entry.Digest[:], entry.Signature[:])
@@ -101,18 +113,29 @@ func (s *standard) VerifyBatch(batch []Signed) []bool {
 			verifier.Add(entry.Key[:], entry.Digest[:], entry.Signature[:])
 		}
 	}
-	_, verdicts := verifier.Verify(rand.Reader)
+	_, valid := verifier.Verify(rand.Reader)
+	for place, i := range open {
+		verdicts[i] = valid[place]
+	}
 	return verdicts
 }
 
 // Validate refuses a key that is not a canonical point of prime order.
 func (p Public) Validate() error {
-	compressed := curve.CompressedEdwardsY(p)
-	point, err := new(curve.EdwardsPoint).SetCompressedY(&compressed)
-	if err != nil || !compressed.IsCanonicalVartime() || point.IsSmallOrder() || !point.IsTorsionFree() {
+	if p.point() == nil {
 		return ErrWeakKey
 	}
 	return nil
+}
+
+// point returns nil for a weak key.
+func (p Public) point() *curve.EdwardsPoint {
+	compressed := curve.CompressedEdwardsY(p)
+	point, err := new(curve.EdwardsPoint).SetCompressedY(&compressed)
+	if err != nil || !compressed.IsCanonicalVartime() || point.IsSmallOrder() || !point.IsTorsionFree() {
+		return nil
+	}
+	return point
 }
 
 // Validate refuses what no private key gives: all but the canonical points of prime order.
