@@ -98,9 +98,15 @@ func (l *Log) reportAwaited(s survey) []uint64 {
 // AskAwaited has Awaited cover the slots below a given one that the voters have awaited since a time, though they may have ended.
 // If it returns nil, it calls done once, later, with whether a quorum has answered.
 func (l *Log) AskAwaited(below uint64, since time.Duration, done func(heard bool)) error {
+	if since < 0 && l.oneOfMany() && !l.env.CatchUp.Complete() { // It cannot tell yet whether all hosts have started.
+		return ErrTooManyLookups
+	}
 	k := l.newLookup(below, 1)
 	k.unknown.Add(0)
 	k.askedAt, k.looksBack, k.enough = since, true, k.heardAnyQuorum
+	if since < 0 && l.turns.crowded() { // Followers come back after a blackout.
+		k.takeItsTime()
+	}
 	return k.run(func() { done(k.heardAnyQuorum()) })
 }
 

@@ -35,6 +35,8 @@ type canvass struct {
 	asked    wire.Bits
 	// lenient is set once silence no longer holds anything up.
 	lenient, stopped bool
+	// atLeisure is set for a survey that all voters are likely to make at once, and that no reader waits for.
+	atLeisure bool
 }
 
 // add asks those of the hosts that have not been asked yet.
@@ -43,7 +45,7 @@ func (c *canvass) add(hosts []core.HostID) {
 	for _, i := range c.env.Rand.Perm(len(hosts)) {
 		if host := hosts[i]; !c.asked.Has(int(host)) {
 			c.asked.Add(int(host))
-			if !c.takesTurns() {
+			if !c.takesTurns() && !c.atLeisure {
 				place++
 			}
 			c.env.After(time.Duration(max(0, place-askAtOnce))*c.gap, func() { c.try(host, 0) })
@@ -60,10 +62,14 @@ func (c *canvass) crawls() bool {
 }
 
 func (c *canvass) try(host core.HostID, failures int) {
+	request := errand{wanted: func() bool { return !c.stopped }, run: func(ended func()) { c.put(host, failures, ended) }}
 	switch {
 	case c.stopped:
+	case c.atLeisure:
+		c.turns.keepCrowded()
+		c.inTurn(leisurely, host, request)
 	case c.takesTurns() || c.crawls():
-		c.inTurn(pressing, host, errand{wanted: func() bool { return !c.stopped }, run: func(ended func()) { c.put(host, failures, ended) }})
+		c.inTurn(pressing, host, request)
 	default:
 		c.put(host, failures, func() {})
 	}
@@ -72,6 +78,9 @@ func (c *canvass) try(host core.HostID, failures int) {
 func (c *canvass) put(host core.HostID, failures int, ended func()) {
 	if c.renew != nil {
 		c.query = c.renew()
+	}
+	if c.atLeisure {
+		c.turns.keepCrowded()
 	}
 	blame := c.gap == readGap || (failures >= blameAfter && !c.lenient)
 	began := c.env.Now()
@@ -98,7 +107,7 @@ func (c *canvass) holdsUpStart(failures int) bool {
 // hedge asks the silent once more, by other paths. A dead relay takes many requests, and each would cost a reader answerWait.
 // A host does so once in that time, since all its reads share the new paths, and many reads may themselves be what fills a link.
 func (c *canvass) hedge(heard wire.Bits) {
-	if c.stopped || c.turns.patience() > answerWait || !c.exchange.hedges.Take(c.env.Now(), answerWait, 1) {
+	if c.stopped || c.atLeisure || c.turns.patience() > answerWait || !c.exchange.hedges.Take(c.env.Now(), answerWait, 1) {
 		return
 	}
 	for silent := range c.asked.All() {

@@ -121,7 +121,13 @@ func (h *History) widen(c *canvass, order []int, few int) {
 		l.welcomed(a)
 	})
 	if more {
-		h.env.After(answerWait, func() { h.widen(c, order, few+sampleSize) })
+		h.env.After(answerWait, func() {
+			var wait time.Duration
+			if h.turns.crowded() && h.env.Overload() > 0 { // Answers are only slow, and more greetings would make them slower.
+				wait = answerWait
+			}
+			h.env.After(wait, func() { h.widen(c, order, few+sampleSize) })
+		})
 	}
 }
 

@@ -118,6 +118,7 @@ func (l *Log) AskLate(age time.Duration, done func(slots Span, ago time.Duration
 	k := l.newLookup(l.present(), 1)
 	k.unknown.Add(0)
 	k.enough = k.heardAnyQuorum
+	k.takeItsTime()
 	return k.run(func() {
 		all, recency := lateRun{Span: Span{From: endOfTime, Below: 0}}, uint64(0)
 		for _, a := range k.electorates {

@@ -23,6 +23,9 @@ const (
 	// Each then asks leastBurst peers in a period, or as many as gets it round the mesh in meshPeriods.
 	// After a restart reads wait for that, so a host with time to spare asks restartBurst.
 	leastBurst, restartBurst, meshPeriods = 8, 24, 25
+	// After all hosts have started together, an answer may take rushOverloads times this host's overload.
+	// Not so the very first requests, which were most likely lost to links that were not up yet.
+	rushBegins, rushEnds, rushOverloads = 3 * time.Second, 15 * time.Second, 12
 	// burstPhase puts those requests a little before the even seconds, when rounds that open on them have ended and a page can be empty.
 	burstPhase = 900 * time.Millisecond
 )
@@ -134,7 +137,7 @@ func (t *turns) serve(in lane, to core.HostID) {
 // Those of a crowd leave together, since a frame costs far more than a packet in it.
 func (t *turns) hasLeisure() bool {
 	now := t.env.Now()
-	if now >= t.crowdedUntil && !t.env.ShortOfCPU() {
+	if !t.crowded() && !t.env.ShortOfCPU() {
 		return true
 	}
 	if now >= t.creditAt {
@@ -163,7 +166,13 @@ func (t *turns) burst() int {
 }
 
 // expectCrowd is called for a comparison that all hosts begin at once, though none has lost anything.
-func (t *turns) expectCrowd() { t.crowdedUntil, t.unhurried = t.env.Now()+2*pace.QuietPeriod, true }
+func (t *turns) expectCrowd() {
+	t.keepCrowded()
+	t.unhurried = true
+}
+
+func (t *turns) keepCrowded()  { t.crowdedUntil = t.env.Now() + 2*pace.QuietPeriod }
+func (t *turns) crowded() bool { return t.env.Now() < t.crowdedUntil }
 
 // askedBy notes that a peer compares with this host.
 func (t *turns) askedBy(host core.HostID) {
@@ -208,6 +217,9 @@ func (t *turns) patience() time.Duration {
 		if rate := t.env.Links.Rate(neighbour); rate > 0 {
 			patience = max(patience, time.Duration(awaited*turnBytes)*time.Second/time.Duration(rate))
 		}
+	}
+	if now := t.env.Now(); t.crowded() && rushBegins < now && now < rushEnds {
+		patience = max(patience, rushOverloads*t.env.Overload())
 	}
 	return min(patience, slowWait)
 }
