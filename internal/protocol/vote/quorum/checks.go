@@ -14,6 +14,9 @@ import (
 // maxProven is how many true sums are remembered, and then as many again. A forgotten one is checked once more.
 const maxProven = 512
 
+// gatherChecks is short beside a closer's step on full processors.
+const gatherChecks = 150 * time.Millisecond
+
 // Claimer does the cheap part of a check, and returns the sums that need pairings. It runs beside the loop.
 type Claimer func(*manifest.Chain) ([]keys.Claim, error)
 
@@ -22,8 +25,9 @@ type Claimer func(*manifest.Chain) ([]keys.Claim, error)
 type checker struct {
 	waiting []check
 	running bool
-	// hold is set while checks are put off.
-	hold core.Timer
+	// hold is set while checks are put off, until heldUntil.
+	hold      core.Timer
+	heldUntil time.Duration
 	// Only the running batch touches proven and older.
 	proven, older map[keys.Hash]bool
 }
@@ -64,10 +68,24 @@ func (d *Desk) Queue(from core.HostID, claimers []Claimer, done func(error)) {
 	d.checker.waiting = append(d.checker.waiting, check{from, claimers, done})
 }
 
-// CheckWithin puts the queued checks off for a while, unless they are put off already.
+// CheckWithin puts the queued checks off for a while, unless they are due sooner.
 func (d *Desk) CheckWithin(wait time.Duration) {
-	if d.checker.hold == nil {
-		d.checker.hold = d.env.After(wait, d.CheckNow)
+	c, due := &d.checker, d.env.Now()+wait
+	if c.hold != nil {
+		if c.heldUntil <= due {
+			return
+		}
+		c.hold.Stop()
+	}
+	c.hold, c.heldUntil = d.env.After(wait, d.CheckNow), due
+}
+
+// CheckSoon is CheckNow, unless this host is short of processor time. It then lets a batch gather, which costs a third as much.
+func (d *Desk) CheckSoon() {
+	if d.env.ShortOfCPU() {
+		d.CheckWithin(gatherChecks)
+	} else {
+		d.CheckNow()
 	}
 }
 

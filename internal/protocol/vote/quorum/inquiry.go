@@ -71,13 +71,33 @@ func (q *Inquiry) Ask(c *Call) {
 	if c.Kind == CallMotion {
 		q.Expect = q.Expecting(tally.PurposeBallot, c.Value.Motion.Hash)
 	}
+	onlySlow := q.slowness(c)
 	q.Call = q.series.Call(gather.Request{
 		Payload: c.Encode(), Voters: q.HostIDs(), Listeners: q.desk.openers(q.Slot.Authority), Slow: c.Kind == CallMotion, Expect: q.Expect, OnReply: q.receive,
 		Wanted: func(voter core.HostID) bool {
 			member, _ := q.Member(voter)
-			return !q.Answered.Has(member) && q.unchecked[voter] == 0
+			return !q.Answered.Has(member) && q.unchecked[voter] == 0 && !onlySlow()
 		},
 	})
+}
+
+// slowness returns a test of whether a closer's replies are most likely waiting for processors. A backlog takes seconds for each step,
+// no deadline presses, and to flood the replies would double the work.
+func (q *Inquiry) slowness(c *Call) func() bool {
+	env := q.env
+	if c.View == 0 || !env.ShortOfCPU() {
+		return func() bool { return false }
+	}
+	began, busy := env.Now(), env.Busy()
+	var lookAgain time.Duration
+	full := true
+	return func() bool {
+		age := env.Now() - began
+		if full && age >= lookAgain { // A look reads a file, and the test is made for each voter.
+			full, lookAgain = env.Busy()-busy >= age*9/10, age+gatherChecks
+		}
+		return full && age < 2*Pace(q.Agreement)
+	}
 }
 
 // Relax ends retries, but still takes replies.

@@ -92,5 +92,5 @@ func (d *Desk) CheckFor(host core.HostID, claimers []Claimer, sums int, done fun
 		return
 	}
 	d.Queue(host, claimers, done)
-	d.CheckNow()
+	d.CheckSoon()
 }
