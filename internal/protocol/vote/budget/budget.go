@@ -28,6 +28,8 @@ type Budget struct {
 	saved float64
 	// pressed is set if the last review found no time to spare, or came after a pause.
 	pressed bool
+	// hadDebt is set if closers were at work at the last estimate.
+	hadDebt bool
 	// running holds the rounds that no review has judged, and owed those of the debt.
 	running, owed []*Round
 	// The time under review is from began to due. busy is what the loop's Busy said at its beginning.

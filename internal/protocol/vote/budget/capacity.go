@@ -61,7 +61,8 @@ func (s sample) byTime() float64 { return s.load * wantedTime / s.needs }
 
 // estimate moves the capacity by how some rounds went, on processors that were busy for a share of the time.
 func (b *Budget) estimate(rounds []*Round, use float64) {
-	switch s := b.sample(rounds, use); {
+	s := b.sample(rounds, use)
+	switch {
 	case use < fullUse:
 		b.growTo(max(b.roomFor(s), min(b.capacity, s.load)))
 	case !s.failing && !b.env.ShortOfCPU():
@@ -70,6 +71,7 @@ func (b *Budget) estimate(rounds []*Round, use float64) {
 		b.owed = append(b.owed, rounds...)
 		b.fitTo(s)
 	}
+	b.hadDebt = b.besideClosers(s)
 }
 
 // roomFor returns the load that processors with time to spare could carry.
@@ -92,8 +94,8 @@ func (b *Budget) fitTo(s sample) {
 	cutTo := func(estimate float64) { // To leave out a round that has the host to itself would help no other.
 		b.capacity = min(max(estimate, s.typical.cost()/b.demand.unit(), leastShare), b.capacity)
 	}
-	// Closers take all the time that they can get, so rounds beside them show little.
-	besideClosers := max(b.debt(), s.typical.debt) > b.capacity/8
+	// Closers take all the time that they can get, so rounds beside them show little. Those that this host does not see may end later.
+	besideClosers := b.besideClosers(s) || b.hadDebt && s.needs <= 1
 	switch {
 	case s.queued && s.needs < queuedTime:
 		b.growTo(s.load * nudge)
@@ -111,6 +113,8 @@ func (b *Budget) fitTo(s sample) {
 		cutTo(s.byTime())
 	}
 }
+
+func (b *Budget) besideClosers(s sample) bool { return max(b.debt(), s.typical.debt) > b.capacity/8 }
 
 func (b *Budget) growTo(estimate float64) {
 	if b.env.ShortOfCPU() {
