@@ -90,6 +90,17 @@ func (b *Budget) Share() float64 {
 	return min(max(b.capacity-b.debt(), 0)/max(b.demand.share(aboutNow), leastShare), 1)
 }
 
+// Voting reports whether a round is running, or one is likely to open within a third of its deadline.
+func (b *Budget) Voting() bool {
+	return slices.ContainsFunc(b.demand, func(last *Round) bool {
+		if last == nil {
+			return false
+		}
+		untilNext := last.authority.Period - last.age()
+		return !last.ripe() || untilNext.Abs() < last.authority.Deadline/3
+	})
+}
+
 // debt returns what the overdue slots cost to close, as a share of the demand.
 func (b *Budget) debt() (cost float64) {
 	for _, r := range b.owed {

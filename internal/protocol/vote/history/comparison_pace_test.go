@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -162,5 +163,65 @@ func TestPeersOfALargeComparisonLeaveOutTheRoundsThatBeganSince(t *testing.T) {
 	tooltest.Slow(t)
 	if idle, voting := pagesBeside(t, false), pagesBeside(t, true); idle == 0 || voting > idle*5/4 {
 		t.Errorf("comparing took %d bytes beside rounds, and %d without", voting, idle)
+	}
+}
+
+func TestLargeComparisonAsksBetweenRounds(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, tree(50))
+	w.save()
+	requests := 0
+	w.tap = func(_ core.HostID, p core.Packet) bool {
+		if history.AsksForPage(p) {
+			if phase := w.Now() % period; phase < period/4 || phase > period*3/4 {
+				t.Fatalf("host %d asks %v into a slot", p.Origin, phase)
+			}
+			requests++
+		}
+		return true
+	}
+	for range 8 {
+		w.save()
+	}
+	if copying := w.Hosts[49].Node.Rounds.History.Copying(); requests == 0 || len(copying) > 0 {
+		t.Errorf("after %d requests it is still copying %v", requests, copying)
+	}
+}
+
+func TestFollowersThatReturnAfterABlackoutAskFewVotersAtATime(t *testing.T) {
+	tooltest.Slow(t)
+	const voters = 50
+	w := newWorld(t, tree(voters))
+	slot := w.save()
+	w.Run(time.Minute)
+	for host := range voters {
+		w.restart(host, nil)
+	}
+	w.Run(period)
+	surveys, heard := 0, 0
+	w.tap = func(_ core.HostID, p core.Packet) bool {
+		if history.AsksForReport(p) {
+			surveys++
+		}
+		return true
+	}
+	for _, h := range w.Hosts {
+		h.Overload = pace.MaxOverload
+		h.Do(func(n *node.Node) {
+			err := n.Rounds.History.Log(0).AskAwaited(slot, -time.Minute, func(quorum bool) {
+				if quorum {
+					heard++
+				}
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+	if w.Run(period); surveys > 12*voters {
+		t.Errorf("each host asked %d voters in one period", surveys/voters)
+	}
+	if w.Run(time.Minute); heard < voters {
+		t.Errorf("only %d hosts have heard a quorum", heard)
 	}
 }

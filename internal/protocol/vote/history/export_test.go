@@ -45,3 +45,6 @@ func asks(p core.Packet, what kind) bool {
 
 // NotePrunedID stores an id as pruning does.
 func (l *Log) NotePrunedID(slot uint64, id string) { l.keepPrunedID(usedID{slot, id}) }
+
+// AsksForReport reports whether a packet is part of a survey.
+func AsksForReport(p core.Packet) bool { return asks(p, kindSurvey) }

@@ -26,8 +26,8 @@ const (
 	// After all hosts have started together, an answer may take rushOverloads times this host's overload.
 	// Not so the very first requests, which were most likely lost to links that were not up yet.
 	rushBegins, rushEnds, rushOverloads = 3 * time.Second, 15 * time.Second, 12
-	// burstPhase puts those requests a little before the even seconds, when rounds that open on them have ended and a page can be empty.
-	burstPhase = 900 * time.Millisecond
+	// It is granted half of those in each grantGap, and leaves leisureGap between two.
+	grantGap, leisureGap = pace.QuietPeriod / 2, 20 * time.Millisecond
 )
 
 // lane is a queue of peers. Each has its own width, so that neither the dead nor the leisurely hold up the rest.
@@ -64,6 +64,9 @@ type turns struct {
 	// In a crowd, credit is how many more peers may be asked at leisure, and creditAt when that is renewed.
 	credit   int
 	creditAt time.Duration
+	// askedAt is when the last was.
+	askedAt time.Duration
+	voting  func() bool
 }
 
 // errand is one request that waits for its peer's turn. run must see to it that ended is called, once.
@@ -80,7 +83,7 @@ type asker struct {
 }
 
 func newTurns(env *core.Env) *turns {
-	t := &turns{env: env, waiting: map[core.HostID][]errand{}, width: askAtOnce}
+	t := &turns{env: env, waiting: map[core.HostID][]errand{}, width: askAtOnce, voting: func() bool { return false }}
 	t.alarm = core.NewAlarm(env, t.dispatch)
 	return t
 }
@@ -121,7 +124,7 @@ func (t *turns) serve(in lane, to core.HostID) {
 	}
 	t.lanes[in].awaited++
 	if in == leisurely {
-		t.credit--
+		t.credit, t.askedAt = max(t.credit-1, 0), t.env.Now()
 	}
 	for _, e := range errands {
 		e.run(func() {
@@ -133,25 +136,35 @@ func (t *turns) serve(in lane, to core.HostID) {
 	}
 }
 
+// YieldTo tells history when rounds run or are about to open. Requests that nothing waits for keep out of their way.
+func (h *History) YieldTo(voting func() bool) { h.turns.voting = voting }
+
 // hasLeisure reports whether a request that nothing waits for may leave now, and else sets the alarm.
-// Those of a crowd leave together, since a frame costs far more than a packet in it.
+// Those of a crowd leave at about the same time, since a frame costs far more than a packet in it, but one by one, since a vote may come.
 func (t *turns) hasLeisure() bool {
 	now := t.env.Now()
 	if !t.crowded() && !t.env.ShortOfCPU() {
 		return true
 	}
+	grant := (t.burst() + 1) / 2
 	if now >= t.creditAt {
-		t.credit = 0
-		if now < t.creditAt+pace.QuietPeriod/2 {
-			t.credit = t.burst()
+		if t.credit = min(t.credit+grant, 2*grant); now >= t.creditAt+grantGap {
+			t.credit = 0
 		}
-		const least = pace.QuietPeriod / 8 // Or a timer that rings early by the wall clock would give two bursts.
-		t.creditAt = now + least + pace.UntilInstant(t.env.Wall().Add(least-burstPhase), pace.QuietPeriod)
+		const least = grantGap / 4 // Or a timer that rings early by the wall clock would give two grants.
+		t.creditAt = now + least + pace.UntilInstant(t.env.Wall().Add(least), grantGap)
 	}
-	if t.credit <= 0 {
+	switch {
+	case t.credit <= 0:
 		t.alarm.By(t.creditAt)
+	case now < t.askedAt+leisureGap:
+		t.alarm.By(t.askedAt + leisureGap)
+	case t.credit <= grant && t.voting(): // If rounds never pause, it falls one grant behind.
+		t.alarm.By(now + 5*leisureGap)
+	default:
+		return true
 	}
-	return t.credit > 0
+	return false
 }
 
 func (t *turns) burst() int {
