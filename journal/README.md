@@ -41,7 +41,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How is a full link shared? | [fair-queues](fair-queues.md), [slow-links](slow-links.md) | |
 | When does a busy host send its frames? | [bulk-tick](bulk-tick.md) | [flush-pacing](flush-pacing.md) |
 | What does a wake-up cost? | [wake-ups](wake-ups.md) | |
-| What gives way when CPU is short? | [budget](budget.md), [overload](overload.md), [mail-overload](mail-overload.md) | [admission](admission.md) |
+| What gives way when CPU is short? | [budget](budget.md), [held-replies](held-replies.md), [overload](overload.md), [mail-overload](mail-overload.md) | [admission](admission.md) |
 | Which library signs frames? | [ed25519-library](ed25519-library.md) | |
 | What may catching up cost? | [catching-up](catching-up.md) | |
 | How is a neighbour dialled? | [dialling](dialling.md) | |

@@ -68,6 +68,25 @@ Hosts that are given only what fits save 179 at 33 and 120 at 40, so there the b
 One run each. The 87 was on a nearly idle machine. Only the first of e5688a2's figures is from the same sitting. The aim of 12 a period at every load has not been shown.
 A milder form, which waited for two misses and counted a locked slot as 0.75 rounds, saved 70 under attack and 11.2 at 36. That is within the noise, so it was not taken.
 
+## On a quiet machine
+
+`overload-sweep`, four loads side by side on 4 cores each, with disks in memory, three times in turn. At best 17 rounds fitted a period, and 13 fitted every period.
+
+| Saved a period, of | 17 | 22 | 34 | 68 | Periods before the first, at 68 |
+| --- | --- | --- | --- | --- | --- |
+| The budget | 9.7, 9.3, 9.2 | 8.1, 11.3, 12.5 | 6.7, 9.9, 11.7 | 1.9, 6.9, 9.5 | 15, 8, 7 |
+| With the four rules below | 8.8, 14.1, 10.3 | 7.7, 9.7, 7.1 | 8.2, 11.3, 11.4 | 6.3, 4.9, 5.0 | 6, 7, 6 |
+
+| While slots are left out | Verdict |
+| --- | --- |
+| Closers' checks gather for 150 ms, and share a pairing | Kept, for the last column |
+| A closer lists nobody for 4 s while the processors are full | Kept. 4 of its calls flooded in one backlog, and not 59 |
+| Rounds that are slow but in time just after a debt cut nothing | Kept. Not timed by itself |
+| [Records are checked at three quarters of the deadline](patches/deferred-records.patch) | **Dropped.** Rounds ended sooner, so the budget opened too many: 30 to 36 missed at 68, and 3 to 36 without |
+
+The share swings: a quick period of 10 is followed by 18, of which half miss. [Growing by 8% after two good periods](patches/wary-growth.patch) gained nothing in the test's model with noise added, nor did other aims for the rounds' time (10.0 to 11.1 against 10.5).
+It also let a rogue's made-up debt keep slots closed. Seven meshes on one real disk saved almost nothing with either build, so that comparison was void.
+
 ## Mistakes on the way
 
 | What we did | What happened | Now |
@@ -105,4 +124,5 @@ Most of the debt is rounds that had no tally. A quorum could sync and sign that 
 
 So as far as the search went, no tally is lost to it. But it does not make the *record* unique, which the model cannot show, having only one failure. A failure names a motion and a term. A closer's quorum may hold just one honest signer of the short form,
 and cannot tell that from a liar. It may then fail the slot under a rival motion, or cede it to the next term. Both records would be true, and differ.
+A rival motion does no harm by itself, since no certificate covers a failure's motion. A ceded slot does: the next term could save a tally in a slot that has failed.
 History, archives, `verify` and the checkers all take two records of one slot for a broken promise. They would first have to treat all failures of a slot as one outcome, and the format would need a new kind of record.
