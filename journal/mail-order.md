@@ -64,3 +64,10 @@ the sender, but would mark nearly all plain sends. That is done only within one 
 | A gap ends a missing or restored run | the sender's host | It could have withheld the message anyway. A row that it has lost ends no copy |
 | New sessions are refused | the receiver's host | It could have dropped them anyway, and the sender is told |
 | A session is forgotten | the host's own running time | An old disk only keeps it longer |
+
+## A program and its successor
+
+A model-run check killed a sender while its host was slow for 0.3 s. In 3 or 4 of 60 restarts, a batch that was unread on the dead program's connection was taken after the new program's first.
+
+Each `Send` and `Exchange` now first waits for its agent's connections that have hung up, which the kernel shows even behind unread bytes. After 1 s, what is left on them is not taken: it never had a receipt.
+Refusing it at once would have been simpler, and would lose messages that version 4 delivers. `TestMessagesOfAProgramThatHasEndedComeAheadOfItsSuccessors` shows it. Two programs that are connected at once have no order.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
@@ -32,23 +33,28 @@ type door struct {
 	strangers *share
 	accepted  pace.Allowance
 
-	mu      sync.Mutex
-	unowned []*connection // Oldest first.
+	moment atomic.Uint64
+
+	mu            sync.Mutex
+	open, unowned []*connection // Oldest first.
+	senders       map[mailbox.AgentID]sending
 }
 
 type connection struct {
 	net.Conn
-	door  *door
-	life  context.Context
-	end   context.CancelFunc
-	payer atomic.Pointer[share]
-	reads atomic.Int64
+	departure
+	serial uint64
+	door   *door
+	life   context.Context
+	end    context.CancelFunc
+	payer  atomic.Pointer[share]
+	reads  atomic.Int64
 	// taken counts the bytes read, and dealtWith those before the latest Read.
 	taken, dealtWith atomic.Int64
 }
 
 func newDoor(listener net.Listener) *door {
-	return &door{Listener: listener, strangers: newShares().add()}
+	return &door{Listener: listener, strangers: newShares().add(), senders: map[mailbox.AgentID]sending{}}
 }
 
 func (d *door) Accept() (net.Conn, error) {
@@ -58,13 +64,13 @@ func (d *door) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	d.accepted.Spend(time.Since(d.strangers.began), acceptGap)
-	c := &connection{Conn: inner, door: d}
+	c := &connection{Conn: inner, door: d, serial: d.moment.Add(1)}
 	c.life, c.end = context.WithCancel(context.Background())
 	c.payer.Store(d.strangers)
 	expiry := time.AfterFunc(probation, c.closeIfUnowned)
 	context.AfterFunc(c.life, func() { expiry.Stop() })
 	d.mu.Lock()
-	d.unowned = append(d.unowned, c)
+	d.open, d.unowned = append(d.open, c), append(d.unowned, c)
 	oldest, full := d.unowned[0], len(d.unowned) > maxStrangers
 	d.mu.Unlock()
 	if full {
@@ -123,8 +129,10 @@ func (c *connection) Read(p []byte) (int, error) {
 }
 
 func (c *connection) Close() error {
+	c.noteEnd()
 	c.end()
 	c.door.mu.Lock()
+	c.door.open = slices.DeleteFunc(c.door.open, func(other *connection) bool { return other == c })
 	c.leaveStrangers()
 	c.door.mu.Unlock()
 	return c.Conn.Close()

@@ -26,7 +26,14 @@ func (s mailService) Send(ctx context.Context, request *connect.Request[qmeshv1.
 	if err != nil {
 		return nil, mailError(err)
 	}
+	conn := connectionOf(ctx)
+	begin := conn.awaitDeparted(batch.From)
 	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.Receipts, error)) {
+		if conn.overtaken(batch.From) {
+			done(nil, errOvertaken)
+			return
+		}
+		begin()
 		var err error
 		batch.Prompt = true
 		batch.To, err = findAgent(n.Env.Manifest(), request.Msg.GetTo())

@@ -64,7 +64,9 @@ func (s mailService) exchange(ctx context.Context, stream exchangeStream) error 
 		receivers: map[string]mailbox.AgentID{},
 	}
 	defer s.loop.Do(func(*node.Node) { e.port.Close() })
+	begin := connectionOf(ctx).awaitDeparted(e.agent)
 	e.post(ctx, func(n *node.Node) {
+		begin()
 		e.port = n.Mailbox.Attach(e.agent, func(update mailbox.Update) bool { return e.offer(n, &update) }, e.fail)
 		reader := &mailReader{node: n, agent: e.agent, port: e.port, fail: e.fail, pending: first.GetConfirm(), ticket: first.GetTicket(), holds: first.GetHeld()}
 		if first.GetReceive() {
@@ -193,6 +195,9 @@ func (e *exchange) handle(ctx context.Context, request *qmeshv1.ExchangeRequest)
 	return e.do(ctx, func(n *node.Node) error {
 		if _, err := confirm(n, e.agent, request.GetConfirm()); err != nil {
 			return mailError(err)
+		}
+		if len(batches) > 0 && connectionOf(ctx).overtaken(e.agent) {
+			return errOvertaken
 		}
 		for _, batch := range batches {
 			e.port.Send(batch)

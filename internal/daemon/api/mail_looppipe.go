@@ -55,6 +55,7 @@ type loopPipe struct {
 	mailReader
 	encoder
 	all    *loopPipes
+	conn   *connection
 	socket socket.Polled
 	share  *share
 	again  *core.Alarm
@@ -88,7 +89,7 @@ type loopPipe struct {
 
 // serveOnLoop returns when the pipe is closed. Meanwhile its goroutine only wakes the loop for it.
 func (s mailService) serveOnLoop(ctx context.Context, conn *connection, early []byte) {
-	polled, err := socket.Poll(conn.Conn)
+	polled, err := conn.poll()
 	if err != nil {
 		_, _ = conn.Write(pipe.AppendEnd(nil, connect.NewError(connect.CodeUnavailable, err)))
 		return
@@ -96,9 +97,11 @@ func (s mailService) serveOnLoop(ctx context.Context, conn *connection, early []
 	defer polled.Close()
 	defer context.AfterFunc(conn.life, polled.Close)()
 	who := callerOf(ctx)
-	p := &loopPipe{all: &s.pipes, socket: polled, share: who.share, agents: map[string]mailbox.AgentID{}}
+	p := &loopPipe{all: &s.pipes, conn: conn, socket: polled, share: who.share, agents: map[string]mailbox.AgentID{}}
 	p.unread, p.buffer = slices.Clone(early), make([]byte, pipe.KeptBytes)
+	begin := conn.awaitDeparted(who.agent)
 	s.loop.Do(func(n *node.Node) {
+		begin()
 		p.mailReader = mailReader{node: n, agent: who.agent, fail: func(err error) { p.sayLast(mailError(err)) }}
 		p.port, p.again = n.Mailbox.Attach(p.agent, p.offer, p.fail), core.NewAlarm(n.Env, p.wake)
 		p.wake()
@@ -301,6 +304,9 @@ func (p *loopPipe) takeHeld(data []byte) error {
 }
 
 func (p *loopPipe) takeBatch(data []byte) error {
+	if p.conn.overtaken(p.agent) {
+		return errOvertaken
+	}
 	b := &p.batch
 	err := b.decode(data)
 	if err != nil {

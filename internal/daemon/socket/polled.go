@@ -24,6 +24,8 @@ type Polled interface {
 	Arm(read, write bool)
 	// Wait blocks until what Arm asked for, or until the socket breaks. It returns an error once the socket is closed.
 	Wait() error
+	// HungUp reports whether the other end writes no more, though some of it may be unread. Any goroutine may ask.
+	HungUp() bool
 	// Close may be called from any goroutine, and again.
 	Close()
 }
@@ -126,4 +128,31 @@ func (p *epolled) Close() {
 		_ = unix.Close(p.fd)
 	}
 	p.fd = -1
+}
+
+func (p *epolled) HungUp() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return hungUp(p.fd)
+}
+
+// HungUp is Polled.HungUp for a socket that Go's poller has.
+func HungUp(conn net.Conn) (ended bool) {
+	switch conn := conn.(type) {
+	case Pollable:
+		return conn.Poll().HungUp()
+	case *Conn:
+		return HungUp(conn.Conn)
+	case syscall.Conn:
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { ended = hungUp(int(fd)) }) // It fails only once the socket is closed.
+		}
+	}
+	return ended
+}
+
+func hungUp(fd int) bool {
+	asked := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+	_, _ = unix.Poll(asked, 0) // A signal can interrupt it only if there is nothing to tell.
+	return asked[0].Revents&(unix.POLLRDHUP|unix.POLLHUP) != 0
 }

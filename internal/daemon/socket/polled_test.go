@@ -49,3 +49,17 @@ func TestPolledSocketWakesOnlyWhenArmedAndNeverBlocks(t *testing.T) {
 		t.Error("closing ended no wait")
 	}
 }
+
+func TestHangUpShowsBehindUnreadBytes(t *testing.T) {
+	listener := tooltest.Must(WrapListener(net.Listen("unix", filepath.Join(t.TempDir(), "s"))))
+	defer func() { _ = listener.Close() }()
+	far, near := tooltest.Must(net.Dial("unix", listener.Addr().String())), tooltest.Must(listener.Accept())
+	tooltest.Must(far.Write([]byte("open")))
+	before := HungUp(near)
+	tooltest.Must(0, far.Close())
+	after, polled := HungUp(near), tooltest.Must(Poll(near))
+	defer polled.Close()
+	if before || !after || !polled.HungUp() {
+		t.Errorf("it seems to have hung up: before %t, after %t, once polled %t", before, after, polled.HungUp())
+	}
+}

@@ -43,3 +43,8 @@ func (p *polled) Wait() (err error) {
 }
 
 func (p *polled) Close() { _ = p.conn.Close() } // It never fails.
+
+func (p *polled) HungUp() (finished bool) {
+	p.conn.now(func() { finished = p.conn.peer.finished })
+	return finished
+}
