@@ -80,3 +80,4 @@ Eight of 42,000 `mishaps` gave a gap to a sender that had repeated everything in
 | A backup's message was let go together with all that were not known to follow the cursor, though one of them followed a sound message ahead of it. A general schedule found that | Each is judged against the head as it will be | `TestMessageThatFollowsAWaitingOneIsNotGivenUpWithABackups` |
 
 Our first form of giving way compared arrivals across channels, and itself broke the order after such damage.
+It also let a message pass a gap, in 2 of 40,000 general schedules: `TestRepeatThatGivesWayLeavesNoGapBehindALaterMessage`. One in a guessed place still can, and is marked: `TestMessageInAGuessedPlaceIsMarked`.

@@ -39,7 +39,7 @@ func Main(m *testing.M, short ...string) {
 	if err != nil {
 		panic(err)
 	}
-	if err := os.Setenv("XDG_STATE_HOME", binaries); err != nil { // Where `qmesh listen` keeps its cursors.
+	if err := os.Setenv("XDG_STATE_HOME", filepath.Join(binaries, "state")); err != nil { // Where `qmesh listen` keeps its cursors.
 		panic(err)
 	}
 	hosttest.Main(m)

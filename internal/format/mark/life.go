@@ -67,3 +67,13 @@ func LifeShown(life, confirmed uint64) uint64 {
 	}
 	return life >> turnShift << turnShift
 }
+
+// LifeTags returns the tags of those lives that have one.
+func LifeTags(lives ...uint64) (tags []uint32) {
+	for _, life := range lives {
+		if tag, tagged := LifeTag(life); tagged {
+			tags = append(tags, tag)
+		}
+	}
+	return tags
+}

@@ -193,7 +193,7 @@ func (m *Mailbox) refill(missing, r *inRun, last bool) {
 	missing.done, r.mayRepeat = true, r.mayRepeat || missing.mayRepeat || missing.handedBefore
 	if !last {
 		missing.noteOrigins(r)
-		r.origin, r.again, r.afterLoss = missing.origin, slices.Clone(missing.again), r.afterLoss || missing.afterLoss
+		r.origin, r.again, r.afterLoss = missing.origin, slices.Clone(missing.again), r.afterLoss || missing.afterLoss || missing.unplaced
 		r.place, r.placed, r.askedIn, r.waitUntil = missing.place, missing.placed, missing.askedIn, missing.waitUntil
 		r.unplaced, r.doubtful = missing.unplaced, missing.unplaced || r.askedIn > 0
 	}

@@ -675,3 +675,22 @@ func TestConfirmedMessageEndsConsumedThoughItsStreamsRowIsLost(t *testing.T) {
 		t.Errorf("they ended as %v", got)
 	}
 }
+
+// The inbox keeps only a guess of the places, by which "close" stands ahead of the gap.
+func TestMessageInAGuessedPlaceIsMarked(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "open")
+	postBrief(t, a, toHere(2), 1, "expires")
+	mustPost(t, a, toHere(1), 2, "close")
+	mesh.Run(5 * time.Second)
+	backup := a.Disk.Copy()
+	restart(a, sim.NewDisk())
+	loseRow(k.host, "mail-inbox-list", 2)
+	mustPost(t, a, toHere(3), 1, "last")
+	mesh.Run(3 * time.Second)
+	restart(a, backup)
+	mesh.Run(3 * time.Second)
+	k.pollFor(mesh, 20*time.Second)
+	k.wantMarks(t, "^~open", "^~close", "gap?", "^last")
+}

@@ -60,7 +60,7 @@ func (m *Mailbox) raiseHead(l *inLane, life uint64) {
 			r.cleared = false
 			for o := range r.origins {
 				if o.present && !m.lacksManifest(l) {
-					o.follow(tagsOf(life)...)
+					o.follow(mark.LifeTags(life)...)
 				}
 			}
 		}

@@ -70,23 +70,14 @@ func (p *peer) originOf(s *inStream, said origin, present, latest bool) origin {
 	if passed, passedTagged := mark.LifeTag(lane.passed); !tagged || passedTagged && passed == tag {
 		return o
 	}
-	known, earlier := slices.Concat(lane.recent, tagsOf(lane.passed, lane.head)), p.lives[:max(slices.Index(p.lives, tag), 0)]
+	known, earlier := slices.Concat(lane.recent, mark.LifeTags(lane.passed, lane.head)), p.lives[:max(slices.Index(p.lives, tag), 0)]
 	if !o.present {
-		known = slices.DeleteFunc(append(known, tagsOf(s.headElsewhere())...), func(other uint32) bool { return !slices.Contains(earlier, other) })
+		known = slices.DeleteFunc(append(known, mark.LifeTags(s.headElsewhere())...), func(other uint32) bool { return !slices.Contains(earlier, other) })
 	}
 	known = append(known, earlier[max(len(earlier)-nearLives, 0):]...)
 	slices.Sort(known)
 	o.follows = slices.Compact(known)
 	return o
-}
-
-func tagsOf(lives ...uint64) (tags []uint32) {
-	for _, life := range lives {
-		if tag, tagged := mark.LifeTag(life); tagged {
-			tags = append(tags, tag)
-		}
-	}
-	return tags
 }
 
 // noteLife takes that of a run which has joined the queue, and reports whether the last had another.
@@ -261,6 +252,13 @@ func (m *Mailbox) giveWay(lane *inLane) {
 			break
 		}
 		at = slices.IndexFunc(lane.waiting, func(r *inRun) bool { return r.stream == before.stream })
+	}
+	passed := map[*inStream]bool{}
+	for i := 0; i < at; i++ { // A gap that can go ahead of it does.
+		if r := lane.waiting[i]; r.isGap() && !passed[r.stream] {
+			at = i
+		}
+		passed[lane.waiting[i].stream] = true
 	}
 	next := lane.waiting[at]
 	mayBeEarlier := func(r *inRun) bool { return !r.isGap() && !r.done && !m.takenAfter(r, next) }

@@ -225,3 +225,23 @@ func TestRepeatThatFillsAFormerHostsPlaceIsMarked(t *testing.T) {
 	k.pollFor(mesh, 5*time.Second)
 	k.wantMarks(t, "^hello", "^open", "^close")
 }
+
+// An old disk gives "open" the first place. The sender's host has it last, and the receiver has had a later life than its first.
+func TestRepeatThatGivesWayLeavesNoGapBehindALaterMessage(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(time.Second)
+	backup := k.host.Disk.Copy()
+	restart(a, sim.NewDisk())
+	restart(k.host, sim.NewDisk())
+	mustPost(t, a, toHere(2), 1, "hello")
+	k.pollFor(mesh, 5*time.Second)
+	postBrief(t, a, toHere(3), 1, "expires")
+	mustPost(t, a, toHere(4), 1, "status")
+	mustPost(t, a, toHere(1), 1, "open")
+	restart(k.host, backup)
+	mesh.Run(5 * time.Second)
+	k.pollFor(mesh, 5*time.Second)
+	k.want(t, "hello", "gap", "status?", "open?")
+}
