@@ -42,6 +42,7 @@ An approval is a second step from another host. An agent has no key, so two disp
 | No step means no order | The outside check cut a centre off, and it said that nothing was off. A desk now asks the voters every 4 s |
 | A step that is dated ahead can be dropped at once | The outside check set a clock back for 3 s, and that ended the order |
 | An approved order may use the whole limit | The outside check had 6 MW approved, and then shed 54 alone. The approver now signs a limit too |
+| A desk may try until the lapse | In the outside check, its last attempt was still waiting when the quorum returned, and the rotation resumed after SCADA had taken over |
 | Renewals are harmless to the rest | They looked like a habit, so each finished order ended with "the authority has gone quiet" |
 
 ## Measured

@@ -59,7 +59,7 @@ func (p *planner) ask(dispatcher string) (*step.Step, *qmeshv1.OrderResponse, er
 	plan.Approvers = approvers
 
 	if p.order = p.Standing.Order; !p.unfinished() {
-		p.order = step.Order{Given: p.order.Given, Groups: p.grant.Groups}
+		p.order = step.Order{Given: p.now.UnixMilli(), Groups: p.grant.Groups}
 	} else if !p.live(p.now) {
 		return nil, nil, errors.New("the last order has lapsed, and asking would take it up again: first restore, or order what needs no approval")
 	}

@@ -18,6 +18,8 @@ const (
 	RenewEvery = 20 * time.Second
 	// TakeOverAfter is the pause after which another host goes on.
 	TakeOverAfter = RenewEvery + 10*time.Second
+	// leadFor ends the attempts at a step so early that none is still waiting, or in force, when the order is seen to lapse.
+	leadFor = step.Lapse - 3*step.ValidFor
 	// sameEmergency is how long a turn puts a feeder behind those of every priority that have had none.
 	sameEmergency = 12 * time.Hour
 	// farAhead is how far ahead of the clock a step must be dated to be passed over.
@@ -85,8 +87,8 @@ type Desk struct {
 	// polls are the latest steps, which every gateway should answer.
 	polls   []poll
 	started time.Time
-	// held is set if the voters have held a step since the standing one.
-	held bool
+	// held is set if the voters have held a step since the standing one, and lapsed if that came too late.
+	held, lapsed bool
 	// aheadSince is when the standing step was first seen to be dated ahead, and passedOver when a new one last was.
 	aheadSince, passedOver time.Time
 }
@@ -138,13 +140,15 @@ func (d *Desk) replaces(m *step.Motion) bool {
 }
 
 func (d *Desk) take(m *step.Motion, now time.Time) {
+	// A step that was overdue, or that a cut has kept from this host, does not show that the order has gone on.
+	stillLapsed := m.Order.Given == d.Standing.Order.Given && !d.live(now) && m.Opened.After(d.started) && now.After(m.Expires)
 	if begins := reflect.DeepEqual(m.Order, d.Standing.Order) && m.Slot < d.Founded; begins || d.replaces(m) {
 		d.Standing.Order, d.Began, d.Founded = m.Order, m.Opened, m.Slot
 	}
 	if m.Slot > d.Standing.Slot {
 		standing := *m
 		standing.Order = d.Standing.Order
-		d.Standing, d.held, d.passedOver = standing, false, time.Time{}
+		d.Standing, d.lapsed, d.held, d.passedOver = standing, stillLapsed, false, time.Time{}
 		answered := d.answered(now)
 		d.polls = slices.DeleteFunc(d.polls, func(p poll) bool { return p.slot < answered.slot })
 		if m.Opened.After(d.started) && now.Before(m.Expires) {
@@ -202,5 +206,5 @@ func (d *Desk) forgetFuture(now time.Time) {
 
 // live reports whether the standing order has been renewed in time.
 func (d *Desk) live(now time.Time) bool {
-	return now.Sub(d.Standing.Opened) < step.Lapse && !d.ahead(now)
+	return now.Sub(d.Standing.Opened) < step.Lapse && !d.ahead(now) && !d.lapsed
 }

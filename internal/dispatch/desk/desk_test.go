@@ -336,3 +336,24 @@ func TestStepOfTheClockEndsNoOrderAndRevivesNone(t *testing.T) {
 		w.wantOff("f1")
 	}
 }
+
+func TestStepThatIsSavedLateRevivesNoLapsedOrder(t *testing.T) {
+	w := newWorld(t, 100, tens(6)...)
+	w.order(0, 20, turn)
+	w.stopped = true
+	w.run(2 * time.Minute)
+	next, _ := w.desks[0].Next(w.now)
+	overdue := &step.Motion{Round: step.Round{Slot: uint64(w.now.Unix()), Opener: "d0", Proposer: "d0", Opened: w.now, Expires: w.now.Add(step.ValidFor)}, Step: *next}
+	w.run(3*time.Minute - step.ValidFor)
+	if next, _ := w.desks[0].Next(w.now); next != nil {
+		t.Error("a step is proposed that could still be waiting at the lapse")
+	}
+	w.run(step.ValidFor)
+	w.stopped = false
+	w.ledger.Add(overdue)
+	for _, d := range w.desks {
+		d.Saved(w.now, overdue)
+	}
+	w.run(turn)
+	w.wantOff("f0 f1")
+}

@@ -201,7 +201,7 @@ func (d *Desk) Next(now time.Time) (next *step.Step, dispatcher string) {
 	p, dispatcher := d.standing(now)
 	pause := now.Sub(d.Standing.Opened)
 	leads := slices.Contains(d.Dispatchers, d.Standing.Proposer) || pause >= TakeOverAfter
-	if p.grant == nil || !leads || !d.live(now) || !p.unfinished() {
+	if p.grant == nil || !leads || pause >= leadFor || !d.live(now) || !p.unfinished() {
 		return nil, ""
 	}
 	open, release := p.next()

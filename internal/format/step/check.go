@@ -124,6 +124,9 @@ func (t *Table) Vote(m *Motion, l *Ledger, sag bool) error {
 	if last.Slot > m.After && m.Opened.Sub(last.Opened) < Lapse { // A host on a new disk may not find an older one.
 		return fmt.Errorf("its proposer did not know the step in slot %d", last.Slot)
 	}
+	if last.Slot > 0 && m.Order.Given == last.Order.Given && m.Opened.Sub(last.Opened) >= Lapse {
+		return errors.New("its order has lapsed")
+	}
 	if err := t.checkApproval(m, last); err != nil {
 		return err
 	}

@@ -101,6 +101,8 @@ func TestVoterHoldsAStepThatUndoesWhatItShouldNot(t *testing.T) {
 	saved.Add(motion(4, 0))
 	wantRefusal(t, table().Vote(motion(11, 4), &saved, false), "did not know the step in slot 10")
 
+	wantRefusal(t, table().Vote(motion(310, 10), &saved, false), "has lapsed")
+
 	swap := motion(11, 10, 1)
 	if err := table().Vote(swap, &saved, true); !errors.Is(err, step.ErrSag) {
 		t.Errorf("a swap in a sag: %v", err)
@@ -171,5 +173,5 @@ func TestLargeOrderTakesTwoDispatchersOnTwoHosts(t *testing.T) {
 	wantRefusal(t, table.Check(more, saved), "limit is 20 MW")
 	more.Order.ApprovedKW = 30_000
 	wantRefusal(t, table.Vote(more, saved, false), "nobody is asking")
-	wantRefusal(t, table.Vote(approval(311, "centre", "chief", "gateway", 20_000), saved, false), "nobody is asking")
+	wantRefusal(t, table.Vote(approval(311, "centre", "chief", "gateway", 20_000), saved, false), "has lapsed")
 }
