@@ -112,7 +112,7 @@ func (u *wholeUtility) judge() {
 			case b == 0:
 				u.Errorf("%v: %s is exempt, and got a command", c.At, name)
 			case closes && y.open[b] && !y.byMesh[b]:
-				u.Errorf("%v: %s was closed, and the mesh had not opened it", c.At, name)
+				u.Errorf("%v: %s was closed, and the mesh had not opened it\n%s", c.At, name, y.machine.logged())
 			case closes && !u.sagSince.IsZero() && c.At.Sub(u.sagSince) > 2*time.Second:
 				u.Errorf("%v: %s was closed in a sag", c.At, name)
 			}
@@ -158,6 +158,19 @@ func (u *wholeUtility) forge(centre int, hospital bool) {
 	}
 }
 
+// moveByHand has the one excuse, which docs/gateway.md states: no contact can tell an opening within confirm_within of a trip from that trip's.
+func (u *wholeUtility) moveByHand(y *yard, b int) {
+	y.Move(b, y.open[b])
+	y.open[b] = !y.Closed(b)
+	y.byMesh[b] = y.open[b] && slices.ContainsFunc(y.Controls(), func(c rtu.Operated) bool {
+		return c.Index == b && c.Code == dnp3.Trip && time.Since(c.At) <= defaultConfirmWithin
+	})
+	if y.byMesh[b] {
+		y.excused[b] = true
+		u.Log("excused: the crew has opened a stuck breaker just after a trip")
+	}
+}
+
 // reopen has a crew close each shed feeder of a substation and open it again, while no step can reach it.
 func (u *wholeUtility) reopen(i int) {
 	u.replace(u.Substation(i), false)
@@ -197,7 +210,7 @@ func (u *wholeUtility) strike(draw *rand.Rand) {
 			u.startGateway(y)
 		}},
 		{"a breaker sticks or is freed", func() { y.stuck[b], y.excused[b] = !y.stuck[b], true; y.Stick(b, y.stuck[b]) }},
-		{"a crew switches", func() { y.Move(b, y.open[b]); y.open[b], y.byMesh[b] = !y.Closed(b), false }},
+		{"a crew switches", func() { u.moveByHand(y, b) }},
 		{"the frequency changes", func() { u.setSag(u.sagSince.IsZero() && coin) }},
 		{"a thief proposes", func() { u.forge(centre, coin) }},
 	}
