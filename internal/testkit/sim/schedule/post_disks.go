@@ -121,7 +121,8 @@ func (m *mishaps) either() *sim.Host { return m.hostOf(pick(m.Rand, writer, writ
 func (m *mishaps) cutOff(steps []func()) {
 	m.tell("the writer's host is cut off")
 	m.Partition(m.hostOf(writer).ID)
-	for began, left := m.Now(), 5; left > 0 && m.Now() < began+time.Second; left-- { // Publishing a manifest can take seconds.
+	m.After(time.Second, m.Heal) // The steps take less, but for one that publishes a manifest.
+	for range 5 {
 		m.step(steps, upTo(m.Rand, 200*time.Millisecond))
 	}
 	m.tell("the cut heals")
