@@ -9,6 +9,9 @@ Found by a model-run pilot, on real hosts. Four voters rotated in one manifest, 
 **Fix.** The incarnation that ends for a new key has a last event. In it, it gives up its lease on the next slot, and leaves word of which terms it can have forgotten nothing of. A disk that has those writes has all before them.
 In the simulator, four voters that rotate at once lost two slots at each of 14 moments in a slot. They now lose none.
 
+**Wrong guess.** That the store keeps an incarnation's last writes, as the simulator's does. It dropped them, so on real hosts the fix undid an earlier one, and a rotation beside a dead voter and a restarted one stopped all rounds.
+A model-run test of real hosts showed it. The store now writes them: `TestRotatedHostVotesInTheVeryNextSlot`.
+
 **What is left.** The slot of the rotation itself, if its round has not ended by then. The review says so.
 
 | Option | Why not |

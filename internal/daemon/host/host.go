@@ -159,6 +159,8 @@ type incarnation struct {
 	// listensAt is the manifest's address that the host's port is open for, and moving the next try at another.
 	listensAt string
 	moving    core.Timer
+	// keyEnded is set once the cores have written what they leave to the next key.
+	keyEnded bool
 }
 
 func storeOptions(folder config.Folder, fs disk.FS, settings config.Config, log *slog.Logger) store.Options {
@@ -226,6 +228,8 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 	})
 	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) && h.damage.Load() == nil {
 		kept.Mend()
+	} else if h.keyEnded {
+		kept.Finish()
 	}
 	if errors.Is(err, loop.ErrRestart) || errors.Is(err, loop.ErrNoAlarm) || errors.Is(err, errStaleMount) {
 		return err

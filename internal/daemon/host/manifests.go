@@ -175,6 +175,7 @@ func (h *incarnation) adopt() {
 	h.env.Chain = chain
 	if !m.Trusts(h.env.Self, h.env.Signer.Public()) {
 		h.env.KeyEnded.Fire()
+		h.keyEnded = true
 		// No core runs again: whatever it signed under this manifest would be void.
 		h.loop.Restart("the manifest has ended this host's key")
 		h.links.HandOn()

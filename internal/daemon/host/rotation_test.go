@@ -8,8 +8,10 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -54,5 +56,39 @@ func TestRotationWithOneVoterGoneHandsOverAndOldTalliesStillVerify(t *testing.T)
 				t.Errorf("the tally of term %d: %+v, %v", i+1, outcome, err)
 			}
 		}
+	})
+}
+
+// Host d is dead and c has restarted, so nobody could release b, and the handover waits.
+func TestRotatedHostVotesInTheVeryNextSlot(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	hosttest.Test(t, func(t *testing.T) {
+		m := hosttest.Start(t, sim.Layout("a-b b-c c-a c-d"))
+		spec := m.Chain.Latest().Authorities[0]
+		m.AwaitReady("a", "b", "c", "d")
+		m.Stop("d")
+		m.Stop("c")
+		m.Start("c")
+		hosttest.KeepVoting(t, m.Agent("a"), m.Agent("b"), m.Agent("c"))
+		time.Sleep(10 * spec.Period)
+		file := rotateB(t, m)
+		saveNext := func() {
+			slot := spec.SlotAt(time.Now()) + 1
+			time.Sleep(time.Until(spec.SlotStart(slot)))
+			_, err := m.Agent("a").Propose(hosttest.Context(t), &client.Proposal{Authority: "main", Id: tally.Dated("beat", slot), Slot: slot, Options: []string{"shed", "hold"}})
+			must(t, err)
+			var result *client.Result
+			hosttest.Eventually(t, "the round's end", func() bool {
+				result = tooltest.Must(m.Agent("a").Result(hosttest.Context(t), "main", slot))
+				return result.GetState() != qmeshv1.State_STATE_OPEN
+			})
+			if result.GetState() != qmeshv1.State_STATE_SAVED {
+				t.Fatal(result.GetReason())
+			}
+		}
+		saveNext()
+		must(t, publish(t, m, "a", file))
+		saveNext()
 	})
 }

@@ -217,14 +217,19 @@ func (s *Store) replay(record []byte) error {
 
 // Mend writes what the files have lost since the last job, such as a log that was deleted. It is for a host
 // that was asked to stop, and goes before Close: an incarnation that failed may have left an event half done.
-func (s *Store) Mend() {
+func (s *Store) Mend() { s.writeLast(false) }
+
+// Finish is Mend, but also writes all that nobody has synced. It is for an incarnation that ends for a new key.
+func (s *Store) Finish() { s.writeLast(true) }
+
+func (s *Store) writeLast(always bool) {
 	if s.files.absent != nil || s.unread != nil {
 		return
 	}
 	s.keyring.distrustFile()
 	all := job{keys: s.keyring.beginJob(), rows: s.recent}
 	s.jobs <- func() {
-		if !errors.Is(s.files.stillThere(), errCut) && s.files.failed == nil {
+		if !always && !errors.Is(s.files.stillThere(), errCut) && s.files.failed == nil {
 			return
 		}
 		if err, _ := s.files.run(all); err != nil {
