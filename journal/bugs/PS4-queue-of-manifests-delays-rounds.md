@@ -13,6 +13,7 @@ Found by the simulator, in 5 of about 47,000 schedules, and then by a model-run 
 A voter that is asked whether it could stop, while it still copies the ids, answers once it has them. It used to say nothing, and the next attempt came 4 s later: 4 of 60,000 schedules missed a round for that.
 
 A term with the hosts of the last one waits for no ids, since that one lacks the same. Each such term had waited for the silent anew (seed 7026321 at cd91a6be).
+Nor does a voter wait that has no vote in the last term since its restart (seed 8037639 at 8871e40a, which is its only test).
 
 **Tests.** `TestTermWithTheSameHostsWaitsForNoIDs`, `TestLongQueueOfTermsIsPassedInAFewSlots`, `TestHandoverGoesOnAsSoonAsANewDiskHasTheIDs`.
 

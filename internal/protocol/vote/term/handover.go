@@ -204,17 +204,22 @@ func (p *Part) offerToStop(req request, own quorum.Seat) {
 func (p *Part) offerToStart(req request, own quorum.Seat) {
 	switch {
 	case !p.isNear(own.Agreement):
-	case p.knowsOfNoStart(own.Agreement) && (p.history.ReadyForTerm() || p.keepsHosts(own.Agreement)):
+	case p.knowsOfNoStart(own.Agreement) && (p.history.ReadyForTerm() || p.gainsNothingByWaiting(own.Agreement)):
 		p.replyOnceSynced(req, own, own.ReadyDigest(p.env.Chain, own.Slot.Term))
 	default:
 		p.env.After(quorum.Pace(own.Agreement)/32, func() { p.offerToStart(req, own) })
 	}
 }
 
-// keepsHosts reports whether a term has the hosts of the last that has begun. That one lacks the same ids, so nothing is gained by waiting for them.
-func (p *Part) keepsHosts(term tally.Agreement) bool {
+// gainsNothingByWaiting reports whether the last term that has begun would do no better than the next, while this host copies ids:
+// it has the same hosts, or this one has no vote there since its restart.
+func (p *Part) gainsNothingByWaiting(next tally.Agreement) bool {
 	last, err := tally.Of(p.env.Chain, tally.Slot{Authority: p.id, Term: p.terms.From(endOfTime)})
-	return err == nil && slices.Equal(last.HostIDs(), term.HostIDs())
+	if err != nil {
+		return false
+	}
+	_, votes := last.Member(p.env.Self)
+	return slices.Equal(last.HostIDs(), next.HostIDs()) || (votes && p.mayHaveStopped(last.Slot.Term))
 }
 
 // knowsOfNoStart reports whether this host can have forgotten no start of a term, or has heard its referees there. If not, it asks them.
