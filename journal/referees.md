@@ -57,6 +57,7 @@ Each of these showed in the simulator, in 1 to 5 of 4,000 schedules.
 - **A restarted voter can judge what its referees show.** While a handover waits it cannot judge that term's records, so it never had its referees, and the handover waited for ever. Such a record now bars only a stop before it.
 - **All have answered, so nobody knows more.** Voters that had not yet heard of their own new term were taken for lost disks, and ids were refused for a day.
 - **Two new disks leave the third voter unable to trust its own.** It noted a loss where nothing was lost. Once all have answered, its own disk counts.
+- **A voter that has compared its history may count its own word.** One whose clock was ahead as a term began doubts its disk again. It then took that doubt for a loss, and refused ids with no date for a day. That was 1 of 40,000.
 - **Retries may back off to 10 s, since no round waits.** Undated ids and handovers now do.
 - **A lock is as good as a record.** New voters called themselves whole while a tally was only in the old voters' locks. They now wait for that slot to close, unless it is stranded.
 

@@ -158,7 +158,7 @@ type hearing struct {
 func (l *Log) newHearing(from uint64) hearing {
 	disk := l.standing(true)
 	own := disk
-	if own.keptFrom = max(own.keptFrom, l.heardFrom()); l.debt.since != endOfTime {
+	if own.keptFrom = max(own.keptFrom, l.heardFrom()); l.debt.since != endOfTime || l.heardFrom() > 1 {
 		own.intactIn = 0
 	}
 	return hearing{Log: l, from: from, disk: disk, words: map[core.HostID]standing{l.env.Self: own}}

@@ -209,3 +209,22 @@ func TestPrunedIDThatOneRefereeNamesIsNotSavedAgain(t *testing.T) {
 	w.Partition(2)
 	w.wantNotSavedAgain(0, "motion 1", slot)
 }
+
+// Host 1's clock is ahead as terms 2 and 3 begin in one slot, so it takes them for older than its own start, and doubts its disk again. Host 3 answers late.
+func TestVoterThatDoubtsItsDiskAgainFindsNoLossInThatDoubt(t *testing.T) {
+	w := newWorld(t, layout(5, 4))
+	w.save()
+	w.Run(time.Minute)
+	unmute := w.muteHistory(3)
+	w.Hosts[1].ClockError = 4 * time.Hour
+	w.install(func(b *manifest.Body) { b.Authorities[0].WinPermille++ })
+	w.install(func(b *manifest.Body) { b.Authorities[0].Voters = []manifest.AgentID{0, 1, 2, 4} })
+	w.RunUntil(time.Minute, func() bool { return w.Hosts[1].Node.Rounds.Terms.Of(0).Certified().Last().Term == 3 })
+	w.Hosts[1].ClockError = 0
+	w.Run(10 * period)
+	unmute()
+	w.Run(time.Minute)
+	if why, _ := w.Hosts[1].Node.Rounds.History.Log(0).Hindrance("undated"); why != "" {
+		t.Errorf("it refuses an id, since %s", why)
+	}
+}
