@@ -131,6 +131,9 @@ func (a authority) robRestoredVoter(healthy []core.HostID) {
 	}
 	a.installAt(healthy)
 	a.Run(settleTime)
+	if !a.owesNewTerm(healthy) {
+		return
+	}
 	m := a.demandRound(healthy)
 	a.tell("host %d is restored, and shown a mark of term %d", victim.ID, old)
 	a.Partition(victim.ID)
