@@ -22,6 +22,26 @@ That word also got past relays that drop all larger packets, so their paths seem
 **Cost.** Without `Prompt`, `queued` comes up to 1.5 s later, or is skipped. A blackout now makes both hosts forget consumed messages more often, so a sender's `consumed` counts for a session that its host still knows,
 and a gap that rests on a skip has `may_repeat`. A model-made second reading had found that mark missing after two restores: `TestSkipOverForgottenMessagesMakesNoUnmarkedGap`.
 
+## What it gains
+
+`floor-messages`, 48 hosts on 32 cores of a machine that ran nothing else. The two builds took turns, and the bare prototype ran after each.
+
+| | Before | After |
+| --- | --- | --- |
+| CPU, ms a host a second | 64.1, 57.6, 50.2 | 40.3, 40.6, 45.3 |
+| over the prototype's, where the goal is 2 | 5.0, 4.8, 4.8 | 3.2, 3.5, 3.7 |
+| Written by the median host, kB/s in blocks | 1,029 to 1,039 | 88 to 90 |
+| by the kernel's count | 3,724 to 3,746 | 74 to 88 |
+| by the busiest host, in blocks | 1,805 to 1,823 | 814 to 819 |
+| p99 of a message, ms | 275, 288, 288 | 243, 202, 250 |
+
+The second build also has [the log's small pages](store.md#what-one-sync-costs). Without those, one run on 4 busy cores gave 45.4 against 30.0 ms, and the same blocks.
+They alone took an idle host from 15.2 to 3.5 kB/s by the kernel's count, where the goal is 2. Of its 2.9 kB/s in blocks, about 1.2 store the steady clock every 10 s, and the rest is the audit log.
+
+**What stands in the way.** In a profile of the hosts, the mailbox, the channel and the API now take about a quarter together, and the store under 1%.
+The rest is frames, signatures, links, Go's scheduler and the lab's emulation. So the goal would be missed even if messages themselves cost nothing.
+A tick's work on messages is still one piece, which a vote can find ahead of it.
+
 ## Size
 
 The package `mailbox` has about 5,590 lines, as in version 4. That is so only because parts have gone to packages of their own. With `rows`, `oldrows`, `lives`, `expiry`, `room` and `credit` it has about 6,750.

@@ -11,6 +11,9 @@ Found by running the mailbox's test of rings with four seeds, where CI uses two.
 In seed 3 only searches get through, and the mesh's budget gave the flow none for 5 s. We narrowed the random factor of that wait from between 0 and 2 to between 0.75 and 1.25.
 Over ten seeds the slowest message then took 3.9 s, from 5.1. That is one seed's gain, and sets no bound. The same factor spreads the first searches of 800 hosts, which we did not measure, so it was not kept.
 
+In version 5, 1 of 12 seeds fails, with 5.9 s, and the others take 1.5 to 3.9. We let a flow whose searches are answered make one after 2 s at the latest, however many others search.
+That seed then took 5.5 s, and the others as before, with up to a fifth more floods. It was not kept.
+
 ## After a pause
 
 **How it showed.** `messages-past-droppers` passed at f74d572, and later lost one owed message. It is an ordinary scenario again.
