@@ -6,7 +6,7 @@
 | --- | --- |
 | A step is an operator's shed, and its release an operator's restore | Rejected by reading. A release would close what the automatic shed wants open, and the restore after a sag would end a rotation's turn |
 | A second core for the steps, on the same breaker | Rejected by reading. There is one permit, and whichever came second would find the breaker open and never earn it |
-| Two kinds of task in one core. Each takes back only its own sheds, and the last to let go closes | Chosen. `switchgear/holds.go` has it, in 55 lines |
+| Two kinds of task in one core. Each takes back only its own sheds, and the last to let go closes | Chosen. `switchgear/holds.go` has it |
 
 A shed that ended before the permit was earned keeps nothing open. Otherwise a feeder that SCADA once closed would stay off after every later shed.
 
@@ -22,5 +22,6 @@ A shed that ended before the permit was earned keeps nothing open. Otherwise a f
 | --- | --- |
 | `TestRotationClosesOnlyWhatAShedOpenedAndShedsNoExemptFeeder`, first 300 stories | 7 failed on a rule of the older test, that no trip follows an operator's restore. Each was a step's trip, which only a release or a close by hand ends. The rule now says so |
 | The same, 2,000 stories from seed 250816845 | None fails: 8,077 trips and 2,813 closes by steps. 6 more closes have one of the manual's two excuses |
+| The same after [GW3](bugs/GW3-late-reading-earns-a-permit.md), 3,000 from seed 920343676 | None fails: 12,229 trips and 4,327 closes by steps. 9 more are excused |
 | The same without the permit, the sag, the other kind's shed, or either check of the table | Each fails within 100 stories |
 | `BenchmarkOrder`, 5 gateways of 50 breakers, with their hosts and RTUs on 3 cores; the worst of 3 orders | 238 ms from the tally to the last trip, and 29 MiB. With 2 breakers, 41 ms and 22 MiB |

@@ -31,6 +31,7 @@ It has two excuses, which it counts and bounds, and the manual states both.
 | Version 4's gateway, on its own file with a contact, 40 stories | 25 fail: 22 close a breaker that no shed opened, and 3 obey an agent that is no operator |
 | This one, 10,000 stories from seed 7949629 | none fails. 82,520 trips and 8,539 restores, and 30 more that were excused |
 | The same, once a permit needed a recent reading, from seed 54378199 | none fails |
+| The same with one excuse narrowed for [GW3](bugs/GW3-late-reading-earns-a-permit.md), 10,002 from seed 159381611 | none fails. 82,278 trips and 8,252 restores, and 28 more that were excused |
 | `qmesh-lab grid`, with sheds that last 1 s | the breakers close 0.1 s after the restore's tally, and 25 s after it before |
 | Each sync delayed by 3 s | the trip comes 0.8 s after the sag |
 
