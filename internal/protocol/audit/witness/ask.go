@@ -118,7 +118,7 @@ func (w *Witness) known(host core.HostID, c *Challenge) func(*block.Header) bool
 	if n := w.neighbours[host]; n != nil && c.Brief {
 		for _, height := range c.Heights {
 			for i := len(n.spans) - 1; i >= 0 && heads[height] == (keys.Hash{}); i-- {
-				heads[height], _, _ = n.spans[i].head(c.Incarnation, height)
+				heads[height], _ = n.spans[i].head(c.Incarnation, height)
 			}
 		}
 	}

@@ -26,21 +26,24 @@ func (s *Span) sound() bool {
 	return s.Header.Height > uint64(len(s.Skipped)) && block.Extend(s.Base, s.Skipped...) == s.Header.Prev
 }
 
-// head returns the chain's head at a place in the host's life, and the roots after it, if that lies within the span.
-func (s *Span) head(incarnation core.Incarnation, height uint64) (head keys.Hash, rest []keys.Hash, ok bool) {
+// head returns the chain's head at a place in the host's life, if that lies within the span.
+func (s *Span) head(incarnation core.Incarnation, height uint64) (head keys.Hash, ok bool) {
 	if height > s.Header.Height || height < s.first() || incarnation != s.Header.Incarnation {
-		return head, nil, false
+		return head, false
 	}
-	roots, steps := append(slices.Clip(s.Skipped), s.Header.Root), height-s.first()
-	return block.Extend(s.Base, roots[:steps]...), roots[steps:], true
+	if height == s.Header.Height {
+		return block.Extend(block.Extend(s.Base, s.Skipped...), s.Header.Root), true
+	}
+	return block.Extend(s.Base, s.Skipped[:height-s.first()]...), true
 }
 
 // fork returns a proof if a header of the same host lies within the span, on another chain. It checks no signature.
 func (s *Span) fork(h *block.Header) *core.Proof {
-	head, rest, ok := s.head(h.Incarnation, h.Height)
+	head, ok := s.head(h.Incarnation, h.Height)
 	if !ok || head == h.Head() {
 		return nil
 	}
+	rest := append(slices.Clip(s.Skipped), s.Header.Root)[h.Height-s.first():]
 	proof := block.ForkProof(h, &s.Header, head, rest)
 	return &proof
 }
