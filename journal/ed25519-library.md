@@ -29,6 +29,26 @@ a verification equation of our own in the place of a library's. Ed25519 does not
 
 What bounds that risk:
 
-- Only `format/keys/standard.go` imports it. Links use Go's own TLS.
+- Only `format/keys` imports it. Links use Go's own TLS.
 - A test has `crypto/ed25519` make and check the same signatures, byte for byte. So every stored signature would verify under a successor.
 - A test holds single and batch checks to the same verdict on odd signatures.
+
+## Tables for frequent keys
+
+**Problem.** Checks of frames and calls were 7 to 10% of a host at full size. Most come one or two at a time, under the keys of a few neighbours and openers.
+
+µs for each signature, on one core of a busy AMD EPYC, as the 5th percentile of 300 turns:
+
+| Signatures at once | 2 | 3 | 4 | 8 | 16 | 64 | 96 | 256 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| The library's check | 29.1 | 22.7 | 19.4 | 16.0 | 15.5 | 13.1 | 12.4 | 10.3 |
+| The library's fixed-base table for each key | 17.9 | 17.4 | 17.2 | 16.9 | 16.7 | | | |
+
+We guessed that reading 80 KiB of tables would undo the gain on a host that wakes up cold. It does not: after 64 MiB of other memory, a check took 27 µs against 42.
+
+So fewer than 8 signatures go by table. A key earns one with 1% of those checks, and at most 40 keys have one, which is 1.6 MiB. A hub's checks are mostly of frames, so the busiest hosts need few.
+
+**One rule still.** The table's equation is ours, but it can only accept. It is RFC 8032's without the cofactor, for a key of prime order and canonical encodings, which implies the library's.
+Whatever it does not accept goes to the library. A forged signature under a frequent key therefore costs both checks. `TestATableChangesNoVerdict` tries each point of small order in the key and in the nonce, and each flipped bit.
+
+**Large batches stay as they were.** We guessed that cutting them below 94, where the library stops using its decoded keys, would gain. Its other method is faster there.

@@ -25,6 +25,27 @@ So each signature now splits its key into two factors, each uniform over the fie
 A program on the same core that reads *both* factors from one trace would have the key. Constant time would stop that too, so a host should not share its machine with untrusted programs.
 We did not measure timing leaks. The test against blst shows that keys and signatures are unchanged.
 
+## A cheaper share, still in constant time
+
+**Problem.** With constant time back, shares were 9.3% of a calm host at full size, and a third of that was the hash. A digest is public, so its hash needs no constant time.
+
+µs for a share of a new digest, on one core of a busy AMD EPYC. The options took 300 turns, and the figures are the 5th and the 33rd percentile.
+
+| Option | Best | Usual | Verdict |
+| --- | --: | --: | --- |
+| circl hashes, and the point is copied to gnark-crypto for the checks | 332 | 488 | as it was |
+| gnark-crypto hashes, and circl imports the point with `SetBytes` | 363 | 520 | It checks the subgroup, in which a hash lies by construction |
+| **gnark-crypto hashes, and the coordinates are put into circl's point** | 265 | 384 | Chosen |
+| circl 1.7.0 | | | Its code for this curve is that of 1.6.5 |
+| gnark-crypto 0.22 and 0.23 | | | Neither promises constant time. 0.23 spares the hash one isogeny, and needs Go 1.27 |
+| blst, in builds with cgo | | | Releases have no cgo and the lab has, so only the lab would get faster |
+| Half the doublings, by the curve's endomorphism | | | A third fewer field operations by count, but a ladder of our own |
+
+circl's fields are private, so the chosen way takes one `unsafe` conversion. A test holds our layout against circl's, another compares the point with circl's own hash, and the test against blst compares the shares.
+The point is checked to be on the curve before the key meets it.
+
+**What is left.** The hash takes 78 µs. The multiplication and its last inversion take 187 in portable Go. The inversion must stay in constant time too, since a product's projective form tells of its factor.
+
 ## Keys that cancel
 
 **Problem.** Two hosts enrol k and −k, with true proofs of possession. When they alone make a choice, its true sum is the group's zero, which we
