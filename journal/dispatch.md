@@ -48,3 +48,11 @@ An approval is a second step from another host. An agent has no key, so two disp
 ## Measured
 
 The goal for 1,000 breakers was 0.5 s from the tally to the last trip. The worst of three orders took 0.60, 0.45 and 0.52 s in three runs, with 202 processes and all RTUs on 32 cores and one disk.
+
+| Test | Result |
+| --- | --- |
+| The desk alone, with model gateways: 1,000 drawn stories from seed 70000 | none fails |
+| Real hosts, desks, gateways and DNP3 on a fake clock: 45 stories from seed 100 | one fails, with the refused restore above |
+| The same with a crew that reopens shed feeders, 60 from seed 5000 | two fail: a crew opened a stuck breaker within 2 s of its trip, which no contact can tell from the trip. That is now its one excuse |
+| 30 from seed 9000 | none fails or is excused. 1,025 trips and 967 closes; 14 feeders are left to a person, each stuck or behind a restarted gateway |
+| A gateway that needs no permit | passed 9 stories before that crew was added, and fails 2 of 3 since |
