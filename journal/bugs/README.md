@@ -29,6 +29,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [YF1](YF1-follower-waits-for-the-oldest-slot.md) | A follower on a host that is no voter got no outcome while nobody could say where the history begins | fixed |
 | [YF2](YF2-gap-of-a-stranded-round-names-saved-tallies.md) | A stranded round's `data_loss` gave a false reason, and its cursor skipped tallies that the archivers held | fixed |
 | [YF3](YF3-follower-is-denied-what-archivers-hold.md) | A follower got `data_loss` for tallies that both archivers held | fixed |
+| [YF4](YF4-clock-ahead-hides-outcomes-from-a-follower.md) | A clock that was ahead for a moment hid outcomes from a follower on a host that is no voter | fixed |
 | [FH17](FH17-long-period-repeats-events.md) | With a period over a minute, each poll repeated the motion and its failure | fixed |
 | [FH18](FH18-prune-under-fast-clocks.md) | Under fast clocks, prune deletes a tally in force and forgets its id | fixed |
 | [FH19](FH19-wrong-clock-shortens-cursors-and-lists.md) | Under one wrong clock, a new cursor missed rounds, and `decisions` left rounds out | fixed |

@@ -56,6 +56,8 @@ type fetched struct {
 	glancing    bool
 	// oldest is a slot before which there is nothing to read, or 0 if the voters have not said.
 	oldest uint64
+	// askedAt is when they were asked. They could not speak of the slots that were then still to come.
+	askedAt time.Duration
 	// oldestUnknown is set from when they could not say until the present has been read.
 	oldestUnknown bool
 }
@@ -84,6 +86,9 @@ func (f *fetcher) has(id manifest.AuthorityID, slot uint64) bool {
 // skipEmpty returns the first slot from a given one on that may have an outcome to read.
 func (f *fetcher) skipEmpty(id manifest.AuthorityID, slot uint64) uint64 {
 	a, log := f.of(id), f.rounds.History.Log(id)
+	if askedIn := f.env.Manifest().Authorities[id].SlotAt(f.env.Wall().Add(a.askedAt - f.env.Now())); a.oldest+fetchSlots/2 > askedIn { // The clock was ahead.
+		a.oldest = 0
+	}
 	for {
 		next := log.SkipArchived(slot)
 		if next >= log.ArchivedBelow() {
@@ -158,6 +163,7 @@ func (f *fetcher) read() {
 	case a.from >= end:
 		f.env.After(0, func() { f.finish(true) })
 	case a.oldest == 0 && !a.oldestUnknown && end-a.from > farBehind:
+		a.askedAt = f.env.Now()
 		err = f.rounds.History.Extent(id, func(e history.Extent) {
 			a.oldest = min(e.Oldest, end-fetchSlots)
 			a.oldestUnknown = a.oldest == 0

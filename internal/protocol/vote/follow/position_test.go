@@ -327,3 +327,18 @@ func TestCursorOfAnotherNetworkIsRefused(t *testing.T) {
 		t.Errorf("the host says %v", err)
 	}
 }
+
+// The host asks where the history begins while its clock is ahead, and there is none yet.
+func TestClockThatWasAheadBeforeTheFirstRoundHidesNoOutcome(t *testing.T) {
+	r := newRoamer(t, nil)
+	r.want("b")
+	r.Host("e").ClockError = 4 * time.Hour
+	if err := r.poll("e"); err != nil {
+		t.Fatal(err)
+	}
+	r.Run(time.Second)
+	r.Host("e").ClockError = 0
+	r.save(0, "first")
+	r.Run(2 * time.Minute)
+	r.want("e", "first")
+}
