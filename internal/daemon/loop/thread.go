@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
 )
 
 const (
@@ -55,11 +57,7 @@ type usage struct {
 	busy   bool
 }
 
-func processTime() time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // Every process has this clock.
-	return time.Duration(t.Nano())
-}
+func processTime() time.Duration { return socket.ReadClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
 
 func (u *usage) follow(now time.Duration) {
 	if now-u.readAt < busyWindow {

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
 	"syscall"
 	"time"
 
@@ -62,18 +61,24 @@ func (a Alarm) Wait(left func() time.Duration) error {
 // Ring implements loop.Alarm.
 func (a Alarm) Ring(d time.Duration) { a.Alarm.Ring(True(min(d, time.Hour))) }
 
-var spareAlarms sync.Pool
+// spareAlarms is no sync.Pool, which would drop them at each collection.
+var spareAlarms = make(chan Alarm, 16)
 
-// Sleep is time.Sleep, at the cost of one wake-up. In slow time Go's own timers ring early, and are set again, many times over.
+// Sleep is time.Sleep, at the cost of one wake-up. Go's own timers wake the monitor thread too, and in slow time they ring early, many times over.
 func Sleep(d time.Duration) {
 	until := time.Now().Add(d)
-	if Factor() > 1 && d > 0 {
-		alarm, ok := spareAlarms.Get().(*socket.Alarm)
-		if !ok {
-			alarm, _ = socket.NewAlarm() // Without one, Go's timer is still right.
-		}
-		if alarm != nil && (Alarm{alarm}).Wait(func() time.Duration { return time.Until(until) }) == nil {
-			spareAlarms.Put(alarm)
+	var alarm Alarm
+	var err error
+	select {
+	case alarm = <-spareAlarms:
+	default:
+		alarm, err = NewAlarm() // Without one, Go's timer is still right.
+	}
+	if err == nil && alarm.Wait(func() time.Duration { return time.Until(until) }) == nil {
+		select {
+		case spareAlarms <- alarm:
+		default:
+			_ = alarm.Close() // Nothing was written.
 		}
 	}
 	time.Sleep(time.Until(until))

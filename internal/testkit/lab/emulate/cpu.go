@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/dilation"
 )
 
@@ -47,9 +48,7 @@ func (c *CPU) Takes(used time.Duration) time.Duration {
 
 func readClock(id int32) time.Duration {
 	countOverhead(overhead.reading)
-	var now unix.Timespec
-	_ = unix.ClockGettime(id, &now) // It fails only for a thread that has ended.
-	return time.Duration(now.Nano())
+	return socket.ReadClock(id)
 }
 
 // Pay waits for all work outside jobs since the last call.
