@@ -21,7 +21,8 @@ const (
 	// maxBatch bounds the signatures that are checked at once, and so what one forgery can spoil.
 	maxBatch = 128
 	// A largeBatch is checked beside the loop, where a busy junction has a thread for it. A smaller one is not worth the wake-ups.
-	largeBatch = 48
+	// An overloadedBatch is, on a host whose loop is late.
+	largeBatch, overloadedBatch = 48, 6
 	// allowanceDepth is how much of an origin's allowance may come at once.
 	allowanceDepth = 2 * time.Second
 	// forgeryCost is how long an inlet's bundles are ignored after a forgery, and forgeryDepth how much of that is let off.
@@ -200,7 +201,7 @@ func (f *Flooder) check(due []*bundle, repeats int) {
 		}
 		batch, suite := f.screen(due[:size]), f.env.Manifest().Suite
 		due = due[size:]
-		if len(batch) < largeBatch {
+		if len(batch) < largeBatch && (len(batch) < overloadedBatch || f.env.Overload() == 0) {
 			f.judge(batch, suite.VerifyBatch(f.checks))
 			continue
 		}

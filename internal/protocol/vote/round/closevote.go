@@ -108,9 +108,8 @@ func (o *opening) keepWaiting() {
 	if w.over {
 		until = o.firstHalfIn()
 		o.ballots.Call.Brace(ambushed)
-		o.tryToClose()
 	}
-	if age < until {
+	if o.tryToClose(); age < until {
 		o.env.After(min(lull/2, until-age), o.keepWaiting)
 	}
 }
