@@ -15,11 +15,11 @@ import (
 type signerFlags struct {
 	keyFile, hashTo, signature string
 	agent                      bool
-	load                       func(path string) (keys.Secret, error)
+	passphrase                 *passphraseSource
 }
 
 func addSignerFlags(command *cobra.Command) *signerFlags {
-	s, flags := &signerFlags{load: passphraseFlag(command).load}, command.Flags()
+	s, flags := &signerFlags{passphrase: passphraseFlag(command)}, command.Flags()
 	flags.StringVar(&s.keyFile, "key", "", "the operator's key file; with --ssh-agent, --hash-to or --signature, the file of its public half")
 	flags.BoolVar(&s.agent, "ssh-agent", false, "have the ssh-agent at $SSH_AUTH_SOCK sign")
 	flags.StringVar(&s.hashTo, "hash-to", "", "write the 32 bytes that a token must sign to this new `file`, and count them as signed")
@@ -32,7 +32,7 @@ func addSignerFlags(command *cobra.Command) *signerFlags {
 // open returns the operator's key, and the function that gets its signature.
 func (s *signerFlags) open() (key keys.Public, sign func(keys.Hash) ([]byte, error), err error) {
 	if !s.agent && s.hashTo == "" && s.signature == "" {
-		secret, err := s.load(s.keyFile)
+		secret, err := s.passphrase.load(s.keyFile)
 		signer := keys.Standard.NewSigner(secret.Signing)
 		return signer.Public(), enrol.SigningWith(signer), err
 	}
