@@ -89,6 +89,7 @@ type Config struct {
 	Stray func(*verify.Outcome)
 	// Saved, if set, has the state file written in the background, and is given the result of each write. Nothing then waits for the disk, or fails with it.
 	// So a crash may lose the record of any order, which then comes again as interrupted. It is for a program that goes by its equipment's position.
+	// Open then refuses only a file that is in use, and takes any other that it cannot use for Lost.
 	Saved func(error)
 	// CaughtUp, if set, is called once: when the orders found at the start have been handed over, or after 2 s if the host is down.
 	CaughtUp func()

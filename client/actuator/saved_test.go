@@ -1,6 +1,7 @@
 package actuator_test
 
 import (
+	"errors"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/client/actuator"
+	"github.com/quarantine-mesh/qmesh/internal/durable/durabletest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -38,4 +41,45 @@ func TestOrdersComeThoughAStateThatIsSavedInTheBackgroundCannotBe(t *testing.T) 
 		}
 		tooltest.Must(os.Stat(s.state))
 	})
+}
+
+func TestOrdersComeThoughAStateThatIsSavedInTheBackgroundCannotBeUsed(t *testing.T) {
+	h := loadHistory(t)
+	durabletest.EachHarm(t, func(t *testing.T, harm durabletest.Harm) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScript(t, h.first, h.now)
+			config := s.config()
+			tooltest.Must(0, tooltest.Must(actuator.Open(config)).Close())
+			wantAside := harm(t, s.state)
+			if _, err := actuator.Open(config); err == nil {
+				t.Fatal("a program that relies on its record is given a new one")
+			}
+			config.Saved, s.listed = func(error) {}, []*client.Result{h.last}
+			r := run(t, config)
+			select {
+			case <-r.orders:
+				r.answer <- nil
+			case <-time.After(time.Minute):
+				t.Fatal("no order came")
+			}
+			synctest.Wait()
+			wantAside()
+		})
+	})
+}
+
+func TestStateOfAnotherAuthorityIsLostToAProgramThatSavesInTheBackground(t *testing.T) {
+	h := loadHistory(t)
+	config := newScript(t, h.first, h.now).config()
+	config.Saved = func(error) {}
+	for _, start := range []struct {
+		authority string
+		lost      error
+	}{{"south", nil}, {"main", actuator.ErrForeign}, {"main", nil}} {
+		config.Authority = start.authority
+		a := tooltest.Must(actuator.Open(config))
+		if tooltest.Must(0, a.Close()); !errors.Is(a.Lost(), start.lost) {
+			t.Errorf("got %v, want %v", a.Lost(), start.lost)
+		}
+	}
 }

@@ -1,14 +1,11 @@
 package actuator
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -25,8 +22,7 @@ import (
 )
 
 const (
-	// header is the first line of a state file, with the SHA-256 of the rest, which is JSON.
-	header = "qmesh actuator state 1 %x"
+	format durable.Format = "qmesh actuator state 1"
 	// keptWhole is how many expired orders are remembered one by one. As many ranges stand for all before them.
 	keptWhole = 128
 )
@@ -35,7 +31,7 @@ const (
 var (
 	ErrInUse   = errors.New("another actuator is using it")
 	ErrForeign = errors.New("it belongs to another network or authority")
-	ErrDamaged = errors.New("it is damaged, or is no state file of this release")
+	ErrDamaged = durable.ErrDamaged
 )
 
 // state is an actuator's place. All but its backlog has been verified, so no host can spoil it.
@@ -58,9 +54,10 @@ type state struct {
 	// Orders is sorted by slot.
 	Orders []*record `json:"orders"`
 
-	path string
+	file durable.File
 	lock *flock.Flock
-	// drafts counts the copies that have been taken for the file. writing guards written, the number of the one that it holds.
+	lost error
+	// drafts counts the copies that have been taken for the file. writing guards it, and written, the number of the one that it holds.
 	drafts, written uint64
 	writing         sync.Mutex
 	// saved, if set, is told of each write, which then runs in background. owed is the newest that has not begun, or nil.
@@ -107,43 +104,66 @@ func openState(path, network, authority string, saved func(error)) (*state, erro
 	if err != nil {
 		target = path
 	}
-	s := &state{Network: identity.String(), Authority: authority, path: target, lock: flock.New(target + ".lock"), saved: saved}
-	locked, err := s.lock.TryLock()
-	if locked {
-		err = s.load()
+	s := &state{Network: identity.String(), Authority: authority, file: durable.File{Path: target}, lock: flock.New(target + ".lock"), saved: saved}
+	// One that saves in the background goes on without a lock that its disk cannot give, and writes nothing until it has that.
+	err = s.takeLock()
+	if outlasts := saved != nil && !errors.Is(err, ErrInUse); err == nil || outlasts {
+		if err = s.load(); err != nil && outlasts {
+			s = &state{
+				Network: identity.String(), Authority: authority, file: durable.File{Path: target, Unusable: true}, lock: s.lock, saved: saved,
+				lost: fmt.Errorf("state file %s: %w", path, err),
+			}
+			err = s.begin()
+		}
 	}
-	if err != nil || !locked {
-		return nil, errors.Join(fmt.Errorf("state file %s: %w", path, cmp.Or(err, ErrInUse)), s.lock.Unlock())
+	if errors.Is(err, ErrDamaged) {
+		err = fmt.Errorf("%w. Check the equipment and remove the file: the orders still in force will then come again, marked as interrupted", err)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("state file %s: %w", path, err), s.lock.Unlock())
 	}
 	return s, nil
 }
 
-func (s *state) load() error {
-	data, err := os.ReadFile(s.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		s.LacksEarlier = true
-		return s.save()
-	} else if err != nil {
-		return err
-	}
-	network, authority := s.Network, s.Authority
-	first, body, _ := bytes.Cut(data, []byte("\n"))
-	sound := string(first) == fmt.Sprintf(header, sha256.Sum256(body)) && json.Unmarshal(body, s) == nil
-	if !sound {
-		return fmt.Errorf("%w. Check the equipment and remove the file: the orders still in force will then come again, marked as interrupted", ErrDamaged)
-	}
-	if s.Network != network || s.Authority != authority {
-		return fmt.Errorf("%w: authority %q of network %s", ErrForeign, s.Authority, s.Network)
+// takeLock does nothing if the lock is held already.
+func (s *state) takeLock() error {
+	if locked, err := s.lock.TryLock(); !locked {
+		return cmp.Or(err, ErrInUse)
 	}
 	return nil
 }
+
+// begin makes a new file.
+func (s *state) begin() error {
+	s.LacksEarlier = true
+	return s.save()
+}
+
+func (s *state) load() error {
+	network, authority := s.Network, s.Authority
+	err := format.Read(s.file.Path, s)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.begin()
+	}
+	if err == nil && (s.Network != network || s.Authority != authority) {
+		return fmt.Errorf("%w: authority %q of network %s", ErrForeign, s.Authority, s.Network)
+	}
+	return err
+}
+
+// Lost returns why Open has not used the state file that it found, or nil. That happens only with Config.Saved.
+// The file is kept, with ".aside-" and a date added to its name.
+func (a *Actuator) Lost() error { return a.state.lost }
+
+// Locked reports whether the state file is this actuator's alone. Only with Config.Saved can it be open without that, on a disk that fails.
+func (a *Actuator) Locked() bool { return a.state.takeLock() == nil }
 
 // save returns nil only once the state would survive a power cut.
 func (s *state) save() error { return s.draft()() }
 
 // draft copies the state, and returns what saves that copy. Only the copying needs the actuator's lock, so a slow disk holds up no reading.
 func (s *state) draft() (save func() error) {
-	body, err := json.Marshal(s)
+	data, err := format.Seal(s)
 	s.drafts++
 	number := s.drafts
 	save = func() error {
@@ -152,7 +172,10 @@ func (s *state) draft() (save func() error) {
 		if err != nil || s.written > number {
 			return err
 		}
-		if err := durable.Replace(s.path, fmt.Appendf(nil, header+"\n%s", sha256.Sum256(body), body)); err != nil {
+		if err := s.takeLock(); err != nil {
+			return err
+		}
+		if err := s.file.Replace(data); err != nil {
 			return err
 		}
 		s.written = number

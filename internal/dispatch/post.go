@@ -110,9 +110,7 @@ func (p *post) follow(ctx context.Context) error {
 		Subject: func(o *verify.Outcome) (string, bool) { return "step", o.Winner == step.Switch && step.Is(o.Body) },
 		Seen:    p.saved, CaughtUp: p.catchUp, Missed: func(actuator.Order) {}, Saved: func(error) {}, Log: p.Log, Now: p.Now,
 	})
-	if errors.Is(err, actuator.ErrDamaged) { // It holds nothing that the tallies cannot give again.
-		return errors.Join(err, os.Remove(state))
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	p.orders.Store(orders)

@@ -197,12 +197,16 @@ func (s *site) start() {
 		return do()
 	}
 	g.disk.replace = func(data []byte) error {
+		if g.disk.file.Unusable {
+			return write(func() error { return g.disk.file.Replace(data) })
+		}
 		return write(func() error { return os.WriteFile(g.mesh.statePath(), data, 0o600) })
 	}
 	g.disk.probe = func() error { return write(func() error { return nil }) }
 	s.g, g.machine, g.sources = g, s, []source{s, southern{s}}
 	g.wall = func() time.Time { return time.Now().Add(time.Duration(s.ownOff.Load())) }
-	tooltest.Must(0, errors.Join(g.start(), g.excludeOthers()))
+	g.start()
+	tooltest.Must(0, g.excludeOthers())
 	g.noteAgent(map[bool]string{false: "site", true: "remote"}[g.mesh.Standby && s.table.Load() != nil])
 	var tasks sync.WaitGroup
 	s.stop = func() {

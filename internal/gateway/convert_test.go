@@ -163,13 +163,3 @@ func TestEditedNameKeepsAHoldAndEditedWiringEndsAPermit(t *testing.T) {
 		})
 	}
 }
-
-func TestStateOfALaterReleaseIsRefused(t *testing.T) {
-	onBench(t, declared, func(b *bench) {
-		b.stop()
-		tooltest.Must(0, os.WriteFile(b.stateFile(), []byte(`{"format": 6}`), 0o600))
-		if err := b.g.loadState(); err == nil || !strings.Contains(err.Error(), "later release") {
-			t.Errorf("got %v", err)
-		}
-	})
-}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -24,6 +25,10 @@ var errSlowDisk = errors.New("a write has not ended for " + slowSave.String())
 
 // disk writes the state in the background, so that only a close waits for it.
 type disk struct {
+	file   durable.File
+	folder string
+	// owned reports whether no other gateway can be using the folder.
+	owned func() bool
 	// replace and probe are the file system.
 	replace func(data []byte) error
 	probe   func() error
@@ -39,15 +44,28 @@ type disk struct {
 }
 
 func newDisk(path string) *disk {
-	return &disk{
-		wake: make(chan struct{}, 1), failures: map[string]error{},
-		replace: func(data []byte) error { return durable.Replace(path, data) },
-		// It is gone before the system would write it out, so it wears no flash.
-		probe: func() error {
-			path := filepath.Join(filepath.Dir(path), "probe")
-			return cmp.Or(os.WriteFile(path, make([]byte, probeBytes), 0o600), os.Remove(path))
-		},
+	d := &disk{file: durable.File{Path: path}, folder: filepath.Dir(path), wake: make(chan struct{}, 1), failures: map[string]error{}}
+	d.replace, d.probe = d.write, d.try
+	return d
+}
+
+func (d *disk) makeFolder() error { return os.MkdirAll(d.folder, 0o700) }
+
+func (d *disk) write(data []byte) error {
+	if !d.owned() {
+		return fmt.Errorf("the lock in %s cannot be taken", d.folder)
 	}
+	return d.file.Replace(data)
+}
+
+// try returns what is wrong with the folder. Its file is gone before the system would write it out, so it wears no flash.
+func (d *disk) try() error {
+	path := filepath.Join(d.folder, "probe")
+	err := cmp.Or(d.makeFolder(), os.WriteFile(path, make([]byte, probeBytes), 0o600), os.Remove(path))
+	if aside := durable.Aside(d.folder); err == nil && len(aside) > 0 {
+		return fmt.Errorf("%q could not be used, so no restore closes what was open then. Look at the breakers, and move that out of %s", aside, d.folder)
+	}
+	return err
 }
 
 // ask has the state saved soon.
@@ -81,7 +99,7 @@ func (d *disk) holds(changed time.Time) bool {
 	return !changed.After(d.stored)
 }
 
-// trouble returns why a close could not be recorded now.
+// trouble returns why a close could not be recorded now, or that a state has been set aside.
 func (d *disk) trouble() (err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -3,7 +3,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -208,9 +207,8 @@ func (g *Gateway) Summary() string {
 // Run returns nil when ctx ends. It outlasts the failures of devices, of its disk and of its host.
 func (g *Gateway) Run(ctx context.Context) error {
 	defer g.conn.Close()
-	if err := cmp.Or(os.MkdirAll(g.mesh.State, 0o700), g.start()); err != nil {
-		return err
-	}
+	g.complain(ctx, "the state's folder cannot be made", g.disk.makeFolder())
+	g.start()
 	var earlier func([]*verify.Outcome)
 	if g.hasLevels() {
 		earlier = g.recall
@@ -230,8 +228,12 @@ func (g *Gateway) Run(ctx context.Context) error {
 			return err
 		}
 		defer func() { _ = orders.Close() }() // The lock ends with the process anyway.
+		if lost := orders.Lost(); lost != nil {
+			g.endPermits(lost)
+		}
 		actuators, g.sources = append(actuators, orders), append(g.sources, orders)
 	}
+	g.disk.owned = actuators[0].Locked
 	g.unread.Store(int32(len(actuators)))
 	defer g.machine.release()
 	if err := g.excludeOthers(); err != nil {

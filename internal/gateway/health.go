@@ -128,7 +128,7 @@ func (g *Gateway) reached(ctx context.Context, err error) bool {
 func (g *Gateway) diskFails(ctx context.Context) bool {
 	err := g.disk.trouble()
 	if !g.diskLost {
-		g.complain(ctx, "the state cannot be saved, so the gateway trips and does not close", err)
+		g.complain(ctx, "the state needs attention. The gateway still trips, and closes only what it can record", err)
 	}
 	g.diskLost = err != nil
 	return g.diskLost

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -25,31 +26,47 @@ func runOn(t *testing.T, mesh *hosttest.Mesh, agent string, full bool) *bench {
 	b.site = &site{bench: b, booted: time.Now(), path: folderWith(t, strings.Replace(stationTables, meshTable, head, 1)+declared)}
 	_, credential := mesh.Dial(agent)
 	tooltest.Must(0, os.WriteFile(filepath.Join(filepath.Dir(b.path), "agent.credential"), []byte(credential), 0o600))
-	b.g = tooltest.Must(loadWith(b.path, slog.New(slog.NewTextHandler(b, nil)), b.protocols()))
-	b.g.machine = b.site
 	for _, file := range []string{stateFile, "orders.state"} {
 		if full { // Each write begins with such a file.
-			tooltest.Must(0, os.MkdirAll(filepath.Join(b.g.mesh.State, file+".new"), 0o700))
+			tooltest.Must(0, os.MkdirAll(filepath.Join(filepath.Dir(b.stateFile()), file+".new"), 0o700))
 		}
 	}
+	b.runWhole()
+	t.Cleanup(func() { b.stop() })
+	return b
+}
+
+// runWhole starts the gateway as its program does.
+func (b *bench) runWhole() {
+	g := tooltest.Must(loadWith(b.path, slog.New(slog.NewTextHandler(b, nil)), b.protocols()))
+	b.g, g.machine = g, b.site
+	ctx, cancel := context.WithCancel(b.t.Context())
 	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
 	running.Go(func() {
-		if err := b.g.Run(t.Context()); err != nil {
-			t.Errorf("the gateway of %s ended: %v", agent, err)
+		if err := g.Run(ctx); err != nil {
+			b.t.Errorf("a gateway ended: %v", err)
 		}
 	})
-	return b
+	b.stop = func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// fourHosts have a gateway's agent each, of the same name. The first has a dispatcher too.
+func fourHosts(t *testing.T) *hosttest.Mesh {
+	body := sim.Layout("a-b b-c c-d d-a a-c")
+	main := &body.Authorities[0]
+	main.Proposers, body.Agents = append(main.Proposers, manifest.AgentID(len(body.Agents))), append(body.Agents, manifest.Agent{Name: "dispatcher"})
+	mesh := hosttest.Start(t, body)
+	mesh.AwaitReady("a", "b", "c", "d")
+	return mesh
 }
 
 func TestMeshShedsAndRestoresAndOnlyAnOrderByHandClosesWhatACrewOpened(t *testing.T) {
 	tooltest.Slow(t)
 	hosttest.Test(t, func(t *testing.T) {
-		body := sim.Layout("a-b b-c c-d d-a a-c")
-		main := &body.Authorities[0]
-		main.Proposers, body.Agents = append(main.Proposers, manifest.AgentID(len(body.Agents))), append(body.Agents, manifest.Agent{Name: "dispatcher"})
-		mesh := hosttest.Start(t, body)
-		mesh.AwaitReady("a", "b", "c", "d")
+		mesh := fourHosts(t)
 		plain, full, crew, other := runOn(t, mesh, "a", false), runOn(t, mesh, "b", true), runOn(t, mesh, "c", false), runOn(t, mesh, "d", false)
 		all := func(hertz float64) {
 			for _, b := range []*bench{plain, full, crew, other} {

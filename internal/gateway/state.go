@@ -1,30 +1,26 @@
 package gateway
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/durable"
 	"github.com/quarantine-mesh/qmesh/internal/force"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 )
 
 const (
-	stateFile = "switching.json"
-	// stateFormat is the number of the file's layout. The earlier ones are in events.json.
-	stateFormat = 5
+	stateFile = "switching.state"
+	// stateFormat is the file's layout. The earlier ones are in events.json.
+	stateFormat durable.Format = "qmesh gateway state 5"
 )
-
-var errLaterState = errors.New("it is of a later release")
 
 // state is what the gateway remembers across restarts. If it is lost or old, no breaker has a permit, and orders in force are tripped again.
 type state struct {
-	Format int `json:"format"`
 	// Agent is the gateway's name, as its host first gave it for Caller.
 	Agent  string `json:"agent,omitempty"`
 	Caller string `json:"caller,omitempty"`
@@ -88,21 +84,17 @@ func (g *Gateway) snapshot(stopping bool) ([]byte, error) {
 		}
 		s.Outputs = append(s.Outputs, kept)
 	}
-	return json.Marshal(s)
+	return stateFormat.Seal(s)
 }
 
 // loadState takes up what the last process left. A file that cannot be read counts as lost, so that it stops no shed.
-func (g *Gateway) loadState() error {
-	path := g.mesh.statePath()
+func (g *Gateway) loadState() {
 	var s state
-	data, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(data, &s)
-	} else if errors.Is(err, fs.ErrNotExist) {
+	err := stateFormat.Read(g.disk.file.Path, &s)
+	carried := errors.Is(err, fs.ErrNotExist)
+	if g.disk.file.Unusable = err != nil && !carried; carried {
 		s, err = g.carryOver()
-	}
-	if s.Format > stateFormat {
-		return fmt.Errorf("%s: %w", path, errLaterState)
+		g.disk.note(oldStateFile, err)
 	}
 	if err != nil {
 		s = state{}
@@ -111,8 +103,8 @@ func (g *Gateway) loadState() error {
 	lastStamp, stamp := g.renewStamp()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.state = state{Format: stateFormat, Caller: g.caller, Boot: g.machine.boot(), Stamp: stamp}
-	isLast := stamp != "" && s.Stamp == lastStamp && (s.Boot == g.state.Boot || s.Format < stateFormat)
+	g.state = state{Caller: g.caller, Boot: g.machine.boot(), Stamp: stamp}
+	isLast := stamp != "" && s.Stamp == lastStamp && (s.Boot == g.state.Boot || carried)
 	if s.Caller == g.caller {
 		g.state.Agent = s.Agent
 	}
@@ -138,7 +130,16 @@ func (g *Gateway) loadState() error {
 	for _, q := range g.questions {
 		g.resumeWatch(q)
 	}
-	return nil
+}
+
+// endPermits follows the loss of an authority's record of orders, without which one that has ended a permit may stay unknown.
+func (g *Gateway) endPermits(lost error) {
+	g.log.Error("the record of orders cannot be used, so no breaker has a permit", "error", lost)
+	g.locked(func() {
+		for _, o := range g.outputs {
+			o.Permit = nil
+		}
+	})
 }
 
 func (o *output) resume(kept stored, sameBoot bool) {
@@ -163,8 +164,8 @@ func (g *Gateway) noteAgent(name string) {
 }
 
 // start sets the moment from which the gateway answers for its outputs.
-func (g *Gateway) start() error {
+func (g *Gateway) start() {
 	g.started = time.Now()
 	g.clock = force.NewClock(g.wall, g.hostTime)
-	return g.loadState()
+	g.loadState()
 }

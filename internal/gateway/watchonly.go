@@ -9,7 +9,7 @@ import (
 )
 
 // watchFile is the state of a gateway that only watches. Its permits must never pass for true ones.
-const watchFile = "watching.json"
+const watchFile = "watching.state"
 
 // pretence is where an output would stand, had the last command of a gateway that only watches been sent.
 type pretence struct {
