@@ -151,7 +151,7 @@ func (t *tables) feeder(r *row) manifest.Feeder {
 	return f
 }
 
-// gateways defaults to the agent that has the substation's name, or else the only one on the host of that name.
+// gateways defaults to the agent that has the substation's name, or else the only one on the host of that name, in capitals or not.
 func (t *tables) gateways(r *row) (agents []manifest.AgentID) {
 	for _, name := range r.list("gateway") {
 		agents = append(agents, manifest.AgentID(t.agents.find(r, name)))
@@ -159,16 +159,20 @@ func (t *tables) gateways(r *row) (agents []manifest.AgentID) {
 	if agents != nil {
 		return agents
 	}
-	if at, known := t.agents.lookUp(r.text("substation")); known {
+	substation := r.text("substation")
+	if at, known := t.agents.lookUp(substation); known {
 		return []manifest.AgentID{manifest.AgentID(at)}
 	}
 	for id, agent := range t.body.Agents {
-		if t.body.Hosts[agent.Host].Name == r.text("substation") {
+		if strings.EqualFold(agent.Name, substation) {
+			return []manifest.AgentID{manifest.AgentID(id)}
+		}
+		if strings.EqualFold(t.body.Hosts[agent.Host].Name, substation) {
 			agents = append(agents, manifest.AgentID(id))
 		}
 	}
 	if len(agents) != 1 {
-		r.fail(`name the feeder's agent in the column "gateway": no agent is called %q, and no host of that name has just one`, r.text("substation"))
+		r.fail(`name the feeder's agent in the column "gateway": no agent is called %q, and no host of that name has just one`, substation)
 	}
 	return agents
 }

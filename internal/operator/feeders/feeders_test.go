@@ -60,6 +60,14 @@ func TestExampleSheetsGiveTheirTable(t *testing.T) {
 	}
 }
 
+func TestSubstationInCapitalsFindsItsAgentOrItsHost(t *testing.T) {
+	body := network()
+	tooltest.Must(lay(t, body, ",mill,", ",Mill,", ",ferry,", ",FERRY,"))
+	if mill, ferry := body.Feeders[0].Gateways, body.Feeders[4].Gateways; !reflect.DeepEqual([][]manifest.AgentID{mill, ferry}, [][]manifest.AgentID{{0}, {1}}) {
+		t.Errorf("their gateways are %v and %v", mill, ferry)
+	}
+}
+
 func TestMistakesInASheetAreNamed(t *testing.T) {
 	for want, edits := range map[string][]string{
 		`no column is headed "exempt"`:                   {"Exempt", "Essential"},
