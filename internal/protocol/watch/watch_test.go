@@ -528,3 +528,21 @@ func TestFormerVoterGoesOnSeeingTheRoundsOfAnAuthorityThatHasMoved(t *testing.T)
 		t.Errorf("its last round is %+v, and not that of slot %d", last, newest.Slot.Number)
 	}
 }
+
+func TestReportThatIsLostOnItsWayIsSoonRepeated(t *testing.T) {
+	w := newWorld(t, sim.Layout("a-b b-c c-d"))
+	w.Run(time.Minute)
+	ports := &w.Hosts[0].Node.Env.Ports
+	receive, lost := ports[core.PortWatch], false
+	ports[core.PortWatch] = func(p core.Packet) {
+		if p.Origin == 2 && p.Flooded && !lost {
+			lost = true
+		} else {
+			receive(p)
+		}
+	}
+	w.Hosts[3].Crash()
+	w.RunUntil(time.Minute, func() bool { return lost })
+	w.Run(4 * time.Second)
+	w.wantReach(0, []int{3}, nil)
+}
