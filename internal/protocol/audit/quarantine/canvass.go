@@ -112,7 +112,9 @@ func (c *canvass) advance() {
 	m := c.env.Manifest()
 	ways := []core.Path{{c.env.Self}}
 	for _, host := range slices.Sorted(maps.Keys(c.witnesses)) {
-		ways = append(ways, c.witnesses[host])
+		if way := c.witnesses[host]; !slices.ContainsFunc(way[1:], c.cutOut) {
+			ways = append(ways, way)
+		}
 	}
 	var paths []core.Path
 	for _, way := range ways {
@@ -144,6 +146,8 @@ func (c *canvass) askAtRandom() {
 func (c *canvass) wanted(host core.HostID) bool {
 	return c.witnesses[host] == nil && !c.asked.Has(int(host)) && c.counts(host)
 }
+
+func (c *canvass) cutOut(host core.HostID) bool { return c.env.Standing.Carriage(host) == core.Removed }
 
 func (c *canvass) counts(host core.HostID) bool {
 	return host != c.env.Self && c.env.Manifest().Active(host) && !c.keeper.Quarantined(host)
