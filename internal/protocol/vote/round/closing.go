@@ -184,6 +184,9 @@ func (sl *slot) obey(req request, c *quorum.Call) {
 	case quorum.CallEndorse:
 		out = sl.Endorse(c.AsProposal(), sl.promised())
 	default:
+		if c.Value.Ceded && sl.auth.terms.Next(sl.Slot.Term) == 0 { // The commitment must name the next term's manifest.
+			return
+		}
 		out = sl.Commit(c.Lock(), c.ViewChange)
 		out.Sign = sl.ClosingDigest(sl.env.Chain, c.Lock())
 	}
