@@ -37,7 +37,7 @@ func TestTheOperatorsGuideWorksAsWrittenAndMissesNoRound(t *testing.T) {
 	r := rehearsal{t, dir, filepath.Join(dir, "bin")}
 	r.install(r.bin)
 	r.install(filepath.Join(dir, "next"), "-ldflags", "-s") // Another binary of the same protocol.
-	run := r.shell()
+	run, stalls := r.shell(), tooltest.WatchStalls(t)
 
 	ctx, stopLoad := context.WithCancel(t.Context())
 	defer stopLoad()
@@ -45,7 +45,7 @@ func TestTheOperatorsGuideWorksAsWrittenAndMissesNoRound(t *testing.T) {
 	var printed strings.Builder
 	for _, block := range guideBlocks(t) {
 		if strings.Contains(block, "qmesh archive") {
-			r.checkRounds(openings())
+			r.checkRounds(openings(), stalls)
 		}
 		printed.WriteString(run(block))
 		if strings.Contains(block, "qmesh propose") {
@@ -203,9 +203,9 @@ func (r rehearsal) keepProposing(ctx context.Context) func() []*client.Opening {
 }
 
 // checkRounds wants every round won, but for those that were open when their own opener was stopped for its upgrade.
-// A stall fails rounds too, so a machine that is not idle need only close each, and win one under the last manifest.
+// A round that a measured stall has overlapped need only be closed.
 // TestTheStepsOfTheOperatorsGuideMissNoRound wants them all won on a simulated clock.
-func (r rehearsal) checkRounds(openings []*client.Opening) {
+func (r rehearsal) checkRounds(openings []*client.Opening, stalls *tooltest.Stalls) {
 	conn, agent, err := r.agent(1)
 	if err != nil {
 		r.t.Fatal(err)
@@ -222,8 +222,9 @@ func (r rehearsal) checkRounds(openings []*client.Opening) {
 			return len(result.GetEvidence()) > 0
 		})
 		deadline := opening.GetDeadline().AsTime()
-		interrupted := deadline.After(restart.ModTime()) && deadline.Add(-4*time.Second).Before(restart.ModTime())
-		if tooltest.Idle() && !interrupted && (result.GetWinner() != "yes" || result.GetLate()) {
+		opened := deadline.Add(-4 * time.Second)
+		interrupted := deadline.After(restart.ModTime()) && opened.Before(restart.ModTime())
+		if !interrupted && !stalls.Excuse(opened, deadline) && (result.GetWinner() != "yes" || result.GetLate()) {
 			r.t.Errorf("slot %d: %v, late %v: %s", opening.GetSlot(), result.GetState(), result.GetLate(), result.GetReason())
 		}
 	}
