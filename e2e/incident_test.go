@@ -8,12 +8,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -200,4 +202,23 @@ func (a *archived) wantIncident(t *testing.T, dir string, want map[uint64]part) 
 	if rows := strings.Count(page, "<td>=&lt;script&gt;"); rows != len(want) || strings.Contains(page, "<script") || !strings.Contains(read("findings.csv"), "dependant,,g,") {
 		t.Errorf("the page has %d of %d decisions or a script, or the findings lack a dependant", rows, len(want))
 	}
+}
+
+// Nothing is held against a, which opened their rounds, so its report has no whole manifest but that in g's proof.
+func TestIncidentReadsTheArchivesOfEarlierReleases(t *testing.T) {
+	eachRelease(t, func(t *testing.T, name string) {
+		r := unpackRelease(t, name)
+		report := func(host string) string {
+			p := harness.Qmesh(t, "incident", host, "--since", "2020-01-01", "--archive", r.dir+"/archive", "--network", r.Network, "--out", t.TempDir()+"/out")
+			return regexp.MustCompile(`Of .*`).FindString(p.Want(1, "the archive ends earlier"))
+		}
+		if said := report("g"); !strings.Contains(said, "alarms: 1.") {
+			t.Errorf("of the culprit it says %q", said)
+		}
+		whole, _, _ := strings.Cut(report("a"), ".")
+		must(t, os.Remove(tooltest.Must(filepath.Glob(r.dir + "/archive/alarm-*"))[0]))
+		if cut := report("a"); !strings.HasPrefix(cut, whole+".") || !regexp.MustCompile(`opened [1-9]\d*, voted in [1-9]`).MatchString(whole) {
+			t.Errorf("with whole manifests it says %q, and without %q", whole, cut)
+		}
+	})
 }

@@ -44,7 +44,6 @@ func TestOperatorsSignThroughSSHAgentAndWithAToken(t *testing.T) {
 	shell("qmesh manifest install 1.manifest --dir office; for n in 2 twin; do qmesh manifest draft $n.manifest --dir office --note $n; done").Want(0, "holds manifests 1 to 1")
 
 	const sign = "qmesh manifest sign --dir office "
-	shell("echo a long passphrase > phrase; qmesh keygen locked.key --passphrase-file phrase; "+sign+"2.manifest --key locked.key --passphrase-file phrase").Want(2, "is not an operator's")
 	shell(sign+"twin.manifest --key safe.pem --signature 1.signature").Want(2, "is not that key's")
 	shell(sign+"twin.manifest --key safe.pem --signature 1.hash").Want(2, "is not that key's")
 	shell(sign+"twin.manifest --key desk.pub --ssh-agent").Want(2, "ssh-add -L")

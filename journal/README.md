@@ -112,6 +112,8 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How does the lab run at full size? | [lab-machines](lab-machines.md), [lab-records](lab-records.md), [link-emulator](link-emulator.md), [slow-time](slow-time.md) |
 | What does the outside check cover? | [outside-check](outside-check.md) |
 | What does CI judge, and on which clock? | [ci](ci.md) |
+| How does a fleet change its release? | [upgrading](upgrading.md) |
+| What did an intruder tip? | [incident](incident.md) |
 | How is an upgrade tested? | [upgrade-test](upgrade-test.md) |
 | Which tests were changed after they failed, and why? | [changed-tests](changed-tests.md), [steady-tests](steady-tests.md) |
 

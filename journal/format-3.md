@@ -4,11 +4,11 @@
 
 | Field | Where | Why there |
 | --- | --- | --- |
-| release: name, time, final, a SHA-256 for each architecture | the header | A host on any release must read it, and check its signatures, without reading the content |
+| [the switch](upgrading.md): two releases with a SHA-256 for each architecture, a time, and the stored format | the header | A host on any release must read it, and check its signatures, without reading the content |
 | ends | content and summary | A verifier with only an export needs them |
 | clearance, trial, time to keep archived rounds, feeders, grants | content | Only hosts, gateways and signers read them, and those have the whole manifest. An export stays as small as it was |
 
-Only ends, the clearance and the trial mark act. The rest is encoded, validated, compared and reviewed, and `sign` and `publish` refuse it: a signed limit that no host enforces would be worse than none.
+At first only ends, the clearance and the trial mark acted. What does not act is encoded, validated, compared and reviewed, and `sign` and `publish` refuse it: a signed limit that no host enforces would be worse than none.
 
 | Choice | Other option | Why |
 | --- | --- | --- |

@@ -38,9 +38,14 @@ func ReadDossier(dir, host string, open func(manifests [][]byte) (*verify.Networ
 		if strings.HasPrefix(filepath.Base(path), "rounds-") && d.Bundle.Manifests != nil {
 			continue
 		}
-		bundle, report, err := judge.File(path)
+		bundle, err := verify.ReadFile(path)
 		if err != nil {
 			return d, err
+		}
+		bundle.Outcomes, bundle.Covers = nil, nil // An archive with no index has its manifests only beside those.
+		report, err := judge.Check(bundle)
+		if err != nil {
+			return d, fmt.Errorf("%s: %w", path, err)
 		}
 		if m := newestWhole(bundle); m != nil && m.Number > fullest {
 			d.Bundle.Manifests, fullest = bundle.GetManifests(), m.Number

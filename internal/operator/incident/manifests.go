@@ -88,6 +88,9 @@ func hasPart(m *manifest.Manifest, host manifest.HostID, id manifest.AuthorityID
 
 // hadNoPart is true only if the chain shows that for every term of an authority.
 func hadNoPart(chain *manifest.Chain, host manifest.HostID, a *manifest.Authority) bool {
+	if _, err := chain.At(chain.Latest().Number); err != nil { // An excerpt lists the terms of one authority at most.
+		return false
+	}
 	id, known := chain.Latest().AuthorityByName(a.Name)
 	return known && a.Term <= chain.Latest().Number && !slices.ContainsFunc(append(chain.Terms(id), a.Term), func(term uint64) bool {
 		m, err := chain.Term(id, term)
