@@ -420,13 +420,11 @@ func TestPlainCoilIsTrippedOnceInAnEventThroughCleanStops(t *testing.T) {
 // playStories wants each of some kinds of close to be common.
 func playStories(t *testing.T, files []drawnFile, closes []string, play func(*story)) {
 	tooltest.Slow(t)
-	counts, n := map[string]int{}, *seedCount
+	n := *seedCount
 	if n == 0 {
 		n = uint64(tooltest.Sweep(100, 1000))
 	}
-	for seed := *firstSeed; seed < *firstSeed+n; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { playStory(t, seed, files, counts, play) })
-	}
+	counts := eachSeed(t, *firstSeed, n, func(t *testing.T, seed uint64, counts map[string]int) { playStory(t, seed, files, counts, play) })
 	t.Log(counts)
 	restores, excused, rare := 0, 0, false
 	for _, kind := range closes {

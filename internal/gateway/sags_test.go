@@ -145,22 +145,19 @@ func TestFeedersAreShedInEverySagAndPageJustWhenTheyAreNotAsOrdered(t *testing.T
 	tooltest.Slow(t)
 	tables := `level.mw = { device = "rtu", at = "mw", read_back = "mw", sheds = "up" }` +
 		strings.NewReplacer("open = [", "set = [{ level = 'mw' }]\nopen = [", `"2s"`, `"1h"`, `"8s"`, `"1h"`).Replace(withTie)
-	counts := map[string]int{}
-	for seed := range tooltest.Sweep(12, 48) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			onBenchWithTie(t, tables, func(b *bench) {
-				s := &station{bench: b, random: rand.New(rand.NewPCG(uint64(seed), 1)), counts: counts, open: map[string]bool{}}
-				for range 8 {
-					if s.happens("drill", 4) {
-						s.playDrill()
-					} else {
-						s.playSag()
-					}
-					s.calmDown()
+	counts := eachSeed(t, 0, uint64(tooltest.Sweep(12, 48)), func(t *testing.T, seed uint64, counts map[string]int) {
+		onBenchWithTie(t, tables, func(b *bench) {
+			s := &station{bench: b, random: rand.New(rand.NewPCG(seed, 1)), counts: counts, open: map[string]bool{}}
+			for range 8 {
+				if s.happens("drill", 4) {
+					s.playDrill()
+				} else {
+					s.playSag()
 				}
-			})
+				s.calmDown()
+			}
 		})
-	}
+	})
 	for _, what := range []string{
 		"restart", "lost command", "dead link", "missed restore", "down in the calm", "dead meter", "deeper sag", "restore by gateways", "feeder closes by itself",
 	} {

@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -181,8 +183,8 @@ var abuses = map[string]func(buggy){
 		for range 300 {
 			b.begin("GET /")
 		}
-		_ = first.SetDeadline(time.Now().Add(5 * time.Second)) // Sooner than its probation would end it.
-		if _, err := io.ReadAll(first); err != nil {
+		_ = first.SetDeadline(time.Now().Add(5 * time.Second))                              // Sooner than its probation would end it.
+		if _, err := io.ReadAll(first); err != nil && !errors.Is(err, syscall.ECONNRESET) { // That is a close with its request unread.
 			b.Errorf("the oldest is still open: %v", err)
 		}
 	},
