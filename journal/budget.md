@@ -124,5 +124,5 @@ Most of the debt is rounds that had no tally. A quorum could sync and sign that 
 
 So as far as the search went, no tally is lost to it. But it does not make the *record* unique, which the model cannot show, having only one failure. A failure names a motion and a term. A closer's quorum may hold just one honest signer of the short form,
 and cannot tell that from a liar. It may then fail the slot under a rival motion, or cede it to the next term. Both records would be true, and differ.
-A rival motion does no harm by itself, since no certificate covers a failure's motion. A ceded slot does: the next term could save a tally in a slot that has failed.
+A rival motion does no harm by itself, since no certificate covers a failure's motion. A ceded slot does, by our reading: the next term could save a tally in a slot that has failed.
 History, archives, `verify` and the checkers all take two records of one slot for a broken promise. They would first have to treat all failures of a slot as one outcome, and the format would need a new kind of record.

@@ -237,7 +237,7 @@ The README's [known issues](../../README.md#known-issues) say what those that ar
 | [KL1](KL1-slow-steps.md) | Where a step takes over 0.3 s, owed rounds are late | **partly fixed** |
 | [KL2](KL2-messages-refused-with-room.md) | Messages are refused, or expire, although a path has room | **partly fixed** |
 | [KL3](KL3-slow-past-droppers.md) | A flow needs over 5 s to get past droppers that pass floods | **partly fixed** |
-| [KL4](KL4-two-honest-openers.md) | Two honest hosts open one slot when a partition heals just as it begins | **open** |
+| [KL4](KL4-two-honest-openers.md) | Two honest hosts open one slot when a partition heals just as it begins | fixed |
 | [KL5](KL5-missed-rounds-at-full-size.md) | Owed rounds are missed under attack at 800 hosts | **open** |
 | [KL6](KL6-record-comes-late.md) | A relay that dropped only records made voters learn a tally late | **partly fixed** |
 | [KL7](KL7-plan-accepts-too-little.md) | `plan` accepted a network that missed a round | fixed |

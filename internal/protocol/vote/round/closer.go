@@ -212,14 +212,8 @@ func (c *closer) onRefusal(member int, report *quorum.Report) {
 		c.onRecord(member, report.Record)
 	}
 	c.refusers.Add(member)
-	var others wire.Bits
-	for other := range sl.Members {
-		if !c.refusers.Has(other) {
-			others.Add(other)
-		}
-	}
 	wait := quorum.Pace(sl.Agreement) / 2 << min(c.call.View-1, maxDoublings)
-	if !sl.IsQuorum(others) {
+	if !sl.quorumWithout(c.refusers) {
 		wait = 0
 	} else if c.doubt != nil {
 		return

@@ -57,13 +57,15 @@ func wantSavedAsItHeals(t *testing.T, side []core.HostID, slots int, before time
 	}
 }
 
+// Host 0 has no quorum and cannot know it yet, and the slot is host 1's by a claim that it cannot hear.
+func TestSlotIsSavedThoughItsClaimWasMadeBehindAPartitionThatLeftNoQuorum(t *testing.T) {
+	wantSavedAsItHeals(t, []core.HostID{1, 4, 5}, 1, 0)
+}
+
 func TestSlotThatBeginsAsAPartitionHealsIsSaved(t *testing.T) {
 	tooltest.Heavy(t)
 	for _, side := range [][]core.HostID{{1}, {1, 4}, {1, 4, 5}, {0}, {0, 4}} {
 		for slots := 1; slots <= 3; slots++ {
-			if len(side) == 3 && slots == 1 {
-				continue // Host 0 has no quorum and cannot know it yet, and the slot is host 1's by a claim that it cannot hear.
-			}
 			for _, before := range []time.Duration{0, 300 * time.Millisecond} {
 				t.Run(fmt.Sprint(side, slots, before), func(t *testing.T) { wantSavedAsItHeals(t, side, slots, before) })
 			}

@@ -183,11 +183,6 @@ func TestSavedSlotOutlastsTheRestoreOfEveryDisk(t *testing.T) {
 	}
 }
 
-func TestSlotIsSavedThoughItsClaimWasMadeBehindAPartitionThatLeftNoQuorum(t *testing.T) {
-	tooltest.ExpectFailure(t, "KL4", "at the deadline the openers say unknown and unknown")
-	wantSavedAsItHeals(t, []core.HostID{1, 4, 5}, 1, 0)
-}
-
 // Host 1 may have an old disk, and only the dead host could say that no tally was locked.
 func TestRoundInWhichAVoterRestartsClosesThoughAnotherOfFourIsDead(t *testing.T) {
 	tooltest.ExpectFailure(t, "KH4", "is overdue")

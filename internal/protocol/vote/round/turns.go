@@ -29,7 +29,7 @@ func (o openRounds) All() (all []standby.Round) {
 func (s *Service) watchTurns() {
 	s.env.Ports[core.PortClaim] = func(p core.Packet) {
 		if c, err := standby.Decode(p.Payload); err == nil && s.authorities[c.Authority] != nil {
-			s.authorities[c.Authority].rota.OnClaim(p, c)
+			s.authorities[c.Authority].onClaim(p, c)
 		}
 	}
 	s.Motions.Watch(func(open Open) { s.authorities[open.Motion.Slot.Authority].rota.NoteShown(open.Motion.Slot.Number) })

@@ -110,6 +110,19 @@ func (r *Rota) Outranked(number uint64, opener core.HostID) bool {
 	return r.timely.Outranked(r.order(number), number, opener)
 }
 
+// Outranks reports whether a host has a better claim on a slot than its opener, made in time or not.
+func (r *Rota) Outranks(host core.HostID, number uint64, opener core.HostID) bool {
+	order := r.order(number)
+	holder, _ := r.claims.Holder(order, number)
+	return holder == host && r.claims.Outranked(order, number, opener)
+}
+
+// GiveWay withdraws this host's claim on a slot in which it can find no quorum.
+func (r *Rota) GiveWay(number uint64) {
+	r.claim(slices.DeleteFunc(slices.Clone(r.claims[r.env.Self].Slots), func(held uint64) bool { return held == number }))
+	r.lose(number)
+}
+
 // Acting returns the host that needs no claim for a slot: the one that opened the newest round, unless that found no
 // quorum, and then the one that saved last. Failing those, it is the first in good standing.
 func (r *Rota) Acting(number uint64) core.HostID {
