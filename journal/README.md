@@ -46,6 +46,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | What gives way when CPU is short? | [budget](budget.md), [held-replies](held-replies.md), [overload](overload.md), [mail-overload](mail-overload.md) | [admission](admission.md) |
 | Which library signs frames? | [ed25519-library](ed25519-library.md) | |
 | What may catching up cost? | [catching-up](catching-up.md) | |
+| What does an idle host send? | [idle-traffic](idle-traffic.md) | |
 | How is a neighbour dialled? | [dialling](dialling.md) | |
 
 ## Messages
