@@ -10,6 +10,8 @@ const (
 	wantedUse, fullUse = 0.9, 0.95
 	// It aims for rounds that take wantedTime of their deadline, and is left alone up to toleratedTime.
 	wantedTime, toleratedTime = 0.75, 0.85
+	// A busy host whose rounds take over strainedTime of their deadline has no room for floods.
+	strainedTime = 0.5
 	// If a quarter of the rounds were in time, the others need no more than nearMiss of their deadline.
 	nearMiss = 1.15
 	// Rounds that open one by one are quick until a queue forms, which then grows fast. So they get less of both.
@@ -72,6 +74,9 @@ func (b *Budget) estimate(rounds []*Round, use float64) {
 		b.fitTo(s)
 	}
 	b.hadDebt = b.besideClosers(s)
+	if use > idleUse && s.needs > strainedTime && b.env.Overload() > 0 {
+		b.env.StrainedUntil = b.env.Now() + calmTurns*s.typical.authority.Deadline
+	}
 }
 
 // roomFor returns the load that processors with time to spare could carry.

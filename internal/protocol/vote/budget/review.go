@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	// A debt is forgotten if the processors are busy for under idleUse of the time, or if none of its slots
 	// has moved for debtDeadlines. Nobody is working on them, or they cannot close.
 	idleUse, debtDeadlines = 0.5, 5
+	// Hosts that wait for a full one are busy for at least heldUpUse of the time. It takes leastWitnesses rounds to show that.
+	heldUpUse, leastWitnesses = 0.78, 3
 	// A host stays short of time for calmTurns of an authority after it last had to leave slots out.
 	calmTurns = 3
 )
@@ -65,6 +69,9 @@ func (b *Budget) reviewIfDue(leeway time.Duration) {
 		use = min(use, wantedUse)
 	}
 	paused := use < fullUse && now-b.due > (b.due-b.began)/3
+	if !paused && b.othersAreFull(judged, use) {
+		use = 1
+	}
 	b.pressed = paused || use >= fullUse
 	if !paused {
 		b.forgetDebt(use)
@@ -85,6 +92,14 @@ func (b *Budget) reviewIfDue(leeway time.Duration) {
 	b.env.Log.Debug("budget is reviewed", "use", use, "paused", paused, "rounds", len(judged), "capacity", b.capacity, "debt", b.debt())
 	b.began, b.busy = now, busy
 	b.schedule()
+}
+
+// othersAreFull reports whether this host has idle time only because fuller ones hold it up: it is busy and its timers are
+// as late as can be, yet nearly all rounds have missed, and none of its own was in time.
+func (b *Budget) othersAreFull(judged []*Round, use float64) bool {
+	inTime := slices.DeleteFunc(slices.Clone(judged), func(r *Round) bool { return r.needs() > 1 })
+	mostMissed := 3*len(inTime) < len(judged) && !slices.ContainsFunc(inTime, func(r *Round) bool { return r.own })
+	return mostMissed && len(judged) >= leastWitnesses && use >= heldUpUse && b.env.Overload() >= pace.MaxOverload*9/10
 }
 
 func (b *Budget) forgetDebt(use float64) {
