@@ -10,13 +10,18 @@ The last step's list was then put off by the opener's overload, which read its f
 | Rule | Why |
 | --- | --- |
 | Overload puts a list off only if the processors have been full since the round opened, or slots are being left out | An attack's lateness is no overload |
-| If a first step's round trip has doubled, to over a fifth of the deadline, the next step takes floods too | Only a comparison can show a hold |
+| If a first step's round trip has trebled, to over a fifth of the deadline, the next step takes floods too | Only a comparison can show a hold |
 | A route that trails a flood is judged by the flood's own trip | By its age, a list after 0.6 s excused a hold of 0.3 s more |
 
 Simulated, with links of 10 ms, the slowest round took 1.7 s at a hold of 450 ms, and missed at 600 and 800. With the rules none takes over 1.6 s. They were not timed apart.
 On 4 real cores `late-replies` then kept every promise, and the opener that we followed had a tree round the holders after two rounds.
 
 **What failed.** At first any slow step made all the rest take floods. In `attacks-on-thin-links` a last step then took 1 s and not 0.45, and an owed round was missed.
+
+**A wrong guess: that an opener's idle time shows the mesh's.** With 800 hosts on 128 cores, the fullest machines throttled the rest, which stayed a fifth idle. They took slowness for an attack, flooded, cut nothing, and saved 0 of 1,000 rounds.
+`play` at a slowdown of 40 shows it too: 108 rounds were saved before these rules, and 57 to 67 with them. We had not run that long test.
+So for three periods after rounds have taken over half their deadline on a half-busy host, it lists and floods as if it were full. And the budget takes 78% for full once nearly all rounds miss; at 75% a slow disk cut the share.
+Both together gave about 100 again.
 
 **Cost.** A round whose quorum needs the holders' replies is not owed, and may now fail beside the floods. Three tests that modelled an overloaded caller by late timers alone now fill its processors too.
 

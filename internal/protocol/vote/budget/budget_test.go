@@ -235,3 +235,12 @@ func TestRoundThatARogueTimesToMissInABurstCutsNothing(t *testing.T) {
 		wantNoneLeftOut(t, m.authorities)
 	})
 }
+
+func TestOpenersThatFullerHostsHoldUpLeaveSlotsOutToo(t *testing.T) {
+	tooltest.Slow(t)
+	seeds(t, alike(3*fits/2), func(t *testing.T, m *machine) {
+		m.heldUp = 0.18
+		m.run(10)
+		wantRounds(t, m.run(40), 0.6)
+	})
+}

@@ -34,6 +34,8 @@ type machine struct {
 	delay time.Duration
 	// otherUse is the share of each period in which the processors are busy even with no round.
 	otherUse float64
+	// heldUp is the share of the busy time in which the openers are idle, since they wait for fuller hosts.
+	heldUp float64
 	// lag is how long after its start the proposals for the first slot come.
 	lag time.Duration
 	// calm says that no timer rings late.
@@ -149,7 +151,7 @@ func (m *machine) work() {
 		}
 	}
 	if len(active) > 0 || float64(m.now%period) < m.otherUse*float64(period) {
-		m.busy += step
+		m.busy += step - time.Duration(m.heldUp*float64(step))
 	}
 	for _, j := range active {
 		j.done += m.speed * float64(step) / float64(roundTime) / weight
