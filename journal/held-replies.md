@@ -10,7 +10,7 @@ The last step's list was then put off by the opener's overload, which read its f
 | Rule | Why |
 | --- | --- |
 | Overload puts a list off only if the processors have been full since the round opened, or slots are being left out | An attack's lateness is no overload |
-| If a first step's round trip has trebled, to over a fifth of the deadline, the next step takes floods too | Only a comparison can show a hold |
+| If a first step's round trip has doubled, to over a fifth of the deadline, the next step takes floods too | Only a comparison can show a hold |
 | A route that trails a flood is judged by the flood's own trip | By its age, a list after 0.6 s excused a hold of 0.3 s more |
 
 Simulated, with links of 10 ms, the slowest round took 1.7 s at a hold of 450 ms, and missed at 600 and 800. With the rules none takes over 1.6 s. They were not timed apart.

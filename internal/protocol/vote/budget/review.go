@@ -95,11 +95,12 @@ func (b *Budget) reviewIfDue(leeway time.Duration) {
 }
 
 // othersAreFull reports whether this host has idle time only because fuller ones hold it up: it is busy and its timers are
-// as late as can be, yet nearly all rounds have missed, and none of its own was in time.
+// as late as can be, yet nearly all rounds have missed, and none of its own was in time. From then on, slow rounds are enough.
 func (b *Budget) othersAreFull(judged []*Round, use float64) bool {
 	inTime := slices.DeleteFunc(slices.Clone(judged), func(r *Round) bool { return r.needs() > 1 })
 	mostMissed := 3*len(inTime) < len(judged) && !slices.ContainsFunc(inTime, func(r *Round) bool { return r.own })
-	return mostMissed && len(judged) >= leastWitnesses && use >= heldUpUse && b.env.Overload() >= pace.MaxOverload*9/10
+	stillSlow := b.env.ShortOfCPU() && slices.ContainsFunc(inTime, func(r *Round) bool { return r.needs() > wantedTime })
+	return (mostMissed || stillSlow) && len(judged) >= leastWitnesses && use >= heldUpUse && b.env.Overload() >= pace.MaxOverload*9/10
 }
 
 func (b *Budget) forgetDebt(use float64) {

@@ -108,7 +108,7 @@ func (c *Call) turnedSlow() bool {
 	s := c.series
 	quickest := s.electorate.quickest
 	untried := c.step == 0 && c.tree != nil && !s.flooding
-	return untried && quickest > 0 && c.slowest > max(s.longestTimeout(), 3*quickest) && s.hasIdleTime()
+	return untried && quickest > 0 && c.slowest > max(s.longestTimeout(), 2*quickest) && s.hasIdleTime()
 }
 
 // follow rises at once and falls slowly: a timeout that is too short adds to
