@@ -61,11 +61,10 @@ type share struct {
 	key, turn     int
 	credit, bytes int
 
-	children    *index // nil for a flow.
+	children    map[int]*share
 	first, last *share // The children that are taking turns.
 	inTurn      bool
 	sibling     *share
-	chained     *share // The next in its bucket of the parent's index.
 
 	head, tail *item // For a flow.
 }
@@ -117,14 +116,14 @@ type queue struct {
 func (q *queue) pressing() bool { return q.count[atOnce]+q.count[withBundles] > 0 }
 
 func (q *queue) child(parent *share, key, turn int) *share {
-	child := parent.children.find(key)
+	child := parent.children[key]
 	if child == nil {
 		if parent.children == nil {
-			parent.children = new(index)
+			parent.children = map[int]*share{}
 		}
 		child = take(&q.spare.flows)
 		child.key, child.turn = key, turn
-		parent.children.add(child)
+		parent.children[key] = child
 	}
 	if !child.inTurn {
 		child.credit = turn
@@ -138,11 +137,11 @@ func (q *queue) hasRoom(class core.Class, self, flow core.HostID) bool {
 	if q.bytes < maxOwnQueued {
 		return true
 	}
-	lane := q.classes[class].children.find(int(self))
+	lane := q.classes[class].children[int(self)]
 	if lane == nil {
 		return true
 	}
-	own := lane.children.find(int(flow) % maxFlows)
+	own := lane.children[int(flow)%maxFlows]
 	return own == nil || own.bytes == 0 || (own.bytes < maxOwnQueued && lane.bytes < maxOwnLane)
 }
 
@@ -162,7 +161,7 @@ func (q *queue) push(it *item, from, origin core.HostID) (dropped uint64) {
 	lane := q.child(class, int(from), quantum)
 	flow := q.child(lane, int(origin)%maxFlows, quantum)
 	if queuedAs == core.ClassMessage {
-		lane.turn = quantum * min(lane.children.count, maxLaneWeight)
+		lane.turn = quantum * min(len(lane.children), maxLaneWeight)
 	}
 	if flow.head == nil {
 		flow.head = it
@@ -257,7 +256,7 @@ func (q *queue) due(parent *share) *share {
 			child.credit += child.turn
 			parent.join(child)
 		} else if child.children == nil {
-			parent.children.remove(child)
+			delete(parent.children, child.key)
 			give(&q.spare.flows, child)
 		}
 	}

@@ -252,7 +252,7 @@ func (r *Relay) Room(neighbour core.HostID) int {
 		return maxQueued
 	}
 	// Only this host's own count, or a liar that keeps the chain full would leave it none.
-	if own := l.queue.classes[bundles].children.find(int(r.env.Self)); own != nil {
+	if own := l.queue.classes[bundles].children[int(r.env.Self)]; own != nil {
 		return 2*l.budget - own.bytes
 	}
 	return 2 * l.budget
