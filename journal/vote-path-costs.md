@@ -42,7 +42,7 @@ We did not build that loop. It could save part of the 10% in the scheduler, and 
 The 256 is no finding. With 512 one kept case on thin links missed a round, and with 0, 200, 320 or 400 that or another kept case or test failed.
 The cause was [the order in which a link served its classes](fair-queues.md#classes-in-order).
 
-We did not try tables for neighbours' keys, which gain 1.8 ms a period on a warm core.
+Tables for neighbours' keys came later: see [fixed-costs.md](fixed-costs.md).
 
 ## What is left
 
