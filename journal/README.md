@@ -111,7 +111,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | What does the simulator try? | [simulator](simulator.md), [simulator-widening](simulator-widening.md) |
 | What does the lab hold the mesh to? | [lab-judgement](lab-judgement.md), [drawn-scenarios](drawn-scenarios.md) |
 | How does the lab run at full size? | [lab-machines](lab-machines.md), [lab-records](lab-records.md), [link-emulator](link-emulator.md), [slow-time](slow-time.md) |
-| What does the outside check cover? | [outside-check](outside-check.md) |
+| What does the outside check cover? | [outside-check](outside-check.md), [outside-check-5](outside-check-5.md) |
 | What does CI judge, and on which clock? | [ci](ci.md) |
 | How does a fleet change its release? | [upgrading](upgrading.md) |
 | What did an intruder tip? | [incident](incident.md) |

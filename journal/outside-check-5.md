@@ -1,0 +1,131 @@
+# The first outside check of version 5
+
+**Problem.** Version 5's known losses and wrong answers were believed fixed. That rested on tests by those who had written the fixes.
+
+A model that wrote none of the code listed the promises, and recorded real hosts, gateways and breakers under faults. Its checks come from the manual.
+It read code to aim single cases, for the second readings, and for the dispatcher's steps before they had a page. The product changed throughout, so **the check must be repeated on the last build.**
+
+## Method
+
+Each host and gateway has a machine of its own: an ext4 disk on a loop device, a boot id, an uptime and a wall clock. A power cut drops what was not synced, and no neighbour sees a connection close.
+A disk can hang or fill, be emptied, or come back from a backup. A clock can be wrong by 1.5 s to 400 days, or say 1970. For that, the builds had an offset in Go's `time.Now`, and no other change.
+The RTUs are the checker's own, in Modbus and DNP3. They lose commands and answers, most often just as a command arrives.
+
+| Part | Load |
+| --- | --- |
+| `chaos`, `storm` | 25 hosts with intruders; 13 with archivers and very uneven flows |
+| `churn` | 9 hosts, with a manifest every few seconds |
+| `crush` | 20 authorities on one core |
+| `post`, `ahead` | Messages in JSON; busy ones on the Go library, whose senders die |
+| `field` | 7 gateways, 20 breakers, sags, an operator, and crews that switch and lock out |
+| `rota` | Two dispatchers' rotating orders over 25 feeders, with sags, crews and stuck breakers |
+
+## Promises
+
+| Subject | What was checked | Parts |
+| --- | --- | --- |
+| Tallies | One outcome a slot, which verifies from the formats alone and says what agents said. None is lost or later called empty. Followers get each once | the first four |
+| Quarantine | Only by a proof, never of an honest host, and everywhere in 5 s | `chaos`, and "never" in the first five |
+| Referees and dated ids | No id is saved twice, over old and empty disks. None opens before its date | `storm`, `churn`, `crush` |
+| Clearances | No tally leaves with a host that is readmitted | `churn` |
+| Overload | A refused round never opens, and every authority saves again | `crush` |
+| Messages | Authentic, once, and in order across sessions. One true final receipt. `queued` outlasts lost power. A loss with no gap has `after_start`. A repeat, or a gap for what was consumed, has `may_repeat` | all but `crush`, `field` and `rota` |
+| Closes | Only with an order in force, that is newer than any shed and than the start. Only with a permit, no lockout and no hold. Never twice, or by a standby | `field`, `rota` |
+| Trips | Only with a shed in force. Within 3 s where nothing has failed | `field`, `rota` |
+| Orders | No exempt feeder, no passing of the limit, no close in a sag, no feeder forgotten, no return of a replaced order. True positions and MW | `rota` |
+| Switches of releases | All of the above through a switch, and all hosts end on the signed release | `churn`, `rota`, single cases |
+| Hand-back, approvals, replaced credentials | As their pages say | single cases |
+
+**Can the checks fail?** Wrong things were planted in kept records, and every check of a record then failed, but for two on counting a proved host.
+No fault was planted for the checks that only `chaos` reaches, or that a run makes live, such as that all hosts end on one release.
+
+## Breaches
+
+| Kind | What happened | Build | State |
+| --- | --- | --- | --- |
+| Wrong close | A gateway was paused, or its RTU silent, just after a trip. A crew opened the breaker 5 to 7 s later. That earned a permit, and the restore closed it | 4c93eb2b | fixed; right at dfb577ec |
+| Wrong switching | An order had lapsed, and SCADA had taken over as the manual says. The quorum returned, and the rotation resumed | 1b4623d7 | fixed; right at 117ae1af |
+| Wrong order | A sender was restarted on a slow host. The dead process's last batch came after the new one's first, in 3 or 4 of 60 restarts | 4c93eb2b | fixed; right at 5067cb6f |
+| Quarantine ended | An honest host behind a culprit that dropped proofs published that culprit's rotation | 4c93eb2b | fixed; right at dfb577ec |
+| Wrong answer | A centre that was cut off said "ordered 0 MW, off 0 MW", with status 0, while 22 MW were off | 00273f84 | fixed; right at 1b4623d7 |
+| Rights | An approval of 6 MW let one dispatcher shed 54 | 1b4623d7 | fixed; right at dfb577ec |
+| Rights | After a restore, a replaced credential read hosts and results during the wait | 4c93eb2b | fixed; right at dfb577ec |
+| Rights | A folder that was moved aside and back revived all credentials | 4c93eb2b | listed: [KS4](bugs/KS4-restored-key-file.md) |
+| Missed trips | A gateway with an empty record of orders exited at every start | dfb577ec | fixed; right at 117ae1af |
+| Crossed order | A restore was answered as saved, and the other centre's step of the replaced order was saved after it. The restore was back 1.7 s later. That step opened nothing, though one could | 117ae1af | **open**; seen once, and not reduced to a case |
+| Exit | A paused gateway ended by SIGHUP, just as the shell that had begun its run ended. The sender was not traced. Compare [KH11](bugs/KH11-seen-once-and-never-traced.md) | 117ae1af | **open**; seen once |
+| No outcome | Five slots of four voters were stranded, after a rebuilt host and blackouts | 117ae1af | listed: [KH4](bugs/KH4-open-slot-stops-pruning.md) |
+| False gap | After two restores, a gap for a consumed message had no mark | 4c93eb2b | fixed; right at 1b4623d7 |
+| Stop | A centre's clock was slow for 3 s, which ended the rotation for good | 00273f84 | fixed; right at 1b4623d7 |
+| Stop | A disk that hung at a switch stopped its host's relaying, and the release was blamed | 46d9b818 | fixed; right at dfb577ec |
+
+Random runs found seven of these, and single cases the rest. No run lost a tally, saved an id twice, or quarantined an honest host.
+A host whose new build is killed twelve times in 48 s stays on the old one, and is named. The manual says so.
+
+## Runs
+
+Four shared cores, 46 to 97% busy. Each seed was judged once. Faults are kills, pauses and cuts, with the disks' and clocks' faults among them.
+
+| Build | Part | Seed | Hosts also had | Faults | Tallies | Messages | Commands | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4c93eb2b | `chaos` | 910001 |  | 43 | 223 | 43,412 |  | held |
+| 4c93eb2b | `churn` | 910002 |  | 91 | 96 | 20,911 |  | held |
+| 4c93eb2b | `field` | 920001 | disks | 62 | 30 |  | 176 | held |
+| 4c93eb2b | `post` | 920002 | disks | 67 |  | 12,499 |  | false gap |
+| 4c93eb2b | `field` | 920011 | disks, clocks | 95 | 55 |  | 267 | held |
+| 4c93eb2b | `field` | 920012 | disks | 166 | 58 |  | 225 | wrong close |
+| 4c93eb2b | `field` | 920013 | disks, clocks | 109 | 54 |  | 243 | wrong close |
+| 4c93eb2b | `field` | 920014 | disks | 183 | 55 |  | 196 | held |
+| 4c93eb2b | `post` | 920015 | disks, clocks | 58 |  | 20,770 |  | held |
+| 4c93eb2b | `churn` | 920016 | disks | 73 | 175 | 28,478 |  | held |
+| 00273f84 | `rota` | 930002 | disks | 50 | 66 |  | 83 | a permit outlasted 11 s unread; the checker's count |
+| 00273f84 | `rota` | 930004 | disks | 114 | 56 |  | 65 | the checker's count |
+| 00273f84 | `churn` | 940003 | disks, switches | 80 | 178 | 29,749 |  | held |
+| 46d9b818 | `post` | 920021 | disks, clocks | 163 |  | 16,047 |  | held |
+| 46d9b818 | `churn` | 920023 | disks, clocks | 121 | 97 | 29,558 |  | slow clocks' right answers |
+| 46d9b818 | `field` | 920024 | disks, clocks | 136 | 57 |  | 216 | held |
+| 46d9b818 | `storm` | 940005 | disks, clocks | 43 | 164 | 179,547 |  | held |
+| 1b4623d7 | `rota` | 930006 | disks, clocks | 76 | 81 |  | 86 | held |
+| 1b4623d7 | `churn` | 940007 | disks, switches | 153 | 126 | 30,048 |  | held |
+| 1b4623d7 | `ahead` | 950001 | disks | 31 |  | 79,292 |  | wrong order |
+| 1b4623d7 | `ahead` | 950002 | disks | 74 |  | 106,096 |  | wrong order |
+| 1b4623d7 | `crush` | 960001 | disks | 6 | 1,256 |  |  | the checker's ids |
+| dfb577ec | `field` | 920031 | disks, clocks | 148 | 65 |  | 245 | missed trips |
+| dfb577ec | `field` | 920032 | disks | 202 | 51 |  | 200 | held |
+| dfb577ec | `rota` | 930033 | disks, clocks | 158 | 92 |  | 92 | the checker's kept feeder |
+| dfb577ec | `crush` | 960002 | disks | 5 | 942 |  |  | held |
+| 117ae1af | `field` | 970001 | disks, clocks | 136 | 64 |  | 300 | held |
+| 117ae1af | `field` | 970002 | disks | 170 | 51 |  | 161 | a SIGHUP |
+| 117ae1af | `rota` | 970003 | disks, switches | 60 | 89 |  | 126 | crossed order |
+| 117ae1af | `churn` | 970004 | disks | 121 | 138 | 26,241 |  | stranded slots |
+| 117ae1af | `ahead` | 970005 | disks | 73 |  | 106,761 |  | held |
+| 117ae1af | `chaos` | 970006 |  | 43 | 237 | 41,400 |  | held |
+| 117ae1af | `ahead` | 970007 | disks | 51 |  | 74,087 |  | held |
+| | | | 33 runs | 3,161 | 4,556 | 844,896 | 2,681 | |
+
+One more, `field` 920035, was stopped unjudged to free the machine. Two starts failed in the checker itself.
+
+**The checker's own mistakes.** It counted the load of a feeder that was open before its step. It repeated ids across authorities, which each have their own.
+It held a feeder to be kept off after a crew had closed it, which the manual says withdraws the trip. Those three are mended. It still reports what a host with a slow clock rightly says.
+
+## Second readings
+
+[KS2](bugs/KS2-rotated-cheat-votes.md)'s argument holds for a proof that comes after the rotation, and for a rotation that the culprit spreads. It did not hold for `publish` at an honest host, as above.
+KS4 is no hard limit, since a wait would end two of its three cases. The README no longer calls it one.
+
+| Changed tests | Verdict |
+| --- | --- |
+| `TestRotationBeforeAHostsFirstBlockLeavesItsLogSound` | As strict. In ten runs the host signed no block under its old key |
+| 976f78c7 | Weaker, and since undone. An old row that might close was sent, and half of a fault test's kills became clean stops |
+| b4e897c3 | Weaker without `--idle`. The guide could lose any number of rounds, and a demonstration that showed nothing ran again. Since 8c16b49b both need a measured stall |
+| a1c3d373 | Weaker than 28cbe3b6. Any run with no samples of CPU has its refusals excused, and not only a played one |
+| The others of DNP3, the actuator, messages, history, overload, upgrades and the excuses | As strict, by reading alone |
+
+## Not covered
+
+- More than 25 hosts, thin or slow links, and idle cores. So this says little about time, and nothing about the brief's three failures at scale.
+- Intruders beside breakers, lost power or a switch. Only `chaos` and two single cases had any.
+- Retiring a host, forced handovers, branches, and a quorum's clocks wrong together.
+- MQTT, levels, latched coils, old gateway files, unsolicited DNP3, our outstation, and real devices.
+- The packages, Ansible, systemd, a final switch, and the step from version 4. The two releases differed only in name and protocol.
+- Torn sectors, disks that lie about a sync, and the console.
