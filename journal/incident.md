@@ -10,4 +10,4 @@
 | Rows go to files as they come | Keep them until the figures are known | Memory would grow with the dates |
 
 **Measured.** `go test ./e2e -run '^$' -bench Incident`, on four cores of an AMD EPYC, from an archive, with 300 agents on four hosts. 1,800 rounds took 2.5 s and 89 MiB. 43,200 took 47 s and 985 MiB, in one run.
-That archive has no index, so its first file was verified twice, the first time with every ballot kept. That is mended, and was not timed again. Memory is bounded by one file of the archive.
+That archive has no index, so its first file was verified twice, the first time with every ballot kept. Without that, it took 34 s and 324 MiB on three cores, in one run. Memory is bounded by one file of the archive.
