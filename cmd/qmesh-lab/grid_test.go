@@ -3,14 +3,36 @@ package main
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/grid"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
+
+// playGrid returns the story of a run that has passed. A stall between a trip and its reading rightly costs the permit.
+// So a run that has no other fault, and in which a stall was measured, is followed by another.
+func playGrid(t *testing.T) string {
+	t.Helper()
+	const mostRuns = 4
+	stalls := tooltest.WatchStalls(t)
+	for run := 1; ; run++ {
+		began := time.Now()
+		output, err := lab(t, "grid").CombinedOutput()
+		if err == nil {
+			return string(output)
+		}
+		stallCostAPermit := strings.Contains(string(output), grid.ErrNoPermit.Error()) && stalls.Excuse(began, time.Now())
+		if !stallCostAPermit || run == mostRuns {
+			t.Fatalf("%v:\n%s", err, output)
+		}
+		t.Logf("excused by a stall:\n%s", output)
+	}
+}
 
 func TestGridShedsInTwoStagesAndRestoresWhileAHostLies(t *testing.T) {
 	tooltest.Slow(t)
 	t.Parallel()
-	output := wantStatus(t, lab(t, "grid"), 0)
+	output := playGrid(t)
 	for _, line := range []string{
 		"ridge is quarantined", "harbour, mill, quarry open their breakers: 30 MW", "ferry, orchard, dunes open their breakers: 60 MW",
 		"orders restore", "harbour, quarry, ferry, orchard, dunes close their breakers", "on one command each",

@@ -27,6 +27,9 @@ const (
 	lookEvery                 = 50 * time.Millisecond
 )
 
+// ErrNoPermit ends a run in which all else was right.
+var ErrNoPermit = errors.New("left open with an alarm, as happens if the machine stalls between a trip and its reading")
+
 type demo struct {
 	hosts
 	out      io.Writer
@@ -79,7 +82,7 @@ func (d *demo) say(format string, args ...any) {
 func (d *demo) awaitShed(ctx context.Context, mw int, verb string) {
 	before := d.power.breakersNow()
 	for d.power.shedMW() != mw {
-		if !field.Sleep(ctx, lookEvery) {
+		if verb == "close" && d.hasLostPermit() || !field.Sleep(ctx, lookEvery) {
 			return
 		}
 	}
@@ -90,6 +93,21 @@ func (d *demo) awaitShed(ctx context.Context, mw int, verb string) {
 		}
 	}
 	d.say("%s %s their breakers: %d MW is shed", strings.Join(moved, ", "), verb, mw)
+}
+
+func (d *demo) isHeldBack(i int) bool {
+	log, _ := os.ReadFile(d.Folder(i).Path("gateway.log")) // One that cannot be read has no alarm.
+	return strings.Contains(string(log), "alarm=held_back")
+}
+
+// hasLostPermit reports whether a breaker with no lockout has been left to a person.
+func (d *demo) hasLostPermit() bool {
+	for i, b := range d.power.breakersNow() {
+		if b.open && i != lockedOut && d.isHeldBack(i) {
+			return true
+		}
+	}
+	return false
 }
 
 // narrate tells of tallies and proofs, by their evidence alone, until ctx ends.
@@ -140,11 +158,11 @@ func describe(o *verify.Outcome) string {
 	return fmt.Sprintf("%s asks %s. The votes: %s\n         the tally verifies, and orders %s", o.Opener, question, strings.Join(votes, ", "), order)
 }
 
-func (d *demo) judge() error {
-	log, err := os.ReadFile(d.Folder(lockedOut).Path("gateway.log"))
-	if !strings.Contains(string(log), "alarm=held_back") {
-		err = errors.Join(err, fmt.Errorf("%s raised no alarm for its lockout", substations[lockedOut].name))
+func (d *demo) judge() (err error) {
+	if !d.isHeldBack(lockedOut) {
+		err = fmt.Errorf("%s raised no alarm for its lockout", substations[lockedOut].name)
 	}
+	var leftOpen []string
 	for i, got := range d.power.breakersNow() {
 		var want breaker
 		if (i+1)*feederMW <= deepMW {
@@ -153,12 +171,17 @@ func (d *demo) judge() error {
 		if i == lockedOut {
 			want.open, want.closes = true, 0
 		}
-		if got != want {
+		if got != want && got == (breaker{open: true, opens: want.opens}) && d.isHeldBack(i) {
+			leftOpen = append(leftOpen, substations[i].name)
+		} else if got != want {
 			err = errors.Join(err, fmt.Errorf("the breaker of %s is %+v, and not %+v", substations[i].name, got, want))
 		}
 	}
 	if !d.proved.Load() {
 		err = errors.Join(err, fmt.Errorf("%s was not proved guilty", substations[liar].name))
+	}
+	if err == nil && leftOpen != nil {
+		return fmt.Errorf("%s: %w", strings.Join(leftOpen, ", "), ErrNoPermit)
 	}
 	if err == nil {
 		fmt.Fprintf(d.out, "%d breakers opened and %d closed again, on one command each. A lockout keeps %s open, and its gateway raises an alarm.\n",
