@@ -12,5 +12,7 @@ A permit's own 10 s also counted from when its last reading grew stale.
 **Fix.** The breaker must be seen open within `confirm_within` and 0.25 s of when the trip left, by the boot clock. The excuse is gone. A permit counts from when its last reading was taken, and ends if the count of operations has moved by three since before the trip.
 
 **Cost.** On a line that is too slow to show a breaker in that time, restores fall to an operator until `confirm_within` is raised.
+Frozen at random, the grid demo lost permits in one run of 15, and the dispatcher's demo passed five of five. The grid demo now ends at once with that cause, and its test plays again only after a measured stall.
+One hang is left, which only an aimed freeze has shown: a stall in the milliseconds between two gateways' trips lets the third's order of 1 s expire. The sag then ends with 20 MW off, and the demo waits five minutes for 30.
 
 **Tests.** `TestOpeningThatIsFirstSeenLongAfterTheTripEarnsNoPermit`, `TestPermitEndsTenSecondsAfterTheLastReadingAndNotAfterThatGrewStale`.
