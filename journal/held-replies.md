@@ -21,7 +21,7 @@ On 4 real cores `late-replies` then kept every promise, and the opener that we f
 **A wrong guess: that an opener's idle time shows the mesh's.** With 800 hosts on 128 cores, the fullest machines throttled the rest, which stayed a fifth idle. They took slowness for an attack, flooded, cut nothing, and saved 0 of 1,000 rounds.
 `play` at a slowdown of 40 shows it too: 108 rounds were saved before these rules, and 57 to 67 with them. We had not run that long test.
 So for three periods after rounds have taken over half their deadline on a half-busy host, it lists and floods as if it were full. And the budget takes 78% for full once nearly all rounds miss; at 75% a slow disk cut the share.
-Both together gave about 100 again.
+Both together gave about 100 again. The price is `late-replies`, whose hosts are three quarters busy: on a busy machine it then missed 13 owed rounds, and 6 slots were left out.
 
 **Cost.** A round whose quorum needs the holders' replies is not owed, and may now fail beside the floods. Three tests that modelled an overloaded caller by late timers alone now fill its processors too.
 

@@ -51,4 +51,5 @@ The last saves fewer rounds, since its floods fill the links. [KL7](KL7-plan-acc
 **A lead, not traced.** In two trial builds, the readmitted host of `tally-comes-while-asking` took 5 and 11 s to vote again, where it usually takes 3 to 4, and the checker called it ignored.
 In the slower run it first blamed paths of up to 19 hops of 10 ms after 400 ms of silence, and then sent searches.
 
-`late-replies` missed 4 to 7 of 51 owed rounds. [That is mended](../held-replies.md): `TestHeldRepliesCostARoundOneTimeoutThoughItsCallersTimersRingLate`.
+`late-replies` missed 4 to 7 of 51 owed rounds. [That is mended](../held-replies.md) for hosts with time to spare: `TestHeldRepliesCostARoundOneTimeoutThoughItsCallersTimersRingLate`.
+Hosts that are over half busy cannot tell it from overload. On 4 cores of a busy machine the scenario still missed 13 owed rounds, and 6 slots were left out.
