@@ -32,7 +32,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	pilot "github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/intruder"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -220,7 +222,7 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	}
 	body := alertMesh()
 	mesh, targets := hosttest.New(t, body), map[string]string{}
-	var slow, stuck, skew atomic.Int64
+	var stuck, skew atomic.Int64
 	defer stuck.Store(0)
 	for id, entry := range body.Hosts {
 		options := mesh.Options(entry.Name)
@@ -231,8 +233,6 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 			must(t, os.WriteFile(options.Folder.ConfigFile(), fmt.Appendf(nil, "console = %q", address), 0o600))
 			mesh.Start(entry.Name)
 			continue
-		case "e", "f", "g", "h":
-			options.FS = slowDisk{delay: &slow}
 		case "stuck":
 			options.FS = slowDisk{delay: &stuck}
 		case "clock":
@@ -269,7 +269,12 @@ func TestEachAlertFiresInARealPrometheusThatScrapesHostsWithNoVote(t *testing.T)
 	wantSilence(t)
 
 	endCalm()
-	slow.Store(int64(700 * time.Millisecond)) // A tally is endorsed in time, and its third sync ends just after the deadline.
+	mesh.Do("e", func(n *node.Node) { // A tally is endorsed in time, and its last step is left to a closer.
+		intruder.Tap(n.Env, func(p intruder.Parcel) bool {
+			_, call := intruder.CallIn(p.Port, p.Payload)
+			return (call != nil && call.Kind == quorum.CallCommit && call.View == 0) || p.Send(p.Payload)
+		})
+	})
 	stuck.Store(int64(time.Hour))
 	skew.Store(int64(time.Minute))
 	mesh.Stop("c")
