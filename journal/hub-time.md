@@ -28,5 +28,5 @@ It leaves out the wait for a core, and here 20 hosts share 8, so it is 20 to 40%
 
 ## What `field-hardware` needs
 
-An attacked hub wants all of two slow cores: a third for messages, a quarter for bundles' signatures, and the rest for frames. So messages must give way altogether, frames must use the second core, and [floods must end](inquests.md) after one step.
+An attacked hub wants all of two slow cores: a third for messages, a quarter for bundles' signatures, and the rest for frames. So messages must give way altogether, frames must use the second core, and floods must end after one step, which [inquests](inquests.md) could do if cut-off openers stopped flooding.
 First of all, a calm step must fall from 430 ms to about 200.

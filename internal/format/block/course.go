@@ -88,7 +88,10 @@ type Place struct {
 // PlaceIn finds a host in the tree that EncodeTree wrote.
 func PlaceIn(m *manifest.Manifest, root manifest.HostID, code wire.Bits, self manifest.HostID) (p Place) {
 	parents := make([]manifest.HostID, len(m.Hosts))
-	ReadTree(m, root, code, func(parent, host manifest.HostID) {
+	walkTree(m, root, func(bit int, parent, host manifest.HostID) bool {
+		if !code.Has(bit) {
+			return false
+		}
 		parents[host] = parent
 		if host == self {
 			p.Up = manifest.Path{self}
@@ -98,18 +101,9 @@ func PlaceIn(m *manifest.Manifest, root manifest.HostID, code wire.Bits, self ma
 		} else if parent == self {
 			p.Children = append(p.Children, host)
 		}
+		return true
 	})
 	return p
-}
-
-// ReadTree gives each link of the tree that EncodeTree wrote, the one into a host before those out of it.
-func ReadTree(m *manifest.Manifest, root manifest.HostID, code wire.Bits, link func(parent, host manifest.HostID)) {
-	walkTree(m, root, func(bit int, parent, host manifest.HostID) bool {
-		if code.Has(bit) {
-			link(parent, host)
-		}
-		return code.Has(bit)
-	})
 }
 
 func walkTree(m *manifest.Manifest, root manifest.HostID, isChild func(bit int, parent, host manifest.HostID) bool) {

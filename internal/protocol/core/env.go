@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/signing"
@@ -50,8 +49,6 @@ type Env struct {
 
 	// Ports holds the receiver of each port's packets. A core sets its own.
 	Ports [NumPorts]func(Packet)
-	// Relayed, if set, is shown each routed packet on PortGather that this host passes on, with the neighbours on both sides.
-	Relayed func(p *block.Packet, from, next HostID)
 	// ReceiveFrame takes each frame that a neighbour wrote, and may keep it. The relay sets it.
 	ReceiveFrame func(from HostID, frame []byte, bulk bool)
 	// CatchUp lists what this host must still learn before it votes or answers.

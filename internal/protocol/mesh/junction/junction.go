@@ -21,8 +21,7 @@ const (
 	// maxBatch bounds the signatures that are checked at once, and so what one forgery can spoil.
 	maxBatch = 128
 	// A largeBatch is checked beside the loop, where a busy junction has a thread for it. A smaller one is not worth the wake-ups.
-	// An overloadedBatch is, on a host whose loop is late.
-	largeBatch, overloadedBatch = 48, 6
+	largeBatch = 48
 	// allowanceDepth is how much of an origin's allowance may come at once.
 	allowanceDepth = 2 * time.Second
 	// forgeryCost is how long an inlet's bundles are ignored after a forgery, and forgeryDepth how much of that is let off.
@@ -201,7 +200,7 @@ func (f *Flooder) check(due []*bundle, repeats int) {
 		}
 		batch, suite := f.screen(due[:size]), f.env.Manifest().Suite
 		due = due[size:]
-		if len(batch) < largeBatch && (len(batch) < overloadedBatch || f.env.Overload() == 0) {
+		if len(batch) < largeBatch {
 			f.judge(batch, suite.VerifyBatch(f.checks))
 			continue
 		}

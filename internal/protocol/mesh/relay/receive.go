@@ -202,9 +202,6 @@ func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Du
 	case run.Forwarded() && !l.forwarded.fresh(run, p.Entry.Hash()):
 		r.stats.Replayed++
 	case at+1 < route.Len():
-		if p.Entry.Port() == core.PortGather && r.env.Relayed != nil {
-			r.env.Relayed(p, l.peer, route.At(at+1))
-		}
 		next := r.link(route.At(at + 1))
 		if next == nil || (at+2 < route.Len() && !r.env.Manifest().Linked(next.peer, route.At(at+2))) {
 			r.stats.Unroutable++

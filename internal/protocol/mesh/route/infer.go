@@ -67,12 +67,8 @@ func (p *part) judge(chances, far *byRate, prior float32) (beyond byRate) {
 			faulty, beyond[to] = faulty+lowered, beyond[to]+lowered
 		}
 	}
-	most := float64(maxOdds)
-	if p.odds > maxOdds {
-		most = condemnedOdds
-	}
 	if sound+faulty > 0 {
-		p.odds = float32(min(max(faulty/sound, float64(prior/maxTrust)), most))
+		p.odds = float32(min(max(faulty/sound, float64(prior/maxTrust)), maxOdds))
 	}
 	return beyond
 }

@@ -24,8 +24,6 @@ const (
 	// cannot save up good conduct to hide behind.
 	maxTrust = 20
 	maxOdds  = 20
-	// Others' accounts can bring a link and a relay to these. Odds over maxOdds cost no more, and fade excessFade times as fast.
-	distrustedOdds, condemnedOdds, excessFade = 4, 500, 6
 	// suspectOdds is where a part counts as suspect.
 	suspectOdds = 0.25
 	// halfLife brings the worst suspect back into use in under two minutes.
@@ -45,7 +43,6 @@ type Suspicion struct {
 	graph               *graph.Graph
 	relays, links, ends []part
 	fadedAt             time.Duration
-	embattled           bool
 }
 
 // part is what is known of one relay, link or far end.
@@ -72,10 +69,7 @@ func (s *Suspicion) Refresh(graph *graph.Graph, now time.Duration) {
 
 func fade(table []part, prior, kept float32) {
 	for i, p := range table {
-		excess := max(0, p.odds-maxOdds)
-		if table[i].odds = prior + (p.odds-excess-prior)*kept; excess > 0 {
-			table[i].odds += excess * float32(math.Pow(float64(kept), excessFade))
-		}
+		table[i] = part{prior + (p.odds-prior)*kept}
 	}
 }
 
@@ -109,26 +103,6 @@ func (s *Suspicion) Suspect(host core.HostID) {
 	}
 }
 
-// Condemn takes a relay to be all but surely faulty. A few lucky packets do not undo that, and many do.
-func (s *Suspicion) Condemn(relay int) { s.relays[relay].odds, s.embattled = condemnedOdds, true }
-
-// Embattled reports whether a relay has been condemned, and there has been some suspect relay ever since.
-func (s *Suspicion) Embattled() bool {
-	s.embattled = s.embattled && slices.ContainsFunc(s.relays, func(p part) bool { return p.odds > suspectOdds })
-	return s.embattled
-}
-
-// Distrust takes a link to be likely faulty.
-func (s *Suspicion) Distrust(a, b int) {
-	link := &s.links[s.graph.EdgeIndex(a, b)]
-	link.odds = max(link.odds, distrustedOdds)
-}
-
-// Spoils reports whether a hop, or the relay that it leaves, is more likely faulty than not.
-func (s *Suspicion) Spoils(from, to int) bool {
-	return max(s.relays[from].odds, s.links[s.graph.EdgeIndex(from, to)].odds) > 1
-}
-
 // Failed notes that a packet on the path was lost or late.
 func (s *Suspicion) Failed(path core.Path) {
 	pass := func(p *part) float32 { return (1 + faultyPass*p.odds) / (1 + p.odds) }
@@ -149,7 +123,7 @@ func (s *Suspicion) Price(base graph.Cost) graph.Cost {
 		}
 		// Charging a relay on the way out of it spares the far end.
 		relay, link := s.relays[from], s.links[s.graph.EdgeIndex(from, to)]
-		return price + int(oddsCost*(max(0, min(relay.odds, maxOdds)-relayPrior)+max(0, link.odds-linkPrior)))
+		return price + int(oddsCost*(max(0, relay.odds-relayPrior)+max(0, link.odds-linkPrior)))
 	}
 }
 

@@ -23,14 +23,9 @@ type Tree struct {
 	// Code names it, in Manifest.
 	Code     []byte
 	Manifest *manifest.Manifest
-	// Spoilt holds the voters that it has to reach through a likely fault, or cannot reach.
-	Spoilt wire.Bits
-	// Depth is the hops within which it holds a quorum, of the other voters if they are enough. Clean says that they are.
+	// Depth is the hops within which it holds a quorum of the hosts.
 	Depth int
-	Clean bool
-	// Detours says that it was chosen while inquests had condemned some relay.
-	Detours bool
-	hosts   wire.Bits
+	hosts wire.Bits
 }
 
 // Planner makes one host's trees.
@@ -39,8 +34,6 @@ type Planner struct {
 	atlases *route.Atlases
 	// doubts is kept apart from the router's, because a relay may drop replies and pass all else.
 	doubts route.Suspicion
-	// inquests are the recent ones, into anyone's trees.
-	inquests []*Inquest
 	// down holds the neighbours to which a connection has ended and not come back.
 	down wire.Bits
 	// tolls holds each relay's extra price, for each authority that this host may open for.
@@ -120,35 +113,11 @@ func (p *Planner) Choose(authority manifest.AuthorityID, voters []core.HostID, a
 			t.hosts.Add(v)
 		}
 	}
-	t.Code = block.EncodeTree(atlas.Manifest, p.env.Self, t.Tree, t.hosts)
-	t.judge(voters, &p.doubts)
+	t.Code, t.Depth = block.EncodeTree(atlas.Manifest, p.env.Self, t.Tree, t.hosts), hopsToReach(t.Tree, voters, quorumPercent)
 	if len(t.Code) == 0 || len(t.Code) > block.MaxTree {
 		return nil
 	}
 	return t
-}
-
-func (t *Tree) judge(voters []core.HostID, doubts *route.Suspicion) {
-	var sound wire.Bits
-	for i, v := range t.Order {
-		if i == 0 || sound.Has(t.Parent[v]) && !doubts.Spoils(t.Parent[v], v) {
-			sound.Add(v)
-		}
-	}
-	t.Detours = doubts.Embattled()
-	var clean []core.HostID
-	for _, voter := range voters {
-		if sound.Has(int(voter)) {
-			clean = append(clean, voter)
-		} else {
-			t.Spoilt.Add(int(voter))
-		}
-	}
-	if t.Clean = manifest.Supermajority(len(clean)+1, len(voters)+1); t.Clean && len(clean) < len(voters) {
-		t.Depth = hopsToReach(t.Tree, clean, min(99, quorumPercent*len(voters)/len(clean)))
-	} else {
-		t.Depth = hopsToReach(t.Tree, voters, quorumPercent)
-	}
 }
 
 // Weigh takes the fate of the replies that were to come up a tree.

@@ -16,6 +16,8 @@ const (
 	maxRepliesEach = 4
 	// lateRepliesFor is how long after its deadline a call still passes replies on.
 	lateRepliesFor = 2 * time.Second
+	// A tree that brings sparePercent of a quorum can lose some more.
+	sparePercent = 110
 )
 
 // Call is a request in progress.
@@ -38,9 +40,6 @@ type Call struct {
 	cutoff time.Duration
 	// listedAt is the age at the first list, or 0.
 	listedAt time.Duration
-	// ordered holds the voters that have been told to flood whatever they have, the last of them at the age orderedAt.
-	ordered   wire.Bits
-	orderedAt time.Duration
 
 	arrivals
 }
@@ -81,21 +80,71 @@ func (s *Series) Call(request Request) *Call {
 	return c
 }
 
+// chooseWays names the call's tree, and says which voters flood their replies.
+func (c *Call) chooseWays() {
+	s, m, last := c.series, &c.message, c.series.last
+	// Those whom the tree has missed must not lose their vote. A later step needs them only if the rest are few.
+	if missed := s.electorate.missed; last == nil || len(c.voters)-missed.Count() < c.quorum()*sparePercent/100 {
+		m.Flood = slices.Clone(missed)
+	}
+	if last != nil {
+		if last.stopped {
+			m.Ends = last.message.Number
+		}
+		s.flooding = s.flooding || last.neededFloods() && !last.keepsUp(last.quorum()-len(last.routedAt))
+		for voter := range last.rescued {
+			if !last.routed.Has(int(voter)) {
+				m.Flood.Add(int(voter))
+			}
+		}
+	}
+	if len(c.voters) > 0 && (last == nil || s.tree != nil && s.tree.Manifest != c.g.env.Manifest()) {
+		s.tree = c.g.trees.Choose(m.Authority, c.voters, m.Audience)
+	}
+	// While floods carry a series, its first call's replies are enough to try the tree with.
+	if s.tree != nil && s.tree.Manifest == c.g.env.Manifest() && (last == nil || !s.flooding) {
+		c.tree = s.tree
+	}
+	if s.flooding || (s.braced || s.suspect) && len(c.voters) > 0 {
+		m.FloodAll, m.Flood, s.suspect = true, nil, false
+	}
+}
+
+// course keeps a call to its tree while all is well, since each host that carries it pays a frame and a signature check.
+// If the tree has missed somebody, or no list would follow a loss, the call also takes the other links with the messages.
+func (c *Call) course() (course block.Course) {
+	e, m := c.series.electorate, &c.message
+	if c.tree != nil {
+		course.Tree = c.tree.Code
+	}
+	switch {
+	case c.tree == nil || m.FloodAll || !c.tree.Holds(m.Audience):
+	case len(c.voters) == 0 || len(m.Flood) > 0:
+		course.Beside = block.Slowly
+	default:
+		course.Beside = block.Never
+	}
+	if course.Beside != block.AtOnce && len(c.voters) > 0 {
+		course.Depth, course.Hold = c.tree.Depth, e.quickest*holdPercent/100
+	}
+	if course.Beside != block.Never {
+		course.Scope = c.g.Scope(m.Audience, e.stranded || c.series.last != nil && c.series.last.stranded)
+	}
+	return course
+}
+
 func (c *Call) awaitReplies() {
 	g, s, tag := c.g, c.series, c.message.Tag()
 	c.sent, c.rescued = make(map[core.HostID][]keys.Hash, len(c.voters)), map[core.HostID]time.Duration{}
 	for _, voter := range c.voters {
 		c.sent[voter] = nil
 	}
-	c.passage.heardAt = c.began
 	c.stranded = s.last != nil && s.last.stranded
 	s.last, s.calls, g.calls[tag] = c, s.calls+1, c
 	c.setTimeout()
 	g.env.After(max(0, s.left()), func() {
 		c.Stop()
-		if !c.young() || c.neededFloods() { // The next round must know.
-			c.review()
-		}
+		c.review()
 		g.env.After(lateRepliesFor, func() { delete(g.calls, tag) })
 	})
 }
@@ -104,24 +153,10 @@ func (c *Call) awaitReplies() {
 func (c *Call) cast(course block.Course) {
 	s, m := c.series, &c.message
 	m.Age, m.Lasts = c.age(), s.left()
-	c.noteOrders()
 	sent := c.g.env.Net.Cast(course, core.PortGather, core.ClassRound, m.Encode())
 	// A closer with a backlog can use up its allowance of floods. A list repeats any other call, but nothing would repeat an outcome.
 	if !sent && len(c.request.Voters) == 0 && s.left() > 0 {
 		c.g.env.After(max(s.longestTimeout()/2, timeoutMargin), func() { c.cast(block.Course{Scope: course.Scope}) })
-	}
-}
-
-func (c *Call) noteOrders() {
-	voters := c.message.Flood
-	if c.message.asksForWord() {
-		voters = c.message.Audience
-	}
-	for voter := range voters.All() {
-		if !c.ordered.Has(voter) {
-			c.ordered.Add(voter)
-			c.orderedAt = c.age()
-		}
 	}
 }
 
@@ -132,7 +167,7 @@ func (c *Call) Stop() {
 	}
 	c.stopped, c.lasted = true, c.age()
 	c.timer.Stop()
-	c.g.env.After(max(min(c.lasted, c.series.longestTimeout()), 2*c.series.electorate.roundTrip-c.lasted)+reviewMargin, c.review)
+	c.g.env.After(min(c.lasted, c.series.longestTimeout())+reviewMargin, c.review)
 }
 
 func (c *Call) age() time.Duration { return c.g.env.Now() - c.began }
@@ -167,10 +202,6 @@ func (g *Gatherer) take(batch *core.Statement, came core.Path, e *Entry) {
 	}
 	sent, asked := c.sent[origin]
 	if !asked {
-		return
-	}
-	if e.Form >= Thinking {
-		c.thinking.Add(int(origin))
 		return
 	}
 	c.noteArrival(origin, came, e.Held)

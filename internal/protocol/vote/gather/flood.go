@@ -19,12 +19,10 @@ const (
 
 	// maxFloodsEach is how often one reply is flooded, since a link that resets loses it.
 	maxFloodsEach = 3
-	// floodsPerSlot is what a voter floods for an opener in each slot: three steps, a repeat of each, and a notice.
-	floodsPerSlot = 7
+	// floodsPerSlot is what a voter floods for an opener in each slot: three steps, and a repeat of each.
+	floodsPerSlot = 6
 	// Everything else, closers' replies above all, shares a fixed allowance of bytes in each period.
 	spareBytesPerPeriod = 4 << 10
-	// A voter that has thought for one part in noticeShare of the round says so.
-	noticeShare = 8
 	// smallReply is more than a signed share takes.
 	smallReply = 256
 )
@@ -32,12 +30,9 @@ const (
 // outbox holds the replies that wait to be flooded. Each held call is in it at most once.
 type outbox struct {
 	waiting []*Incoming
-	// accounts and notices ride in the next bundle.
-	accounts Entry
-	notices  []*Incoming
-	alarm    *core.Alarm
-	lastAt   time.Duration
-	spare    pace.Allowance
+	timer   core.Timer
+	lastAt  time.Duration
+	spare   pace.Allowance
 }
 
 func (in *Incoming) flood() {
@@ -52,8 +47,8 @@ func (in *Incoming) flood() {
 
 func (g *Gatherer) floodSoon() {
 	o, gap := &g.outbox, core.BundleGap(g.env.Manifest())
-	if len(o.waiting)+len(o.notices)+len(o.accounts.Data) > 0 {
-		o.alarm.By(max(g.env.Now()+gap/lingerShare, o.lastAt+gap))
+	if o.timer == nil && len(o.waiting) > 0 {
+		o.timer = g.env.After(max(gap/lingerShare, o.lastAt+gap-g.env.Now()), g.floodWaiting)
 	}
 }
 
@@ -84,8 +79,7 @@ func (g *Gatherer) floodWaiting() {
 		in.floods, in.floodedAt = in.floods+1, now
 		return true
 	})
-	g.stats.FloodedReplies += uint64(len(entries))
-	entries = o.addRiders(entries, block.MaxBundlePayload-size)
+	o.timer = nil
 	if len(entries) > 0 {
 		o.lastAt = now
 		if tooLarge == nil {
@@ -94,39 +88,9 @@ func (g *Gatherer) floodWaiting() {
 			env.Net.Flood(nil, core.PortGather, core.ClassRound, tooLarge)
 		}
 		g.stats.ReplyFloods++
+		g.stats.FloodedReplies += uint64(len(entries))
 	}
 	g.floodSoon()
-}
-
-// addRiders adds the accounts and notices that fit in so many bytes.
-func (o *outbox) addRiders(entries Entries, room int) Entries {
-	fits := func(e Entry) bool {
-		if room -= entryOverhead + len(e.Data); room < 0 || len(entries) == maxInBundle {
-			return false
-		}
-		entries = append(entries, e)
-		return true
-	}
-	if len(o.accounts.Data) > 0 && fits(o.accounts) {
-		o.accounts = Entry{}
-	}
-	o.notices = slices.DeleteFunc(o.notices, func(in *Incoming) bool { return in.answered || !in.ofUse() || fits(in.entry(Thinking, nil)) })
-	return entries
-}
-
-// sayIfThinking has a voter that is to flood a slow reply flood a notice first. The caller need then not wait for those that are silent.
-func (in *Incoming) sayIfThinking() {
-	g, m := in.g, &in.latest
-	if in.noticeDue || in.answered || !in.mustFlood && !m.asksForWord() || m.Expect.Purpose != core.PurposeBallot {
-		return
-	}
-	in.noticeDue = true
-	g.env.After(max(in.heardAt+(m.Age+m.Lasts)/noticeShare-g.env.Now(), timeoutMargin), func() {
-		if !in.answered && in.ofUse() && in.pay(Thinking, entryOverhead) {
-			g.outbox.notices = append(g.outbox.notices, in)
-			g.floodSoon()
-		}
-	})
 }
 
 // pay charges a flooded reply to its caller's allowance as an opener, or else to the spare one.
@@ -159,11 +123,7 @@ func (r *bundleReader) For(payload []byte, callers []core.HostID) []core.HostID 
 		return callers
 	}
 	for i := range r.scratch {
-		e := &r.scratch[i]
-		if e.Form == Accounts && r.trees.Opens() {
-			callers = append(callers, r.env.Self)
-		}
-		if e.Form == Accounts || !r.isOver(e) {
+		if e := &r.scratch[i]; !r.isOver(e) {
 			callers = append(callers, e.Caller)
 		}
 	}
@@ -174,11 +134,7 @@ func (r *bundleReader) Take(batch *core.Statement, payload []byte) {
 	var entries Entries
 	if entries.Decode(payload) == nil {
 		for i := range entries {
-			if e := &entries[i]; e.Form == Accounts {
-				r.takeAccounts(batch.Host, e.Data)
-			} else {
-				r.take(batch, nil, e)
-			}
+			r.take(batch, nil, &entries[i])
 		}
 	}
 }

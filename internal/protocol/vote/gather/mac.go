@@ -100,11 +100,9 @@ func (m *macs) add(to core.HostID, data []byte) []byte {
 
 // check returns a routed packet without its MAC, or nil unless its origin made it for this host.
 func (m *macs) check(p core.Packet) []byte {
-	data := withoutMAC(p.Payload)
-	if len(data) == 0 || !hmac.Equal(p.Payload[len(data):], m.sum(p.Origin, m.env.Self, data)) {
+	at := len(p.Payload) - MACSize
+	if at <= 0 || !hmac.Equal(p.Payload[at:], m.sum(p.Origin, m.env.Self, p.Payload[:at])) {
 		return nil
 	}
-	return data
+	return p.Payload[:at]
 }
-
-func withoutMAC(payload []byte) []byte { return payload[:max(0, len(payload)-MACSize)] }

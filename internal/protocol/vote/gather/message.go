@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -46,8 +45,6 @@ type CallMessage struct {
 	Flood    wire.Bits
 	// In a list, so do those whose replies were ready within ReadyBy of their hearing the call.
 	ReadyBy time.Duration
-	// Failed, unless empty, is a tree whose hosts are to account for it: that of this call in a list, or else that of the call which Ends.
-	Failed  []byte
 	Expect  Template
 	Payload []byte
 }
@@ -66,7 +63,6 @@ func (c *CallMessage) Encode() []byte {
 	w.Bool(c.FloodAll)
 	w.Bytes(c.Flood)
 	putSpan(&w, c.ReadyBy)
-	w.Bytes(c.Failed)
 	w.Text(string(c.Expect.Purpose))
 	w.Bytes(c.Expect.Prefix)
 	w.Bytes(c.Payload)
@@ -79,7 +75,7 @@ func DecodeCall(data []byte) (CallMessage, error) {
 	c := CallMessage{
 		Incarnation: core.ReadIncarnation(r), Number: r.Uint(), Ends: r.Uint(), Authority: wire.ID[manifest.AuthorityID](r),
 		Age: readSpan(r), Lasts: readSpan(r), Attempt: r.Below(maxLists + 1), Audience: r.Bits(manifest.MaxHosts),
-		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), ReadyBy: readSpan(r), Failed: r.Bytes(block.MaxTree),
+		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), ReadyBy: readSpan(r),
 		Expect:  Template{Purpose: keys.Purpose(r.Text(maxTemplateBytes)), Prefix: r.Bytes(maxTemplateBytes)},
 		Payload: r.Bytes(MaxPayload),
 	}
@@ -92,16 +88,6 @@ type Tag [6]byte
 // Tag returns what replies to the call carry.
 func (c *CallMessage) Tag() Tag { return tagOf(c.Incarnation, c.Number) }
 
-// asksForWord reports whether each voter in the audience is to flood its reply, or else say that it is thinking.
-func (c *CallMessage) asksForWord() bool { return c.FloodAll || c.Attempt > 0 && len(c.Failed) > 0 }
-
-func (c *CallMessage) failedTag() Tag {
-	if c.Attempt > 0 {
-		return c.Tag()
-	}
-	return tagOf(c.Incarnation, c.Ends)
-}
-
 func tagOf(caller core.Incarnation, number uint64) Tag {
 	var sum [8]byte
 	binary.LittleEndian.PutUint64(sum[:], caller.Nonce+number)
@@ -111,7 +97,7 @@ func tagOf(caller core.Incarnation, number uint64) Tag {
 // Form says how much of a reply travels.
 type Form byte
 
-// Unsigned, Signed and Batched are the rest of the body of a statement that fits the call's Template.
+// All forms but Whole are the rest of the body of a statement that fits the call's Template.
 const (
 	// Whole is any payload, as it is.
 	Whole Form = iota
@@ -121,10 +107,6 @@ const (
 	Signed
 	// Batched leaves it out too, since the flooded bundle's signature covers the statement's leaf.
 	Batched
-	// Thinking is no reply, but says that one will come.
-	Thinking
-	// Accounts is no reply either. It is for all openers, and names any one of them.
-	Accounts
 	numForms
 )
 

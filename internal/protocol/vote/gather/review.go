@@ -24,11 +24,6 @@ type electorate struct {
 	authority manifest.AuthorityID
 	// flooding says that the last tree brought no quorum, and floods made one.
 	flooding bool
-	// failed says only the former. judgedBy is the number of the call that both rest on.
-	failed   bool
-	judgedBy uint64
-	// depth is that of the last clean tree.
-	depth int
 	// othersFlood says that another opener's last call ordered floods. Until ownUntil this host goes by its own calls.
 	othersFlood bool
 	ownUntil    time.Duration
@@ -45,10 +40,6 @@ type electorate struct {
 type arrivals struct {
 	// heard holds the voters that have replied in any way, and routed those whose route brought them in time.
 	heard, routed wire.Bits
-	// thinking holds those that have said that their replies will come.
-	thinking wire.Bits
-	// passage is what this host would say in an inquest.
-	passage passage
 	// rescued holds the voters that were heard before their routes brought them, and until when those still count as sound.
 	rescued map[core.HostID]time.Duration
 	// trips holds the time that each voter's first reply, and the call before it, spent on the way.
@@ -67,9 +58,6 @@ func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration
 	trip, stranded := max(0, age-held), c.g.crossesRemoved(came)
 	byRoute := came != nil && !stranded && (c.tree == nil || c.tree.Brought(came))
 	c.stranded = c.stranded || stranded
-	if byRoute {
-		c.passage.add(voter, came[len(came)-2], c.g.env.Now())
-	}
 	if !c.heard.Has(v) {
 		c.heard.Add(v)
 		c.trips, c.lastNews, c.thought = append(c.trips, trip), age, max(c.thought, held)
@@ -77,18 +65,13 @@ func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration
 			c.rescued[voter] = soundUntil(age, trip)
 		}
 	}
-	until, rescued := c.rescued[voter]
-	late := rescued && age > until
-	if !byRoute || c.routed.Has(v) || late {
+	if until, ok := c.rescued[voter]; !byRoute || c.routed.Has(v) || ok && age > until {
 		return
 	}
 	c.routed.Add(v)
 	c.slowest, c.routedAt = max(c.slowest, trip), append(c.routedAt, age)
 	if e := c.series.electorate; len(c.routedAt) == c.quorum() && !c.reviewed {
 		c.series.suspect = c.series.suspect || c.turnedSlow()
-		if c.tree != nil && c.message.Number >= e.judgedBy {
-			e.flooding, e.failed, e.judgedBy = false, false, c.message.Number
-		}
 		follow(&e.roundTrip, c.slowest)
 		follow(&e.usual[c.step], age)
 		if e.quickest == 0 {
@@ -140,9 +123,6 @@ func (c *Call) keepsUp(owed int) bool {
 	return len(c.routedAt)-before >= max(owed, leastStream)
 }
 
-// young reports whether replies may still be on their way up the tree.
-func (c *Call) young() bool { return c.age() < 2*c.series.electorate.roundTrip }
-
 // review compares what the tree and the floods brought, once every reply has had time to come.
 func (c *Call) review() {
 	if c.reviewed {
@@ -156,7 +136,7 @@ func (c *Call) review() {
 		return
 	}
 	// A call that was stopped early has not waited for voters that think.
-	silenceCounts := (!c.request.Slow || 2*c.thought < c.lasted) && !c.young()
+	silenceCounts := !c.request.Slow || 2*c.thought < c.lasted
 	fates := make([]route.Fate, len(c.tree.Parent))
 	var missed wire.Bits
 	for _, voter := range c.voters {
@@ -173,18 +153,12 @@ func (c *Call) review() {
 			missed.Add(v)
 		}
 	}
-	if !c.isQuorum(c.routed) {
-		c.g.trees.Heed() // First, so that the relays around a dropper do not share its blame.
-	}
-	c.g.trees.Weigh(c.tree, func(v int) route.Fate { return fates[v] })
-	if c.message.Number < e.judgedBy && c.tree != c.series.tree {
-		return // A newer tree has been tried since.
-	}
-	e.flooding, e.failed, e.missed, e.judgedBy = c.neededFloods(), !c.isQuorum(c.routed), missed, max(e.judgedBy, c.message.Number)
+	e.flooding, e.missed = c.neededFloods(), missed
 	// If floods have brought no quorum either, this host is cut off or the mesh has no time, and more of them would mend neither.
 	// A later step may only have met the deadline.
 	if !c.isQuorum(c.heard) && (c.step == 0 || c.g.env.Overload() > 0) {
 		e.flooding, e.missed = false, nil
 	}
 	e.stranded = c.stranded || silenceCounts && c.heard.Count() < len(c.voters)
+	c.g.trees.Weigh(c.tree, func(v int) route.Fate { return fates[v] })
 }

@@ -16,14 +16,10 @@ type Template struct {
 	Prefix  []byte
 }
 
-func (in *Incoming) entry(form Form, data []byte) Entry {
-	return Entry{Caller: in.Caller, Tag: in.latest.Tag(), Held: in.held, Form: form, Data: data}
-}
-
 // shorten returns a reply of this host's as an entry. With batch it returns a ballot's leaf, in place of its signature.
 func (in *Incoming) shorten(payload []byte, batch bool) (entry Entry, leaf []byte) {
 	env, expect := in.g.env, in.latest.Expect
-	entry = in.entry(Whole, payload)
+	entry = Entry{Caller: in.Caller, Tag: in.latest.Tag(), Held: in.held, Data: payload}
 	s, err := core.DecodeStatement(payload, expect.Purpose)
 	rest, fits := bytes.CutPrefix(s.Body, expect.Prefix)
 	switch {

@@ -35,8 +35,6 @@ type heardCall struct {
 	until time.Duration
 	// in is nil unless the call is to this host.
 	in *Incoming
-	// passage is nil unless the call came with a tree that holds this host.
-	passage *passage
 }
 
 func (c *caller) find(tag Tag) *heardCall {
@@ -71,7 +69,6 @@ type Incoming struct {
 	latest CallMessage
 	// route leads up the call's tree, or is nil. bypass is the way back by which the call came, if that crosses a removed host.
 	route, bypass core.Path
-	passage       *passage
 
 	reply    []byte
 	answered bool
@@ -80,8 +77,6 @@ type Incoming struct {
 	// held is how long after heardAt the last copy was ready to leave.
 	held      time.Duration
 	mustFlood bool
-	// noticeDue says that the caller has been told, or will be, if the reply is slow.
-	noticeDue bool
 	// floods counts the times that the reply was flooded, the last of them at floodedAt.
 	floods    int
 	floodedAt time.Duration
@@ -103,10 +98,6 @@ func (g *Gatherer) hear(p core.Packet) {
 	if heard == nil {
 		heard = g.remember(c, heardCall{number: m.Number, tag: m.Tag(), until: now + m.Lasts})
 	}
-	if p.Up != nil && heard.passage == nil {
-		heard.passage = &passage{parent: p.Up[1], heardAt: now}
-	}
-	g.hearInquest(p.Origin, c, &m)
 	if heard.in != nil {
 		heard.in.hearList(&m, p.Path)
 		return
@@ -114,7 +105,7 @@ func (g *Gatherer) hear(p core.Packet) {
 	if !m.Audience.Has(int(g.env.Self)) {
 		return
 	}
-	in := &Incoming{Caller: p.Origin, Incarnation: m.Incarnation, Payload: m.Payload, g: g, caller: c, latest: m, heardAt: now - m.Age, route: p.Up, passage: heard.passage}
+	in := &Incoming{Caller: p.Origin, Incarnation: m.Incarnation, Payload: m.Payload, g: g, caller: c, latest: m, heardAt: now - m.Age, route: p.Up}
 	// If only a list gets here, the tree is broken.
 	in.mustFlood = m.FloodAll || m.Flood.Has(int(g.env.Self)) || m.Attempt > 0
 	if in.route == nil && !in.mustFlood {
@@ -126,7 +117,6 @@ func (g *Gatherer) hear(p core.Packet) {
 	}
 	heard.in = in
 	g.handle(in)
-	in.sayIfThinking()
 }
 
 func (g *Gatherer) opens(host core.HostID, id manifest.AuthorityID) bool {
@@ -162,13 +152,13 @@ func (in *Incoming) hearList(m *CallMessage, came core.Path) {
 	in.latest, in.mustFlood = *m, in.mustFlood || m.FloodAll
 	bypassed := in.bypass != nil
 	in.noteTrail(came)
-	if in.sayIfThinking(); !in.answered || !in.ofUse() {
+	if !in.answered || !in.ofUse() {
 		return
 	}
 	if !bypassed {
 		in.SendBy(in.bypass, in.reply)
 	}
-	if m.FloodAll || in.took < m.ReadyBy || m.asksForWord() && m.Expect.Purpose == core.PurposeBallot {
+	if m.FloodAll || in.took < m.ReadyBy {
 		in.flood()
 	}
 }
@@ -213,9 +203,6 @@ func (in *Incoming) send(payload []byte) {
 	in.reply, in.answered, in.took = payload, true, g.env.Now()-in.heardAt
 	in.held, in.floods = in.took, 0
 	routed := in.SendBy(in.route, payload)
-	if routed && in.passage != nil {
-		in.passage.replied, in.passage.lastAt = true, g.env.Now()
-	}
 	in.SendBy(in.bypass, payload)
 	if in.mustFlood || !routed {
 		in.flood()

@@ -108,8 +108,9 @@ func (o *opening) keepWaiting() {
 	if w.over {
 		until = o.firstHalfIn()
 		o.ballots.Call.Brace(ambushed)
+		o.tryToClose()
 	}
-	if o.tryToClose(); age < until {
+	if age < until {
 		o.env.After(min(lull/2, until-age), o.keepWaiting)
 	}
 }
