@@ -40,7 +40,7 @@ func (j *judge) excuseForRefusal(round Round) *excuse {
 // openersShortOfCPU reports whether the system showed one of an authority's hosts to be out of CPU, in a round's period or just before.
 // A played run has no system to ask, so it is judged by its saved rounds alone.
 func (j *judge) openersShortOfCPU(round Round) bool {
-	return len(j.record.Usage) == 0 || slices.ContainsFunc(j.plan.Authorities[round.Authority].Hosts, func(host int) bool {
+	return j.record.Played || slices.ContainsFunc(j.plan.Authorities[round.Authority].Hosts, func(host int) bool {
 		return j.shortOfCPU(host, round.Opens) || j.shortOfCPU(host, max(round.Opens+j.plan.Scenario.Voting.Period, settleTime)) // The warm-up is not measured.
 	})
 }

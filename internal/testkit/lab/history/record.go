@@ -69,6 +69,8 @@ type Record struct {
 	Restarts []Moment
 	Crashes  []Crash
 
+	// Played says that the hosts were simulated, so that there is no Usage.
+	Played   bool
 	Usage    []Usage
 	Counters []Counters
 	// LabCPU is what the lab's own process used during the measured part of the run.

@@ -72,7 +72,9 @@ func (p *play) run(ctx context.Context) (*check.Result, error) {
 	if err := errors.Join(p.failure, ctx.Err()); err != nil {
 		return nil, err
 	}
-	result := check.Run(p.plan, p.recorder.Finish(end), p.evidence)
+	record := p.recorder.Finish(end)
+	record.Played = true
+	result := check.Run(p.plan, record, p.evidence)
 	result.Notes = append(result.Notes, "The run was simulated: no signature or proof was checked offline.")
 	return result, nil
 }
