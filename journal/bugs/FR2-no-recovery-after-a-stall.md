@@ -63,3 +63,6 @@ On overloaded hosts a dead closer costs up to 3 s more, a dropped record 1 s, an
 **Wrong guesses.** At first any step that met the deadline ended the floods. In 48 runs of `attacks-on-thin-links` 43 rounds then failed, and not 18. On a calm host only the ballots do so now, and 20 fail.
 Longer waits alone saved 126 of 200. Resting at the first overdue slot recovered on slower hosts still, but cost two more slots where time was ample, since closers wait for the present slot's round.
 We also made overloaded hosts wait longer for history's answers, and took that back: nearly all that timed out were from hosts that were down.
+
+**At full size,** `stall-and-recover` on 128 cores saved 37 of 1,000 rounds, and none with no stall. Machines were 80 to 88% busy, since the fullest held the rest back. So slowness started floods, and the budget hardly cut.
+With [that mended](../budget.md), other machines saved 542, and 924 with no stall. Slots were still left out 18 periods after the stall.

@@ -6,3 +6,5 @@ Found by earlier runs of CI and of the lab. A gateway's process died of a signal
 
 **Tried.** The reserve could be lost to any eight deletions ([FD10](FD10-deletions-spend-the-reserve.md)), after which pruning freed nothing. That fits the second, and the races of `pruning_helps_though_others_took_the_reserve`, but nothing proves it.
 Since that fix, each of the two has passed 5 runs of 5 on a busy machine. The other two have not come again, and there is nothing to trace them from. The harness prints a failed process's signal and its last output.
+
+In a [later check](../outside-check-5.md), a paused gateway died of SIGHUP. Its sender is not known.

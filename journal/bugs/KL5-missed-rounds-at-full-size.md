@@ -16,3 +16,10 @@ Its expected failure is that real run, which needs 320 cores, so CI leaves it ou
 | `thirty-central`, with its attacks at 0 and 2 s | 8 s | 12 minutes of CPU, at 7 GB |
 | `long-chains`, with its droppers and delayers at 0 s | 4 s | 12 minutes of CPU, at 6.6 GB |
 | The first, with 4 authorities on hosts 8 times slower | 6 s | 4 minutes of CPU |
+
+**At 7731e1b4,** on machines where a calm host took a fifth more CPU than on others, each attack ran once at its full length. That build had [inquests](../inquests.md), and flooded on mere slowness ([FR2](FR2-no-recovery-after-a-stall.md)). Both have gone, and only the first and third have been run again.
+
+| | `half-droppers` | `thirty-central` | `slow-relays` | `long-chains` | `fifty-colluders` |
+| --- | --- | --- | --- | --- | --- |
+| Owed rounds missed | 63 of 551 | 134 of 604 | 115 of 602 | 604 of 965 | 23 of 784 |
+| Messages delivered | 99.9% | 94.3% | over 99.9% | 97.7% | 95.4% |

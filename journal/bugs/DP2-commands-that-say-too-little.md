@@ -1,0 +1,11 @@
+# DP2: commands that say too little, or raise a false alarm
+
+State: open
+
+Each was seen once, by a model that followed the manual on real hosts. None is traced, and none has a test yet.
+
+- An operator's restore exited 0 while 13 breakers stayed open. `qmesh feeders` leaves out feeders that are kept for under-frequency.
+- Just after three switches of release, `qmesh feeders --all` showed every gateway silent, and exited 0. It recovered.
+- After one shed and four orders by hand, `status` said that voting had stopped.
+- A `propose` with an undated id timed out with no offer of a dated one.
+- A follower got `data_loss` for failed rounds, though it had been given them all.
