@@ -56,7 +56,7 @@ Five excuses were too wide:
 | --- | --- | --- |
 | `refused_in_overload` | The scenario's word and the host's | The system must also show the CPU full within 5 s |
 | `proofsUnheard` | Any host that had ever lost its disk. Culprits counted among those that it had to hear | Only until it delivers again, without culprits, and not if it completes a quorum |
-| `lockLeftOpen` | A call for a lock excused whatever a host lacked | Some host has signed the lock, and this one holds every tally that another does |
+| `lockLeftOpen` | A call for a lock excused whatever a host lacked | Some host has signed the lock or a report of its rank, and this one holds every tally that another does. Commitments alone were too narrow: in seed 3878 a blackout cut the call, and the lock spread from its caller's disk |
 | Early gaps | Any 20 | 20, each after a round trip that the agents saw, as long as the life that was cut off |
 | A follower's gap | Any whose text spoke of pruning, uncounted | The judge holds its slots against the prunes and the archivers. 1% at most |
 

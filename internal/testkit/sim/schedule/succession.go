@@ -171,16 +171,24 @@ func (s *succession) retire() {
 // lockStaysOpen reports whether an ended term has locked a tally in a slot that nobody can close. Its locks may be all that is left of that tally,
 // so no later voter may say that it has all history.
 func (s *succession) lockStaysOpen() bool {
-	locksATally := func(q *question) bool {
-		return q.kind == quorum.CallCommit && q.call.Value.Saved() && slices.ContainsFunc(s.hosts, q.signedBy)
-	}
 	for _, b := range s.ledger.books {
 		ended := b.Slot.Authority == s.id && (b.Slot.Term < s.spec().Term || s.spec().Retired)
-		if ended && slices.ContainsFunc(b.questions, locksATally) && !s.decidedAnywhere(b.Slot.Number) && !s.closable(s.hosts, b.Slot.Number) {
+		if ended && b.tallyLockedBy(s.hosts) && !s.decidedAnywhere(b.Slot.Number) && !s.closable(s.hosts, b.Slot.Number) {
 			return true
 		}
 	}
 	return false
+}
+
+// tallyLockedBy reports whether one of the hosts has signed for the lock of a tally: in a commitment, or in a report of its rank.
+// A lock whose call reached nobody is on its caller's disk all the same, and the voters that take it from there only report it.
+func (b *book) tallyLockedBy(hosts []core.HostID) bool {
+	return slices.ContainsFunc(b.questions, func(lock *question) bool {
+		return lock.kind == quorum.CallCommit && lock.call.Value.Saved() && slices.ContainsFunc(b.questions, func(q *question) bool {
+			showsLock := q == lock || (q.kind == quorum.CallPoll && q.rank == lock.view+1)
+			return showsLock && slices.ContainsFunc(hosts, q.signedBy)
+		})
+	})
 }
 
 // holdsEveryTally reports whether a host's store has the outcome of each slot that any host has saved, unless it is pruned.
