@@ -238,8 +238,14 @@ func TestHostsAreOverloadedOnlyIfTheirWorkMakesThemLate(t *testing.T) {
 	tooltest.Heavy(t)
 	for speed, want := range map[float64]bool{1: false, 0.01: true} {
 		p := newSized(t, attacked+`voting.authorities = 2`).prepare(hardware{speed, speed, 1e8})
+		got := false
+		for at := time.Duration(0); at < time.Minute; at += 10 * time.Millisecond { // The run ends sooner.
+			p.at(at, func() {
+				got = got || slices.ContainsFunc(p.members, func(m *member) bool { return m.main.cpu.Overload() > 0 })
+			})
+		}
 		finish(t, p)
-		if got := slices.ContainsFunc(p.members, func(m *member) bool { return m.main.cpu.Overload() > 0 }); got != want {
+		if got != want {
 			t.Errorf("with %v of a core, overload is %t", speed, got)
 		}
 	}
