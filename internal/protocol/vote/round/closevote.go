@@ -126,7 +126,7 @@ func (o *opening) awaited(member manifest.Member) int {
 		return 0
 	case o.age() < 2*o.wait.quorumAfter: // It may be twice as far or as slow as the quorum.
 		return len(member.Agents)
-	case lately.silent: // It may be holding its other agents' votes for a silent one.
+	case lately.silent || o.sawSilence(): // It may be holding its other agents' votes for a silent one.
 		return len(member.Agents) - 1
 	}
 	return 0
@@ -141,8 +141,15 @@ func (o *opening) noteBallot(choices []int) {
 
 // noteVoters remembers at the deadline who took part, and whether any agent was silent.
 func (o *opening) noteVoters() {
-	o.auth.lately.heard, o.auth.lately.silent = o.calls.Heard, false
+	o.auth.lately.heard, o.auth.lately.silent = o.calls.Heard, o.sawSilence()
+}
+
+// sawSilence reports whether a ballot of this round has a silent agent.
+func (o *opening) sawSilence() bool {
 	for _, choices := range o.choices {
-		o.auth.lately.silent = o.auth.lately.silent || slices.Contains(choices, tally.Silent)
+		if slices.Contains(choices, tally.Silent) {
+			return true
+		}
 	}
+	return false
 }
