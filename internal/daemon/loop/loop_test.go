@@ -58,6 +58,7 @@ func TestTimersThatKeepRingingLateSignalOverload(t *testing.T) {
 }
 
 func TestLongJobsAddAThreadUntilTheLastHasEnded(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	l, begun, release := Linux.NewLoop(time.Now), make(chan struct{}), make(chan struct{})
 	var during int

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -20,7 +21,7 @@ const (
 	busyWindow, busyLinger = 250 * time.Millisecond, 3 * time.Second
 )
 
-// threads adds threads to a process that has one for Go code. It leaves any other process alone.
+// threads adds threads to a process that has one for Go code. It leaves any other alone, and one whose environment has chosen.
 var threads threadCount
 
 type threadCount struct {
@@ -41,7 +42,7 @@ func (t *threadCount) ask(threads, change int) {
 			most = count
 		}
 	}
-	if t.added || runtime.GOMAXPROCS(0) == 1 {
+	if t.added || (runtime.GOMAXPROCS(0) == 1 && os.Getenv("GOMAXPROCS") == "") {
 		runtime.GOMAXPROCS(most)
 		t.added = most > 1
 	}

@@ -10,6 +10,7 @@ func TestOnlyAHostThatUsesHalfACoreHasMoreThreads(t *testing.T) {
 	if runtime.NumCPU() == 1 {
 		t.Skip("more threads need more cores")
 	}
+	t.Setenv("GOMAXPROCS", "")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var now, used time.Duration
 	u := usage{cpu: func() time.Duration { return used }}
