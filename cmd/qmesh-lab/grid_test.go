@@ -17,7 +17,11 @@ func playGrid(t *testing.T) string {
 	stalls := tooltest.WatchStalls(t)
 	for run := 1; ; run++ {
 		began := time.Now()
-		output, err := lab(t, "grid").CombinedOutput()
+		demo := lab(t, "grid")
+		if !tooltest.Idle() { // Its sheds are valid for 1 s, and a sync can take longer on a disk that others use.
+			demo.Env = append(demo.Env, "TMPDIR=/dev/shm")
+		}
+		output, err := demo.CombinedOutput()
 		if err == nil {
 			return string(output)
 		}
@@ -30,7 +34,7 @@ func playGrid(t *testing.T) string {
 }
 
 func TestGridShedsInTwoStagesAndRestoresWhileAHostLies(t *testing.T) {
-	tooltest.Slow(t)
+	tooltest.Alone(t)
 	t.Parallel()
 	output := playGrid(t)
 	for _, line := range []string{
