@@ -117,7 +117,7 @@ func (r *run) allRoundsEnd(v *Verdict) {
 	for _, p := range r.Proposals {
 		if p.Number != 0 && r.site.Hosts[p.Host].Honest() {
 			opened[p.Slot] = opened[p.Slot] || r.isQuorumAlways(r.site.Authority(p.Authority), func(voter int) bool { return heard[hostRound{voter, p.Round}] })
-			remembered[p.Slot] = remembered[p.Slot] || (!r.lostWithItsDisk(p) && !withdrawn[hostRound{p.Host, p.Round}])
+			remembered[p.Slot] = remembered[p.Slot] || (!r.lostWithItsDisk(p) && !r.diedUnheard(p, heard) && !withdrawn[hostRound{p.Host, p.Round}])
 		}
 	}
 	for slot, widelyHeard := range opened {
@@ -143,6 +143,16 @@ func (r *run) withdrawn(heard map[hostRound]bool) map[hostRound]bool {
 		maps.DeleteFunc(all, func(by hostRound, _ bool) bool { return by.Round == shown.Round })
 	}
 	return all
+}
+
+// diedUnheard reports whether no agent heard of a round, and its opener was killed before its deadline. It may not have reached a disk.
+func (r *run) diedUnheard(p record.Proposal, heard map[hostRound]bool) bool {
+	for host := range r.site.Hosts {
+		if heard[hostRound{host, p.Round}] {
+			return false
+		}
+	}
+	return r.hit(p.Host, p.Called, p.Answered+r.site.Authority(p.Authority).Deadline, record.Fault.Kills)
 }
 
 // lostWithItsDisk reports whether a round's opener lost its disk before it could reach a quorum to close the round.

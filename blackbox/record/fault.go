@@ -3,6 +3,7 @@ package record
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,6 +27,11 @@ const Pause = "pause"
 
 // Clock is the kind of fault that sets a running host's wall clock, and does nothing else.
 const Clock = "clock"
+
+// Kills reports whether the hosts' processes were ended.
+func (f Fault) Kills() bool {
+	return !slices.Contains([]string{Partition, OneWay, Pause, Clock}, f.Kind)
+}
 
 // LosesDisk reports whether hosts came back with an old or empty disk. The kinds of such faults end in "-disk".
 func (f Fault) LosesDisk() bool { return strings.HasSuffix(f.Kind, "-disk") }

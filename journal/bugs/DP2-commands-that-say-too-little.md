@@ -9,3 +9,4 @@ Each was seen once, by a model that followed the manual on real hosts. None is t
 - After one shed and four orders by hand, `status` said that voting had stopped.
 - A `propose` with an undated id timed out with no offer of a dated one.
 - A follower got `data_loss` for failed rounds, though it had been given them all.
+- `qmesh audit` of a log of 16 MiB over five hops takes over 60 s. With [larger packets](../patches/large-audit-packets.patch), which are not in the product, it took 23 s.
