@@ -259,3 +259,25 @@ func TestAWithdrawnRoundMayReadArchivedUnlessAnAgentHeardOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARoundMayReadArchivedOnlyIfItsOpenerDiedUnheardBeforeTheDeadline(t *testing.T) {
+	for _, c := range []struct {
+		kind        string
+		after       time.Duration
+		heard, kept bool
+	}{{"kill", sec / 10, false, true}, {"kill", sec / 10, true, false}, {"kill", 10 * sec, false, false}, {"kill", -sec / 10, false, false}, {record.Pause, sec / 10, false, false}} {
+		st := newWideStory(t)
+		p := st.Proposals[0]
+		st.site.Archivers, st.Proposals, st.Results = st.honest[:2], st.Proposals[:1], nil
+		if st.Motions = st.Motions[:1]; !c.heard {
+			st.Motions = nil
+		}
+		for _, host := range st.honest {
+			st.Results = append(st.Results, record.Result{Round: p.Round, Host: host, Source: record.Listed, At: st.LoadEnded, State: client.Archived})
+		}
+		st.fault(c.kind, p.Answered+c.after, p.Answered+c.after, st.site.Hosts[p.Host].Machine)
+		if v := st.verdict("all-rounds-end"); (len(v.Breaches) == 0) != c.kept {
+			t.Errorf("%+v: got %+v", c, v)
+		}
+	}
+}
