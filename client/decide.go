@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
@@ -45,6 +46,16 @@ func InForce(r *Result, now time.Time) error {
 // unknown, or its tally is unconfirmed and has not expired, Decide waits, so give it a context that ends. A tally that is not in force, such as that of an id
 // which was saved long ago, comes with ErrNotInForce.
 func (a *Agent) Decide(ctx context.Context, p *Proposal) (*Result, error) {
+	result, err := a.decide(ctx, p)
+	timedOut := result == nil && errors.Is(ctx.Err(), context.DeadlineExceeded)
+	// Voters that are copying ids say nothing, so no host can tell the proposer that its id was what they waited for.
+	if timedOut && tally.DateOf(p.GetId()) == 0 {
+		err = fmt.Errorf("%w; an undated id also waits while voters copy history, so ask a new question under a dated id (Agent.Dated, or `qmesh propose --dated`)", err)
+	}
+	return result, err
+}
+
+func (a *Agent) decide(ctx context.Context, p *Proposal) (*Result, error) {
 	f := follower{agent: a, interest: &Interest{Results: true, Evidence: true, Authorities: []string{p.GetAuthority()}}}
 	defer f.detach()
 	// Take a cursor first, so that no result can slip by.

@@ -82,7 +82,7 @@ func (a *authority) mayAsk(id string, slot tally.Agreement) error {
 	if err := a.hindrance(id); err != nil || !a.unsureOf(id, slot) {
 		return err
 	}
-	return &BusyError{Reason: errors.New("this host is copying the ids of the rounds that were saved"), RetryAfter: recheckAfter, OnlyThis: true}
+	return &BusyError{Reason: fmt.Errorf("this host is copying the ids of the rounds that were saved; %s", a.offerDate(id)), RetryAfter: recheckAfter, OnlyThis: true}
 }
 
 // sureOf reports whether this host may act on an opener's call now. If not, it takes the call up again, or says why it will not.
