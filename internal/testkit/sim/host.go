@@ -68,6 +68,9 @@ type life struct {
 	ends         map[core.HostID]*end
 	// unreadable is the Host's at this start.
 	unreadable uint64
+	// chores are the calls of Later, and choreDue says that the first has its time.
+	chores   []func()
+	choreDue bool
 }
 
 // Start begins a new incarnation, unless one is running.
@@ -184,10 +187,14 @@ func (l *life) run(f func()) {
 	default:
 		f()
 		l.endEvent()
-		if !l.settling {
-			l.settling = true
-			l.host.mesh.After(0, l.endBatch)
-		}
+		l.settle()
+	}
+}
+
+func (l *life) settle() {
+	if !l.settling {
+		l.settling = true
+		l.host.mesh.After(0, l.endBatch)
 	}
 }
 
@@ -198,7 +205,29 @@ func (l *life) endBatch() {
 	} else if l.alive() {
 		l.host.Node.EndBatch()
 		l.endEvent()
+		l.nextChore()
 	}
+}
+
+func (l *life) Later(f func()) {
+	l.chores = append(l.chores, f)
+	l.settle()
+}
+
+// longestChoreWait is how long a real loop that is full passes over the calls of Later.
+const longestChoreWait = 2 * time.Millisecond
+
+// nextChore lets a moment pass first, in which other events may come between.
+func (l *life) nextChore() {
+	if l.choreDue || len(l.chores) == 0 {
+		return
+	}
+	l.choreDue = true
+	l.After(l.host.mesh.upTo(min(l.host.WorkTime/8, longestChoreWait)), func() {
+		next := l.chores[0]
+		l.chores, l.choreDue = l.chores[1:], false
+		next()
+	})
 }
 
 func (l *life) Now() time.Duration      { return l.host.mesh.now - l.began }
