@@ -5,7 +5,7 @@ State: open
 Each was seen once, by a model that followed the manual on real hosts. None is traced, and none has a test yet.
 
 - An operator's restore exited 0 while 13 breakers stayed open. `qmesh feeders` leaves out feeders that are kept for under-frequency.
-- Just after three switches of release, `qmesh feeders --all` showed every gateway silent, and exited 0. It recovered.
+- Fixed: just after three switches of release, `qmesh feeders --all` showed every gateway silent, and exited 0. For 70 s after any start a desk named no gateway that it had not heard. It now says that it has not heard them (`TestRestartedDeskDoesNotSayThatAllIsWellBeforeItHasHeardEachGateway`).
 - After one shed and four orders by hand, `status` said that voting had stopped.
 - A `propose` with an undated id timed out with no offer of a dated one.
 - A follower got `data_loss` for failed rounds, though it had been given them all.

@@ -36,6 +36,12 @@ type feeder struct {
 	counts, permit bool
 }
 
+// missed reports whether orders concern the feeder, and nobody says where it stands.
+func (f *feeder) missed() bool { return f.state == silent && (f.Ordered || f.turn.Held) }
+
+// expected reports whether a feeder that is missed may only be waiting for its gateway's first report.
+func (f *feeder) expected() bool { return f.missed() && f.unheard }
+
 // survey returns the table's feeders as they stand.
 func (d *Desk) survey(now time.Time) []*feeder {
 	d.heedClock(now)

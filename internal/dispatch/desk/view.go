@@ -70,7 +70,8 @@ func (d *Desk) View(now time.Time, all bool) *qmeshv1.SheddingView {
 	v := &qmeshv1.SheddingView{
 		Authority: d.Table.Authority, OrderedMw: megawatts(int64(p.order.KW)), OffMw: megawatts(p.surplusKW() + int64(p.order.KW)),
 		RotateS: p.order.RotateSeconds, Given: stamp(d.Began), Slot: d.Standing.Slot, Dispatcher: d.Standing.Proposer,
-		Settled: p.settled(), Lapsed: p.unfinished() && !d.live(now) && !d.ahead(now) && !p.moving(), WatchOnly: d.drill(now),
+		Settled: p.settled() && !slices.ContainsFunc(p.feeders, (*feeder).expected),
+		Lapsed:  p.unfinished() && !d.live(now) && !d.ahead(now) && !p.moving(), WatchOnly: d.drill(now),
 		Unsure: d.ahead(now) || now.Sub(d.passedOver).Abs() < TakeOverAfter,
 	}
 	for _, f := range p.feeders { // A failure stays in view for as long as its order stands.
@@ -123,7 +124,8 @@ func (p *planner) concerns(v *qmeshv1.SheddingView) (lines []string) {
 	}
 	name("failed to open", func(f *feeder) bool { return f.state == failedToOpen })
 	name("failed to close", func(f *feeder) bool { return f.state == failedToClose })
-	name("silent", func(f *feeder) bool { return f.state == silent && !f.unheard && (f.Ordered || f.turn.Held) })
+	name("silent", func(f *feeder) bool { return f.missed() && !f.unheard })
+	name("not heard yet, since this host has just started", (*feeder).expected)
 	name("off for too long", p.tooLong)
 	for _, gateway := range slices.Sorted(maps.Keys(p.reports)) {
 		if h := p.reports[gateway]; h.differs != "" && !p.silent(h, p.now) {
