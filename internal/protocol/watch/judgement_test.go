@@ -138,3 +138,17 @@ func TestFourVotersWithOneDeadAndOneNewDiskVoteOnAndSayThatTheirHandoverWaits(t 
 		}
 	}
 }
+
+func TestOrdersByHandAreNoHabit(t *testing.T) {
+	tooltest.Slow(t)
+	for _, pauses := range [][]int{{0, 4, 4, 4, 4}, {0, 2, 14, 0, 30, 8, 2, 20, 0, 12, 40, 6}} {
+		w := newWorld(t, outsider(8, 3))
+		for _, seconds := range pauses {
+			w.Run(time.Duration(seconds) * time.Second)
+			w.rounds(1)
+		}
+		w.Run(5 * time.Minute)
+		w.wantGrave(4, watch.Concern)
+		w.wantGrave(7, watch.Concern)
+	}
+}

@@ -18,8 +18,10 @@ const (
 	// A ledger keeps so many marks and incidents, and drops the oldest.
 	maxMarks, maxIncidents = 100, 16
 
-	// An authority is regular once it has had regularAfter rounds. The newest paceSample give its usual gap.
+	// An authority has a usual gap once it has had regularAfter rounds. The newest paceSample give it.
 	regularAfter, paceSample = 4, 8
+	// Its pace is even if evenGaps gaps in a row are alike, among its newest habitSample rounds.
+	evenGaps, habitSample = 6, 16
 	// It is quiet after quietGaps of those without a round, plus the time between routine summaries, and minQuiet.
 	quietGaps = 5
 	minQuiet  = 20 * time.Second
@@ -80,7 +82,7 @@ func (w *Watch) Ledger(id manifest.AuthorityID) *Ledger {
 		l := &Ledger{w: w, id: id, runs: map[core.HostID]*runs{}}
 		w.ledgers[id] = l
 		if l.Followed() {
-			for _, result := range slices.Backward(w.rounds.Latest(id, paceSample)) {
+			for _, result := range slices.Backward(w.rounds.Latest(id, habitSample)) {
 				if result.State != round.CatchingUp {
 					l.add(markOf(&result))
 				}
@@ -184,18 +186,39 @@ func (l *Ledger) Last() (Mark, bool) {
 	return l.Marks[len(l.Marks)-1], true
 }
 
-// UsualGap returns the median time between the last motions, or 0 if they are too few to show a habit.
+// UsualGap returns the median time between the last motions, or 0 if they are too few.
 func (l *Ledger) UsualGap() time.Duration {
-	marks := newest(slices.DeleteFunc(slices.Clone(l.Marks), func(m Mark) bool { return m.Retry }), paceSample)
-	if len(marks) < regularAfter {
+	gaps := l.gaps(paceSample)
+	if len(gaps) < regularAfter-1 {
 		return 0
 	}
-	var gaps []uint64
-	for i, mark := range marks[1:] {
-		gaps = append(gaps, mark.Slot-marks[i].Slot)
-	}
 	slices.Sort(gaps)
-	return time.Duration(gaps[len(gaps)/2]) * l.spec().Period
+	return gaps[len(gaps)/2]
+}
+
+// gaps returns the times between so many of the last motions, newest first.
+func (l *Ledger) gaps(motions int) (gaps []time.Duration) {
+	var later uint64
+	for i := len(l.Marks) - 1; i >= 0 && len(gaps) < motions-1; i-- {
+		if mark := &l.Marks[i]; !mark.Retry {
+			if later != 0 {
+				gaps = append(gaps, time.Duration(later-mark.Slot)*l.spec().Period)
+			}
+			later = mark.Slot
+		}
+	}
+	return gaps
+}
+
+// evenPace reports whether motions have lately come as a program's do, and a person's do not. Trouble may have upset the very last.
+func (l *Ledger) evenPace() bool {
+	for gaps := l.gaps(habitSample); len(gaps) >= evenGaps; gaps = gaps[1:] {
+		shortest, longest := slices.Min(gaps[:evenGaps]), slices.Max(gaps[:evenGaps])
+		if longest-shortest <= max(l.spec().Period, longest/3) {
+			return true
+		}
+	}
+	return false
 }
 
 // Quiet reports whether rounds came regularly, and have stopped.
@@ -208,16 +231,16 @@ func (l *Ledger) quietAt(now time.Time) bool {
 	return gap > 0 && silence > max(minQuiet, quietGaps*gap+l.w.routineGap())+l.spec().Deadline && l.steady()
 }
 
-// steady reports whether the last rounds had gone on for minHabit. A few orders in a row are no habit.
+// steady reports whether the last rounds had gone on for minHabit, at an even pace. Orders by hand are no habit.
 func (l *Ledger) steady() bool {
 	last, _ := l.Last()
 	before := last.Opened.Add(-minHabit)
 	slots := interval.Span{From: l.spec().SlotAt(before.Add(-max(minQuiet, 2*l.UsualGap()))), Below: l.spec().SlotAt(before) + 1}
-	if slices.ContainsFunc(l.Marks, func(m Mark) bool { return slots.Has(m.Slot) }) {
+	if l.evenPace() && slices.ContainsFunc(l.Marks, func(m Mark) bool { return slots.Has(m.Slot) }) {
 		return true
 	}
 	if l.Followed() {
-		return slots.Has(l.w.rounds.History.Log(l.id).LastUsed(slots.Below))
+		return l.evenPace() && slots.Has(l.w.rounds.History.Log(l.id).LastUsed(slots.Below))
 	}
 	return l.saidSteady
 }
