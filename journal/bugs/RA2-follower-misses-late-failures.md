@@ -32,3 +32,12 @@ A host asks the voters where rounds have failed late, and gives a follower each 
 **Limits.** That error rests on wall clocks, to the second. A host asks about the last day, or the time since the cursor was last used.
 
 **Wrong guess.** A host first dated a late failure by when it heard of it. Each host that the follower then came to raised the error again. Only the voters can date it.
+
+**Two faults of that date.** Both are mended in `follow/dates.go`.
+
+| Fault | Cause | Now | Test |
+| --- | --- | --- | --- |
+| A follower that had all 145 failures got `data_loss` | The voters date a run of slots by its last failure, so older ones in it looked new | A host takes the earlier of that and when it first had the failure | `TestFollowerThatWasGivenMoreFailuresThanItListsGetsNoErrorAtALateOne` |
+| A follower missed a late failure with no error | It was given another before the voters had dated the first, which moved its own date on | That date stands still while its host is finding out | `TestLateFailureThatACursorCannotListIsNamedThoughAnotherIsGivenJustThen` |
+
+A host that is no voter, and never gave those failures, still cannot tell, and says that they may have been missed.

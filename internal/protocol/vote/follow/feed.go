@@ -101,7 +101,7 @@ func (f *Feed) missedResults(who *Follower) (results []*round.Result) {
 			if len(results) >= replayPage {
 				return results
 			}
-			p.failures.give(late.Slot, f.env.Wall().Unix())
+			f.giveFailure(p, late)
 			results = append(results, late)
 		}
 		f.seekLate(p, who.cursor.used)
@@ -144,7 +144,7 @@ func (f *Feed) take(p *place, r *round.Result, news bool) bool {
 	empty := f.barren(p.authority)
 	taken := p.take(r, news, empty)
 	if taken && isFailure(r) {
-		p.failures.give(r.Slot, f.env.Wall().Unix())
+		f.giveFailure(p, r)
 	}
 	if taken { // The marks list the unnamed rounds exactly only for a while.
 		p.closeBelow(f.rounds.History.Log(p.authority).ArchivedBelow(), empty)

@@ -29,6 +29,7 @@ type lateFailures struct {
 	askedSince time.Time
 	// busy lasts from a question or a read to the end of the pause after it.
 	busy bool
+	dates
 }
 
 // lateFailure was certified by at, in Unix seconds. That is 0 until the voters have said that it came late.
@@ -43,7 +44,8 @@ func (f *Feed) lateOf(id manifest.AuthorityID) *lateFailures {
 	if f.late[id] == nil {
 		l := &lateFailures{}
 		f.late[id] = l
-		f.rounds.History.Log(id).Doubted.Watch(func(interval.Span) {
+		f.rounds.History.Log(id).Doubted.Watch(func(slots interval.Span) {
+			l.doubt(slots, f.env.Wall().Unix())
 			l.askedSince = time.Time{}
 			f.env.After(0, func() { f.tellOfLate(id) })
 		})
@@ -71,6 +73,7 @@ func (l *lateFailures) add(r round.Result, at int64) {
 func (f *Feed) noteLate(r round.Result) {
 	if l := f.late[r.Authority]; l != nil && isFailure(&r) && r.Slot < f.oldestRunning(r.Authority, 0) {
 		l.add(r, 0)
+		l.doubt(interval.Span{From: r.Slot, Below: r.Slot + 1}, f.env.Wall().Unix())
 		l.askedSince = time.Time{}
 		f.tellOfLate(r.Authority)
 	}
@@ -167,6 +170,8 @@ func (f *Feed) seekLate(p *place, used int64) {
 		if err != nil {
 			l.askedSince = time.Time{}
 		}
+	} else {
+		l.settle(passed)
 	}
 	if err != nil {
 		pause(askAgainAfter)
@@ -177,7 +182,7 @@ func (f *Feed) seekLate(p *place, used int64) {
 func (l *lateFailures) keep(results []round.Result) (pause time.Duration) {
 	for _, r := range results {
 		if isFailure(&r) {
-			l.add(r, l.unreadAt)
+			l.add(r, min(l.unreadAt, l.certifiedBy(&r)))
 		} else if r.Record == nil && r.State != history.Empty && r.State != history.Archived {
 			l.unread, pause = l.unread.Overstated(interval.Span{From: r.Slot, Below: r.Slot + 1}), askAgainAfter
 		}

@@ -96,3 +96,80 @@ func TestNewFollowerGetsARoundThatWasOverdueThoughTheVotersLoseTheirDisksBeforeI
 		t.Error("the follower never got the outcome")
 	}
 }
+
+// passUnheard has a open a round that nobody hears, and d go on until a cursor on the host has passed its slot as empty.
+func (r *roamer) passUnheard(host, name string) (unheard uint64) {
+	r.open("a", name, 0)
+	r.Run(10 * time.Second)
+	r.Partition(0)
+	unheard = r.open("a", name+"-unheard", 0)
+	for i := range 2 * follow.FewSpans {
+		r.Run(20 * time.Second)
+		r.open("d", fmt.Sprint(name, "-", i), 0)
+		if err := r.poll(host); err != nil {
+			r.t.Fatal(err)
+		}
+	}
+	return unheard
+}
+
+// failInTheOpen has a round fail whose motion all have heard.
+func (r *roamer) failInTheOpen(id string) (slot uint64) {
+	slot = r.open("a", id, 0)
+	for r.Host("b").Node.Rounds.History.Log(0).LastUsed(slot+1) != slot {
+		r.Run(100 * time.Microsecond)
+	}
+	r.Partition(0)
+	r.Run(4 * time.Second)
+	r.Heal()
+	r.Run(6 * time.Second)
+	return slot
+}
+
+func TestFollowerThatWasGivenMoreFailuresThanItListsGetsNoErrorAtALateOne(t *testing.T) {
+	tooltest.Slow(t)
+	for _, host := range []string{"b", "e"} {
+		t.Run(host, func(t *testing.T) {
+			r := newRoamer(t, func(a *manifest.Authority) { a.Openers, a.Proposers = []manifest.HostID{0, 3}, nil })
+			other := &roamer{Mesh: r.Mesh, t: t, interest: r.interest}
+			other.stream(host)
+			named := r.pollPastGaps(host)
+			failed := []uint64{r.passUnheard(host, "first")}
+			r.Heal()
+			r.Run(time.Minute)
+			for i := range follow.MaxFailures + 4 {
+				failed = append(failed, r.failInTheOpen(fmt.Sprint(i)))
+			}
+			named = named.With(r.pollPastGaps(host)...)
+			failed = append(failed, r.passUnheard(host, "second"))
+			r.Heal()
+			r.Run(time.Minute)
+			if named = named.With(r.pollPastGaps(host)...); len(named) > 0 {
+				t.Errorf("errors named %v", named)
+			}
+			for _, slot := range failed {
+				r.wantOutcomeOnce(slot)
+			}
+		})
+	}
+}
+
+func TestLateFailureThatACursorCannotListIsNamedThoughAnotherIsGivenJustThen(t *testing.T) {
+	tooltest.Slow(t)
+	for _, host := range []string{"b", "e"} {
+		r := newRoamer(t, func(a *manifest.Authority) { a.Openers, a.Proposers = []manifest.HostID{0, 3}, nil })
+		r.pollPastGaps(host)
+		unheard := r.passUnheard(host, "first")
+		r.interest.Cursor = follow.WithFailures(r.interest.Cursor, unheard+1, follow.MaxFailures+1, sim.Epoch.Add(r.Now()))
+		next := r.open("a", "next", 0)
+		r.Run(10 * time.Second)
+		r.Heal()
+		for polls := 0; polls < 100 && !slices.Contains(r.outcomes, next) && r.poll(host) == nil; polls++ {
+			r.Run(3 * time.Second)
+		}
+		if named := r.pollPastGaps(host); !named.Has(unheard) {
+			t.Errorf("on %s, errors named %v, and slot %d failed", host, named, unheard)
+		}
+		r.wantOutcomeOnce(next)
+	}
+}
