@@ -16,6 +16,7 @@ func newPlayCommand(status *int) *cobra.Command {
 		sets     []string
 		showLog  bool
 		messages bool
+		cores    uint
 	)
 	cmd := &cobra.Command{
 		Use:   "play SCENARIO.toml --out DIR",
@@ -35,7 +36,7 @@ With one build, a scenario always gives the same run. The results and the exit s
 			if showLog {
 				log = cmd.ErrOrStderr()
 			}
-			p, result, err := play.Run(cmd.Context(), s, cmd.ErrOrStderr(), log)
+			p, result, err := play.RunOn(cmd.Context(), s, cores, cmd.ErrOrStderr(), log)
 			if err != nil {
 				return err
 			}
@@ -48,6 +49,7 @@ With one build, a scenario always gives the same run. The results and the exit s
 	flags.StringArrayVar(&sets, "set", nil, "override a key of the scenario, as `[section.]key=value`")
 	flags.BoolVar(&showLog, "log", false, "print the hosts' logs")
 	flags.BoolVar(&messages, "messages", false, "send the scenario's messages too, which takes several times as long")
+	flags.UintVar(&cores, "cores", 0, "let the hosts share this `number` of simulated cores, as on one machine")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }

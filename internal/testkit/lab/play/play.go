@@ -38,6 +38,8 @@ type play struct {
 	director *director.Director
 	members  []*member
 	evidence *evidence
+	cores    cores
+	bills    []time.Duration
 	// zero is the mesh's time at which the measured part begins.
 	zero time.Duration
 	// nextStep is the director's timer.
@@ -50,7 +52,13 @@ type play struct {
 
 // Run plays a scenario. It tells progress of each event, and writes the hosts' logs to log, unless that is nil.
 func Run(ctx context.Context, s *scenario.Scenario, progress, log io.Writer) (*plan.Plan, *check.Result, error) {
+	return RunOn(ctx, s, 0, progress, log)
+}
+
+// RunOn is Run for hosts that share so many cores. With 0, each has its own.
+func RunOn(ctx context.Context, s *scenario.Scenario, sharedCores uint, progress, log io.Writer) (*plan.Plan, *check.Result, error) {
 	p := newPlay(plan.New(s), progress, log)
+	p.cores.freeAt = make([]time.Duration, min(sharedCores, uint(len(p.members))))
 	result, err := p.run(ctx)
 	return p.plan, result, err
 }
@@ -75,6 +83,7 @@ func (p *play) run(ctx context.Context) (*check.Result, error) {
 	record := p.recorder.Finish(end)
 	record.Played = true
 	result := check.Run(p.plan, record, p.evidence)
+	p.addCosts(result.Figures)
 	result.Notes = append(result.Notes, "The run was simulated: no signature or proof was checked offline.")
 	return result, nil
 }
@@ -82,6 +91,7 @@ func (p *play) run(ctx context.Context) (*check.Result, error) {
 func newPlay(planned *plan.Plan, progress, log io.Writer) *play {
 	s := planned.Scenario
 	p := &play{plan: planned, evidence: newEvidence(), votes: map[plan.Round][]plan.Vote{}, sighted: map[voting.Sighting]bool{}}
+	p.bills = make([]time.Duration, len(planned.Hosts))
 	p.zero = startTime + s.Warmup + s.Voting.Period
 	p.zero -= time.Duration(sim.Epoch.Add(p.zero).UnixNano()) % s.Voting.Period
 	p.recorder = history.NewRecorder(planned, history.Machine{Count: 1, Cores: 1, Hosts: planned.Graph.BFS(0).Order})

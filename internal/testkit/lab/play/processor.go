@@ -22,8 +22,8 @@ type processor struct {
 	// paid is the price of the work that it has waited for. busy is set while it waits.
 	paid time.Duration
 	busy bool
-	// waited is how long all that took.
-	waited time.Duration
+	// worked is how long all that took, without the waits for a core.
+	worked time.Duration
 
 	overload pace.Overload
 	use      pace.Busy
@@ -59,11 +59,13 @@ func (c *processor) pay() {
 	if total == c.paid {
 		return
 	}
-	wait := m.takes(total - c.paid)
+	m.charge(total - c.paid)
+	work := m.takes(total - c.paid)
+	wait := m.cores.take(m.mesh.Now(), work)
 	c.paid, c.busy, p.BusyUntil = total, true, m.mesh.Now()+wait
 	p.Pause()
 	m.mesh.After(wait, func() {
-		c.busy, c.waited = false, c.waited+wait
+		c.busy, c.worked = false, c.worked+work
 		m.pauseOrResume(p)
 	})
 }
@@ -85,5 +87,6 @@ func (c *processor) Overload() time.Duration { return c.overload.Wait() }
 
 // Busy implements core.Loop.
 func (c *processor) Busy() time.Duration {
-	return c.use.Total(c.Now(), pace.ProcessorTimes{Wanted: c.waited})
+	all, idle := c.member.cores.times(c.member.mesh.Now())
+	return c.use.Total(c.Now(), pace.ProcessorTimes{Idle: idle, All: all, Wanted: c.worked})
 }
