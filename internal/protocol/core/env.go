@@ -53,6 +53,8 @@ type Env struct {
 	ReceiveFrame func(from HostID, frame []byte, bulk bool)
 	// CatchUp lists what this host must still learn before it votes or answers.
 	CatchUp CatchUp
+	// Outages is for the watch to set.
+	Outages Outages
 	// StrainedUntil is for rounds to set, while they are slow on busy processors. Other hosts may then have no time to spare.
 	StrainedUntil time.Duration
 	// ShortUntil is for rounds to set. See ShortOfCPU.

@@ -53,6 +53,7 @@ func linkOf(a, b core.HostID) manifest.Link { return manifest.Link{A: min(a, b),
 func (w *Watch) Refresh() {
 	lost, before := w.lostLinks(), w.reach
 	w.reach.outages, w.reach.links = map[core.HostID]Outage{}, nil
+	w.env.Outages = core.Outages{Links: lost}
 	m, reached := w.env.Manifest(), w.flood(lost)
 	for i := range m.Hosts {
 		host := core.HostID(i)
@@ -67,6 +68,7 @@ func (w *Watch) Refresh() {
 			}
 		}
 		w.reach.outages[host], w.troubledAt[host] = outage, w.env.Wall()
+		w.env.Outages.Hosts.Add(i)
 	}
 	for _, link := range m.Links {
 		if lost[linkOf(link.A, link.B)] && reached.Has(int(link.A)) && reached.Has(int(link.B)) {

@@ -8,19 +8,28 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // maxLulls bounds how often late ballots put off a tally, since faulty voters can send theirs one by one.
 const maxLulls = 4
+
+// absenceHolds is for how long after its opening a round shows who is absent. A host that has been back for that long is owed its say.
+const absenceHolds = 5 * time.Second
 
 // recentRounds is what an opener remembers of an authority's last rounds.
 type recentRounds struct {
 	// steps is how long its two steps after the tally take, or 0 if that is unknown.
 	steps time.Duration
 	// heard holds the hosts that replied in its last round, in time or not. It is nil before the first.
-	heard *wire.Bits
+	heard    *wire.Bits
+	openedAt time.Duration
 	// silent is set if an agent was silent in that round, or in a tally since.
 	silent bool
+}
+
+func (r *recentRounds) missed(host core.HostID) bool {
+	return r.heard != nil && !r.heard.Has(int(host))
 }
 
 // noteSteps takes no more than leaves the next round's agents their half of the deadline. The opener may only have been paused.
@@ -70,9 +79,8 @@ func (o *opening) firstHalfIn() time.Duration {
 
 // awaitsTheLiving reports whether a ballot is missing from a host that replied in the last round.
 func (o *opening) awaitsTheLiving() bool {
-	heard := o.auth.lately.heard
 	for at, member := range o.Members {
-		if !o.ballots.Answered.Has(at) && o.eligible(at) && (heard == nil || heard.Has(int(member.Host))) {
+		if !o.ballots.Answered.Has(at) && o.eligible(at) && !o.auth.lately.missed(member.Host) {
 			return true
 		}
 	}
@@ -120,9 +128,11 @@ func (o *opening) keepWaiting() {
 func (o *opening) awaited(member manifest.Member) int {
 	lately := &o.auth.lately
 	switch {
+	case o.isDown(member.Host):
+		return 0
 	case !o.wait.over:
 		return len(member.Agents)
-	case o.age() >= o.firstHalfIn() || (lately.heard != nil && !lately.heard.Has(int(member.Host))):
+	case o.age() >= o.firstHalfIn() || lately.missed(member.Host):
 		return 0
 	case o.age() < 2*o.wait.quorumAfter: // It may be twice as far or as slow as the quorum.
 		return len(member.Agents)
@@ -130,6 +140,12 @@ func (o *opening) awaited(member manifest.Member) int {
 		return len(member.Agents) - 1
 	}
 	return 0
+}
+
+// isDown reports whether a host has just missed a round, and its neighbours say why. A relay could cause the first, and the second may be stale.
+func (o *opening) isDown(host core.HostID) bool {
+	lately := &o.auth.lately
+	return o.env.Outages.CutOff(host) && lately.missed(host) && o.wait.openedAt-lately.openedAt < absenceHolds
 }
 
 // noteBallot notes that votes are still coming. A ballot of silent agents shows only that its host's time was up.
@@ -141,7 +157,8 @@ func (o *opening) noteBallot(choices []int) {
 
 // noteVoters remembers at the deadline who took part, and whether any agent was silent.
 func (o *opening) noteVoters() {
-	o.auth.lately.heard, o.auth.lately.silent = o.calls.Heard, o.sawSilence()
+	lately := &o.auth.lately
+	lately.heard, lately.openedAt, lately.silent = o.calls.Heard, o.wait.openedAt, o.sawSilence()
 }
 
 // sawSilence reports whether a ballot of this round has a silent agent.
