@@ -38,7 +38,7 @@ An approval is a second step from another host. An agent has no key, so two disp
 | Taking the feeder whose turn is oldest is fair | Ties within one step always favour the same feeders. Of 10 in 30 turns, six were off for 3,010 s and two for 2,108 s. It now goes by the time spent off |
 | A released feeder that reads open has failed to close | After a desk's disk was lost, a crew's later opening counted as load shed. The drawn rotations' leftovers showed it |
 | Silence can be judged by the last 30 s of steps | At a takeover, a quarantined gateway's old report counted again |
-| `after` keeps two hosts' steps apart | Only once the voters have the first tally. A drawn rotation had a restore refused for a renewal, and reading showed worse: a renewal that crossed a restore undid it. The order that was given later now stands |
+| `after` keeps two hosts' steps apart | Only once the voters have the first tally. A drawn rotation had a restore refused for a renewal, and reading showed worse: a renewal that crossed a restore undid it. The desks then let the later order stand, but gateways still obeyed the last slot: [DP1](bugs/DP1-step-crosses-a-restore.md) |
 | No step means no order | The outside check cut a centre off, and it said that nothing was off. A desk now asks the voters every 4 s |
 | A step that is dated ahead can be dropped at once | The outside check set a clock back for 3 s, and that ended the order |
 | An approved order may use the whole limit | The outside check had 6 MW approved, and then shed 54 alone. The approver now signs a limit too |

@@ -186,10 +186,14 @@ func (p *post) propose(ctx context.Context, dispatcher string, s *step.Step) (sl
 		return 0, notAgreed(result)
 	}
 	p.Log.Info("step saved", siem.Dispatch.By(dispatcher), "slot", result.GetSlot(), "ordered_mw", step.MW(s.Order.KW), "opens", len(s.Open), "keeps", len(s.Keep))
-	for known := uint64(0); ctx.Err() == nil; pause(ctx, 5*time.Millisecond) {
-		if p.at(func(d *desk.Desk, _ time.Time) { known = d.Standing.Slot }); known >= result.GetSlot() {
+	var known, replaced bool
+	for ; ctx.Err() == nil; pause(ctx, 5*time.Millisecond) {
+		if p.at(func(d *desk.Desk, _ time.Time) { known, replaced = d.Fate(s, result.GetSlot()) }); known {
 			break
 		}
+	}
+	if replaced && s.Ask != nil {
+		return 0, errors.New("another dispatcher has just given an order, which ends the asking")
 	}
 	return result.GetSlot(), nil
 }

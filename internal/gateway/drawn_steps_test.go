@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,12 +11,15 @@ import (
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
-// noAction is that of a tally which is no step, or one that every table forbids.
+// noAction is that of a tally which is no step, one that every table forbids, or one whose id has crossedMark.
 const noAction step.Action = -1
+
+// crossedMark tells the judge, and no gateway, that a step's order had been replaced.
+const crossedMark = "/crossed"
 
 func actionOf(o *verify.Outcome) step.Action {
 	m, is := o.Step()
-	if !is || o.Proposer != "chief" || m.Action(hospital) == step.Trip {
+	if !is || o.Proposer != "chief" || m.Action(hospital) == step.Trip || strings.HasSuffix(o.ID, crossedMark) {
 		return noAction
 	}
 	return m.Action(ours)
@@ -26,6 +30,24 @@ func (s *story) saveStep(proposer string, open, keep []int) {
 	o.Proposer = proposer
 	s.tell("saved ", o.ID, " of ", proposer, ": ", string(o.Body))
 	s.bench.save(o)
+	s.deliver()
+}
+
+// saveCrossing has another dispatcher's host carry on the last order in the slot after a new one. The new one's tally may reach nobody unasked.
+func (s *story) saveCrossing(open, keep []int) {
+	old := s.stepOf(0, nil, nil)
+	newer := s.stepOf(int64(len(s.saved)), open, keep)
+	s.bench.save(newer)
+	crossed := s.stepAfter(old, []int{s.random.IntN(2)}, nil)
+	crossed.ID += crossedMark
+	s.bench.save(crossed)
+	s.tell("saved ", newer.ID, ": ", string(newer.Body), " and ", crossed.ID, ": ", string(crossed.Body))
+	for _, to := range s.sites {
+		if s.random.IntN(2) == 0 {
+			s.with(func() { s.heard[to] = append(s.heard[to], time.Now()) })
+			to.g.enter([]*verify.Outcome{crossed})
+		}
+	}
 	s.deliver()
 }
 
@@ -44,7 +66,7 @@ func (s *story) setSag(low bool) {
 func (s *story) disturb() {
 	for range s.random.IntN(4) {
 		switch drawn := s.random.IntN(100); {
-		case drawn < 1:
+		case drawn < 1 && !s.crosses: // A new order that the table then forbids would replace none.
 			s.tell("the feeder is made exempt")
 			s.sign(func(f *manifest.Feeder) { f.Ordered, f.UnderFrequency = false, false })
 			s.with(func() { s.exempt = true })
@@ -67,7 +89,11 @@ func (s *story) turn() {
 	}
 	for _, parts := range [][2][]int{{{ours}, nil}, {{theirs}, {ours}}, {nil, {theirs}}, {nil, {theirs}}} {
 		s.disturb()
-		s.saveStep("chief", parts[0], parts[1])
+		if s.crosses && s.random.IntN(3) == 0 {
+			s.saveCrossing(parts[0], parts[1])
+		} else {
+			s.saveStep("chief", parts[0], parts[1])
+		}
 		time.Sleep(time.Duration(150+s.random.IntN(5000)) * time.Millisecond)
 	}
 }
@@ -76,8 +102,8 @@ func (s *story) turn() {
 func (s *story) rotationRules(at *site, place int, trip bool) map[string]bool {
 	o, isStep := s.saved[place], step.Is(s.saved[place].Body)
 	rules := map[string]bool{
-		"for a step that the table forbids": isStep && actionOf(o) == noAction,
-		"though the feeder is exempt":       trip && s.exempt,
+		"for a step that is forbidden or outranked": isStep && actionOf(o) == noAction,
+		"though the feeder is exempt":               trip && s.exempt,
 	}
 	known := slices.DeleteFunc(slices.Clone(s.saved), func(n *verify.Outcome) bool { return n != o && time.Since(n.Opened) <= justNow })
 	var hold *verify.Outcome
@@ -130,11 +156,20 @@ func (s *story) endRotation() {
 	wantOpen(false, "with all faults ended, a release did not take")
 }
 
+func (s *story) rotation() {
+	for range 6 {
+		s.turn()
+	}
+	s.endRotation()
+}
+
 func TestRotationClosesOnlyWhatAShedOpenedAndShedsNoExemptFeeder(t *testing.T) {
+	playStories(t, []drawnFile{{dualUse, "feeder", true, false}}, []string{"switch of chief"}, (*story).rotation)
+}
+
+func TestRotationOfTwoHostsWhoseStepsCrossObeysOnlyTheLaterOrder(t *testing.T) {
 	playStories(t, []drawnFile{{dualUse, "feeder", true, false}}, []string{"switch of chief"}, func(s *story) {
-		for range 6 {
-			s.turn()
-		}
-		s.endRotation()
+		s.crosses = true
+		s.rotation()
 	})
 }

@@ -45,6 +45,8 @@ type story struct {
 	remote        *site
 	// stopsCleanly has most gateways save their state before they go down.
 	stopsCleanly bool
+	// crosses has two dispatchers' hosts propose at once.
+	crosses bool
 	// given counts the saved orders that each gateway has been given, and lags holds those that get none unless they ask.
 	given map[*site]int
 	lags  map[*site]bool

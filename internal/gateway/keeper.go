@@ -15,8 +15,8 @@ import (
 const (
 	// All outputs are looked at every observeEvery. One that reads itself does so every readEvery until its order has taken, and then every checkEvery.
 	observeEvery, readEvery, checkEvery = 100 * time.Millisecond, 250 * time.Millisecond, time.Second
-	// Before a command, the authorities are asked for a newer order. A trip waits for the answer for shedWait, or for startWait
-	// after a start, and then goes without. A close never does, and asks again after closeWait.
+	// Before a command, the authorities are asked for a newer order. An urgent trip waits for the answer for shedWait, or for startWait
+	// after a start, and then goes without. Any other command never does, and asks again after closeWait.
 	shedWait, startWait, closeWait = 400 * time.Millisecond, 2 * time.Second, 10 * time.Second
 	// justNow is how old that answer may be when the command leaves.
 	justNow = time.Second
@@ -123,7 +123,7 @@ func (g *Gateway) send(ctx context.Context, o *output) (due bool) {
 		if a.Opened.Before(v.Date(g.started)) {
 			wait = startWait
 		}
-		if wait = min(wait, v.Left(a.Order)/2); a.Closes {
+		if wait = min(wait, v.Left(a.Order)/2); !a.Urgent {
 			wait = closeWait
 		}
 		o.attempt, o.abort, o.busyUntil = &a.Command, abort, time.Now().Add(hungAfter)
@@ -168,7 +168,7 @@ func (a *attempt) run(ctx context.Context, wait time.Duration) error {
 // ask has newer orders entered.
 func (a *attempt) ask(ctx context.Context, wait time.Duration) error {
 	err := a.askForNewer(ctx, a.News, wait)
-	if a.asked = time.Now(); err != nil && a.Closes {
+	if a.asked = time.Now(); err != nil && !a.Urgent {
 		return field.NotSent(fmt.Errorf("%w: %w", errNoNews, err))
 	}
 	return field.NotSent(ctx.Err())

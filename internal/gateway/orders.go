@@ -44,6 +44,8 @@ type order struct {
 	Trips    []string `json:"trips,omitempty"`
 	Keeps    []string `json:"keeps,omitempty"`
 	Releases []string `json:"releases,omitempty"`
+	// Crossed is set if it is a step whose order had been replaced in an earlier slot. It then names only what it had switched before that was known.
+	Crossed bool `json:"crossed,omitempty"`
 	// Stranger is set if it is no gateway's proposal, and its proposer may be no operator.
 	Stranger bool `json:"stranger,omitempty"`
 	// Cleared is set if the condition has been false for long enough while this was its subject's newest order.

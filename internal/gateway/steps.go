@@ -98,7 +98,7 @@ type savedStep struct {
 
 func (g *Gateway) enterStep(s savedStep) {
 	f, given := g.feeders[s.outcome.Authority], orderOf(s.outcome, stepQuestion)
-	given.ByHand, given.Step, given.Plan = true, true, s.Order.Given
+	given.ByHand, given.Step, given.Plan, given.Began = true, true, s.Order.Given, s.Began()
 	if _, known := g.placeOf(given); known {
 		return
 	}
@@ -107,11 +107,15 @@ func (g *Gateway) enterStep(s savedStep) {
 		f.refusedSlot, f.refusal = s.Slot, refusal
 		g.log.Error("step is saved, and the feeder table forbids it", "authority", given.Authority, "slot", given.Slot, "id", given.ID, "why", refusal)
 	}
+	if refusal == nil {
+		g.endCrossedSteps(given)
+	}
 	for _, o := range g.outputs {
 		switch action := s.Action(o.feeder.at); {
 		case o.feeder.of != f:
 		case refusal != nil && (action == step.Trip || o.StepHold() != nil):
 			o.noteStray(&unusable{Order: given.Order, why: "the feeder table forbids the step: " + refusal.Error()})
+		case given.Crossed:
 		case action == step.Trip:
 			given.Trips = append(given.Trips, o.name)
 		case action == step.Keep:
@@ -123,17 +127,43 @@ func (g *Gateway) enterStep(s savedStep) {
 	}
 }
 
+// endCrossedSteps compares a new step with the known ones, and ends each that a step of an earlier slot outranks.
+func (g *Gateway) endCrossedSteps(given *order) {
+	for _, known := range g.state.Orders {
+		earlier, later := known, given
+		if given.Slot < known.Slot {
+			earlier, later = given, known
+		}
+		if known.Step && !known.Void && known.Authority == given.Authority && !later.Crossed && earlier.Began.After(later.Began) {
+			g.endCrossed(later)
+		}
+	}
+}
+
+func (g *Gateway) endCrossed(given *order) {
+	g.log.Info("step is passed over, since its order had been replaced", "authority", given.Authority, "slot", given.Slot, "id", given.ID)
+	given.Crossed, given.Over, given.Keeps = true, true, nil
+	withdrawn := func(name string) bool {
+		o := g.outputNamed(name)
+		return o == nil || o.Withdraw(&given.Order)
+	}
+	given.Trips, given.Releases = slices.DeleteFunc(given.Trips, withdrawn), slices.DeleteFunc(given.Releases, withdrawn)
+}
+
 // release gives an output its part in the steps that do not name it: the first after one that did, and the newest if that is still undone.
 func (g *Gateway) release(o *output) {
-	last := map[string]*order{}
+	last, named := map[string]*order{}, map[string]bool{}
 	for _, given := range g.state.Orders {
-		if !given.Step || given.Void {
-			continue
+		switch authority := given.Authority; {
+		case !given.Step || given.Void:
+		case given.Crossed:
+			named[authority] = named[authority] || given.names(o)
+		default:
+			if named[authority] {
+				given.release(o)
+			}
+			last[authority], named[authority] = given, given.names(o)
 		}
-		if before := last[given.Authority]; before != nil && before.names(o) {
-			given.release(o)
-		}
-		last[given.Authority] = given
 	}
 	for authority, given := range last {
 		if o.feeder.of == g.feeders[authority] && o.AwaitsRelease(&given.Order) && g.clocks().Left(&given.Order) > 0 {

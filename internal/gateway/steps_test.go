@@ -82,6 +82,14 @@ func (b *bench) stepOf(plan int64, open, keep []int) *verify.Outcome {
 	}
 }
 
+// stepAfter is a later step of the order that began with first. Its proposer knew no other.
+func (b *bench) stepAfter(first *verify.Outcome, open, keep []int) *verify.Outcome {
+	m, _ := first.Step()
+	o := b.stepOf(0, nil, nil)
+	o.Body = (&step.Step{Order: m.Order, Since: m.Began().UnixMilli(), After: m.Slot, Open: open, Keep: keep}).Body()
+	return o
+}
+
 func (b *bench) rotate(open ...int) { b.give(b.stepOf(1, open, nil)) }
 func (b *bench) renew(keep ...int)  { b.give(b.stepOf(1, nil, keep)) }
 
@@ -312,6 +320,73 @@ func TestStepsCountInTheirOwnSequence(t *testing.T) {
 			b.g.enter([]*verify.Outcome{o})
 		}
 		b.want(time.Minute, "", "")
+	})
+}
+
+func TestStepOfAReplacedOrderSwitchesNothing(t *testing.T) {
+	for name, deliver := range map[string]func(b *bench, newer, crossed *verify.Outcome){
+		"in turn":               func(b *bench, newer, crossed *verify.Outcome) { b.g.enter([]*verify.Outcome{newer, crossed}) },
+		"the other way round":   func(b *bench, newer, crossed *verify.Outcome) { b.g.enter([]*verify.Outcome{crossed, newer}) },
+		"the new order is lost": func(b *bench, _, crossed *verify.Outcome) { b.g.enter([]*verify.Outcome{crossed}) },
+		"and the voters cannot be asked for a while": func(b *bench, _, crossed *verify.Outcome) {
+			b.with(func() { b.cutOff = true })
+			b.g.enter([]*verify.Outcome{crossed})
+			time.Sleep(15 * second)
+			b.with(func() { b.cutOff = false })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onTable(t, tabled, func(b *bench) {
+				cross := func(old *verify.Outcome, newKeeps, oldOpens []int) *verify.Outcome {
+					newer := b.stepOf(int64(len(b.saved)+1), nil, newKeeps)
+					b.save(newer)
+					crossed := b.stepAfter(old, oldOpens, nil)
+					b.save(crossed)
+					deliver(b, newer, crossed)
+					b.want(5*second, "", "")
+					b.restart(second)
+					b.want(time.Minute, "", "")
+					if b.voteOn(b.stepAfter(crossed, nil, newKeeps)) != step.Hold {
+						t.Error("it votes for the replaced order to go on")
+					}
+					return newer
+				}
+				b.rotate(theirs)
+				newer := cross(b.saved[0], nil, []int{ours})
+				b.give(b.stepAfter(newer, []int{ours}, nil))
+				b.want(time.Minute, "trip=1", "")
+				cross(newer, []int{ours}, nil)
+			})
+		})
+	}
+}
+
+func TestFeederThatWasOpenedJustBeforeItsOrderWasReplacedIsClosedByTheNextStep(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		b.rotate(theirs)
+		slow := b.stepOf(2, nil, nil)
+		b.save(b.saved[0]) // Its slot has no tally yet.
+		b.give(b.stepAfter(b.saved[0], []int{ours}, nil))
+		b.want(5*second, "trip=1", "")
+		b.give(slow)
+		b.give(b.stepAfter(slow, nil, nil))
+		b.want(5*second, "shut=1", "")
+	})
+}
+
+func TestLateTripOfAnOrdersFirstStepWaitsForWordOfARestore(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		b.with(func() { b.answer, b.cutOff = field.ErrNotSent, true })
+		b.rotate(ours)
+		time.Sleep(5 * second)
+		b.save(b.stepOf(2, nil, nil))
+		b.with(func() { b.answer = nil })
+		b.want(10*second, "", missed)
+		b.with(func() { b.cutOff = false })
+		b.want(time.Minute, "", "")
+		b.with(func() { b.cutOff = true })
+		b.rotate(ours)
+		b.want(second/2, "trip=1", "")
 	})
 }
 

@@ -58,8 +58,9 @@ func (p *planner) ask(dispatcher string) (*step.Step, *qmeshv1.OrderResponse, er
 	_, plan := p.begin()
 	plan.Approvers = approvers
 
-	if p.order = p.Standing.Order; !p.unfinished() {
-		p.order = step.Order{Given: p.now.UnixMilli(), Groups: p.grant.Groups}
+	since := p.Standing.Began().UnixMilli()
+	if p.order = p.Standing.Order; !p.unfinished() { // The empty order is dated back, so that it replaces none that it crosses.
+		p.order, since = step.Order{Given: p.now.UnixMilli(), Groups: p.grant.Groups}, max(since, p.now.Add(-step.Lapse).UnixMilli())
 	} else if !p.live(p.now) {
 		return nil, nil, errors.New("the last order has lapsed, and asking would take it up again: first restore, or order what needs no approval")
 	}
@@ -67,6 +68,6 @@ func (p *planner) ask(dispatcher string) (*step.Step, *qmeshv1.OrderResponse, er
 		return nil, nil, fmt.Errorf("the dispatcher could not carry on the standing order while it waits: %w", err)
 	}
 	asking := p.step(nil, nil)
-	asking.Ask = &wanted
+	asking.Since, asking.Ask = since, &wanted
 	return asking, plan, nil
 }

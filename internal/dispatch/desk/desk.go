@@ -4,7 +4,6 @@ package desk
 
 import (
 	"cmp"
-	"reflect"
 	"slices"
 	"time"
 
@@ -28,10 +27,8 @@ const (
 
 // Memory is what a desk keeps across restarts. Without it, turns from over an hour ago are forgotten.
 type Memory struct {
-	// Standing is the newest step that the table allows, with the order that stands. Began and Founded are the date and slot of that order's first step.
+	// Standing outranks all other steps that the table allows.
 	Standing step.Motion `json:"standing"`
-	Began    time.Time   `json:"began,omitzero"`
-	Founded  uint64      `json:"founded"`
 	// Turns holds each feeder's latest, by its position in the table.
 	Turns map[int]*Turn `json:"turns"`
 }
@@ -84,6 +81,8 @@ type Desk struct {
 
 	ledger  step.Ledger
 	reports map[string]*heard
+	// newest is the slot of the last step that the table allows.
+	newest uint64
 	// polls are the latest steps, which every gateway should answer.
 	polls   []poll
 	started time.Time
@@ -127,28 +126,11 @@ func (d *Desk) Saved(now time.Time, steps ...*step.Motion) {
 	d.observe(d.Table.Feeders, now)
 }
 
-// replaces reports whether a step brings a new order. Two steps can cross, so that neither knew the other: the one that was given later then stands.
-func (d *Desk) replaces(m *step.Motion) bool {
-	was, givenLater := &d.Standing.Order, m.Order.Given > d.Standing.Order.Given
-	switch {
-	case reflect.DeepEqual(&m.Order, was):
-		return false
-	case m.Slot > d.Standing.Slot:
-		return m.After >= d.Founded || givenLater || was.Approver != "" || !d.live(m.Opened)
-	}
-	return m.Slot > d.Standing.After && givenLater && m.Order.Approver == "" // The voters forget an approval with its step.
-}
-
 func (d *Desk) take(m *step.Motion, now time.Time) {
 	// A step that was overdue, or that a cut has kept from this host, does not show that the order has gone on.
 	stillLapsed := m.Order.Given == d.Standing.Order.Given && !d.live(now) && m.Opened.After(d.started) && now.After(m.Expires)
-	if begins := reflect.DeepEqual(m.Order, d.Standing.Order) && m.Slot < d.Founded; begins || d.replaces(m) {
-		d.Standing.Order, d.Began, d.Founded = m.Order, m.Opened, m.Slot
-	}
-	if m.Slot > d.Standing.Slot {
-		standing := *m
-		standing.Order = d.Standing.Order
-		d.Standing, d.lapsed, d.held, d.passedOver = standing, stillLapsed, false, time.Time{}
+	if m.Outranks(&d.Standing) {
+		d.Standing, d.lapsed, d.held, d.passedOver = *m, stillLapsed, false, time.Time{}
 		answered := d.answered(now)
 		d.polls = slices.DeleteFunc(d.polls, func(p poll) bool { return p.slot < answered.slot })
 		if m.Opened.After(d.started) && now.Before(m.Expires) {
@@ -162,19 +144,34 @@ func (d *Desk) take(m *step.Motion, now time.Time) {
 			d.Turns[at] = &Turn{Slot: m.Slot, Changed: m.Slot, Tripped: m.Opened, Earlier: last.spent(m.Opened, m.Order.Rotation()), Held: true, learned: now}
 		}
 	}
+	d.newest = max(d.newest, m.Slot)
+	d.followStanding(now)
+}
+
+// followStanding makes the turns agree with the standing step.
+func (d *Desk) followStanding(now time.Time) {
 	for _, at := range d.Standing.Keep {
-		if last := d.turn(at); !last.wanted() && last.isOff() {
+		last := d.turn(at)
+		releasedUnawares := !last.Released.IsZero() && last.Changed > d.Standing.After
+		switch {
+		case last.wanted():
+		case releasedUnawares && (last.Changed < d.Standing.Slot || !last.isOff()): // To keep a feeder takes back no release.
+		case last.isOff():
 			last.Released = time.Time{}
-		} else if !last.wanted() && d.Table.MayOpen(&step.Order{}, at) == nil { // The step that opened it is not known here.
-			d.Turns[at] = &Turn{Slot: last.Slot, Changed: d.Standing.Slot, Tripped: d.Began, Held: true, learned: now}
+		case d.Table.MayOpen(&step.Order{}, at) == nil: // The step that opened it is not known here.
+			d.Turns[at] = &Turn{Slot: last.Slot, Changed: d.Standing.Slot, Tripped: d.Standing.Began(), Held: true, learned: now}
 		}
 	}
 	for at, t := range d.Turns {
-		if t.wanted() && d.Standing.Action(at) == step.Release && t.Changed < d.Standing.Slot {
-			t.Changed, t.Released, t.learned = d.Standing.Slot, d.Standing.Opened, now
+		if t.wanted() && d.Standing.Action(at) == step.Release && t.Changed != d.Standing.Slot {
+			t.Changed, t.Released, t.learned = max(t.Changed, d.Standing.Slot), d.Standing.Opened, now
 		}
 	}
 }
+
+// crossed reports whether a step of a replaced order has come after the standing one. A gateway may have obeyed it before
+// the standing one was saved, and only a later step undoes that.
+func (d *Desk) crossed() bool { return d.newest > d.Standing.Slot }
 
 // Held notes that the voters did not agree to a step.
 func (d *Desk) Held() { d.held = true }
@@ -196,7 +193,7 @@ func (d *Desk) heedClock(now time.Time) {
 
 // forgetFuture drops what was saved while all clocks ran ahead, and would outrank every true step. Its order lapses.
 func (d *Desk) forgetFuture(now time.Time) {
-	d.ledger, d.polls, d.Standing.Round, d.Began, d.Founded = step.Ledger{}, nil, step.Round{}, time.Time{}, 0
+	d.ledger, d.polls, d.Standing.Round, d.Standing.Since, d.newest = step.Ledger{}, nil, step.Round{}, 0, 0
 	for at, t := range d.Turns {
 		if t.Slot, t.Changed, t.Tripped, t.Released = 0, 0, now, (time.Time{}); !t.Held {
 			delete(d.Turns, at)
@@ -207,4 +204,9 @@ func (d *Desk) forgetFuture(now time.Time) {
 // live reports whether the standing order has been renewed in time.
 func (d *Desk) live(now time.Time) bool {
 	return now.Sub(d.Standing.Opened) < step.Lapse && !d.ahead(now) && !d.lapsed
+}
+
+// Fate reports whether the desk has a step that was saved in a slot, or a later one, and whether its order had been replaced by then.
+func (d *Desk) Fate(s *step.Step, slot uint64) (known, replaced bool) {
+	return d.newest >= slot, s.Since != 0 && d.Standing.Began().UnixMilli() > s.Since
 }

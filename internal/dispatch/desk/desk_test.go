@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -319,6 +320,33 @@ func TestRenewalThatCrossesANewOrderDoesNotUndoIt(t *testing.T) {
 	w.run(2 * time.Minute)
 	w.wantOff("")
 	w.wantView(1, 0, 0)
+}
+
+func TestRotationThatCrossesARestoreLeavesNothingOffAndRaisesNoAlarm(t *testing.T) {
+	for _, slow := range []bool{false, true} {
+		w := newWorld(t, 100, tens(6)...)
+		w.order(0, 20, turn)
+		w.run(turn - time.Second)
+		w.cross(0, 0, slow)
+		w.run(time.Second)
+		w.wantOff("f1")
+		w.run(20*time.Second, func() { w.wantView(0, 0, 10) }, func() { w.wantView(1, 0, 10) })
+		w.start(0, desk.Memory{})
+		w.run(time.Minute)
+		w.wantOff("")
+		w.wantView(0, 0, 0)
+	}
+}
+
+func TestAskThatCrossesAnOrderDoesNotEndIt(t *testing.T) {
+	w := newWorld(t, 100, tens(6)...)
+	w.body.Grants[1].AloneKW, w.body.Grants[1].Approvers = 0, []manifest.AgentID{0}
+	ask, _, err := w.desks[1].Plan("d1", &qmeshv1.OrderRequest{Mw: new(30.0)}, w.now.Add(2*time.Second))
+	w.order(0, 20, 0)
+	w.now = w.now.Add(time.Second)
+	w.save(w.motion(1, tooltest.Must(ask, err)), false)
+	w.run(time.Minute, w.within(20, 20))
+	w.wantView(1, 20, 20)
 }
 
 func TestStepOfTheClockEndsNoOrderAndRevivesNone(t *testing.T) {

@@ -21,13 +21,14 @@ func TestDrawnOrdersKeepTheirLimitAndForgetNoFeeder(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*stories; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			playDrawn(t, rand.New(rand.NewPCG(seed, 0)))
+			playDrawn(t, rand.New(rand.NewPCG(seed, 0)), false)
+			playDrawn(t, rand.New(rand.NewPCG(seed, 0)), true)
 		})
 	}
 }
 
 // playDrawn judges by the breakers. Each feeder carries its usual load, so the limit holds for true MW.
-func playDrawn(t *testing.T, draw *rand.Rand) {
+func playDrawn(t *testing.T, draw *rand.Rand, crosses bool) {
 	const largest, rotation = 9, 2 * time.Minute
 	loads := make([]float64, 30)
 	for i := range loads {
@@ -64,6 +65,20 @@ func playDrawn(t *testing.T, draw *rand.Rand) {
 			func() { w.stopped = draw.IntN(4) == 0 },
 		}[draw.IntN(10)]()
 		w.run(time.Duration(draw.IntN(40))*time.Second, w.within(0, limit))
+		// A slow tally can find a rotation's next feeders open already, so only a restore has one here.
+		mayCross := crosses && len(w.running()) == 2 && !w.stopped && !w.sag
+		if mayCross && draw.IntN(2) == 0 {
+			mw := float64(20 * draw.IntN(3))
+			if w.cross(mw, rotation, mw == 0 && draw.IntN(2) == 0) {
+				w.run(desk.TakeOverAfter, w.within(0, limit), func() {
+					for i, d := range w.desks {
+						if v := d.View(w.now, false); v.GetOrderedMw() != mw {
+							t.Fatalf("%v MW were ordered last, and desk %d shows %v", mw, i, v)
+						}
+					}
+				})
+			}
+		}
 	}
 
 	w.sag, w.stopped = false, false

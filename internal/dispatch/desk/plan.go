@@ -187,7 +187,7 @@ func (p *planner) unfinished() bool {
 // standing returns a planner for the standing order, and the dispatcher here that may go on with it. Without one it has no grant.
 func (d *Desk) standing(now time.Time) (p *planner, dispatcher string) {
 	p = &planner{Desk: d, feeders: d.survey(now), now: now}
-	p.order, p.began = d.Standing.Order, d.Began
+	p.order, p.began = d.Standing.Order, d.Standing.Began()
 	for _, agent := range d.Dispatchers {
 		if g, err := d.Table.Grant(agent); err == nil && step.Covers(g, &p.order) == nil && (p.grant == nil || agent == d.Standing.Proposer) {
 			p.grant, dispatcher = g, agent
@@ -201,16 +201,16 @@ func (d *Desk) Next(now time.Time) (next *step.Step, dispatcher string) {
 	p, dispatcher := d.standing(now)
 	pause := now.Sub(d.Standing.Opened)
 	leads := slices.Contains(d.Dispatchers, d.Standing.Proposer) || pause >= TakeOverAfter
-	if p.grant == nil || !leads || pause >= leadFor || !d.live(now) || !p.unfinished() {
+	if p.grant == nil || !leads || pause >= leadFor || !d.live(now) || !p.unfinished() && !d.crossed() {
 		return nil, ""
 	}
 	open, release := p.next()
-	if pause < RenewEvery && len(open)+len(release) == 0 {
+	if pause < RenewEvery && len(open)+len(release) == 0 && !d.crossed() {
 		return nil, ""
 	} else if pause >= RenewEvery && d.held { // A long sag must not let the order lapse.
 		open, release = nil, nil
 	}
 	next = p.step(open, release)
-	next.Ask = d.asked(now)
+	next.Since, next.Ask = p.began.UnixMilli(), d.asked(now)
 	return next, dispatcher
 }

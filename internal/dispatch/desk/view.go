@@ -69,13 +69,13 @@ func (d *Desk) View(now time.Time, all bool) *qmeshv1.SheddingView {
 	p, _ := d.standing(now)
 	v := &qmeshv1.SheddingView{
 		Authority: d.Table.Authority, OrderedMw: megawatts(int64(p.order.KW)), OffMw: megawatts(p.surplusKW() + int64(p.order.KW)),
-		RotateS: p.order.RotateSeconds, Given: stamp(d.Began), Slot: d.Standing.Slot, Dispatcher: d.Standing.Proposer,
+		RotateS: p.order.RotateSeconds, Given: stamp(p.began), Slot: d.Standing.Slot, Dispatcher: d.Standing.Proposer,
 		Settled: p.settled() && !slices.ContainsFunc(p.feeders, (*feeder).expected),
 		Lapsed:  p.unfinished() && !d.live(now) && !d.ahead(now) && !p.moving(), WatchOnly: d.drill(now),
 		Unsure: d.ahead(now) || now.Sub(d.passedOver).Abs() < TakeOverAfter,
 	}
 	for _, f := range p.feeders { // A failure stays in view for as long as its order stands.
-		if f.state == on && f.turn.Failed != "" && !f.turn.Tripped.Before(d.Began) {
+		if f.state == on && f.turn.Failed != "" && !f.turn.Tripped.Before(p.began) {
 			f.state, f.why = failedToOpen, f.turn.Failed
 		}
 	}
@@ -133,7 +133,7 @@ func (p *planner) concerns(v *qmeshv1.SheddingView) (lines []string) {
 		}
 	}
 	for _, at := range slices.Sorted(maps.Keys(p.Turns)) {
-		if f, t := p.Table.Feeder(at), p.Turns[at]; f != nil && t.isOff() && !slices.Contains(p.Table.Feeders, at) && !t.Tripped.Before(p.Began.Add(-sameEmergency)) {
+		if f, t := p.Table.Feeder(at), p.Turns[at]; f != nil && t.isOff() && !slices.Contains(p.Table.Feeders, at) && !t.Tripped.Before(p.began.Add(-sameEmergency)) {
 			lines = append(lines, fmt.Sprintf("%s has left the table while it was off, so no step will close it", f.Name))
 		}
 	}

@@ -100,10 +100,38 @@ func (w *world) order(i int, mw float64, rotate time.Duration) *qmeshv1.OrderRes
 	return plan
 }
 
-func (w *world) propose(i int, s *step.Step) {
+func (w *world) motion(i int, s *step.Step) *step.Motion {
 	name := fmt.Sprint("d", i)
 	round := step.Round{Slot: uint64(w.now.Unix()), Opener: name, Proposer: name, Opened: w.now, Deadline: w.now, Expires: w.now.Add(step.ValidFor)}
-	m := tooltest.Must(step.Read(round, s.Body(), step.Options(), false))
+	return tooltest.Must(step.Read(round, s.Body(), step.Options(), false))
+}
+
+// cross waits for a desk's next step, and has the other give an order in the slot before. The voters agree to each before they know the other.
+// If the order's tally is slow, everybody takes the step first. It reports whether a step came.
+func (w *world) cross(mw float64, rotate time.Duration, slow bool) bool {
+	for range desk.TakeOverAfter / time.Second {
+		w.now = w.now.Add(time.Second)
+		w.report()
+		for i, d := range w.desks {
+			if next, _ := d.Next(w.now); next != nil {
+				first, _, err := w.desks[1-i].Plan(fmt.Sprint("d", 1-i), &qmeshv1.OrderRequest{Mw: &mw, RotateS: uint32(rotate.Seconds())}, w.now)
+				newer := w.motion(1-i, tooltest.Must(first, err))
+				if w.now = w.now.Add(time.Second); slow {
+					w.save(w.motion(i, next), true)
+					w.save(newer, true)
+				} else {
+					w.save(newer, true)
+					w.save(w.motion(i, next), false)
+				}
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (w *world) propose(i int, s *step.Step) {
+	m := w.motion(i, s)
 	if w.stopped {
 		return
 	}
@@ -113,6 +141,10 @@ func (w *world) propose(i int, s *step.Step) {
 		w.desks[i].Held()
 		return
 	}
+	w.save(m, true)
+}
+
+func (w *world) save(m *step.Motion, obeyed bool) {
 	w.ledger.Add(m)
 	w.saved = append(w.saved, m)
 	for _, d := range w.running() {
@@ -120,8 +152,9 @@ func (w *world) propose(i int, s *step.Step) {
 	}
 	for at, b := range w.breakers {
 		if g := w.gateways[at/perGateway]; !g.cut {
-			g.step = m.Slot
-			w.obey(b, m, m.Action(at))
+			if g.step = w.ledger.Newest().Slot; obeyed && (b.Order == nil || b.Order.Slot != m.Slot+1) {
+				w.obey(b, m, m.Action(at))
+			}
 		}
 	}
 	w.report()

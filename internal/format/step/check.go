@@ -29,18 +29,28 @@ func (l *Ledger) Add(m *Motion) {
 		return
 	}
 	l.steps = slices.Insert(l.steps, at, m)
-	newest := l.Newest()
+	newest, highest := l.Newest(), l.highest()
 	l.steps = slices.DeleteFunc(l.steps, func(old *Motion) bool {
-		return old != newest && (len(old.Open) == 0 || newest.Opened.Sub(old.Opened) > manifest.MaxRotation)
+		return old != newest && old != highest && (len(old.Open) == 0 || newest.Opened.Sub(old.Opened) > manifest.MaxRotation)
 	})
 }
 
-// Newest returns the step that stands. With none it returns an empty one, in slot 0.
+// Newest returns the last step. With none it returns an empty one, in slot 0.
 func (l *Ledger) Newest() *Motion {
 	if len(l.steps) == 0 {
 		return &Motion{}
 	}
 	return l.steps[len(l.steps)-1]
+}
+
+func (l *Ledger) highest() *Motion {
+	highest := l.Newest()
+	for _, m := range l.steps {
+		if m.Outranks(highest) {
+			highest = m
+		}
+	}
+	return highest
 }
 
 // DropFrom forgets the steps from a slot on, which were saved while all clocks ran ahead.
@@ -123,6 +133,11 @@ func (t *Table) Vote(m *Motion, l *Ledger, sag bool) error {
 	last := l.Newest()
 	if last.Slot > m.After && m.Opened.Sub(last.Opened) < Lapse { // A host on a new disk may not find an older one.
 		return fmt.Errorf("its proposer did not know the step in slot %d", last.Slot)
+	}
+	if standing := l.highest(); t.Check(standing, l) == nil {
+		if last = standing; last.Slot < m.Slot && last.Outranks(m) {
+			return fmt.Errorf("its order has been replaced by that of slot %d", last.Slot)
+		}
 	}
 	if last.Slot > 0 && m.Order.Given == last.Order.Given && m.Opened.Sub(last.Opened) >= Lapse {
 		return errors.New("its order has lapsed")

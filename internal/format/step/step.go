@@ -4,6 +4,7 @@ package step
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -52,10 +53,12 @@ type Order struct {
 // Rotation is how long each feeder stays off, or 0.
 func (o *Order) Rotation() time.Duration { return time.Duration(o.RotateSeconds) * time.Second }
 
-// Step names all that an authority's dispatchers want off, and so replaces every earlier step.
+// Step names all that an authority's dispatchers want off, and so replaces every step that it outranks.
 // Feeders are positions in the manifest's table, in rising order.
 type Step struct {
 	Order Order `json:"order"`
+	// Since is when its order's first step was opened, in milliseconds since 1970. It is 0 in that step.
+	Since int64 `json:"since,omitempty"`
 	// After is the slot of the newest step that its proposer knew, or 0.
 	After uint64 `json:"after"`
 	Open  []int  `json:"open,omitempty"`
@@ -116,6 +119,21 @@ type Round struct {
 type Motion struct {
 	Round
 	Step
+}
+
+// Began returns when its order's first step was opened.
+func (m *Motion) Began() time.Time {
+	if since := time.UnixMilli(m.Since); m.Since != 0 && since.Before(m.Opened) {
+		return since
+	}
+	return m.Opened.Truncate(time.Millisecond)
+}
+
+// Outranks reports whether a step is of a later order than another, or a later step of the same one. Of all saved steps the highest stands.
+// That need not be the last: two hosts' steps can cross, so that one of an order is saved after the order has been replaced.
+// It takes nothing but the two, so readers agree whatever they have missed, and in whatever sequence they read.
+func (m *Motion) Outranks(other *Motion) bool {
+	return cmp.Or(m.Began().Compare(other.Began()), cmp.Compare(m.Slot, other.Slot)) > 0
 }
 
 // Read decodes a motion. A step has one spelling, so that no two readers can take it differently.

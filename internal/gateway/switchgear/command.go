@@ -3,6 +3,8 @@ package switchgear
 import (
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 )
 
 // tryEvery is the pause after a trip that did not leave.
@@ -24,10 +26,11 @@ const (
 // Command is an attempt that is called for.
 type Command struct {
 	*Task
-	// Closes is set if it puts load back. The authorities must then know no order since News that the output lacks,
-	// and the output's state must be on disk after Begin, before it leaves.
+	// Closes is set if it puts load back. The output's state must then be on disk after Begin, before it leaves.
 	Closes bool
+	// The authorities are asked for any order since News that the output lacks. Only with Urgent does it leave without their answer.
 	News   time.Time
+	Urgent bool
 }
 
 // Result is what became of an attempt.
@@ -114,7 +117,7 @@ func (o *Output) shedToSend(v View) (most *Task) {
 // Next returns the command that is called for now, if any.
 func (o *Output) Next(v View) (Command, bool) {
 	if t := o.shedToSend(v); t != nil {
-		return Command{Task: t, News: t.Opened}, o.mayTrip(t, v) && o.tripIsDue(t, v)
+		return tripFor(t, v), o.mayTrip(t, v) && o.tripIsDue(t, v)
 	}
 	for _, t := range slices.Backward(o.Tasks) {
 		if t.Stage == Due && o.mayClose(t, v) && v.Now.Sub(t.failed) >= o.Within/2 {
@@ -126,6 +129,18 @@ func (o *Output) Next(v View) (Command, bool) {
 		}
 	}
 	return Command{}, false
+}
+
+// tripFor returns a shed's command. A step's is urgent only if it begins an order and its round has just ended.
+// Any other's order may have been replaced, even in an earlier slot, and the dispatcher's host makes up for a trip that waits.
+func tripFor(t *Task, v View) Command {
+	switch {
+	case !t.Step:
+		return Command{Task: t, News: t.Opened, Urgent: true}
+	case t.Opened.Sub(t.Began) < time.Millisecond:
+		return Command{Task: t, News: t.Opened, Urgent: v.Left(t.Order) > step.ValidFor-time.Second}
+	}
+	return Command{Task: t, News: t.Opened.Add(-min(t.Opened.Sub(t.Began), step.Lapse))}
 }
 
 func (o *Output) mayTrip(t *Task, v View) bool {
@@ -187,7 +202,7 @@ func (o *Output) Allowed(c Command, v View) bool {
 	if c.Closes {
 		return o.mayClose(c.Task, v)
 	}
-	return o.mayTrip(c.Task, v)
+	return o.mayTrip(c.Task, v) && (!c.Urgent || tripFor(c.Task, v).Urgent)
 }
 
 // Begin notes that a command may leave from now on.

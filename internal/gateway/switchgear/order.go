@@ -38,6 +38,8 @@ type Order struct {
 	// Step is set if it is one of a dispatcher's steps, which are by hand too. All steps of one order of theirs have one Plan.
 	Step bool  `json:"step,omitempty"`
 	Plan int64 `json:"plan,omitempty"`
+	// Began is when the first step of a step's order was opened.
+	Began time.Time `json:"began,omitzero"`
 	// Bound is set if Winner is only the least that the voters ask for.
 	Bound bool `json:"bound,omitempty"`
 	// Calm, unless it is zero, is the proposer's word that the orders up to that date were of earlier events, and no later ones.

@@ -137,6 +137,15 @@ func (o *Output) Forget(order *Order) {
 	o.Tasks = slices.DeleteFunc(o.Tasks, func(t *Task) bool { return t.Order == order })
 }
 
+// Withdraw drops the task of an order, and reports true, unless it may have moved the output.
+func (o *Output) Withdraw(order *Order) bool {
+	moved := slices.ContainsFunc(o.Tasks, func(t *Task) bool { return t.Order == order && (t.Stage == Sent || t.Stage == Done) })
+	if !moved {
+		o.Forget(order)
+	}
+	return !moved
+}
+
 // position hides a reading that a close may be about to change.
 func (o *Output) position(v View) Reading {
 	r := v.Position
