@@ -13,3 +13,6 @@ So each listing must succeed whole, and those that fail keep the two archivers b
 **Fix.** A host that has given a page gets its two tries anew. And what a listing had fetched when it was cut short is kept for two minutes, so that the next goes on from there.
 
 **Tests.** `TestLongListingOfPrunedSlotsOutlastsLostRequests` and `TestListingOfPrunedSlotsGoesOnFromOneThatWasCutShort`.
+
+**A fault of that fix.** A follower's question about one of the kept slots turned its state into `catching up`, which readers then got, with its evidence. A wide run of the black box found it.
+A lookup now leaves a result with a record alone: `TestFollowersQuestionSpoilsNoOutcomeOfAListingThatWasCutShort`.

@@ -296,3 +296,35 @@ func TestListingOfPrunedSlotsGoesOnFromOneThatWasCutShort(t *testing.T) {
 	}
 	t.Errorf("the fourth listing of three pages has %d of 200 tallies", got)
 }
+
+func TestFollowersQuestionSpoilsNoOutcomeOfAListingThatWasCutShort(t *testing.T) {
+	tooltest.Slow(t)
+	w, saved := prunedRun(t)
+	pages := 0
+	w.tap = func(_ core.HostID, p core.Packet) bool {
+		if p.Origin != 1 || !isRequest(p, kindPage) {
+			return true
+		}
+		pages++
+		return pages == 1
+	}
+	if got := saved(); got == 0 || got == 200 {
+		t.Fatalf("one page gave %d of 200 tallies", got)
+	}
+	last := w.Hosts[4].Node.Rounds.Known(0, 0, 200)[199].Slot
+	w.Hosts[2].Pause() // So the archivers answer before a quorum has.
+	w.Hosts[3].Pause()
+	w.Hosts[1].Do(func(n *node.Node) {
+		if err := n.Rounds.History.Log(0).AskAwaited(last, n.Env.Now(), func(bool) {}); err != nil {
+			t.Fatal(err)
+		}
+	})
+	w.Run(time.Second)
+	w.Hosts[2].Resume()
+	w.Hosts[3].Resume()
+	w.Run(period)
+	w.tap = nil
+	if result := w.read(1, last); result.State != history.Saved {
+		t.Errorf("it reads %v, and has a record: %t", result.State, result.Record != nil)
+	}
+}
