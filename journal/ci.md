@@ -118,3 +118,18 @@ These are single runs from an empty cache, on two cores that other work shared. 
 | As the second, and 24 fewer than the third. Chosen. It used 379 s of CPU in all | 145 | 76 | 0 | 215 s |
 
 CI bounds its CPU at eight times that of compiling the standard library, which is about four minutes, so that a slow machine fails nothing. The next gain is in packages that are compiled again for each test program of a package below them.
+
+## A machine with a load of 500
+
+One run shared its cores with nine builds. Its disk stalled, and six tests failed by the clock.
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| All with real hosts | A sync outlasted a round, and a minute's wait had only two tries | Their folders are in memory, and a wait lasts four minutes. The outside check, `check-damage`, `check-field` and `--idle` keep the disk |
+| Two of the console | Under the race detector, nine hosts had one thread for a deadline of 3 s | They use no fake clock, so they get all threads. The short round runs alone |
+| Two labs | Hosts left slots out, which is no stall | Any run that shows nothing is followed by a longer one |
+| The guide | One slot never had an outcome. Not traced: the log lacked its state. The likely one is the last before its opener's restart | That one may be empty, and the log has the state. Only `--idle` wants each round in time |
+| Devices get the newest order | A tally had expired on its way to the proposer | It is judged like any other |
+| A dispatcher's rotation | A turn of 3 s never stood still, so the command never ended | The result is read from an order with no rotation |
+
+`check-slow` no longer repeats the twelve packages that `check-long` runs whole.

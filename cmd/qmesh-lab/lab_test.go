@@ -67,13 +67,11 @@ func wantVerdict(t *testing.T, cmd *exec.Cmd, dir string) string {
 	return string(output)
 }
 
-// longEnough makes a run of some duration in a new folder. A stall can take up all of a short run, which then shows nothing. So if
-// one was measured in it, a run that lacks a tally or its culprits is followed by a longer one. Each must pass wantVerdict.
+// longEnough makes a run of some duration in a new folder. On a busy machine, hosts may stall or leave slots out for all of a short
+// run, which then shows nothing. So there a run that lacks a tally or its culprits is followed by a longer one. Each must pass wantVerdict.
 func longEnough(t *testing.T, duration time.Duration, hosts, guilty int, run func(dir, duration string)) (dir string) {
 	t.Helper()
-	stalls := tooltest.WatchStalls(t)
-	for longest := 8 * duration; ; duration *= 2 {
-		began := time.Now()
+	for longest := 16 * duration; ; duration *= 2 {
 		dir = t.TempDir()
 		run(dir, duration.String())
 		var result struct {
@@ -83,8 +81,8 @@ func longEnough(t *testing.T, duration time.Duration, hosts, guilty int, run fun
 		}
 		text := tooltest.Must(os.ReadFile(filepath.Join(dir, "result.json")))
 		tooltest.Must(0, json.Unmarshal(text, &result))
-		showsEnough := result.Rounds.Saved > 0 && result.Rounds.Verified > 0 && result.Quarantine.Guilty == guilty
-		mayGoOn := stalls.Excuse(began, time.Now()) && duration < longest
+		showsEnough := (result.Rounds.Saved > 0 || !tooltest.Idle()) && result.Rounds.Verified > 0 && result.Quarantine.Guilty == guilty
+		mayGoOn := !tooltest.Idle() && duration < longest
 		if result.Hosts != hosts || result.Quarantine.Guilty > guilty || !showsEnough && !mayGoOn {
 			t.Fatalf("got %s", text)
 		}

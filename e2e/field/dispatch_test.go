@@ -79,7 +79,14 @@ func (c controlRoom) await(pattern, typed string, args ...string) {
 
 // rotate orders 5 MW off, and waits until both feeders have had a turn.
 func (c controlRoom) rotate() {
-	c.await(`(?s)open +\S+ +5 MW.*Ordered, in north/.*north: ordered 5 MW, off`, "yes\n", "shed", "north", "5MW", "--rotate", "3s", "--as", "dispatcher")
+	c.await(`(?s)open +\S+ +5 MW.*Ordered, in north/.*north: ordered 5 MW, off`, "yes\n", "shed", "north", "5MW", "--as", "dispatcher")
+	hosttest.Eventually(c.T, "a rotation to be ordered", func() bool { // On a busy machine, one so quick never stands still.
+		command := c.qmesh(c.host, "yes\n", "shed", "north", "5MW", "--rotate", "3s", "--as", "dispatcher")
+		defer command.Kill()
+		ordered := func() bool { return strings.Contains(command.Output(), "Ordered, in north/") }
+		hosttest.Eventually(c.T, "an answer", func() bool { return command.Ended() || ordered() })
+		return ordered()
+	})
 	for _, name := range []string{"'=east", "west"} {
 		c.await(name+`,mill,,20[^,]+,20[^,]+,[\d.]+,5,no,no,`, "", "outages", "north")
 	}

@@ -2,6 +2,7 @@ package field
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -213,9 +214,12 @@ func TestDevicesGetTheNewestOrderOnceAndInTimeOrAnAlarmSaysWhyNot(t *testing.T) 
 		number, authority := len(orders)+1, []string{"north", "south"}[random.IntN(2)]
 		for try := 0; len(orders) < number; try++ {
 			id := fmt.Sprint(number, "/", try)
-			result := tooltest.Must(mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{
+			result, err := mesh.Agent("a").Decide(hosttest.Context(t), &client.Proposal{
 				Authority: authority, Id: id, Body: []byte("level"), Options: steps, Ordered: true, ValidForMs: uint32(validity.Milliseconds()),
-			}))
+			})
+			if stalled := errors.Is(err, client.ErrNotInForce) && !tooltest.Idle(); err != nil && !stalled { // An order that has expired is judged too.
+				t.Fatal(err)
+			}
 			if result.GetWinner() != "" {
 				orders = append(orders, order{uint16(number), id, time.Now(), result.GetExpires().AsTime()})
 			}

@@ -174,7 +174,7 @@ func (p *Process) Wait() int {
 	p.t.Helper()
 	select {
 	case <-p.ended:
-	case <-time.After(hosttest.WaitLimit):
+	case <-time.After(hosttest.Patience(p.t)):
 		p.t.Fatalf("%v did not end", p.command.Args)
 	}
 	return p.command.ProcessState.ExitCode()

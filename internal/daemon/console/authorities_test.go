@@ -95,7 +95,8 @@ func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
 	}
 	var deciding sync.WaitGroup
 	for i, authority := range body.Authorities {
-		if i%10 == 0 {
+		alone := authority.Deadline < hosttest.LongDeadline // Or the others' rounds could use up its time.
+		if i%10 == 0 || alone {
 			deciding.Wait()
 		}
 		proposer := mesh.Agent(body.Agents[authority.Proposers[0]].Name)
@@ -112,6 +113,9 @@ func TestOneConsoleCoversAllAuthoritiesTheirHistoryAndAPhone(t *testing.T) {
 				t.Logf("%s: %s", authority.Name, result.GetReason())
 			}
 		})
+		if alone {
+			deciding.Wait()
+		}
 	}
 	deciding.Wait()
 	page := browsertest.Open(t, console.Address(address, credential))

@@ -15,10 +15,19 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // WaitLimit is how long a test waits for anything. It is no speed goal.
 const WaitLimit = time.Minute
+
+// Patience is WaitLimit, but longer on the real clock of a machine that may be busy, where it only detects a hang.
+func Patience(t testing.TB) time.Duration {
+	if _, fake := onFakeClock.Load(t); fake || tooltest.Idle() {
+		return WaitLimit
+	}
+	return 4 * WaitLimit
+}
 
 // Deadline is the one that rounds are promised. It is for tests on the fake clock.
 const Deadline = 2 * time.Second
@@ -34,9 +43,9 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// Context ends with the test, or after WaitLimit.
+// Context ends with the test, or its Patience.
 func Context(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), WaitLimit)
+	ctx, cancel := context.WithTimeout(t.Context(), Patience(t))
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -44,7 +53,7 @@ func Context(t testing.TB) context.Context {
 // Eventually waits until done returns true.
 func Eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(WaitLimit); !done(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(Patience(t)); !done(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting for %s", what)
 		}
