@@ -29,11 +29,12 @@ With --amounts or --ordered the options are steps. The amount is the highest ste
 winning share of all agents asked for or exceeded.
 
 If the authority has a feeder table, or with --answers, it then waits for the gateways, and names
-the breakers that are held, and those that have not answered. It is the agent's receiver meanwhile.
+the breakers that are held, do not stand as ordered, or have not answered. It is the agent's
+receiver meanwhile.
 
 Exit status: 0 an option won and the tally is in force, 1 the tally is undecided, inconclusive or
-not in force (an id that was saved long ago gives its old tally), or a gateway has not answered,
-2 no tally was seen.`,
+not in force (an id that was saved long ago gives its old tally), a gateway has not answered, or a
+breaker does not stand as ordered, 2 no tally was seen.`,
 		Args: cobra.ExactArgs(2),
 	}
 	host, out, flags := targetFlags(command), outputFlag(command), command.Flags()

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -20,20 +22,28 @@ const reattachAfter = 50 * time.Millisecond
 type answers struct {
 	// awaited holds the breakers of each gateway that has not answered, or its own name if no table gives them.
 	awaited map[string][]string
-	// held names the breakers that have a hold.
-	held []string
+	// effects holds the newest answer of each of the others.
+	effects map[string]effect
 	// owed is set if the motion is known to be for gateways.
 	owed bool
 	err  error
+}
+
+// effect is where an order has left one gateway's breakers.
+type effect struct {
+	// held names those that have a hold, and unmet describes those that do not stand as ordered.
+	held, unmet []string
+	// moving is set if one of those may still follow.
+	moving bool
 }
 
 // awaitAnswers confirms no message, so the agent's usual receiver still gets them all.
 func awaitAnswers(ctx context.Context, agent *client.Agent, order *client.Result, within time.Duration, asked bool) answers {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	a := answers{owed: asked}
+	a := answers{owed: asked, effects: map[string]effect{}}
 	a.awaited, a.err = gatewaysOf(ctx, agent, order.GetAuthority(), asked)
-	for len(a.awaited) > 0 && a.err == nil && ctx.Err() == nil {
+	for a.unsettled() && a.err == nil && ctx.Err() == nil {
 		var mail *client.Mail
 		if mail, a.err = agent.Mail(client.MailOptions{Receive: true}); a.err == nil {
 			a.receive(ctx, mail, order)
@@ -71,34 +81,65 @@ func gatewaysOf(ctx context.Context, agent *client.Agent, authority string, orVo
 }
 
 func (a *answers) receive(ctx context.Context, mail *client.Mail, order *client.Result) {
-	for len(a.awaited) > 0 {
+	for a.unsettled() {
 		messages, err := mail.Receive(ctx)
 		if err != nil {
 			return
 		}
 		for _, m := range messages {
-			if r, err := report.Decode(m.Payload); err == nil && a.awaited[m.From] != nil && r.Orders[order.GetAuthority()] == order.GetSlot() {
-				a.take(m.From, r)
+			_, answered := a.effects[m.From]
+			isGateway := answered || a.awaited[m.From] != nil
+			if r, err := report.Decode(m.Payload); err == nil && isGateway && r.Orders[order.GetAuthority()] == order.GetSlot() {
+				a.owed, a.effects[m.From] = true, effectOf(m.From, r, order)
+				delete(a.awaited, m.From)
 			}
 		}
 	}
 }
 
-func (a *answers) take(gateway string, r *report.Report) {
-	a.owed = true
-	delete(a.awaited, gateway)
+func effectOf(gateway string, r *report.Report, order *client.Result) (its effect) {
 	for _, b := range r.Breakers {
-		if b.Hold && !b.Standby && !r.WatchOnly {
-			a.held = append(a.held, gateway+"/"+b.Name)
+		if b.Standby || r.WatchOnly {
+			continue
+		}
+		if b.Hold {
+			its.held = append(its.held, gateway+"/"+b.Name)
+		}
+		o := b.Order
+		if o == nil || o.Authority != order.GetAuthority() || o.Slot != order.GetSlot() {
+			continue
+		}
+		doneWithoutContact := b.Position == report.Unknown && o.Stage == report.Done
+		if b.Position != o.Wants && !doneWithoutContact {
+			its.unmet = append(its.unmet, fmt.Sprintf("%s/%s is not seen %s: %s", gateway, b.Name, o.Wants, cmp.Or(b.Why, "its command is "+string(o.Stage))))
+			its.moving = its.moving || o.Stage == report.Due || o.Stage == report.Sent
 		}
 	}
+	return its
 }
 
-func (a *answers) lacking() bool { return a.owed && (len(a.awaited) > 0 || a.err != nil) }
+// total joins the effects, in the order of the gateways' names.
+func (a *answers) total() (all effect) {
+	for _, gateway := range slices.Sorted(maps.Keys(a.effects)) {
+		its := a.effects[gateway]
+		all = effect{append(all.held, its.held...), append(all.unmet, its.unmet...), all.moving || its.moving}
+	}
+	return all
+}
+
+func (a *answers) unsettled() bool { return len(a.awaited) > 0 || a.total().moving }
+
+func (a *answers) lacking() bool {
+	return a.owed && (len(a.awaited) > 0 || a.err != nil || len(a.total().unmet) > 0)
+}
 
 func (a *answers) write(p *page) {
-	if len(a.held) > 0 {
-		p.list("Held:", slices.Sorted(slices.Values(a.held)))
+	all := a.total()
+	if len(all.held) > 0 {
+		p.list("Held:", slices.Sorted(slices.Values(all.held)))
+	}
+	for _, breaker := range all.unmet {
+		p.line("ATTENTION: %s", breaker)
 	}
 	if a.err != nil {
 		p.line("The gateways' answers cannot be read: %v", a.err)

@@ -18,6 +18,12 @@ import (
 
 // answerOrders has an agent report a hold for each tally. One that lags speaks of an earlier slot.
 func answerOrders(t *testing.T, agent *client.Agent, lag uint64) {
+	answerWith(t, agent, func(result *client.Result) []report.Report {
+		return []report.Report{{Orders: map[string]uint64{"main": result.GetSlot() - lag}, Breakers: []report.Breaker{{Name: "mill", Hold: true}, {Name: "spare"}}}}
+	})
+}
+
+func answerWith(t *testing.T, agent *client.Agent, reports func(*client.Result) []report.Report) {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
@@ -25,8 +31,9 @@ func answerOrders(t *testing.T, agent *client.Agent, lag uint64) {
 		defer mail.Close()
 		for events := range agent.Follow(t.Context(), &client.Interest{Results: true}) {
 			for _, result := range events.GetResults() {
-				r := report.Report{Orders: map[string]uint64{"main": result.GetSlot() - lag}, Breakers: []report.Breaker{{Name: "mill", Hold: true}, {Name: "spare"}}}
-				tooltest.Must(mail.Send("a", tooltest.Must(r.Encode()), time.Minute))
+				for _, r := range reports(result) {
+					tooltest.Must(mail.Send("a", tooltest.Must(r.Encode()), time.Minute))
+				}
 			}
 		}
 	})
@@ -71,4 +78,32 @@ func TestProposeNamesTheBreakersThatHaveNotAnswered(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestoreByHandWaitsForItsBreakersAndNamesThoseThatStayOpen(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		body := sim.Layout("a-b b-c c-a")
+		body.Feeders = []manifest.Feeder{{Name: "mill", Substation: "b", Device: "rtu", Gateways: []manifest.AgentID{1}, UnderFrequency: true}}
+		mesh := hosttest.Start(t, body)
+		mesh.AwaitReady("a", "b", "c")
+		run := mailCommandsOn(t, mesh)
+		hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"))
+		answerWith(t, mesh.Agent("b"), func(result *client.Result) (reports []report.Report) {
+			for _, stage := range []report.Stage{report.Due, report.Stage(strings.TrimSuffix(result.GetMotion().GetId(), "/"))} {
+				b := report.Breaker{Name: "mill", Position: report.Open, Order: &report.Order{Authority: "main", Slot: result.GetSlot(), Wants: report.Closed, Stage: stage}}
+				if stage == report.Done {
+					b.Position = report.Closed
+				}
+				reports = append(reports, report.Report{Orders: map[string]uint64{"main": result.GetSlot()}, Breakers: []report.Breaker{b}})
+			}
+			return reports
+		})
+		for _, ends := range []report.Stage{report.Barred, report.Done, report.Sent} {
+			said, err := run("a", "", "propose", "main", string(ends)+"/", "--options", "restore,hold", "--valid-for", "30s")
+			if open := ends != report.Done; strings.Contains(said, "b/mill is not seen closed") != open || errors.Is(err, needsAttention) != open {
+				t.Errorf("with a close that is %s it returns %v, and says:\n%s", ends, err, said)
+			}
+		}
+	})
 }

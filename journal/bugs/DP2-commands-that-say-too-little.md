@@ -4,7 +4,7 @@ State: open
 
 Each was seen once, by a model that followed the manual on real hosts. None is traced, and none has a test yet.
 
-- An operator's restore exited 0 while 13 breakers stayed open. `qmesh feeders` leaves out feeders that are kept for under-frequency.
+- Fixed: an operator's restore exited 0 while 13 breakers stayed open. `propose` took a gateway's first report for success, whatever it said of the breakers (`TestRestoreByHandWaitsForItsBreakersAndNamesThoseThatStayOpen`). `feeders` and `restore` left out feeders that are kept for under-frequency (`TestRestoreNamesTheFeedersThatAQuestionHasShed`).
 - Fixed: just after three switches of release, `qmesh feeders --all` showed every gateway silent, and exited 0. For 70 s after any start a desk named no gateway that it had not heard. It now says that it has not heard them (`TestRestartedDeskDoesNotSayThatAllIsWellBeforeItHasHeardEachGateway`).
 - After one shed and four orders by hand, `status` said that voting had stopped.
 - A `propose` with an undated id timed out with no offer of a dated one.

@@ -3,6 +3,7 @@ package desk
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -34,10 +35,15 @@ type feeder struct {
 	fit, unheard bool
 	// counts is set if its load is off towards the order.
 	counts, permit bool
+	// shedAside is set if it is out by a question of the gateways, or that question's restore has left it open.
+	shedAside bool
 }
 
-// missed reports whether orders concern the feeder, and nobody says where it stands.
-func (f *feeder) missed() bool { return f.state == silent && (f.Ordered || f.turn.Held) }
+// switched reports whether the mesh may shed the feeder, or has.
+func (f *feeder) switched() bool { return f.Ordered || f.UnderFrequency || f.turn.Held }
+
+// missed reports whether nobody says where such a feeder stands.
+func (f *feeder) missed() bool { return f.state == silent && f.switched() }
 
 // expected reports whether a feeder that is missed may only be waiting for its gateway's first report.
 func (f *feeder) expected() bool { return f.missed() && f.unheard }
@@ -82,6 +88,9 @@ func (f *feeder) judge(s sight, drill bool) {
 		f.state, f.why = failedToClose, cmp.Or(s.Why, "it still reads open")
 	case s.Position == report.Open:
 		f.state = out
+		if byQuestion := s.Order != nil && !strings.HasPrefix(s.Order.ID, IDPrefix); byQuestion && (s.Order.Wants == report.Open || s.Alarm != "") {
+			f.shedAside, f.why = true, s.Why
+		}
 	case t.Held:
 		f.state, f.why = failedToOpen, cmp.Or(t.Failed, "it reads closed")
 	default:
@@ -92,6 +101,8 @@ func (f *feeder) judge(s sight, drill bool) {
 
 func (f *feeder) unfit(s sight, drill bool) string {
 	switch {
+	case !f.Ordered:
+		return "it is " + f.Use()
 	case s.LockedOut:
 		return "its lockout would keep it from closing again"
 	case !s.closer:
@@ -100,7 +111,7 @@ func (f *feeder) unfit(s sight, drill bool) string {
 		return "its gateway's file differs from the table"
 	case s.watchOnly && !drill:
 		return "its gateway only watches"
-	case f.load.KW == 0 && f.Ordered:
+	case f.load.KW == 0:
 		return "it carries no load"
 	}
 	return ""

@@ -79,7 +79,7 @@ func (d *Desk) View(now time.Time, all bool) *qmeshv1.SheddingView {
 			f.state, f.why = failedToOpen, f.turn.Failed
 		}
 	}
-	v.Feeders = p.views(where(p.feeders, func(f *feeder) bool { return f.turn.Held || f.Ordered && (all || f.state != on) }))
+	v.Feeders = p.views(where(p.feeders, func(f *feeder) bool { return f.turn.Held || f.switched() && (all || f.state != on) }))
 	v.Concerns = p.concerns(v)
 	return v
 }
@@ -126,6 +126,7 @@ func (p *planner) concerns(v *qmeshv1.SheddingView) (lines []string) {
 	name("failed to close", func(f *feeder) bool { return f.state == failedToClose })
 	name("silent", func(f *feeder) bool { return f.missed() && !f.unheard })
 	name("not heard yet, since this host has just started", (*feeder).expected)
+	name("off by an automatic shed or one by hand, which `qmesh restore` does not end", func(f *feeder) bool { return f.shedAside })
 	name("off for too long", p.tooLong)
 	for _, gateway := range slices.Sorted(maps.Keys(p.reports)) {
 		if h := p.reports[gateway]; h.differs != "" && !p.silent(h, p.now) {
