@@ -1,17 +1,15 @@
 package keys
 
 import (
-	"math/big"
-	"math/bits"
-	"slices"
-
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
 
-// These bound the caches of hashed digests and decoded shares.
+// These bound the caches of hashed digests, of decoded shares, and of a host's own.
 const (
-	maxCachedHashes = 1 << 10
-	maxCachedShares = 1 << 12
+	maxCachedHashes = 1 << 8
+	maxCachedShares = 1 << 11
+	maxCachedSigned = 1 << 6
 )
 
 // Validate checks a seat's key and its proof of possession. Without it, a host
@@ -35,6 +33,40 @@ func (s *standard) hash(digest Hash) *bls.G1Affine {
 // point decodes a share, or returns nil. An opener's shares are decoded as they come, and summed when the last has.
 func (s *standard) point(share Share) *bls.G1Affine {
 	return s.shares.get(share, maxCachedShares, decodeShare)
+}
+
+// noteSigned encodes a new share, and keeps its point for Hint.
+func (s *standard) noteSigned(point *bls.G1Affine) Share {
+	share := point.Bytes()
+	s.signed.put(share, maxCachedSigned, point)
+	return share
+}
+
+// Hint lists the shares' y coordinates. A share holds only x, and the square root is most of what it costs to add.
+func (s *standard) Hint(shares ...Share) (hint []byte) {
+	for _, share := range shares {
+		point := s.signed.get(share, maxCachedSigned, decodeShare)
+		if point == nil {
+			return nil
+		}
+		y := point.Y.Bytes()
+		hint = append(hint, y[:]...)
+	}
+	return hint
+}
+
+func (s *standard) TakeHint(hint []byte, shares ...Share) bool {
+	if len(hint) != len(shares)*fp.Bytes {
+		return false
+	}
+	for i, share := range shares {
+		point := withY(share, hint[i*fp.Bytes:][:fp.Bytes])
+		if point == nil {
+			return false
+		}
+		s.shares.put(share, maxCachedShares, point)
+	}
+	return true
 }
 
 func (s *standard) Expect(share Share) { s.point(share) }
@@ -63,50 +95,34 @@ func (s *standard) Check(claims ...Claim) bool {
 	var hashes []bls.G1Jac
 	var keys []bls.G2Jac
 	termOf := map[Hash]int{}
-	sums, weights := make([]*bls.G1Affine, len(claims)), make([]uint64, len(claims))
+	sums, weights := make([]*bls.G1Affine, len(claims)), make([]weight, len(claims))
 	for i, claim := range claims {
 		key := claim.Roster.(*roster).sum(claim.Seats)
-		sums[i], weights[i] = signature(claim.Sum), 1
+		sums[i], weights[i] = signature(claim.Sum), weight{low: 1}
 		if key == nil || sums[i] == nil {
 			return false
 		}
 		if i > 0 {
-			weights[i] = randomFactor()
+			weights[i] = randomWeight()
 		}
-		weight := new(big.Int).SetUint64(weights[i])
 		term, shared := termOf[claim.Digest]
 		switch {
 		case uses[claim.Digest] == 1: // Weighting the hash is cheaper than weighting the key.
-			hashes, keys = append(hashes, *times(s.hash(claim.Digest), weight)), append(keys, *key)
+			hashes, keys = append(hashes, *weightedSum([]*bls.G1Affine{s.hash(claim.Digest)}, weights[i:i+1])), append(keys, *key)
 		case shared:
-			keys[term].AddAssign(new(bls.G2Jac).ScalarMultiplication(key, weight))
+			keys[term].AddAssign(new(bls.G2Jac).ScalarMultiplication(key, weights[i].number()))
 		default:
 			termOf[claim.Digest] = len(keys)
 			hashes = append(hashes, *new(bls.G1Jac).FromAffine(s.hash(claim.Digest)))
-			keys = append(keys, *new(bls.G2Jac).ScalarMultiplication(key, weight))
+			keys = append(keys, *new(bls.G2Jac).ScalarMultiplication(key, weights[i].number()))
 		}
 	}
 	if len(claims) == 0 {
 		return true
 	}
-	hashPoints, keyPoints := make([]bls.G1Affine, len(keys)), make([]bls.G2Affine, len(keys))
+	keyPoints := make([]bls.G2Affine, len(keys))
 	for i := range keys {
-		hashPoints[i].FromJacobian(&hashes[i])
 		keyPoints[i].FromJacobian(&keys[i])
 	}
-	return signs(weightedSum(sums, weights), hashPoints, keyPoints)
-}
-
-// weightedSum lets all the points share one run of doublings.
-func weightedSum(points []*bls.G1Affine, weights []uint64) *bls.G1Affine {
-	var sum bls.G1Jac
-	for bit := bits.Len64(slices.Max(weights)) - 1; bit >= 0; bit-- {
-		sum.DoubleAssign()
-		for i, point := range points {
-			if weights[i]>>bit&1 == 1 {
-				sum.AddMixed(point)
-			}
-		}
-	}
-	return affine(&sum)
+	return signs(affine(weightedSum(sums, weights)), bls.BatchJacobianToAffineG1(hashes), keyPoints)
 }

@@ -2,19 +2,9 @@ package keys
 
 import (
 	"bytes"
-	"crypto/rand"
-	"encoding/binary"
-	"math/big"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 )
-
-// randomFactor returns an odd number that nobody can guess.
-func randomFactor() uint64 {
-	var random [8]byte
-	_, _ = rand.Read(random[:]) // It never fails.
-	return binary.LittleEndian.Uint64(random[:]) | 1
-}
 
 func hashToCurve(message, domain []byte) *bls.G1Affine {
 	point, err := bls.HashToG1(message, domain)
@@ -22,11 +12,6 @@ func hashToCurve(message, domain []byte) *bls.G1Affine {
 		panic(err) // Only a domain of over 255 bytes fails.
 	}
 	return &point
-}
-
-func times(point *bls.G1Affine, factor *big.Int) *bls.G1Jac {
-	product := new(bls.G1Jac).FromAffine(point)
-	return product.ScalarMultiplication(product, factor)
 }
 
 func affine(point *bls.G1Jac) *bls.G1Affine { return new(bls.G1Affine).FromJacobian(point) }
@@ -46,6 +31,18 @@ func decodeKey(key SeatKey) *bls.G2Affine { return decode[bls.G2Affine](key[:]) 
 func decodeShare(share Share) *bls.G1Affine {
 	point := decode[bls.G1Affine](share[:])
 	if point == nil || (point.X.IsZero() && !point.IsInfinity()) {
+		return nil
+	}
+	return point
+}
+
+// withY returns what decodeShare would, if that point has the given y and an x that is not 0. Otherwise it returns nil.
+func withY(share Share, y []byte) *bls.G1Affine {
+	const flags = 0xe0
+	point, x := new(bls.G1Affine), share
+	x[0] &^= flags
+	canonical := point.X.SetBytesCanonical(x[:]) == nil && point.Y.SetBytesCanonical(y) == nil
+	if !canonical || point.X.IsZero() || !point.IsOnCurve() || point.Bytes() != share {
 		return nil
 	}
 	return point

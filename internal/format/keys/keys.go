@@ -56,6 +56,10 @@ type Suite interface {
 	VerifyBatch(batch []Signed) []bool
 	// NewRoster prepares the keys of an electorate's seats, whose possession was checked at enrolment.
 	NewRoster(seats []SeatKey) Roster
+	// Hint returns bytes that spare the receiver of some shares most of the work of adding them. It is cheap for shares that were just signed.
+	Hint(shares ...Share) []byte
+	// TakeHint is a quick Expect for each share, and reports whether the hint was theirs. A false one changes no result.
+	TakeHint(hint []byte, shares ...Share) bool
 	// Expect does ahead of time most of the work that Add would do for a share.
 	Expect(share Share)
 	// Add sums shares. It fails if one is not a point of the curve, and checks nothing else.

@@ -2,9 +2,14 @@ package keys
 
 import (
 	"crypto/hkdf"
+	"crypto/rand"
 	"crypto/sha256"
+	"crypto/subtle"
+	"math/bits"
 
 	"github.com/cloudflare/circl/ecc/bls12381"
+	"github.com/cloudflare/circl/ecc/bls12381/ff"
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 )
 
 // All that touches a seat's private key is in this file, and uses circl, which multiplies in constant time.
@@ -59,7 +64,67 @@ func (s *signer) SignShare(seats []int, digest Hash) Share {
 	for _, seat := range seats {
 		sum.Add(&sum, s.seat(seat))
 	}
-	point := forSigning(s.suite.hash(digest))
-	point.ScalarMult(&sum, point)
-	return Share(point.BytesCompressed())
+	combs := combsOf(s.suite.hash(digest))
+	return s.suite.noteSigned(reveal(multiply(&sum, &combs)))
+}
+
+// multiply makes the same calls and reads the same memory for every key. circl's addition has no special cases.
+func multiply(key *bls12381.Scalar, combs *[2]comb) *bls12381.G1 {
+	halves, product := split(key), new(bls12381.G1)
+	product.SetIdentity()
+	for column := stride - 1; column >= 0; column-- {
+		product.Double()
+		for i, half := range halves {
+			var entry uint64
+			for tooth := range teeth {
+				bit := tooth*stride + column
+				entry |= (half[bit/64] >> (bit % 64) & 1) << tooth
+			}
+			term := combs[i].pick(entry)
+			product.Add(product, term.point())
+		}
+	}
+	return product
+}
+
+// pick reads every entry, and keeps one.
+func (c *comb) pick(entry uint64) (picked limbs) {
+	for i := range c {
+		mask := -uint64(subtle.ConstantTimeByteEq(byte(i), byte(entry)))
+		for at, limb := range &c[i] {
+			picked[at] |= limb & mask
+		}
+	}
+	return picked
+}
+
+// split returns the remainder and the quotient of a key by curveSeed², each with its low word first. It is a long division, bit by bit.
+func split(key *bls12381.Scalar) [2][2]uint64 {
+	bigEndian, _ := key.MarshalBinary() // It never fails.
+	divisorHigh, divisorLow := bits.Mul64(curveSeed, curveSeed)
+	var rest, quotient [2]uint64
+	for bit := range 8 * len(bigEndian) {
+		overflow := rest[1] >> 63
+		rest = [2]uint64{rest[0]<<1 | uint64(bigEndian[bit/8]>>(7-bit%8)&1), rest[1]<<1 | rest[0]>>63}
+		low, borrow := bits.Sub64(rest[0], divisorLow, 0)
+		high, borrow := bits.Sub64(rest[1], divisorHigh, borrow)
+		fits := overflow | (borrow ^ 1)
+		rest = [2]uint64{rest[0] ^ (rest[0]^low)&-fits, rest[1] ^ (rest[1]^high)&-fits}
+		quotient = [2]uint64{quotient[0]<<1 | fits, quotient[1]<<1 | quotient[0]>>63}
+	}
+	return [2][2]uint64{rest, quotient}
+}
+
+// reveal returns a product's affine form, which is public. Its z tells of the key, so what is inverted is z times
+// a fresh number that is uniform over the field. That is uniform too, whatever z is, and the number itself meets only circl.
+func reveal(product *bls12381.G1) *bls.G1Affine {
+	p := fieldsOf(product)
+	var mask, inverse ff.Fp
+	_ = mask.Random(rand.Reader) // It never fails.
+	inverse.Mul(&p.z, &mask)
+	invertInVariableTime(&inverse)
+	inverse.Mul(&inverse, &mask)
+	p.x.Mul(&p.x, &inverse)
+	p.y.Mul(&p.y, &inverse)
+	return publicPoint(&p.x, &p.y)
 }

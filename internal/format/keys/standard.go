@@ -32,38 +32,17 @@ var (
 	possessionDomain = []byte("BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
 )
 
-// maxCachedKeys bounds each cache of decoded keys. A full cache starts again.
+// maxCachedKeys bounds each cache of decoded keys.
 const maxCachedKeys = 1 << 13
 
 type standard struct {
 	hosts  cache[Public, *ed25519.ExpandedPublicKey]
 	seats  cache[SeatKey, *bls.G2Affine]
 	hashes cache[Hash, *bls.G1Affine]
-	shares cache[Share, *bls.G1Affine]
+	// signed holds the shares that this process has made.
+	shares, signed cache[Share, *bls.G1Affine]
 
 	frequent frequent
-}
-
-type cache[K comparable, V any] struct {
-	mu     sync.Mutex
-	values map[K]V
-}
-
-func (c *cache[K, V]) get(key K, most int, build func(K) V) V {
-	c.mu.Lock()
-	value, ok := c.values[key]
-	c.mu.Unlock()
-	if ok {
-		return value
-	}
-	value = build(key) // Without the lock, so that an urgent job never waits for a background one.
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.values == nil || len(c.values) >= most {
-		c.values = map[K]V{}
-	}
-	c.values[key] = value
-	return value
 }
 
 // expand returns nil for bytes that are not a key.

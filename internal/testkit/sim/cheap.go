@@ -51,6 +51,13 @@ func (cheap) NewRoster(seats []keys.SeatKey) keys.Roster {
 
 func (cheapRoster) Warm() {}
 
+// Hint is as long as a true one, so that links carry as much.
+func (cheap) Hint(shares ...keys.Share) []byte { return make([]byte, len(shares)*len(keys.Share{})) }
+
+func (cheap) TakeHint(hint []byte, shares ...keys.Share) bool {
+	return len(hint) == len(shares)*len(keys.Share{})
+}
+
 func (cheap) Expect(keys.Share) {}
 
 func (cheap) Add(shares ...keys.Share) (keys.Share, error) {
