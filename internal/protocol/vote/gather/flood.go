@@ -73,7 +73,7 @@ func (g *Gatherer) floodWaiting() {
 			return false
 		}
 		if cost > block.MaxBundlePayload { // It is rare, and would make the proof against a forger large.
-			tooLarge = in.alone(in.reply)
+			tooLarge = in.alone(in.reply, nil)
 		}
 		entries, leaves, size = append(entries, entry), append(leaves, leaf...), size+cost
 		in.floods, in.floodedAt = in.floods+1, now

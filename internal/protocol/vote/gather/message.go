@@ -150,21 +150,23 @@ type LoneReply struct {
 	Manifest    uint64
 	Incarnation core.Incarnation
 	Entry
+	Hint []byte
 }
 
 // Encode returns the payload of a PortGather packet, but for a routed one's MAC.
 func (l *LoneReply) Encode() []byte {
-	w := append(make(wire.Writer, 0, 64+len(l.Data)), KindReply)
+	w := append(make(wire.Writer, 0, 64+len(l.Data)+len(l.Hint)), KindReply)
 	w.Uint(l.Manifest)
 	l.Incarnation.Put(&w)
 	l.put(&w)
+	w.Raw(l.Hint)
 	return w
 }
 
 // DecodeLoneReply reads what LoneReply.Encode wrote.
 func DecodeLoneReply(data []byte) (LoneReply, error) {
 	r := readerOf(data, KindReply)
-	l := LoneReply{Manifest: r.Uint(), Incarnation: core.ReadIncarnation(r), Entry: readEntry(r)}
+	l := LoneReply{Manifest: r.Uint(), Incarnation: core.ReadIncarnation(r), Entry: readEntry(r), Hint: r.Rest()}
 	return l, r.Finish()
 }
 

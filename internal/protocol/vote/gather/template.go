@@ -36,8 +36,8 @@ func (in *Incoming) shorten(payload []byte, batch bool) (entry Entry, leaf []byt
 }
 
 // alone returns a reply of this host's for a packet of its own.
-func (in *Incoming) alone(payload []byte) []byte {
-	l := LoneReply{Manifest: in.g.env.Manifest().Number, Incarnation: in.g.env.Incarnation}
+func (in *Incoming) alone(payload, hint []byte) []byte {
+	l := LoneReply{Manifest: in.g.env.Manifest().Number, Incarnation: in.g.env.Incarnation, Hint: hint}
 	l.Entry, _ = in.shorten(payload, false)
 	return l.Encode()
 }

@@ -62,6 +62,8 @@ type Incoming struct {
 	Caller      core.HostID
 	Incarnation core.Incarnation
 	Payload     []byte
+	// Hint may be set before Reply. It only spares the caller work, so it goes by routes, and never in a flood.
+	Hint []byte
 
 	g      *Gatherer
 	caller *caller
@@ -217,7 +219,7 @@ func (in *Incoming) SendBy(path core.Path, payload []byte) bool {
 	if path == nil {
 		return false
 	}
-	return in.g.env.Net.Send(path, core.PortGather, core.ClassRound, in.g.macs.add(in.Caller, in.alone(payload)))
+	return in.g.env.Net.Send(path, core.PortGather, core.ClassRound, in.g.macs.add(in.Caller, in.alone(payload, in.Hint)))
 }
 
 // ofUse reports whether the caller still wants replies, as far as this host has heard.

@@ -12,6 +12,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 )
 
+// decodeAtOnce shares are worth a job.
+const decodeAtOnce = 16
+
 // Caller makes a run of calls to one electorate, such as the steps of a round.
 type Caller struct {
 	tally.Agreement
@@ -51,6 +54,10 @@ type Inquiry struct {
 	unchecked map[core.HostID]int
 	Checking  bool
 	Stopped   bool
+
+	// hint came with the reply that is being received. unhinted holds the shares that had none, until a job decodes them.
+	hint     []byte
+	unhinted []keys.Share
 }
 
 // NewInquiry returns an inquiry that has not asked yet.
@@ -74,6 +81,7 @@ func (q *Inquiry) Ask(c *Call) {
 	onlySlow := q.slowness(c)
 	q.Call = q.series.Call(gather.Request{
 		Payload: c.Encode(), Voters: q.HostIDs(), Listeners: q.desk.openers(q.Slot.Authority), Slow: c.Kind == CallMotion, Expect: q.Expect, OnReply: q.receive,
+		OnHint: func(hint []byte) { q.hint = hint },
 		Wanted: func(voter core.HostID) bool {
 			member, _ := q.Member(voter)
 			return !q.Answered.Has(member) && q.unchecked[voter] == 0 && !onlySlow()
@@ -118,6 +126,8 @@ func (q *Inquiry) Stop() {
 // receive takes a reply, or queues it for its check. Gather has shown who sent it, and bounds how many each voter sends.
 func (q *Inquiry) receive(from core.HostID, data []byte) {
 	q.Heard.Add(int(from))
+	hint := q.hint
+	q.hint = nil
 	if q.Stopped {
 		return
 	}
@@ -130,9 +140,11 @@ func (q *Inquiry) receive(from core.HostID, data []byte) {
 	if !isMember || statement.Host != from || tally.ReadSlot(wire.NewReader(statement.Body)) != q.Slot {
 		return
 	}
+	if shares := reply.Shares(); !q.Manifest.Suite.TakeHint(hint, shares...) {
+		q.expect(shares)
+	}
 	// A bare share needs no signature: its sender is known, and the share is checked as part of a sum.
-	if share := reply.SignedShare; share != nil {
-		q.Manifest.Suite.Expect(share.Share)
+	if reply.SignedShare != nil {
 		q.accept(reply)
 		q.afterReplies()
 		return
@@ -140,6 +152,20 @@ func (q *Inquiry) receive(from core.HostID, data []byte) {
 	q.queue = append(q.queue, reply)
 	q.unchecked[from]++
 	q.checkQueue()
+}
+
+// expect decodes shares beside the loop while others are on their way, so that the last one holds up the next step only briefly.
+func (q *Inquiry) expect(shares []keys.Share) {
+	if q.unhinted = append(q.unhinted, shares...); len(q.unhinted) < decodeAtOnce {
+		return
+	}
+	shares, q.unhinted = q.unhinted, nil
+	suite := q.Manifest.Suite
+	q.env.Work(core.Urgent, func() {
+		for _, share := range shares {
+			suite.Expect(share)
+		}
+	}, func() {})
 }
 
 // checkQueue checks all waiting replies as one batch. Those that come meanwhile make the next.
@@ -165,8 +191,7 @@ func (q *Inquiry) checkQueue() {
 	})
 }
 
-// checkReplies returns the replies that the electorate's keys signed. It decodes the shares of
-// ballots while others are on their way, so that the last one holds up the next step only briefly.
+// checkReplies returns the replies that the electorate's keys signed.
 func checkReplies(chain *manifest.Chain, a tally.Agreement, replies []Reply) (genuine []Reply) {
 	var signed []Reply
 	var batch []keys.Signed
@@ -177,14 +202,8 @@ func checkReplies(chain *manifest.Chain, a tally.Agreement, replies []Reply) (ge
 		}
 	}
 	for i, valid := range a.Manifest.Suite.VerifyBatch(batch) {
-		if !valid {
-			continue
-		}
-		genuine = append(genuine, signed[i])
-		if ballot := signed[i].Ballot; ballot != nil {
-			for _, sum := range ballot.Sums {
-				a.Manifest.Suite.Expect(sum.Share)
-			}
+		if valid {
+			genuine = append(genuine, signed[i])
 		}
 	}
 	return genuine

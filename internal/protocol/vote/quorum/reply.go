@@ -33,6 +33,19 @@ func (r Reply) Statement() *core.Statement {
 	}
 }
 
+// Shares returns those that the caller will add up.
+func (r Reply) Shares() (shares []keys.Share) {
+	if r.SignedShare != nil {
+		return []keys.Share{r.SignedShare.Share}
+	}
+	if r.Ballot != nil {
+		for _, sum := range r.Ballot.Sums {
+			shares = append(shares, sum.Share)
+		}
+	}
+	return shares
+}
+
 // DecodeReply reads a reply. It checks no signature.
 func DecodeReply(data []byte) (reply Reply, err error) {
 	s, err := core.DecodeStatement(data, "")

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -41,13 +42,25 @@ func (d *Desk) SpeaksIn(a tally.Agreement, host core.HostID) bool {
 // SignerOf returns a way to sign as this incarnation that may be used beside the loop.
 // It signs under the manifest of the term, so that a record needs no later one.
 func (d *Desk) SignerOf(own Seat) tally.Sign {
-	self, incarnation, m := d.env.Self, d.env.Incarnation, d.env.Manifest()
-	if own.Holds(self, own.Key.Public()) {
-		m = own.Manifest
-	}
+	m, draft := d.manifestOf(own), d.DrafterOf(own)
 	return func(purpose keys.Purpose, body []byte) core.Statement {
-		statement := core.Statement{Purpose: purpose, Host: self, Incarnation: incarnation, Body: body}
+		statement := draft(purpose, body)
 		statement.Sign(m, own.Key)
 		return statement
 	}
+}
+
+// DrafterOf is SignerOf with a blank for the signature. A bare share needs none.
+func (d *Desk) DrafterOf(own Seat) tally.Sign {
+	self, incarnation, number := d.env.Self, d.env.Incarnation, d.manifestOf(own).Number
+	return func(purpose keys.Purpose, body []byte) core.Statement {
+		return core.Statement{Purpose: purpose, Manifest: number, Host: self, Incarnation: incarnation, Body: body}
+	}
+}
+
+func (d *Desk) manifestOf(own Seat) *manifest.Manifest {
+	if own.Holds(d.env.Self, own.Key.Public()) {
+		return own.Manifest
+	}
+	return d.env.Manifest()
 }

@@ -87,9 +87,12 @@ func (a *authority) mayAsk(id string, slot tally.Agreement) error {
 
 // sureOf reports whether this host may act on an opener's call now. If not, it takes the call up again, or says why it will not.
 func (sl *slot) sureOf(req request, c *quorum.Call, again func()) bool {
+	if c.Kind == quorum.CallCommit {
+		return true
+	}
 	a, id := sl.auth, c.Value.Motion.ID
 	recall := a.history.Recall(id, sl.Slot.Term)
-	if c.Kind == quorum.CallCommit || (recall.Kept && recall.Doubts == 0) {
+	if recall.Kept && recall.Doubts == 0 {
 		return true
 	}
 	if c.Kind == quorum.CallEndorse {
