@@ -11,12 +11,15 @@ import (
 )
 
 // timeToLearn returns how long a voter took to tell a round's outcome, once the record had reached it.
-func timeToLearn(t *testing.T, besideAnother bool) time.Duration {
+func timeToLearn(t *testing.T, besideAnother bool, linkDelay time.Duration) time.Duration {
 	body := sim.Layout("a-b b-c c-d d-e e-f f-g")
 	other := body.Authorities[0]
 	other.Name = "other"
 	body.Authorities = append(body.Authorities, other)
 	w, voter := worldOf(t, sim.Options{Body: body, Seed: 1}), 3
+	for host := range len(w.Hosts) - 1 {
+		w.Link(core.HostID(host), core.HostID(host+1)).Delay = linkDelay
+	}
 	heard := false
 	w.tap = func(host core.HostID, call *quorum.Call) bool {
 		heard = heard || (int(host) == voter && call.Kind == quorum.CallOutcome)
@@ -40,10 +43,12 @@ func timeToLearn(t *testing.T, besideAnother bool) time.Duration {
 
 func TestARecordWaitsOnlyForRoundsThatOpenedWithItAndNotForLong(t *testing.T) {
 	const prompt = 5 * time.Millisecond
-	if waited := timeToLearn(t, false); waited > prompt {
+	if waited := timeToLearn(t, false, time.Millisecond); waited > prompt {
 		t.Errorf("with no other round the record waited %v", waited)
 	}
-	if waited := timeToLearn(t, true); waited < period/8 || waited > period/8+prompt {
-		t.Errorf("beside a round that never ends the record waited %v", waited)
+	for linkDelay, want := range map[time.Duration]time.Duration{time.Millisecond: period / 20, period / 60: period / 8} {
+		if waited := timeToLearn(t, true, linkDelay); waited < want || waited > want+prompt {
+			t.Errorf("beside a round that never ends, on links of %v, the record waited %v", linkDelay, waited)
+		}
 	}
 }
