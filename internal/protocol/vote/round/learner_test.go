@@ -17,9 +17,7 @@ func timeToLearn(t *testing.T, besideAnother bool, linkDelay time.Duration) time
 	other.Name = "other"
 	body.Authorities = append(body.Authorities, other)
 	w, voter := worldOf(t, sim.Options{Body: body, Seed: 1}), 3
-	for host := range len(w.Hosts) - 1 {
-		w.Link(core.HostID(host), core.HostID(host+1)).Delay = linkDelay
-	}
+	w.delayLinks(linkDelay)
 	heard := false
 	w.tap = func(host core.HostID, call *quorum.Call) bool {
 		heard = heard || (int(host) == voter && call.Kind == quorum.CallOutcome)
