@@ -3,7 +3,8 @@
 //
 //  1. A host's capacity is the share of the demand for rounds that it can carry. It reviews that just before each deadline.
 //  2. While its processors have idle time the capacity is not cut, however late rounds are. So neither an attack nor a slow disk cuts it.
-//  3. With no idle time it falls to what the rounds' progress shows, once some miss and the rest are slow.
+//  3. Nor is it cut while most rounds are saved. Once most miss with no idle time, it falls to what their progress shows.
+//     A load that has been easy must miss twice in a row.
 //  4. The rounds that missed then, or in a pause, are a debt. New rounds get the capacity less the debt.
 //  5. Authorities take turns in that share, by places that every host works out from the manifest.
 //
@@ -26,12 +27,17 @@ type Budget struct {
 	precedence map[manifest.AuthorityID]precedence
 	// saved is the cost of all the rounds that it has seen end in time.
 	saved float64
-	// pressed is set if the last review found no time to spare, or came after a pause.
+	// easy is the most demand that has been carried with time to spare, and steady counts the reviews since most rounds last missed.
+	easy   float64
+	steady int
+	// pressed is set if the last review came after a pause, or found no time to spare though slots are left out.
 	pressed bool
-	// hadDebt is set if closers were at work at the last estimate.
-	hadDebt bool
-	// running holds the rounds that no review has judged, and owed those of the debt.
-	running, owed []*Round
+	// draining is set once rounds have missed beside the debt's closers.
+	draining bool
+	// recoveredAt is when the mesh should have got over the last stall.
+	limitedUntil, recoveredAt, tightUntil time.Duration
+	// running holds the rounds that no review has judged, and owed those of the debt. excused join them if the next miss too.
+	running, owed, excused []*Round
 	// The time under review is from began to due. busy is what the loop's Busy said at its beginning.
 	began, due, busy time.Duration
 	// leeway is how much sooner a proposal may bring the review. Rounds that opened late have their deadline after the next slot's start.
@@ -62,6 +68,7 @@ func (b *Budget) Follow(id manifest.AuthorityID, authority *manifest.Authority, 
 	b.demand.note(id, r)
 	if overdue {
 		b.owed = append(b.owed, r)
+		b.noteShortage(nil)
 	} else {
 		b.running = append(b.running, r)
 	}
@@ -77,17 +84,12 @@ func (b *Budget) Follow(id manifest.AuthorityID, authority *manifest.Authority, 
 	return r
 }
 
-// owesToo reports whether a round that was overdue when it came joins the debt. A rogue can make up any number of those.
-func (b *Budget) owesToo(id manifest.AuthorityID) bool {
-	return b.pressed && b.env.ShortOfCPU() && !slices.ContainsFunc(b.owed, func(r *Round) bool { return r.id == id && !r.ended() })
-}
-
 // Share returns the part of the slots that may be opened now, up to 1.
 func (b *Budget) Share() float64 {
 	if b.reviewIfDue(b.leeway); !b.env.ShortOfCPU() {
 		return 1
 	}
-	return min(max(b.capacity-b.debt(), 0)/max(b.demand.share(aboutNow), leastShare), 1)
+	return min(b.room()/max(b.demand.share(aboutNow), leastShare), 1)
 }
 
 // Voting reports whether a round is running, or one is likely to open within a third of its deadline.
@@ -101,12 +103,9 @@ func (b *Budget) Voting() bool {
 	})
 }
 
-// debt returns what the overdue slots cost to close, as a share of the demand.
-func (b *Budget) debt() (cost float64) {
-	for _, r := range b.owed {
-		if !r.ended() {
-			cost += r.cost() * closingCost[r.stage]
-		}
-	}
-	return cost / b.demand.unit()
+// Tight reports whether rounds are slow on busy processors, and still keep coming. Any other work may then make them miss.
+func (b *Budget) Tight() bool {
+	return b.env.Now() < b.tightUntil && slices.ContainsFunc(b.demand, func(last *Round) bool {
+		return last != nil && last.age() < last.authority.Deadline*5/4
+	})
 }

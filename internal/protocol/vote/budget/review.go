@@ -4,19 +4,14 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 const (
 	// A review comes at reviewAt of a deadline, so that it precedes a slot which begins at that deadline.
 	// A round that is unfinished at judgedAt of its own has missed.
 	reviewAt, judgedAt = 0.97, 0.87
-	// A debt is forgotten if the processors are busy for under idleUse of the time, or if none of its slots
-	// has moved for debtDeadlines. Nobody is working on them, or they cannot close.
-	idleUse, debtDeadlines = 0.5, 5
-	// Hosts that wait for a full one are busy for at least heldUpUse of the time. It takes leastWitnesses rounds to show that.
-	heldUpUse, leastWitnesses = 0.78, 3
+	// A busy host whose rounds take over strainedTime of their deadline has no room for floods.
+	strainedTime = 0.5
 	// A host stays short of time for calmTurns of an authority after it last had to leave slots out.
 	calmTurns = 3
 )
@@ -68,42 +63,48 @@ func (b *Budget) reviewIfDue(leeway time.Duration) {
 	if b.env.Overload() == 0 { // Whatever filled the processors has given way.
 		use = min(use, wantedUse)
 	}
-	paused := use < fullUse && now-b.due > (b.due-b.began)/3
-	if !paused && b.othersAreFull(judged, use) {
-		use = 1
+	if paused := use < fullUse && now-b.due > (b.due-b.began)/3; paused {
+		b.pressed = true
+		b.wake(judged)
+	} else {
+		b.weigh(judged, use)
 	}
-	b.pressed = paused || use >= fullUse
-	if !paused {
-		b.forgetDebt(use)
-	}
-	switch {
-	case paused: // That says nothing of the capacity.
-		b.owed = append(b.owed, judged...)
-	case len(judged) > 0:
-		b.estimate(judged, use)
-	case use < idleUse && b.env.Overload() == 0: // With no round to go by, it must not wait for one.
-		b.capacity = min(b.capacity*mostGrowth*mostGrowth, ample)
-	}
-	if (len(b.owed) > 0 || b.env.ShortOfCPU()) && b.capacity-b.debt() < 1 {
-		for _, r := range slices.Concat(judged, b.owed) {
-			b.env.ShortUntil = max(b.env.ShortUntil, now+time.Duration(calmTurns/min(b.capacity, 1))*r.authority.Period)
-		}
-	}
-	b.env.Log.Debug("budget is reviewed", "use", use, "paused", paused, "rounds", len(judged), "capacity", b.capacity, "debt", b.debt())
+	b.noteShortage(judged)
+	b.env.Log.Debug("budget is reviewed", "use", use, "rounds", len(judged), "capacity", b.capacity, "debt", b.debt())
 	b.began, b.busy = now, busy
 	b.schedule()
 }
 
-// othersAreFull reports whether this host has idle time only because fuller ones hold it up: it is busy and its timers are
-// as late as can be, yet nearly all rounds have missed, and none of its own was in time. From then on, slow rounds are enough.
-func (b *Budget) othersAreFull(judged []*Round, use float64) bool {
-	inTime := slices.DeleteFunc(slices.Clone(judged), func(r *Round) bool { return r.needs() > 1 })
-	mostMissed := 3*len(inTime) < len(judged) && !slices.ContainsFunc(inTime, func(r *Round) bool { return r.own })
-	stillSlow := b.env.ShortOfCPU() && slices.ContainsFunc(inTime, func(r *Round) bool { return r.needs() > wantedTime })
-	return (mostMissed || stillSlow) && len(judged) >= leastWitnesses && use >= heldUpUse && b.env.Overload() >= pace.MaxOverload*9/10
+// weigh takes the rounds of a time in which the processors were busy for the given share.
+func (b *Budget) weigh(judged []*Round, use float64) {
+	hadDebt := len(b.owed) > 0
+	b.forgetDebt(use)
+	b.pressed = use >= fullUse && b.env.ShortOfCPU()
+	if len(judged) == 0 {
+		if !hadDebt && use < idleUse && b.env.Overload() == 0 { // With no round to go by, it must not wait for one.
+			b.capacity = min(b.capacity*mostGrowth*mostGrowth, ample)
+		}
+		return
+	}
+	s := b.sample(judged, use)
+	b.estimate(s)
+	if use > idleUse && s.needs > strainedTime {
+		b.tightUntil = b.env.Now() + calmTurns*s.typical.authority.Deadline
+		if b.env.Overload() > 0 {
+			b.env.StrainedUntil = b.tightUntil
+		}
+	}
 }
 
-func (b *Budget) forgetDebt(use float64) {
-	moving := slices.ContainsFunc(b.owed, func(r *Round) bool { return b.env.Now() < r.movedAt+debtDeadlines*r.authority.Deadline })
-	b.owed = slices.DeleteFunc(b.owed, func(r *Round) bool { return r.ended() || !moving || use < idleUse })
+// noteShortage keeps the host short of time for some turns of the authorities that it has just judged, or owes for.
+func (b *Budget) noteShortage(judged []*Round) {
+	if b.room() >= 1 {
+		return
+	}
+	for _, r := range slices.Concat(judged, b.owed) {
+		b.env.ShortUntil = max(b.env.ShortUntil, b.env.Now()+time.Duration(calmTurns/min(b.capacity, 1))*r.authority.Period)
+	}
+	if b.capacity < 1 {
+		b.limitedUntil = b.env.ShortUntil
+	}
 }

@@ -21,7 +21,7 @@ const (
 // progress is the part of its time that a round in each stage has had, and closingCost what it costs to close, in rounds.
 // Both are from runs of real hosts: see journal/budget.md.
 var (
-	progress    = [...]float64{Asked: 0.3, Tallied: 0.5, Locked: 0.7, Closing: 0.3}
+	progress    = [...]float64{Asked: 0.25, Tallied: 0.5, Locked: 0.7, Closing: 0.3}
 	closingCost = [...]float64{Asked: 2, Tallied: 2, Locked: 1.5, Closing: 1.5}
 )
 

@@ -52,7 +52,7 @@ func (b *Budget) Affords(authorities []manifest.Authority, id manifest.Authority
 }
 
 func (b *Budget) starves(last *Round) bool {
-	if last == nil {
+	if last == nil || b.weighs(b.debt()) {
 		return false
 	}
 	since := last.lastInTime()

@@ -1,0 +1,58 @@
+package budget_test
+
+import (
+	"testing"
+	"time"
+)
+
+// Messages fill what time the rounds leave. A quarter of the authorities are cut off, and the others' rounds only just fit.
+func TestFullHostsLeaveNoSlotOutWhileMostRoundsAreSaved(t *testing.T) {
+	seeds(t, alike(40), func(t *testing.T, m *machine) {
+		m.speed, m.otherUse, m.delay = 10, 1, 1400*time.Millisecond
+		for _, a := range m.authorities[30:] {
+			a.rogue = true
+		}
+		m.run(20)
+		wantNoneLeftOut(t, m.authorities)
+	})
+}
+
+// So it is when an attack begins, and each round pays for a timeout before its floods.
+func TestOneLostPeriodOfAnEasyLoadCostsNoOtherSlot(t *testing.T) {
+	seeds(t, alike(fits/3), func(t *testing.T, m *machine) {
+		m.otherUse = 1
+		m.run(5)
+		m.delay = period
+		m.run(1)
+		m.delay = 0
+		m.run(10)
+		wantNoneLeftOut(t, m.authorities)
+	})
+}
+
+// Its rounds take nine tenths of their deadline, and half as many would take eight.
+func TestMeshWhoseRoundsAreAlwaysSlowUsesAllSlotsAgainAfterAStall(t *testing.T) {
+	seeds(t, alike(40), func(t *testing.T, m *machine) {
+		m.speed, m.otherUse, m.delay = 10, 1, 1400*time.Millisecond
+		m.run(5)
+		m.After(100*time.Millisecond, func() { m.pausedUntil = m.now + 3*time.Second })
+		m.run(4)
+		if saved := m.run(20); saved < 39.999 {
+			t.Errorf("%.1f of 40 rounds were saved a period", saved)
+		}
+	})
+}
+
+func TestLoadThatWasEasyIsTriedAgainThoughItsRoundsStaySlow(t *testing.T) {
+	seeds(t, alike(40), func(t *testing.T, m *machine) {
+		m.speed, m.otherUse = 10, 1
+		m.run(5)
+		m.speed = 1
+		m.run(3)
+		m.speed, m.delay = 10, 1400*time.Millisecond
+		m.run(10)
+		if saved := m.run(20); saved < 39.999 {
+			t.Errorf("%.1f of 40 rounds were saved a period", saved)
+		}
+	})
+}
