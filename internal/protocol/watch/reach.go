@@ -54,7 +54,11 @@ func (w *Watch) Refresh() {
 	lost, before := w.lostLinks(), w.reach
 	w.reach.outages, w.reach.links = map[core.HostID]Outage{}, nil
 	w.env.Outages = core.Outages{Links: lost}
-	m, reached := w.env.Manifest(), w.flood(lost)
+	m, reached := w.env.Manifest(), w.flood(lost, false)
+	joined := reached
+	if len(lost) > 0 {
+		joined = w.flood(lost, true)
+	}
 	for i := range m.Hosts {
 		host := core.HostID(i)
 		if reached.Has(i) || !m.Active(host) {
@@ -68,7 +72,9 @@ func (w *Watch) Refresh() {
 			}
 		}
 		w.reach.outages[host], w.troubledAt[host] = outage, w.env.Wall()
-		w.env.Outages.Hosts.Add(i)
+		if len(lost) > 0 && !joined.Has(i) {
+			w.env.Outages.Hosts.Add(i)
+		}
 	}
 	for _, link := range m.Links {
 		if lost[linkOf(link.A, link.B)] && reached.Has(int(link.A)) && reached.Has(int(link.B)) {
@@ -107,13 +113,13 @@ func (w *Watch) lostLinks() map[manifest.Link]bool {
 	return lost
 }
 
-// flood returns the hosts that the other links join to this one.
-func (w *Watch) flood(lost map[manifest.Link]bool) (reached wire.Bits) {
+// flood returns the hosts that the other links join to this one. With lastResort it crosses removed hosts, as votes may.
+func (w *Watch) flood(lost map[manifest.Link]bool, lastResort bool) (reached wire.Bits) {
 	m := w.env.Manifest()
 	reached.Add(int(w.env.Self))
 	for queue := []core.HostID{w.env.Self}; len(queue) > 0; queue = queue[1:] {
 		from := queue[0]
-		if from != w.env.Self && w.env.Standing.Carriage(from) == core.Removed {
+		if !lastResort && from != w.env.Self && w.env.Standing.Carriage(from) == core.Removed {
 			continue
 		}
 		for _, to := range m.Neighbours(from) {

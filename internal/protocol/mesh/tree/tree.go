@@ -17,6 +17,9 @@ import (
 // After a quarantine the plan is made anew within replanSpread, so that a burst of proofs costs one plan and hosts do not all work at once.
 const replanSpread = 2 * time.Second
 
+// lostLinkCost is the price of a link that is reported as lost. A host with no other way stays in the tree, since it may be back.
+const lostLinkCost = 500 * route.HopCost
+
 // Tree is the routes of some hosts' replies to this one.
 type Tree struct {
 	graph.Tree
@@ -106,7 +109,11 @@ func (p *Planner) Choose(authority manifest.AuthorityID, voters []core.HostID, a
 		if from == self && p.down.Has(to) {
 			return graph.Impassable
 		}
-		return price(from, to)
+		cost := price(from, to)
+		if cost != graph.Impassable && p.env.Outages.Down(core.HostID(from), core.HostID(to)) {
+			cost += lostLinkCost
+		}
+		return cost
 	})}
 	for end := range audience.All() {
 		for v := end; t.Parent[v] != graph.Unreachable && !t.hosts.Has(v); v = t.Parent[v] {

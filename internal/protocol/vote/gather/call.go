@@ -139,7 +139,7 @@ func (c *Call) awaitReplies() {
 	for _, voter := range c.voters {
 		c.sent[voter] = nil
 	}
-	c.stranded = s.last != nil && s.last.stranded
+	c.stranded, c.raced = s.last != nil && s.last.stranded, c.message.FloodAll
 	s.last, s.calls, g.calls[tag] = c, s.calls+1, c
 	c.setTimeout()
 	g.env.After(max(0, s.left()), func() {

@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // floodsInAdvance counts, from now on, a host's calls that order floods before any reply is missing.
@@ -23,11 +24,35 @@ func floodsInAdvance(env *core.Env) *int {
 	return count
 }
 
+// strain makes a host one whose rounds have been slow on full processors.
+func strain(h *sim.Host, overload time.Duration) {
+	h.Overload, h.Saturated, h.Node.Env.StrainedUntil = overload, true, time.Hour
+}
+
+// A slow host is full for as long as each period's rounds last.
+func TestFullCallerWhoseRoundsWereQuickListsAtOnceThroughoutAnAttack(t *testing.T) {
+	d := newDetour(t)
+	d.round()
+	d.Host("a").Overload, d.Host("a").Saturated = period/4, true
+	for attack := range 2 {
+		d.dropRouted("x", "q")
+		if took := d.call(d.series("a"), gather.Request{}); took > period/8 {
+			t.Errorf("in attack %d, the reply took %v", attack, took)
+		}
+		d.Run(period)
+		strain(d.Host("a"), period/4)
+		clear(d.Conduct)
+		for range 3 {
+			d.round()
+		}
+	}
+}
+
 func TestOverloadedCallerStartsNoFloodForRepliesThatAreOnlyLate(t *testing.T) {
 	for _, overload := range []time.Duration{0, period / 4} {
 		d := newDetour(t)
 		d.round()
-		d.Host("a").Overload, d.Host("a").Saturated = overload, true
+		strain(d.Host("a"), overload)
 		d.delay(period/10, "x", "q")
 		if lists := d.round(); (lists > 0) != (overload == 0) {
 			t.Errorf("an overload of %v gave %d lists", overload, lists)
@@ -115,7 +140,7 @@ func TestOpenerThatNoFloodCanHelpKeepsNoVoterFlooding(t *testing.T) {
 func TestTreeThatKeepsUpGetsItsExtraTimeFromAnOverloadedCallerToo(t *testing.T) {
 	p := newPoll(t, "grid118.csv", sized(1, 100, 1)...)
 	opener := p.Hosts[p.openers[0]]
-	opener.Overload, opener.Saturated = period/4, true
+	strain(opener, period/4)
 	for _, delay := range []time.Duration{25 * time.Millisecond, 25 * time.Millisecond, 90 * time.Millisecond} {
 		for _, edge := range p.Graph.Edges() {
 			p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay = delay
@@ -131,7 +156,7 @@ func TestOverloadPutsOffNoListOnceAWaitForBallotsHasUsedUpTheTime(t *testing.T) 
 	for needed, late := range map[time.Duration]bool{period: false, period / 2: true} {
 		d := newDetour(t)
 		d.round()
-		d.Host("a").Overload, d.Host("a").Saturated = period/4, true
+		strain(d.Host("a"), period/4)
 		series := d.series("a")
 		var first *gather.Call
 		d.Host("a").Do(func(*node.Node) { first = series.Call(gather.Request{Voters: d.IDs("q")}) })

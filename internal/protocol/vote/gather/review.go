@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	reviewMargin = 100 * time.Millisecond
 	// Fewer than leastStream replies say nothing of a tree's pace.
 	leastStream = 16
+	// attackMemory is about how long a tree keeps away from a relay that has lost its replies.
+	attackMemory = time.Minute
 )
 
 // electorate is what a caller remembers about reaching one authority's voters.
@@ -31,6 +34,10 @@ type electorate struct {
 	// that lately. usual is how long each step takes with the voters' work. Zero is unknown.
 	roundTrip, quickest time.Duration
 	usual               [stepsTimed]time.Duration
+	// firstTrip is like quickest, for the first step alone.
+	firstTrip time.Duration
+	// Until attackedUntil, late replies are put down to the relays that have just spoilt a tree.
+	attackedUntil time.Duration
 	// missed holds the voters that the last tree did not bring. stranded says that some may have no way but through a removed host.
 	missed   wire.Bits
 	stranded bool
@@ -51,6 +58,8 @@ type arrivals struct {
 	// lastNews is when a voter was last heard for the first time, and lasted when the call had all that it needed.
 	lastNews, lasted   time.Duration
 	stranded, reviewed bool
+	// raced says that floods left together with the tree's replies, and slowed that the tree has turned slow.
+	raced, slowed bool
 }
 
 func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration) {
@@ -71,13 +80,18 @@ func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration
 	c.routed.Add(v)
 	c.slowest, c.routedAt = max(c.slowest, trip), append(c.routedAt, age)
 	if e := c.series.electorate; len(c.routedAt) == c.quorum() && !c.reviewed {
-		c.series.suspect = c.series.suspect || c.turnedSlow()
+		c.slowed = c.turnedSlow()
+		c.series.suspect = c.series.suspect || c.slowed
 		follow(&e.roundTrip, c.slowest)
 		follow(&e.usual[c.step], age)
 		if e.quickest == 0 {
 			e.quickest = c.slowest / 2 // A first round is slow, with nothing in any cache.
 		}
-		e.quickest = min(c.slowest, e.quickest+(c.slowest-e.quickest)/8)
+		sink(&e.quickest, c.slowest)
+		if c.step == 0 {
+			e.firstTrip = cmp.Or(e.firstTrip, c.slowest)
+			sink(&e.firstTrip, c.slowest)
+		}
 	}
 }
 
@@ -89,15 +103,20 @@ func soundUntil(age, trip time.Duration) time.Duration { return age + trip/2 + t
 // that, and a round whose every step is nearly too slow has no time left for them at the end. Floods are slow on full links, so one step tries them.
 func (c *Call) turnedSlow() bool {
 	s := c.series
-	quickest := s.electorate.quickest
-	untried := c.step == 0 && c.tree != nil && !s.flooding
-	return untried && quickest > 0 && c.slowest > max(s.longestTimeout(), 2*quickest) && s.hasIdleTime()
+	quickest := s.electorate.firstTrip
+	untried := c.step == 0 && c.tree != nil && !c.raced
+	return untried && quickest > 0 && c.slowest > max(s.longestTimeout(), 2*quickest) && !s.expectsLateness()
 }
 
 // follow rises at once and falls slowly: a timeout that is too short adds to
 // the load, and one that is too long costs nothing until an attack.
 func follow(estimate *time.Duration, sample time.Duration) {
 	*estimate = max(sample, *estimate-(*estimate-sample)/8, time.Microsecond)
+}
+
+// sink falls at once and rises slowly.
+func sink(estimate *time.Duration, sample time.Duration) {
+	*estimate = min(sample, *estimate+(sample-*estimate)/8)
 }
 
 func (g *Gatherer) crossesRemoved(path core.Path) bool {
@@ -146,6 +165,8 @@ func (c *Call) review() {
 			fates[v] = route.Arrived
 		case c.heard.Has(v):
 			fates[v] = route.Lost
+		case c.g.env.Outages.CutOff(voter): // No relay is to blame, and no flood would help.
+			continue
 		case silenceCounts:
 			fates[v] = route.Silent
 		}
@@ -153,11 +174,15 @@ func (c *Call) review() {
 			missed.Add(v)
 		}
 	}
-	e.flooding, e.missed = c.neededFloods(), missed
+	// A list's floods leave too late to show that replies were held. If no later step has tried the tree, the next round must.
+	e.flooding, e.missed = c.neededFloods() || c.slowed && c.series.flooding, missed
 	// If floods have brought no quorum either, this host is cut off or the mesh has no time, and more of them would mend neither.
 	// A later step may only have met the deadline.
 	if !c.isQuorum(c.heard) && (c.step == 0 || c.g.env.Overload() > 0) {
 		e.flooding, e.missed = false, nil
+	}
+	if (e.flooding || c.slowed) && !c.series.strained {
+		e.attackedUntil = c.g.env.Now() + attackMemory
 	}
 	e.stranded = c.stranded || silenceCounts && c.heard.Count() < len(c.voters)
 	c.g.trees.Weigh(c.tree, func(v int) route.Fate { return fates[v] })
