@@ -12,6 +12,8 @@ const (
 	reviewAt, judgedAt = 0.97, 0.87
 	// A busy host whose rounds take over strainedTime of their deadline has no room for floods.
 	strainedTime = 0.5
+	// While hubs are full of floods, a host at the mesh's edge may be busy for only tightUse of the time.
+	tightUse = 0.25
 	// A host stays short of time for calmTurns of an authority after it last had to leave slots out.
 	calmTurns = 3
 )
@@ -88,9 +90,9 @@ func (b *Budget) weigh(judged []*Round, use float64) {
 	}
 	s := b.sample(judged, use)
 	b.estimate(s)
-	if use > idleUse && s.needs > strainedTime {
+	if use > tightUse && s.needs > strainedTime {
 		b.tightUntil = b.env.Now() + calmTurns*s.typical.authority.Deadline
-		if b.env.Overload() > 0 {
+		if use > idleUse && b.env.Overload() > 0 {
 			b.env.StrainedUntil = b.tightUntil
 		}
 	}

@@ -22,12 +22,17 @@ const maxRaises = 3
 // recordSenders is about how many voters answer a closer with the slot's record, if all have it. One would do, and each may have to flood it.
 const recordSenders = 16
 
-// volunteers leaves only a slot's first call to chance. If another comes, this host may be the only one that has the record.
+// volunteers leaves a slot's first calls to chance, which trebles with each. If more come, this host may be the only one that has the record.
 func (a *authority) volunteers(electorate tally.Agreement) bool {
-	number := electorate.Slot.Number
-	again := a.askedFor.Has(number)
-	a.askedFor = a.askedFor.Overstated(history.Span{From: number, Below: number + 1})
-	return again || len(electorate.Members) <= recordSenders || a.env.Rand.IntN(len(electorate.Members)) < recordSenders
+	number, members, senders := electorate.Slot.Number, len(electorate.Members), recordSenders
+	for i, asked := range a.askedFor {
+		if !asked.Has(number) {
+			a.askedFor[i] = asked.Overstated(history.Span{From: number, Below: number + 1})
+			return members <= senders || a.env.Rand.IntN(members) < senders
+		}
+		senders *= 3
+	}
+	return true
 }
 
 // closing is what surrounds a voter's agreement in the views after the opener's.
