@@ -24,6 +24,8 @@ const (
 	ProofForgedBundle
 	// ProofForgedSilentVote is ProofForgedVote for a ballot with a silent seat.
 	ProofForgedSilentVote
+	// ProofForgedParcel is ProofForgedBundle for a bundle under a waybill.
+	ProofForgedParcel
 )
 
 // MaxEvidence is the size of the largest evidence that can be true.

@@ -15,18 +15,17 @@ import (
 const bundleTag = "bundle"
 
 const (
-	// MaxBundles is the most bytes in a packet of bundles. A proof holds one such packet.
-	MaxBundles = 4 << 10
+	// MaxBundle is the most bytes in one.
+	MaxBundle = 4 << 10
 	// MaxBundlePayload is for a bundle's payload and leaves, and leaves room for its envelope.
-	MaxBundlePayload = MaxBundles - 128
+	MaxBundlePayload = MaxBundle - 128
 	// MaxBundleLeaves leaves room in a batch for the bundle's own hash.
 	MaxBundleLeaves = signing.MaxLeavesBeforeHash
 	// maxSource is enough for the citation of any run.
 	maxSource = 2 << 10
 )
 
-// Bundle is something that its origin has signed for junctions to flood. A packet on
-// wire.PortBundles is bundles end to end, and the host that sends it answers for their signatures.
+// Bundle is something that its origin has signed for junctions to flood. Bundles travel end to end, in a Parcel.
 type Bundle struct {
 	Manifest    uint64
 	Host        manifest.HostID
@@ -60,7 +59,7 @@ func NewBundle(author signing.Author, sequence uint64, leaves, payload []byte) [
 func (b *Bundle) Read(r *wire.Reader) {
 	start := r.Offset()
 	b.Manifest, b.Host, b.Incarnation = r.Uint(), readHost(r), signing.ReadIncarnation(r)
-	b.Leaves, b.Sequence, b.Payload = r.Raw(r.Count(MaxBundleLeaves)*signing.LeafSize), r.Uint(), r.Bytes(MaxBundles)
+	b.Leaves, b.Sequence, b.Payload = r.Raw(r.Count(MaxBundleLeaves)*signing.LeafSize), r.Uint(), r.Bytes(MaxBundle)
 	r.Raw(len(keys.Signature{}))
 	b.Raw = r.Since(start)
 }
@@ -93,11 +92,12 @@ func ForgedBundle(source, packet []byte, offset int) blame.Proof {
 }
 
 // CheckForgedBundle checks that a host signed for a packet of its own, with a bundle in it that the stated origin did not sign.
+// Stored proofs have this form. No packet that begins with a waybill can make one.
 func CheckForgedBundle(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	r := wire.NewReader(evidence)
 	cited := readCitation(r)
 	packet, ok := ParsePacket(r.Bytes(maxPacket))
-	offset, inner := r.Below(MaxBundles), wire.NewReader(cited.leaf)
+	offset, inner := r.Below(MaxBundle), wire.NewReader(cited.leaf)
 	leaf := readSentLeaf(inner)
 	if err := errors.Join(r.Finish(), inner.Finish()); err != nil {
 		return blame.Refuted(err)
@@ -105,21 +105,34 @@ func CheckForgedBundle(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	if !ok || !packet.carriesSource() || leaf.tag != tagOwn || !leaf.entries.has(&packet.Entry) {
 		return blame.Refuted(ErrNoOffence)
 	}
-	// The bundles are read from the first on, or a voter could hide a false one inside its own and so frame every junction.
-	var b Bundle
-	bundles := wire.NewReader(packet.Payload())
-	for bundles.Offset() < offset && bundles.Err() == nil {
-		b.Read(bundles)
-	}
-	found := bundles.Offset() == offset
-	b.Read(bundles)
-	if !found || bundles.Err() != nil {
+	b, _ := bundleAt(wire.NewReader(packet.Payload()), offset)
+	if b == nil {
 		return blame.Refuted(ErrNoOffence)
 	}
 	return convict(chain, &cited.header, func() string {
 		if statement := b.Statement(); signedUnder(chain, &cited.header, &statement) {
 			return ""
 		}
-		return fmt.Sprintf("passed on replies in the name of %s, which that host did not sign", name(chain, b.Host))
+		return b.offence(chain)
 	})
+}
+
+func (b *Bundle) offence(chain *manifest.Chain) string {
+	return fmt.Sprintf("passed on replies in the name of %s, which that host did not sign", name(chain, b.Host))
+}
+
+// bundleAt returns the bundle that begins at an offset, if one does, and the hashes of all that can be read.
+// They are read from the first on, or a voter could hide a false one inside its own and so frame every junction.
+func bundleAt(r *wire.Reader, offset int) (found *Bundle, sums []keys.Hash) {
+	for r.Left() > 0 {
+		var b Bundle
+		start := r.Offset()
+		if b.Read(r); r.Err() != nil {
+			break
+		}
+		if sums = append(sums, keys.Sum(b.Raw)); start == offset {
+			found = &b
+		}
+	}
+	return found, sums
 }

@@ -64,8 +64,9 @@ func offences(t *testing.T, chain *manifest.Chain, culprit, neighbour signing.Au
 	other, _ := send(builder(culprit), 0, nil)
 	forged := block.NewBundle(neighbour, 1, nil, nil)
 	forged[len(forged)-1]++
+	parcel := block.NewParcel(culprit, nil, forged)
 	passed, _ := send(builder(culprit), 2, nil, block.NewPacket(core.Path{1, 2}, core.PortBundles, core.ClassRound, 0, forged))
-	proofs = append(proofs, block.ForgedBundle(passed.Runs[0].Packets[0].Source, passed.Runs[0].Packets[0].Raw, 0))
+	proofs = append(proofs, block.ForgedBundle(passed.Runs[0].Packets[0].Source, passed.Runs[0].Packets[0].Raw, 0), block.ForgedParcel(parcel, len(parcel)-len(forged)))
 	return append(proofs, *first.CheckRun(chain, 0), *broken, *tooltest.Must(record.Replay(chain)), block.ForkProof(&first.Header, &other.Header, other.Header.Head(), nil))
 }
 

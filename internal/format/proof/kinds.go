@@ -25,6 +25,7 @@ var kinds = map[blame.ProofKind]struct {
 	blame.ProofBrokenLog:          {"broken-log", block.CheckBrokenLog},
 	blame.ProofFalsifiedLog:       {"falsified-log", block.CheckFalsifiedLog},
 	blame.ProofForgedBundle:       {"forged-bundle", block.CheckForgedBundle},
+	blame.ProofForgedParcel:       {"forged-bundle", block.CheckForgedParcel},
 	blame.ProofEarlyVote:          {"early-vote", incarnation.CheckEarlyVote},
 }
 

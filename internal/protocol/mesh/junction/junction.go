@@ -40,6 +40,8 @@ type Reader interface {
 type Stats struct {
 	// Checked had their signatures checked, and the Forged ones failed. Limited were over an allowance.
 	Checked, Forged, Limited uint64
+	// Trusted were passed on unchecked, for the checks of so many Waybills.
+	Trusted, Waybills uint64
 }
 
 // Flooder is one host's part in the flood.
@@ -51,14 +53,17 @@ type Flooder struct {
 
 	sequence uint64
 	origins  map[core.HostID]*origin
-	// held has the bundles that wait for their check or for a link, and unchecked the former in order.
-	held      map[name]*bundle
+	// held has the bundles that wait for their check or for a link, and arrived those since the last batch.
+	held    map[name]*bundle
+	arrived []*bundle
+	// unchecked wait for a check of their own.
 	unchecked []*bundle
+	waryUntil time.Duration
 	// repeats has the packets since the last batch that held a copy of a waiting bundle. They are read again
 	// if a forger's bundles go unchecked, or it could stop any bundle by sending it first.
-	repeats []*core.Packet
+	repeats []*parcel
 	skipped bool
-	// checking says that a job is reading checks.
+	// checking says that a job is checking a batch.
 	checking bool
 	// backlog has the ways with bundles that wait.
 	backlog []*way
@@ -66,17 +71,21 @@ type Flooder struct {
 	nextAt  time.Duration
 
 	// Buffers that are used again.
-	hosts  []core.HostID
-	checks []keys.Signed
-	packet []byte
+	hosts    []core.HostID
+	sums     []keys.Hash
+	shipment shipment
 }
 
 // origin is which of a host's bundles have been verified.
 type origin struct {
 	incarnation core.Incarnation
 	seen        pace.Window
+	newest      uint64
 	// spent is its allowance on all ways together, which is as much as the next junction takes from this one.
 	spent pace.Allowance
+	// Bundles that are taken on trust may be forged, so they have a record and an allowance of their own.
+	unchecked [maxUnchecked]unchecked
+	trusted   pace.Allowance
 }
 
 type name struct {
@@ -88,15 +97,22 @@ type bundle struct {
 	block.Bundle
 	// batch is set from its check on.
 	batch core.Statement
-	// by is how it came, in the packet and at the offset in that one's payload.
-	by     *way
-	packet *core.Packet
+	sum   keys.Hash
+	// hosts wanted it when it came, in the parcel and at the offset in that one's payload.
+	hosts  []core.HostID
+	parcel *parcel
 	offset int
 	at     time.Duration
+	// It may be listed in the cited waybill of its sender, and in an earlier one of the junction before that.
+	cited, earlier *block.Waybill
+	// trusted says that it was spread unchecked, and so never leaves without the cited waybill.
+	trusted bool
 	// came holds the chains whose far ends have sent it, and queued counts the ways that it waits for.
 	came   []*way
 	queued int
 }
+
+func (b *bundle) mark() block.Mark { return block.Mark(b.sum[:]) }
 
 func (b *bundle) name() name { return name{b.Host, b.Sequence} }
 
@@ -117,39 +133,41 @@ func (f *Flooder) Flood(leaves, payload []byte) {
 	f.sequence++
 	b := &bundle{at: f.env.Now()}
 	b.Read(wire.NewReader(block.NewBundle(f.env.Author(), f.sequence, leaves, payload)))
-	f.hosts = f.reader.For(payload, f.hosts[:0])
-	f.spread(b, f.hosts)
+	b.sum, b.hosts = keys.Sum(b.Raw), f.reader.For(payload, nil)
+	f.spread(b)
 }
 
 // receive keeps a packet's new bundles for the next batch. It does only what is cheap.
-func (f *Flooder) receive(p core.Packet) {
-	if p.Flooded || len(p.Payload) > block.MaxBundles {
+func (f *Flooder) receive(packet core.Packet) {
+	if packet.Flooded || len(packet.Payload) > block.MaxParcel {
 		return
 	}
-	now, by := f.env.Now(), f.fit().wayOf(p.Path)
+	now, by := f.env.Now(), f.fit().wayOf(packet.Path)
 	if by.forgeries.Debt(now) > forgeryDepth {
 		return
 	}
 	var next block.Bundle
-	for r := wire.NewReader(p.Payload); r.Left() > 0; {
+	p, known := &parcel{Packet: packet, by: by}, len(f.arrived)
+	f.sums = f.sums[:0]
+	for r := p.Read(p.Payload); r.Left() > 0; {
 		offset := r.Offset()
 		next.Read(r)
-		if r.Err() != nil {
-			return
+		if r.Err() != nil || next.Host != p.Origin && !p.isSigned() {
+			break
 		}
 		held := f.held[name{next.Host, next.Sequence}]
-		switch {
-		case held != nil && bytes.Equal(held.Raw, next.Raw):
-			held.cameBy(by)
-			if n := len(f.repeats); held.queued == 0 && (n == 0 || f.repeats[n-1] != &p) {
-				f.repeats = append(f.repeats, &p)
-			}
-		case f.isNews(&next, by, now):
-			b := &bundle{Bundle: next, by: by, packet: &p, offset: offset, at: now}
-			b.cameBy(by)
-			f.held[b.name()], f.unchecked = b, append(f.unchecked, b)
+		if held == nil || !bytes.Equal(held.Raw, next.Raw) {
+			f.sums = append(f.sums, keys.Sum(next.Raw))
+			f.keepIfNews(&next, &f.sums[len(f.sums)-1], p, offset, now)
+			continue
+		}
+		f.sums = append(f.sums, held.sum)
+		held.cameBy(by)
+		if n := len(f.repeats); held.queued == 0 && (n == 0 || f.repeats[n-1] != p) {
+			f.repeats = append(f.repeats, p)
 		}
 	}
+	p.cite(f.arrived[known:], f.sums)
 }
 
 // cameBy spares a chain a bundle that its far end has sent. From anywhere else, a liar could have rushed it past that end.
@@ -159,153 +177,45 @@ func (b *bundle) cameBy(w *way) {
 	}
 }
 
-func (f *Flooder) isNews(b *block.Bundle, by *way, now time.Duration) bool {
-	if o := f.origins[b.Host]; o != nil && f.mesh.isSpent(b, o) {
-		return false
+func (f *Flooder) keepIfNews(read *block.Bundle, sum *keys.Hash, p *parcel, offset int, now time.Duration) {
+	o := f.origins[read.Host]
+	if o != nil && f.mesh.isSpent(read, o) {
+		return
 	}
-	if b.Host == f.env.Self || f.env.Standing.Quarantined(b.Host) {
-		return false
+	if o != nil && o.unchecked[read.Sequence%maxUnchecked].mark == block.Mark(sum[:]) || read.Host == f.env.Self || f.env.Standing.Quarantined(read.Host) {
+		return
 	}
-	if by.spent[b.Host].Debt(now) >= allowanceDepth {
+	if p.by.spent[read.Host].Debt(now) >= allowanceDepth {
 		f.stats.Limited++
-		return false
+		return
 	}
-	f.hosts = f.reader.For(b.Payload, f.hosts[:0])
-	return len(f.hosts) > 0
+	if f.hosts = f.reader.For(read.Payload, f.hosts[:0]); len(f.hosts) == 0 {
+		return
+	}
+	b := &bundle{Bundle: *read, sum: *sum, hosts: slices.Clone(f.hosts), parcel: p, offset: offset, at: now}
+	b.cameBy(p.by)
+	f.held[b.name()], f.arrived = b, append(f.arrived, b)
 }
 
+func (f *Flooder) hasWork() bool { return len(f.arrived)+len(f.unchecked)+len(f.backlog) > 0 }
+
 func (f *Flooder) runIfDue() {
-	if len(f.unchecked)+len(f.backlog) == 0 {
+	if !f.hasWork() {
 		return
 	}
 	if now := f.env.Now(); now >= f.nextAt {
 		f.nextAt = now + batchGap
+		f.unchecked = append(f.unchecked, f.takeOnTrust(f.arrived, now)...)
+		clear(f.arrived)
+		f.arrived = f.arrived[:0]
 		if due := f.unchecked; !f.checking {
 			f.unchecked = nil
 			f.check(due, len(f.repeats))
 		}
 		f.sendAll()
 	}
-	if len(f.unchecked)+len(f.backlog) > 0 {
+	if f.hasWork() {
 		f.alarm.By(f.nextAt)
-	}
-}
-
-// check verifies bundles together, but for those of a sender that has lied. So many of the repeats had come when they were due.
-func (f *Flooder) check(due []*bundle, repeats int) {
-	for len(due) > 0 {
-		size := 1
-		for size < min(len(due), maxBatch) && !f.doubts(due[0].by) && !f.doubts(due[size].by) {
-			size++
-		}
-		batch, suite := f.screen(due[:size]), f.env.Manifest().Suite
-		due = due[size:]
-		if len(batch) < largeBatch {
-			f.judge(batch, suite.VerifyBatch(f.checks))
-			continue
-		}
-		var verdicts []bool
-		f.checking = true
-		f.env.Work(core.Urgent, func() { verdicts = suite.VerifyBatch(f.checks) }, func() {
-			f.checking = false
-			f.judge(batch, verdicts)
-			f.check(due, repeats)
-			f.sendAll()
-		})
-		return
-	}
-	again, skipped := f.repeats, f.skipped
-	f.repeats, f.skipped = slices.Clone(again[repeats:]), false
-	for i := 0; skipped && i < len(again); i++ {
-		f.receive(*again[i])
-	}
-}
-
-func (f *Flooder) doubts(w *way) bool {
-	return w.forgeries != 0 || len(w.path) > 0 && f.env.Standing.Quarantined(w.end())
-}
-
-// screen returns the bundles that are worth a check, and puts those in checks.
-func (f *Flooder) screen(batch []*bundle) []*bundle {
-	now := f.env.Now()
-	f.checks = f.checks[:0]
-	return slices.DeleteFunc(batch, func(b *bundle) bool {
-		if b.by.forgeries.Debt(now) > forgeryDepth {
-			f.skipped = true
-			f.release(b)
-			return true
-		}
-		b.batch = b.Statement()
-		signed, err := b.batch.Signed(f.env.Chain)
-		if err != nil {
-			f.blame(b, now)
-		}
-		if err != nil || !f.env.Manifest().Trusts(b.Host, signed.Key) { // Nobody would pay for the check of a retired key.
-			f.release(b)
-			return true
-		}
-		f.checks = append(f.checks, signed)
-		return false
-	})
-}
-
-func (f *Flooder) judge(batch []*bundle, verdicts []bool) {
-	m, now := f.env.Manifest(), f.env.Now()
-	f.stats.Checked += uint64(len(batch))
-	for i, b := range batch {
-		f.release(b)
-		if !verdicts[i] {
-			f.blame(b, now)
-		} else if m.Trusts(b.Host, f.checks[i].Key) {
-			f.admit(b, now)
-		}
-	}
-}
-
-// blame charges a forgery to the way that it came by, and has its sender convicted. That fails
-// only if a relay has spoilt the packet's source, which could as well have dropped the packet.
-func (f *Flooder) blame(b *bundle, now time.Duration) {
-	f.stats.Forged++
-	told := b.by.forgeries.Debt(now) > forgeryDepth
-	b.by.forgeries.Spend(now, forgeryCost)
-	if !told && !f.env.Standing.Quarantined(b.packet.Origin) {
-		f.env.Standing.Report(block.ForgedBundle(b.packet.Source, b.packet.Raw, b.offset))
-	}
-}
-
-// admit delivers and spreads a bundle whose signature is good. Only now does it count as seen, or cost its origin anything.
-func (f *Flooder) admit(b *bundle, now time.Duration) {
-	spent, price := b.by.spent[b.Host], f.mesh.price(len(b.Raw))
-	spent.Spend(now, price)
-	b.by.spent[b.Host] = spent
-	o := f.origins[b.Host]
-	if o == nil {
-		o = &origin{}
-		f.origins[b.Host] = o
-	}
-	if f.mesh.isSpent(&b.Bundle, o) {
-		return
-	}
-	if b.Incarnation != o.incarnation {
-		*o = origin{incarnation: b.Incarnation, spent: o.spent}
-	}
-	o.seen.Add(b.Sequence)
-	if !f.env.Presence.Observe(&b.batch) {
-		return
-	}
-	f.hosts = f.reader.For(b.Payload, f.hosts[:0])
-	mine := slices.Contains(f.hosts, f.env.Self)
-	// A host that is no junction is sent others' bundles only by one that has another manifest, and then stands in.
-	if len(f.hosts) > 0 && (f.mesh.isJunction || !mine) {
-		if o.spent.Debt(now) < allowanceDepth {
-			o.spent.Spend(now, price)
-			f.spread(b, f.hosts)
-		} else {
-			f.stats.Limited++
-		}
-	}
-	if mine {
-		f.reader.Take(&b.batch, b.Payload)
 	}
 }
 

@@ -68,7 +68,9 @@ func (m *mesh) bundle(name, signer string, sequence uint64, rest ...byte) []byte
 
 func (m *mesh) send(path string, bundles ...[]byte) {
 	hosts := m.IDs(strings.Fields(path)...)
-	m.Hosts[hosts[0]].Do(func(n *node.Node) { n.Relay.Send(hosts, core.PortBundles, core.ClassRound, slices.Concat(bundles...)) })
+	m.Hosts[hosts[0]].Do(func(n *node.Node) {
+		n.Relay.Send(hosts, core.PortBundles, core.ClassRound, block.NewParcel(m.Hosts[hosts[0]].Node.Env.Author(), nil, bundles...))
+	})
 }
 
 func (m *mesh) checked(name string) uint64 { return m.flooders[m.id(name)].Stats().Checked }
@@ -168,7 +170,7 @@ func TestForgedBundleConvictsTheJunctionAtTheFarEndOfAChain(t *testing.T) {
 			t.Fatalf("a heard %v, and there are %d proofs", got, len(m.Proofs))
 		}
 		finding, err := proof.Verify(m.Chain, m.Proofs[0])
-		if err != nil || finding.Host != m.id(forger) || m.Proofs[0].Kind != blame.ProofForgedBundle {
+		if err != nil || finding.Host != m.id(forger) || m.Proofs[0].Kind != blame.ProofForgedParcel {
 			t.Errorf("the proof shows %+v, %v", finding, err)
 		}
 	}
@@ -185,14 +187,17 @@ func TestNoPacketOfAnHonestJunctionConvictsIt(t *testing.T) {
 		t.Fatalf("a got %+v", packet)
 	}
 	for offset := range len(packet.Payload) + 1 {
-		if finding, err := proof.Verify(m.Chain, block.ForgedBundle(packet.Source, packet.Raw, offset)); err == nil {
+		if finding, err := proof.Verify(m.Chain, block.ForgedParcel(packet.Payload, offset)); err == nil {
 			t.Fatalf("offset %d shows %+v", offset, finding)
 		}
 	}
-	changed := slices.Clone(packet.Raw)
-	changed[len(changed)-1]++
-	if finding, err := proof.Verify(m.Chain, block.ForgedBundle(packet.Source, changed, 0)); err == nil {
-		t.Errorf("a packet that it did not send shows %+v", finding)
+	first := new(block.Parcel).Read(packet.Payload).Offset()
+	for i := range packet.Payload {
+		changed := slices.Clone(packet.Payload)
+		changed[i]++
+		if finding, err := proof.Verify(m.Chain, block.ForgedParcel(changed, first)); err == nil {
+			t.Fatalf("a packet that differs in byte %d shows %+v", i, finding)
+		}
 	}
 }
 

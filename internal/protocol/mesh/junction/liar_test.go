@@ -1,7 +1,6 @@
 package junction_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,7 +26,7 @@ func (m *mesh) heard(origin string) (times int) {
 func (m *mesh) hand(path string, bundles ...[]byte) {
 	hosts := m.IDs(strings.Fields(path)...)
 	m.Hosts[hosts[len(hosts)-1]].Do(func(n *node.Node) {
-		n.Env.Ports[core.PortBundles](core.Packet{Origin: hosts[0], Path: hosts, Payload: slices.Concat(bundles...)})
+		n.Env.Ports[core.PortBundles](core.Packet{Origin: hosts[0], Path: hosts, Payload: block.NewParcel(m.Hosts[hosts[0]].Node.Env.Author(), nil, bundles...)})
 	})
 }
 
@@ -90,7 +89,7 @@ func TestLiarThatFillsAChainStarvesNoVoterOnIt(t *testing.T) {
 	m.Conduct[m.id("j")] = drop
 	m.Link(m.id("p1"), m.id("a")).BytesPerSecond = 100_000
 	for i := range 1000 {
-		m.send("liar p2 p1 a", make([]byte, block.MaxBundles))
+		m.send("liar p2 p1 a", make([]byte, block.MaxBundle))
 		if i%100 == 50 {
 			m.flood(m.id("p1"), m.id("a"), 1)
 		}
@@ -104,7 +103,7 @@ func TestLiarThatFillsAChainStarvesNoVoterOnIt(t *testing.T) {
 func TestConfinedHostsPacketsCrossNoJunction(t *testing.T) {
 	m := newMesh(theta)
 	m.Quarantine(core.Confined, m.id("v"))
-	m.send("v j r1 a", make([]byte, block.MaxBundles))
+	m.send("v j r1 a", make([]byte, block.MaxBundle))
 	m.Run(time.Second)
 	if relayed := m.Host("j").Node.Relay.Stats().Relayed[core.ClassRound]; relayed.Packets > 0 {
 		t.Errorf("j passed on %+v", relayed)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
@@ -140,7 +139,7 @@ func (f *Foothold) relays(packet *block.Packet) bool {
 		return true
 	}
 	var b block.Bundle
-	for r := wire.NewReader(payloadOf(packet)); isBundles(packet) && r.Left() > 0; {
+	for r := new(block.Parcel).Read(payloadOf(packet)); isBundles(packet) && r.Left() > 0; {
 		b.Read(r)
 		if b.Host != f.env.Self {
 			return true

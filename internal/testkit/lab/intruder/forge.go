@@ -78,7 +78,8 @@ func injectRelay(c *campaign) {
 		switch c.env.Rand.IntN(4) {
 		case 2:
 			replies := gather.Entries{{Caller: c.env.Self, Data: payload}}
-			packet = block.NewPacket(core.Path{c.env.Self, to}, core.PortBundles, core.ClassRound, c.env.Rand.Uint32(), block.NewBundle(pretender.Author(), 1<<40, nil, replies.Encode()))
+			parcel := block.NewParcel(c.env.Author(), nil, block.NewBundle(pretender.Author(), 1<<40, nil, replies.Encode()))
+			packet = block.NewPacket(core.Path{c.env.Self, to}, core.PortBundles, core.ClassRound, c.env.Rand.Uint32(), parcel)
 		case 0:
 			packet.Group = stolen
 		case 1:

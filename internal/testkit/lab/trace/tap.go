@@ -128,7 +128,7 @@ func routedReply(payload []byte) (gather.LoneReply, bool) {
 
 func (t *tap) noteBundles(payload []byte) {
 	var b block.Bundle
-	for r := wire.NewReader(payload); r.Left() > 0; {
+	for r := new(block.Parcel).Read(payload); r.Left() > 0; {
 		if b.Read(r); r.Err() != nil {
 			return
 		}

@@ -1,0 +1,68 @@
+package junction
+
+import (
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// shipment is the parcels that wait for one signature.
+type shipment struct {
+	loads []block.Load
+	ways  []*way
+	// size is that of the last load, and others says that some bundle is another host's.
+	size    int
+	others  bool
+	payload []byte
+}
+
+// add puts a bundle in a parcel of about limit bytes at most. It returns the bytes that this has added.
+func (s *shipment) add(env *core.Env, w *way, b *bundle, limit int) int {
+	var cited *block.Waybill
+	size := len(b.Raw)
+	if b.cited != nil && (b.trusted || w.toJunction) {
+		cited, size = b.cited, size+b.cited.Size()
+	}
+	last := len(s.loads) - 1
+	if last < 0 || s.ways[last] != w || s.size+size > limit || len(s.loads[last].Cited) == block.MaxCited || len(s.loads[last].Bundles) == block.MaxMarks {
+		s.begin(env, w)
+	}
+	load := &s.loads[len(s.loads)-1]
+	if cited == nil || slices.Contains(load.Cited, cited) {
+		size = len(b.Raw)
+	} else {
+		load.Cited = append(load.Cited, cited)
+	}
+	load.Bundles, load.Sums = append(load.Bundles, b.Raw), append(load.Sums, b.sum)
+	s.size, s.others = s.size+size, s.others || b.Host != env.Self
+	return size
+}
+
+// begin adds an empty load, in the memory of an earlier one.
+func (s *shipment) begin(env *core.Env, w *way) {
+	if len(s.loads) == block.MaxSealed {
+		s.send(env)
+	}
+	s.loads, s.ways, s.size = slices.Grow(s.loads, 1)[:len(s.loads)+1], append(s.ways, w), 0
+}
+
+func (s *shipment) send(env *core.Env) {
+	var head []byte
+	if s.others {
+		head = block.Seal(env.Author(), s.loads...)
+	}
+	for i := range s.loads {
+		load := &s.loads[i]
+		if s.others {
+			s.payload = load.AppendTo(append(s.payload[:0], head...))
+		} else {
+			s.payload = append(s.payload[:0], slices.Concat(load.Bundles...)...)
+		}
+		env.Net.Send(s.ways[i].path, core.PortBundles, core.ClassRound, s.payload)
+		clear(load.Cited)
+		clear(load.Bundles)
+		*load = block.Load{Cited: load.Cited[:0], Bundles: load.Bundles[:0], Sums: load.Sums[:0]}
+	}
+	s.loads, s.ways, s.others = s.loads[:0], s.ways[:0], false
+}
