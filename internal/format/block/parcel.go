@@ -15,8 +15,10 @@ import (
 const (
 	// MaxParcel is the most bytes in a parcel. A proof holds one.
 	MaxParcel = 15 << 10
-	// MaxCited is the most waybills in a parcel, and MaxLoad the most bytes of those and its bundles.
-	MaxCited, MaxLoad = 16, MaxParcel - maxSeals - 3
+	// MaxCited is the most waybills in a parcel.
+	MaxCited = 16
+	// MaxLoad is the most bytes of those and its bundles.
+	MaxLoad = MaxParcel - maxSeals - 3
 )
 
 // sealsFollow begins a parcel that is sealed. It is no number, so no bundle begins with it.

@@ -12,11 +12,13 @@ import (
 const purposeSeals keys.Purpose = "seals"
 
 const (
-	// MaxSealed is the most parcels under one signature, and MaxMarks the most bundles in one.
-	MaxSealed, MaxMarks = 16, 64
-	markSize            = 12
-	maxSeals            = 128 + MaxSealed*hashSize
-	maxContents         = hashSize + MaxMarks*markSize
+	// MaxSealed is the most parcels under one signature.
+	MaxSealed = 16
+	// MaxMarks is the most bundles in one.
+	MaxMarks    = 64
+	markSize    = 12
+	maxSeals    = 128 + MaxSealed*hashSize
+	maxContents = hashSize + MaxMarks*markSize
 )
 
 // Mark stands for a bundle in a waybill: it is the start of the bundle's hash. A collision can excuse a forger, but blames nobody.

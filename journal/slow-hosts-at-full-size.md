@@ -1,0 +1,4 @@
+# Slow hosts at full size, after the redesign of frames, the loop and junctions
+
+**Question for full-size runs.** With these changes together, does `field-hardware` miss an owed round, which pace of bundles is best, and what fills a hub now?
+[Slow time](hub-time.md) on one machine is 20 to 40% too quick, and the prototype itself has only 6% to spare. The scenario names 320 cores.
