@@ -103,7 +103,8 @@ func TestIncidentAgreesWithACountOfTheBallotsFromAHostAndFromAnArchiveAlone(t *t
 			t.Fatal(err)
 		}
 		if last = result.GetSlot(); n == 20 {
-			archive()
+			archive() // No proof has brought it the whole manifest yet.
+			a.offline(t, "incident", "c", "--since=2020-01-01", "--archive", a.folder, "--out", t.TempDir()+"/early").Want(1, "depended on it: 2")
 		}
 	}
 	forged := &tally.Ballot{Slot: tally.Slot{Term: 1, Number: last}}

@@ -23,7 +23,7 @@ func newestWhole(bundle *qmeshv1.Bundle) *manifest.Manifest {
 
 // lacks reports whether an export says more about terms than the one that has been consulted.
 func (f *folder) lacks(export *qmeshv1.Bundle) bool {
-	number, known := uint64(0), uint64(1)
+	var number, known uint64
 	if m := newestWhole(export); m != nil {
 		number = m.Number
 	}
