@@ -17,7 +17,7 @@ func RunMany(ctx context.Context, from, count uint64, options Options, each func
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for next := taken.Add(1); next <= count && ctx.Err() == nil; next = taken.Add(1) {
-				report := Run(from+next-1, options)
+				report := Run(from+(next-1)*max(options.Step, 1), options)
 				mu.Lock()
 				each(report)
 				mu.Unlock()

@@ -46,7 +46,7 @@ func (w *world) playFleet() {
 	}
 	f, body := &fleet{w: w, from: "r0", fleetLoad: fleetLoad{saved: map[uint64]keys.Hash{}}}, sim.Layout(strings.Join(links, " ")+" h3-leaf")
 	body.Issued, body.Authorities[0].Voters = sim.Epoch, body.Authorities[0].Voters[:size]
-	options := sim.Options{Body: body, Seed: w.seed, Build: f.build, Stopped: true}
+	options := sim.Options{Body: body, Seed: w.chance, Build: f.build, Stopped: true}
 	if w.Trace != nil {
 		options.Log = slog.NewTextHandler(w.Trace, &slog.HandlerOptions{ReplaceAttr: withoutWallTime})
 	}

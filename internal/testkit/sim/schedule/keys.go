@@ -42,7 +42,7 @@ func (w *world) tryKeys() {
 	if w.seed%keysOneIn != 0 {
 		return
 	}
-	options := sim.Options{Body: drawNetwork(rand.New(rand.NewPCG(w.seed, 2))), Seed: w.seed}
+	options := sim.Options{Body: drawNetwork(rand.New(rand.NewPCG(w.seed, 2))), Seed: w.chance}
 	if w.Trace != nil {
 		options.Log = slog.NewTextHandler(w.Trace, &slog.HandlerOptions{ReplaceAttr: withoutWallTime})
 	}

@@ -60,7 +60,7 @@ func (w *world) playMishaps() {
 	body := sim.Layout("a-b b-c c-a")
 	body.Authorities, body.Issued = nil, sim.Epoch
 	m := &mishaps{w: w, backups: map[*sim.Host][]*sim.Disk{}}
-	m.Mesh = sim.New(sim.Options{Body: body, Seed: w.seed, Build: func(env *core.Env) *node.Node {
+	m.Mesh = sim.New(sim.Options{Body: body, Seed: w.chance, Build: func(env *core.Env) *node.Node {
 		env.Disk = inboxTap{env.Disk, m}
 		n := node.New(env)
 		for _, table := range m.damaged {

@@ -63,7 +63,7 @@ func (w *world) playRemovals() {
 	body := sim.Layout("a-b b-c c-d d-a")
 	body.Authorities, body.Issued = nil, sim.Epoch
 	r := &removals{w: w, cursors: map[core.HostID][]mailbox.Position{}}
-	r.Mesh = sim.New(sim.Options{Body: body, Seed: w.seed, Build: func(env *core.Env) *node.Node {
+	r.Mesh = sim.New(sim.Options{Body: body, Seed: w.chance, Build: func(env *core.Env) *node.Node {
 		n := node.New(env)
 		n.Mailbox.Limits.Kept = 2
 		return n

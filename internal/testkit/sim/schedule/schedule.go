@@ -29,6 +29,9 @@ const stormSlots = 5
 // listedSlots is how many slots auditors list. They reach past the round that the calm demands, which no pledge may cost.
 const listedSlots = 64
 
+// Variation is the distance between seeds that play the same mesh, cast and endings, with other accidents.
+const Variation = 10_000_000_000
+
 // Violation is a broken promise.
 type Violation struct {
 	Seed uint64
@@ -48,6 +51,8 @@ type Options struct {
 	Trace io.Writer
 	// OutcomesOnly lets broken pledges pass, to show whether they lead to a wrong outcome.
 	OutcomesOnly bool
+	// Step, unless 0, is how far apart the seeds of RunMany are.
+	Step uint64
 }
 
 // Report is what one schedule showed.
@@ -65,8 +70,9 @@ type world struct {
 	*sim.Mesh
 	Options
 	cast
-	seed   uint64
-	report Report
+	// seed draws the mesh, the cast and which endings are played. chance draws all else.
+	seed, chance uint64
+	report       Report
 	// chain is the newest that the operator has signed.
 	chain  *manifest.Chain
 	stormy bool
@@ -91,7 +97,7 @@ type world struct {
 
 // Run runs the schedule of one seed. The same seed gives the same report.
 func Run(seed uint64, options Options) (report Report) {
-	w := &world{Options: options, seed: seed, report: Report{Counts: map[string]int{}}}
+	w := &world{Options: options, seed: seed % Variation, chance: seed, report: Report{Counts: map[string]int{}}}
 	defer func() {
 		switch stop := recover().(type) {
 		case nil:
@@ -113,12 +119,12 @@ func Run(seed uint64, options Options) (report Report) {
 	} else {
 		w.maintain(healthy)
 	}
-	if seed%oblivionOneIn == 1 && w.tryOblivion() {
+	if w.seed%oblivionOneIn == 1 && w.tryOblivion() {
 		return w.report
 	}
 	w.tryCulprits()
 	w.frameEveryone()
-	if seed%removalsOneIn == 0 {
+	if w.seed%removalsOneIn == 0 {
 		w.playRemovals()
 	} else {
 		w.playMishaps()
@@ -140,7 +146,7 @@ func (w *world) begin(random *rand.Rand) {
 	w.cast = drawCast(random, &body)
 	w.audited = w.overrun || random.IntN(4) == 0
 	w.ledger, w.outcomes, w.cabal, w.post = newLedger(w), newOutcomes(w), newCabal(w), newPost(w, random)
-	options := sim.Options{Body: body, Seed: w.seed, Stopped: true, Build: w.build}
+	options := sim.Options{Body: body, Seed: w.chance, Stopped: true, Build: w.build}
 	if w.Trace != nil {
 		options.Log = slog.NewTextHandler(w.Trace, &slog.HandlerOptions{ReplaceAttr: withoutWallTime})
 	}
@@ -237,7 +243,7 @@ func placeOf(slot tally.Slot) place { return place{slot.Authority, slot.Number} 
 
 // broke ends the run. It unwinds through the node that was running, which is not used again.
 func (w *world) broke(promise, format string, args ...any) {
-	panic(&Violation{w.seed, promise, w.Now(), fmt.Sprintf(format, args...)})
+	panic(&Violation{w.chance, promise, w.Now(), fmt.Sprintf(format, args...)})
 }
 
 func (w *world) count(what string) { w.report.Counts[what]++ }

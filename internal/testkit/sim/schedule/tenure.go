@@ -47,7 +47,7 @@ func (w *world) playTenure() {
 	t, body := &tenure{w: w, saved: map[uint64]keys.Hash{}, givenUp: map[uint64]bool{}}, sim.Layout(strings.Join(links, " "))
 	body.Issued = sim.Epoch
 	seat(&body, []core.HostID{0, 1, 2, 3, 4}[:3+w.Rand.IntN(3)])
-	options := sim.Options{Body: body, Seed: w.seed, Build: t.build}
+	options := sim.Options{Body: body, Seed: w.chance, Build: t.build}
 	if w.Trace != nil {
 		options.Log = slog.NewTextHandler(w.Trace, &slog.HandlerOptions{ReplaceAttr: withoutWallTime})
 	}

@@ -4,9 +4,9 @@ package main
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log"
-	"os"
 	"runtime/debug"
 	"strings"
 
@@ -14,12 +14,18 @@ import (
 )
 
 func main() {
+	vary := flag.Bool("vary", false, "run variations of FROM, and not the seeds that follow it")
+	flag.Parse()
+	var options schedule.Options
+	if *vary {
+		options.Step = schedule.Variation
+	}
 	var from, count uint64
-	if _, err := fmt.Sscan(strings.Join(os.Args[1:], " "), &from, &count); err != nil {
-		log.Fatal("usage: hunt FROM COUNT")
+	if _, err := fmt.Sscan(strings.Join(flag.Args(), " "), &from, &count); err != nil {
+		log.Fatal("usage: hunt [-vary] FROM COUNT")
 	}
 	debug.SetGCPercent(800)
-	schedule.RunMany(context.Background(), from, count, schedule.Options{}, func(report schedule.Report) {
+	schedule.RunMany(context.Background(), from, count, options, func(report schedule.Report) {
 		if report.Violation != nil {
 			fmt.Println(report.Violation)
 		}
