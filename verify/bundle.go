@@ -74,15 +74,15 @@ func (n *Network) Bundle(bundle *qmeshv1.Bundle) (*Report, error) {
 	if err := n.Learn(bundle.GetBoundaries()...); err != nil {
 		return nil, err
 	}
-	outcomes, err := checkAll(bundle.GetOutcomes(), "outcomes", func(evidence []byte) (*Outcome, error) { return n.outcome(evidence, true) })
+	outcomes, err := n.outcomes(bundle.GetOutcomes())
 	if err != nil {
 		return nil, err
 	}
-	proofs, err := checkAll(bundle.GetProofs(), "proofs", n.Proof)
+	proofs, err := checkAll(bundle.GetProofs(), "proofs", 1, singly(n.Proof))
 	if err != nil {
 		return nil, err
 	}
-	twins, err := checkAll(bundle.GetTwins(), "twins", n.Twin)
+	twins, err := checkAll(bundle.GetTwins(), "twins", 1, singly(n.Twin))
 	if err != nil {
 		return nil, err
 	}
@@ -108,15 +108,36 @@ func (n *Network) Bundle(bundle *qmeshv1.Bundle) (*Report, error) {
 	return report, nil
 }
 
-func checkAll[T any](list [][]byte, field string, check func([]byte) (T, error)) ([]T, error) {
+func (n *Network) outcomes(list [][]byte) ([]*Outcome, error) {
+	const mostTogether = 32
+	together := min(mostTogether, len(list)/runtime.GOMAXPROCS(0)+1)
+	return checkAll(list, "outcomes", together, func(some [][]byte) func(int) (*Outcome, error) {
+		all := n.checkSignatures(some)
+		return func(i int) (*Outcome, error) { return n.outcome(all[i], true) }
+	})
+}
+
+// checker does the work that some items share, and returns the function that finishes each.
+type checker[T any] func(some [][]byte) func(i int) (T, error)
+
+func singly[T any](check func([]byte) (T, error)) checker[T] {
+	return func(some [][]byte) func(int) (T, error) {
+		return func(i int) (T, error) { return check(some[i]) }
+	}
+}
+
+func checkAll[T any](list [][]byte, field string, together int, check checker[T]) ([]T, error) {
 	checked := make([]T, len(list))
 	group, failed := errgroup.WithContext(context.Background())
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i := 0; i < len(list) && failed.Err() == nil; i++ {
+	for first := 0; first < len(list) && failed.Err() == nil; first += together {
 		group.Go(func() (err error) {
-			checked[i], err = check(list[i])
-			if err != nil {
-				return fmt.Errorf("%s[%d]: %w", field, i, err)
+			some := list[first:min(first+together, len(list))]
+			finish := check(some)
+			for i := range some {
+				if checked[first+i], err = finish(i); err != nil {
+					return fmt.Errorf("%s[%d]: %w", field, first+i, err)
+				}
 			}
 			return nil
 		})

@@ -102,20 +102,41 @@ type Amount struct {
 }
 
 // Outcome checks the evidence of a result. That takes a few milliseconds.
-func (n *Network) Outcome(evidence []byte) (*Outcome, error) { return n.outcome(evidence, false) }
+func (n *Network) Outcome(evidence []byte) (*Outcome, error) {
+	return n.outcome(n.checkSignatures([][]byte{evidence})[0], false)
+}
+
+// signed is an outcome's evidence, or why it cannot be read or its signatures are not true.
+type signed struct {
+	tally.Evidence
+	agreement tally.Agreement
+	err       error
+}
+
+// checkSignatures costs less for several outcomes together than for each alone.
+func (n *Network) checkSignatures(list [][]byte) []signed {
+	all := make([]signed, len(list))
+	var records []*tally.Record
+	var readable []*signed
+	for i, encoded := range list {
+		s := &all[i]
+		if s.Evidence, s.err = tally.DecodeEvidence(encoded); s.err == nil {
+			s.agreement, s.err = tally.Of(n.chain, s.Record.Slot)
+		}
+		if s.err == nil {
+			n.decodeKeys(s.agreement)
+			records, readable = append(records, s.Record), append(readable, s)
+		}
+	}
+	for i, err := range tally.VerifyRecords(n.chain, records) {
+		readable[i].err = err
+	}
+	return all
+}
 
 // outcome is Outcome. If lenient, it marks an outcome as unconfirmed where it would not judge its term.
-func (n *Network) outcome(encoded []byte, lenient bool) (*Outcome, error) {
-	evidence, err := tally.DecodeEvidence(encoded)
-	if err != nil {
-		return nil, verdict("the outcome", err)
-	}
-	record := evidence.Record
-	a, err := tally.Of(n.chain, record.Slot)
-	if err == nil {
-		n.decodeKeys(a)
-		err = record.Verify(n.chain)
-	}
+func (n *Network) outcome(s signed, lenient bool) (*Outcome, error) {
+	evidence, record, a, err := s.Evidence, s.Record, s.agreement, s.err
 	if err == nil {
 		err = n.judgeTerm(evidence)
 	}
