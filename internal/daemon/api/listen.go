@@ -32,7 +32,7 @@ func Listen(at endpoint.Endpoint, certFile, keyFile string) (listener net.Listen
 	case at.Network == "unix" && strings.HasPrefix(at.Address, "@"): // An abstract socket has no file to keep.
 		listener, err = net.Listen(at.Network, at.Address)
 	case at.Network == "unix":
-		listener, err = keepUnix(at.Address)
+		listener, err = socket.WrapListener(KeepUnix(at.Address))
 	case certFile != "" || keyFile != "":
 		certificate := &renewable{certFile: certFile, keyFile: keyFile}
 		if err := certificate.refresh(); err != nil {

@@ -6,8 +6,6 @@ import (
 	"os"
 	"sync"
 	"time"
-
-	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
 )
 
 // lookEvery is how often a Unix socket's file is looked for.
@@ -23,9 +21,10 @@ type keptUnix struct {
 	closed   bool
 }
 
-func keepUnix(path string) (net.Listener, error) {
+// KeepUnix opens the Unix socket that Listen would admit agents on.
+func KeepUnix(path string) (net.Listener, error) {
 	k := &keptUnix{path: path}
-	return socket.WrapListener(k, k.mend())
+	return k, k.mend()
 }
 
 func (k *keptUnix) mend() error {

@@ -52,6 +52,8 @@ type Options struct {
 	Machine   *loop.Machine
 	FS        disk.FS
 	Log       *slog.Logger
+	// BeforeRequest is called by each goroutine that is about to ask the node something.
+	BeforeRequest func()
 	// Build makes each incarnation's cores. post queues a call on that incarnation's loop, from any goroutine.
 	Build func(env *core.Env, post func(func())) *node.Node
 }
@@ -76,6 +78,9 @@ func (o *Options) fillDefaults() {
 	}
 	if o.FS == nil {
 		o.FS = disk.OS{}
+	}
+	if o.BeforeRequest == nil {
+		o.BeforeRequest = func() {}
 	}
 	if o.Build == nil {
 		o.Build = func(env *core.Env, _ func(func())) *node.Node { return node.New(env) }
@@ -250,7 +255,7 @@ func (h *incarnation) connect(kept core.Disk) (closeLinks func() error, err erro
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for neighbours: %w", err)
 	}
-	h.links, err = link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Vet: h.vet, Releases: releases{h}, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post})
+	h.links, err = link.New(h.env, link.Options{Seed: secret.Signing, Manifests: h, Vet: h.vet, Releases: releases{h}, Listener: listener, Dial: h.Dial, LookUp: h.LookUp, Post: h.loop.Post, Watch: h.loop.Watch})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
@@ -259,4 +264,7 @@ func (h *incarnation) connect(kept core.Disk) (closeLinks func() error, err erro
 }
 
 // Do queues a call on the node's loop. It is dropped if the incarnation ends first.
-func (h *incarnation) Do(f func(*node.Node)) { h.loop.Post(func() { f(h.node) }) }
+func (h *incarnation) Do(f func(*node.Node)) {
+	h.BeforeRequest()
+	h.loop.Post(func() { f(h.node) })
+}

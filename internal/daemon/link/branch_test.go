@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"net"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/fakeclock"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func (m mesh) branch(t *testing.T, notes ...string) *manifest.Chain {
@@ -51,25 +54,43 @@ func TestNeighboursOnTwoBranchesStayApartAndBothSayWhy(t *testing.T) {
 	})
 }
 
+// causeLog holds the first cause that is logged.
+type causeLog chan error
+
+func (l causeLog) note(_ []string, field slog.Attr) slog.Attr {
+	if field.Key == "cause" && len(l) == 0 {
+		l <- field.Value.Any().(error)
+	}
+	return field
+}
+
 // The peer's manifest 2 is being checked when this host adopts another.
 func TestAHostNamesItsManifestToAPeerThatHasThatNumberAlready(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		m := newMesh(t, "a-b")
 		m.dial = func(context.Context, core.HostID, string) (net.Conn, error) { return nil, net.ErrClosed }
 		a, b := m.start(t, 0, m.Secrets[0].Signing, m.branch(t, "left")), m.start(t, 1, m.Secrets[1].Signing, m.branch(t, "right"))
-		c, offered := &connection{offered: 1}, make(chan struct{})
+		near, far := net.Pipe()
+		c := &connection{offered: 1, socket: far}
+		c.Conn = watchedConn{far, a.links, c}
+		c.ctx, c.close = context.WithCancel(t.Context())
 		c.peerHolds.Store(2)
 		a.links.Post(func() {
+			tooltest.Must(0, a.links.takeOver(c))
 			a.links.offer(c)
-			close(offered)
+			c.enqueue(kindFrame, []byte("rests on the left"))
 		})
-		<-offered
-		near, far := net.Pipe()
-		go func() {
-			_, _ = far.Write(c.queued)
-			_ = far.Close()
-		}()
-		err := b.links.readAll(&connection{Conn: near, ctx: t.Context()})
+		other, causes := &connection{socket: near}, make(causeLog, 1)
+		other.Conn = watchedConn{near, b.links, other}
+		other.ctx, other.close = context.WithCancel(t.Context())
+		b.links.Post(func() {
+			b.links.log, b.links.connections[0] = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: causes.note})), other
+			tooltest.Must(0, b.links.takeOver(other))
+		})
+		err := <-causes
+		if len(b.frames) > 0 {
+			t.Errorf("read %q", <-b.frames)
+		}
 		if _, apart := errors.AsType[*branchError](err); !apart {
 			t.Errorf("the link ended with %v", err)
 		}

@@ -7,16 +7,14 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 // kind is the first byte of each message on a connection. Four bytes of length follow.
@@ -32,22 +30,15 @@ const (
 	kindHolds // The number and the hash of a manifest, for a peer that has one of that number already.
 )
 
-const (
-	headerBytes = 5
-	// A link may have inboxBytes waiting for the loop, a frame counting as at least
-	// inboxUnit. So a neighbour that floods delays the others by 8 frames at most.
-	inboxBytes = core.MaxFrame
-	inboxUnit  = inboxBytes / 8
-	// maxBacklog ends a connection whose peer does not read. The relay keeps far below it.
-	maxBacklog = manifest.MaxBytes
-	// Heartbeats bring the relay nothing to charge, so they are read at most one in heartbeatGap, after a burst.
-	heartbeatGap, heartbeatBurst = heartbeatEvery / 8, 32
-)
+const headerBytes = 5
 
 var (
 	errSilent   = errors.New("silent for too long")
 	errReplaced = errors.New("replaced by a new connection")
 	errGoodbye  = errors.New("the neighbour's manifest has ended this link")
+	errUnread   = errors.New("the neighbour does not read")
+	// errNotYet is a temporary error, so TLS keeps what it has of a record.
+	errNotYet error = syscall.EAGAIN
 )
 
 type connection struct {
@@ -65,29 +56,32 @@ type connection struct {
 	// rank is the place of the address that was dialled, among its host's.
 	rank int
 
-	// The reader's.
-	opened        time.Time
-	heartbeats    pace.Allowance
+	// These are the greeting's, and then the loop's.
+	partial       partial
+	trickle       *trickle
 	manifestLimit int64
 	received      uint64 // The last manifest that the peer sent, or that the hello told it we hold.
+	offered       uint64 // The last manifest queued.
 
-	// The loop's.
+	// The loop's. It reads and writes the line itself, in turns.
+	line socket.Line
+	reader
+	writer
 	adopted time.Duration
 	silence int
 	gauge   gauge
 	wrote   bool
-	offered uint64 // The last manifest queued.
 
-	peerHolds       atomic.Uint64 // The newest manifest that the peer has shown that it holds.
-	heard, holding  atomic.Bool   // Bytes came; or the reader chose not to look.
-	trickle         atomic.Pointer[trickle]
-	throttle, stall atomic.Int64
+	// wantTurn may be called from any goroutine.
+	wantTurn  func()
+	peerHolds atomic.Uint64 // The newest manifest that the peer has shown that it holds.
+}
 
-	wake    chan struct{}
-	mu      sync.Mutex
-	queued  []byte
-	writing int
-	drained func()
+// partial is what has come of a message.
+type partial struct {
+	header [headerBytes]byte
+	filled int
+	body   []byte
 }
 
 func appendMessage(dst []byte, k kind, body []byte) []byte {
@@ -98,19 +92,28 @@ func appendMessage(dst []byte, k kind, body []byte) []byte {
 // It also holds a removed neighbour to its trickle, since only here can padding be seen.
 type watchedConn struct {
 	net.Conn
-	c *connection
+	links *Links
+	c     *connection
 }
 
 func (w watchedConn) Read(p []byte) (int, error) {
+	if w.c.line != nil {
+		return w.links.readLine(w.c, p)
+	}
 	n, err := w.Conn.Read(p)
-	c := w.c
-	c.heard.Store(true)
-	c.pause(c.trickle.Load().charge(n))
+	w.c.sleep(w.c.trickle.charge(n))
 	return n, err
 }
 
-// pause stops the reader for a while.
-func (c *connection) pause(wait time.Duration) {
+func (w watchedConn) Write(p []byte) (int, error) {
+	if w.c.line != nil {
+		return w.c.seal(p)
+	}
+	return w.Conn.Write(p)
+}
+
+// sleep holds the greeting up for a while.
+func (c *connection) sleep(wait time.Duration) {
 	if wait > 0 {
 		select {
 		case <-time.After(wait):
@@ -119,124 +122,68 @@ func (c *connection) pause(wait time.Duration) {
 	}
 }
 
+// readMessage goes on where errNotYet has stopped it.
 func (c *connection) readMessage() (kind, []byte, error) {
-	var header [headerBytes]byte
-	if _, err := io.ReadFull(c, header[:]); err != nil {
+	m := &c.partial
+	n, err := io.ReadFull(c.Conn, m.header[m.filled:])
+	if m.filled += n; err != nil {
 		return 0, nil, err
 	}
-	k, length := kind(header[0]), int64(binary.BigEndian.Uint32(header[1:]))
-	switch {
-	case k == kindManifest && length <= c.manifestLimit:
-		body, err := io.ReadAll(io.LimitReader(c, length)) // Memory grows only with what really comes.
-		return k, body, err
-	case length > core.MaxFrame:
+	k, length := kind(m.header[0]), int64(binary.BigEndian.Uint32(m.header[1:]))
+	if length > core.MaxFrame && (k != kindManifest || length > c.manifestLimit) {
 		return 0, nil, fmt.Errorf("a message of %d bytes is over the limit of %d", length, core.MaxFrame)
 	}
-	body := make([]byte, length)
-	_, err := io.ReadFull(c, body)
-	return k, body, err
-}
-
-func (l *Links) readAll(c *connection) error {
-	inbox := semaphore.NewWeighted(inboxBytes)
-	for {
-		k, body, err := c.readMessage()
-		if err != nil {
-			return err
+	for have := len(m.body); have < int(length); have = len(m.body) {
+		piece := min(int(length)-have, core.MaxFrame) // A manifest's memory grows only with what really comes.
+		m.body = slices.Grow(m.body, piece)
+		n, err := io.ReadFull(c.Conn, m.body[have:have+piece])
+		if m.body = m.body[:have+n]; err != nil {
+			return 0, nil, err
 		}
-		c.holding.Store(true)
-		switch k {
-		case kindFrame, kindBulk:
-			weight := int64(max(len(body), inboxUnit))
-			if err := inbox.Acquire(c.ctx, weight); err != nil {
-				return err
-			}
-			l.Post(func() {
-				inbox.Release(weight)
-				if l.connections[c.peer] == c {
-					l.env.ReceiveFrame(c.peer, body, k == kindBulk)
-				}
-			})
-		case kindManifest:
-			if err := l.install(c, body); err != nil {
-				return err
-			}
-		case kindGoodbye:
-			return errGoodbye
-		default:
-			if k == kindHolds {
-				if err := l.compareMessage(body); err != nil {
-					return err
-				}
-			} else if k != kindHeartbeat || len(body) > 0 {
-				return fmt.Errorf("a message of kind %d and %d bytes is out of place", k, len(body))
-			}
-			c.pause(c.heartbeats.Wait(time.Since(c.opened), heartbeatGap, heartbeatBurst))
-			c.heartbeats.Spend(time.Since(c.opened), heartbeatGap)
-		}
-		c.pause(time.Duration(c.throttle.Swap(0)))
-		c.holding.Store(false)
 	}
+	body := slices.Clip(m.body)
+	*m = partial{}
+	return k, body, nil
 }
 
-func (c *connection) enqueue(k kind, body []byte) {
-	c.mu.Lock()
-	c.queued = appendMessage(c.queued, k, body)
-	overflow := len(c.queued) > maxBacklog+headerBytes
-	c.mu.Unlock()
-	if overflow {
-		c.close()
+// takeOver has the loop read and write a connection from now on.
+func (l *Links) takeOver(c *connection) error {
+	var due atomic.Bool
+	turn := func() {
+		if due.Store(false); c.ctx.Err() == nil {
+			l.takeTurn(c)
+		}
 	}
-	select {
-	case c.wake <- struct{}{}:
-	default:
+	c.wantTurn = func() {
+		if !due.Swap(true) {
+			l.Post(turn)
+		}
 	}
-}
-
-func (c *connection) backlog() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.queued) + c.writing
-}
-
-// whenDrained calls f, which must not block, once the backlog is gone.
-func (c *connection) whenDrained(f func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.drained = f
-	if len(c.queued)+c.writing == 0 {
-		c.drained = nil
-		f()
+	line, err := l.Watch(c.socket, c.wantTurn)
+	if err != nil {
+		return err
 	}
+	c.line, c.resume = line, core.NewAlarm(l.env, c.wantTurn)
+	l.running.Add(1)
+	context.AfterFunc(c.ctx, func() {
+		defer l.running.Done()
+		l.Post(func() { l.drop(c, net.ErrClosed) })
+		line.Close()
+	})
+	c.wantTurn() // TLS may hold bytes that came with the greeting.
+	return nil
 }
 
-func (c *connection) writeAll() {
-	defer c.close()
-	var batch []byte
-	for {
-		if cap(batch) > inboxBytes {
-			batch = nil // Do not keep a manifest's worth of buffer.
-		}
-		c.mu.Lock()
-		batch, c.queued = c.queued, batch[:0]
-		c.writing = len(batch)
-		if c.writing == 0 && c.drained != nil {
-			c.drained()
-			c.drained = nil
-		}
-		c.mu.Unlock()
-		if len(batch) > 0 {
-			began := time.Now()
-			if _, err := c.Write(batch); err != nil {
-				return
-			}
-			c.stall.Store(int64(time.Since(began)))
-			continue
-		}
-		select {
-		case <-c.wake:
-		case <-c.ctx.Done():
-			return
-		}
+func (l *Links) takeTurn(c *connection) {
+	if err := l.readTurn(c); err != nil {
+		l.drop(c, err)
+		return
+	}
+	if c.backlog() > 0 {
+		c.writeTurn()
+	}
+	if c.awaitsDrain && c.backlog() == 0 && l.connections[c.peer] == c {
+		c.awaitsDrain = false
+		l.env.LinkDrained.Fire(c.peer)
 	}
 }

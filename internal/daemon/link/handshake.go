@@ -98,8 +98,8 @@ func (l *Links) accept(listener net.Listener) {
 // greet turns a socket into a connection to a neighbour, or closes it. It gives up when ctx ends.
 // dial is nil for a socket that was accepted.
 func (l *Links) greet(ctx context.Context, raw net.Conn, dial *attempt) (*connection, error) {
-	c := &connection{wake: make(chan struct{}, 1), began: l.env.Now(), opened: time.Now()}
-	watched := watchedConn{raw, c}
+	c := &connection{began: l.env.Now()}
+	watched := watchedConn{raw, l, c}
 	secure := tls.Server(watched, l.tls)
 	if dial != nil {
 		config := l.tls.Clone()
@@ -144,8 +144,8 @@ func (l *Links) introduce(c *connection, secure *tls.Conn, timeout *time.Timer, 
 		return errors.New("the peer's key is not Ed25519")
 	}
 	c.peerKey, c.manifestLimit = keys.Public(key), strangerManifestBytes
-	c.trickle.Store(l.trickleOf(c.peerKey))
-	c.pause(c.trickle.Load().charge(greetingBytes))
+	c.trickle = l.trickleOf(c.peerKey)
+	c.sleep(c.trickle.charge(greetingBytes))
 	m := l.Manifests.Chain().Latest()
 	if dial != nil {
 		if err := dial.answeredBy(c.peerKey, l.Manifests.Chain()); err != nil {

@@ -84,3 +84,21 @@ func TestHeartbeatsAreReadAtAFewASecond(t *testing.T) {
 		}
 	})
 }
+
+func TestThrottledNeighbourIsNeitherReadNorTakenForSilent(t *testing.T) {
+	t.Parallel()
+	fakeclock.Test(t, func(t *testing.T) {
+		m := newMesh(t, "a-b")
+		a, b := m.start(t, 0, m.Secrets[0].Signing, m.Chain), m.start(t, 1, m.Secrets[1].Signing, m.Chain)
+		time.Sleep(time.Minute)
+		const pause = 3 * silentBeats * heartbeatEvery
+		began, large := time.Now(), bytes.Repeat([]byte{7}, core.MaxFrame)
+		b.links.Post(func() {
+			b.links.Throttle(0, pause)
+			a.links.Post(func() { a.links.Write(1, large, false) })
+		})
+		if b.await(t, string(large)); time.Since(began) != pause {
+			t.Errorf("the frame was read after %v", time.Since(began))
+		}
+	})
+}

@@ -119,7 +119,7 @@ func (m mesh) start(t *testing.T, id core.HostID, seed keys.Seed, chain *manifes
 	env.LinkUp.Watch(func(to core.HostID) { p.links.Write(to, []byte("from "+chain.Latest().Hosts[id].Name), false) })
 	var err error
 	p.links, err = New(env, Options{
-		Seed: seed, Manifests: p, Listener: m.listeners[id], Post: l.Post, Dial: m.dial,
+		Seed: seed, Manifests: p, Listener: m.listeners[id], Post: l.Post, Watch: l.Watch, Dial: m.dial,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -39,7 +40,9 @@ type Options struct {
 	Vet      func(ctx context.Context, longer *manifest.Chain, held uint64) error
 	Listener net.Listener
 	Dial     func(ctx context.Context, peer core.HostID, address string) (net.Conn, error)
-	Post     func(func())
+	// Post and Watch are the loop's.
+	Post  func(func())
+	Watch func(conn net.Conn, changed func()) (socket.Line, error)
 	// Releases, unless nil, lets the host greet neighbours of another protocol.
 	Releases Releases
 	// LookUp gives a name's addresses. It defaults to the system's resolver.
@@ -129,6 +132,11 @@ func (l *Links) adopt(c *connection) {
 		c.close()
 		return
 	}
+	if err := l.takeOver(c); err != nil {
+		l.log.Warn("cannot use a new connection", "neighbour", l.name(c.peer), "error", err)
+		c.close()
+		return
+	}
 	if old != nil {
 		l.drop(old, errReplaced)
 	}
@@ -139,11 +147,6 @@ func (l *Links) adopt(c *connection) {
 	l.noteStandings()
 	l.reportBranches()
 	l.offer(c)
-	l.running.Go(c.writeAll)
-	l.running.Go(func() {
-		err := l.readAll(c)
-		l.Post(func() { l.drop(c, err) })
-	})
 	l.log.Debug("link up", "neighbour", l.name(c.peer))
 	l.env.LinkUp.Fire(c.peer)
 }
@@ -192,17 +195,17 @@ func (l *Links) manifestChanged() {
 func (l *Links) beat() {
 	for _, c := range l.connections {
 		c.silence++
-		if c.heard.Swap(false) || c.holding.Load() {
-			c.silence = 0
+		if c.heard || c.holding(l.env.Now()) {
+			c.heard, c.silence = false, 0
 		}
 		// A peer's heartbeats wait for acknowledgements, which may be queueing behind all that this host has sent.
-		if c.silence >= silentBeats && c.silence >= silentBeats+int(silentTrips*roundTrip(c.socket)/heartbeatEvery) {
+		if c.silence >= silentBeats && c.silence >= silentBeats+int(silentTrips*roundTrip(c.line)/heartbeatEvery) {
 			l.drop(c, errSilent)
 		} else if !c.wrote {
 			c.enqueue(kindHeartbeat, nil)
 		}
 		if c.wrote || c.gauge.full {
-			view := kernelsView(c.socket)
+			view := kernelsView(c.line)
 			c.gauge.read(l.env.Now(), &view)
 		}
 		c.wrote = false
@@ -233,20 +236,16 @@ func (l *Links) Backlog(to core.HostID) int {
 // AwaitDrain implements core.Links.
 func (l *Links) AwaitDrain(to core.HostID) {
 	if c := l.connections[to]; c != nil {
-		c.whenDrained(func() {
-			l.Post(func() {
-				if l.connections[to] == c {
-					l.env.LinkDrained.Fire(to)
-				}
-			})
-		})
+		if c.awaitsDrain = true; c.backlog() == 0 {
+			c.wantTurn()
+		}
 	}
 }
 
 // Stall implements core.Links.
 func (l *Links) Stall(to core.HostID) time.Duration {
 	if c := l.connections[to]; c != nil {
-		return time.Duration(c.stall.Load())
+		return c.stall
 	}
 	return 0
 }
@@ -262,7 +261,7 @@ func (l *Links) Rate(to core.HostID) int {
 // Throttle implements core.Links.
 func (l *Links) Throttle(from core.HostID, d time.Duration) {
 	if c := l.connections[from]; c != nil {
-		c.throttle.Store(int64(d))
+		l.pause(c, d)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -66,18 +67,20 @@ func Listen(address string) (net.Listener, error) {
 	return socket.WrapListener(config.Listen(context.Background(), "tcp", address))
 }
 
-// kernelsView returns what the kernel knows of a socket from Dial or Listen, and zeros for any other.
-func kernelsView(conn net.Conn) (view unix.TCPInfo) {
-	if plain, ok := conn.(*socket.Conn); ok {
-		plain.Control(func(fd uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				view = *info
-			}
-		})
+// kernelsView returns what the kernel knows of a TCP socket, and zeros for any other connection or line.
+func kernelsView(conn any) (view unix.TCPInfo) {
+	plain, ok := conn.(interface{ Control(f func(fd uintptr)) })
+	if !ok {
+		return view
 	}
+	plain.Control(func(fd uintptr) {
+		size := uint32(unsafe.Sizeof(view))
+		// A raw call does not wake the monitor thread.
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&view)), uintptr(unsafe.Pointer(&size)), 0)
+	})
 	return view
 }
 
-func roundTrip(conn net.Conn) time.Duration {
-	return time.Duration(kernelsView(conn).Rtt) * time.Microsecond
+func roundTrip(line socket.Line) time.Duration {
+	return time.Duration(kernelsView(line).Rtt) * time.Microsecond
 }

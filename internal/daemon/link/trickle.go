@@ -49,6 +49,6 @@ func (l *Links) noteStandings() {
 		}
 	}
 	for _, c := range l.connections {
-		c.trickle.Store(l.trickleOf(c.peerKey))
+		c.trickle = l.trickleOf(c.peerKey)
 	}
 }

@@ -14,9 +14,10 @@ import (
 const (
 	// A long job gets a thread of its own. On the loop's, it would hold up every packet for 10 ms at a time.
 	jobThreads = 2
-	// A host that is using half a core gets threads for its links and its signatures. See journal/threads.md.
+	// BusyThreads are for a host that is using a third of a core: one each for the loop, an urgent job, a long one,
+	// and the API, the store or the collector. See journal/two-cores.md.
 	// It goes by the time that it was given: on a machine with none to spare, more threads only cost more.
-	busyThreads = 3
+	BusyThreads = 4
 	// The use is measured over busyWindow. The threads stay for busyLinger, which spans the lull between two rounds.
 	busyWindow, busyLinger = 250 * time.Millisecond, 3 * time.Second
 )
@@ -27,7 +28,7 @@ var threads threadCount
 type threadCount struct {
 	mu sync.Mutex
 	// asked counts those who want each number of threads.
-	asked [busyThreads + 1]int
+	asked [BusyThreads + 1]int
 	added bool
 }
 
@@ -53,7 +54,7 @@ type usage struct {
 	// cpu reads the process's processor time, which was used at readAt.
 	cpu          func() time.Duration
 	used, readAt time.Duration
-	// busyAt is when a window last ended in which that was over a half.
+	// busyAt is when a window last ended in which that was over a third.
 	busyAt time.Duration
 	busy   bool
 }
@@ -65,7 +66,7 @@ func (u *usage) follow(now time.Duration) {
 		return
 	}
 	used := u.cpu()
-	if 2*(used-u.used) > now-u.readAt {
+	if 3*(used-u.used) > now-u.readAt {
 		u.busyAt = now
 		u.setBusy(runtime.NumCPU() > 1)
 	} else if now-u.busyAt > busyLinger {
@@ -77,9 +78,9 @@ func (u *usage) follow(now time.Duration) {
 func (u *usage) setBusy(busy bool) {
 	switch {
 	case busy && !u.busy:
-		threads.ask(busyThreads, 1)
+		threads.ask(BusyThreads, 1)
 	case u.busy && !busy:
-		threads.ask(busyThreads, -1)
+		threads.ask(BusyThreads, -1)
 	}
 	u.busy = busy
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestOnlyAHostThatUsesHalfACoreHasMoreThreads(t *testing.T) {
+func TestOnlyAHostThatUsesAThirdOfACoreHasMoreThreads(t *testing.T) {
 	if runtime.NumCPU() == 1 {
 		t.Skip("more threads need more cores")
 	}
@@ -17,7 +17,7 @@ func TestOnlyAHostThatUsesHalfACoreHasMoreThreads(t *testing.T) {
 	for _, phase := range []struct {
 		lasts            time.Duration
 		percent, threads int
-	}{{5 * time.Second, 45, 1}, {time.Second / 2, 60, 3}, {2 * time.Second, 5, 3}, {2 * time.Second, 5, 1}} {
+	}{{5 * time.Second, 30, 1}, {time.Second / 2, 40, BusyThreads}, {2 * time.Second, 5, BusyThreads}, {2 * time.Second, 5, 1}} {
 		for range phase.lasts / time.Millisecond {
 			now, used = now+time.Millisecond, used+time.Millisecond*time.Duration(phase.percent)/100
 			u.follow(now)

@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"fmt"
 	"os"
 	"syscall"
 	"time"
@@ -20,13 +19,18 @@ type Alarm struct {
 
 // NewAlarm returns an alarm, which the caller must close.
 func NewAlarm() (*Alarm, error) {
-	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	fd, err := newTimer()
 	if err != nil {
-		return nil, fmt.Errorf("create a timer: %w", err)
+		return nil, err
 	}
 	file := os.NewFile(uintptr(fd), "timer")
 	raw, err := file.SyscallConn()
 	return &Alarm{File: file, raw: raw}, err
+}
+
+func newTimer() (int, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	return fd, os.NewSyscallError("create a timer", err)
 }
 
 // Wait blocks until left reports that no time is left. It asks again whenever

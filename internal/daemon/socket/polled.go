@@ -2,11 +2,7 @@ package socket
 
 import (
 	"errors"
-	"fmt"
-	"io"
 	"net"
-	"os"
-	"sync"
 	"syscall"
 	"unsafe"
 
@@ -34,12 +30,9 @@ type Polled interface {
 type Pollable interface{ Poll() Polled }
 
 type epolled struct {
-	// poller is an epoll instance that holds only this socket. It is what Go's poller watches.
-	poller *os.File
-	raw    syscall.RawConn
-
-	mu sync.Mutex
-	fd int // -1 once closed
+	*taken
+	// poller holds only this socket.
+	poller epoll
 }
 
 // Poll takes a TCP or Unix socket away from Go's poller. It closes conn, unless it fails.
@@ -47,53 +40,15 @@ func Poll(conn net.Conn) (Polled, error) {
 	if own, ok := conn.(Pollable); ok {
 		return own.Poll(), nil
 	}
-	if wrapped, ok := conn.(*Conn); ok {
-		conn = wrapped.Conn
-	}
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	poller, err := newEpoll()
 	if err != nil {
-		return nil, fmt.Errorf("create a poller: %w", err)
+		return nil, err
 	}
-	err = unix.SetNonblock(epoll, true) // Or Go would not watch it.
-	p := &epolled{poller: os.NewFile(uintptr(epoll), "poller"), fd: -1}
-	var pollerErr, copyErr error
-	p.raw, pollerErr = p.poller.SyscallConn()
-	raw, connErr := conn.(syscall.Conn).SyscallConn()
-	err = errors.Join(err, pollerErr, connErr)
-	if err == nil {
-		err = raw.Control(func(fd uintptr) { p.fd, copyErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	}
-	err = errors.Join(err, copyErr)
-	if err == nil {
-		err = unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, p.fd, &unix.EpollEvent{Events: unix.EPOLLONESHOT})
-	}
+	socket, err := take(conn, poller.fd, unix.EPOLLONESHOT)
 	if err != nil {
-		p.Close()
-		return nil, fmt.Errorf("poll a socket: %w", err)
+		return nil, errors.Join(err, poller.file.Close())
 	}
-	_ = conn.Close() // It fails only if another goroutine has just closed it.
-	return p, nil
-}
-
-func (p *epolled) Read(buffer []byte) (int, error) { return p.call(syscall.SYS_READ, "read", buffer) }
-
-func (p *epolled) Offer(buffer []byte) (int, error) {
-	return p.call(syscall.SYS_WRITE, "write", buffer)
-}
-
-func (p *epolled) call(trap uintptr, name string, buffer []byte) (int, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	n, _, errno := syscall.RawSyscall(trap, uintptr(p.fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
-	switch {
-	case errno == syscall.EAGAIN:
-		return 0, nil
-	case errno != 0:
-		return 0, os.NewSyscallError(name, errno)
-	case n == 0:
-		return 0, io.EOF
-	}
-	return int(n), nil
+	return &epolled{socket, poller}, nil
 }
 
 func (p *epolled) Arm(read, write bool) {
@@ -107,27 +62,21 @@ func (p *epolled) Arm(read, write bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	// It fails only once the socket is closed, and Wait has then returned.
-	_ = p.raw.Control(func(epoll uintptr) {
+	_ = p.poller.raw.Control(func(epoll uintptr) {
 		_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, epoll, unix.EPOLL_CTL_MOD, uintptr(p.fd), uintptr(unsafe.Pointer(&event)), 0, 0)
 	})
 }
 
 func (p *epolled) Wait() error {
-	return p.raw.Read(func(epoll uintptr) bool {
-		var event unix.EpollEvent
-		n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
-		return n == 1
+	return p.poller.raw.Read(func(epoll uintptr) bool {
+		var event [1]unix.EpollEvent
+		return len(ready(epoll, event[:])) == 1
 	})
 }
 
 func (p *epolled) Close() {
-	_ = p.poller.Close()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.fd >= 0 {
-		_ = unix.Close(p.fd)
-	}
-	p.fd = -1
+	_ = p.poller.file.Close()
+	p.taken.Close()
 }
 
 func (p *epolled) HungUp() bool {

@@ -156,7 +156,7 @@ type Timer interface {
 // Urgency orders the jobs that wait for Loop.Work.
 type Urgency int
 
-// Each urgency has its own worker. An Urgent or a Routine job takes a millisecond or two, and has the loop's thread meanwhile.
+// Each urgency has its own worker. An Urgent or a Routine job takes a millisecond or two, and has the loop's thread meanwhile, unless the host is busy.
 // The others run beside the loop, on a thread that is dear to start. Lengthy is for jobs that would hold up the Background ones for too long.
 const (
 	Urgent Urgency = iota

@@ -60,7 +60,7 @@ type Links interface {
 	Backlog(to HostID) int
 	// AwaitDrain asks for one LinkDrained, once the backlog is gone.
 	AwaitDrain(to HostID)
-	// Stall returns how long the connection took to accept its last write. A busy loop adds nothing to that.
+	// Stall returns how long the connection took to accept its last write. A busy loop adds to that only if the write had to wait.
 	Stall(to HostID) time.Duration
 	// Rate returns the bytes a second that the link has carried when it was full, or 0 if it has not been.
 	Rate(to HostID) int

@@ -2,7 +2,6 @@
 package fakeclock
 
 import (
-	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,32 +27,6 @@ func Test(t *testing.T, body func(*testing.T)) {
 var Machine = loop.Machine{
 	Uptime:     func() time.Duration { return time.Since(boot) },
 	Processors: func() func() pace.ProcessorTimes { return func() pace.ProcessorTimes { return pace.ProcessorTimes{} } },
-	NewAlarm:   func() (loop.Alarm, error) { return &alarm{make(chan struct{}, 1), make(chan struct{})}, nil },
-}
-
-type alarm struct{ rung, closed chan struct{} }
-
-func (a *alarm) Wait(left func() time.Duration) error {
-	for d := left(); d > 0; d = left() {
-		select {
-		case <-time.After(d):
-		case <-a.rung:
-		case <-a.closed:
-			return os.ErrClosed
-		}
-	}
-	return nil
-}
-
-// Ring has Wait ask again at once, which costs nothing on this clock.
-func (a *alarm) Ring(time.Duration) {
-	select {
-	case a.rung <- struct{}{}:
-	default:
-	}
-}
-
-func (a *alarm) Close() error {
-	close(a.closed)
-	return nil
+	Used:       func() time.Duration { return 0 },
+	NewPoller:  func() (loop.Poller, error) { return make(poller, 1), nil },
 }

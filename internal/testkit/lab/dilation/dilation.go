@@ -37,11 +37,16 @@ func Enter(factor int) error {
 // True returns how long a time of this process really takes.
 func True(d time.Duration) time.Duration { return d * time.Duration(Factor()) }
 
-// Machine gives a host's loop this process's time.
-var Machine = loop.Machine{
-	Uptime:     func() time.Duration { return loop.Linux.Uptime() / time.Duration(Factor()) },
-	NewAlarm:   func() (loop.Alarm, error) { return NewAlarm() },
-	Processors: loop.Linux.Processors,
+// Uptime is the machine's, in this process's time.
+func Uptime() time.Duration { return loop.Linux.Uptime() / time.Duration(Factor()) }
+
+// NewPoller returns a socket.Poller that goes by this process's time.
+func NewPoller() (*socket.Poller, error) {
+	poller, err := socket.NewPoller()
+	if err == nil {
+		poller.Stretch = Factor()
+	}
+	return poller, err
 }
 
 // Alarm is a socket.Alarm that goes by this process's time.
@@ -53,12 +58,12 @@ func NewAlarm() (Alarm, error) {
 	return Alarm{alarm}, err
 }
 
-// Wait implements loop.Alarm.
+// Wait is socket.Alarm's.
 func (a Alarm) Wait(left func() time.Duration) error {
 	return a.Alarm.Wait(func() time.Duration { return True(min(left(), time.Hour)) })
 }
 
-// Ring implements loop.Alarm.
+// Ring is socket.Alarm's.
 func (a Alarm) Ring(d time.Duration) { a.Alarm.Ring(True(min(d, time.Hour))) }
 
 // spareAlarms is no sync.Pool, which would drop them at each collection.

@@ -33,6 +33,7 @@ func TestEveryWaitAndClockIsSlowedAlike(t *testing.T) {
 	for name, wait := range map[string]func(){
 		"Go's timer": func() { time.Sleep(d) },
 		"Sleep":      func() { Sleep(d) },
+		"a poller":   func() { tooltest.Must(NewPoller()).Wait(time.Now().Add(d)) },
 		"a deadline": func() {
 			ctx, cancel := context.WithTimeout(t.Context(), d)
 			defer cancel()
@@ -44,9 +45,9 @@ func TestEveryWaitAndClockIsSlowedAlike(t *testing.T) {
 		},
 	} {
 		trulyBegan := loop.Linux.Uptime()
-		began, wall, up := time.Now(), time.Now().Round(0), Machine.Uptime()
+		began, wall, up := time.Now(), time.Now().Round(0), Uptime()
 		wait()
-		slow := []time.Duration{time.Since(began), time.Now().Round(0).Sub(wall), Machine.Uptime() - up}
+		slow := []time.Duration{time.Since(began), time.Now().Round(0).Sub(wall), Uptime() - up}
 		truly := loop.Linux.Uptime() - trulyBegan
 		for _, took := range slow {
 			if took < d-time.Millisecond || took > truly/factor+time.Millisecond {

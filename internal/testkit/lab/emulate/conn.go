@@ -35,6 +35,7 @@ type conn struct {
 	net.Conn
 	links     *Links
 	link      atomic.Pointer[link] // nil until the dialler has named itself
+	line      atomic.Pointer[line] // nil until the loop has taken over
 	alarm     dilation.Alarm
 	closed    chan struct{}
 	closeOnce sync.Once
@@ -57,27 +58,34 @@ func newConn(links *Links, plain net.Conn) (*conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, plain.Close())
 	}
-	return &conn{Conn: plain, links: links, alarm: alarm, closed: make(chan struct{}), in: bufio.NewReaderSize(plain, 8<<10)}, nil
+	c := &conn{Conn: plain, links: links, alarm: alarm, closed: make(chan struct{})}
+	c.in = bufio.NewReaderSize(source{c}, 8<<10)
+	return c, nil
+}
+
+// source reads a connection's socket, whoever has it.
+type source struct{ *conn }
+
+func (s source) Read(p []byte) (int, error) {
+	l := s.line.Load()
+	if l == nil {
+		return s.Conn.Read(p)
+	}
+	n, err := l.Line.Read(p)
+	if n == 0 && err == nil {
+		return 0, errNothing
+	}
+	return n, err
 }
 
 func (c *conn) Write(p []byte) (int, error) {
-	k := c.link.Load()
-	if k == nil {
+	if c.link.Load() == nil {
 		return 0, errors.New("write to an emulated link before the neighbour has named itself")
 	}
-	now := time.Now()
-	arrival, stall, shape := k.book(now, len(p))
-	if shape != c.shape {
-		c.makeRoom(shape)
-	}
-	c.out = binary.BigEndian.AppendUint32(c.out[:0], uint32(len(p)))
-	c.out = binary.BigEndian.AppendUint64(c.out, uint64(now.UnixNano()))
-	c.out = binary.BigEndian.AppendUint32(c.out, uint32(min(arrival.Microseconds(), math.MaxUint32)))
-	c.out = append(c.out, p...)
-	if _, err := c.Conn.Write(c.out); err != nil {
+	out, stall := c.stamp(p, 0)
+	if _, err := c.Conn.Write(out); err != nil {
 		return 0, c.explain(err)
 	}
-	c.links.sent.Add(int64(len(p)))
 	if stall > 0 {
 		select {
 		case <-time.After(stall):
@@ -87,18 +95,44 @@ func (c *conn) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// stamp books a write that leaves after lag. It returns what is to cross the socket, and how long the writer must stall.
+func (c *conn) stamp(p []byte, lag time.Duration) (out []byte, stall time.Duration) {
+	now := time.Now()
+	arrival, stall, shape := c.link.Load().book(now.Add(lag), len(p))
+	if shape != c.shape {
+		c.makeRoom(shape)
+	}
+	c.out = binary.BigEndian.AppendUint32(c.out[:0], uint32(len(p)))
+	c.out = binary.BigEndian.AppendUint64(c.out, uint64(now.UnixNano()))
+	c.out = binary.BigEndian.AppendUint32(c.out, uint32(min((lag+arrival).Microseconds(), math.MaxUint32)))
+	c.out = append(c.out, p...)
+	c.links.sent.Add(int64(len(p)))
+	return c.out, stall
+}
+
 // makeRoom lets the socket hold what is in flight on a link of this shape. A host
 // keeps its sockets' buffers small, and they would cap a long link below its rate.
 func (c *conn) makeRoom(shape Shape) {
 	c.shape = shape
 	room := sendBufferBytes + min((shape.Delay+shape.Jitter).Seconds()*float64(shape.BitsPerSecond)/8, 1<<30)
-	if raw, err := c.tcp().SyscallConn(); err == nil {
-		// Both fail only on a closed socket, which the write reports.
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, int(room)) })
+	c.control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, int(room)) }) // It cannot fail on an open socket.
+}
+
+func (c *conn) control(f func(fd uintptr)) {
+	if l := c.line.Load(); l != nil {
+		l.Control(f)
+	} else {
+		c.Conn.(*socket.Conn).Control(f)
 	}
 }
 
-func (c *conn) tcp() *net.TCPConn { return c.Conn.(*socket.Conn).Conn.(*net.TCPConn) }
+// rouse has the reader look again.
+func (c *conn) rouse() {
+	c.alarm.Ring(0)
+	if l := c.line.Load(); l != nil {
+		l.changed()
+	}
+}
 
 func (c *conn) Read(p []byte) (int, error) {
 	for c.unread == 0 {
@@ -116,6 +150,10 @@ func (c *conn) Read(p []byte) (int, error) {
 			return 0, c.explain(err)
 		}
 	}
+	return c.readDue(p)
+}
+
+func (c *conn) readDue(p []byte) (int, error) {
 	n, err := c.in.Read(p[:min(len(p), c.unread)])
 	c.unread -= n
 	return n, c.explain(err)
@@ -211,6 +249,9 @@ func (c *conn) Close() (err error) {
 func (c *conn) reset() {
 	c.wasReset.Store(true)
 	// Either call fails only on a connection that is already gone.
-	_ = c.tcp().SetLinger(0)
+	c.control(func(fd uintptr) {
+		_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
 	_ = c.Close()
+	c.rouse()
 }

@@ -29,6 +29,8 @@ const blockBytes = 4096
 type Disk struct {
 	// Written, if not nil, counts the bytes that go to the device: each block once for each sync that finds it changed.
 	Written *atomic.Int64
+	// CPU, if not nil, has each sync wait for the work that led to it, and for its own.
+	CPU *CPU
 
 	inner     disk.OS
 	syncDelay atomic.Int64
@@ -48,7 +50,7 @@ func (d *Disk) room(op, path string) error {
 	return nil
 }
 
-func (d *Disk) stall() { sleep(time.Duration(d.syncDelay.Load())) }
+func (d *Disk) stall() { sleep(time.Duration(d.syncDelay.Load()) + d.CPU.behindLoop()) }
 
 // Open implements disk.FS.
 func (d *Disk) Open(path string) (disk.File, error) {
@@ -77,6 +79,7 @@ func (d *Disk) Commit(write func() error) error {
 		return err
 	}
 	d.stall()
+	defer d.CPU.Settle()
 	if d.Written == nil {
 		return write()
 	}
@@ -188,6 +191,7 @@ func (f *file) Sync() error {
 	if err := f.flush(); err != nil {
 		return err
 	}
+	defer f.disk.CPU.Settle()
 	return f.inner.Sync()
 }
 

@@ -82,7 +82,7 @@ func (l *Links) Set(peers []Peer) {
 		k.shape = p.Shape
 		if wasSilent := k.silent.Swap(p.Silent); wasSilent && !p.Silent {
 			for c := range k.conns {
-				c.alarm.Ring(0)
+				c.rouse()
 			}
 		}
 		k.mu.Unlock()

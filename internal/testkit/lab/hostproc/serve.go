@@ -14,11 +14,9 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
-	"github.com/quarantine-mesh/qmesh/internal/daemon/loop"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/presence"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/dilation"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/emulate"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/trace"
@@ -64,13 +62,16 @@ func Serve(ctx context.Context) error {
 	if c.Corruptible {
 		s.attacker.Arm(&options, c.State)
 	}
-	if c.Trace != "" { // Before the slowing, whose waits it must count as work.
-		if err := trace.Install(&options, c.Trace); err != nil {
+	var cpu *emulate.CPU
+	if c.CPUSlowdown > 1 || dilation.Factor() > 1 {
+		cpu = emulate.NewCPU(max(c.CPUSlowdown, 1))
+		slowDown(&options, cpu)
+	}
+	options.Machine, s.disk.CPU = emulate.Machine(cpu), cpu
+	if c.Trace != "" {
+		if err := trace.Install(&options, c.Trace, func() time.Time { return time.Now().Add(cpu.Lag()) }); err != nil {
 			return err
 		}
-	}
-	if c.CPUSlowdown > 1 || dilation.Factor() > 1 {
-		slowDown(&options, emulate.NewCPU(max(c.CPUSlowdown, 1)))
 	}
 	if err := s.enter(c.State); err != nil {
 		return err
@@ -102,33 +103,6 @@ func (s *server) options(c Config) host.Options {
 		FS:     &s.disk,
 		Build:  func(env *core.Env, _ func(func())) *node.Node { return node.New(env) },
 	}
-}
-
-func slowDown(options *host.Options, cpu *emulate.CPU) {
-	build, machine := options.Build, dilation.Machine
-	machine.Processors = func() func() pace.ProcessorTimes {
-		read := loop.Linux.Processors()
-		return func() pace.ProcessorTimes {
-			times := read()
-			times.Wanted = cpu.Takes(times.Wanted)
-			return times
-		}
-	}
-	options.Machine = &machine
-	options.Build = func(env *core.Env, post func(func())) *node.Node {
-		env.Loop = slowLoop{env.Loop, cpu}
-		env.Flush.Watch(cpu.Pay) // The first watcher, so that the wait comes before the batch's frames leave.
-		return build(env, post)
-	}
-}
-
-type slowLoop struct {
-	core.Loop
-	cpu *emulate.CPU
-}
-
-func (l slowLoop) Work(urgency core.Urgency, compute, done func()) {
-	l.Loop.Work(urgency, func() { l.cpu.Job(compute) }, done)
 }
 
 func (s *server) obey(input *json.Decoder) error {

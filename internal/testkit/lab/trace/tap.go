@@ -21,11 +21,11 @@ import (
 const WriteEvery = 500 * time.Millisecond
 
 // Install has a host that is about to run add its events to a file.
-func Install(options *host.Options, path string) error {
+func Install(options *host.Options, path string, now func() time.Time) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	build := options.Build
 	options.Build = func(env *core.Env, post func(func())) *node.Node {
-		return attach(env, time.Now, file, func() *node.Node { return build(env, post) })
+		return attach(env, now, file, func() *node.Node { return build(env, post) })
 	}
 	return err
 }

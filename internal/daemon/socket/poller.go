@@ -1,0 +1,163 @@
+package socket
+
+import (
+	"errors"
+	"net"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Line is a stream socket that never blocks. Only the goroutine that waits on its Poller may read and write it.
+type Line interface {
+	// Read returns what has come. Once it has returned nothing, the Poller tells of more. The buffer must not be empty.
+	Read(buffer []byte) (int, error)
+	// Offer writes as much as the socket takes. The rest must be offered again, once the Poller has told of a change.
+	Offer(buffer []byte) (int, error)
+	// Control calls f with the socket's descriptor, unless it has none.
+	Control(f func(fd uintptr))
+	// Close may be called from any goroutine, and again.
+	Close()
+}
+
+// longestRun is how long the waiting goroutine may find work without a break. Go looks at its other sockets only when a thread has nothing to do.
+const longestRun = time.Millisecond
+
+// Poller lets one goroutine wait for many sockets, a time and other goroutines. Bytes that come are handed through
+// no other goroutine, so they wake no second thread, and it can look for them between two pieces of work.
+type Poller struct {
+	epoll
+	lines  map[int32]*line // By descriptor. A closed one stays until its number is used again.
+	events [64]unix.EpollEvent
+	try    func(epoll uintptr) bool
+
+	timer           int
+	until, armedFor time.Time
+	// resting says that the goroutine has given up its thread, and restedAt is when it last came back.
+	resting  bool
+	restedAt time.Time
+
+	woken, asleep atomic.Bool
+	// Stretch is how many of the kernel's seconds one of Go's takes.
+	Stretch int
+}
+
+// NewPoller returns a poller, which the caller must close.
+func NewPoller() (*Poller, error) {
+	instance, err := newEpoll()
+	if err != nil {
+		return nil, err
+	}
+	p := &Poller{epoll: instance, lines: map[int32]*line{}, Stretch: 1}
+	p.try = p.finishes // So that no wait allocates.
+	if p.timer, err = newTimer(); err != nil {
+		return nil, errors.Join(err, p.file.Close())
+	}
+	if err := unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, p.timer, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(p.timer)}); err != nil {
+		return nil, errors.Join(os.NewSyscallError("poll a timer", err), p.Close())
+	}
+	return p, nil
+}
+
+// Close leaves the lines open.
+func (p *Poller) Close() error { return errors.Join(unix.Close(p.timer), p.file.Close()) }
+
+// Watch makes a line of a TCP socket, which it closes unless it fails. Wait calls changed when the line may have bytes, room or an error.
+func (p *Poller) Watch(conn net.Conn, changed func()) (Line, error) {
+	socket, err := take(conn, p.fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET)
+	if err != nil {
+		return nil, err
+	}
+	l := &line{taken: socket, changed: changed}
+	p.lines[int32(socket.fd)] = l
+	return l, nil
+}
+
+// Wait tells of the lines that have changed, and goes on with that until the given time or a Wake.
+func (p *Poller) Wait(until time.Time) {
+	p.until = until
+	for errors.Is(p.raw.Read(p.try), os.ErrDeadlineExceeded) {
+		_ = p.file.SetReadDeadline(time.Time{}) // It fails only on a closed poller.
+	}
+}
+
+// Wake ends the present Wait, or else the next. Any goroutine may call it.
+func (p *Poller) Wake() {
+	if p.woken.Store(true); p.asleep.Swap(false) {
+		_ = p.file.SetReadDeadline(time.Unix(1, 0)) // That takes no system call. A closed poller has nobody to wake.
+	}
+}
+
+// finishes returns false to rest until the instance has an event.
+func (p *Poller) finishes(epoll uintptr) bool {
+	p.asleep.Store(false)
+	p.tell(epoll)
+	now := time.Now()
+	if p.resting {
+		p.restedAt = now
+	}
+	if p.woken.Load() || !now.Before(p.until) {
+		if p.resting = now.Sub(p.restedAt) > longestRun && p.yield(now); !p.resting {
+			p.woken.Store(false)
+		}
+		return !p.resting
+	}
+	if !p.armedFor.Equal(p.until) {
+		p.armedFor = p.until
+		arm(uintptr(p.timer), min(p.until.Sub(now), time.Hour)*time.Duration(p.Stretch))
+	}
+	p.asleep.Store(true)
+	p.resting = !p.woken.Swap(false)
+	return !p.resting
+}
+
+// yield has another thread look at Go's sockets. If there is none, it reports that this one must.
+func (p *Poller) yield(now time.Time) (mustRest bool) {
+	if runtime.GOMAXPROCS(0) > 2 {
+		p.restedAt = now
+		runtime.Gosched()
+		return false
+	}
+	p.armedFor = time.Time{}
+	arm(uintptr(p.timer), 1)
+	return true
+}
+
+func (p *Poller) tell(epoll uintptr) {
+	for more := true; more; {
+		events := ready(epoll, p.events[:])
+		for _, event := range events {
+			if int(event.Fd) == p.timer {
+				p.armedFor = time.Time{}
+			} else {
+				p.lines[event.Fd].note(event.Events)
+			}
+		}
+		more = len(events) == len(p.events)
+	}
+}
+
+type line struct {
+	*taken
+	changed func()
+	// drained saves the read that would find nothing. The end of the stream, which ending announces, takes a read of its own.
+	drained, ending bool
+}
+
+func (l *line) note(events uint32) {
+	l.drained = l.drained && events == unix.EPOLLOUT
+	l.ending = l.ending || events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0
+	l.changed()
+}
+
+func (l *line) Read(buffer []byte) (int, error) {
+	if l.drained && !l.ending {
+		return 0, nil
+	}
+	n, err := l.taken.Read(buffer)
+	l.drained = n < len(buffer)
+	return n, err
+}
