@@ -20,7 +20,9 @@ import (
 
 const (
 	// turnFields is how many frames, batches and positions of one pipe are handled before the loop does other work.
-	turnFields = 4096
+	turnFields = 48
+	// readCost is what reading a pipe takes, and fieldCost one of those.
+	readCost, fieldCost = 20 * time.Microsecond, 3 * time.Microsecond
 	// maxPositions is three times the longest cursor that a host gives. One of two bytes takes a hundred in memory.
 	maxPositions = 1 << 16
 )
@@ -29,25 +31,38 @@ var errLongCursor = refuse(connect.CodeInvalidArgument, "a request may have %d p
 
 // loopPipes has the tick read the pipes of busy agents.
 type loopPipes struct {
-	// busy lists those whose bytes wake nobody.
-	busy []*loopPipe
+	// busy lists those whose bytes wake nobody. So many of them have had their turn in this tick.
+	busy   []*loopPipe
+	turned int
 	// hurried says that the mailbox has had a lone message or confirm, whose agent awaits each answer.
 	hurried bool
 }
 
-func (all *loopPipes) watch(env *core.Env) {
-	env.Hurry.Watch(func() { all.hurried = true })
-	env.Tick.Watch(func() {
-		all.busy = slices.DeleteFunc(all.busy, func(p *loopPipe) bool {
-			p.listed = p.turn()
-			return !p.listed
-		})
-	})
+func (all *loopPipes) watch(n *node.Node) {
+	env := n.Env
+	n.Mailbox.OnHurry(func() { all.hurried = true })
+	env.Tick.Watch(func() { all.tick(env) })
 	env.Ticked.Watch(func() {
 		if len(all.busy) > 0 {
 			env.WantTick()
 		}
 	})
+}
+
+func (all *loopPipes) tick(env *core.Env) {
+	for all.turned < len(all.busy) {
+		if !env.Affords(readCost) {
+			return
+		}
+		switch p := all.busy[all.turned]; {
+		case !p.turn():
+			p.listed, all.busy = false, slices.Delete(all.busy, all.turned, all.turned+1)
+			p.goOnLater()
+		case !p.interrupted:
+			all.turned++
+		}
+	}
+	all.turned = 0
 }
 
 // loopPipe is Exchange on a socket that the loop reads and writes itself.
@@ -60,6 +75,8 @@ type loopPipe struct {
 	share  *share
 	again  *core.Alarm
 	listed bool // in loopPipes.busy
+	// interrupted says that its last turn has left some of what it had read, and goesOn that the loop is to give it another.
+	interrupted, goesOn bool
 	// Until busyUntil its requests wait for the tick.
 	busyUntil time.Duration
 	// pause is what it has last been asked to leave between them.
@@ -103,10 +120,10 @@ func (s mailService) serveOnLoop(ctx context.Context, conn *connection, early []
 	s.loop.Do(func(n *node.Node) {
 		begin()
 		p.mailReader = mailReader{node: n, agent: who.agent, fail: func(err error) { p.sayLast(mailError(err)) }}
-		p.port, p.again = n.Mailbox.Attach(p.agent, p.offer, p.fail), core.NewAlarm(n.Env, p.wake)
+		p.port, p.again = n.Mailbox.Attach(p.agent, p.offer, p.fail), core.NewAlarm(n.Env, p.wakeLater)
 		p.wake()
 	})
-	for wake := func(*node.Node) { p.wake() }; polled.Wait() == nil; {
+	for wake := func(*node.Node) { p.wakeLater() }; polled.Wait() == nil; {
 		s.loop.Do(wake)
 	}
 	s.loop.Do(func(*node.Node) { p.close() })
@@ -117,6 +134,23 @@ func (p *loopPipe) wake() {
 		p.listed, p.all.busy = true, append(p.all.busy, p)
 		p.node.Env.WantTick()
 	}
+	p.goOnLater()
+}
+
+func (p *loopPipe) goOnLater() {
+	if p.interrupted {
+		p.wakeLater()
+	}
+}
+
+func (p *loopPipe) wakeLater() {
+	if !p.goesOn {
+		p.goesOn = true
+		p.node.Env.Later(func() {
+			p.goesOn = false
+			p.wake()
+		})
+	}
 }
 
 // turn does what can be done at once, and reports whether the tick is to give it the next turn.
@@ -124,6 +158,7 @@ func (p *loopPipe) turn() (busy bool) {
 	if len(p.out) > 0 && p.flush() {
 		p.port.Tell()
 	}
+	p.interrupted = false
 	now, excess := p.node.Env.Now(), p.share.excess()
 	if p.listens() && excess > 0 {
 		p.again.By(now + excess)
@@ -136,7 +171,7 @@ func (p *loopPipe) turn() (busy bool) {
 	if busy && p.pause > 0 { // Its messages may be too urgent for a tick that overload has stretched.
 		p.again.By(now + p.pause + core.TickGap)
 	}
-	if !busy && (listens || blocked) {
+	if !busy && !p.interrupted && (listens || blocked) {
 		p.socket.Arm(listens, blocked)
 	}
 	return busy
@@ -162,8 +197,7 @@ func (p *loopPipe) take(now time.Duration) {
 		came, err = p.read()
 	}
 	for left := turnFields; err == nil && p.listens() && !p.over && (p.inHand || p.hasFrame()); left-- {
-		if left == 0 {
-			p.again.By(now)
+		if p.interrupted = left == 0 || !p.node.Env.Affords(fieldCost); p.interrupted {
 			break
 		}
 		err = p.step()

@@ -107,7 +107,7 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 		n.Watch.Start()
 		n.Env.Leaving.Watch(s.turnProposalsAway)
 		s.feed, s.watch, s.escrow, s.now = newFeed(n), n.Watch, n.Escrow, n.Env.Now
-		s.pipes.watch(n.Env)
+		s.pipes.watch(n)
 		s.awaitManifests(n.Env)
 		n.Escrow.Found(book.Stamp)
 		s.heedNeighbours(n)

@@ -64,10 +64,10 @@ type Env struct {
 
 	// Started fires once, when all cores exist.
 	Started Signal
-	// Tick fires before Idle if WantTick has asked for it: the moment for all work on messages. The relay has
-	// then delivered the bulk that was waiting, and what is sent during Tick or that Idle leaves at once.
-	// WantTick does nothing until Ticked, which follows that Idle, so whoever has work left asks again there.
-	Tick, Ticked Signal
+	// Tick fires if WantTick has asked for it: the moment to read the messages that are waiting. Post follows, to answer and
+	// send, and with Ticked all that leaves. Other events come between their watchers: see Affords.
+	// WantTick does nothing within those of a tick, so whoever has work left asks again at Ticked.
+	Tick, Post, Ticked Signal
 	// Idle fires after each batch of events, before the relay flushes: the moment to send what was gathered.
 	Idle Signal
 	// Flush fires after Idle, for the relay to write its frames.

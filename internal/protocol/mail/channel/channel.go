@@ -50,7 +50,7 @@ func (c *Channel) Wake() {
 }
 
 // Hurry has the relay pass on at once what the channel sends after this batch of events.
-func (c *Channel) Hurry() { c.set.env.Hurry.Fire() }
+func (c *Channel) Hurry() { c.set.Hurry() }
 
 // Life returns the number of the incarnation at the other end.
 func (c *Channel) Life() uint64 {

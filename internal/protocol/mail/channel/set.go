@@ -24,6 +24,9 @@ const MaxAckDelay = 250 * time.Millisecond
 // lazyAckDelay is the longest for a packet that holds only answers, so that the next messages can take it along.
 const lazyAckDelay = time.Second
 
+// sendCost is what a channel takes to fill and seal a packet.
+const sendCost = 8 * time.Microsecond
+
 // leastStall is how late a timer must be to show that its host has stood still, and was not just busy.
 const leastStall = 2 * minTimeout
 
@@ -52,6 +55,10 @@ type End interface {
 
 // Set is all of a host's channels: at most one for each host of the manifest.
 type Set struct {
+	// Hurried fires within each call of Hurry.
+	Hurried core.Signal
+	hurried bool
+
 	env      *core.Env
 	newEnd   func(*Channel) End
 	channels map[core.HostID]*Channel
@@ -78,7 +85,12 @@ func NewSet(env *core.Env, newEnd func(*Channel) End) *Set {
 	s := &Set{env: env, newEnd: newEnd, channels: map[core.HostID]*Channel{}}
 	s.alarm = core.NewAlarm(env, s.checkTimeouts)
 	env.Ports[core.PortMail] = s.receive
-	env.Idle.Watch(s.flush)
+	env.Post.Watch(s.flush)
+	env.Idle.Watch(func() {
+		if len(s.awake) > 0 || s.hurried {
+			env.WantPost()
+		}
+	})
 	env.HostAnnounced.Watch(func(host core.HostID) {
 		if c := s.channels[host]; c != nil {
 			c.Wake()
@@ -125,12 +137,22 @@ func (s *Set) receive(p core.Packet) {
 }
 
 func (s *Set) flush() {
-	for i := 0; i < len(s.awake); i++ { // The channel to this host may wake others, and itself.
-		c := s.awake[i]
+	done := 0
+	for ; done < len(s.awake) && s.env.Affords(sendCost); done++ { // A channel may wake others, and itself.
+		c := s.awake[done]
 		c.awake = false
 		c.flush()
 	}
-	s.awake = s.awake[:0]
+	if s.awake = slices.Delete(s.awake, 0, done); s.hurried && len(s.awake) == 0 {
+		s.hurried = false
+		s.env.Hurry.Fire()
+	}
+}
+
+// Hurry has the relay pass on at once what the channels send next.
+func (s *Set) Hurry() {
+	s.hurried = true
+	s.Hurried.Fire()
 }
 
 func (s *Set) watch(c *Channel, due time.Duration) {

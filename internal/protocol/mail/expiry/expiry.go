@@ -144,8 +144,11 @@ func (c *Calendar) Redate(e *Expiry, now time.Duration) {
 
 // DisputedUntil returns how long a restored run lives by the half of the clocks that leaves it more, or 0 if they are not evenly split.
 func (c *Calendar) DisputedUntil(e *Expiry) time.Duration {
+	if e.Sure() {
+		return 0
+	}
 	now := c.env.DateIn(0)
-	if e.date == nil || now.Near == now.Far || !c.KnowsTime() || c.env.Wall().Before(c.env.Manifest().Issued) {
+	if now.Near == now.Far || !c.KnowsTime() || c.env.Wall().Before(c.env.Manifest().Issued) {
 		return 0
 	}
 	moved := min(now.Near-e.date.Near, now.Far-e.date.Far)

@@ -24,8 +24,8 @@ const (
 	// expiryStep spaces the searches for expired runs, each of which visits all that are held.
 	expiryStep = 100 * time.Millisecond
 	// confirmGrace is how long after its expiry a run that has left waits for a confirm that was given in time. That may have to
-	// get past a relay that has just failed. The Go library waits a second.
-	confirmGrace = 500 * time.Millisecond
+	// get past a relay that has just failed. The sender is told within half a second, and the Go library waits a whole one.
+	confirmGrace = 495 * time.Millisecond
 	// retryPause is the wait before trying again a disk that failed or an agent that was not reading.
 	retryPause = 100 * time.Millisecond
 )

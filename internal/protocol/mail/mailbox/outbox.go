@@ -219,7 +219,7 @@ func (m *Mailbox) take(s *outStream, r *outRun) {
 		m.unsaved.restUntil = 0
 	}
 	if r.lone && r.ahead && m.hold() == 0 {
-		m.env.Hurry.Fire()
+		m.channels.Hurry()
 	}
 }
 

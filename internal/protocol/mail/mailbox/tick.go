@@ -12,15 +12,20 @@ const (
 	tickWait = core.TickGap * 5 / 4
 	// answerAfter is how long an acknowledgement waits to ride on data, or to take the agent's confirm along.
 	answerAfter = 100 * time.Millisecond
+	workCost    = 60 * time.Microsecond // of telling an agent, or of a save
 )
 
-// followTick must come before the channels are made, so that what work wakes is sent in the same batch of events.
+// followTick must come before the channels are made, so that what work wakes is sent in the same Post.
 func (m *Mailbox) followTick() {
 	m.alarm = core.NewAlarm(m.env, func() { m.due = true })
 	m.env.Tick.Watch(func() { m.due = true })
-	m.env.Idle.Watch(m.work)
-	m.rested = core.NewAlarm(m.env, m.saveOutbox)
-	m.env.Idle.Watch(m.saveOutbox)
+	m.env.Post.Watch(m.work)
+	m.rested = core.NewAlarm(m.env, func() {})
+	m.env.Idle.Watch(func() {
+		if m.starting = false; m.due || m.outboxDue() {
+			m.env.WantPost()
+		}
+	})
 	m.env.Ticked.Watch(func() {
 		if m.wanted {
 			m.env.WantTick()
@@ -45,21 +50,25 @@ func (m *Mailbox) hurry() {
 	m.alarm.By(m.env.Now()) // In case this batch has had its turn.
 }
 
+// OnHurry calls f as the mailbox takes a lone message or confirm, whose agent awaits each answer.
+func (m *Mailbox) OnHurry(f func()) { m.channels.Hurried.Watch(f) }
+
 // later asks for work on the first tick after some time, and for no tick.
 func (m *Mailbox) later(at time.Duration) { m.alarm.By(at + tickWait) }
 
 // work saves, answers senders' hosts and tells agents. Each step asks again for what it leaves.
 func (m *Mailbox) work() {
-	m.starting = false
-	if !m.due {
-		return
+	if m.due && m.env.Affords(workCost) {
+		m.due, m.wanted = false, false
+		m.alarm.Stop()
+		m.saveIfDue()
+		m.answer()
+		m.unblock()
+		m.tell()
 	}
-	m.due, m.wanted = false, false
-	m.alarm.Stop()
-	m.saveIfDue()
-	m.answer()
-	m.unblock()
-	m.tell()
+	if m.outboxDue() && m.env.Affords(workCost) {
+		m.save(-1, nil)
+	}
 }
 
 // answer sends the statuses and acknowledgements that are owed, and have found nothing to ride on.

@@ -61,6 +61,9 @@ func TestABusyHostReadsAllItsLinksOnOneTickAndAVoteWaitsForNone(t *testing.T) {
 
 func TestAMessageInAQuietMeshWaitsForNoTick(t *testing.T) {
 	m := newMesh(t, "a-b b-c")
+	for _, h := range m.Hosts {
+		h.WorkTime = 0
+	}
 	at := m.Now()
 	m.send("a b c", core.ClassMessage, "reading")
 	m.Run(time.Second)
