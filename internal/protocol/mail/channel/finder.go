@@ -27,6 +27,8 @@ type finder struct {
 	preferred, trial core.Path
 	// Trials thin out from poorSince, while the ways stay poor.
 	trialAt, poorSince time.Duration
+	// tooSlow says that they have become too slow for the messages since then, which waits for no next trial.
+	tooSlow bool
 	// outage is nil while a way is believed to work, as one has since mendedAt.
 	outage   *outage
 	mendedAt time.Duration
@@ -108,7 +110,10 @@ func (c *Channel) lookForWays(now time.Duration) {
 	if poor { // Links are full, so the trial takes no segment.
 		gap, first = min(max(minTimeout, best.base, (now-out.poorSince)/2), gap), end
 	} else if now > out.trialAt+leaderPause {
-		out.poorSince = now
+		out.poorSince, out.tooSlow = now, false
+	}
+	if !out.tooSlow && best.roundTrip(now) > c.patience() {
+		gap, out.tooSlow = 0, true
 	}
 	if now < out.trialAt+gap && slices.Equal(routes.Path(c.Host), out.preferred) {
 		return

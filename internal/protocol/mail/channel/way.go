@@ -45,6 +45,8 @@ type way struct {
 
 	// heardAt is the last echo, or when a segment left with none on its way.
 	heardAt, shunnedUntil time.Duration
+	// Until waryUntil, the window has just been too large. A quick echo may then only have missed the ticks.
+	waryUntil time.Duration
 	// silent says that it has timed out. It carries nothing, unless a late echo shows that it was only slow.
 	silent bool
 	// full says that the window has no more room to grow.
@@ -123,8 +125,11 @@ func (w *way) echoed(serial uint64, roundTrip, patience, now time.Duration) bool
 		w.emptyAt = now
 	}
 	if window < w.window {
-		w.window = max((w.window+window)/2, leastWindow)
+		w.window, w.waryUntil = max((w.window+window)/2, leastWindow), now+2*roundTrip
 	} else if 2*sent.flying > w.window { // An idle window must not grow.
+		if now < w.waryUntil {
+			w.acked /= 2
+		}
 		w.window = min(w.window+w.acked, window, maxWindow)
 	}
 	w.acked, w.full = 0, (window < maxWindow || w.window == maxWindow) && 2*sent.flying > w.window || w.full && sent.alone
