@@ -1,0 +1,49 @@
+package core_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// stepped is a loop that runs only when it is told to.
+type stepped struct {
+	core.Loop
+	now    time.Duration
+	chores []func()
+}
+
+func (l *stepped) Now() time.Duration                     { return l.now }
+func (l *stepped) Overload() time.Duration                { return 0 }
+func (l *stepped) Later(f func())                         { l.chores = append(l.chores, f) }
+func (l *stepped) After(time.Duration, func()) core.Timer { return l }
+func (l *stepped) Stop()                                  {}
+
+func (l *stepped) drain(env *core.Env) {
+	for env.EndBatch(); len(l.chores) > 0; env.EndBatch() {
+		next := l.chores[0]
+		l.chores = l.chores[1:]
+		next()
+	}
+}
+
+func TestVotesLeaveBeforeATickAndBetweenItsSlices(t *testing.T) {
+	loop, story, pieces := &stepped{}, []string(nil), 5
+	env := &core.Env{Loop: loop}
+	tell := func(word string) func() { return func() { story = append(story, word) } }
+	env.Flush.Watch(tell("flush"))
+	env.Post.Watch(tell("post"))
+	env.Ticked.Watch(tell("ticked"))
+	env.Tick.Watch(func() {
+		for ; pieces > 0 && env.Affords(70*time.Microsecond); pieces-- {
+			tell("read")()
+		}
+	})
+	env.WantTick()
+	loop.drain(env)
+	if got := strings.Join(story, " "); got != "flush read read flush read read flush read post ticked flush" {
+		t.Error(got)
+	}
+}
