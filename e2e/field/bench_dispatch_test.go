@@ -18,7 +18,7 @@ import (
 
 // BenchmarkOrder sheds every feeder but the hospitals in one step, and restores them. Hosts and gateways are processes. It gives the worst of its runs.
 func BenchmarkOrder(b *testing.B) {
-	for _, size := range [][2]int{{5, 2}, {5, 50}, {100, 11}} {
+	for _, size := range [][2]int{{5, 2}, {5, 50}, {20, 11}, {100, 11}} {
 		b.Run(fmt.Sprintf("substations=%d/breakers=%d", size[0], size[0]*size[1]), func(b *testing.B) {
 			u := &grid.Utility{Utility: utility.Utility{Substations: size[0], Breakers: size[1], LimitMW: 10_000, Period: 2 * time.Second, ShortestRotation: time.Second}}
 			dir := tooltest.Must(os.MkdirTemp("", "qm"))
@@ -34,6 +34,7 @@ func BenchmarkOrder(b *testing.B) {
 				time.Sleep(5 * time.Second)
 				tripped, known := shedAll(b, u)
 				trip, result = max(trip, tripped), max(result, known)
+				b.Logf("%v to the last trip, and %v more to the result", tripped, known)
 			}
 			var peak uint64
 			for _, gateway := range gateways {
