@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -75,11 +76,16 @@ var ErrWrongKind = errors.New("the vote is not of the motion's kind")
 type Agent struct {
 	conn       *Conn
 	credential string
+	rpc        func() qmeshv1connect.AgentServiceClient
 }
 
 // Agent returns the agent that a credential belongs to.
 func (c *Conn) Agent(credential string) *Agent {
-	return &Agent{conn: c, credential: strings.TrimSpace(credential)}
+	a := &Agent{conn: c, credential: strings.TrimSpace(credential)}
+	a.rpc = sync.OnceValue(func() qmeshv1connect.AgentServiceClient {
+		return Service(c, a.credential, qmeshv1connect.NewAgentServiceClient)
+	})
+	return a
 }
 
 // Vote chooses one of a motion's options. A motion that asks for an amount gives ErrWrongKind: see VoteAmount.
@@ -191,10 +197,9 @@ type method[In, Out any] func(qmeshv1connect.AgentServiceClient, context.Context
 
 // read makes a call that changes nothing, as often as it takes.
 func read[In, Out any](ctx context.Context, a *Agent, call method[In, Out], request *In) (*Out, error) {
-	rpc := Service(a.conn, a.credential, qmeshv1connect.NewAgentServiceClient)
 	var answer *Out
 	err := a.conn.retry(ctx, func() error {
-		response, err := call(rpc, ctx, connect.NewRequest(request))
+		response, err := call(a.rpc(), ctx, connect.NewRequest(request))
 		if err == nil {
 			answer = response.Msg
 		}

@@ -164,6 +164,14 @@ func (n *Network) outcome(s signed, lenient bool) (*Outcome, error) {
 	return o, nil
 }
 
+// Prepare does the slow part of an authority's first check ahead of time.
+func (n *Network) Prepare(authority string) {
+	id, known := n.chain.Latest().AuthorityByName(authority)
+	if m, err := n.chain.Term(id, n.TermIn(authority, n.Manifest())); known && err == nil {
+		n.decodeKeys(tally.Agreement{Electorate: m.Electorate(id), Manifest: m})
+	}
+}
+
 // decodeKeys has the suite decode an electorate's keys on all cores, and remember them. The electorate's first
 // check would do it on one core, as suits a host, and that takes far longer than the check itself.
 func (n *Network) decodeKeys(a tally.Agreement) {

@@ -109,6 +109,7 @@ func (a *Actuator) takeManifests(ctx context.Context) error {
 	if err := errors.Join(err, hashErr, network.Learn(bundle.GetBoundaries()...)); err != nil {
 		return err
 	}
+	network.Prepare(a.config.Authority)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := a.noteTerm(network); err != nil {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"strings"
 	"syscall"
 
@@ -71,6 +72,9 @@ func newRoot() *cobra.Command {
 }
 
 func main() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1) // Its work comes in small pieces, so more threads mostly wake each other, on cores that its host needs.
+	}
 	signal.Ignore(syscall.SIGPIPE) // The log's reader may go away.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRoot().ExecuteContext(ctx)

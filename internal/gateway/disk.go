@@ -17,6 +17,8 @@ import (
 const (
 	// The state is compared with its file every saveEvery, and the disk is tried every probeEvery.
 	saveEvery, probeEvery = time.Second, 3 * time.Second
+	// gatherFor lets the breakers of one order share a save that nobody waits for.
+	gatherFor = 100 * time.Millisecond
 	// probeBytes is room for a state file. slowSave is how long one may take before that is trouble.
 	probeBytes, slowSave = 64 << 10, 2 * time.Second
 )
@@ -30,9 +32,9 @@ type disk struct {
 	// owned reports whether no other gateway can be using the folder.
 	owned func() bool
 	// replace and probe are the file system.
-	replace func(data []byte) error
-	probe   func() error
-	wake    chan struct{}
+	replace     func(data []byte) error
+	probe       func() error
+	wake, hurry chan struct{}
 
 	mu sync.Mutex
 	// waiting holds those who want word of the next save.
@@ -44,7 +46,7 @@ type disk struct {
 }
 
 func newDisk(path string) *disk {
-	d := &disk{file: durable.File{Path: path}, folder: filepath.Dir(path), wake: make(chan struct{}, 1), failures: map[string]error{}}
+	d := &disk{file: durable.File{Path: path}, folder: filepath.Dir(path), wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), failures: map[string]error{}}
 	d.replace, d.probe = d.write, d.try
 	return d
 }
@@ -77,7 +79,7 @@ func (d *disk) sync(ctx context.Context) error {
 	d.mu.Lock()
 	d.waiting = append(d.waiting, done)
 	d.mu.Unlock()
-	d.ask()
+	signal(d.hurry)
 	select {
 	case err := <-done:
 		return err
@@ -112,17 +114,28 @@ func (d *disk) trouble() (err error) {
 	return err
 }
 
+// awaitNeed reports false if ctx has ended first.
+func (d *disk) awaitNeed(ctx context.Context) bool {
+	for due, wake := time.After(saveEvery), d.wake; ; {
+		select {
+		case <-wake:
+			due, wake = time.After(gatherFor), nil
+		case <-due:
+			return true
+		case <-d.hurry:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
 // keep saves each new snapshot, and a last one when ctx ends.
 func (d *disk) keep(ctx context.Context, snapshot func(last bool) ([]byte, error)) {
 	var saved []byte
 	var probed time.Time
 	for last := false; !last; {
-		select {
-		case <-time.After(saveEvery):
-		case <-d.wake:
-		case <-ctx.Done():
-			last = true
-		}
+		last = !d.awaitNeed(ctx)
 		d.mu.Lock()
 		waiting := d.waiting
 		d.waiting, d.began = nil, time.Now()

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/client/actuator"
@@ -78,6 +79,7 @@ type Gateway struct {
 	sources []source
 	wall    func() time.Time
 	clock   *force.Clock
+	asking  singleflight.Group
 	// unread counts the authorities whose orders have not been read since the start. Any of them may have met the need, so nothing is proposed.
 	unread atomic.Int32
 	// metrics is the address for Prometheus, if any, and shown holds the last values of the health points.

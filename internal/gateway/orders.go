@@ -3,12 +3,9 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
@@ -20,8 +17,6 @@ import (
 
 // keptOrders is how many of each question's newest orders are kept, beside those that an output needs.
 const keptOrders = 16
-
-var errPruned = errors.New("rounds since the shed were pruned before this gateway could read them")
 
 // source is one authority's actuator.
 type source interface {
@@ -236,23 +231,6 @@ func (g *Gateway) age() {
 			o.Expires, o.End = ends, o.End.Add(ends.Sub(o.Expires))
 		}
 	}
-}
-
-// askForNewer returns nil once all orders that any authority has saved since a date have been entered.
-func (g *Gateway) askForNewer(ctx context.Context, since time.Time, limit time.Duration) error {
-	brief, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	var all errgroup.Group
-	for _, s := range g.sources {
-		all.Go(func() error {
-			err := s.Current(brief, since)
-			if err == nil && s.PrunedBefore().After(since) {
-				return errPruned
-			}
-			return err
-		})
-	}
-	return all.Wait()
 }
 
 // noteStray takes a verified tally that is no order here. If it is on a question of the file, the file differs from the fleet's.

@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var errPruned = errors.New("rounds since the shed were pruned before this gateway could read them")
+
+// askForNewer returns nil once all orders that any authority has saved since a date have been entered.
+// The breakers of one order ask together, and share one question.
+func (g *Gateway) askForNewer(ctx context.Context, since time.Time, limit time.Duration) error {
+	brief, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for {
+		answer := g.asking.DoChan(fmt.Sprint(since.UnixNano()), func() (any, error) { return brief, g.askSources(brief, since) })
+		select {
+		case a := <-answer: // If another asked, and has given up, ask again.
+			if asker := a.Val.(context.Context); a.Err == nil || asker == brief || asker.Err() == nil {
+				return a.Err
+			}
+		case <-brief.Done():
+			return fmt.Errorf("the voters have not answered: %w", brief.Err())
+		}
+	}
+}
+
+func (g *Gateway) askSources(ctx context.Context, since time.Time) error {
+	var all errgroup.Group
+	for _, s := range g.sources {
+		all.Go(func() error {
+			err := s.Current(ctx, since)
+			if err == nil && s.PrunedBefore().After(since) {
+				return errPruned
+			}
+			return err
+		})
+	}
+	return cmp.Or(all.Wait(), ctx.Err())
+}
