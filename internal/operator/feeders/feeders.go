@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,6 +17,7 @@ var feederSheet = layout{
 	// A sheet that calls its exemptions something else must not pass for one that has none.
 	required: []string{"feeder", "substation", "usual MW", "exempt"},
 	decimals: []string{"usual MW", "stage MW", "load_scale"},
+	guards:   []string{"exempt", "critical", "frequency", "ufls"},
 	headings: map[string][]string{
 		"feeder":          {"feeder", "feedername", "breaker", "circuit"},
 		"substation":      {"substation", "station"},
@@ -25,7 +27,7 @@ var feederSheet = layout{
 		"group":           {"group", "block"},
 		"priority":        {"priority"},
 		"exempt":          {"exempt", "critical"},
-		"under-frequency": {"underfrequency", "underfrequencyshedding", "ufls", "uf"},
+		"under-frequency": {"underfrequency", "underfrequencyshedding", "keptforunderfrequency", "ufls", "uf"},
 		"stage MW":        {"stage", "stagemw", "stagekw"},
 		"longest off":     {"longestoff", "maxoff"},
 		"device":          {"device", "rtu"},
@@ -101,6 +103,9 @@ func (t *tables) layFeeders(path string) ([]string, error) {
 	}
 	names, substations, groups, listed, wired := sheet.Spellings{}, sheet.Spellings{}, sheet.Spellings{}, map[string]bool{}, newWiring()
 	notes, err := feederSheet.read(path, func(r *row) {
+		if isTotal(r) {
+			return
+		}
 		f := t.feeder(r)
 		r.check(cmp.Or(names.Add(f.Name), substations.Add(f.Substation), groups.Add(f.Group)))
 		if listed[f.Name] {
@@ -121,11 +126,19 @@ func (t *tables) layFeeders(path string) ([]string, error) {
 	return notes, err
 }
 
+var totalLabel = regexp.MustCompile(`(?i)\b((sub)?totals?|sum)\b`)
+
+// isTotal reports whether a row only adds up others. No feeder passes for one, since each has both a name and a substation.
+func isTotal(r *row) bool {
+	name, substation := r.text("feeder"), r.text("substation")
+	return (name == "" || substation == "") && r.text("protocol") == "" && totalLabel.MatchString(name+substation)
+}
+
 func (t *tables) feeder(r *row) manifest.Feeder {
 	r.need("every row needs it", "feeder", "substation")
 	f := manifest.Feeder{
-		Name: r.text("feeder"), Substation: r.text("substation"), Device: cmp.Or(r.text("device"), "rtu"), Gateways: t.gateways(r),
-		UsualKW: r.kilowatts("usual MW"), Group: r.text("group"), Priority: r.whole("priority"), LongestOff: r.time("longest off"),
+		Name: typed(r.text("feeder")), Substation: typed(r.text("substation")), Device: cmp.Or(r.text("device"), "rtu"), Gateways: t.gateways(r),
+		UsualKW: r.kilowatts("usual MW"), Group: typed(r.text("group")), Priority: r.whole("priority"), LongestOff: r.time("longest off"),
 	}
 	if r.err != nil {
 		return f

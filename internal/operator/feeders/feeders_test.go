@@ -60,6 +60,24 @@ func TestExampleSheetsGiveTheirTable(t *testing.T) {
 	}
 }
 
+func TestSheetAsASpreadsheetShowsItGivesTheSameTable(t *testing.T) {
+	plain := network()
+	tooltest.Must(lay(t, plain))
+	for name, edits := range map[string][]string{
+		"wrapped headings": {"Feeder,", "\"Feeder\nname\",", "Usual MW", "\"Usual load\n(MW)\""},
+		"times":            {",1h,", ",1:00:00,", "45m", "00:45:00", "10m", "0:10:00"},
+		"hours":            {",1h,", ",1 hr,"},
+		"totals":           {"\nFerry 1,", "\n,mill Total,17.5\nFerry 1,", "0.001\n", "0.001\nGrand total,,24.75\n"},
+		"pasted names":     {"Mill 1", "Mill\u00a01"},
+		"protocols":        {"dnp3", "DNP 3.0", "modbus", "Modbus/TCP"},
+	} {
+		body := network()
+		if _, err := lay(t, body, edits...); err != nil || !reflect.DeepEqual(body, plain) {
+			t.Errorf("%s: %v, %+v", name, err, body.Feeders)
+		}
+	}
+}
+
 func TestSubstationInCapitalsFindsItsAgentOrItsHost(t *testing.T) {
 	body := network()
 	tooltest.Must(lay(t, body, ",mill,", ",Mill,", ",ferry,", ",FERRY,"))
@@ -73,6 +91,9 @@ func TestMistakesInASheetAreNamed(t *testing.T) {
 		`no column is headed "exempt"`:                   {"Exempt", "Essential"},
 		`line 5: Exempt "hospital" is not "yes"`:         {"1.8,,,yes", "1.8,,,hospital"},
 		`line 3: feeder "Mill 1" is listed twice`:        {"Mill 2", "Mill 1"},
+		`line 6: Exempt "hospital"`:                      {"1.8,,,yes", "1.8,,,hospital", "Usual MW", "\"Usual\nMW\""},
+		`"UFLS relay" would not be read`:                 {"Under-frequency", "UFLS relay"},
+		`"Approved by" would not be read`:                {"Shortest rotation", "Approved by"},
 		"another spelling":                               {"Mill 2", "MILL 1"},
 		`"trip 0" of device "rtu" is a point of feeder`:  {"10,1,1,1", "10,trip 0 for 2s,1,1"},
 		`has the outstation "11" here, and "10"`:         {"10,1,1,1", "11,1,1,1"},

@@ -15,6 +15,7 @@ const defaultRotation = 5 * time.Minute
 var dispatcherSheet = layout{
 	required: []string{"dispatcher", "limit MW"},
 	decimals: []string{"limit MW", "alone MW"},
+	guards:   []string{"approv", "alone", "second", "group", "block"},
 	headings: map[string][]string{
 		"dispatcher":        {"dispatcher", "agent"},
 		"authority":         {"authority"},
@@ -72,7 +73,7 @@ func (t *tables) grant(r *row, groups *index) manifest.Grant {
 	}
 	g.Authority = t.authority(r, g.Agent)
 	for _, name := range r.list("groups") {
-		if at := groups.find(r, name); r.err == nil {
+		if at := groups.find(r, typed(name)); r.err == nil {
 			g.Groups = append(g.Groups, groups.names[at])
 		}
 	}

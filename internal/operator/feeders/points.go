@@ -10,10 +10,12 @@ import (
 	"strings"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/sheet"
 )
 
 var (
-	usualPorts = map[string]string{"dnp3": "20000", "modbus": "502"}
+	usualPorts    = map[string]string{"dnp3": "20000", "modbus": "502"}
+	protocolNames = map[string]string{"dnp": "dnp3", "dnp3": "dnp3", "dnp30": "dnp3", "modbus": "modbus"}
 	// usualKinds say what a bare number is in each column. A Modbus number needs its kind, since manuals count in several ways.
 	usualKinds    = map[string]string{"trip": "trip", "close": "close", "position": "binary", "lockout": "binary", "load": "analog", "operations": "counter"}
 	registerTypes = []string{"uint16", "int16", "uint32", "int32", "float32"}
@@ -56,7 +58,7 @@ func points(r *row) (list []manifest.Point) {
 }
 
 func deviceValues(r *row) map[string]string {
-	protocol, address := strings.ToLower(r.text("protocol")), r.text("address")
+	protocol, address := protocolNames[strings.TrimSuffix(sheet.ReadHeading(r.text("protocol")).Name, "tcp")], r.text("address")
 	if usualPorts[protocol] == "" {
 		r.refuse("protocol", errors.New(`is not "dnp3" or "modbus"`))
 	} else if protocol == "dnp3" {

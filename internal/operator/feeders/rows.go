@@ -27,6 +27,8 @@ type layout struct {
 	required []string
 	// decimals are the columns whose numbers must share a decimal mark.
 	decimals []string
+	// guards are parts of the headings of columns that protect something. One that is not read is refused.
+	guards []string
 }
 
 // read visits a sheet's rows, and returns remarks on what had no effect.
@@ -77,7 +79,13 @@ func (l *layout) parse(text string, visit func(*row)) (notes []string, err error
 	if err := table.CheckDecimalMarks(decimals...); err != nil {
 		return nil, err
 	}
-	return sheet.Unread(table.Others(slices.Collect(maps.Values(columns))...)), table.Each(func(cells sheet.Row) error {
+	others := table.Others(slices.Collect(maps.Values(columns))...)
+	for _, column := range others {
+		if slices.ContainsFunc(l.guards, func(part string) bool { return strings.Contains(column.Name, part) }) {
+			return nil, fmt.Errorf(`the column %q would not be read, and may be meant to protect something: give it one of the manual's headings, or begin it with "note"`, column.Text)
+		}
+	}
+	return sheet.Unread(others), table.Each(func(cells sheet.Row) error {
 		r := &row{cells: cells, columns: columns}
 		visit(r)
 		return r.err
@@ -94,6 +102,9 @@ type row struct {
 func (r *row) fail(format string, args ...any) { r.check(fmt.Errorf(format, args...)) }
 func (r *row) check(err error)                 { r.err = cmp.Or(r.err, err) }
 func (r *row) text(key string) string          { return r.cells.Cell(r.columns[key]) }
+
+// typed gives a name as a dispatcher would type it. Text that was pasted into a sheet often has spaces that do not break.
+func typed(name string) string { return strings.ReplaceAll(name, "\u00a0", " ") }
 
 // refuse puts a column and its cell before an error that goes on from there, such as "is not a number".
 func (r *row) refuse(key string, err error) {

@@ -164,11 +164,14 @@ var timeUnits = map[string]time.Duration{
 	"ms": time.Millisecond, "msec": time.Millisecond, "milliseconds": time.Millisecond,
 	"s": time.Second, "sec": time.Second, "secs": time.Second, "second": time.Second, "seconds": time.Second,
 	"m": time.Minute, "min": time.Minute, "mins": time.Minute, "minute": time.Minute, "minutes": time.Minute,
-	"h": time.Hour, "hour": time.Hour, "hours": time.Hour, "d": 24 * time.Hour, "day": 24 * time.Hour, "days": 24 * time.Hour,
+	"h": time.Hour, "hr": time.Hour, "hrs": time.Hour, "hour": time.Hour, "hours": time.Hour, "d": 24 * time.Hour, "day": 24 * time.Hour, "days": 24 * time.Hour,
 }
 
-// ReadTime reads a time such as "2s", "1m30s" or "0,5 seconds". A bare number needs the unit of its heading.
+var clockTime = regexp.MustCompile(`^(\d+):([0-5]\d):([0-5]\d)$`)
+
+// ReadTime reads a time such as "2s", "1m30s", "0:45:00" or "0,5 seconds". A bare number needs the unit of its heading.
 func ReadTime(text, unit string) (time.Duration, error) {
+	text = clockTime.ReplaceAllString(text, "${1}h${2}m${3}s")
 	if d, err := time.ParseDuration(strings.ToLower(strings.ReplaceAll(text, " ", ""))); err == nil && d >= 0 {
 		return d, nil
 	}

@@ -49,12 +49,16 @@ type Table struct {
 // Find returns the table below the first row whose headings isHeader accepts.
 func Find(text string, isHeader func(Table) bool) (Table, bool) {
 	lines := strings.SplitAfterN(text, "\n", headerSearchLines+1)
-	for i, line := range lines[:min(len(lines), headerSearchLines)] {
+	lines = lines[:min(len(lines), headerSearchLines)]
+	top := strings.Join(lines, "")
+	for from := 0; len(lines) > 0; from, lines = from+len(lines[0]), lines[1:] {
 		for _, separator := range separators {
-			row, _ := newReader(line, separator).Read()
+			r := newReader(top[from:], separator) // A heading may be wrapped within its cell.
+			row, _ := r.Read()
 			if headings := readHeadings(row); isHeader(Table{Headings: headings}) {
 				// Blank lines stand in for the skipped ones, so that errors count lines as an editor does.
-				return Table{headings, separator, strings.Repeat("\n", i+1) + strings.Join(lines[i+1:], "")}, true
+				end := from + int(r.InputOffset())
+				return Table{headings, separator, strings.Repeat("\n", strings.Count(text[:end], "\n")) + text[end:]}, true
 			}
 		}
 	}
