@@ -44,8 +44,11 @@ func (s *story) saveCrossing(open, keep []int) {
 	s.tell("saved ", newer.ID, ": ", string(newer.Body), " and ", crossed.ID, ": ", string(crossed.Body))
 	for _, to := range s.sites {
 		if s.random.IntN(2) == 0 {
-			s.with(func() { s.heard[to] = append(s.heard[to], time.Now()) })
+			wasCutOff := to.cutOff
+			s.with(func() { to.cutOff, s.heard[to] = true, append(s.heard[to], time.Now()) })
 			to.g.enter([]*verify.Outcome{crossed})
+			time.Sleep(time.Duration(s.random.IntN(2000)) * time.Millisecond)
+			s.with(func() { to.cutOff, s.cutAt[to] = wasCutOff, time.Now() })
 		}
 	}
 	s.deliver()

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -312,6 +313,34 @@ func TestOrderThatAnotherHostsStepOvertakesIsPutAgain(t *testing.T) {
 			t.Error(u.view(0), u.view(1))
 		}
 	})
+}
+
+func TestRotationGoesOnOnceVotersAreBack(t *testing.T) {
+	tooltest.Slow(t)
+	for _, c := range []struct{ stopped, started int }{{1, 0}, {2, 2}, {2, 1}, {5, 5}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			hosttest.Test(t, func(t *testing.T) {
+				u := newWholeUtility(t)
+				tooltest.Must(0, u.order(0, 5))
+				time.Sleep(5 * time.Second)
+				for i := range c.stopped {
+					u.mesh.Stop(u.Substation(u.Substations - 1 - i))
+				}
+				time.Sleep(30 * time.Second)
+				for i := range c.started {
+					u.mesh.Start(u.Substation(u.Substations - c.stopped + i))
+				}
+				u.judge()
+				before := u.closes
+				time.Sleep(30 * time.Second)
+				failed := func(concern string) bool { return strings.HasPrefix(concern, "failed") }
+				if u.judge(); u.closes == before || slices.ContainsFunc(u.view(0).GetConcerns(), failed) {
+					t.Errorf("%d breakers have closed since, and the centre shows %v", u.closes-before, u.view(0))
+				}
+			})
+		})
+	}
 }
 
 func TestCentreThatReachesNoQuorumDoesNotSayThatAllIsWell(t *testing.T) {

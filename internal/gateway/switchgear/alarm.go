@@ -24,6 +24,8 @@ const (
 const (
 	// watchFor is how long after its order's expiry an output is still watched, if the event is over.
 	watchFor = time.Hour
+	// votersWait is how long a step's trip may wait for their word. After an outage they first close its rounds.
+	votersWait = 8 * time.Second
 	// conflictShown is the least time for which a conflict is reported, so that it is scraped however brief its orders are.
 	conflictShown = 30 * time.Second
 )
@@ -88,9 +90,15 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 		return HeldBack, "its lockout " + v.Lock(t).Unread + " cannot be read"
 	case over:
 		return Missed, cmp.Or(t.Trouble, "it expired before it could be sent")
+	case t.awaitsVoters() && v.Now.Sub(t.Seen) < votersWait:
+		return "", ""
+	case t.awaitsVoters():
+		return Missed, cmp.Or(t.Trouble, "the voters have not said that its order still stands")
 	}
 	return o.late(t, v, cmp.Or(t.Trouble, "nothing shows that a command has arrived"))
 }
+
+func (t *Task) awaitsVoters() bool { return t.Step && t.Stage == Due && (t.waits || t.Trouble == "") }
 
 // free reports whether others may undo a task: it is gateways' shed and its event is over, or an order has come that only others can carry out.
 func (o *Output) free(t *Task, v View) bool {
