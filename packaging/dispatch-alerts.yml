@@ -28,6 +28,15 @@ groups:
           summary: "No gateway says where feeder {{ $labels.feeder }} in {{ $labels.authority }} stands"
           runbook: docs/dispatch.md#when-something-fails
 
+      - alert: QmeshGatewayDiffersFromTable
+        # A new table reaches the hosts some time before the gateways' files do.
+        expr: max by (authority, gateway) (qmesh_dispatch_gateway_differs)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The file of gateway {{ $labels.gateway }} differs from the feeder table of {{ $labels.authority }}"
+          runbook: docs/dispatch.md#when-something-fails
+
       - alert: QmeshOrderLapsed
         expr: max by (authority) (qmesh_dispatch_lapsed) > 0
         labels: {severity: page}

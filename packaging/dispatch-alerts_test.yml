@@ -10,7 +10,14 @@ tests:
       - {series: 'qmesh_dispatch_feeder_trouble{authority="north", feeder="Mill 1", trouble="too_long", instance="b"}', values: 1x9}
       - {series: 'qmesh_dispatch_feeder_trouble{authority="north", feeder="Mill 2", trouble="silent"}', values: 1x9}
       - {series: 'qmesh_dispatch_unsure{authority="north", instance="a"}', values: 1x9}
+      - {series: 'qmesh_dispatch_gateway_differs{authority="north", gateway="mill", instance="a"}', values: 1x9}
     alert_rule_test:
+      - {eval_time: 40s, alertname: QmeshGatewayDiffersFromTable}
+      - eval_time: 70s
+        alertname: QmeshGatewayDiffersFromTable
+        exp_alerts:
+          - exp_labels: {severity: page, authority: north, gateway: mill}
+            exp_annotations: {summary: The file of gateway mill differs from the feeder table of north, runbook: "docs/dispatch.md#when-something-fails"}
       - {eval_time: 40s, alertname: QmeshDispatcherCutOff}
       - eval_time: 70s
         alertname: QmeshDispatcherCutOff

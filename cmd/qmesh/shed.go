@@ -33,15 +33,16 @@ func newShedCommand() *cobra.Command {
 		Use:   "shed AUTHORITY MW [--rotate TIME] --as DISPATCHER",
 		Short: "Order an amount of load off, in rotation",
 		Long:  "Order load off. The amount is the whole that is to be off, so it replaces the last order." + orderHelp,
-		Args:  cobra.ExactArgs(2),
+		Args:  cobra.RangeArgs(2, 3),
 	}
 	o := orderFlags(command).withStages()
 	command.Flags().DurationVar(&o.rotate, "rotate", 0, "how long each feeder stays off, such as 30m (default: no rotation)")
 	command.Flags().StringArrayVar(&o.request.Groups, "group", nil, "shed only this group; give it once for each")
 	command.RunE = func(_ *cobra.Command, args []string) error {
-		mw, err := strconv.ParseFloat(strings.TrimSpace(strings.TrimSuffix(strings.ToUpper(args[1]), "MW")), 64)
+		amount := strings.Join(args[1:], " ")
+		mw, err := strconv.ParseFloat(strings.TrimSpace(strings.TrimSuffix(strings.ToUpper(amount), "MW")), 64)
 		if err != nil {
-			return fmt.Errorf("%q is no amount of MW, such as 40 or 12.5", args[1])
+			return fmt.Errorf("%q is no amount of MW, such as 40 or 12.5", amount)
 		}
 		return o.give(args[0], &mw)
 	}
@@ -172,6 +173,9 @@ func (o *ordering) writePlan(p *page, plan *qmeshv1.OrderResponse) {
 		for _, f := range feeders {
 			p.row([]string{"  open", "  keep off", "  restore"}[i], f.GetName(), f.GetGroup(), loadOf(f))
 		}
+	}
+	if len(plan.GetRestore()) > 1 {
+		p.line("Load comes back %v MW at a time, or one feeder, every %v.", plan.GetStageMw(), time.Duration(plan.GetStageS())*time.Second)
 	}
 	var next []string
 	for _, f := range plan.GetWaiting() {

@@ -143,6 +143,9 @@ func (r *readings) addShedding(views []*qmeshv1.SheddingView) {
 		add("unsure", "1 if this host may not know the newest order. The megawatts are then absent.", oneIf(v.GetUnsure()))
 		add("lapsed", "1 if the order has lapsed, so that nothing more is switched.", oneIf(v.GetLapsed()))
 		add("watch_only", "1 if no gateway sends commands, so that the figures are what would have happened.", oneIf(v.GetWatchOnly()))
+		for _, gateway := range v.GetDiffering() {
+			r.add("dispatch_gateway_differs", "1 for each gateway whose file differs from the signed feeder table.", 1, "authority", "gateway", v.GetAuthority(), gateway)
+		}
 		for _, f := range v.GetFeeders() {
 			trouble := func(kind string) {
 				r.add("dispatch_feeder_trouble", "1 for each feeder that has failed, is silent, or is off for too long.", 1, "authority", "feeder", "trouble", v.GetAuthority(), f.GetName(), kind)

@@ -39,7 +39,7 @@ func TestConsoleAndMetricsSayWhatCameOffAndOnlyADispatcherOrders(t *testing.T) {
 	}
 	hosttest.Eventually(t, "an order", func() bool { return order(mesh.Credential(0)) == 200 })
 
-	state := report.Report{Steps: map[string]uint64{"main": 1 << 60}, Refused: markup, Breakers: []report.Breaker{
+	state := report.Report{Steps: map[string]uint64{"main": 1 << 60}, Refused: markup, Differs: []string{"breaker.Quarry: it is missing"}, Breakers: []report.Breaker{
 		{Name: "Mill", Position: report.Open, Order: &report.Order{Authority: "main", ID: "step/", Wants: report.Open, MWBefore: new(26.6)}},
 		{Name: "Ferry", Position: report.Closed},
 	}}
@@ -54,7 +54,7 @@ func TestConsoleAndMetricsSayWhatCameOffAndOnlyADispatcherOrders(t *testing.T) {
 	hosttest.Eventually(t, "the same in the metrics", func() bool {
 		_, metrics := hosttest.HTTP(mesh.Socket("a"), "GET", "/metrics", viewer, "")
 		return !slices.ContainsFunc([]string{
-			`ordered_megawatts{authority="main"} 40`, `off_megawatts{authority="main"} 26.6`, `lapsed{authority="main"} 0`,
+			`ordered_megawatts{authority="main"} 40`, `off_megawatts{authority="main"} 26.6`, `lapsed{authority="main"} 0`, `gateway_differs{authority="main",gateway="b"} 1`,
 			`feeder_trouble{authority="main",feeder="Ferry",trouble="failed_to_open"} 1`, `feeder_trouble{authority="main",feeder="Quarry",trouble="silent"} 1`,
 		}, func(line string) bool { return !strings.Contains(string(metrics), "qmesh_dispatch_"+line) })
 	})

@@ -25,6 +25,7 @@ const (
 	overdueFeeders
 	spareHosts
 	quarantinedHosts
+	differingGateways
 )
 
 // Each feeder has two binaries and two analogs, from firstFeeder on. DNP3's indexes end at lastIndex.
@@ -46,7 +47,7 @@ func pointsFor(v *qmeshv1.SheddingView) (size int) {
 }
 
 func show(o *outstation.Outstation, v *qmeshv1.SheddingView, status *qmeshv1.StatusResponse) {
-	totals := [...]float64{orderedMW: ifSure(v, v.GetOrderedMw()), offMW: ifSure(v, v.GetOffMw()), spareHosts: math.NaN(), quarantinedHosts: 0}
+	totals := [...]float64{orderedMW: ifSure(v, v.GetOrderedMw()), offMW: ifSure(v, v.GetOffMw()), spareHosts: math.NaN(), differingGateways: float64(len(v.GetDiffering()))}
 	for _, f := range v.GetFeeders() {
 		state := f.GetState()
 		failed, silent := state == qmeshv1.FeederView_STATE_FAILED_TO_OPEN || state == qmeshv1.FeederView_STATE_FAILED_TO_CLOSE, state == qmeshv1.FeederView_STATE_SILENT

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -33,9 +34,15 @@ func (d *Desk) readOrder(r *qmeshv1.OrderRequest, dispatcher string, g *manifest
 		Given: now.UnixMilli(), KW: kw, RotateSeconds: r.GetRotateS(), Groups: r.GetGroups(),
 		StageKW: cmp.Or(stageKW, defaultStageKW), StageSeconds: cmp.Or(r.GetStageS(), defaultStageSeconds),
 	}
+	groups := map[string]bool{}
+	for _, at := range d.Table.Feeders {
+		if f := d.Table.Feeder(at); f.Ordered {
+			groups[f.Group] = true
+		}
+	}
 	for _, group := range o.Groups {
-		if !slices.ContainsFunc(d.Table.Feeders, func(at int) bool { return d.Table.Feeder(at).Group == group }) {
-			return o, fmt.Errorf("%q has no feeder in the group %.60q", d.Table.Authority, group)
+		if !groups[group] {
+			return o, fmt.Errorf("%q has no feeder to shed in the group %.60q. Its groups are %.500s", d.Table.Authority, group, fmt.Sprintf("%q", slices.Sorted(maps.Keys(groups))))
 		}
 	}
 	if len(o.Groups) == 0 {
@@ -89,6 +96,7 @@ func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
 		Open: p.views(open), Keep: p.views(keep), Restore: p.views(restore), Waiting: p.views(waiting),
 		ExpectedMw: megawatts(loadKW(open...) + loadKW(keep...)), Warnings: p.warnings(open, keep, waiting), Digest: p.digest(*first),
 		OrderedMw: megawatts(int64(p.order.KW)), RotateS: p.order.RotateSeconds, Asker: p.order.Asker,
+		StageMw: megawatts(int64(p.order.StageKW)), StageS: p.order.StageSeconds,
 	}
 }
 

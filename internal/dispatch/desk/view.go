@@ -80,6 +80,9 @@ func (d *Desk) View(now time.Time, all bool) *qmeshv1.SheddingView {
 		}
 	}
 	v.Feeders = p.views(where(p.feeders, func(f *feeder) bool { return f.turn.Held || f.switched() && (all || f.state != on) }))
+	v.Differing = slices.DeleteFunc(slices.Sorted(maps.Keys(d.reports)), func(gateway string) bool {
+		return d.reports[gateway].differs == "" || d.silent(d.reports[gateway], now)
+	})
 	v.Concerns = p.concerns(v)
 	return v
 }
@@ -128,10 +131,8 @@ func (p *planner) concerns(v *qmeshv1.SheddingView) (lines []string) {
 	name("not heard yet, since this host has just started", (*feeder).expected)
 	name("off by an automatic shed or one by hand, which `qmesh restore` does not end", func(f *feeder) bool { return f.shedAside })
 	name("off for too long", p.tooLong)
-	for _, gateway := range slices.Sorted(maps.Keys(p.reports)) {
-		if h := p.reports[gateway]; h.differs != "" && !p.silent(h, p.now) {
-			lines = append(lines, fmt.Sprintf("the file of gateway %s differs from the table: %s", gateway, h.differs))
-		}
+	for _, gateway := range v.GetDiffering() {
+		lines = append(lines, fmt.Sprintf("the file of gateway %s differs from the table: %s", gateway, p.reports[gateway].differs))
 	}
 	for _, at := range slices.Sorted(maps.Keys(p.Turns)) {
 		if f, t := p.Table.Feeder(at), p.Turns[at]; f != nil && t.isOff() && !slices.Contains(p.Table.Feeders, at) && !t.Tripped.Before(p.began.Add(-sameEmergency)) {

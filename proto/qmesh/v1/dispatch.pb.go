@@ -263,7 +263,10 @@ type OrderResponse struct {
 	// Set if the order takes two people. Giving it then only asks for it, and one of these has five minutes to approve it.
 	Approvers []string `protobuf:"bytes,11,rep,name=approvers,proto3" json:"approvers,omitempty"`
 	// The dispatcher that has asked for the order that is being approved.
-	Asker         string `protobuf:"bytes,12,opt,name=asker,proto3" json:"asker,omitempty"`
+	Asker string `protobuf:"bytes,12,opt,name=asker,proto3" json:"asker,omitempty"`
+	// Load comes back stage_mw at a time, with stage_s between.
+	StageMw       float64 `protobuf:"fixed64,13,opt,name=stage_mw,json=stageMw,proto3" json:"stage_mw,omitempty"`
+	StageS        uint32  `protobuf:"varint,14,opt,name=stage_s,json=stageS,proto3" json:"stage_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +383,20 @@ func (x *OrderResponse) GetAsker() string {
 		return x.Asker
 	}
 	return ""
+}
+
+func (x *OrderResponse) GetStageMw() float64 {
+	if x != nil {
+		return x.StageMw
+	}
+	return 0
+}
+
+func (x *OrderResponse) GetStageS() uint32 {
+	if x != nil {
+		return x.StageS
+	}
+	return 0
 }
 
 type FeederView struct {
@@ -606,7 +623,7 @@ type SheddingView struct {
 	OffMw   float64                `protobuf:"fixed64,3,opt,name=off_mw,json=offMw,proto3" json:"off_mw,omitempty"`
 	RotateS uint32                 `protobuf:"varint,4,opt,name=rotate_s,json=rotateS,proto3" json:"rotate_s,omitempty"`
 	Given   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=given,proto3" json:"given,omitempty"`
-	// The newest step's slot and proposer.
+	// The standing step's slot and proposer.
 	Slot       uint64 `protobuf:"varint,6,opt,name=slot,proto3" json:"slot,omitempty"`
 	Dispatcher string `protobuf:"bytes,7,opt,name=dispatcher,proto3" json:"dispatcher,omitempty"`
 	// No breaker is awaited, and no step is due but for the rotation.
@@ -619,7 +636,9 @@ type SheddingView struct {
 	// What needs a person.
 	Concerns []string `protobuf:"bytes,12,rep,name=concerns,proto3" json:"concerns,omitempty"`
 	// This host is cut off, has only just started or has a slow clock, so there may be a newer order.
-	Unsure        bool `protobuf:"varint,13,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	Unsure bool `protobuf:"varint,13,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// The gateways whose files differ from the signed table.
+	Differing     []string `protobuf:"bytes,14,rep,name=differing,proto3" json:"differing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,6 +762,13 @@ func (x *SheddingView) GetUnsure() bool {
 		return x.Unsure
 	}
 	return false
+}
+
+func (x *SheddingView) GetDiffering() []string {
+	if x != nil {
+		return x.Differing
+	}
+	return nil
 }
 
 type OutagesRequest struct {
@@ -969,7 +995,7 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\x06unseen\x18\b \x01(\bH\x00R\x06unseen\x12\x18\n" +
 	"\aapprove\x18\t \x01(\bR\aapproveB\x06\n" +
 	"\x04giveB\x05\n" +
-	"\x03_mw\"\x9a\x03\n" +
+	"\x03_mw\"\xce\x03\n" +
 	"\rOrderResponse\x12(\n" +
 	"\x04open\x18\x01 \x03(\v2\x14.qmesh.v1.FeederViewR\x04open\x12(\n" +
 	"\x04keep\x18\x02 \x03(\v2\x14.qmesh.v1.FeederViewR\x04keep\x12.\n" +
@@ -985,7 +1011,9 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\brotate_s\x18\n" +
 	" \x01(\rR\arotateS\x12\x1c\n" +
 	"\tapprovers\x18\v \x03(\tR\tapprovers\x12\x14\n" +
-	"\x05asker\x18\f \x01(\tR\x05asker\"\xec\x03\n" +
+	"\x05asker\x18\f \x01(\tR\x05asker\x12\x19\n" +
+	"\bstage_mw\x18\r \x01(\x01R\astageMw\x12\x17\n" +
+	"\astage_s\x18\x0e \x01(\rR\x06stageS\"\xec\x03\n" +
 	"\n" +
 	"FeederView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
@@ -1015,7 +1043,7 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\"L\n" +
 	"\x10SheddingResponse\x128\n" +
-	"\vauthorities\x18\x01 \x03(\v2\x16.qmesh.v1.SheddingViewR\vauthorities\"\x98\x03\n" +
+	"\vauthorities\x18\x01 \x03(\v2\x16.qmesh.v1.SheddingViewR\vauthorities\"\xb6\x03\n" +
 	"\fSheddingView\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1d\n" +
 	"\n" +
@@ -1034,7 +1062,8 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	" \x01(\bR\twatchOnly\x12.\n" +
 	"\afeeders\x18\v \x03(\v2\x14.qmesh.v1.FeederViewR\afeeders\x12\x1a\n" +
 	"\bconcerns\x18\f \x03(\tR\bconcerns\x12\x16\n" +
-	"\x06unsure\x18\r \x01(\bR\x06unsure\"`\n" +
+	"\x06unsure\x18\r \x01(\bR\x06unsure\x12\x1c\n" +
+	"\tdiffering\x18\x0e \x03(\tR\tdiffering\"`\n" +
 	"\x0eOutagesRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"=\n" +
