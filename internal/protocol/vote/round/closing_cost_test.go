@@ -46,6 +46,21 @@ func TestVotersDoNotShowACloserTheLockThatItHolds(t *testing.T) {
 func TestOnlySomeVotersSendACloserTheRecord(t *testing.T) {
 	tooltest.Slow(t)
 	const hosts = 64
+	if n := recordsSent(t, hosts, 1); n == 0 || n > hosts/2 {
+		t.Errorf("%d of %d voters sent the record", n, hosts)
+	}
+}
+
+func TestOnlySomeVotersSendASecondCloserTheRecord(t *testing.T) {
+	tooltest.Slow(t)
+	const hosts = 126
+	if n := recordsSent(t, hosts, 2); n == 0 || n > hosts/2 {
+		t.Errorf("%d of %d voters sent the record", n, hosts)
+	}
+}
+
+// recordsSent polls the voters of a saved slot so many times, and counts the answers to the last.
+func recordsSent(t *testing.T, hosts, polls int) int {
 	w := worldOf(t, starOf(hosts))
 	reports := w.watchReports()
 	slot := w.propose(0)
@@ -56,13 +71,14 @@ func TestOnlySomeVotersSendACloserTheRecord(t *testing.T) {
 	}
 	poll := &quorum.Call{Kind: quorum.CallPoll, Slot: record.Slot, Value: &record.Value, View: 1}
 	closer := w.Hosts[1].Node
-	closer.Env.After(0, func() {
-		closer.Gather.NewSeries(0, closer.Env.Now()+period).Call(gather.Request{Payload: poll.Encode(), Voters: voters})
-	})
-	w.Run(period)
-	if n := len(*reports); n == 0 || n > hosts/2 {
-		t.Errorf("%d of %d voters sent the record", n, hosts)
+	for range polls {
+		*reports = nil
+		closer.Env.After(0, func() {
+			closer.Gather.NewSeries(0, closer.Env.Now()+period).Call(gather.Request{Payload: poll.Encode(), Voters: voters})
+		})
+		w.Run(period)
 	}
+	return len(*reports)
 }
 
 func starOf(hosts int) sim.Options {

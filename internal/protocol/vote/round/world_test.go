@@ -33,7 +33,7 @@ type world struct {
 	choose func(agent manifest.AgentID) int
 	tap    func(host core.HostID, call *quorum.Call) (deliver bool)
 
-	outcomes map[uint64]keys.Hash
+	outcomes map[tally.Slot]keys.Hash
 	failed   map[keys.Hash]bool
 	results  map[core.HostID][]round.Result
 	guilty   map[core.HostID]bool
@@ -60,7 +60,7 @@ func newWorld(t *testing.T, hosts int) *world {
 func worldOf(t *testing.T, options sim.Options) *world {
 	t.Helper()
 	w := &world{
-		t: t, choose: func(manifest.AgentID) int { return yes }, outcomes: map[uint64]keys.Hash{},
+		t: t, choose: func(manifest.AgentID) int { return yes }, outcomes: map[tally.Slot]keys.Hash{},
 		failed: map[keys.Hash]bool{}, results: map[core.HostID][]round.Result{}, guilty: map[core.HostID]bool{},
 	}
 	options.Build = w.build
@@ -104,10 +104,11 @@ func (w *world) observe(env *core.Env, r round.Result) {
 	if err := r.Record.Verify(env.Chain); err != nil {
 		w.t.Fatalf("host %d reports a record of slot %d that does not verify: %v", env.Self, r.Slot, err)
 	}
-	if first, ok := w.outcomes[r.Slot]; (ok && first != r.Record.Hash()) || (r.State == round.Saved && w.failed[r.Motion.Hash]) {
+	slot := tally.Slot{Authority: r.Authority, Number: r.Slot}
+	if first, ok := w.outcomes[slot]; (ok && first != r.Record.Hash()) || (r.State == round.Saved && w.failed[r.Motion.Hash]) {
 		w.t.Fatalf("host %d reports a second outcome for slot %d: %v", env.Self, r.Slot, r.State)
 	}
-	w.outcomes[r.Slot] = r.Record.Hash()
+	w.outcomes[slot] = r.Record.Hash()
 }
 
 func (w *world) wantOnlyGuiltyQuarantined() {

@@ -1,0 +1,81 @@
+package round_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+const crowd = 12
+
+// tightMesh has busy hosts, whose many rounds take 1.2 s. began holds how long after its deadline each authority's first closer was heard.
+type tightMesh struct {
+	*world
+	began map[manifest.AuthorityID]time.Duration
+}
+
+// loseRounds has some authorities' rounds fail in one period.
+func loseRounds(t *testing.T, lost int) tightMesh {
+	body := sim.Layout(complete(4))
+	for i := 1; i < crowd; i++ {
+		body.Authorities = append(body.Authorities, body.Authorities[0])
+		body.Authorities[i].Name = fmt.Sprint("other-", i)
+	}
+	m := tightMesh{worldOf(t, sim.Options{Body: body}), map[manifest.AuthorityID]time.Duration{}}
+	m.delayLinks(200 * time.Millisecond)
+	for _, h := range m.Hosts {
+		h.Saturated = true
+	}
+	m.openAll(3)
+	bad := m.slot() + 1
+	m.tap = func(_ core.HostID, call *quorum.Call) bool {
+		if id := call.Slot.Authority; call.View > 0 && m.began[id] == 0 {
+			m.began[id] = sim.Epoch.Add(m.Now()).Sub(call.Value.Motion.Opened) - period
+		}
+		return call.View > 0 || call.Kind != quorum.CallEndorse || call.Slot.Number != bad || int(call.Slot.Authority) >= lost
+	}
+	m.openAll(1)
+	return m
+}
+
+func (m tightMesh) openAll(periods int) {
+	for range periods {
+		m.nextSlot()
+		for id := range manifest.AuthorityID(crowd) {
+			sure(m.Hosts[0].Propose(id, question(fmt.Sprint(m.slot()))))
+		}
+	}
+}
+
+func TestCloserOfATightMeshLetsTheOpenRoundsEndFirst(t *testing.T) {
+	m := loseRounds(t, 1)
+	if m.openAll(2); m.began[0] < period*6/10 || m.began[0] > period {
+		t.Errorf("it began after %v", m.began[0])
+	}
+}
+
+func TestSlotsOfALostPeriodAreClosedAFewAtATimeWhileRoundsGoOn(t *testing.T) {
+	m := loseRounds(t, crowd)
+	m.openAll(7)
+	inPeriod := map[time.Duration]int{}
+	for _, after := range m.began {
+		inPeriod[after/period]++
+	}
+	if len(m.began) < crowd || slices.Max(slices.Collect(maps.Values(inPeriod))) > crowd/2 {
+		t.Errorf("closers began after %v", m.began)
+	}
+}
+
+func TestSlotsOfALostPeriodAreClosedAtOnceIfNoRoundFollows(t *testing.T) {
+	m := loseRounds(t, crowd)
+	if m.Run(period + time.Second); len(m.began) < crowd {
+		t.Errorf("closers began after %v", m.began)
+	}
+}
