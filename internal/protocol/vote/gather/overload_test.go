@@ -194,3 +194,37 @@ func TestHeldRepliesCostARoundOneTimeoutThoughItsCallersTimersRingLate(t *testin
 		}
 	}
 }
+
+func TestRelayThatHeldRepliesHasNotEarnedALongTimeoutForItsNextAttack(t *testing.T) {
+	p := newFork()
+	p.corrupt(p.IDs("x", "y"), func(_ core.HostID, packet *core.Packet) time.Duration {
+		if isReply(packet) {
+			return 450 * time.Millisecond
+		}
+		return 0
+	})
+	p.run()
+	clear(p.Conduct)
+	for range 3 {
+		p.run()
+	}
+	p.corrupt(p.IDs("x", "y"), func(_ core.HostID, packet *core.Packet) time.Duration {
+		if isReply(packet) && packet.Port != core.PortBundles {
+			return routetest.Drop
+		}
+		return 0
+	})
+	if took := p.timeFirst(); took > period/5 {
+		t.Errorf("the round took %v", took)
+	}
+}
+
+// timeFirst runs a round of the first authority, whether or not honest paths could carry it.
+func (p *poll) timeFirst() time.Duration {
+	start, took := p.Now(), period
+	p.Hosts[p.openers[0]].Do(func(n *node.Node) {
+		p.call(n.Gather.NewSeries(0, n.Env.Now()+period), 0, 0, func() { took = p.Now() - start })
+	})
+	p.Run(period)
+	return took
+}

@@ -82,8 +82,8 @@ func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration
 	if e := c.series.electorate; len(c.routedAt) == c.quorum() && !c.reviewed {
 		c.slowed = c.turnedSlow()
 		c.series.suspect = c.series.suspect || c.slowed
-		follow(&e.roundTrip, c.slowest)
-		follow(&e.usual[c.step], age)
+		c.follow(&e.roundTrip, c.slowest)
+		c.follow(&e.usual[c.step], age)
 		if e.quickest == 0 {
 			e.quickest = c.slowest / 2 // A first round is slow, with nothing in any cache.
 		}
@@ -110,8 +110,12 @@ func (c *Call) turnedSlow() bool {
 
 // follow rises at once and falls slowly: a timeout that is too short adds to
 // the load, and one that is too long costs nothing until an attack.
-func follow(estimate *time.Duration, sample time.Duration) {
-	*estimate = max(sample, *estimate-(*estimate-sample)/8, time.Microsecond)
+func (c *Call) follow(estimate *time.Duration, sample time.Duration) {
+	fall := (*estimate - sample) / 8
+	if c.g.env.Now() < c.series.electorate.attackedUntil { // The attack may have raised it.
+		fall *= 4
+	}
+	*estimate = max(sample, *estimate-fall, time.Microsecond)
 }
 
 // sink falls at once and rises slowly.

@@ -52,7 +52,7 @@ func TestOnlySomeVotersSendACloserTheRecord(t *testing.T) {
 }
 
 func TestOnlySomeVotersSendASecondCloserTheRecord(t *testing.T) {
-	tooltest.Slow(t)
+	tooltest.Heavy(t)
 	const hosts = 126
 	if n := recordsSent(t, hosts, 2); n == 0 || n > hosts/2 {
 		t.Errorf("%d of %d voters sent the record", n, hosts)

@@ -30,8 +30,8 @@ func (sl *slot) spread() time.Duration {
 		return 0
 	}
 	lot := rand.New(rand.NewPCG(sl.Slot.Number, uint64(sl.auth.id))).Float64()
-	crowd := float64(max(sl.auth.authoritiesBehind()-fewBehind, 0)) / float64(len(sl.auth.authorities))
-	return time.Duration(lot * crowd * float64(longestSpread))
+	sl.closing.crowd = max(sl.closing.crowd, sl.auth.authoritiesBehind()-fewBehind)
+	return time.Duration(lot * float64(sl.closing.crowd) / float64(len(sl.auth.authorities)) * float64(longestSpread))
 }
 
 func (s *Service) authoritiesBehind() (count int) {

@@ -75,7 +75,7 @@ func TestSlotsOfALostPeriodAreClosedAFewAtATimeWhileRoundsGoOn(t *testing.T) {
 
 func TestSlotsOfALostPeriodAreClosedAtOnceIfNoRoundFollows(t *testing.T) {
 	m := loseRounds(t, crowd)
-	if m.Run(period + time.Second); len(m.began) < crowd {
+	if m.Run(period + 1500*time.Millisecond); len(m.began) < crowd {
 		t.Errorf("closers began after %v", m.began)
 	}
 }

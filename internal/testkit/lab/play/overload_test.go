@@ -4,6 +4,7 @@ import (
 	"io"
 	"testing"
 
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/check"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -47,5 +48,63 @@ func TestLateRoundsOfAMeshWithTimeToSpareAreNotTakenForOverload(t *testing.T) {
 		if f["rounds.refused"] > 0 || f["rounds.saved_share"] == 1 {
 			t.Errorf("with %s, %v rounds were refused, and %.2f of all were saved", name, f["rounds.refused"], f["rounds.saved_share"])
 		}
+	}
+}
+
+// playFile plays one of the project's scenarios, without its messages.
+func playFile(t *testing.T, name string, sharedCores uint, sets ...string) *check.Result {
+	t.Helper()
+	s := tooltest.Must(scenario.Load("../../../../scenarios/"+name+".toml", sets))
+	s.Traffic = nil
+	_, r, err := RunOn(t.Context(), s, sharedCores, io.Discard, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestHostsThatShareCoresWaitForEachOther(t *testing.T) {
+	tooltest.Slow(t)
+	median := func(cores uint) float64 {
+		return playFile(t, "overload-sweep", cores, "mesh.topology=../topologies/grid30.csv", "voting.hosts_per_authority=30", "warmup=2s", "duration=2s").Figures["rounds.latency_ms.p50"]
+	}
+	if own, shared := median(0), median(1); shared < 3*own {
+		t.Errorf("a round took %.0f ms on thirty cores, and %.0f on one", own, shared)
+	}
+}
+
+func TestMeshOnFourCoresSavesEveryRoundFromTheThirdPeriodAfterAStall(t *testing.T) {
+	tooltest.Heavy(t)
+	t.Parallel()
+	r := playFile(t, "overload-stall", 4, "hosts.cpu_slowdown=1.25", "duration=20s")
+	if periods := r.Figures["rounds.periods_to_resume"]; periods > 2 || len(r.Violations) > 0 {
+		t.Errorf("it took %v periods, with the violations %v", periods, r.Violations)
+	}
+}
+
+func TestAttackThatFillsFourCoresCostsNoOwedRoundAndNoSlot(t *testing.T) {
+	tooltest.Heavy(t)
+	t.Parallel()
+	for _, name := range []string{"late-replies", "overload-attack"} {
+		if r := playFile(t, name, 4, "seed=4", "duration=16s"); r.Figures["rounds.refused"] > 0 || len(r.Violations) > 0 {
+			t.Errorf("%s had %v rounds refused, and the violations %v", name, r.Figures["rounds.refused"], r.Violations)
+		}
+	}
+}
+
+// Every vote is close, so each would wait for the dead.
+func TestDeadHostsAddLittleToTheCostOfAnOrdinaryDay(t *testing.T) {
+	tooltest.Heavy(t)
+	t.Parallel()
+	cost := func(sets ...string) float64 {
+		r := playFile(t, "ordinary-day", 0, append(sets, "mesh.topology=../topologies/grid118.csv", "mesh.link_delay=8ms", "voting.authorities=4",
+			"voting.agents_per_authority=60", "voting.hosts_per_authority=60", "voting.yes_share=[0.5,0.5]", "voting.silent_share=0.0", "warmup=2s", "duration=24s")...)
+		if len(r.Violations) > 0 {
+			t.Error(r.Violations)
+		}
+		return r.Figures["cost.priced_cpu_per_host"]
+	}
+	if alive, dead := cost("event.1.at=23999ms", "event.1.count=1"), cost("event.1.count=4"); dead > alive*1.5 {
+		t.Errorf("a host used %.4f core, and %.4f while all were alive", dead, alive)
 	}
 }
