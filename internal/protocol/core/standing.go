@@ -59,6 +59,8 @@ type Presence interface {
 	// Shared returns a secret that only this incarnation and the host's newest can work out. Neither stores
 	// what it takes, so a stolen disk opens nothing that was sealed with it. It costs about as much as a Verify.
 	Shared(host HostID) (keys.Hash, error)
+	// Announced returns the incarnation in the announcement that is held of a host, which may be unchecked, or a zero one.
+	Announced(host HostID) Incarnation
 	// AnnouncedAt is when the announcement that Shared uses was heard, on Loop.Now's clock.
 	AnnouncedAt(host HostID) time.Duration
 }

@@ -162,6 +162,9 @@ func (p *Presence) Shared(host core.HostID) (keys.Hash, error) {
 	return p.ephemeral.Shared(a.Seal)
 }
 
+// Announced implements core.Presence.
+func (p *Presence) Announced(host core.HostID) core.Incarnation { return p.entry(host).announced }
+
 // AnnouncedAt implements core.Presence.
 func (p *Presence) AnnouncedAt(host core.HostID) time.Duration { return p.entry(host).announcedAt }
 

@@ -48,3 +48,5 @@ func (l *Log) NotePrunedID(slot uint64, id string) { l.keepPrunedID(usedID{slot,
 
 // AsksForReport reports whether a packet is part of a survey.
 func AsksForReport(p core.Packet) bool { return asks(p, kindSurvey) }
+
+func IsBulletin(p core.Packet) bool { return p.Payload[0] == packetBulletin }

@@ -84,8 +84,11 @@ type History struct {
 	exchange exchange
 	clock    steadyClock
 	greeting greeting
+	board    board
 	former   formerArchivers
 	lookups  int
+
+	distances distances
 	// surveys paces readers' requests, and turns those of catching up.
 	surveys pace.Allowance
 	turns   *turns

@@ -139,6 +139,21 @@ func (t *turns) serve(in lane, to core.HostID) {
 // YieldTo tells history when rounds run or are about to open. Requests that nothing waits for keep out of their way.
 func (h *History) YieldTo(voting func() bool) { h.turns.voting = voting }
 
+// betweenRounds calls f at the next shared instant of a period, or once the rounds that then run have ended. If they never pause, that takes a period more.
+func (t *turns) betweenRounds(period time.Duration, f func()) {
+	const look = 5 * leisureGap
+	waits := period / look
+	var try func()
+	try = func() {
+		if waits--; waits > 0 && t.voting() {
+			t.env.After(look, try)
+		} else {
+			t.env.Later(f)
+		}
+	}
+	t.env.After(look/2+pace.UntilInstant(t.env.Wall().Add(look/2), period), try)
+}
+
 // hasLeisure reports whether a request that nothing waits for may leave now, and else sets the alarm.
 // Those of a crowd leave at about the same time, since a frame costs far more than a packet in it, but one by one, since a vote may come.
 func (t *turns) hasLeisure() bool {

@@ -1,0 +1,180 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
+)
+
+const (
+	// A bulletin costs every host a signature, and a request its two ends four, and each relay. So it pays for a host
+	// that shares electorates with one host in peerShare, and with leastPeers at least.
+	peerShare, leastPeers = 4, 64
+	// The mesh floods one bulletin in bulletinGap, on average.
+	bulletinGap = 75 * time.Millisecond
+	// A host stops waiting for bulletins after a lull with no good one and no new start, and longestLull after the last was due.
+	lull, longestLull = 2 * pace.QuietPeriod, 30 * time.Second
+	// keptDigests is how many states of its own group a host remembers.
+	keptDigests = 32
+)
+
+// board is a host's part in the bulletins that follow its start. Nothing rests on their coming: it asks those from whom it has none.
+type board struct {
+	// own is the one that it will flood at dueAt, or nil until it has begun on one. whole is set once that lists all its authorities.
+	own   *bulletin
+	whole bool
+	dueAt time.Duration
+	// It waits for those of others until waitsUntil, which never passes endsAt.
+	waitsUntil, endsAt time.Duration
+	// digests holds what this host's own group has hashed to.
+	digests []startsDigest
+}
+
+// awaitsBulletins reports whether a comparison that all hosts make at once should hold its requests back.
+func (c *comparison) awaitsBulletins() bool {
+	b := &c.board
+	if b.endsAt == 0 && c.goesByBulletins() {
+		c.openBoard()
+	}
+	return c.goesByBulletins() && c.env.Now() < b.waitsUntil
+}
+
+func (h *History) openBoard() {
+	var peers wire.Bits
+	h.eachComparison(func(c *comparison) {
+		for host := range c.peers {
+			peers.Add(int(host))
+		}
+	})
+	b, now, hosts := &h.board, h.env.Now(), len(h.env.Manifest().Hosts)
+	window := time.Duration(hosts) * bulletinGap
+	b.endsAt = now + window + longestLull
+	if peers.Count() >= max(leastPeers, hosts/peerShare) {
+		b.dueAt = now + time.Duration(h.env.Rand.Int64N(int64(window)))
+		h.tendBoard()
+	}
+}
+
+func (h *History) eachComparison(visit func(*comparison)) {
+	h.each(func(l *Log) {
+		if c := l.debt.comparison; c != nil {
+			visit(c)
+		}
+	})
+}
+
+func (h *History) prolongBoard() { h.board.waitsUntil = min(h.env.Now()+lull, h.board.endsAt) }
+
+// tendBoard writes this host's bulletin as soon as it can, and anew after each start that it hears of. The rounds that
+// it lists have then mostly ended when it is due.
+func (h *History) tendBoard() {
+	if !h.any(func(l *Log) bool { return l.debt.comparison != nil }) { // Then others have heard enough too.
+		return
+	}
+	b, next := &h.board, &bulletin{}
+	for group := range next.starts {
+		next.starts[group] = h.startsOf(group)
+	}
+	h.noteOwnGroup(next.starts[groupOf(h.env.Self)])
+	var intact []*Log
+	h.each(func(l *Log) {
+		if l.debt.intact {
+			intact = append(intact, l)
+		}
+	})
+	outdated := b.own == nil || b.own.starts != next.starts || (b.whole && len(b.own.listings) != len(intact))
+	if outdated {
+		h.prolongBoard()
+	}
+	posted := false
+	if now := h.env.Now(); b.whole && now >= b.dueAt && (!outdated || now >= b.dueAt+lull) {
+		posted = h.env.Net.Flood(nil, core.PortHistory, core.ClassMessage, append([]byte{packetBulletin}, tally.Encode(b.own)...))
+	} else if outdated {
+		b.own, b.whole = next, false
+		h.fill(next, intact)
+	}
+	if !posted && h.env.Now() < b.endsAt {
+		h.turns.betweenRounds(grantGap, h.tendBoard)
+	}
+}
+
+func (h *History) fill(own *bulletin, logs []*Log) {
+	if h.board.whole = len(logs) == 0; h.board.whole {
+		return
+	}
+	h.env.Later(func() {
+		if h.board.own == own {
+			own.listings = append(own.listings, logs[0].listing())
+			h.fill(own, logs[1:])
+		}
+	})
+}
+
+func (h *History) noteOwnGroup(digest startsDigest) {
+	if b := &h.board; !slices.Contains(b.digests, digest) {
+		b.digests = append(b.digests[max(0, len(b.digests)+1-keptDigests):], digest)
+	}
+}
+
+// followsOwnStart reports whether a digest of this host's group was made with this incarnation.
+func (h *History) followsOwnStart(digest startsDigest) bool {
+	if !slices.Contains(h.board.digests, digest) {
+		h.noteOwnGroup(h.startsOf(groupOf(h.env.Self)))
+	}
+	return slices.Contains(h.board.digests, digest)
+}
+
+func (h *History) onBulletin(author core.HostID, r *wire.Reader) {
+	var starts [startGroups]startsDigest
+	for group := range starts {
+		r.Fill(starts[group][:])
+	}
+	if r.Err() != nil || !h.followsOwnStart(starts[groupOf(h.env.Self)]) {
+		return
+	}
+	for range r.Below(manifest.MaxAuthorities + 1) {
+		l, body := h.logs[wire.ID[manifest.AuthorityID](r)], r.Bytes(core.MaxPayload)
+		if r.Err() != nil {
+			return
+		}
+		if l != nil && l.debt.comparison != nil {
+			l.debt.comparison.onListing(author, body)
+		}
+	}
+}
+
+func (c *comparison) onListing(author core.HostID, body []byte) {
+	s := c.peers[author]
+	list, err := tally.Decode(body, readListing)
+	if err != nil || s == nil || s.word != nil || !c.saysAll(author, &list) {
+		return
+	}
+	if c.env.Now() < c.board.waitsUntil {
+		c.prolongBoard()
+	}
+	s.listed = &list
+	if c.takeListing(s) {
+		c.judgeListings()
+	}
+}
+
+// takeListings takes those whose rounds have ended here meanwhile. Their authors need not be asked.
+func (c *comparison) takeListings() {
+	before := c.words
+	c.unasked = slices.DeleteFunc(c.unasked, func(s *source) bool { return s.word != nil || c.takeListing(s) })
+	if c.words > before {
+		c.judgeListings()
+	}
+}
+
+// judgeListings spares a comparison the judgements that too few words cannot pass.
+func (c *comparison) judgeListings() {
+	if 3*(c.words+1) > 2*len(c.held[0].Members) || c.env.Now() >= c.board.waitsUntil {
+		c.judgeAnswers()
+	}
+}
