@@ -29,6 +29,10 @@ type packer struct {
 	// next is the first block that may have rows to pack.
 	next    uint64
 	running bool
+	// removals counts the outcomes that have been deleted.
+	removals int
+	// first is the oldest slot with an outcome, or 0 if that must be looked up. Each vote needs it until there is a mark.
+	first uint64
 	// open holds the rows of the block that was read last, by slot.
 	open       map[uint64][]byte
 	openNumber uint64
@@ -65,11 +69,19 @@ func (l *Log) packed(number uint64) map[uint64][]byte {
 	return p.open
 }
 
-func (l *Log) putBlock(number uint64, rows map[uint64][]byte) {
+func (l *Log) putBlock(number uint64, block []byte) {
 	l.packer.open = nil
-	if len(rows) == 0 {
+	if block == nil {
 		l.env.Disk.Delete(blockTable, l.key(number))
-		return
+	} else {
+		l.env.Disk.Put(blockTable, l.key(number), block)
+	}
+}
+
+// compress returns the block that holds some rows, or nil for none.
+func compress(rows map[uint64][]byte) []byte {
+	if len(rows) == 0 {
+		return nil
 	}
 	var slots uint64
 	var data wire.Writer
@@ -82,7 +94,7 @@ func (l *Log) putBlock(number uint64, rows map[uint64][]byte) {
 	w, _ := flate.NewWriter(block, flate.DefaultCompression)
 	_, _ = w.Write(data)
 	_ = w.Close()
-	l.env.Disk.Put(blockTable, l.key(number), block.Bytes())
+	return block.Bytes()
 }
 
 // row returns a slot's stored outcome, or nil.
@@ -140,6 +152,7 @@ func (l *Log) decided(span Span, limit int) (slots []uint64) {
 
 // remove deletes the outcomes of some slots. The caller sees that they are few.
 func (l *Log) remove(slots []uint64) {
+	l.packer.removals, l.packer.first = l.packer.removals+len(slots), 0
 	for len(slots) > 0 {
 		number := slots[0] / blockSlots
 		all := l.packed(number)
@@ -149,7 +162,7 @@ func (l *Log) remove(slots []uint64) {
 			delete(kept, slots[0])
 		}
 		if len(kept) < len(all) {
-			l.putBlock(number, kept)
+			l.putBlock(number, compress(kept))
 		}
 	}
 }
@@ -165,49 +178,4 @@ func (l *Log) removeDamaged(below uint64) {
 	}
 	sweep(outcomeTable, below)
 	sweep(blockTable, below/blockSlots)
-}
-
-// packSoon has a block packed once it has passed, and those after it.
-func (l *Log) packSoon(number uint64) {
-	p := &l.packer
-	if number < p.next {
-		p.next = number
-		l.setState(rowPacked, number)
-	}
-	if !p.running {
-		p.running = true
-		l.env.After(packAfter+time.Duration(l.env.Rand.Int64N(int64(packAfter))), l.packNext)
-	}
-}
-
-func (l *Log) packNext() {
-	p := &l.packer
-	passed := l.spec().SlotAt(l.env.Wall().Add(-l.spec().Deadline)) / blockSlots
-	first := l.numbers(outcomeTable, Span{From: blockOf(p.next).From, Below: blockOf(passed).From}, 1)
-	if len(first) == 0 || l.env.Disk.Err() != nil {
-		p.running = false
-		return
-	}
-	l.pack(first[0] / blockSlots)
-	p.next = first[0]/blockSlots + 1
-	l.setState(rowPacked, p.next)
-	l.env.After(batchPause, l.packNext)
-}
-
-func (l *Log) pack(number uint64) {
-	singles := l.numbers(outcomeTable, blockOf(number), blockSlots)
-	rows, size := map[uint64][]byte{}, 0
-	for _, slot := range l.decided(blockOf(number), blockSlots) {
-		if o := l.outcome(slot); o != nil {
-			rows[slot] = l.encode(o)
-			size += len(rows[slot])
-		}
-	}
-	if len(rows) < minPacked || size > maxPacked {
-		return
-	}
-	l.putBlock(number, rows)
-	for _, slot := range singles {
-		l.env.Disk.Delete(outcomeTable, l.key(slot))
-	}
 }

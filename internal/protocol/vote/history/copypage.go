@@ -12,26 +12,36 @@ const (
 	maxWindows, maxHeld = 32, 128
 )
 
-// lacking returns a request for what this host lacks at the top of a span.
-func (l *Log) lacking(span Span) pageRequest {
-	q, below := pageRequest{Span: span}, span.Below
-	for windows := 0; ; windows++ {
-		top := l.LastDecided(below)
-		if top < max(span.From, 1) {
-			return q
-		}
-		if windows == maxWindows || len(q.have) >= maxHeld {
-			q.From = top + 1
-			return q
-		}
-		window := Span{From: max(top-min(top, pageSlots-1), span.From), Below: top + 1}
-		q.have, below = q.have.With(spansOf(l.decided(window, pageSlots))...), window.From
+// listHeld adds to a request what this host holds below a slot, a window at a time, and cuts it short where that gets too long. done is called at once if one window is all.
+func (l *Log) listHeld(q pageRequest, below uint64, windows int, done func(pageRequest)) {
+	top := l.LastDecided(below)
+	switch {
+	case top < max(q.From, 1):
+		done(q)
+		return
+	case windows == maxWindows || len(q.have) >= maxHeld:
+		q.From = top + 1
+		done(q)
+		return
+	}
+	list := func() {
+		window := Span{From: max(top-min(top, pageSlots-1), q.From), Below: top + 1}
+		q.have = q.have.With(spansOf(l.decided(window, pageSlots))...)
+		l.listHeld(q, window.From, windows+1, done)
+	}
+	if windows == 0 {
+		list()
+	} else {
+		l.env.Later(list)
 	}
 }
 
 // copyPage fetches what a peer holds and this host lacks at the top of a span. done is given nil unless this host now has all that the page showed.
 func (l *Log) copyPage(a asking, span Span, style pageStyle, done func(*page)) {
-	q := l.lacking(span)
+	l.listHeld(pageRequest{Span: span}, span.Below, 0, func(q pageRequest) { l.copyRest(a, q, style, done) })
+}
+
+func (l *Log) copyRest(a asking, q pageRequest, style pageStyle, done func(*page)) {
 	q.pageStyle, a.brief = style, style.brief
 	if peer, began, ended := l.peer(a.to), l.env.Now(), a.ended; !style.brief {
 		q.doublings = peer.pageDoublings

@@ -88,6 +88,7 @@ func (h *History) rowsLost(table core.Table) {
 
 func (l *Log) lose() {
 	l.doubt()
+	l.packer.first = 0
 	l.env.Disk.Delete(stateTable, l.key(rowNewIn))
 	l.setCustody(custody{})
 	l.env.Disk.Delete(stateTable, l.key(rowIndexed))

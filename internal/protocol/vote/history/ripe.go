@@ -13,7 +13,10 @@ import (
 func (l *Log) passedUntil() time.Time {
 	from := l.floor()
 	if from == 0 {
-		from = min(l.oldest(), l.present()-1)
+		if l.packer.first == 0 {
+			l.packer.first = l.oldest()
+		}
+		from = min(l.packer.first, l.present()-1)
 	}
 	return l.passedSince(from)
 }

@@ -169,6 +169,7 @@ func (l *Log) Keep(record *tally.Record, rival *tally.Motion) Result {
 	}
 	o := &outcome{record, l.env.Wall(), rival}
 	l.env.Disk.Put(outcomeTable, l.key(record.Slot.Number), l.encode(o))
+	l.packer.first = min(l.packer.first, record.Slot.Number)
 	l.packSoon(record.Slot.Number / blockSlots)
 	l.indexRecord(record)
 	l.noteKept(record)
