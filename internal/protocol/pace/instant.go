@@ -6,8 +6,8 @@ const (
 	// QuietPeriod is the time between the instants at which all hosts do their background work: audits, heartbeats
 	// and summaries. A frame costs far more than a packet in it, and a wake-up more still, so these share them.
 	QuietPeriod = 4 * time.Second
-	// instantPhase keeps those instants clear of rounds that open on the second.
-	instantPhase = 700 * time.Millisecond
+	// instantPhase puts those instants after the rounds that open on even seconds, and leaves their traffic time to end before the next.
+	instantPhase = 1100 * time.Millisecond
 )
 
 // SinceInstants returns the time on the clock whose round figures are the shared instants.

@@ -45,6 +45,8 @@ type Mark struct {
 	id    string
 	// Reporter is the host whose word the mark is, if this one takes no part in the authority.
 	Reporter core.HostID
+	// echoed says that another opener has flooded the same.
+	echoed bool
 	// counted holds the members of term that are in the tally, if this host has checked it.
 	counted wire.Bits
 	term    uint64
@@ -69,6 +71,9 @@ type Ledger struct {
 	// news is set while this host has something to flood about the authority, and unsent is the oldest slot of that.
 	news   bool
 	unsent uint64
+	// newsAt is when that began. echoedBy is the opener that last flooded one of this host's newest marks, at echoedAt.
+	newsAt, echoedAt time.Duration
+	echoedBy         core.HostID
 	// saidSteady is the openers' word on steady, for a host that takes no part.
 	saidSteady bool
 	// unjudged is when the last round opened whose outcome this host has been shown, and cannot judge yet.
@@ -132,6 +137,9 @@ func (m *Mark) follows(last *Mark, within time.Duration) bool {
 
 // noteNews has a slot reported. Routine news is pressing too once it would fill half a summary.
 func (l *Ledger) noteNews(slot uint64, pressing bool) {
+	if !l.news {
+		l.newsAt = l.w.env.Now()
+	}
 	if !l.news || slot < l.unsent {
 		l.news, l.unsent = true, slot
 	}
@@ -145,7 +153,7 @@ func (l *Ledger) add(mark Mark) bool {
 	if mark.Slot > horizon {
 		return false
 	}
-	at, found := slices.BinarySearchFunc(l.Marks, mark.Slot, func(m Mark, slot uint64) int { return cmp.Compare(m.Slot, slot) })
+	at, found := l.find(mark.Slot)
 	if found {
 		if was := l.Marks[at].State; was == mark.State || was == round.Saved || mark.State == round.Overdue {
 			return false
@@ -171,6 +179,10 @@ func (l *Ledger) add(mark Mark) bool {
 		l.Marks = slices.Delete(l.Marks, 0, 1)
 	}
 	return true
+}
+
+func (l *Ledger) find(slot uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(l.Marks, slot, func(m Mark, slot uint64) int { return cmp.Compare(m.Slot, slot) })
 }
 
 func newest[T any](all []T, count int) []T { return all[max(0, len(all)-count):] }

@@ -36,6 +36,8 @@ type Outage struct {
 
 // reach is what follows from all reports together.
 type reach struct {
+	// lost holds the links from which the rest was worked out. It is nil once the manifest or a host's standing has changed.
+	lost    map[manifest.Link]bool
 	outages map[core.HostID]Outage
 	// links holds the lost links whose ends are both within reach.
 	links []manifest.Link
@@ -52,6 +54,13 @@ func linkOf(a, b core.HostID) manifest.Link { return manifest.Link{A: min(a, b),
 // Refresh works out who is within reach. That happens each second, and a caller may ask for it sooner.
 func (w *Watch) Refresh() {
 	lost, before := w.lostLinks(), w.reach
+	if before.lost != nil && maps.Equal(lost, before.lost) {
+		for host := range before.outages {
+			w.troubledAt[host] = w.env.Wall()
+		}
+		return
+	}
+	w.reach.lost = lost
 	w.reach.outages, w.reach.links = map[core.HostID]Outage{}, nil
 	w.env.Outages = core.Outages{Links: lost}
 	m, reached := w.env.Manifest(), w.flood(lost, false)

@@ -26,6 +26,8 @@ const (
 
 	// absentAfter is how many saved rounds in a row must go without a host. One or two are as likely to be a slow link.
 	absentAfter = 3
+	// More than fewMissing hosts that a round goes without are a crowd.
+	fewMissing = 8
 	// rollLife is for how long a round shows who is missing now.
 	rollLife = time.Minute
 )
@@ -47,6 +49,8 @@ func (r *Run) Put(w *wire.Writer) {
 	r.Roll.Put(w)
 	w.Bytes([]byte(r.Refusal))
 }
+
+func (r *Run) missing() int { return r.Silent.Count() + r.Refused.Count() }
 
 func readRun(r *wire.Reader) *Run {
 	from := r.Uint()
@@ -75,14 +79,15 @@ func (rs *runs) take(run *Run) {
 func (l *Ledger) onRoll(r round.RollCall) {
 	own := l.runsOf(l.w.env.Self)
 	run := &Run{From: r.Slot.Number, To: r.Slot.Number, Term: r.Slot.Term, Roll: r.Roll, Refusal: r.Refusal[:min(len(r.Refusal), maxRefusal)]}
+	firstAndFull := len(own.recent) == 0 && run.missing() == 0
 	if n := len(own.recent); n > 0 {
 		last := own.recent[n-1]
 		if last.To < run.To && last.Term == run.Term && last.Refusal == run.Refusal && bytes.Equal(tally.Encode(last.Roll), tally.Encode(run.Roll)) {
-			run.From = last.From
+			run.From, firstAndFull = last.From, n == 1 && run.missing() == 0
 		}
 	}
 	own.take(run)
-	l.noteNews(r.Slot.Number, run.To-run.From < absentAfter)
+	l.noteNews(r.Slot.Number, run.To-run.From < absentAfter && !firstAndFull)
 }
 
 func (l *Ledger) runPrefix(opener core.HostID) []byte {
@@ -176,7 +181,7 @@ func (l *Ledger) absent(member int, host core.HostID, failures int) (last *Run) 
 		if run == nil || run.Term != l.spec().Term || !run.Lacks(member) || mark.counted.Has(member) || !mark.Opened.After(since) {
 			return nil
 		}
-		if last == nil && l.w.env.Wall().Sub(mark.Opened) > max(rollLife, 2*l.UsualGap()) {
+		if last == nil && l.stale(&mark) {
 			return nil
 		}
 		last = cmp.Or(last, run)
@@ -193,28 +198,43 @@ type Omission struct {
 	Authority manifest.AuthorityID
 	// Refusal is the commonest reason given, if this host is among those that refused.
 	Refusal string
+	// crowd is how many hosts of the mesh are left out too, if its other electorates are like this one. It is 0 if only a few of this one are.
+	crowd int
 }
 
 // Uncounted lists the authorities whose last rounds were saved without this host: by their
 // openers' own word, or because tallies that its ballot could have changed did not have it.
 func (w *Watch) Uncounted() (all []Omission) {
-	for _, id := range slices.Sorted(maps.Keys(w.ledgers)) {
+	for id := range manifest.AuthorityID(len(w.env.Manifest().Authorities)) {
 		l := w.ledgers[id]
+		if l == nil {
+			continue
+		}
 		last, _ := l.Last()
-		if !l.Followed() || l.spec().Retired || last.State != round.Saved || w.env.Wall().Sub(last.Opened) > max(rollLife, 2*l.UsualGap()) {
+		if last.State != round.Saved || len(last.counted) == 0 || l.spec().Retired {
 			continue
 		}
-		member, votes := w.env.Manifest().Electorate(id).Member(w.env.Self)
-		if !votes {
+		electorate := w.env.Manifest().Electorate(id)
+		member, votes := electorate.Member(w.env.Self)
+		if counted := last.term == l.spec().Term && last.counted.Has(member); !votes || counted || !l.Followed() || l.stale(&last) {
 			continue
 		}
-		run := l.absent(member, w.env.Self, absentAfter)
-		switch {
-		case run != nil && run.Refused.Has(member):
-			all = append(all, Omission{id, run.Refusal})
-		case run != nil || w.rounds.LeftOutBy(id, last.Opener):
-			all = append(all, Omission{Authority: id})
+		omission, run := Omission{Authority: id}, l.absent(member, w.env.Self, absentAfter)
+		if run != nil && run.Refused.Has(member) {
+			omission.Refusal = run.Refusal
+		}
+		if run != nil && run.missing() > fewMissing {
+			omission.crowd = run.missing() * len(w.env.Manifest().Hosts) / len(electorate.Members)
+		}
+		if run != nil || w.rounds.LeftOutBy(id, last.Opener) {
+			all = append(all, omission)
 		}
 	}
 	return all
+}
+
+// stale reports whether a round is too old to show who is missing now.
+func (l *Ledger) stale(mark *Mark) bool {
+	age := l.w.env.Wall().Sub(mark.Opened)
+	return age > rollLife && age > 2*l.UsualGap()
 }

@@ -9,8 +9,17 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 )
 
-// asksPerCrossing is how often a host asks the others to yield a slot, in the time that a message may take.
-const asksPerCrossing = 3
+const (
+	// asksPerCrossing is how often a host asks the others to yield a slot, in the time that a message may take.
+	asksPerCrossing = 3
+	// A host repeats a claim once in repeatGap times the number of authorities, after a first repeatBurst.
+	// So openers that an attack keeps apart add little to the floods of a large mesh.
+	repeatGap, repeatBurst = 50 * time.Millisecond, 8
+)
+
+func (r *Rota) mayRepeat() bool {
+	return r.repeats.Take(r.env.Now(), repeatGap*time.Duration(len(r.env.Manifest().Authorities)), repeatBurst)
+}
 
 // claim floods the slots that this host wants, and those that it yields.
 func (r *Rota) claim(slots []uint64) {
@@ -89,7 +98,7 @@ func (r *Rota) OnClaim(p core.Packet, c Claim) {
 func (r *Rota) repeatClaim() {
 	r.repeater = nil
 	own, next := r.claims[r.env.Self], r.terms.Present()+1
-	if slices.Contains(own.Slots, next) && !r.allAnswered(next) {
+	if slices.Contains(own.Slots, next) && !r.allAnswered(next) && r.mayRepeat() {
 		r.claim(own.Slots)
 	}
 	r.repeatClaimSoon()
@@ -183,7 +192,7 @@ func (r *Rota) AskToYield(number uint64, now time.Time) time.Duration {
 	if r.quorumInDoubt(number) || (r.Acting(number) != r.env.Self && !slices.Contains(r.timely[r.env.Self].Slots, number)) {
 		wait += crossing
 	}
-	if wait > 0 && now.Sub(r.lastAsked) >= crossing/asksPerCrossing {
+	if wait > 0 && now.Sub(r.lastAsked) >= crossing/asksPerCrossing && (r.lastAsked.IsZero() || r.mayRepeat()) {
 		r.lastAsked = now
 		later := slices.DeleteFunc(slices.Clone(r.claims[r.env.Self].Slots), func(held uint64) bool { return held <= number })
 		r.claim(append([]uint64{number}, later...))

@@ -9,6 +9,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/term"
@@ -52,6 +53,7 @@ type Rota struct {
 	// claims are those that openers go by. Voters go by timely, which leaves out each slot that was claimed too late.
 	claims, timely Claims
 	repeater       core.Timer
+	repeats        pace.Allowance
 	// waiting is set while a proposal here waits for a slot.
 	waiting bool
 	// named is the last slot for which a proposal here has waited by name.
