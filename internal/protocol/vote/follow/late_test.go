@@ -113,6 +113,16 @@ func (r *roamer) passUnheard(host, name string) (unheard uint64) {
 	return unheard
 }
 
+// bringBack restarts a first. If its routine check were under way, that would find the slot empty, and the round would never fail.
+func (r *roamer) bringBack() {
+	a := r.Host("a")
+	disk := a.Disk.Copy()
+	a.Crash()
+	a.Disk = disk
+	r.Heal()
+	a.Start()
+}
+
 // failInTheOpen has a round fail whose motion all have heard.
 func (r *roamer) failInTheOpen(id string) (slot uint64) {
 	slot = r.open("a", id, 0)
@@ -135,14 +145,14 @@ func TestFollowerThatWasGivenMoreFailuresThanItListsGetsNoErrorAtALateOne(t *tes
 			other.stream(host)
 			named := r.pollPastGaps(host)
 			failed := []uint64{r.passUnheard(host, "first")}
-			r.Heal()
+			r.bringBack()
 			r.Run(time.Minute)
 			for i := range follow.MaxFailures + 4 {
 				failed = append(failed, r.failInTheOpen(fmt.Sprint(i)))
 			}
 			named = named.With(r.pollPastGaps(host)...)
 			failed = append(failed, r.passUnheard(host, "second"))
-			r.Heal()
+			r.bringBack()
 			r.Run(time.Minute)
 			if named = named.With(r.pollPastGaps(host)...); len(named) > 0 {
 				t.Errorf("errors named %v", named)
@@ -163,12 +173,12 @@ func TestLateFailureThatACursorCannotListIsNamedThoughAnotherIsGivenJustThen(t *
 		r.interest.Cursor = follow.WithFailures(r.interest.Cursor, unheard+1, follow.MaxFailures+1, sim.Epoch.Add(r.Now()))
 		next := r.open("a", "next", 0)
 		r.Run(10 * time.Second)
-		r.Heal()
+		r.bringBack()
 		for polls := 0; polls < 100 && !slices.Contains(r.outcomes, next) && r.poll(host) == nil; polls++ {
 			r.Run(3 * time.Second)
 		}
 		if named := r.pollPastGaps(host); !named.Has(unheard) {
-			t.Errorf("on %s, errors named %v, and slot %d failed", host, named, unheard)
+			t.Errorf("on %s, errors named %v. Slot %d has failed: %t", host, named, unheard, r.Host("a").Node.Rounds.History.Log(0).Decided(unheard))
 		}
 		r.wantOutcomeOnce(next)
 	}
