@@ -25,7 +25,7 @@ func (c *comparison) conclude() {
 		return
 	}
 	if c.env.Disk.Err() != nil && !c.urgent() {
-		c.env.After(lastRetry, c.judgeSoon)
+		c.judgement.By(c.env.Now() + answerWait/4)
 		return
 	}
 	for _, host := range slices.Sorted(maps.Keys(c.peers)) {

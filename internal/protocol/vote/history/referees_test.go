@@ -228,3 +228,18 @@ func TestVoterThatDoubtsItsDiskAgainFindsNoLossInThatDoubt(t *testing.T) {
 		t.Errorf("it refuses an id, since %s", why)
 	}
 }
+
+func TestVoterWhoseRefereesAnsweredWhileItsDiskWasFullSoonGoesByThem(t *testing.T) {
+	w := newWorld(t, layout(4, 4))
+	w.save()
+	w.Run(5 * period)
+	h := w.Hosts[3]
+	disk := h.Disk.Copy()
+	disk.Full = true
+	w.restart(3, disk)
+	w.Run(2 * period)
+	disk.Full = false
+	if w.Run(period); len(h.Node.Rounds.History.Copying()) > 0 {
+		t.Error("it still doubts its disk")
+	}
+}
