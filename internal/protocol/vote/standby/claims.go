@@ -140,7 +140,7 @@ func (r *Rota) Unopposed(number uint64) bool {
 	}
 	if leader == r.env.Self {
 		// Once it has asked it must wait for the answers, since the others take its claim for a promise to listen.
-		return r.lastYielded(number) <= since && !r.sawRival(since, number) && r.askedIn != number
+		return r.lastYielded(number+1) <= since && !r.sawRival(since, number) && r.askedIn != number
 	}
 	return r.answered(leader, number)
 }
