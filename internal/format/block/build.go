@@ -1,7 +1,6 @@
 package block
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -19,15 +18,30 @@ type Draft struct {
 	Slices   []Slice
 }
 
-// Slice is the packets for one neighbour: at most MaxPackets, which fit in a
+// Signs reports whether the draft makes a block. If not, it has only packets that go ahead of one.
+func (d *Draft) Signs() bool {
+	return len(d.Receipts) > 0 || slices.ContainsFunc(d.Slices, func(s Slice) bool { return !s.Ahead })
+}
+
+// MaxSlice leaves room in a frame to sign for what went ahead.
+const MaxSlice = MaxPackets - 3*MaxAhead
+
+// Slice is the packets for one neighbour: at most MaxSlice, which fit in a
 // frame. Packets of one group should be side by side and in order, to share an inclusion proof.
 type Slice struct {
 	To      manifest.HostID
 	Packets []Packet
+	// Ahead leaves the frame unsigned. It is not for a connection's first, or one with a packet that NeedsSignature.
+	Ahead bool
+	// Last is for the log alone, once the connection has ended. Unsigned is then what Arrears.Abandon gave.
+	Last     bool
+	Unsigned Entries
 }
 
-// Built is a signed block.
+// Built is a signed block. It has no Header or Record unless the draft Signs.
 type Built struct {
+	// Serial counts the drafts.
+	Serial uint64
 	Header Header
 	// Frames has a frame for each of the draft's slices. They are good until the next Build.
 	Frames [][]byte
@@ -41,15 +55,17 @@ type Builder struct {
 	Height uint64
 	Head   keys.Hash
 
-	author    func() signing.Author
-	groupMACs *GroupMACs
-	roots     [MaxGap]keys.Hash
-	told      map[manifest.HostID]uint64 // The height of the last frame on each connection.
+	author      func() signing.Author
+	groupMACs   *GroupMACs
+	roots       [MaxGap]keys.Hash
+	serial      uint64
+	connections map[manifest.HostID]*connection
 
 	// Buffers that are used again for each block.
 	slice           slice
 	top, receipts   tree
-	runs            []Run
+	runs, ahead     []Run
+	others          []Packet
 	skipped         []keys.Hash
 	frames          [][]byte
 	record, scratch wire.Writer
@@ -58,32 +74,65 @@ type Builder struct {
 
 // NewBuilder begins the chain of an incarnation.
 func NewBuilder(author func() signing.Author, groupMACs *GroupMACs) *Builder {
-	return &Builder{author: author, groupMACs: groupMACs, told: map[manifest.HostID]uint64{}}
+	return &Builder{author: author, groupMACs: groupMACs, connections: map[manifest.HostID]*connection{}}
 }
 
 // Clone returns a builder at the same point of the chain. A host that goes on with both has forked its log.
 func (s *Builder) Clone() *Builder {
-	return &Builder{Height: s.Height, Head: s.Head, author: s.author, groupMACs: s.groupMACs, roots: s.roots, told: maps.Clone(s.told)}
+	twin := NewBuilder(s.author, s.groupMACs)
+	twin.Height, twin.Head, twin.roots, twin.serial = s.Height, s.Head, s.roots, s.serial
+	for neighbour, c := range s.connections {
+		twin.connections[neighbour] = c.clone()
+	}
+	return twin
+}
+
+func (s *Builder) connection(neighbour manifest.HostID) *connection {
+	c := s.connections[neighbour]
+	if c == nil {
+		c = &connection{}
+		s.connections[neighbour] = c
+	}
+	return c
 }
 
 // Forget notes that a connection has ended, so that the first frame on the next stands alone.
-func (s *Builder) Forget(neighbour manifest.HostID) { delete(s.told, neighbour) }
+func (s *Builder) Forget(neighbour manifest.HostID) { delete(s.connections, neighbour) }
 
 // Owes reports whether the next block must have a slice for a neighbour, if only an empty one.
 func (s *Builder) Owes(neighbour manifest.HostID) bool {
-	last, ok := s.told[neighbour]
-	return ok && s.Height+1-last >= MaxGap
+	last := s.connection(neighbour).told
+	return last > 0 && s.Height+1-last >= MaxGap
 }
 
-// Build signs the next block.
+// Build makes a draft's frames, and signs the next block if the draft asks for that.
 func (s *Builder) Build(draft *Draft) Built {
-	s.top.reset()
-	s.record, s.frames = s.record[:0], s.frames[:0]
-	s.addReceipts(draft.Receipts)
-	first := len(s.top.nodes)
-	s.record.Count(len(draft.Slices))
+	s.serial++
+	s.frames = slices.Grow(s.frames[:0], len(draft.Slices))[:len(draft.Slices)] // This uncovers earlier buffers.
+	signed := 0
 	for i := range draft.Slices {
-		s.addSlice(&draft.Slices[i])
+		out, frame := &draft.Slices[i], (*wire.Writer)(&s.frames[i])
+		*frame = (*frame)[:0]
+		frame.Bool(!out.Ahead)
+		if out.Ahead {
+			s.putAhead(frame, out, s.connection(out.To))
+		} else {
+			signed++
+		}
+	}
+	if !draft.Signs() {
+		return Built{Serial: s.serial, Frames: s.frames}
+	}
+
+	s.top.reset()
+	s.record = s.record[:0]
+	s.addReceipts(draft.Receipts)
+	leaf := len(s.top.nodes)
+	s.record.Count(signed)
+	for i := range draft.Slices {
+		if !draft.Slices[i].Ahead {
+			s.frames[i] = s.addSlice(s.frames[i], &draft.Slices[i])
+		}
 	}
 
 	author := s.author()
@@ -94,11 +143,14 @@ func (s *Builder) Build(draft *Draft) Built {
 
 	header.putRootless(&s.record)
 	for i := range s.frames {
-		s.path = s.top.appendPath(s.path[:0], first+i)
+		if draft.Slices[i].Ahead {
+			continue
+		}
+		s.path, leaf = s.top.appendPath(s.path[:0], leaf), leaf+1
 		trailer := inclusionProof{header, s.path}
 		trailer.put((*wire.Writer)(&s.frames[i]))
 	}
-	return Built{Header: header, Frames: s.frames, Record: s.record}
+	return Built{Serial: s.serial, Header: header, Frames: s.frames, Record: s.record}
 }
 
 func (s *Builder) addReceipts(receipts []*Group) {
@@ -117,33 +169,32 @@ func (s *Builder) addReceipts(receipts []*Group) {
 	}
 }
 
-func (s *Builder) addSlice(out *Slice) {
+func (s *Builder) addSlice(frame wire.Writer, out *Slice) []byte {
+	c := s.connection(out.To)
 	s.skipped = s.skipped[:0]
-	if last, ok := s.told[out.To]; ok && s.Height-last < MaxGap {
-		for height := last + 1; height <= s.Height; height++ {
+	if c.told > 0 && s.Height-c.told < MaxGap {
+		for height := c.told + 1; height <= s.Height; height++ {
 			s.skipped = append(s.skipped, s.roots[height%MaxGap])
 		}
 	}
-	s.told[out.To] = s.Height + 1
-	s.cutRuns(out.Packets)
-	s.top.add(s.slice.commit(out.To, s.skipped, s.runs))
-	groups := s.slice.top.nodes[1:s.slice.top.leaves]
-
-	at := len(s.frames)
-	s.frames = slices.Grow(s.frames, 1)[:at+1] // This uncovers an earlier block's buffer, if there is one.
-	frame := wire.Writer(s.frames[at][:0])
+	c.told = s.Height + 1
+	s.cutRuns(s.putAhead(&frame, out, c))
 	putHashes(&frame, s.skipped)
 	frame.Count(len(s.runs))
 	for i := range s.runs {
 		s.runs[i].put(&frame)
 	}
-	frame.Count(len(groups) - 1)
-	author := s.author()
-	for i := 1; i < len(groups); i++ {
-		groupMAC, _ := s.groupMACs.groupMAC(author.Host, out.To, s.slice.cuts[i].next, groups[i], Position{author.Incarnation, s.Height + 1})
+	s.putLate(&frame, out, c)
+	s.runs = appendListed(c.arrears.appendRuns(s.runs), tagUnsigned, out.Unsigned)
+	s.top.add(s.slice.commit(out.To, s.skipped, s.runs, &c.arrears))
+	c.arrears.Reset()
+
+	groups, author := s.slice.top.nodes[1:s.slice.top.leaves], s.author()
+	frame.Count(len(s.slice.cuts) - 1)
+	for i := 1; i < len(s.slice.cuts); i++ {
+		groupMAC, _ := s.groupMACs.groupMAC(&author, author.Host, out.To, s.slice.cuts[i].next, &groups[i], Position{author.Incarnation, s.Height + 1})
 		frame.Raw(groupMAC[:])
 	}
-	s.frames[at] = frame
 
 	wire.PutID(&s.record, out.To)
 	s.record.Raw(s.slice.sent.nodes[0][:])
@@ -151,6 +202,8 @@ func (s *Builder) addSlice(out *Slice) {
 	s.record.Raw(s.slice.leaves[s.slice.linkSize:])
 	putHashes(&s.record, groups)
 	clear(s.runs)
+	clear(s.others)
+	return frame
 }
 
 // cutRuns divides packets into runs.
@@ -161,11 +214,9 @@ func (s *Builder) cutRuns(packets []Packet) {
 		for n < min(len(packets), MaxGroup) && continues(&packets[n-1], &packets[n]) {
 			n++
 		}
-		run, start := Run{Packets: packets[:n], tag: tagOwn}, len(s.scratch)
-		if group := packets[0].Group; packets[0].Flooded {
-			run.tag = tagFloods
-		} else if group != nil {
-			run.tag, run.inclusionProof, run.groupMAC = tagForwarded, group.InclusionProof, group.GroupMAC
+		run, start := Run{Packets: packets[:n], tag: packets[0].runTag()}, len(s.scratch)
+		if group := packets[0].Group; run.Forwarded() {
+			run.inclusionProof, run.groupMAC = group.InclusionProof, group.GroupMAC
 			s.scratch.Raw(group.Entries)
 		}
 		for i := range run.Packets {

@@ -61,7 +61,7 @@ type hop struct {
 
 func (l *line) send(from, to manifest.HostID, receipts []*Group, packets ...Packet) hop {
 	l.Helper()
-	built := l.builders[from].Build(&Draft{Receipts: receipts, Slices: []Slice{{to, packets}}})
+	built := l.builders[from].Build(&Draft{Receipts: receipts, Slices: []Slice{{To: to, Packets: packets}}})
 	h := hop{&Frame{}, slices.Clone(built.Frames[0]), slices.Clone(built.Record)}
 	if err := h.Decode(h.data, to); err != nil {
 		l.Fatal(err)
@@ -100,7 +100,7 @@ func routed(n int, path ...manifest.HostID) (packets []Packet) {
 
 // relayed returns b's frame to c, with a run of each kind: part of a group, its own packet, and a flood.
 func (l *line) relayed(change func([]Packet)) hop {
-	flood := NewFlood(l.authors[a], 1, Course{}, wire.PortGather, wire.ClassRound, []byte("motion"))
+	flood := NewFlood(l.authors[a], 1, Course{}, wire.PortGather, wire.ClassProof, []byte("motion"))
 	in := l.send(a, b, nil, append(routed(3, a, b, c, d), flood)...)
 	got := in.all()
 	out := []Packet{got[0], got[2], routed(1, b, c)[0], got[3]}
@@ -143,7 +143,7 @@ func (l *line) offences() map[string]*blame.Proof {
 
 	forged := l.relayed(func(out []Packet) { flip(&out[3]) })
 	flood, _ := ReadFlood(forged.all()[3].Raw)
-	proofs["forged flood"] = forged.ForgedFlood(2, &flood.Envelope)
+	proofs["forged flood"] = forged.ForgedFlood(&flood.Envelope)
 
 	in := l.send(a, b, nil, routed(1, a, b, c)...)
 	proofs["sent the wrong way"] = l.send(b, a, nil, in.all()...).CheckRun(l.chain, 0)

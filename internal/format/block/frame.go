@@ -15,7 +15,14 @@ import (
 // Frame is a neighbour's slice of a block, decoded. The zero value is ready for
 // Decode, which uses the same buffers each time.
 type Frame struct {
-	Header Header
+	// Arrears is for the caller to set: what has come ahead since the connection's last signed frame. Decode adds to it.
+	Arrears *Arrears
+	// Ahead has a round's packets, and Serial is that of the sender's draft if there are any.
+	Ahead  []Run
+	Serial uint64
+	// IsSigned says that the frame has all that follows, and signs for the Arrears.
+	IsSigned bool
+	Header   Header
 	// Skipped holds the roots of the blocks since the connection's last frame. The caller may keep it.
 	Skipped []keys.Hash
 	Runs    []Run
@@ -25,6 +32,8 @@ type Frame struct {
 	to        manifest.HostID
 	statement signing.Statement
 	packets   []Packet
+	shown     []GroupMAC
+	alone     Arrears
 	entries   Entries
 	groupMACs []byte
 	slice     slice
@@ -47,14 +56,18 @@ func (r *Run) put(w *wire.Writer) {
 			w.Raw(r.entries.At(i)[:])
 			continue
 		}
-		w.Bytes(packets[0].Raw)
-		if r.Flooded() {
-			w.Count(packets[0].Trail.Len())
-			w.Raw(packets[0].Trail)
-		} else if r.Forwarded() && packets[0].carriesSource() {
-			w.Bytes(packets[0].Source)
-		}
+		r.putPacket(w, &packets[0])
 		packets = packets[1:]
+	}
+}
+
+func (r *Run) putPacket(w *wire.Writer, p *Packet) {
+	w.Bytes(p.Raw)
+	if r.Flooded() {
+		w.Count(p.Trail.Len())
+		w.Raw(p.Trail)
+	} else if r.Forwarded() && p.carriesSource() {
+		w.Bytes(p.Source)
 	}
 }
 
@@ -64,26 +77,44 @@ func (f *Frame) Decode(data []byte, to manifest.HostID) error {
 	clear(f.Runs)
 	clear(f.packets)
 	f.to, f.Receipt, f.Runs, f.packets, f.entries = to, nil, f.Runs[:0], f.packets[:0], f.entries[:0]
-	r := wire.NewReader(data)
-	f.Skipped = readHashes(r, MaxGap-1)
-	for n := r.Count(MaxPackets); n > 0 && r.Err() == nil; n-- {
-		f.Runs = append(f.Runs, f.readRun(r))
+	f.Ahead, f.shown, f.Skipped = f.Ahead[:0], f.shown[:0], nil
+	if f.Arrears == nil || f.Arrears == &f.alone {
+		f.alone, f.Arrears = Arrears{}, &f.alone
 	}
-	f.groupMACs = r.Raw(r.Count(MaxPackets) * len(GroupMAC{}))
-	f.Header, f.path = readRootless(r), readPath(r, maxSlicePath)
+	r := wire.NewReader(data)
+	f.IsSigned = r.Bool()
+	f.readAhead(r)
+	if f.IsSigned {
+		f.readSigned(r)
+	}
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("frame: %w", err)
 	}
+	f.noteAhead()
+	if !f.IsSigned {
+		return nil
+	}
+	f.Runs = f.Arrears.appendRuns(f.Runs)
 	for i := range f.Runs {
 		if !f.Runs[i].Forwarded() {
 			f.Runs[i].From = f.Header.Host
 		}
 	}
-	f.Header.Root = f.path.climb(f.slice.commit(to, f.Skipped, f.Runs))
+	f.Header.Root = f.path.climb(f.slice.commit(to, f.Skipped, f.Runs, f.Arrears))
 	if want := len(f.slice.cuts) - 1; len(f.groupMACs) != want*len(GroupMAC{}) {
 		return fmt.Errorf("frame: %w: %d groups need as many MACs", wire.ErrMalformed, want)
 	}
 	return nil
+}
+
+func (f *Frame) readSigned(r *wire.Reader) {
+	f.Skipped = readHashes(r, MaxGap-1)
+	for n := r.Count(MaxPackets); n > 0 && r.Err() == nil; n-- {
+		f.Runs = append(f.Runs, f.readRun(r))
+	}
+	f.readLate(r)
+	f.groupMACs = r.Raw(r.Count(MaxPackets) * len(GroupMAC{}))
+	f.Header, f.path = readRootless(r), readPath(r, maxSlicePath)
 }
 
 func (f *Frame) readRun(r *wire.Reader) Run {
@@ -110,28 +141,28 @@ func (f *Frame) readRun(r *wire.Reader) Run {
 			f.entries = append(f.entries, r.Raw(entrySize)...)
 			continue
 		}
-		packet := readPacket(r, run.Flooded())
-		if run.Forwarded() && packet.carriesSource() {
-			packet.Source = r.Bytes(maxSource)
-		}
+		packet := run.readPacket(r)
 		f.packets, f.entries = append(f.packets, packet), append(f.entries, packet.Entry[:]...)
 	}
-	if len(f.packets) == firstPacket || len(f.packets) > MaxPackets {
+	if len(f.packets) == firstPacket || f.Arrears.packets+len(f.packets) > MaxPackets {
 		r.Fail("an empty run, or over %d packets", MaxPackets)
 	}
 	run.Packets, run.entries = slices.Clip(f.packets[firstPacket:]), slices.Clip(f.entries[firstEntry:])
 	return run
 }
 
-func readPacket(r *wire.Reader, flooded bool) (packet Packet) {
+func (r *Run) readPacket(from *wire.Reader) (packet Packet) {
 	var ok bool
-	if raw := r.Bytes(maxPacket); flooded {
-		packet, ok = ParseFlood(raw, r.Raw(2*r.Count(MaxRoute)))
+	if raw := from.Bytes(maxPacket); r.Flooded() {
+		packet, ok = ParseFlood(raw, from.Raw(2*from.Count(MaxRoute)))
 	} else {
 		packet, ok = ParsePacket(raw)
 	}
 	if !ok {
-		r.Fail("bad packet")
+		from.Fail("bad packet")
+	}
+	if r.Forwarded() && packet.carriesSource() {
+		packet.Source = from.Bytes(maxSource)
 	}
 	return packet
 }
@@ -160,27 +191,48 @@ func (f *Frame) Accept() signing.Statement {
 			if places[0].cut > 0 {
 				p.Group, p.Index = f.groups[places[0].cut], uint8(places[0].index)
 			}
-			if f.Runs[i].tag == tagOwn && p.carriesSource() {
-				cited, source := f.citeRun(i), make(wire.Writer, 0, 512)
-				cited.put(&source)
-				p.Source = source
-			}
 			places = places[1:]
+		}
+	}
+	for i, group := range f.Arrears.groups {
+		group.InclusionProof = f.appendProof(nil, len(f.slice.cuts)+i)
+	}
+	f.AcceptAhead(&f.Header)
+	for _, runs := range [][]Run{f.Ahead, f.Runs} {
+		for i := range runs {
+			f.issueSources(&runs[i])
 		}
 	}
 	return f.statement
 }
 
-// Groups returns the number of groups in the frame.
-func (f *Frame) Groups() int { return len(f.slice.cuts) }
+func (f *Frame) issueSources(run *Run) {
+	for i := range run.Packets {
+		if p := &run.Packets[i]; run.tag == tagOwn && p.carriesSource() {
+			cited := f.citeEntry(tagOwn, &p.Entry)
+			source := make(wire.Writer, 0, 128+len(cited.leaf)+len(cited.path))
+			cited.put(&source)
+			p.Source = source
+		}
+	}
+}
+
+// Groups returns the number of groups that a signed frame covers.
+func (f *Frame) Groups() int { return f.slice.top.leaves - 1 }
+
+// appendProof appends the inclusion proof of group i.
+func (f *Frame) appendProof(w wire.Writer, i int) []byte {
+	f.scratch = append(f.slice.top.appendPath(f.scratch[:0], 1+i), f.path...)
+	t := inclusionProof{f.Header, f.scratch}
+	w = slices.Grow(w, 128+len(t.path))
+	t.put(&w)
+	return w
+}
 
 func (f *Frame) group(i int) *Group {
-	f.scratch = append(f.slice.top.appendPath(f.scratch[:0], 1+i), f.path...)
-	t, entries := inclusionProof{f.Header, f.scratch}, f.slice.cuts[i].entries
-	w := make(wire.Writer, 0, len(entries)+128+len(t.path))
-	w.Raw(entries)
-	t.put(&w)
-	group := &Group{Entries: Entries(w[:len(entries):len(entries)]), InclusionProof: w[len(entries):]}
+	entries := slices.Clip(f.slice.cuts[i].entries)
+	w := f.appendProof(wire.Writer(entries), i)
+	group := &Group{Entries: w[:len(entries):len(entries)], InclusionProof: w[len(entries):]}
 	if i > 0 {
 		group.GroupMAC = GroupMAC(f.groupMACs[(i-1)*len(GroupMAC{}):])
 	}
@@ -197,6 +249,11 @@ func (f *Frame) citeRun(run int) citation {
 	var leaf wire.Writer
 	f.Runs[run].putLeaf(&leaf, f.to)
 	return f.cite(1+run, leaf)
+}
+
+// citeEntry cites the run that lists one of the sender's own packets or floods, in this frame or ahead of it.
+func (f *Frame) citeEntry(tag byte, entry *Entry) citation {
+	return f.citeRun(slices.IndexFunc(f.Runs, func(r Run) bool { return r.tag == tag && r.entries.has(entry) }))
 }
 
 // Follows reports whether the frame is the next on its connection after last.
@@ -232,10 +289,15 @@ func (f *Frame) CheckRun(chain *manifest.Chain, run int) *blame.Proof {
 	return cited.proof(blame.ProofForgedRelay)
 }
 
-// ForgedFlood returns the proof that the sender passed on a flood of the given run, whose signature is bad.
-func (f *Frame) ForgedFlood(run int, envelope *Envelope) *blame.Proof {
-	cited := f.citeRun(run)
-	proof := cited.proof(blame.ProofForgedRelay)
+// ForgedFlood returns the proof that the sender passed on a flood whose signature is bad, in this signed frame or ahead of it.
+func (f *Frame) ForgedFlood(envelope *Envelope) *blame.Proof {
+	entry := envelope.entry()
+	cited := f.citeEntry(tagFloods, &entry)
+	return cited.floodProof(envelope)
+}
+
+func (c *citation) floodProof(envelope *Envelope) *blame.Proof {
+	proof := c.proof(blame.ProofForgedRelay)
 	envelope.put((*wire.Writer)(&proof.Evidence))
 	return proof
 }

@@ -20,11 +20,15 @@ const MaxGroup = 16
 // Group is the packets of one frame that share a class and the receiver's next
 // hop. Those that end at the receiver, floods included, are one group: the frame's receipt.
 type Group struct {
-	// InclusionProof shows that the frame's sender signed the group.
+	// InclusionProof shows that the frame's sender signed the group. For one that came ahead, it is nil until then.
 	InclusionProof []byte
 	Entries        Entries
 	// GroupMAC lets the next hop skip the inclusion proof's signature.
 	GroupMAC GroupMAC
+
+	// These are of a group that came ahead. It is abandoned if its sender will never sign.
+	from, next manifest.HostID
+	abandoned  bool
 }
 
 // Size returns the bytes that the group adds to a frame, at most, beside its packets.
@@ -63,7 +67,7 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(p.Incarnation.Compare(other.Incarnation), cmp.Compare(p.Height, other.Height))
 }
 
-// GroupMAC is a MAC of a group's leaf and position, under a key that the group's maker shares with the host two hops on.
+// GroupMAC is a MAC of a group's leaf, or of a packet that goes ahead, and its position, under a key that the group's maker shares with the host two hops on.
 type GroupMAC [16]byte
 
 // GroupMACs makes and checks group MACs. It keeps a key for each host that is two hops away.
@@ -78,8 +82,7 @@ type GroupMACs struct {
 func NewGroupMACs(author func() signing.Author) *GroupMACs { return &GroupMACs{author: author} }
 
 // groupMAC returns false unless from, via and to are a path of the manifest. This host is from or to.
-func (s *GroupMACs) groupMAC(from, via, to manifest.HostID, leaf keys.Hash, at Position) (GroupMAC, bool) {
-	author := s.author()
+func (s *GroupMACs) groupMAC(author *signing.Author, from, via, to manifest.HostID, leaf *keys.Hash, at Position) (GroupMAC, bool) {
 	m := author.Manifest
 	if !m.Linked(via, from) || !m.Linked(via, to) {
 		return GroupMAC{}, false
@@ -107,8 +110,17 @@ func (s *GroupMACs) groupMAC(from, via, to manifest.HostID, leaf keys.Hash, at P
 
 // Vouch reports whether a forwarded run's group MAC shows that its packets are what the host before the relay sent.
 func (s *GroupMACs) Vouch(f *Frame, run *Run) bool {
-	self := s.author().Host
-	leaf := groupLeaf(f.Header.Host, self, keys.Sum(run.entries))
-	want, ok := s.groupMAC(run.From, f.Header.Host, self, leaf, run.At)
-	return ok && hmac.Equal(want[:], run.groupMAC[:])
+	leaf := groupLeaf(f.Header.Host, f.to, keys.Sum(run.entries))
+	return s.fits(f.Header.Host, run, &leaf, &run.groupMAC)
+}
+
+// VouchAhead is Vouch for packet i of a forwarded run that a relay has sent ahead.
+func (s *GroupMACs) VouchAhead(relay manifest.HostID, run *Run, i int) bool {
+	return s.fits(relay, run, run.Packets[i].Entry.Hash(), &run.shown[i])
+}
+
+func (s *GroupMACs) fits(relay manifest.HostID, run *Run, hash *keys.Hash, shown *GroupMAC) bool {
+	author := s.author()
+	want, ok := s.groupMAC(&author, run.From, relay, author.Host, hash, run.At)
+	return ok && hmac.Equal(want[:], shown[:])
 }

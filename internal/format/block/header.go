@@ -31,6 +31,8 @@ const (
 	tagOwn
 	tagForwarded
 	tagFloods
+	tagUnproved
+	tagUnsigned
 )
 
 // Header is the signed summary of a block.

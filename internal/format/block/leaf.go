@@ -62,6 +62,7 @@ type sentLeaf struct {
 	tag            byte
 	to             manifest.HostID
 	inclusionProof inclusionProof
+	rawProof       []byte
 	carried        uint64
 	entries        Entries
 }
@@ -69,9 +70,10 @@ type sentLeaf struct {
 func readSentLeaf(r *wire.Reader) sentLeaf {
 	leaf := sentLeaf{tag: r.Byte(), to: readHost(r)}
 	switch leaf.tag {
-	case tagOwn, tagFloods:
+	case tagOwn, tagFloods, tagUnproved, tagUnsigned:
 	case tagForwarded:
-		leaf.inclusionProof, leaf.carried = readInclusionProof(r), r.Uint()
+		start := r.Offset()
+		leaf.inclusionProof, leaf.rawProof, leaf.carried = readInclusionProof(r), r.Since(start), r.Uint()
 	default:
 		r.Fail("not a run of packets")
 	}

@@ -50,8 +50,8 @@ func TestNoLeafOfAnHonestBlockConvicts(t *testing.T) {
 	for i := range h.Runs {
 		cited := h.citeRun(i)
 		l.wantFalse("a run", cited.proof(0).Evidence)
-		l.wantFalse("a genuine flood", h.ForgedFlood(i, &genuine.Envelope).Evidence)
-		l.wantFalse("a flood that it never passed", h.ForgedFlood(i, &forged.Envelope).Evidence)
+		l.wantFalse("a genuine flood", cited.floodProof(&genuine.Envelope).Evidence)
+		l.wantFalse("a flood that it never passed", cited.floodProof(&forged.Envelope).Evidence)
 	}
 	record, _ := DecodeRecord(h.record)
 	cited := citation{record.Header, record.Received[0].raw, record.top.appendPath(nil, 0)}

@@ -54,12 +54,22 @@ type SentPacket struct {
 func (s *Sent) Packets() (packets []SentPacket) {
 	for _, leaf := range s.leaves {
 		for i := range leaf.entries.Len() {
-			if forwarded := leaf.tag == tagForwarded; !forwarded || leaf.carried&(1<<i) != 0 {
-				packets = append(packets, SentPacket{leaf.entries.At(i), forwarded})
+			if forwarded := leaf.tag == tagForwarded; leaf.tag != tagUnsigned && (!forwarded || leaf.carried&(1<<i) != 0) {
+				packets = append(packets, SentPacket{leaf.entries.At(i), forwarded || leaf.tag == tagUnproved})
 			}
 		}
 	}
 	return packets
+}
+
+// Unsigned lists what a receipt would have, had the neighbour signed for its last packets before the connection ended.
+func (s *Sent) Unsigned() (entries Entries) {
+	for _, leaf := range s.leaves {
+		if leaf.tag == tagUnsigned {
+			entries = append(entries, leaf.entries...)
+		}
+	}
+	return entries
 }
 
 // DecodeRecord reads a full or a brief record. It checks no signature.

@@ -14,6 +14,7 @@ const MaxPackets = 1024
 // Run is the packets of a frame that have one provenance: the sender's own, or
 // floods, or some of one group that the sender received.
 type Run struct {
+	// Packets is empty for a run that answers for packets which went ahead.
 	Packets []Packet
 	// From is the host before the sender for a forwarded run, and otherwise the sender.
 	From manifest.HostID
@@ -23,8 +24,19 @@ type Run struct {
 	tag            byte
 	inclusionProof []byte
 	groupMAC       GroupMAC
-	carried        uint64  // Which of entries are in Packets.
-	entries        Entries // For a forwarded run, the whole group.
+	carried        uint64     // Which of entries are in Packets.
+	entries        Entries    // For a forwarded run, the whole group.
+	shown          []GroupMAC // For a forwarded run that came ahead, each packet's stamp.
+}
+
+func (p *Packet) runTag() byte {
+	switch {
+	case p.Flooded:
+		return tagFloods
+	case p.Group != nil:
+		return tagForwarded
+	}
+	return tagOwn
 }
 
 // Forwarded reports whether the run came to its sender under an inclusion proof.
@@ -55,14 +67,13 @@ type cut struct {
 	next    manifest.HostID
 	class   wire.Class
 	entries Entries
-	digest  keys.Hash
 }
 
 // slice works out one neighbour's part of a block's tree. Sender and receiver both do, from the same packets.
 type slice struct {
 	// sent has the link leaf and then a leaf for each run.
 	sent tree
-	// top has the root of sent and then a leaf for each cut.
+	// top has the root of sent and then a leaf for each cut, and for each group that went ahead.
 	top tree
 	// cuts begins with the receipt.
 	cuts []cut
@@ -75,10 +86,11 @@ type slice struct {
 
 type place struct{ cut, index int }
 
-func (s *slice) commit(to manifest.HostID, skipped []keys.Hash, runs []Run) keys.Hash {
+func (s *slice) commit(to manifest.HostID, skipped []keys.Hash, runs []Run, arrears *Arrears) keys.Hash {
 	s.sent.reset()
 	s.leaves, s.places, s.cuts = s.leaves[:0], s.places[:0], s.cuts[:0]
 	s.open(to, 0)
+	s.cuts[0].entries = append(append(s.cuts[0].entries, arrears.floods...), arrears.ended...)
 	putLinkLeaf(&s.leaves, skipped)
 	s.linkSize = len(s.leaves)
 	s.sent.add(keys.Sum(s.leaves))
@@ -94,8 +106,10 @@ func (s *slice) commit(to manifest.HostID, skipped []keys.Hash, runs []Run) keys
 	s.top.add(s.sent.build())
 	for i := range s.cuts {
 		c := &s.cuts[i]
-		c.digest = keys.Sum(c.entries)
-		s.top.add(groupLeaf(to, c.next, c.digest))
+		s.top.add(groupLeaf(to, c.next, keys.Sum(c.entries)))
+	}
+	for _, group := range arrears.groups {
+		s.top.add(groupLeaf(to, group.next, keys.Sum(group.Entries)))
 	}
 	return s.top.build()
 }

@@ -217,7 +217,7 @@ func TestNeighbourThatRacesItsChainIsMadeToWait(t *testing.T) {
 				for range blocks {
 					n.Relay.Builder.Build(&block.Draft{Slices: []block.Slice{{To: f.ID}}})
 				}
-				n.Env.Net.Send(core.Path{f.ID, a.ID}, core.PortRelay, core.ClassRound, nil)
+				n.Env.Net.Send(core.Path{f.ID, a.ID}, core.PortRelay, core.ClassProof, nil)
 			})
 			w.Run(5 * time.Millisecond)
 		}

@@ -82,7 +82,7 @@ func TestBadPacketsCannotFrameTheRelayThatGetsThem(t *testing.T) {
 func TestBadGroupMACCostsASignatureAndConvictsNobody(t *testing.T) {
 	m := newMesh(t, "a-b b-c")
 	m.alter(func(p *block.Packet) { p.Group.GroupMAC = block.GroupMAC{} }) // To c, the same as if a had spoilt it.
-	m.send("a b c", core.ClassRound, "vote")
+	m.send("a b c", core.ClassMessage, "vote")
 	m.Run(time.Second)
 	m.wantNoProof()
 	m.wantPayloads("c", "vote")
@@ -162,6 +162,7 @@ func TestFloodsWithCorruptNumbersDieOut(t *testing.T) {
 		}
 		m.Run(100 * time.Millisecond)
 	}
+	m.Run(250 * time.Millisecond) // The last frames are signed for.
 	before := m.relay("c").Stats().FramesReceived
 	m.Run(time.Minute)
 	if after := m.relay("c").Stats().FramesReceived; after != before || len(m.at("c")) != 3 {
@@ -294,7 +295,7 @@ func TestGapInTheChainEndsTheConnection(t *testing.T) {
 	m.Run(time.Second)
 	m.relay("a").Builder.Build(&block.Draft{Slices: []block.Slice{{To: m.id("b")}}})
 	for _, payload := range []string{"after the gap", "reconnected"} {
-		m.send("a b", core.ClassRound, payload)
+		m.send("a b", core.ClassProof, payload)
 		m.Run(time.Second)
 	}
 	m.wantPayloads("b", "1", "reconnected")

@@ -73,7 +73,7 @@ func (r *Relay) release(l *link, now time.Duration) {
 	}
 	rate, size := r.env.Links.Rate(l.peer), 0
 	for b.queue.bytes > 0 && (rate == 0 || size < leastRelease || timeFor(size, rate) < frameTime) {
-		r.picked = b.queue.pop(r.picked)
+		r.picked = b.queue.pop(r.picked, classOrder)
 		for _, it := range r.picked {
 			if now-it.queuedAt > routedStaleAfter || (it.Flooded && l.needless(it, now)) {
 				r.stats.Stale++

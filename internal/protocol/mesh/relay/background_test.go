@@ -38,7 +38,7 @@ func TestBackgroundTrafficKeepsToItsPartOfAThinLink(t *testing.T) {
 					}
 				})
 				for range c.votes {
-					m.send("a b", core.ClassRound, string(make([]byte, 300)))
+					m.send("a b", core.ClassRound, string(make([]byte, 360)))
 				}
 				m.send("a b", core.ClassRound, m.Now().String())
 			})

@@ -27,8 +27,9 @@ type batch struct {
 }
 
 type unread struct {
-	from *link
-	data []byte
+	from    *link
+	data    []byte
+	arrears *arrears
 }
 
 // incoming is a frame of the batch.
@@ -50,12 +51,23 @@ func (r *Relay) receive(from core.HostID, data []byte, bulk bool) {
 	}
 	r.stats.FramesReceived++
 	r.stats.BytesReceived += uint64(len(data))
-	l.unread, l.unreadBytes = append(l.unread, unread{l, data}), l.unreadBytes+len(data)
+	signed := block.IsSigned(data)
+	next := unread{l, data, l.arrearsFor(signed, r.env.Now)}
+	if !signed && !bulk && l.mayOvertake() {
+		r.batch.waiting = append(r.batch.waiting, next)
+		return
+	}
+	l.unread, l.unreadBytes = append(l.unread, next), l.unreadBytes+len(data)
 	if bulk && len(l.unread) < maxBatchFrames && l.unreadBytes < maxBudget {
 		r.env.WantTick()
 		return
 	}
 	r.batch.include(l)
+}
+
+// mayOvertake reports whether an unsigned frame can be read before those that wait for the tick.
+func (l *link) mayOvertake() bool {
+	return l.last.Height > 0 && (len(l.unread) == 0 || block.IsSigned(l.unread[len(l.unread)-1].data))
 }
 
 func (b *batch) include(l *link) {
@@ -90,7 +102,9 @@ func (r *Relay) TakeFrames() {
 				}
 			}
 		}
-		b.verdicts = r.env.Manifest().Suite.VerifyBatch(b.checks)
+		if len(b.checks) > 0 {
+			b.verdicts = r.env.Manifest().Suite.VerifyBatch(b.checks)
+		}
 		for i := range size {
 			in := &b.frames[i]
 			r.serve(in, now)
@@ -106,35 +120,43 @@ func (r *Relay) TakeFrames() {
 
 // read decodes a frame, and adds its signature and those of its new floods to the batch.
 func (r *Relay) read(in *incoming, next unread, now time.Duration) {
-	in.unread, in.signatures = next, 0
+	in.unread, in.signatures, in.Arrears = next, 0, &next.arrears.Arrears
 	in.err = in.Decode(in.data, r.env.Self)
+	if in.err == nil && in.IsSigned {
+		in.err = r.readSignature(in)
+	} else if in.err == nil && in.from.refused {
+		in.err = errNoCredit
+	}
 	if in.err != nil {
 		return
 	}
+	for _, runs := range [][]block.Run{in.Runs, in.Ahead} {
+		for i := range runs {
+			if run := &runs[i]; run.Flooded() {
+				for j := range run.Packets {
+					r.screen(in, &run.Packets[j], now)
+				}
+			}
+		}
+	}
+}
+
+func (r *Relay) readSignature(in *incoming) error {
 	if in.Header.Host != in.from.peer {
-		in.err = fmt.Errorf("it names host %d as its signer", in.Header.Host)
-		return
+		return fmt.Errorf("it names host %d as its signer", in.Header.Host)
 	}
-	var signed keys.Signed
-	signed, in.err = in.Signed(r.env.Chain)
-	if in.err != nil {
-		return
+	signed, err := in.Signed(r.env.Chain)
+	if err != nil {
+		return err
 	}
 	if in.from.spoiler { // Or it could cause a check for each of a frame's floods, and sign for none of them.
 		in.signatures++
 		if !r.env.Manifest().Suite.Verify(signed.Key, signed.Digest, signed.Signature) {
-			in.err = core.ErrBadSignature
-			return
+			return core.ErrBadSignature
 		}
 	}
 	in.check = r.batch.add(in, signed)
-	for i := range in.Runs {
-		if run := &in.Runs[i]; run.Flooded() {
-			for j := range run.Packets {
-				r.screen(in, i, &run.Packets[j], now)
-			}
-		}
-	}
+	return nil
 }
 
 func (b *batch) add(in *incoming, signed keys.Signed) (place int) {

@@ -35,7 +35,6 @@ type arrival struct {
 	block.Flood
 	packet    block.Packet
 	statement core.Statement
-	run       int
 	key       keys.Public
 	// check is the signature's place in the batch, or forged if the flood is false whatever that says.
 	check int
@@ -122,7 +121,7 @@ func (r *Relay) takeFloods(in *incoming, now time.Duration) {
 		if a.check == forged || !r.batch.verdicts[a.check] {
 			l.spoiler = true
 			r.stats.Rejected++
-			r.report(l, in.ForgedFlood(a.run, &a.Envelope))
+			in.arrears.forgery = new(a.Envelope)
 			continue
 		}
 		if r.repeats(l, a.packet.Entry.Hash()) {
@@ -151,12 +150,12 @@ func (r *Relay) admitLater(from core.HostID, held []arrival) {
 }
 
 // screen adds a flood to the batch, unless there is a cheaper reason to drop it.
-func (r *Relay) screen(in *incoming, run int, p *block.Packet, now time.Duration) {
+func (r *Relay) screen(in *incoming, p *block.Packet, now time.Duration) {
 	l, b, hash := in.from, &r.batch, p.Entry.Hash()
 	if r.repeats(l, hash) {
 		return
 	}
-	a := arrival{packet: *p, run: run}
+	a := arrival{packet: *p}
 	a.Flood, _ = block.ReadFlood(p.Raw) // The frame's decoder has read it once already.
 	if !r.carriesFloods(l.peer, p.Entry.Class(), a.Scope) || r.env.Standing.Quarantined(a.Origin) {
 		r.stats.Contained++
@@ -177,7 +176,7 @@ func (r *Relay) screen(in *incoming, run int, p *block.Packet, now time.Duration
 	place, shared := b.floodChecks[*hash]
 	a.key = signed.Key
 	switch {
-	case a.Manifest > in.Header.Manifest || (err != nil && !errors.Is(err, manifest.ErrCannotJudge)):
+	case in.IsSigned && a.Manifest > in.Header.Manifest || (err != nil && !errors.Is(err, manifest.ErrCannotJudge)):
 		a.check = forged
 	case err != nil:
 		return

@@ -41,7 +41,10 @@ var classTurn = [...]int{
 }
 
 // classOrder is that in which the classes are served, while they have some of their turn left.
-var classOrder = [...]core.Class{core.ClassProof, core.ClassRound, bundles, core.ClassMessage, core.ClassAudit, excess}
+var (
+	classOrder      = []core.Class{core.ClassProof, core.ClassRound, bundles, core.ClassMessage, core.ClassAudit, excess}
+	pressingClasses = classOrder[:3]
+)
 
 // item is a queued packet.
 type item struct {
@@ -198,9 +201,9 @@ func (s *share) fullest() *share {
 
 // pop appends the packet whose turn it is, and those behind it in its flow that
 // share its group: each frame that a group is split over must carry its inclusion proof
-// and its entries again. The queue must not be empty.
-func (q *queue) pop(picked []*item) []*item {
-	class := q.dueClass()
+// and its entries again. One of the given classes must hold a packet.
+func (q *queue) pop(picked []*item, among []core.Class) []*item {
+	class := q.dueClass(among)
 	lane := q.due(class)
 	flow := q.due(lane)
 	for group, size := flow.head.Group, 0; ; {
@@ -231,9 +234,9 @@ func (q *queue) remove(class, lane, flow *share) *item {
 
 // dueClass returns the first class that has packets and credit. All get their next turn only when there is none.
 // So a vote goes before the bulk that waits, and yet no class gets less than its share.
-func (q *queue) dueClass() *share {
+func (q *queue) dueClass(among []core.Class) *share {
 	for {
-		for _, key := range classOrder {
+		for _, key := range among {
 			if class := &q.classes[key]; class.bytes > 0 && class.credit > 0 {
 				return class
 			}

@@ -21,6 +21,8 @@ const (
 	removedBytes = 1 << 10
 	// blockChecks is the least price of each block of a chain, which audits must remember. No honest chain runs half as fast as that allows.
 	blockChecks = 4
+	// aheadChecks is the least price of an unsigned frame.
+	aheadChecks = 2
 	// groupsPerCheck is how many groups cost as much as a signature.
 	groupsPerCheck = 32
 )
@@ -29,15 +31,22 @@ const (
 // that were read before a throttle took hold are still served.
 func (r *Relay) shuns(l *link, now time.Duration) bool {
 	if !l.closing && l.last.Height == 0 && l.checks.Debt(now) > checkBurst {
-		l.closing = true // A throttle ends with its connection, so a new one is refused until the debt is paid.
-		r.env.Links.Reset(l.peer)
+		r.cut(l) // A throttle ends with its connection, so a new one is refused until the debt is paid.
 	}
 	return l.closing || (l.refused && l.checks.Debt(now) > checkBurst)
 }
 
+// cut ends a connection.
+func (r *Relay) cut(l *link) {
+	if !l.closing {
+		l.closing = true
+		r.env.Links.Reset(l.peer)
+	}
+}
+
 // serve handles a frame whose signatures have been checked, and charges its sender for that.
 func (r *Relay) serve(in *incoming, now time.Duration) {
-	l, checks := in.from, refusalChecks
+	l, checks, least := in.from, refusalChecks, aheadChecks
 	if l.closing {
 		return
 	}
@@ -45,15 +54,23 @@ func (r *Relay) serve(in *incoming, now time.Duration) {
 		r.stats.FramesRefused++
 		r.env.Log.Debug("frame refused", "from", l.peer, "reason", err)
 		l.refused, l.spoiler = true, true
+		if in.arrears.Len() > 0 { // No later frame can sign for them.
+			r.cut(l)
+		}
+	} else if in.IsSigned {
+		l.refused, checks, least = false, in.Groups()/groupsPerCheck, blockChecks*(1+len(in.Skipped))
 	} else {
-		l.refused, checks = false, in.Groups()/groupsPerCheck
+		checks = 0
+	}
+	if block.IsSigned(in.data) && !l.closing {
+		l.settle()
 	}
 	r.stats.Signatures += uint64(in.signatures)
 	checks += in.signatures
 	if r.env.Standing.Carriage(l.peer) == core.Removed {
-		checks = (checks + len(in.data)/removedBytes) * removedPrice
+		checks = (max(1, checks) + len(in.data)/removedBytes) * removedPrice
 	}
-	l.checks.Spend(now, time.Duration(max(checks, blockChecks*(1+len(in.Skipped))))*checkInterval)
+	l.checks.Spend(now, time.Duration(max(checks, least))*checkInterval)
 	if debt := l.checks.Debt(now); debt > checkBurst {
 		r.env.Links.Throttle(l.peer, debt-checkBurst)
 	}
@@ -64,16 +81,19 @@ func (r *Relay) open(in *incoming, now time.Duration) error {
 	if in.err != nil {
 		return in.err
 	}
+	if !f.IsSigned {
+		return r.openUnsigned(in, now)
+	}
 	if !r.batch.verdicts[in.check] {
 		return core.ErrBadSignature
 	}
-	statement := f.Accept()
+	l.statement = f.Accept()
 	joined, err := r.follow(l, f)
 	if err != nil {
 		return err
 	}
 	r.logReceipt(f.Receipt, now)
-	if !r.env.Presence.Heard(&statement) {
+	if !r.env.Presence.Heard(&l.statement) {
 		r.takePresence(l, f)
 		return nil
 	}
@@ -85,7 +105,11 @@ func (r *Relay) open(in *incoming, now time.Duration) error {
 			r.takeRun(in, i, now)
 		}
 	}
+	r.takeAhead(in, now)
 	r.takeFloods(in, now)
+	if forgery := in.arrears.forgery; forgery != nil {
+		r.report(l, f.ForgedFlood(forgery))
+	}
 	return nil
 }
 
@@ -102,8 +126,7 @@ func (r *Relay) follow(l *link, f *block.Frame) (bool, error) {
 	}
 	next, proof := f.Follows(&last)
 	if !next {
-		l.closing = true
-		r.env.Links.Reset(l.peer)
+		r.cut(l)
 		if l.last.Incarnation == last.Incarnation && l.last.Height == last.Height && l.last.Head() != last.Head() {
 			fork := block.ForkProof(&last, &l.last, l.last.Head(), nil)
 			r.report(l, &fork)
@@ -124,6 +147,9 @@ func (r *Relay) report(l *link, proof *core.Proof) {
 
 // contents stops looking at the first packet of traffic.
 func contents(f *block.Frame) (traffic, watched bool) {
+	if f.Arrears.Len() > 0 {
+		return true, false
+	}
 	for i := range f.Runs {
 		for j := range f.Runs[i].Packets {
 			entry := &f.Runs[i].Packets[j].Entry
@@ -155,7 +181,9 @@ func (r *Relay) takePresence(l *link, f *block.Frame) {
 func (r *Relay) takeRun(in *incoming, i int, now time.Duration) {
 	l, f := in.from, &in.Frame
 	run := &f.Runs[i]
-	if !run.Forwarded() || !r.groupMACs.Vouch(f, run) {
+	late := len(run.Packets) == 0
+	vouched := run.Forwarded() && (late && now >= l.doubtUntil || !late && r.groupMACs.Vouch(f, run))
+	if !vouched {
 		if run.Forwarded() {
 			in.signatures++
 		}
@@ -164,9 +192,12 @@ func (r *Relay) takeRun(in *incoming, i int, now time.Duration) {
 			r.report(l, proof)
 			return
 		}
+		if late && run.Forwarded() {
+			r.takeCleared(l, run, now)
+		}
 	}
 	for j := range run.Packets {
-		r.takePacket(l, run, &run.Packets[j], now)
+		r.takePacket(l, l.forwarded, run, &run.Packets[j], now)
 	}
 }
 
@@ -191,7 +222,7 @@ func (r *Relay) trickles(p *block.Packet) bool {
 	return p.Route().Len() == 2 && (port == core.PortProof || port == core.PortPresence)
 }
 
-func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Duration) {
+func (r *Relay) takePacket(l *link, seen *forwarded, run *block.Run, p *block.Packet, now time.Duration) {
 	route, origin := p.Route(), p.Entry.Origin()
 	at := route.Index(r.env.Self)
 	switch {
@@ -199,7 +230,7 @@ func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Du
 		r.stats.Rejected++
 	case r.env.Standing.Quarantined(origin) && !r.trickles(p):
 		r.stats.Contained++
-	case run.Forwarded() && !l.forwarded.fresh(run, p.Entry.Hash()):
+	case run.Forwarded() && !seen.fresh(run, p.Entry.Hash()):
 		r.stats.Replayed++
 	case at+1 < route.Len():
 		next := r.link(route.At(at + 1))

@@ -27,6 +27,12 @@ type Accepted struct {
 	Traffic, Watched bool
 }
 
+// Passage names a frame by its sender, and the serial number of that one's draft.
+type Passage struct {
+	From   core.HostID
+	Serial uint64
+}
+
 // Traffic counts packets and their bytes.
 type Traffic struct{ Packets, Bytes uint64 }
 
@@ -56,11 +62,13 @@ type Stats struct {
 type Relay struct {
 	// Built fires for each block of this host. Watchers copy what they keep.
 	Built core.Event[*block.Built]
-	// Accepted fires for each frame of a neighbour's current incarnation.
+	// Accepted fires for each signed frame of a neighbour's current incarnation.
 	Accepted core.Event[*Accepted]
+	// Passed fires for each frame with a round's packets, signed or not.
+	Passed core.Event[Passage]
 	// Builder holds the host's chain.
 	Builder *block.Builder
-	// Build turns each draft into a block, and is Builder.Build unless wrapped. Frames go to the slices that the draft has afterwards.
+	// Build turns each draft into frames, and is Builder.Build unless wrapped. Frames go to the slices that the draft has afterwards.
 	Build func(*block.Draft) block.Built
 
 	env         *core.Env
@@ -97,9 +105,9 @@ func (r *Relay) shape() *shape {
 
 // neighbour is what outlasts a connection, so that a reset does not wipe the slate.
 type neighbour struct {
-	checks       pace.Allowance
-	forwarded    *forwarded
-	urgent, bulk [maxFlows]pace.Allowance // By origin.
+	checks                    pace.Allowance
+	forwarded, forwardedAhead *forwarded
+	urgent, bulk              [maxFlows]pace.Allowance // By origin.
 	// allBulk is what bulk counts, for all origins together.
 	allBulk pace.Allowance
 	// spoiler says that it has sent something false. A false signature triples the cost of its batch, so its frames are checked apart.
@@ -111,13 +119,17 @@ type link struct {
 	peer core.HostID
 	*neighbour
 
-	// last is the header of the last frame received; its height is 0 before the first.
-	last    block.Header
-	closing bool // The connection is being reset.
-	refused bool // The last frame was.
+	// last is the header of the last signed frame received; its height is 0 before the first.
+	last      block.Header
+	statement core.Statement
+	closing   bool // The connection is being reset.
+	refused   bool // The last frame was.
 	// unread holds the frames of bulk that wait for the tick, of unreadBytes in all.
 	unread      []unread
 	unreadBytes int
+
+	credit
+	debit
 
 	queue      queue
 	background background
@@ -136,8 +148,10 @@ type link struct {
 	eager bool
 	// urgentDue is when the first of the urgent packets must leave, and auditDue the first audit.
 	urgentDue, auditDue time.Duration
-	// packets are those of the frame being built; full says that more would not fit, and prompt that the neighbour must read it at once.
-	packets      []block.Packet
+	// packets are those that are about to leave, of which the first pressing are of proofs and rounds. full says that more would not fit.
+	packets  []block.Packet
+	pressing int
+	// prompt says that the neighbour must read the frame being built at once.
 	full, prompt bool
 }
 
@@ -189,7 +203,7 @@ func (r *Relay) link(peer core.HostID) *link {
 
 func (r *Relay) linkUp(peer core.HostID) {
 	if r.neighbours[peer] == nil {
-		r.neighbours[peer] = &neighbour{forwarded: newForwarded()}
+		r.neighbours[peer] = &neighbour{forwarded: newForwarded(), forwardedAhead: newForwarded()}
 	}
 	r.links = append(r.links, &link{peer: peer, neighbour: r.neighbours[peer], budget: startBudget, queue: queue{spare: &r.spare}, background: background{queue: queue{spare: &r.spare}}})
 	slices.SortFunc(r.links, func(a, b *link) int { return cmp.Compare(a.peer, b.peer) })
@@ -201,7 +215,10 @@ func (r *Relay) linkDown(peer core.HostID) {
 	} else if l := r.link(peer); l != nil {
 		l.closing = true // A new manifest has ended it, and the cores are not ready for packets until they have seen that.
 	}
-	r.links = slices.DeleteFunc(r.links, func(l *link) bool { return l.peer == peer })
+	if l := r.link(peer); l != nil {
+		r.links = slices.DeleteFunc(r.links, func(other *link) bool { return other == l })
+		r.closeAccounts(l)
+	}
 	r.Builder.Forget(peer)
 }
 
@@ -217,6 +234,7 @@ func (r *Relay) manifestChanged() {
 		}
 		for _, n := range r.neighbours {
 			n.forwarded.forget(core.HostID(id))
+			n.forwardedAhead.forget(core.HostID(id))
 		}
 	}
 	for _, s := range r.floods.sources {

@@ -87,7 +87,7 @@ func TestIdleMeshFallsSilent(t *testing.T) {
 func TestQuietNeighbourStillFollowsTheChain(t *testing.T) {
 	m := newMesh(t, "a-b a-c")
 	m.send("a c", core.ClassRound, "first")
-	m.every(10*time.Millisecond, 3*time.Second, func() { m.send("a b", core.ClassRound, "x") })
+	m.every(10*time.Millisecond, 3*time.Second, func() { m.send("a b", core.ClassProof, "x") })
 	m.send("a c", core.ClassRound, "last")
 	m.Run(time.Second)
 	m.wantPayloads("c", "first", "last")

@@ -56,7 +56,7 @@ func injectRelay(c *campaign) {
 			if isBundles(packet) && !c.colludes(to) && !c.colludes(victim) && !c.env.Standing.Quarantined(victim) {
 				c.offend(to)
 			}
-		} else if packet.Group != nil {
+		} else if packet.Group != nil && packet.Group.InclusionProof != nil {
 			stolen = packet.Group
 		}
 		return true

@@ -32,9 +32,9 @@ type key uint64
 type event struct {
 	kind kind
 	at   time.Duration // since 1970
-	// peer is a frame's other end, or the caller that a reply is for. height is that of the frame's block.
+	// peer is a frame's other end, or the caller that a reply is for. serial is that of the frame.
 	peer   int
-	height uint64
+	serial uint64
 	// keys holds what a frame that left carries for rounds, or else the one packet.
 	keys []key
 	// tag names the call that was made or answered.
@@ -55,7 +55,7 @@ func (e *event) put(w *wire.Writer) {
 	w.Byte(byte(e.kind))
 	w.Uint(uint64(e.at))
 	w.Count(e.peer)
-	w.Uint(e.height)
+	w.Uint(e.serial)
 	w.Count(len(e.keys))
 	for _, k := range e.keys {
 		w.Uint(uint64(k))
@@ -71,7 +71,7 @@ func (e *event) put(w *wire.Writer) {
 }
 
 func (e *event) read(r *wire.Reader) {
-	*e = event{kind: kind(r.Byte()), at: time.Duration(r.Uint()), peer: int(r.Uint()), height: r.Uint(), keys: e.keys[:0]}
+	*e = event{kind: kind(r.Byte()), at: time.Duration(r.Uint()), peer: int(r.Uint()), serial: r.Uint(), keys: e.keys[:0]}
 	for range r.Count(r.Left()) {
 		e.keys = append(e.keys, key(r.Uint()))
 	}

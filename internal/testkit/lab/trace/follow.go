@@ -49,7 +49,7 @@ type roundID struct {
 }
 
 type taking struct {
-	height      uint64
+	serial      uint64
 	taken, done time.Duration
 }
 
@@ -107,7 +107,7 @@ func (t *traces) readOrigins() error {
 		switch e.kind {
 		case frameTaken:
 			link := [2]int{e.peer, host}
-			inBatch, t.takings[link] = append(inBatch, link), append(t.takings[link], taking{height: e.height, taken: e.at})
+			inBatch, t.takings[link] = append(inBatch, link), append(t.takings[link], taking{serial: e.serial, taken: e.at})
 		case batchEnded:
 			for _, link := range inBatch {
 				for i := len(t.takings[link]) - 1; link[1] == host && i >= 0 && t.takings[link][i].done == 0; i-- {
@@ -145,8 +145,8 @@ func (t *traces) crossingOf(from int, frame *event) (crossing, bool) {
 	takings := t.takings[[2]int{from, frame.peer}]
 	first, _ := slices.BinarySearchFunc(takings, frame.at, func(k taking, at time.Duration) int { return cmp.Compare(k.taken, at) })
 	for _, k := range takings[first:] {
-		if k.height >= frame.height {
-			return crossing{from, frame.peer, frame.at, k.taken, max(k.taken, k.done)}, k.height == frame.height
+		if k.serial >= frame.serial {
+			return crossing{from, frame.peer, frame.at, k.taken, max(k.taken, k.done)}, k.serial == frame.serial
 		}
 	}
 	return crossing{}, false

@@ -50,17 +50,15 @@ func attach(env *core.Env, now func() time.Time, out io.Writer, build func() *no
 		}
 	})
 	n := build()
-	n.Relay.Accepted.Watch(func(frame *relay.Accepted) {
-		if frame.Traffic {
-			t.took = true
-			t.note(event{kind: frameTaken, peer: int(frame.Header.Host), height: frame.Header.Height})
-		}
+	n.Relay.Passed.Watch(func(frame relay.Passage) {
+		t.took = true
+		t.note(event{kind: frameTaken, peer: int(frame.From), serial: frame.Serial})
 	})
 	sign := n.Relay.Build
 	n.Relay.Build = func(draft *block.Draft) block.Built {
 		built := sign(draft) // First, since an intruder takes packets out.
 		for i := range draft.Slices {
-			t.noteFrame(&draft.Slices[i], built.Header.Height)
+			t.noteFrame(&draft.Slices[i], built.Serial)
 		}
 		return built
 	}
@@ -78,7 +76,7 @@ func (t *tap) note(e event) {
 	e.put(&t.waiting)
 }
 
-func (t *tap) noteFrame(slice *block.Slice, height uint64) {
+func (t *tap) noteFrame(slice *block.Slice, serial uint64) {
 	t.keys = t.keys[:0]
 	for i := range slice.Packets {
 		switch p := &slice.Packets[i]; {
@@ -92,7 +90,7 @@ func (t *tap) noteFrame(slice *block.Slice, height uint64) {
 		}
 	}
 	if len(t.keys) > 0 {
-		t.note(event{kind: frameLeft, peer: int(slice.To), height: height, keys: t.keys})
+		t.note(event{kind: frameLeft, peer: int(slice.To), serial: serial, keys: t.keys})
 	}
 }
 
