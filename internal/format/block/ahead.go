@@ -167,7 +167,7 @@ func (f *Frame) readAheadRun(r *wire.Reader) Run {
 		r.Fail("an empty run")
 	}
 	for range count {
-		p := run.readPacket(r)
+		p := f.readPacket(r, &run)
 		if r.Err() != nil {
 			break
 		}

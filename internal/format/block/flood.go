@@ -63,11 +63,14 @@ func readEnvelope(r *wire.Reader) Envelope {
 	return e
 }
 
-func (e *Envelope) entry() Entry {
-	w := wire.Borrow()
-	defer w.Return()
+// entry takes an empty writer to work in.
+func (e *Envelope) entry(w *wire.Writer) Entry {
 	e.put(w)
 	return newEntry(e.Origin, e.Origin, e.label, keys.Sum(*w))
+}
+
+func (e *Envelope) packet(w *wire.Writer, raw []byte, trail Route) Packet {
+	return Packet{Entry: e.entry(w), Flooded: true, Raw: raw, Trail: trail}
 }
 
 // Flood is a flooded packet, decoded.
@@ -90,7 +93,7 @@ func NewFlood(author signing.Author, sequence uint64, course Course, port wire.P
 	raw := make(wire.Writer, 0, maxEnvelope+len(content))
 	e.putFront(&raw)
 	raw.Raw(content)
-	return Packet{Entry: e.entry(), Flooded: true, Raw: raw, Trail: Route(nil).Append(author.Host)}
+	return e.packet(new(content[:0]), raw, Route(nil).Append(author.Host))
 }
 
 // ReadFlood decodes a flooded packet. It does not check the signature.
@@ -108,5 +111,5 @@ func ReadFlood(raw []byte) (Flood, error) {
 // ParseFlood reads and hashes a flooded packet. It returns false for a malformed one.
 func ParseFlood(raw []byte, trail Route) (Packet, bool) {
 	f, err := ReadFlood(raw)
-	return Packet{Entry: f.entry(), Flooded: true, Raw: raw, Trail: trail}, err == nil
+	return f.packet(new(wire.Writer), raw, trail), err == nil
 }

@@ -33,6 +33,9 @@ type Frame struct {
 	statement signing.Statement
 	packets   []Packet
 	shown     []GroupMAC
+	floods    []Flood
+	reader    wire.Reader
+	envelope  wire.Writer
 	alone     Arrears
 	entries   Entries
 	groupMACs []byte
@@ -77,11 +80,13 @@ func (f *Frame) Decode(data []byte, to manifest.HostID) error {
 	clear(f.Runs)
 	clear(f.packets)
 	f.to, f.Receipt, f.Runs, f.packets, f.entries = to, nil, f.Runs[:0], f.packets[:0], f.entries[:0]
-	f.Ahead, f.shown, f.Skipped = f.Ahead[:0], f.shown[:0], nil
+	clear(f.floods)
+	f.Ahead, f.shown, f.floods, f.Skipped = f.Ahead[:0], f.shown[:0], f.floods[:0], nil
 	if f.Arrears == nil || f.Arrears == &f.alone {
 		f.alone, f.Arrears = Arrears{}, &f.alone
 	}
-	r := wire.NewReader(data)
+	r := &f.reader
+	*r = *wire.NewReader(data)
 	f.IsSigned = r.Bool()
 	f.readAhead(r)
 	if f.IsSigned {
@@ -141,7 +146,7 @@ func (f *Frame) readRun(r *wire.Reader) Run {
 			f.entries = append(f.entries, r.Raw(entrySize)...)
 			continue
 		}
-		packet := run.readPacket(r)
+		packet := f.readPacket(r, &run)
 		f.packets, f.entries = append(f.packets, packet), append(f.entries, packet.Entry[:]...)
 	}
 	if len(f.packets) == firstPacket || f.Arrears.packets+len(f.packets) > MaxPackets {
@@ -151,10 +156,13 @@ func (f *Frame) readRun(r *wire.Reader) Run {
 	return run
 }
 
-func (r *Run) readPacket(from *wire.Reader) (packet Packet) {
+func (f *Frame) readPacket(from *wire.Reader, r *Run) (packet Packet) {
 	var ok bool
 	if raw := from.Bytes(maxPacket); r.Flooded() {
-		packet, ok = ParseFlood(raw, from.Raw(2*from.Count(MaxRoute)))
+		flood, err := ReadFlood(raw)
+		f.floods, f.envelope = append(f.floods, flood), f.envelope[:0]
+		r.Floods = f.floods[len(f.floods)-1-len(r.Floods):]
+		packet, ok = flood.packet(&f.envelope, raw, from.Raw(2*from.Count(MaxRoute))), err == nil
 	} else {
 		packet, ok = ParsePacket(raw)
 	}
@@ -291,7 +299,7 @@ func (f *Frame) CheckRun(chain *manifest.Chain, run int) *blame.Proof {
 
 // ForgedFlood returns the proof that the sender passed on a flood whose signature is bad, in this signed frame or ahead of it.
 func (f *Frame) ForgedFlood(envelope *Envelope) *blame.Proof {
-	entry := envelope.entry()
+	entry := envelope.entry(new(wire.Writer))
 	cited := f.citeEntry(tagFloods, &entry)
 	return cited.floodProof(envelope)
 }

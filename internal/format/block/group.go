@@ -70,11 +70,11 @@ func (p Position) Compare(other Position) int {
 // GroupMAC is a MAC of a group's leaf, or of a packet that goes ahead, and its position, under a key that the group's maker shares with the host two hops on.
 type GroupMAC [16]byte
 
-// GroupMACs makes and checks group MACs. It keeps a key for each host that is two hops away.
+// GroupMACs makes and checks group MACs. It keeps a key for each path of two hops.
 type GroupMACs struct {
 	author   func() signing.Author
 	manifest uint64
-	keys     map[[2]manifest.HostID]hash.Hash
+	keys     map[uint64]hash.Hash
 	buffer   wire.Writer
 }
 
@@ -84,21 +84,22 @@ func NewGroupMACs(author func() signing.Author) *GroupMACs { return &GroupMACs{a
 // groupMAC returns false unless from, via and to are a path of the manifest. This host is from or to.
 func (s *GroupMACs) groupMAC(author *signing.Author, from, via, to manifest.HostID, leaf *keys.Hash, at Position) (GroupMAC, bool) {
 	m := author.Manifest
-	if !m.Linked(via, from) || !m.Linked(via, to) {
-		return GroupMAC{}, false
-	}
 	if s.manifest != m.Number {
-		s.manifest, s.keys = m.Number, map[[2]manifest.HostID]hash.Hash{}
+		s.manifest, s.keys = m.Number, map[uint64]hash.Hash{}
 	}
-	mac := s.keys[[2]manifest.HostID{from, to}]
+	hops := uint64(from)<<32 | uint64(via)<<16 | uint64(to)
+	mac := s.keys[hops]
 	if mac == nil {
+		if !m.Linked(via, from) || !m.Linked(via, to) {
+			return GroupMAC{}, false
+		}
 		secret, err := author.Signer.Shared(m.Hosts[from+to-author.Host].Seal)
 		if err != nil {
 			return GroupMAC{}, false
 		}
 		key := keys.Seed(secret).Derive(fmt.Sprintf("stamp %v %d %d", m.NetworkID(), from, to))
 		mac = hmac.New(sha256.New, key[:])
-		s.keys[[2]manifest.HostID{from, to}] = mac
+		s.keys[hops] = mac
 	}
 	s.buffer = append(s.buffer[:0], leaf[:]...)
 	at.Incarnation.Put(&s.buffer)

@@ -101,7 +101,7 @@ func (l *sentLeaf) offence(chain *manifest.Chain, checked Checked, signer *Heade
 
 // floodOffence judges one of the leaf's floods, whose envelope the leaf does not hold.
 func (l *sentLeaf) floodOffence(chain *manifest.Chain, signer *Header, envelope *Envelope) string {
-	entry, statement := envelope.entry(), envelope.Statement()
+	entry, statement := envelope.entry(new(wire.Writer)), envelope.Statement()
 	if !l.entries.has(&entry) || signedUnder(chain, signer, &statement) {
 		return ""
 	}

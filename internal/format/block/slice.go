@@ -16,6 +16,8 @@ const MaxPackets = 1024
 type Run struct {
 	// Packets is empty for a run that answers for packets which went ahead.
 	Packets []Packet
+	// Floods has each of the Packets decoded, in a run of floods that was received.
+	Floods []Flood
 	// From is the host before the sender for a forwarded run, and otherwise the sender.
 	From manifest.HostID
 	// At is where From sent a forwarded run.

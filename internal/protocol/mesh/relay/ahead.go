@@ -100,7 +100,7 @@ func (r *Relay) takeAhead(in *incoming, now time.Duration) {
 				r.stats.Rejected++
 				l.doubt(run.Packets[j], now)
 			} else {
-				r.takePacket(l, l.forwardedAhead, run, &run.Packets[j], now)
+				r.takePacket(l, &l.forwardedAhead, run, &run.Packets[j], now)
 			}
 		}
 	}
@@ -116,7 +116,7 @@ func (r *Relay) takeCleared(l *link, run *block.Run, now time.Duration) {
 	l.doubted = slices.DeleteFunc(l.doubted, func(p block.Packet) bool {
 		cleared := run.Lists(&p.Entry)
 		if cleared && !l.forwardedAhead.has(p.Entry.Hash()) {
-			r.takePacket(l, l.forwarded, run, &p, now)
+			r.takePacket(l, &l.forwarded, run, &p, now)
 		}
 		return cleared
 	})

@@ -85,11 +85,6 @@ func scarcePrice(p *block.Packet) time.Duration {
 	return time.Duration(len(p.Raw)+itemOverhead) * time.Second / scarceBytesPerSecond
 }
 
-type sourceKey struct {
-	origin core.HostID
-	class  core.Class
-}
-
 // source is what is known of one origin's floods in one class.
 type source struct {
 	// opens says that the origin may open rounds.
@@ -99,18 +94,34 @@ type source struct {
 	// tree is that of its last flood with one, and place is where this host is in it.
 	tree  []byte
 	place block.Place
+	// trail is that of its last flood, with this host at its end, and path is the same.
+	trail block.Route
+	path  core.Path
 	// perFlood and perKiB are the prices, or 0 if the manifest has changed since.
 	perFlood, perKiB time.Duration
 	// spent is by incoming link, so that old floods which one neighbour replays
 	// to a host that has just started cannot use up the origin's allowance on the others.
-	spent map[core.HostID]pace.Allowance
+	spent []spending
+}
+
+type spending struct {
+	from core.HostID
+	pace.Allowance
+}
+
+func (s *source) spentBy(from core.HostID) *pace.Allowance {
+	at := slices.IndexFunc(s.spent, func(s spending) bool { return s.from == from })
+	if at < 0 {
+		at, s.spent = len(s.spent), append(s.spent, spending{from: from})
+	}
+	return &s.spent[at].Allowance
 }
 
 func (r *Relay) source(origin core.HostID, class core.Class) *source {
-	s := r.floods.sources[sourceKey{origin, class}]
+	s := r.floods.of(origin).sources[class]
 	if s == nil {
-		s = &source{spent: map[core.HostID]pace.Allowance{}}
-		r.floods.sources[sourceKey{origin, class}] = s
+		s = &source{}
+		r.floods.grownTo(origin).sources[class] = s
 	}
 	if s.perFlood == 0 {
 		floods, kiB := float64(allowedPerSecond), float64(allowedPerSecond)
@@ -126,14 +137,13 @@ func (r *Relay) source(origin core.HostID, class core.Class) *source {
 }
 
 func (s *source) overRate(from core.HostID, now time.Duration) bool {
-	return s.spent[from].Debt(now) >= floodBurst
+	return s.spentBy(from).Debt(now) >= floodBurst
 }
 
 // charge spends a flood's share of the allowance, and says how soon the flood should go on.
 func (s *source) charge(from core.HostID, now time.Duration, p *block.Packet) haste {
-	spent := s.spent[from]
+	spent := s.spentBy(from)
 	spent.Spend(now, max(s.perFlood, s.perKiB*time.Duration(len(p.Raw))/1024))
-	s.spent[from] = spent
 	if spent.Debt(now) > floodBurst/2 {
 		return max(withBulk, hasteOf(p.Entry.Class()))
 	}

@@ -18,12 +18,10 @@ const (
 // batch holds the frames that came in one turn of the loop, so that their signatures and their
 // floods' are checked together, at less than half the cost. Nothing in a frame is acted on before that.
 type batch struct {
-	waiting []unread
-	frames  [maxBatchFrames]incoming
-	checks  []keys.Signed
-	// floodChecks gives each flood's place in checks, since neighbours often bring the same one at once.
-	floodChecks map[keys.Hash]int
-	verdicts    []bool
+	waiting  []unread
+	frames   [maxBatchFrames]incoming
+	checks   []keys.Signed
+	verdicts []bool
 }
 
 type unread struct {
@@ -112,7 +110,6 @@ func (r *Relay) TakeFrames() {
 			in.unread, in.arrivals = unread{}, in.arrivals[:0]
 		}
 		b.checks = b.checks[:0]
-		clear(b.floodChecks)
 	}
 	clear(b.waiting)
 	b.waiting = b.waiting[:0]
@@ -134,7 +131,7 @@ func (r *Relay) read(in *incoming, next unread, now time.Duration) {
 		for i := range runs {
 			if run := &runs[i]; run.Flooded() {
 				for j := range run.Packets {
-					r.screen(in, &run.Packets[j], now)
+					r.screen(in, &run.Packets[j], &run.Floods[j], now)
 				}
 			}
 		}

@@ -17,12 +17,36 @@ import (
 // confinedDelay holds back a flood from a confined host, so that a copy by any other path comes first.
 const confinedDelay = 15 * time.Millisecond
 
+// fewFloods take a voter about a third of a millisecond.
+const fewFloods = 4
+
 type floods struct {
 	sequence [core.NumClasses]uint64
 	seen     recent
-	sources  map[sourceKey]*source // At most one for each host and class.
-	// holds has, for each origin, until when answers to its last flood wait here for those from farther away.
-	holds map[core.HostID]hold
+	origins  []origin // By host.
+	// undelivered has a round's floods that must leave before this host's own core takes its time over them.
+	undelivered []core.Packet
+	delivering  bool
+}
+
+type origin struct {
+	sources [core.NumClasses]*source
+	// hold says until when answers to its last flood wait here for those from farther away.
+	hold hold
+}
+
+// of takes any number that a packet may name.
+func (f *floods) of(host core.HostID) origin {
+	if int(host) < len(f.origins) {
+		return f.origins[host]
+	}
+	return origin{}
+}
+
+// grownTo is for a host of the manifest.
+func (f *floods) grownTo(host core.HostID) *origin {
+	f.origins = append(f.origins, make([]origin, max(0, int(host)+1-len(f.origins)))...)
+	return &f.origins[host]
 }
 
 type hold struct {
@@ -64,7 +88,7 @@ func (r *Relay) Cast(course block.Course, port core.Port, class core.Class, payl
 		return false
 	}
 	packet := r.SignFlood(course, port, class, payload)
-	return r.spread(&packet, &course, r.placeIn(s, self, &course), self, s.charge(self, now, &packet))
+	return r.spread(&packet, &course, r.placeIn(s, self, &course), self, s.charge(self, now, &packet), now)
 }
 
 // SignFlood makes the host's next flood, without sending it.
@@ -94,16 +118,16 @@ func (r *Relay) carriesFloods(neighbour core.HostID, class core.Class, scope wir
 }
 
 // spread queues a flood on every link of its course but the one that it came by. The trail has no say: a relay could have forged it.
-func (r *Relay) spread(p *block.Packet, course *block.Course, place block.Place, from core.HostID, haste haste) (sent bool) {
+func (r *Relay) spread(p *block.Packet, course *block.Course, place block.Place, from core.HostID, haste haste, now time.Duration) (sent bool) {
 	origin := p.Entry.Origin()
 	for _, l := range r.links {
 		switch {
 		case l.peer == from || l.peer == origin || !r.carriesFloods(l.peer, p.Entry.Class(), course.Scope):
 			continue
 		case slices.Contains(place.Children, l.peer), course.Beside == block.AtOnce && inScope(course.Scope, l.peer):
-			r.enqueue(l, p, from, origin, haste)
+			r.enqueue(l, p, from, origin, haste, now)
 		case course.Beside == block.Slowly && inScope(course.Scope, l.peer):
-			r.enqueue(l, p, from, origin, max(haste, withBulk))
+			r.enqueue(l, p, from, origin, max(haste, withBulk), now)
 		default:
 			continue
 		}
@@ -150,18 +174,17 @@ func (r *Relay) admitLater(from core.HostID, held []arrival) {
 }
 
 // screen adds a flood to the batch, unless there is a cheaper reason to drop it.
-func (r *Relay) screen(in *incoming, p *block.Packet, now time.Duration) {
+func (r *Relay) screen(in *incoming, p *block.Packet, flood *block.Flood, now time.Duration) {
 	l, b, hash := in.from, &r.batch, p.Entry.Hash()
 	if r.repeats(l, hash) {
 		return
 	}
-	a := arrival{packet: *p}
-	a.Flood, _ = block.ReadFlood(p.Raw) // The frame's decoder has read it once already.
+	a := arrival{Flood: *flood, packet: *p}
 	if !r.carriesFloods(l.peer, p.Entry.Class(), a.Scope) || r.env.Standing.Quarantined(a.Origin) {
 		r.stats.Contained++
 		return
 	}
-	if s := r.floods.sources[sourceKey{a.Origin, p.Entry.Class()}]; s != nil {
+	if s := r.floods.of(a.Origin).sources[p.Entry.Class()]; s != nil {
 		if s.incarnation == a.Incarnation && s.window.TooOld(a.Sequence) {
 			r.stats.Replayed++
 			return
@@ -173,18 +196,17 @@ func (r *Relay) screen(in *incoming, p *block.Packet, now time.Duration) {
 	}
 	a.statement = a.Statement()
 	signed, err := a.statement.Signed(r.env.Chain)
-	place, shared := b.floodChecks[*hash]
+	place := slices.Index(b.checks, signed) // Neighbours often bring the same flood at once.
 	a.key = signed.Key
 	switch {
 	case in.IsSigned && a.Manifest > in.Header.Manifest || (err != nil && !errors.Is(err, manifest.ErrCannotJudge)):
 		a.check = forged
 	case err != nil:
 		return
-	case shared:
+	case place >= 0:
 		a.check = place
 	default:
 		a.check = b.add(in, signed)
-		b.floodChecks[*hash] = a.check
 	}
 	in.arrivals = append(in.arrivals, a)
 }
@@ -203,8 +225,7 @@ func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
 		r.stats.Limited++
 		return
 	}
-	path := r.pathOf(p, from)
-	if path == nil {
+	if !r.trace(s, p, from) {
 		r.stats.Rejected++
 		return
 	}
@@ -216,7 +237,7 @@ func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
 		r.stats.Replayed++
 		return
 	}
-	p.Trail = make(block.Route, 0, 2*len(path)).Append(path...)
+	p.Trail = s.trail
 	if hadTree := len(a.Tree) > 0; a.Manifest != m.Number { // Its tree is of other links.
 		a.Course = block.Course{Scope: a.Scope}
 		// Most hosts have seen none of the floods that kept to a tree. A liar that had kept them could spend the origin's allowance.
@@ -227,10 +248,41 @@ func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
 	place := r.placeIn(s, a.Origin, &a.Course)
 	if len(a.Tree) > 0 {
 		wait := a.Hold * time.Duration(max(0, a.Depth-(len(place.Up)-1))) / time.Duration(a.Depth+1)
-		r.floods.holds[a.Origin] = hold{p.Entry.Port(), now + wait}
+		r.floods.grownTo(a.Origin).hold = hold{p.Entry.Port(), now + wait}
 	}
-	r.spread(p, &a.Course, place, from, s.charge(from, now, p))
-	r.deliver(p, core.Packet{Path: path, Payload: a.Payload, Up: place.Up})
+	sent := r.spread(p, &a.Course, place, from, s.charge(from, now, p), now)
+	packet := r.describe(p, core.Packet{Path: s.path, Payload: a.Payload, Up: place.Up})
+	if packet.Class == core.ClassRound && (sent || len(r.floods.undelivered) > 0) {
+		r.floods.undelivered = append(r.floods.undelivered, packet)
+	} else {
+		r.handOver(packet)
+	}
+}
+
+// deliverSoon follows each flush. It hands over half of the floods that wait, or a few, so that frames are read in between.
+func (r *Relay) deliverSoon() {
+	f := &r.floods
+	if len(f.undelivered) == 0 || f.delivering {
+		return
+	}
+	f.delivering = true
+	r.env.After(0, func() {
+		some := min(len(f.undelivered), max(fewFloods, len(f.undelivered)/2))
+		for _, packet := range f.undelivered[:some] {
+			r.handOver(packet)
+		}
+		f.undelivered, f.delivering = slices.Delete(f.undelivered, 0, some), false
+	})
+}
+
+// trace sets a source's trail and path to a flood's, if it can have any. Mostly they are those of the last.
+func (r *Relay) trace(s *source, p *block.Packet, from core.HostID) bool {
+	if hops := s.trail.Len() - 1; hops == p.Trail.Len() && s.path[hops-1] == from && bytes.HasPrefix(s.trail, p.Trail) {
+		return true
+	}
+	s.path = slices.Clip(r.pathOf(p, from))
+	s.trail = make(block.Route, 0, 2*len(s.path)).Append(s.path...)
+	return s.path != nil
 }
 
 // pathOf returns a flood's trail, with this host at its end. An honest neighbour may have been

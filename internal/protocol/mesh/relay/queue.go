@@ -54,6 +54,29 @@ type item struct {
 	cost     int
 	queuedAt time.Duration
 	next     *item
+	// from and origin name its lane and its flow.
+	from, origin core.HostID
+}
+
+// line is a list of items, first come first served.
+type line struct{ head, tail *item }
+
+func (l *line) add(it *item) {
+	if it.next = nil; l.head == nil {
+		l.head = it
+	} else {
+		l.tail.next = it
+	}
+	l.tail = it
+}
+
+// take returns nil if the line is empty.
+func (l *line) take() *item {
+	it := l.head
+	if it != nil {
+		l.head = it.next
+	}
+	return it
 }
 
 // share is a node of a link's tree of shares: classes, then lanes (the link
@@ -69,7 +92,7 @@ type share struct {
 	inTurn      bool
 	sibling     *share
 
-	head, tail *item // For a flow.
+	line // For a flow.
 }
 
 func (s *share) join(child *share) {
@@ -109,10 +132,13 @@ func (s *spares) item() *item { return take(&s.items) }
 
 // queue holds what waits for one link.
 type queue struct {
-	classes [len(classTurn)]share
-	bytes   int
-	count   [numHastes]int
-	spare   *spares
+	bytes int
+	count [numHastes]int
+	spare *spares
+	// Mostly all that waits fits in one frame. So packets are only given their places among the shares, of sharedBytes in all, once it does not.
+	newPressing, newOthers line
+	sharedBytes            int
+	classes                [len(classTurn)]share
 }
 
 // pressing reports whether a packet waits that a round or a proof may be waiting for.
@@ -140,6 +166,7 @@ func (q *queue) hasRoom(class core.Class, self, flow core.HostID) bool {
 	if q.bytes < maxOwnQueued {
 		return true
 	}
+	q.shareOut()
 	lane := q.classes[class].children[int(self)]
 	if lane == nil {
 		return true
@@ -148,12 +175,62 @@ func (q *queue) hasRoom(class core.Class, self, flow core.HostID) bool {
 	return own == nil || own.bytes == 0 || (own.bytes < maxOwnQueued && lane.bytes < maxOwnLane)
 }
 
+// ownBundles returns the bytes of the host's own bundles.
+func (q *queue) ownBundles(self core.HostID) (bytes int) {
+	if q.count[withBundles] == 0 {
+		return 0
+	}
+	if own := q.classes[bundles].children[int(self)]; own != nil {
+		bytes = own.bytes
+	}
+	for it := q.newPressing.head; it != nil; it = it.next {
+		if it.haste == withBundles && it.from == self {
+			bytes += it.cost
+		}
+	}
+	return bytes
+}
+
 // push adds a packet, and returns how many it dropped to make room.
 func (q *queue) push(it *item, from, origin core.HostID) (dropped uint64) {
 	it.cost = len(it.Raw) + len(it.Trail) + len(it.Source) + itemOverhead
 	if it.Group != nil {
 		it.cost += it.Group.Size() / it.Group.Entries.Len()
 	}
+	it.from, it.origin = from, origin
+	q.bytes += it.cost
+	q.count[it.haste]++
+	if it.haste <= withBundles {
+		q.newPressing.add(it)
+	} else {
+		q.newOthers.add(it)
+	}
+	if q.bytes > maxBudget {
+		q.shareOut()
+	}
+	for ; q.bytes > maxQueued; dropped++ {
+		class := &q.classes[0]
+		for i := range q.classes {
+			if q.classes[i].bytes > class.bytes {
+				class = &q.classes[i]
+			}
+		}
+		lane := class.fullest()
+		give(&q.spare.items, q.remove(class, lane, lane.fullest()))
+	}
+	return dropped
+}
+
+// shareOut gives the new packets their places among the shares.
+func (q *queue) shareOut() {
+	for _, l := range [...]*line{&q.newPressing, &q.newOthers} {
+		for it := l.take(); it != nil; it = l.take() {
+			q.place(it)
+		}
+	}
+}
+
+func (q *queue) place(it *item) {
 	queuedAs := it.Entry.Class()
 	if it.haste == withBundles {
 		queuedAs = bundles
@@ -161,32 +238,16 @@ func (q *queue) push(it *item, from, origin core.HostID) (dropped uint64) {
 		queuedAs = excess
 	}
 	class := &q.classes[queuedAs]
-	lane := q.child(class, int(from), quantum)
-	flow := q.child(lane, int(origin)%maxFlows, quantum)
+	lane := q.child(class, int(it.from), quantum)
+	flow := q.child(lane, int(it.origin)%maxFlows, quantum)
 	if queuedAs == core.ClassMessage {
 		lane.turn = quantum * min(len(lane.children), maxLaneWeight)
 	}
-	if flow.head == nil {
-		flow.head = it
-	} else {
-		flow.tail.next = it
-	}
-	flow.tail = it
+	flow.add(it)
 	for _, s := range [...]*share{class, lane, flow} {
 		s.bytes += it.cost
 	}
-	q.bytes += it.cost
-	q.count[it.haste]++
-	for ; q.bytes > maxQueued; dropped++ {
-		for i := range q.classes {
-			if q.classes[i].bytes > class.bytes {
-				class = &q.classes[i]
-			}
-		}
-		lane = class.fullest()
-		give(&q.spare.items, q.remove(class, lane, lane.fullest()))
-	}
-	return dropped
+	q.sharedBytes += it.cost
 }
 
 func (s *share) fullest() *share {
@@ -199,10 +260,25 @@ func (s *share) fullest() *share {
 	return most
 }
 
+// popFitting is pop for a frame that will take the whole queue, so that shares do not matter.
+func (q *queue) popFitting(picked []*item, among []core.Class) []*item {
+	if q.sharedBytes > 0 {
+		return q.pop(picked, among)
+	}
+	it := q.newPressing.take()
+	if it == nil {
+		it = q.newOthers.take()
+	}
+	q.bytes -= it.cost
+	q.count[it.haste]--
+	return append(picked, it)
+}
+
 // pop appends the packet whose turn it is, and those behind it in its flow that
 // share its group: each frame that a group is split over must carry its inclusion proof
 // and its entries again. One of the given classes must hold a packet.
 func (q *queue) pop(picked []*item, among []core.Class) []*item {
+	q.shareOut()
 	class := q.dueClass(among)
 	lane := q.due(class)
 	flow := q.due(lane)
@@ -219,11 +295,8 @@ func (q *queue) pop(picked []*item, among []core.Class) []*item {
 }
 
 func (q *queue) remove(class, lane, flow *share) *item {
-	it := flow.head
-	flow.head = it.next
-	if flow.head == nil {
-		flow.tail = nil
-	}
+	it := flow.take()
+	q.sharedBytes -= it.cost
 	for _, s := range [...]*share{class, lane, flow} {
 		s.bytes -= it.cost
 	}

@@ -197,7 +197,7 @@ func (r *Relay) takeRun(in *incoming, i int, now time.Duration) {
 		}
 	}
 	for j := range run.Packets {
-		r.takePacket(l, l.forwarded, run, &run.Packets[j], now)
+		r.takePacket(l, &l.forwarded, run, &run.Packets[j], now)
 	}
 }
 
@@ -247,7 +247,7 @@ func (r *Relay) takePacket(l *link, seen *forwarded, run *block.Run, p *block.Pa
 			r.stats.Limited++
 			return
 		}
-		r.enqueue(next, p, l.peer, origin, haste)
+		r.enqueue(next, p, l.peer, origin, haste, now)
 	case hasteOf(p.Entry.Class()) >= withBulk && r.env.Overload() > 0 && l.overflows(p, now):
 		r.stats.Limited++
 	default:

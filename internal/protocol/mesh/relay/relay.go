@@ -106,7 +106,7 @@ func (r *Relay) shape() *shape {
 // neighbour is what outlasts a connection, so that a reset does not wipe the slate.
 type neighbour struct {
 	checks                    pace.Allowance
-	forwarded, forwardedAhead *forwarded
+	forwarded, forwardedAhead forwarded
 	urgent, bulk              [maxFlows]pace.Allowance // By origin.
 	// allBulk is what bulk counts, for all origins together.
 	allBulk pace.Allowance
@@ -158,8 +158,7 @@ type link struct {
 // New makes env's Net. It comes before the other cores, so that a link is ready when they hear of it.
 func New(env *core.Env) *Relay {
 	r := &Relay{env: env, manifest: env.Manifest(), urgentPrice: urgentPrice(env.Manifest()), groupMACs: block.NewGroupMACs(env.Author), nonce: env.Rand.Uint32()}
-	r.floods.sources, r.included, r.neighbours = map[sourceKey]*source{}, map[*block.Group]bool{}, core.PerKey[*neighbour](env)
-	r.batch.floodChecks, r.floods.holds = map[keys.Hash]int{}, map[core.HostID]hold{}
+	r.included, r.neighbours = map[*block.Group]bool{}, core.PerKey[*neighbour](env)
 	r.Builder = block.NewBuilder(env.Author, r.groupMACs)
 	r.Build = r.Builder.Build
 	env.Net, env.ReceiveFrame = r, r.receive
@@ -203,7 +202,7 @@ func (r *Relay) link(peer core.HostID) *link {
 
 func (r *Relay) linkUp(peer core.HostID) {
 	if r.neighbours[peer] == nil {
-		r.neighbours[peer] = &neighbour{forwarded: newForwarded(), forwardedAhead: newForwarded()}
+		r.neighbours[peer] = &neighbour{}
 	}
 	r.links = append(r.links, &link{peer: peer, neighbour: r.neighbours[peer], budget: startBudget, queue: queue{spare: &r.spare}, background: background{queue: queue{spare: &r.spare}}})
 	slices.SortFunc(r.links, func(a, b *link) int { return cmp.Compare(a.peer, b.peer) })
@@ -229,16 +228,20 @@ func (r *Relay) manifestChanged() {
 		if m.Hosts[id].Key == r.manifest.Hosts[id].Key {
 			continue
 		}
-		for class := range core.NumClasses {
-			delete(r.floods.sources, sourceKey{core.HostID(id), class})
+		if id < len(r.floods.origins) {
+			r.floods.origins[id] = origin{}
 		}
 		for _, n := range r.neighbours {
 			n.forwarded.forget(core.HostID(id))
 			n.forwardedAhead.forget(core.HostID(id))
 		}
 	}
-	for _, s := range r.floods.sources {
-		s.perFlood, s.tree = 0, nil
+	for i := range r.floods.origins {
+		for _, s := range r.floods.origins[i].sources {
+			if s != nil {
+				s.perFlood, s.tree, s.trail = 0, nil, nil
+			}
+		}
 	}
 	r.manifest, r.urgentPrice, r.shaped = m, urgentPrice(m), shape{}
 }
@@ -259,7 +262,7 @@ func (r *Relay) Send(path core.Path, port core.Port, class core.Class, payload [
 	}
 	r.nonce++
 	packet := block.NewPacket(path, port, class, r.nonce, payload)
-	r.enqueue(l, &packet, r.env.Self, to, ownHaste(&packet))
+	r.enqueue(l, &packet, r.env.Self, to, ownHaste(&packet), r.env.Now())
 	return true
 }
 
@@ -270,10 +273,7 @@ func (r *Relay) Room(neighbour core.HostID) int {
 		return maxQueued
 	}
 	// Only this host's own count, or a liar that keeps the chain full would leave it none.
-	if own := l.queue.classes[bundles].children[int(r.env.Self)]; own != nil {
-		return 2*l.budget - own.bytes
-	}
-	return 2 * l.budget
+	return 2*l.budget - l.queue.ownBundles(r.env.Self)
 }
 
 // Enqueue queues a finished packet for a neighbour, in this host's own share and
@@ -283,26 +283,26 @@ func (r *Relay) Enqueue(to core.HostID, packet block.Packet) bool {
 	if l == nil || !l.queue.hasRoom(class, r.env.Self, flow) {
 		return false
 	}
-	r.enqueue(l, &packet, r.env.Self, flow, ownHaste(&packet))
+	r.enqueue(l, &packet, r.env.Self, flow, ownHaste(&packet), r.env.Now())
 	return true
 }
 
-func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, haste haste) {
+func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, haste haste, now time.Duration) {
 	r.serial++
 	it := r.spare.item()
-	*it = item{Packet: *packet, serial: r.serial, haste: haste, queuedAt: r.env.Now()}
+	it.Packet, it.serial, it.haste, it.queuedAt = *packet, r.serial, haste, now
 	if r.hold(l, it, from, flow) {
 		return
 	}
 	if haste == afterAuditDelay && l.queue.count[haste] == 0 {
-		l.auditDue = r.env.Now() + auditDelay
+		l.auditDue = now + auditDelay
 	}
 	if haste == withBulk && !packet.Flooded {
 		r.env.ShortenTick(max(core.TickGap/4, journey/time.Duration(packet.Route().Len())))
 	}
 	if haste == atOnce {
 		var due time.Duration
-		if held := r.floods.holds[packet.Entry.Destination()]; held.port == packet.Entry.Port() && !packet.Flooded {
+		if held := r.floods.of(packet.Entry.Destination()).hold; held.port == packet.Entry.Port() && !packet.Flooded {
 			due = held.until
 		}
 		if l.queue.count[atOnce] == 0 || due < l.urgentDue {
@@ -320,10 +320,16 @@ func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, h
 }
 
 // deliver hands a packet to its core, with what p says of its way.
-func (r *Relay) deliver(packet *block.Packet, p core.Packet) {
+func (r *Relay) deliver(packet *block.Packet, p core.Packet) { r.handOver(r.describe(packet, p)) }
+
+func (r *Relay) describe(packet *block.Packet, p core.Packet) core.Packet {
 	entry := &packet.Entry
 	p.Port, p.Class, p.Origin, p.Flooded, p.Raw, p.Source = entry.Port(), entry.Class(), entry.Origin(), packet.Flooded, packet.Raw, packet.Source
 	r.stats.Delivered[p.Class].add(packet)
+	return p
+}
+
+func (r *Relay) handOver(p core.Packet) {
 	if p.Port < core.NumPorts && r.env.Ports[p.Port] != nil {
 		r.env.Ports[p.Port](p)
 	}
