@@ -17,11 +17,6 @@ const MaxAhead = 128
 // GoesAhead reports whether a packet may leave before its sender has signed for it.
 func (p *Packet) GoesAhead() bool { return p.Entry.Class() == wire.ClassRound }
 
-// NeedsSignature reports whether the frame that carries a packet must be signed.
-func (p *Packet) NeedsSignature() bool {
-	return !p.GoesAhead() || p.carriesSource() && p.Group == nil && !p.Flooded
-}
-
 // Stamp shows the next hop that a packet which went ahead is what this host was given.
 type Stamp struct {
 	// At has the serial number of the frame that brought the packet, in place of a height.
@@ -171,7 +166,7 @@ func (f *Frame) readAheadRun(r *wire.Reader) Run {
 		if r.Err() != nil {
 			break
 		}
-		if !p.GoesAhead() || run.tag == tagOwn && !f.IsSigned && p.NeedsSignature() {
+		if !p.GoesAhead() {
 			r.Fail("a packet that may not go ahead")
 		}
 		var shown GroupMAC

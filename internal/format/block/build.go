@@ -31,7 +31,7 @@ const MaxSlice = MaxPackets - 3*MaxAhead
 type Slice struct {
 	To      manifest.HostID
 	Packets []Packet
-	// Ahead leaves the frame unsigned. It is not for a connection's first, or one with a packet that NeedsSignature.
+	// Ahead leaves the frame unsigned. It is only for packets that go ahead, and not for a connection's first frame.
 	Ahead bool
 	// Last is for the log alone, once the connection has ended. Unsigned is then what Arrears.Abandon gave.
 	Last     bool

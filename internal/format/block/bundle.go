@@ -21,8 +21,6 @@ const (
 	MaxBundlePayload = MaxBundle - 128
 	// MaxBundleLeaves leaves room in a batch for the bundle's own hash.
 	MaxBundleLeaves = signing.MaxLeavesBeforeHash
-	// maxSource is enough for the citation of any run.
-	maxSource = 2 << 10
 )
 
 // Bundle is something that its origin has signed for junctions to flood. Bundles travel end to end, in a Parcel.
@@ -79,14 +77,12 @@ func (b *Bundle) Statement() signing.Statement {
 	return signing.Statement{Purpose: signing.PurposeBatch, Manifest: b.Manifest, Host: b.Host, Incarnation: b.Incarnation, Body: b.batch(), Signature: signature}
 }
 
-// carriesSource reports whether a routed packet travels with its Source, once it has been forwarded.
-func (p *Packet) carriesSource() bool { return p.Entry.Port() == wire.PortBundles }
-
-// ForgedBundle returns the proof that a packet's origin sent a bundle with a bad signature, at an offset in the payload.
-func ForgedBundle(source, packet []byte, offset int) blame.Proof {
+// ForgedBundle returns the proof that the frame's signer sent a bundle with a bad signature, at an offset in a packet of its own.
+func (f *Frame) ForgedBundle(packet *Packet, offset int) blame.Proof {
 	var w wire.Writer
-	w.Raw(source)
-	w.Bytes(packet)
+	cited := f.citeEntry(tagOwn, &packet.Entry)
+	cited.put(&w)
+	w.Bytes(packet.Raw)
 	w.Count(offset)
 	return blame.Proof{Kind: blame.ProofForgedBundle, Evidence: w}
 }
@@ -102,7 +98,7 @@ func CheckForgedBundle(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	if err := errors.Join(r.Finish(), inner.Finish()); err != nil {
 		return blame.Refuted(err)
 	}
-	if !ok || !packet.carriesSource() || leaf.tag != tagOwn || !leaf.entries.has(&packet.Entry) {
+	if !ok || packet.Entry.Port() != wire.PortBundles || leaf.tag != tagOwn || !leaf.entries.has(&packet.Entry) {
 		return blame.Refuted(ErrNoOffence)
 	}
 	b, _ := bundleAt(wire.NewReader(packet.Payload()), offset)

@@ -69,8 +69,6 @@ func (r *Run) putPacket(w *wire.Writer, p *Packet) {
 	if r.Flooded() {
 		w.Count(p.Trail.Len())
 		w.Raw(p.Trail)
-	} else if r.Forwarded() && p.carriesSource() {
-		w.Bytes(p.Source)
 	}
 }
 
@@ -169,9 +167,6 @@ func (f *Frame) readPacket(from *wire.Reader, r *Run) (packet Packet) {
 	if !ok {
 		from.Fail("bad packet")
 	}
-	if r.Forwarded() && packet.carriesSource() {
-		packet.Source = from.Bytes(maxSource)
-	}
 	return packet
 }
 
@@ -184,7 +179,7 @@ func (f *Frame) Signed(chain *manifest.Chain) (keys.Signed, error) {
 	return f.statement.SignedCurrent(chain)
 }
 
-// Accept issues the inclusion proofs: the Receipt, and each packet's Group and Source. It returns the header as a statement.
+// Accept issues the inclusion proofs: the Receipt, and each packet's Group. It returns the header as a statement.
 // The check from Signed must have passed, or an inclusion proof that this host passes on or logs could convict it.
 func (f *Frame) Accept() signing.Statement {
 	f.groups = f.groups[:0]
@@ -206,23 +201,7 @@ func (f *Frame) Accept() signing.Statement {
 		group.InclusionProof = f.appendProof(nil, len(f.slice.cuts)+i)
 	}
 	f.AcceptAhead(&f.Header)
-	for _, runs := range [][]Run{f.Ahead, f.Runs} {
-		for i := range runs {
-			f.issueSources(&runs[i])
-		}
-	}
 	return f.statement
-}
-
-func (f *Frame) issueSources(run *Run) {
-	for i := range run.Packets {
-		if p := &run.Packets[i]; run.tag == tagOwn && p.carriesSource() {
-			cited := f.citeEntry(tagOwn, &p.Entry)
-			source := make(wire.Writer, 0, 128+len(cited.leaf)+len(cited.path))
-			cited.put(&source)
-			p.Source = source
-		}
-	}
 }
 
 // Groups returns the number of groups that a signed frame covers.

@@ -130,8 +130,6 @@ type Packet struct {
 	Raw []byte
 	// Trail lists the hosts that a flood has passed, from its origin to its sender. Nobody signs it.
 	Trail Route
-	// Source cites the frame in which a packet of bundles left its origin. Nobody signs for it on the way.
-	Source []byte
 }
 
 // NewPacket makes a routed packet. The path has 2 to MaxRoute hosts. The nonce

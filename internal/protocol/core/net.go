@@ -22,8 +22,8 @@ type Packet struct {
 	Payload []byte
 	// Up leads up the tree of a flood that has one, if that holds this host.
 	Up Path
-	// Raw is the whole packet. For one on PortBundles, Source shows that Origin sent it, unless a relay has spoilt that.
-	Raw, Source []byte
+	// Raw is the whole packet.
+	Raw []byte
 }
 
 // Inlet is a stated origin, and the neighbour by which its packet came. Relays that

@@ -131,15 +131,6 @@ type debit struct {
 	signDue time.Duration
 }
 
-func (d *debit) mayGoUnsigned(packets []block.Packet) bool {
-	for i := range packets {
-		if packets[i].NeedsSignature() {
-			return false
-		}
-	}
-	return d.introduced
-}
-
 func (d *debit) signAt() time.Duration {
 	if d.signDue == 0 {
 		return never

@@ -44,7 +44,7 @@ func (r *Relay) hold(l *link, it *item, from, flow core.HostID) bool {
 	if !isBackground(&it.Packet) || (l.background.queue.bytes == 0 && r.env.Links.Rate(l.peer) == 0) {
 		return false
 	}
-	it.Raw, it.Source = slices.Clone(it.Raw), slices.Clone(it.Source)
+	it.Raw = slices.Clone(it.Raw)
 	if it.Flooded { // That gives it the least share, so searches cannot crowd out the packets whose lateness caused them.
 		it.haste = afterAuditDelay
 	}

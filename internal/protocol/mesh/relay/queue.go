@@ -193,7 +193,7 @@ func (q *queue) ownBundles(self core.HostID) (bytes int) {
 
 // push adds a packet, and returns how many it dropped to make room.
 func (q *queue) push(it *item, from, origin core.HostID) (dropped uint64) {
-	it.cost = len(it.Raw) + len(it.Trail) + len(it.Source) + itemOverhead
+	it.cost = len(it.Raw) + len(it.Trail) + itemOverhead
 	if it.Group != nil {
 		it.cost += it.Group.Size() / it.Group.Entries.Len()
 	}

@@ -297,6 +297,9 @@ func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, h
 	if haste == afterAuditDelay && l.queue.count[haste] == 0 {
 		l.auditDue = now + auditDelay
 	}
+	if haste == afterAuditDelay && !packet.Flooded && len(packet.Raw) >= minBudget { // It is worth a frame of its own.
+		l.auditDue = now
+	}
 	if haste == withBulk && !packet.Flooded {
 		r.env.ShortenTick(max(core.TickGap/4, journey/time.Duration(packet.Route().Len())))
 	}
@@ -310,7 +313,7 @@ func (r *Relay) enqueue(l *link, packet *block.Packet, from, flow core.HostID, h
 		}
 	}
 	if l.blocked && from != r.env.Self && !packet.Flooded {
-		it.Raw, it.Source = slices.Clone(it.Raw), slices.Clone(it.Source) // Or a small packet that waits would keep its whole frame in memory.
+		it.Raw = slices.Clone(it.Raw) // Or a small packet that waits would keep its whole frame in memory.
 	}
 	if class := packet.Entry.Class(); packet.Flooded && class == core.ClassRound && !r.source(packet.Entry.Origin(), class).opens {
 		// Many closers may flood at once. In one lane with them, an opener's call would wait for each in turn at every hop.
@@ -324,7 +327,7 @@ func (r *Relay) deliver(packet *block.Packet, p core.Packet) { r.handOver(r.desc
 
 func (r *Relay) describe(packet *block.Packet, p core.Packet) core.Packet {
 	entry := &packet.Entry
-	p.Port, p.Class, p.Origin, p.Flooded, p.Raw, p.Source = entry.Port(), entry.Class(), entry.Origin(), packet.Flooded, packet.Raw, packet.Source
+	p.Port, p.Class, p.Origin, p.Flooded, p.Raw = entry.Port(), entry.Class(), entry.Origin(), packet.Flooded, packet.Raw
 	r.stats.Delivered[p.Class].add(packet)
 	return p
 }

@@ -72,6 +72,15 @@ func TestRoundsLeaveAtOnceAndMessagesShareFrames(t *testing.T) {
 	}
 }
 
+// An operator's audit fetches a log a page at a time, so it would pay that wait at each hop for each page.
+func TestLargeAuditWaitsForNoFrameToRideIn(t *testing.T) {
+	m := newMesh(t, "a-b b-c")
+	page := strings.Repeat("x", 8<<10)
+	m.send("a b c", core.ClassAudit, page)
+	m.Run(50 * time.Millisecond)
+	m.wantPayloads("c", page)
+}
+
 func TestIdleMeshFallsSilent(t *testing.T) {
 	m := newMesh(t, "a-b b-c")
 	m.send("a b c", core.ClassAudit, "x")
