@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -18,7 +19,10 @@ const (
 	leastRoom = 2 * block.MaxGroup
 )
 
-var errNoCredit = errors.New("it is unsigned, and follows no good signed frame")
+var (
+	errNoCredit  = errors.New("it is unsigned, and follows no signed frame")
+	errOutOfTurn = errors.New("it is not the connection's next")
+)
 
 // arrears is what has come ahead of one signed frame.
 type arrears struct {
@@ -29,6 +33,7 @@ type arrears struct {
 
 // credit is what a neighbour has sent ahead.
 type credit struct {
+	framesIn uint16
 	// unsettled has the arrears of each signed frame that has come but not been served, and then open if that is not nil.
 	unsettled   []*arrears
 	open, spare *arrears
@@ -37,6 +42,16 @@ type credit struct {
 	doubtUntil time.Duration
 	// doubted holds the latest such packets, for their inclusion proofs to clear.
 	doubted []block.Packet
+}
+
+// countIn takes the count off a frame's end. So a stray frame is refused alone, and the two ends still agree on what is to be signed for.
+func (c *credit) countIn(data []byte) (frame []byte, inTurn bool) {
+	frame, count := data[:max(0, len(data)-2)], data[max(0, len(data)-2):]
+	inTurn = len(count) == 2 && binary.BigEndian.Uint16(count) == c.framesIn+1
+	if inTurn {
+		c.framesIn++
+	}
+	return frame, inTurn
 }
 
 // arrearsFor returns those that the connection's next frame belongs to.
@@ -73,7 +88,7 @@ func (l *link) overdueAt() time.Duration {
 
 func (r *Relay) openUnsigned(in *incoming, now time.Duration) error {
 	l := in.from
-	if l.refused || l.last.Height == 0 {
+	if l.last.Height == 0 {
 		return errNoCredit
 	}
 	if r.env.Presence.Heard(&l.statement) {
@@ -124,11 +139,17 @@ func (r *Relay) takeCleared(l *link, run *block.Run, now time.Duration) {
 
 // debit is what this host has sent ahead.
 type debit struct {
+	framesOut uint16
 	// introduced says that the connection has carried a signed frame, which names this incarnation.
 	introduced bool
 	sentAhead  int
 	// signDue is when the next signed frame must leave, or 0.
 	signDue time.Duration
+}
+
+func (d *debit) countOut(frame []byte) []byte {
+	d.framesOut++
+	return binary.BigEndian.AppendUint16(frame, d.framesOut)
 }
 
 func (d *debit) signAt() time.Duration {
@@ -152,7 +173,7 @@ func (r *Relay) mustSign(l *link, now, by time.Duration) bool {
 
 func (r *Relay) noteSent(l *link, slice *block.Slice, now time.Duration) {
 	if !slice.Ahead {
-		l.debit = debit{introduced: true}
+		l.debit = debit{framesOut: l.framesOut, introduced: true}
 		if owes, _ := r.Builder.Debts(l.peer); owes {
 			l.signDue = now + signDelay
 		}

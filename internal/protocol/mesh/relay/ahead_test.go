@@ -154,3 +154,16 @@ func TestVoteIsReadBeforeMessagesThatWaitForTheTick(t *testing.T) {
 		t.Errorf("beside 1,000 votes, messages were read at %d moments", len(moments))
 	}
 }
+
+func TestStrayFramesCostNoVoteAndNoConnection(t *testing.T) {
+	m := newAcquaintedMesh(t, "a-b")
+	m.Host("b").Node.Env.LinkDown.Watch(func(core.HostID) { t.Error("the connection ended") })
+	for _, stray := range []string{"\x00\x00..", "\x01.."} {
+		m.send("a b", core.ClassRound, "before")
+		m.Run(time.Millisecond)
+		m.Host("a").Node.Env.Links.Write(m.id("b"), []byte(stray), false)
+		m.send("a b", core.ClassRound, "after")
+		m.Run(time.Second)
+	}
+	m.wantPayloads("b", "before", "after", "before", "after")
+}

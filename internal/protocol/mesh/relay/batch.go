@@ -25,8 +25,9 @@ type batch struct {
 }
 
 type unread struct {
-	from    *link
-	data    []byte
+	from *link
+	data []byte
+	// arrears is nil for a frame that is out of turn.
 	arrears *arrears
 }
 
@@ -49,8 +50,11 @@ func (r *Relay) receive(from core.HostID, data []byte, bulk bool) {
 	}
 	r.stats.FramesReceived++
 	r.stats.BytesReceived += uint64(len(data))
-	signed := block.IsSigned(data)
-	next := unread{l, data, l.arrearsFor(signed, r.env.Now)}
+	data, inTurn := l.countIn(data)
+	next, signed := unread{from: l, data: data}, block.IsSigned(data)
+	if arrears := l.arrearsFor(signed && inTurn, r.env.Now); inTurn { // After a stray frame too, a signed one falls due.
+		next.arrears = arrears
+	}
 	if !signed && !bulk && l.mayOvertake() {
 		r.batch.waiting = append(r.batch.waiting, next)
 		return
@@ -117,12 +121,15 @@ func (r *Relay) TakeFrames() {
 
 // read decodes a frame, and adds its signature and those of its new floods to the batch.
 func (r *Relay) read(in *incoming, next unread, now time.Duration) {
-	in.unread, in.signatures, in.Arrears = next, 0, &next.arrears.Arrears
+	in.unread, in.signatures, in.Arrears = next, 0, nil
+	if next.arrears != nil {
+		in.Arrears = &next.arrears.Arrears
+	}
 	in.err = in.Decode(in.data, r.env.Self)
 	if in.err == nil && in.IsSigned {
 		in.err = r.readSignature(in)
-	} else if in.err == nil && in.from.refused {
-		in.err = errNoCredit
+	} else if in.err == nil && next.arrears == nil {
+		in.err = errOutOfTurn
 	}
 	if in.err != nil {
 		return

@@ -54,15 +54,15 @@ func (r *Relay) serve(in *incoming, now time.Duration) {
 		r.stats.FramesRefused++
 		r.env.Log.Debug("frame refused", "from", l.peer, "reason", err)
 		l.refused, l.spoiler = true, true
-		if in.arrears.Len() > 0 { // No later frame can sign for them.
+		if in.arrears != nil && in.arrears.Len() > 0 { // No later frame can sign for them.
 			r.cut(l)
 		}
 	} else if in.IsSigned {
 		l.refused, checks, least = false, in.Groups()/groupsPerCheck, blockChecks*(1+len(in.Skipped))
 	} else {
-		checks = 0
+		l.refused, checks = false, 0
 	}
-	if block.IsSigned(in.data) && !l.closing {
+	if in.arrears != nil && block.IsSigned(in.data) && !l.closing {
 		l.settle()
 	}
 	r.stats.Signatures += uint64(in.signatures)
@@ -91,6 +91,10 @@ func (r *Relay) open(in *incoming, now time.Duration) error {
 	joined, err := r.follow(l, f)
 	if err != nil {
 		return err
+	}
+	if in.arrears == nil {
+		r.cut(l)
+		return errOutOfTurn
 	}
 	r.logReceipt(f.Receipt, now)
 	if !r.env.Presence.Heard(&l.statement) {

@@ -100,7 +100,7 @@ func garbage(c *campaign) {
 	var genuine []byte
 	c.built = func(built *block.Built) {
 		if len(built.Frames) > 0 {
-			genuine = append(genuine[:0], built.Frames[0]...)
+			genuine = append(append(genuine[:0], built.Frames[0]...), 0, 0) // With a count of frames.
 		}
 	}
 	c.every(4*swampTick, func() {
