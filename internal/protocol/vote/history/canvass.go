@@ -33,6 +33,8 @@ type canvass struct {
 	// onAnswer is given each answer, and returns false if the host must be asked again.
 	onAnswer func(host core.HostID, r *wire.Reader) bool
 	asked    wire.Bits
+	// untried counts those of asked whose first request has not ended.
+	untried int
 	// lenient is set once silence no longer holds anything up.
 	lenient, stopped bool
 	// atLeisure is set for a survey that all voters are likely to make at once, and that no reader waits for.
@@ -45,6 +47,7 @@ func (c *canvass) add(hosts []core.HostID) {
 	for _, i := range c.env.Rand.Perm(len(hosts)) {
 		if host := hosts[i]; !c.asked.Has(int(host)) {
 			c.asked.Add(int(host))
+			c.untried++
 			if !c.takesTurns() && !c.atLeisure {
 				place++
 			}
@@ -85,7 +88,9 @@ func (c *canvass) put(host core.HostID, failures int, ended func()) {
 	blame := c.gap == readGap || (failures >= blameAfter && !c.lenient)
 	began := c.env.Now()
 	c.ask(asking{query: c.query, to: host, wanted: func() bool { return !c.stopped }, blame: blame, forReader: c.gap == readGap, brief: c.takesTurns() || c.query.kind == kindSurvey, done: func(r *wire.Reader) {
-		ended()
+		if ended(); failures == 0 {
+			c.untried--
+		}
 		settled := c.stopped || (r != nil && c.onAnswer(host, r))
 		wait, failed := backoff(failures), failures+1
 		// A host that has answered before has started, so a request that got lost on the way needs another path, and no pause.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A host greets sampleSize voters of each of its authorities, and as many more after each wait for answers, until so many have
+	// A host greets sampleSize voters of each of its authorities, and as many more whenever all those have had their time, until so many have
 	// answered, and over two thirds of those greeted. In a large electorate, to greet them all would cost its square after a blackout.
 	sampleSize = 12
 	// clockMargin is how far behind this host's a peer's clock may be, and still bear it out.
@@ -111,23 +111,26 @@ func (h *History) widen(c *canvass, order []int, few int) {
 			return
 		}
 		var voters []core.HostID
-		for _, host := range order {
-			if _, votes := a.Member(core.HostID(host)); votes && core.HostID(host) != h.env.Self {
-				voters = append(voters, core.HostID(host))
+		for i := 0; i < len(order) && len(voters) <= few; i++ {
+			host := core.HostID(order[i])
+			if _, votes := a.Member(host); votes && host != h.env.Self {
+				voters = append(voters, host)
 			}
 		}
 		c.add(voters[:min(few, len(voters))])
 		more = more || few < len(voters)
 		l.welcomed(a)
 	})
+	var again func()
+	again = func() {
+		if c.untried > 0 && !c.stopped { // To greet faster than the answers come would keep the sample from ever being whole.
+			h.env.After(hedgeAfter/4, again)
+		} else {
+			h.widen(c, order, few+sampleSize)
+		}
+	}
 	if more {
-		h.env.After(answerWait, func() {
-			var wait time.Duration
-			if h.turns.crowded() && h.env.Overload() > 0 { // Answers are only slow, and more greetings would make them slower.
-				wait = answerWait
-			}
-			h.env.After(wait, func() { h.widen(c, order, few+sampleSize) })
-		})
+		h.env.After(answerWait, again)
 	}
 }
 

@@ -103,7 +103,7 @@ type History struct {
 func New(env *core.Env, judge Terms) *History {
 	h := &History{KeepFor: DefaultKeep, RememberFor: RememberIDs, env: env, logs: map[manifest.AuthorityID]*Log{}, judge: judge, met: env.CatchUp.Need("recent outcomes")}
 	h.exchange.init(h)
-	h.turns = newTurns(env)
+	h.turns = newTurns(env, h.usualHops)
 	env.Ports[core.PortHistory] = h.receive
 	env.Started.Watch(func() {
 		h.startedUnder, h.firstReading = env.Manifest().Number, env.Wall().Add(-env.Now())

@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -43,5 +44,31 @@ func TestDeadVoterDelaysACopyOntoANewDiskByOneWait(t *testing.T) {
 	w.Hosts[0].Do(func(*node.Node) { log.Fetch(slot) })
 	if !log.CatchingUp() || !w.RunUntil(3*time.Second, func() bool { return !log.CatchingUp() }) {
 		t.Error("host 0 has not begun and ended its copy")
+	}
+}
+
+func TestNewNetworkWhoseAnswersAreSlowGreetsNoFasterThanTheyCome(t *testing.T) {
+	tooltest.Slow(t)
+	const voters = 120
+	w := &world{t: t}
+	greetings, held := 0, map[*byte]bool{}
+	w.tap = func(to core.HostID, p core.Packet) bool {
+		if held[&p.Payload[0]] {
+			return true
+		}
+		if history.Greets(p) {
+			greetings++
+		}
+		p.Payload, p.Path = slices.Clone(p.Payload), slices.Clone(p.Path)
+		held[&p.Payload[0]] = true
+		env := w.Hosts[to].Node.Env
+		env.After(1200*time.Millisecond, func() { env.Ports[core.PortHistory](p) })
+		return false
+	}
+	w.start(tree(voters))
+	w.Run(16 * time.Second)
+	ready := !slices.ContainsFunc(w.Hosts, func(h *sim.Host) bool { return h.Node.Rounds.AwaitsIDs() != nil })
+	if !ready || greetings > 48*voters {
+		t.Errorf("after %v and %d greetings a host, all can vote: %t", w.Now(), greetings/voters, ready)
 	}
 }

@@ -13,6 +13,8 @@ const (
 	// A host awaits between leastWidth and askAtOnce peers at a time. A round trip over slowTrip shows a full link or processor on the way.
 	leastWidth = 4
 	slowTrip   = 3 * answerWait / 4
+	// In a wide mesh it takes slowHop for each hop to the median host, since busy relays pass requests on at their ticks.
+	slowHop = 200 * time.Millisecond
 	// The typical round trip is the median of up to tripsKept that ended within slowWait of the last, so that
 	// peers which answer late on purpose are outvoted by those that were asked with them. It counts for tripsLast.
 	tripsKept, tripsLast = 256, 30 * time.Second
@@ -67,6 +69,8 @@ type turns struct {
 	// askedAt is when the last was.
 	askedAt time.Duration
 	voting  func() bool
+
+	usualHops func() uint
 }
 
 // errand is one request that waits for its peer's turn. run must see to it that ended is called, once.
@@ -82,8 +86,8 @@ type asker struct {
 	at   time.Duration
 }
 
-func newTurns(env *core.Env) *turns {
-	t := &turns{env: env, waiting: map[core.HostID][]errand{}, width: askAtOnce, voting: func() bool { return false }}
+func newTurns(env *core.Env, usualHops func() uint) *turns {
+	t := &turns{env: env, usualHops: usualHops, waiting: map[core.HostID][]errand{}, width: askAtOnce, voting: func() bool { return false }}
 	t.alarm = core.NewAlarm(env, t.dispatch)
 	return t
 }
@@ -219,7 +223,7 @@ func (t *turns) note(took time.Duration) {
 	sorted := slices.SortedFunc(slices.Values(t.trips), func(a, b trip) int { return cmp.Compare(a.took, b.took) })
 	t.median = sorted[(len(sorted)-1)/2].took
 	switch {
-	case t.typical() <= slowTrip:
+	case t.typical() <= max(slowTrip, time.Duration(t.usualHops())*slowHop):
 		t.width = min(t.width+1, askAtOnce)
 	case now >= t.narrowsAt:
 		t.width, t.narrowsAt = max(t.width/2, leastWidth), now+took
