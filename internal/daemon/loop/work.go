@@ -33,8 +33,11 @@ func (l *Loop) Work(urgency core.Urgency, compute, done func()) {
 }
 
 func (l *Loop) work(urgency core.Urgency) {
-	runtime.Gosched() // The frames of the batch that asked for this job leave first.
-	socket.WakeMonitor()
+	shared := runtime.GOMAXPROCS(0) < BusyThreads
+	if shared {
+		runtime.Gosched() // The frames of the batch that asked for this job leave first.
+		socket.WakeMonitor()
+	}
 	if urgency >= core.Background {
 		threads.ask(jobThreads, 1)
 		defer threads.ask(jobThreads, -1)
@@ -46,7 +49,9 @@ func (l *Loop) work(urgency core.Urgency) {
 		}
 		next.compute()
 		l.Post(next.done)
-		runtime.Gosched() // The result is worth more than the next job.
+		if shared {
+			runtime.Gosched() // The result is worth more than the next job.
+		}
 	}
 }
 
