@@ -15,6 +15,9 @@ import (
 // shortestWait is about the least that a sleep is worth. A smaller debt stays on the timeline, and delays what follows.
 const shortestWait = 200 * time.Microsecond
 
+// restBookedEvery spares a busy loop most readings of the process's clock.
+const restBookedEvery = time.Millisecond
+
 // CPU makes this process's work take longer. It books the processor time of the loop, of each job and of all the rest
 // on a timeline of two cores, and whatever leaves one of them waits for the work before it. While the host runs
 // its Go code on one thread, all of it is the loop's. See journal/two-cores.md. A nil CPU slows nothing.
@@ -31,7 +34,8 @@ type CPU struct {
 	// measured holds the last reading of the clock of each thread that the loop or a job is on.
 	measured map[int32]time.Duration
 	// known is the processor time that has been given to someone.
-	known time.Duration
+	known        time.Duration
+	restBookedAt time.Time
 
 	// The loop's. unbooked is what it has used since its last booking, and credit by how much a wait for its debt overran.
 	loopClock        int32
@@ -100,6 +104,7 @@ func (c *CPU) bookRest() *thread {
 	for clock, reading := range c.measured {
 		used -= c.read(clock) - reading
 	}
+	c.restBookedAt = c.at
 	t := c.rest
 	if c.goThreads() < loop.BusyThreads {
 		t = c.loop
@@ -120,7 +125,9 @@ func (c *CPU) enterLoop() {
 	if c != nil {
 		c.lock()
 		defer c.mu.Unlock()
-		c.bookRest()
+		if c.at.Sub(c.restBookedAt) >= restBookedEvery {
+			c.bookRest()
+		}
 		c.loopClock, c.loop.running, c.loop.wasOwed = c.measure(), true, c.loop.owed
 	}
 }

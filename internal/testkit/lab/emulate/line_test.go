@@ -49,6 +49,15 @@ func TestFrameLeavesAfterTheWorkBeforeItAndThenTravels(t *testing.T) {
 	}
 }
 
+func TestBytesWakeAnIdleLoop(t *testing.T) {
+	p := connect(t, Shape{Delay: ms}, false)
+	far := takeOver(t, p.far, nil)
+	time.AfterFunc(20*ms, func() { tooltest.Must(p.near.Write([]byte("late"))) })
+	if got := read(far, 4); got != "late" {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestSlowLineStallsItsWriter(t *testing.T) {
 	p := connect(t, Shape{BitsPerSecond: 8_000_000}, false)
 	near, far, began := takeOver(t, p.near, nil), takeOver(t, p.far, nil), time.Now()

@@ -80,7 +80,9 @@ func (p *poller) Wait(until time.Time) {
 			next, delayed = freeAt, true
 		}
 		p.cpu.leaveLoop()
-		p.inner.Wait(next)
+		for p.inner.Wait(next); owes && time.Now().Before(next); {
+			p.inner.Wait(next)
+		}
 		p.held.Store(true)
 		p.cpu.enterLoop()
 	}
@@ -103,6 +105,12 @@ func (p *poller) nextEvent(now, until time.Time) time.Time {
 	return until
 }
 
+func (p *poller) stir(l *line) {
+	if p.stirred = append(p.stirred, l); !p.held.Load() {
+		p.inner.Wake()
+	}
+}
+
 // tend tells the loop of each line that has something for it.
 func (p *poller) tend() {
 	for _, l := range p.stirred {
@@ -120,7 +128,7 @@ func (p *poller) Watch(emulated net.Conn, changed func()) (socket.Line, error) {
 	c := emulated.(*conn)
 	l := &line{conn: c, poller: p, changed: changed}
 	var err error
-	if l.Line, err = p.inner.Watch(c.Conn, func() { p.stirred = append(p.stirred, l) }); err != nil {
+	if l.Line, err = p.inner.Watch(c.Conn, func() { p.stir(l) }); err != nil {
 		return nil, err
 	}
 	c.line.Store(l)
