@@ -27,7 +27,7 @@ type ledger struct {
 	books      []*book
 	// statements holds what each honest host has signed, by the slot that it names.
 	statements map[core.HostID]map[uint64][]core.Statement
-	seen       map[keys.Signature]bool
+	seen       map[keys.Hash]bool
 	// unused holds the slots that each honest host has told a reader will save no tally.
 	unused map[hostSlot]bool
 	// spentFar holds, for each authority, the hosts that took part in a slot that is really hours away.
@@ -117,7 +117,7 @@ type asked struct {
 
 func newLedger(w *world) *ledger {
 	return &ledger{
-		boundaries: map[tally.Slot]*tally.Boundaries{}, w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Signature]bool{}, unused: map[hostSlot]bool{},
+		boundaries: map[tally.Slot]*tally.Boundaries{}, w: w, statements: map[core.HostID]map[uint64][]core.Statement{}, seen: map[keys.Hash]bool{}, unused: map[hostSlot]bool{},
 		firstAsked: map[asked]time.Duration{}, shown: map[hostSlot]keys.Hash{}, claims: map[place][]core.HostID{}, spentFar: map[manifest.AuthorityID][]core.HostID{},
 	}
 }
@@ -163,10 +163,11 @@ func (l *ledger) overhearAnswer(env *core.Env, answer *intruder.Answer) {
 
 // noteStatement reports whether a statement is new.
 func (l *ledger) noteStatement(s *core.Statement) bool {
-	if l.seen[s.Signature] {
+	hash := keys.Sum(s.Encode()) // A bare share has no signature to tell it by.
+	if l.seen[hash] {
 		return false
 	}
-	l.seen[s.Signature] = true
+	l.seen[hash] = true
 	if slot, ok := tally.SlotOf(s); ok && !l.w.colludes(s.Host) {
 		if l.statements[s.Host] == nil {
 			l.statements[s.Host] = map[uint64][]core.Statement{}
@@ -281,6 +282,9 @@ func (l *ledger) noteReply(env *core.Env, reply quorum.Reply) {
 			l.w.broke("pledge", "host %d signed in slot %d something that no call asked for", env.Self, b.Slot.Number)
 		}
 		l.w.tell("  host %d sends %v", env.Self, q)
+		if q.kind == quorum.CallCommit {
+			l.w.count("commitments checked")
+		}
 		l.checkSignedShare(env, b, q)
 		b.pledged[env.Self] = append(b.pledged[env.Self], q)
 		if !q.signedBy(env.Self) {

@@ -24,7 +24,7 @@ func TestNoScheduleBreaksAPromise(t *testing.T) {
 	// A batch in which these never happen proves little, so a sample that lacks one goes on.
 	lacking := []string{
 		"tallies saved", "tallies saved by closers", "tallies saved by colluders", "tallies saved after a handover", "tallies read back",
-		"slots failed", "slots ceded", "recoveries", "rounds owed", "proofs held", "twin alarms", "lost disks", "overloads", "messages delivered", "framings tried",
+		"commitments checked", "slots failed", "slots ceded", "recoveries", "rounds owed", "proofs held", "twin alarms", "lost disks", "overloads", "messages delivered", "framings tried",
 		"tallies pruned", "slots listed as archived", "disks replaced in turn", "motion ids repeated",
 		"tallies moved to new archivers", "archivers stolen", "last rounds of a term", "returns of former voters", "disks replaced after a move", "motion ids repeated after a move",
 		"motions rigged", "amounts won", "amounts with only a lower bound", "tallies inconclusive", "tallies undecided",
