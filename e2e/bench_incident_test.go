@@ -27,15 +27,11 @@ import (
 // BenchmarkIncident reports on one authority with 300 agents on 20 hosts, from a voter, from a host three hops away, and from an archive.
 // It uses four cores at most. The culprit votes in every round, and tips every third.
 func BenchmarkIncident(b *testing.B) {
-	for _, rounds := range []int{1_800, 43_200, 129_600} {
+	for _, rounds := range []int{1_800, 43_200, 86_400} {
 		b.Run(fmt.Sprint(rounds), func(b *testing.B) {
 			mesh, since, until := meshWithRounds(b, rounds)
 			host, dir := "--dir="+string(mesh.Folder("h0")), b.TempDir()+"/archive"
 			mesh.AwaitReady("h0", "office")
-			output, _ := exec.Command(harness.Build(b, "cmd/qmesh"), "archive", dir, host).CombinedOutput() // No host ran in the slots after those rounds.
-			if !strings.Contains(string(output), fmt.Sprint(rounds, " outcomes")) {
-				b.Fatalf("%s", output)
-			}
 			report := func(source ...string) func(*testing.B) {
 				return func(b *testing.B) {
 					for b.Loop() {
@@ -48,7 +44,13 @@ func BenchmarkIncident(b *testing.B) {
 				}
 			}
 			b.Run("voter", report(host))
-			b.Run("office", report("--dir", string(mesh.Folder("office"))))
+			if rounds < 2000 { // The mesh gives it about 220 a second.
+				b.Run("office", report("--dir", string(mesh.Folder("office"))))
+			}
+			output, _ := exec.Command(harness.Build(b, "cmd/qmesh"), "archive", dir, host).CombinedOutput() // No host ran in the slots after those rounds.
+			if !strings.Contains(string(output), fmt.Sprint(rounds, " outcomes")) {
+				b.Fatalf("%s", output)
+			}
 			b.Run("archive", report("--archive", dir, "--network", mesh.Chain.Latest().NetworkID().String()))
 		})
 	}
