@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func soon() time.Time { return time.Now().Add(4 * time.Second) }
@@ -115,4 +116,27 @@ func TestMeshVotesAgainOnTheOldReleaseAfterABuildThatDiesOrHangs(t *testing.T) {
 	}
 	load.awaitProgress()
 	load.wantNothingLost()
+}
+
+// Such a host knows only the manifest, which has it begin on the bad build.
+func TestRestoredHostGetsPastTheBadBuildThatAManifestGoesBackFrom(t *testing.T) {
+	t.Parallel()
+	old := build{"5", harness.Build(t, "cmd/qmesh"), 5}
+	f := newFleet(t, old, square, electorate{"main", fourHosts, time.Second, hosttest.LongDeadline})
+	f.runFlags = []string{"--start-limit", "10s"}
+	f.startAll()
+	for _, bad := range []build{script(t, "dies", "kill -SEGV $$"), script(t, "halts", "exit 3"), script(t, "hangs", "exec sleep 1000")} {
+		f.stage(bad, f.names...)
+		file, _ := f.signSwitch(old, bad, time.Now().Add(time.Hour))
+		f.publish(file)
+		file, _ = f.signSwitch(bad, old, time.Now())
+		f.publish(file)
+		d := f.Host("d")
+		d.Signal(syscall.SIGTERM)
+		d.Want(0)
+		d.Qmesh(append([]string{"manifest", "install"}, tooltest.Must(filepath.Glob(f.office()+"/manifests/*"))...)...).Want(0)
+		must(t, os.RemoveAll(filepath.Join(d.Dir, "release.json")))
+		f.start("d")
+		d.AwaitReady()
+	}
 }

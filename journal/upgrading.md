@@ -33,6 +33,7 @@ That meets the goal of three with nothing to spare. 30 hosts on three busy cores
 
 - On real hosts a proposal that waited at the switch lost its connection. `Decide` then had to learn the fate of that slot, which needs referees. With three of ten voters out it waited until one came back. The host now answers such proposals before it leaves. A call that arrives in the instant of the close can still wait so.
 - With a hung disk, the process before kept the store's lock. Each new one ended at once, so the host gave up a good release and stopped relaying. A launcher's child now takes a held lock for a failing disk.
+- The manifest that goes back names the bad build as the one to leave, so hosts that had given it up started it again, with no time limit. If all had, `publish` refused it. Now they stay, and a launcher also gets past an old build that hangs.
 - Three power cuts counted as three deaths of the build.
 
 **The simulator** ends one schedule in 50 with two switches: orderly, amid crashes and partitions, or to a flawed build. One costs about a second of CPU. 660 of them broke no promise.

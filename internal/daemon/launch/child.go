@@ -67,7 +67,7 @@ func (l *launcher) supervise(ctx context.Context, program *os.File, record upgra
 	}
 }
 
-// follow keeps a child's records until it ends. It returns sooner, with the reason, if a new release is overdue.
+// follow keeps a child's records until it ends. It returns sooner, with the reason, if one is overdue that another could replace.
 func (l *launcher) follow(reports *os.File, record upgrade.Record) (overdue string) {
 	began, lines := time.Now(), json.NewDecoder(reports)
 	limit, overdue := l.StartLimit, fmt.Sprintf("it had not started after %v", l.StartLimit)
@@ -76,9 +76,12 @@ func (l *launcher) follow(reports *os.File, record upgrade.Record) (overdue stri
 	go feedWatchdog(starting, l.StartLimit)
 	for onTrial := record.Switch.ID(); ; {
 		var deadline time.Time
-		if record.Stage == upgrade.Trying && record.CanGoBack() && record.Switch.ID() == onTrial {
+		switch {
+		case record.Stage == upgrade.Trying && record.CanGoBack() && record.Switch.ID() == onTrial:
 			deadline = began.Add(limit)
-		} else {
+		case starting.Err() == nil && l.canGoOn(record):
+			deadline, onTrial = began.Add(max(limit, time.Until(record.Switch.At))), [32]byte{}
+		default:
 			onTrial = [32]byte{} // Whatever this process tries from now on, it asks for another.
 		}
 		_ = reports.SetReadDeadline(deadline) // Every pipe has one.
@@ -97,6 +100,15 @@ func (l *launcher) follow(reports *os.File, record upgrade.Record) (overdue stri
 	}
 }
 
+// canGoOn reports whether a switch offers a way out of an old release that fails.
+func (l *launcher) canGoOn(record upgrade.Record) bool {
+	if !record.Awaits() {
+		return false
+	}
+	stock := l.depot.Stock()
+	return stock.Has(&record.Switch.To)
+}
+
 // feedWatchdog stands in for a child that is starting, since systemd has heard that the service is ready.
 func feedWatchdog(ctx context.Context, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
@@ -106,20 +118,21 @@ func feedWatchdog(ctx context.Context, limit time.Duration) {
 	}
 }
 
-// judge leaves a failure to the service's supervisor, unless there is a release to go back to.
+// judge leaves a failure to the service's supervisor, unless there is another release to go to.
 func (l *launcher) judge(ended error, overdue string) (again bool, err error) {
 	record := l.current()
 	if overdue != "" {
-		l.change(func(r *upgrade.Record) { r.GoBack(overdue) })
+		l.change(func(r *upgrade.Record) { r.Hung(overdue) })
 		return true, nil
 	}
 	if exit, ok := errors.AsType[*exec.ExitError](ended); ok && exit.Exited() {
 		ended = ExitStatus(exit.ExitCode())
 	}
-	// A new build may halt or quit for no good reason. If it had one, the old build will too.
+	// A build may halt or quit for no good reason. If it had one, the other build will too.
+	mayGoOn := !errors.Is(ended, leaves) && time.Now().After(record.Switch.At) && l.canGoOn(record)
 	meant := record.Stage != upgrade.Trying && (ended == nil || errors.Is(ended, Halted))
-	if again = record.CanGoBack() && !meant; again && !errors.Is(ended, leaves) {
-		l.log.Error("the new release has ended", "release", record.Switch.To.Name, "cause", fmt.Sprint(ended))
+	if again = mayGoOn || record.CanGoBack() && !meant; again && !errors.Is(ended, leaves) {
+		l.log.Error("a release has ended", "release", record.Wanted().Name, "cause", fmt.Sprint(ended))
 	}
 	return again, ended
 }

@@ -62,6 +62,11 @@ func (s *Switch) Moves() bool { return !s.From.Same(&s.To) }
 // CanGoBack reports whether the release that hosts leave can read all that they store afterwards.
 func (s *Switch) CanGoBack() bool { return s.Moves() && s.From.Reads >= s.Format }
 
+// Undoes reports whether the switch takes hosts back from the last one.
+func (s *Switch) Undoes(last *Switch) bool {
+	return last.CanGoBack() && s.From.Same(&last.To) && s.To.Same(&last.From)
+}
+
 // ID tells switches apart. It covers nothing that a later format adds, so every release works out the same.
 func (s *Switch) ID() keys.Hash { return keys.Sum(s.encode()) }
 

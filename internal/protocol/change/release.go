@@ -17,10 +17,7 @@ const votersAnswer = 2 * time.Second
 func (s *step) switches() bool { return s.next.Switch.ID() != s.last.Switch.ID() }
 
 // goesBack reports whether it undoes the last switch. That may be needed because hosts no longer hear each other.
-func (s *step) goesBack() bool {
-	was, now := &s.last.Switch, &s.next.Switch
-	return was.CanGoBack() && now.From.Same(&was.To) && now.To.Same(&was.From)
-}
+func (s *step) goesBack() bool { return s.next.Switch.Undoes(&s.last.Switch) }
 
 // releases refuses a switch unless the hosts that can make it would go on deciding for every authority, with no help from the others.
 func (h *hearing) releases(done func(error)) {
@@ -75,6 +72,8 @@ func (h *hearing) judgeCensus(census upgrade.Census) error {
 			fit.Add(at)
 		case answer == nil:
 			note(silent)
+		case h.goesBack() && answer.Runs(&s.To):
+			fit.Add(at)
 		case !answer.Runs(&s.From):
 			note(runsAnother)
 		case !answer.Has(&s.To):

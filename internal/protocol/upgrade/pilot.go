@@ -38,6 +38,7 @@ type Pilot struct {
 	record, kept Record
 	timer        core.Timer
 	leaving      bool
+	learnedAt    time.Duration
 
 	// stock is nil until the machine has first been looked at. takers wait for the look after the one under way.
 	stock     *Stock
@@ -171,7 +172,8 @@ func (p *Pilot) keep() {
 }
 
 func (p *Pilot) mustLeave() bool {
-	return p.stock != nil && !p.stock.Runs(p.record.Wanted()) && p.stock.Has(p.record.Wanted())
+	maySkipOld := p.record.Awaits() && p.env.Now() < p.learnedAt+lagAfter // Its neighbours may be about to leave that one.
+	return p.stock != nil && !maySkipOld && !p.stock.Runs(p.record.Wanted()) && p.stock.Has(p.record.Wanted())
 }
 
 // switching reports whether a round that opened now would be cut short.

@@ -130,3 +130,46 @@ func TestHostWhoseOldBuildKeepsDyingTakesTheNewOneWhenItsTimeHasCome(t *testing.
 		t.Error("it stays on the build that dies")
 	}
 }
+
+func TestManifestThatGoesBackRestartsNoHostThatIsBackAlready(t *testing.T) {
+	tooltest.Slow(t)
+	for _, flawed := range []string{"e", "a b c d e"} {
+		for _, lead := range []time.Duration{0, 10 * time.Second} {
+			w := newWorld(t, square+" a-e b-e")
+			for _, name := range strings.Fields(flawed) {
+				w.Host(name).Launcher.Flaws["new"] = sim.Flaw{DiesAfter: time.Millisecond}
+			}
+			w.publish(w.sign("old", "new", 0))
+			w.Run(30 * time.Second)
+			w.wantTrouble("e", "it ended 3 times")
+			before := w.Host("e").Node
+			w.publish(w.sign("new", "old", lead))
+			w.Run(lead + 5*time.Second)
+			if w.want(""); w.Host("e").Node != before || before.Upgrade.Trouble() != "" {
+				t.Errorf("with %v's notice, e has restarted, or says %q", lead, before.Upgrade.Trouble())
+			}
+			w.Partition(w.Host("e").ID)
+			if w.Run(45 * time.Second); w.Host("e").Node != before {
+				t.Error("an outage has sent e to the build that it had given up")
+			}
+		}
+	}
+}
+
+func TestHostThatGaveUpABuildGoesStraightToTheMendedOne(t *testing.T) {
+	w := newWorld(t, square+" a-e b-e")
+	e := w.Host("e").Launcher
+	e.Flaws["new"] = sim.Flaw{DiesAfter: 100 * time.Millisecond}
+	w.publish(w.sign("old", "new", 0))
+	w.Run(40 * time.Second)
+	for _, h := range w.Hosts {
+		h.Launcher.Staged = append(h.Launcher.Staged, "mended")
+	}
+	w.publish(w.sign("new", "mended", 0))
+	for end := w.Now() + 10*time.Second; w.Now() < end && e.Running == "old"; {
+		w.Run(10 * time.Millisecond)
+	}
+	if e.Running != "mended" {
+		t.Errorf("e runs %q", e.Running)
+	}
+}

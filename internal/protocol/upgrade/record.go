@@ -44,6 +44,8 @@ type Record struct {
 	Tries, Starts int
 	// Why is the reason for which it went back.
 	Why string
+	// Stays is set if the switch undoes one that this host gave up, or never made. It runs To throughout.
+	Stays bool
 }
 
 // Learn takes a checked notice, and reports whether it names another switch.
@@ -51,7 +53,7 @@ func (r *Record) Learn(n manifest.Notice) bool {
 	if n.Network == r.Network && (n.Number < r.Number || n.Switch.ID() == r.Switch.ID()) {
 		return false
 	}
-	*r = Record{Notice: n}
+	*r = Record{Notice: n, Stays: n.Switch.Undoes(&r.Switch) && r.Wanted().Same(&n.Switch.To)}
 	if !n.Switch.Moves() {
 		r.Stage = Settled
 	}
@@ -60,14 +62,23 @@ func (r *Record) Learn(n manifest.Notice) bool {
 
 // Wanted returns the release of the host's stage.
 func (r *Record) Wanted() *manifest.Release {
-	if r.Stage.OnNew() {
+	if r.Stage.OnNew() || r.Stays {
 		return &r.Switch.To
 	}
 	return &r.Switch.From
 }
 
 // CanGoBack reports whether the host is on a new release, and has an old one that could still read its disk.
-func (r *Record) CanGoBack() bool { return r.Stage.OnNew() && r.Switch.CanGoBack() }
+func (r *Record) CanGoBack() bool { return r.Stage.OnNew() && r.Switch.CanGoBack() && !r.Stays }
+
+// Awaits reports whether the host has yet to make its first try at the new release.
+func (r *Record) Awaits() bool { return r.Stage <= Due && r.Switch.Moves() && r.mayTry() && !r.Stays }
+
+// Hung notes that the last process never started, which counts as all the deaths that a build is allowed.
+func (r *Record) Hung(why string) {
+	r.Starts = maxStarts
+	r.GoBack(why)
+}
 
 // GoBack gives up the new release, if it can.
 func (r *Record) GoBack(why string) {

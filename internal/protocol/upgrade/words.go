@@ -59,7 +59,7 @@ func (p *Pilot) Hear(from core.HostID, word Word) {
 // Learn takes the checked notice of a manifest, which this release may be unable to read.
 func (p *Pilot) Learn(notice manifest.Notice) {
 	if p.machine != nil && p.record.Learn(notice) {
-		p.trial.since = p.env.Now()
+		p.trial.since, p.learnedAt = p.env.Now(), p.env.Now()
 		p.takeStock(nil)
 		p.tick()
 	}
