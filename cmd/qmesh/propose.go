@@ -73,6 +73,7 @@ breaker does not stand as ordered, 2 no tally was seen.`,
 				return inPlainWords(err)
 			}
 		}
+		newest := readManifestAhead(ctx, conn.Agent(credential))
 		result, err := conn.Agent(credential).Decide(ctx, &client.Proposal{
 			Authority: args[0], Id: id, Body: []byte(body), Options: options, ValidForMs: uint32(validFor.Milliseconds()),
 			Ordered: ordered, Urgent: urgent,
@@ -90,7 +91,7 @@ breaker does not stand as ordered, 2 no tally was seen.`,
 		}
 		var heard answers
 		if result.GetWinner() != "" && answersWithin > 0 {
-			heard = awaitAnswers(command.Context(), conn.Agent(credential), result, answersWithin, flags.Changed("answers"))
+			heard = awaitAnswers(command.Context(), conn.Agent(credential), newest, result, answersWithin, flags.Changed("answers"))
 		}
 		if out.json {
 			var aside page

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
@@ -38,23 +39,44 @@ type effect struct {
 }
 
 // awaitAnswers confirms no message, so the agent's usual receiver still gets them all.
-func awaitAnswers(ctx context.Context, agent *client.Agent, order *client.Result, within time.Duration, asked bool) answers {
+func awaitAnswers(ctx context.Context, agent *client.Agent, newest manifestSource, order *client.Result, within time.Duration, asked bool) answers {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	a := answers{owed: asked, effects: map[string]effect{}}
-	a.awaited, a.err = gatewaysOf(ctx, agent, order.GetAuthority(), asked)
+	a.awaited, a.err = gatewaysOf(ctx, newest, order.GetAuthority(), asked)
 	for a.unsettled() && a.err == nil && ctx.Err() == nil {
 		var mail *client.Mail
 		if mail, a.err = agent.Mail(client.MailOptions{Receive: true}); a.err == nil {
 			a.receive(ctx, mail, order)
 			mail.Close()
+		}
+		if a.unsettled() && ctx.Err() == nil {
 			time.Sleep(reattachAfter)
 		}
 	}
 	return a
 }
 
-func gatewaysOf(ctx context.Context, agent *client.Agent, authority string, orVoters bool) (map[string][]string, error) {
+// manifestSource gives a host's newest manifest.
+type manifestSource func(context.Context) (*manifest.Body, error)
+
+// readManifestAhead reads it while the round runs, and again only if it has changed.
+func readManifestAhead(ctx context.Context, agent *client.Agent) manifestSource {
+	early := sync.OnceValues(func() (*manifest.Body, error) { return newestManifest(ctx, agent) })
+	go func() { _, _ = early() }()
+	return func(ctx context.Context) (*manifest.Body, error) {
+		who, err := agent.Describe(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if body, err := early(); err == nil && body.Number == who.GetManifest() {
+			return body, nil
+		}
+		return newestManifest(ctx, agent)
+	}
+}
+
+func newestManifest(ctx context.Context, agent *client.Agent) (*manifest.Body, error) {
 	bundle, err := agent.Manifests(ctx)
 	if err != nil {
 		return nil, err
@@ -63,7 +85,15 @@ func gatewaysOf(ctx context.Context, agent *client.Agent, authority string, orVo
 	if err != nil {
 		return nil, err
 	}
-	body, breakers := &chain.Latest().Body, map[string][]string{}
+	return &chain.Latest().Body, nil
+}
+
+func gatewaysOf(ctx context.Context, newest manifestSource, authority string, orVoters bool) (map[string][]string, error) {
+	body, err := newest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	breakers := map[string][]string{}
 	table := step.NewTable(body, authority)
 	for _, at := range table.Feeders {
 		if f, closer := table.Feeder(at), table.Gateways(at)[0]; f.UnderFrequency { // No question switches any other.
