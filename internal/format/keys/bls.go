@@ -120,9 +120,22 @@ func (s *standard) Check(claims ...Claim) bool {
 	if len(claims) == 0 {
 		return true
 	}
-	keyPoints := make([]bls.G2Affine, len(keys))
+	hashPoints, keyPoints := mergeTerms(hashes, keys)
+	return signs(affine(weightedSum(sums, weights)), hashPoints, keyPoints)
+}
+
+// mergeTerms spares a pairing where the same seats have signed two digests.
+func mergeTerms(hashes []bls.G1Jac, keys []bls.G2Jac) (_ []bls.G1Affine, distinct []bls.G2Affine) {
+	var merged []bls.G1Jac
+	places := make(map[bls.G2Affine]int, len(keys))
 	for i := range keys {
-		keyPoints[i].FromJacobian(&keys[i])
+		key := *new(bls.G2Affine).FromJacobian(&keys[i])
+		if at, known := places[key]; known {
+			merged[at].AddAssign(&hashes[i])
+			continue
+		}
+		places[key] = len(distinct)
+		merged, distinct = append(merged, hashes[i]), append(distinct, key)
 	}
-	return signs(affine(weightedSum(sums, weights)), bls.BatchJacobianToAffineG1(hashes), keyPoints)
+	return bls.BatchJacobianToAffineG1(merged), distinct
 }

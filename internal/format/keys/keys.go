@@ -66,7 +66,7 @@ type Suite interface {
 	Add(shares ...Share) (Share, error)
 	// Check reports whether every claim is true. One call with many claims is
 	// cheaper than a call for each: they share a final exponentiation, and those
-	// with one digest share a pairing too. Errors in two claims cannot cancel.
+	// with one digest or the same keys share a pairing too. Errors in two claims cannot cancel.
 	Check(claims ...Claim) bool
 }
 

@@ -237,3 +237,21 @@ func TestZeroIsTheSumOnlyOfKeysThatCancel(t *testing.T) {
 		}
 	}
 }
+
+func TestErrorsDoNotCancelInClaimsThatShareTheirKeys(t *testing.T) {
+	signers, roster := electorate(1)
+	var claims []Claim
+	for i := range byte(3) {
+		claims = append(claims, Claim{roster, seats(0), Hash{i}, signers[0].SignShare([]int{0}, Hash{i})})
+	}
+	if !Standard.Check(claims...) {
+		t.Error("true claims are refused")
+	}
+	for i := range claims {
+		swapped, next := slices.Clone(claims), (i+1)%len(claims)
+		swapped[i].Sum, swapped[next].Sum = claims[next].Sum, claims[i].Sum
+		if Standard.Check(swapped...) {
+			t.Errorf("sums %d and %d pass for each other", i, next)
+		}
+	}
+}
