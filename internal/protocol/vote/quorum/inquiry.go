@@ -12,8 +12,12 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 )
 
-// decodeAtOnce shares are worth a job.
-const decodeAtOnce = 16
+const (
+	// worthAJob is a number of shares to decode, or of signatures to check. A signature costs a third as much in such a batch as alone.
+	worthAJob = 16
+	// batchWait is how long a ballot waits for others, while no step can be waiting for it.
+	batchWait = 10 * time.Millisecond
+)
 
 // Caller makes a run of calls to one electorate, such as the steps of a round.
 type Caller struct {
@@ -54,6 +58,10 @@ type Inquiry struct {
 	unchecked map[core.HostID]int
 	Checking  bool
 	Stopped   bool
+	// replied holds the members whose replies have been in that queue.
+	replied  wire.Bits
+	batchDue core.Timer
+	relaxed  bool
 
 	// hint came with the reply that is being received. unhinted holds the shares that had none, until a job decodes them.
 	hint     []byte
@@ -110,6 +118,7 @@ func (q *Inquiry) slowness(c *Call) func() bool {
 
 // Relax ends retries, but still takes replies.
 func (q *Inquiry) Relax() {
+	q.relaxed = true
 	if q.Call != nil {
 		q.Call.Stop()
 	}
@@ -136,7 +145,7 @@ func (q *Inquiry) receive(from core.HostID, data []byte) {
 		return
 	}
 	statement := reply.Statement()
-	_, isMember := q.Member(from)
+	member, isMember := q.Member(from)
 	if !isMember || statement.Host != from || tally.ReadSlot(wire.NewReader(statement.Body)) != q.Slot {
 		return
 	}
@@ -151,12 +160,24 @@ func (q *Inquiry) receive(from core.HostID, data []byte) {
 	}
 	q.queue = append(q.queue, reply)
 	q.unchecked[from]++
-	q.checkQueue()
+	q.replied.Add(member)
+	q.checkSoon()
+}
+
+// checkSoon lets a batch of ballots gather, unless they may complete the step.
+func (q *Inquiry) checkSoon() {
+	awaited := q.Expect.Purpose != tally.PurposeBallot || (!q.relaxed && q.IsQuorum(q.replied))
+	switch {
+	case awaited || len(q.queue) >= worthAJob:
+		q.checkQueue()
+	case q.batchDue == nil && len(q.queue) > 0:
+		q.batchDue = q.env.After(batchWait, q.checkQueue)
+	}
 }
 
 // expect decodes shares beside the loop while others are on their way, so that the last one holds up the next step only briefly.
 func (q *Inquiry) expect(shares []keys.Share) {
-	if q.unhinted = append(q.unhinted, shares...); len(q.unhinted) < decodeAtOnce {
+	if q.unhinted = append(q.unhinted, shares...); len(q.unhinted) < worthAJob {
 		return
 	}
 	shares, q.unhinted = q.unhinted, nil
@@ -170,6 +191,10 @@ func (q *Inquiry) expect(shares []keys.Share) {
 
 // checkQueue checks all waiting replies as one batch. Those that come meanwhile make the next.
 func (q *Inquiry) checkQueue() {
+	if q.batchDue != nil {
+		q.batchDue.Stop()
+		q.batchDue = nil
+	}
 	if q.Checking || len(q.queue) == 0 {
 		return
 	}
@@ -186,7 +211,7 @@ func (q *Inquiry) checkQueue() {
 		}
 		if !q.Stopped {
 			q.afterReplies()
-			q.checkQueue()
+			q.checkSoon()
 		}
 	})
 }
