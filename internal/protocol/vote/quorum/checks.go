@@ -107,13 +107,19 @@ func (d *Desk) runChecks() {
 	batch, chain := c.waiting, d.env.Chain
 	c.waiting, c.running = nil, true
 	var verdicts []error
-	d.env.Work(core.Background, func() { verdicts = c.verify(chain, batch) }, func() {
-		for i, check := range batch {
-			d.blame(check.from, verdicts[i])
-			check.done(verdicts[i])
+	d.env.Work(core.Background, func() { verdicts = c.verify(chain, batch) }, func() { d.tell(batch, verdicts) })
+}
+
+// tell gives one verdict at a time, since keeping a record takes long enough to hold up a vote.
+func (d *Desk) tell(batch []check, verdicts []error) {
+	d.env.Later(func() {
+		d.blame(batch[0].from, verdicts[0])
+		batch[0].done(verdicts[0])
+		if len(batch) > 1 {
+			d.tell(batch[1:], verdicts[1:])
+			return
 		}
-		c.running = false
-		if c.hold == nil {
+		if d.checker.running = false; d.checker.hold == nil {
 			d.runChecks()
 		}
 	})
