@@ -8,12 +8,17 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 // answerOrders has an agent report a hold for each tally. One that lags speaks of an earlier slot.
@@ -104,6 +109,24 @@ func TestRestoreByHandWaitsForItsBreakersAndNamesThoseThatStayOpen(t *testing.T)
 			if open := ends != report.Done; strings.Contains(said, "b/mill is not seen closed") != open || errors.Is(err, needsAttention) != open {
 				t.Errorf("with a close that is %s it returns %v, and says:\n%s", ends, err, said)
 			}
+		}
+	})
+}
+
+func TestManifestThatChangesDuringARoundIsReadAgain(t *testing.T) {
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.Start(t, sim.Layout("a-b b-c c-a"))
+		mesh.AwaitReady("a", "b", "c")
+		newest := readManifestAhead(t.Context(), mesh.Agent("a"))
+		before := tooltest.Must(newest(t.Context())).Number
+
+		draft := mesh.Chain.Latest().Next(time.Now(), "no change")
+		draft.Sign(keys.Standard.NewSigner(mesh.Operator.Signing))
+		conn, _ := mesh.Dial("a")
+		admin := client.Service(conn, mesh.Secrets[0].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
+		tooltest.Must(admin.InstallManifest(t.Context(), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: draft.Encode()})))
+		if after := tooltest.Must(newest(t.Context())).Number; before != 1 || after != 2 {
+			t.Errorf("it read manifest %d, and then %d", before, after)
 		}
 	})
 }

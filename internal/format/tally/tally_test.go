@@ -254,14 +254,18 @@ func FuzzRecord(fuzz *testing.F) {
 // BenchmarkVoter prices what a voter checks in a round of 300 hosts, by when and with what it checks it.
 func BenchmarkVoter(b *testing.B) {
 	f := newFixture(300, 1)
-	record := f.record(f.recipe())
+	recordOf := func(i int) *tally.Record { // So many hosts seldom make up the same quorum twice, which would share a pairing.
+		r := f.recipe()
+		r.voters, r.endorsers, r.committers = r.voters+4*i, r.endorsers+2*i, r.committers+2*i+1
+		r.motion = func(m *tally.Motion) { m.Previous = uint64(i) }
+		return f.record(r)
+	}
+	record := recordOf(0)
 	claims := tooltest.Must(record.Claims(f.Agreement))
 	sums, endorsed, committed := claims[:2], claims[2:3], claims[3:]
 	var batch []keys.Claim
 	for i := range 15 {
-		r := f.recipe()
-		r.motion = func(m *tally.Motion) { m.Previous = uint64(i) }
-		batch = append(batch, tooltest.Must(f.record(r).Claims(f.Agreement))...)
+		batch = append(batch, tooltest.Must(recordOf(i).Claims(f.Agreement))...)
 	}
 	for _, c := range []struct {
 		name   string
@@ -270,6 +274,8 @@ func BenchmarkVoter(b *testing.B) {
 		{"at each step", [][]keys.Claim{sums, endorsed, committed}},
 		{"at steps 3 and 4", [][]keys.Claim{claims[:3], committed}},
 		{"at step 4", [][]keys.Claim{claims}},
+		{"with one quorum for both certificates", [][]keys.Claim{tooltest.Must(f.record(f.recipe()).Claims(f.Agreement))}},
+		{"5 rounds at once", [][]keys.Claim{batch[:5*len(claims)]}},
 		{"15 rounds at once", [][]keys.Claim{batch}},
 	} {
 		b.Run(c.name, func(b *testing.B) {
