@@ -334,9 +334,15 @@ func TestStandbyNeedsNoClaimOnceTheActingHostIsQuarantined(t *testing.T) {
 
 func TestHonestOpenersNeverContestASlotEvenWhenRoundsAreSlow(t *testing.T) {
 	tooltest.Slow(t)
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { proposeAtRandomOnSlowLinks(t, seed) })
+	}
+}
+
+func proposeAtRandomOnSlowLinks(t *testing.T, seed uint64) {
 	body := sim.Layout("h0-h1 h1-h2 h2-h3 h3-h4 h4-h5 h5-h6")
 	body.Authorities[0].Openers, body.Authorities[0].Proposers, body.Authorities[0].Deadline = []manifest.HostID{3, 0, 6}, nil, 2*period
-	w := worldOf(t, sim.Options{Body: body})
+	w := worldOf(t, sim.Options{Body: body, Seed: seed})
 	for _, link := range body.Links {
 		w.Link(link.A, link.B).Delay = 90 * time.Millisecond // A round from either end takes longer than a slot.
 	}

@@ -128,6 +128,10 @@ func (r *Rota) allAnswered(number uint64) bool {
 // Unopposed reports whether no other honest host can be opening a slot unheard. While rounds find their quorums, only
 // the opener of the last tally opens without asking, so its word is enough. Otherwise the mesh may be split, and all must answer.
 func (r *Rota) Unopposed(number uint64) bool {
+	// Another host may be opening on this one's word. Its answer would be as old, so only time tells.
+	if r.tookBack == number || r.hasYielded(number) {
+		return false
+	}
 	if r.allAnswered(number) {
 		return true
 	}
@@ -143,6 +147,10 @@ func (r *Rota) Unopposed(number uint64) bool {
 		return r.lastYielded(number+1) <= since && !r.sawRival(since, number) && r.askedIn != number
 	}
 	return r.answered(leader, number)
+}
+
+func (r *Rota) hasYielded(number uint64) bool {
+	return slices.Contains(r.claims[r.env.Self].Yields, number)
 }
 
 // sawRival reports whether another host has opened a round between two slots. If that has a tally, its opener asks nobody.
@@ -186,6 +194,9 @@ func (r *Rota) lastYielded(before uint64) uint64 {
 func (r *Rota) AskToYield(number uint64, now time.Time) time.Duration {
 	if r.askedIn != number {
 		r.askedIn, r.firstAsked, r.lastAsked = number, now, time.Time{}
+	}
+	if r.hasYielded(number) {
+		r.tookBack = number
 	}
 	crossing := Crossing(r.terms.Spec())
 	wait := crossing - now.Sub(r.firstAsked)

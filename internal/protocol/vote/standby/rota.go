@@ -65,6 +65,8 @@ type Rota struct {
 	// askedIn is the last slot that this host has asked the other openers to yield, from firstAsked to lastAsked.
 	askedIn               uint64
 	firstAsked, lastAsked time.Time
+	// tookBack is the last slot that this host has asked for after it had yielded it.
+	tookBack uint64
 	// saved is the newest round that any host has saved, or nil.
 	saved *tally.Motion
 	// lostIn, unless 0, is a slot in which a rival cost this host its round, and savedIn the last in which it saved one.
