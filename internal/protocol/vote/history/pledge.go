@@ -254,6 +254,9 @@ func (l *Log) oldest() uint64 {
 	return append(l.decided(Span{From: l.floor(), Below: endOfTime}, 1), endOfTime)[0]
 }
 
+// closersFirst lets a slot get its failure, if the pledges came only because a partition has just healed.
+const closersFirst = 10 * time.Second
+
 // forgetIfEmpty drops one of this host's long overdue slots, if a quorum has pledged it. No closer could save a tally there,
 // and if this host holds a lock that the others have renounced, none could fail it either.
 func (l *Log) forgetIfEmpty() {
@@ -266,7 +269,7 @@ func (l *Log) forgetIfEmpty() {
 	k.enough = func() bool { return k.vouched(0) }
 	_ = k.run(func() { // If too many reads are waiting, the next check tries again.
 		if k.results[0].State == Empty {
-			l.rounds.Forget(Span{From: k.from, Below: k.from + 1})
+			l.env.After(closersFirst, func() { l.rounds.Forget(Span{From: k.from, Below: k.from + 1}) })
 		}
 	})
 }
