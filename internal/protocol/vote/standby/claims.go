@@ -200,7 +200,9 @@ func (r *Rota) AskToYield(number uint64, now time.Time) time.Duration {
 	}
 	crossing := Crossing(r.terms.Spec())
 	wait := crossing - now.Sub(r.firstAsked)
-	if r.quorumInDoubt(number) || (r.Acting(number) != r.env.Self && !slices.Contains(r.timely[r.env.Self].Slots, number)) {
+	if r.tookBack == number { // A rival may open until this claim reaches it, and its motion must then come all the way back.
+		wait += 2 * crossing
+	} else if r.quorumInDoubt(number) || (r.Acting(number) != r.env.Self && !slices.Contains(r.timely[r.env.Self].Slots, number)) {
 		wait += crossing
 	}
 	if wait > 0 && now.Sub(r.lastAsked) >= crossing/asksPerCrossing && (r.lastAsked.IsZero() || r.mayRepeat()) {
