@@ -67,3 +67,16 @@ just after the next slot began, and until then each took itself for the opener o
 
 A host now asks first if it has seen another host's round since the last tally that it knows. Looking for the rival's tally instead would leave the case of one that is signed in the slot's last moment.
 With that rule alone added to 211142b, the scenario saves 56 rounds of 56. A rogue that opens beside a slow round can make the next one wait for an answer, as its claims already could.
+
+## A slot that two hosts have yielded
+
+**Problem.** A yield promises not to open a slot unheard, and it stays when the claim is withdrawn. Two hosts that had both yielded then each opened on the other's word.
+`TestHonestOpenersNeverContestASlotEvenWhenRoundsAreSlow` had one seed, which passed. Of 30 seeds, 5 failed. It now runs 20.
+
+| A host that takes a yield back | Result |
+| --- | --- |
+| asks first, if it is the leader | cures one seed. The others' old yields still count as answers |
+| asks, and waits as for any ask, whatever is answered | 0 of 100 seeds, and then 1 of 20 on another build: a rival opened just before the claim reached it |
+| **asks, and waits for three crossings** | Chosen. 0 of 20 |
+
+A rogue that claims a slot and withdraws can so delay an opening by a third of the deadline. It could have kept the slot instead.
