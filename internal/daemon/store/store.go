@@ -22,6 +22,8 @@ import (
 const (
 	// checkpointBytes is how far the log grows before a checkpoint. It bounds memory and the time to recover.
 	checkpointBytes = 2 << 20
+	// No sync can pass a checkpoint. So from half of that on, one begins as soon as nobody has wanted a sync for a lull.
+	lull = 200 * time.Millisecond
 	// maxSpareBytes bounds a buffer that is kept for the next sync.
 	maxSpareBytes = 256 << 10
 	// lazySync is how long a write may wait if nobody asks for a sync, and how often an idle store looks at its files.
@@ -73,7 +75,7 @@ type Store struct {
 	reporting bool
 
 	recent    *btree.BTreeG[row] // Writes since the last checkpoint; a nil value is a deletion.
-	writes    uint64
+	newer     *btree.BTreeG[row] // Those since the beginning of a checkpoint that is under way, or nil.
 	unlogged  wire.Writer // Writes that no job has taken.
 	taken     wire.Writer // The last job's, whose buffer is used again once that has finished.
 	logged    int         // Bytes given to the log since the last checkpoint.
@@ -94,7 +96,6 @@ type Store struct {
 type row struct {
 	key   string // Table, a zero byte, key.
 	value []byte
-	write uint64
 }
 
 func newRows() *btree.BTreeG[row] {
@@ -381,8 +382,10 @@ func (s *Store) put(key string, value []byte) {
 	if len(value) == 0 {
 		value = nil
 	}
-	s.writes++
-	r := row{key, value, s.writes}
+	r := row{key, value}
+	if s.newer != nil {
+		s.newer.Set(r)
+	}
 	_, replaced := s.recent.Set(r)
 	if value == nil && !replaced {
 		s.deleted++
@@ -415,6 +418,14 @@ func (s *Store) flushWithin(d time.Duration) {
 	}
 }
 
+func (s *Store) flushAfter(d time.Duration) {
+	if s.lazy != nil {
+		s.lazy.Stop()
+		s.lazy = nil
+	}
+	s.flushWithin(d)
+}
+
 // Flush starts writing if anyone waits for it. The loop calls it after each batch of events.
 func (s *Store) Flush() {
 	if s.busy || (len(s.waiters) == 0 && !s.due && len(s.unlogged) < checkpointBytes) {
@@ -435,19 +446,22 @@ func (s *Store) Flush() {
 	}
 	j := job{keys: s.keyring.beginJob(), record: record, awaited: len(waiters) > 0}
 	// After a failure nobody knows what the log holds, so only a checkpoint, which writes everything, will do.
-	if s.failure != nil || s.logged+recordOverhead > checkpointBytes || (s.short != nil && s.deleted >= manyDeleted) || s.deleted*deletedBytes > checkpointBytes {
-		j.rows = s.recent.Copy()
+	freesSpace := s.short != nil && s.deleted >= manyDeleted || s.deleted*deletedBytes > checkpointBytes
+	if s.failure != nil || s.logged+recordOverhead > checkpointBytes || s.halfFull() && !j.awaited || freesSpace {
+		j.rows, s.newer = s.recent.Copy(), newRows()
 	}
 	s.jobs <- func() {
 		err, short := s.files.run(j)
 		s.loop.Post(func() {
 			s.endKeyJob(j.keys, err)
-			s.finish(j.rows, waiters, err, short)
+			s.finish(waiters, err, short)
 		})
 	}
 }
 
-func (s *Store) finish(snapshot *btree.BTreeG[row], waiters []func(error), err, short error) {
+func (s *Store) halfFull() bool { return s.logged > checkpointBytes/2 }
+
+func (s *Store) finish(waiters []func(error), err, short error) {
 	was := s.Err()
 	s.busy, s.failure, s.short = false, err, short
 	_, unread := errors.AsType[*readError](err)
@@ -461,24 +475,17 @@ func (s *Store) finish(snapshot *btree.BTreeG[row], waiters []func(error), err, 
 		if was == nil {
 			s.log.Error("the disk is failing; this host promises only what it can sync", "error", s.Err())
 		}
-		if s.lazy != nil {
-			s.lazy.Stop()
-			s.lazy = nil
-		}
-		s.flushWithin(retryEvery)
+		s.flushAfter(retryEvery)
 	} else if was != nil {
 		s.log.Info("the disk works again")
 	}
-	s.flushWithin(lazySync)
-	if err == nil && snapshot != nil {
-		s.logged, s.deleted = 0, 0
-		snapshot.Scan(func(saved row) bool {
-			if now, _ := s.recent.Get(saved); now.write == saved.write {
-				s.recent.Delete(saved)
-			}
-			return true
-		})
+	if err == nil && s.newer != nil {
+		s.recent, s.logged, s.deleted = s.newer, 0, 0
 	}
+	if s.newer = nil; s.Err() == nil && s.halfFull() {
+		s.flushAfter(lull)
+	}
+	s.flushWithin(lazySync)
 	for _, done := range waiters {
 		done(err)
 	}

@@ -83,7 +83,7 @@ type Set struct {
 // NewSet takes over the mail port. It calls newEnd for each channel, on first use by either host.
 func NewSet(env *core.Env, newEnd func(*Channel) End) *Set {
 	s := &Set{env: env, newEnd: newEnd, channels: map[core.HostID]*Channel{}}
-	s.alarm = core.NewAlarm(env, s.checkTimeouts)
+	s.alarm = core.NewAlarm(env, func() { env.Later(s.checkTimeouts) })
 	env.Ports[core.PortMail] = s.receive
 	env.Post.Watch(s.flush)
 	env.Idle.Watch(func() {

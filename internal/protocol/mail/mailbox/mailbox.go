@@ -90,7 +90,7 @@ func New(env *core.Env) *Mailbox {
 	env.Idle.Watch(m.followClocks)
 	m.followTick()
 	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return newPeer(m, c) })
-	m.expiry = core.NewAlarm(env, m.expire)
+	m.expiry = core.NewAlarm(env, func() { env.Later(m.expire) })
 	m.retell = core.NewAlarm(env, m.tellDropped)
 	env.Started.Watch(m.restore)
 	env.RowsLost.Watch(m.rowsLost)
