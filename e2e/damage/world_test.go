@@ -87,6 +87,7 @@ func (w *world) folder(name string) config.Folder { return config.Folder(filepat
 type unhurried struct{ core.Loop }
 
 func (unhurried) Overload() time.Duration { return 0 }
+func (unhurried) Used() time.Duration     { return 0 }
 
 func (w *world) start(name string) {
 	var running sync.WaitGroup

@@ -300,6 +300,9 @@ func (p *loopPipe) beginFrame() error {
 }
 
 func (p *loopPipe) weigh(request []byte) error {
+	if p.greeted && len(request) <= smallWeight { // Its batches are read in place, and it has room for only a short cursor.
+		return nil
+	}
 	weight, err := weighBinary(request, exchangeRequest)
 	if err != nil || weight <= smallWeight {
 		return err

@@ -59,6 +59,8 @@ type Env struct {
 	StrainedUntil time.Duration
 	// ShortUntil is for rounds to set. See ShortOfCPU.
 	ShortUntil time.Duration
+	// RoundPackets, unless nil, counts the packets of rounds that this host has sent, and those that were for it.
+	RoundPackets func() uint64
 	// Switching, unless nil, reports whether the host is about to change its release.
 	Switching func() bool
 
@@ -99,6 +101,7 @@ type Env struct {
 	HostAnnounced Event[HostID]
 
 	ticker ticker
+	load   load
 	spare  pace.Allowance
 	clocks map[HostID]clockReading
 }
@@ -137,6 +140,8 @@ type Loop interface {
 	Overload() time.Duration
 	// Busy is for how long in all this host's processors have had no time to spare: see pace.Busy. Only differences mean anything. A call reads the kernel's files.
 	Busy() time.Duration
+	// Used is the processor time of this host in all, as of a moment ago.
+	Used() time.Duration
 	// Work runs compute beside the loop, so that pairings do not hold up relaying,
 	// and then calls done. compute may touch only what nothing else changes meanwhile.
 	// Jobs of one urgency begin in order. Each caller bounds how many it has waiting.

@@ -11,7 +11,7 @@ const (
 	TickGap = 45 * time.Millisecond
 	// tickBurst ticks need no gap, so that a lone message and its receipts wait for nothing.
 	tickBurst = 4
-	// longestStretch is the most that overload adds to the gap. Longer waits save little more.
+	// longestStretch is the most that a hold adds to a whole gap. Longer waits save little more.
 	longestStretch = 300 * time.Millisecond
 	// sliceCost is how much work on messages a vote may find ahead of it, in a server's time.
 	sliceCost = 150 * time.Microsecond
@@ -63,7 +63,7 @@ func (e *Env) Affords(cost time.Duration) bool {
 	return !s.full
 }
 
-// ShortenTick makes the next gap between ticks at most so long, before any stretch for overload.
+// ShortenTick makes the next gap between ticks at most so long, before any hold.
 func (e *Env) ShortenTick(gap time.Duration) { e.ticker.saved = max(e.ticker.saved, TickGap-gap) }
 
 func (e *Env) untilTick() time.Duration { return e.ticker.spent.Wait(e.Now(), TickGap, tickBurst) }
@@ -99,6 +99,7 @@ func (e *Env) runSlice() {
 		t.steps, t.done, t.ticks = t.steps[:0], 0, e.tickDue()
 		if t.ticks {
 			t.alarm.Stop()
+			e.followLoad()
 			t.steps, t.wanted = append(t.steps, e.Tick.watchers...), false
 		}
 		t.steps = append(t.steps, e.Post.watchers...)
@@ -111,8 +112,8 @@ func (e *Env) runSlice() {
 	}
 	t.slice = slice{}
 	if t.ticks && !t.underWay() {
-		stretch := 1 + float64(min(e.Overload(), longestStretch))/float64(TickGap)
-		t.spent.Spend(e.Now(), time.Duration(stretch*float64(TickGap-t.saved)))
+		gap := TickGap - t.saved
+		t.spent.Spend(e.Now(), gap+min(e.MailHold(), gap*longestStretch/TickGap))
 		t.saved = 0
 		e.Ticked.Fire()
 	}

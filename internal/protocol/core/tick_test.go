@@ -12,10 +12,12 @@ import (
 type stepped struct {
 	core.Loop
 	now    time.Duration
+	cores  float64
 	chores []func()
 }
 
 func (l *stepped) Now() time.Duration                     { return l.now }
+func (l *stepped) Used() time.Duration                    { return time.Duration(l.cores * float64(l.now)) }
 func (l *stepped) Overload() time.Duration                { return 0 }
 func (l *stepped) Later(f func())                         { l.chores = append(l.chores, f) }
 func (l *stepped) After(time.Duration, func()) core.Timer { return l }
@@ -45,5 +47,26 @@ func TestVotesLeaveBeforeATickAndBetweenItsSlices(t *testing.T) {
 	loop.drain(env)
 	if got := strings.Join(story, " "); got != "flush read read flush read read flush read post ticked flush" {
 		t.Error(got)
+	}
+}
+
+func TestOnlyAHostThatIsBusyAndCarriesVotesTicksLessOften(t *testing.T) {
+	for _, c := range []struct {
+		cores, votes float64
+		ticks        int
+	}{{0.2, 500, 22}, {0.9, 5, 22}, {0.5, 500, 5}, {1.5, 500, 3}} {
+		loop, ticks := &stepped{cores: c.cores}, 0
+		env := &core.Env{Loop: loop, RoundPackets: func() uint64 { return uint64(c.votes * loop.now.Seconds()) }}
+		env.Ticked.Watch(func() { ticks++ })
+		for ; loop.now < 30*time.Second; loop.now += time.Millisecond {
+			if loop.now == 20*time.Second {
+				ticks = 0
+			}
+			env.WantTick()
+			loop.drain(env)
+		}
+		if (ticks+5)/10 != c.ticks {
+			t.Errorf("%+v: %d ticks in 10 s", c, ticks)
+		}
 	}
 }

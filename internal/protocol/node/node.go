@@ -44,6 +44,10 @@ type Node struct {
 func New(env *core.Env) *Node {
 	n := &Node{Env: env}
 	n.Relay = relay.New(env)
+	env.RoundPackets = func() uint64 {
+		stats := n.Relay.Stats()
+		return stats.Sent[core.ClassRound].Packets + stats.Delivered[core.ClassRound].Packets
+	}
 	n.Presence = presence.New(env)
 	n.Quarantine = quarantine.New(env)
 	n.Routes = route.New(env)

@@ -232,6 +232,7 @@ func (l *life) nextChore() {
 
 func (l *life) Now() time.Duration      { return l.host.mesh.now - l.began }
 func (l *life) Overload() time.Duration { return l.host.Overload }
+func (l *life) Used() time.Duration     { return 0 }
 
 // Busy counts all the time since the last call, if the host is saturated now.
 func (l *life) Busy() time.Duration {

@@ -114,6 +114,7 @@ func WinAtLast(t testing.TB, proposer *client.Agent, motion *client.Proposal) *c
 type unhurried struct{ core.Loop }
 
 func (unhurried) Overload() time.Duration { return 0 }
+func (unhurried) Used() time.Duration     { return 0 }
 
 func (m *Mesh) build(env *core.Env, post func(func())) *node.Node {
 	if !m.fake {

@@ -201,6 +201,7 @@ func (c *Channel) sendOn(w *way, first int, now time.Duration) {
 	if w.flying == 0 {
 		w.heardAt = now
 	}
+	w.held = min(time.Duration(len(w.path)-1)*c.set.env.MailHold(), c.patience()/4)
 	alone := w.flying == 0 || w.flying+size <= leastWindow
 	for i := range p.segments {
 		s := &p.segments[i]
@@ -234,7 +235,7 @@ func (c *Channel) seal(p packet, e *echo, now time.Duration) []byte {
 func (c *Channel) timeoutOf(w *way) time.Duration {
 	oldest := c.out.flight[slices.IndexFunc(c.out.flight, func(s segment) bool { return s.way == w })]
 	// A host that is short of time holds a packet on its way out, and the answer on its way in. No path is to blame for that.
-	limit := max(w.timeLimit(), minTimeout+min(2*c.set.env.Overload(), c.patience()/2))
+	limit := max(w.timeLimit(), minTimeout+min(2*c.set.env.MailHold(), c.patience()/2))
 	return min(w.heardAt+limit, oldest.sentAt+max(3*c.patience()/2, 5*w.smooth/4)) + oldest.patience
 }
 

@@ -42,6 +42,8 @@ type way struct {
 	empty, emptyAt time.Duration
 	// queued is what any queue added to the last one.
 	queued time.Duration
+	// held is what its hosts may add to their ticks, if they are as short of time as this one.
+	held time.Duration
 
 	// heardAt is the last echo, or when a segment left with none on its way.
 	heardAt, shunnedUntil time.Duration
@@ -97,7 +99,7 @@ func (w *way) price(now time.Duration) time.Duration {
 // timeLimit is the wait for an answer that is sent at once.
 func (w *way) timeLimit() time.Duration {
 	if w.smooth == 0 {
-		return 2*minTimeout + ticks(w.path)
+		return 2*minTimeout + ticks(w.path) + w.held
 	}
 	return max(w.smooth+max(4*w.spread, w.smooth/2), minTimeout)
 }
@@ -151,7 +153,7 @@ func (w *way) measure(roundTrip, patience time.Duration, alone bool, now time.Du
 	if most := 2*roundTrip + leastStall; w.smooth > most {
 		w.smooth, w.spread = most, min(w.spread, most/4)
 	}
-	w.queued, w.heardAt = max(0, roundTrip-min(w.base, patience/2)-ticks(w.path)), now
+	w.queued, w.heardAt = max(0, roundTrip-min(w.base, patience/2)-ticks(w.path)-w.held), now
 	if w.queued == 0 {
 		w.least, w.leastAt = 0, now
 		w.window, w.former = max(w.window, w.former/2), 0 // It was dead, and not full.

@@ -17,7 +17,7 @@ func (s *shortest) note(lifetime, now time.Duration) {
 // hold is how much longer a host that is short of time gathers messages. The most urgent sets the pace for all.
 // None is refused for this: if the host cannot carry them even so, their credit runs out.
 func (m *Mailbox) hold() time.Duration {
-	hold := m.env.Overload()
+	hold := m.env.MailHold()
 	if hold > 0 && m.env.Now() < m.shortest.until {
 		return min(hold, m.shortest.lifetime/holdsPerLifetime)
 	}

@@ -85,6 +85,9 @@ func (c *processor) After(d time.Duration, f func()) core.Timer {
 // Overload implements core.Loop.
 func (c *processor) Overload() time.Duration { return c.overload.Wait() }
 
+// Used implements core.Loop.
+func (c *processor) Used() time.Duration { return c.worked }
+
 // Busy implements core.Loop.
 func (c *processor) Busy() time.Duration {
 	all, idle := c.member.cores.times(c.member.mesh.Now())
