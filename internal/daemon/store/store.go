@@ -76,10 +76,10 @@ type Store struct {
 
 	recent    *btree.BTreeG[row] // Writes since the last checkpoint; a nil value is a deletion.
 	newer     *btree.BTreeG[row] // Those since the beginning of a checkpoint that is under way, or nil.
-	unlogged  wire.Writer // Writes that no job has taken.
-	taken     wire.Writer // The last job's, whose buffer is used again once that has finished.
-	logged    int         // Bytes given to the log since the last checkpoint.
-	deleted   int         // Checkpointed rows deleted since then, as far as is known.
+	unlogged  wire.Writer        // Writes that no job has taken.
+	taken     wire.Writer        // The last job's, whose buffer is used again once that has finished.
+	logged    int                // Bytes given to the log since the last checkpoint.
+	deleted   int                // Checkpointed rows deleted since then, as far as is known.
 	waiters   []func(error)
 	lazy      core.Timer
 	due, busy bool

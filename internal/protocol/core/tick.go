@@ -113,7 +113,7 @@ func (e *Env) runSlice() {
 	t.slice = slice{}
 	if t.ticks && !t.underWay() {
 		gap := TickGap - t.saved
-		t.spent.Spend(e.Now(), gap+min(e.MailHold(), gap*longestStretch/TickGap))
+		t.spent.Spend(e.Now(), gap+min(e.MailHold(), time.Duration(float64(gap)/float64(TickGap)*float64(longestStretch))))
 		t.saved = 0
 		e.Ticked.Fire()
 	}
