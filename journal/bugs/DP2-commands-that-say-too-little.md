@@ -1,6 +1,6 @@
 # DP2: commands that say too little, or raise a false alarm
 
-State: open
+State: fixed
 
 Each was seen once, by a model that followed the manual on real hosts.
 
@@ -9,4 +9,4 @@ Each was seen once, by a model that followed the manual on real hosts.
 - Fixed: after one shed and four orders by hand, `status` said that voting had stopped (`TestOrdersByHandAreNoHabit`).
 - Fixed: a `propose` with an undated id timed out with no offer of a dated one (`TestUndatedIDThatTimesOutIsOfferedADate`).
 - Fixed: a follower got `data_loss` for failed rounds, though it had been given them all ([RA2](RA2-follower-misses-late-failures.md)).
-- `qmesh audit` of a log of 16 MiB over five hops takes over 60 s. With [larger packets](../patches/large-audit-packets.patch), which are not in the product, it took 23 s.
+- Fixed: `qmesh audit` of a log of 16 MiB over five hops took over 60 s, since each page waited 100 ms at each hop. Large ones now leave at once, and one run took 23 s (`TestLargeAuditWaitsForNoFrameToRideIn`).

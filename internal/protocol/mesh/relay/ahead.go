@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -33,7 +32,6 @@ type arrears struct {
 
 // credit is what a neighbour has sent ahead.
 type credit struct {
-	framesIn uint16
 	// unsettled has the arrears of each signed frame that has come but not been served, and then open if that is not nil.
 	unsettled   []*arrears
 	open, spare *arrears
@@ -42,16 +40,6 @@ type credit struct {
 	doubtUntil time.Duration
 	// doubted holds the latest such packets, for their inclusion proofs to clear.
 	doubted []block.Packet
-}
-
-// countIn takes the count off a frame's end. So a stray frame is refused alone, and the two ends still agree on what is to be signed for.
-func (c *credit) countIn(data []byte) (frame []byte, inTurn bool) {
-	frame, count := data[:max(0, len(data)-2)], data[max(0, len(data)-2):]
-	inTurn = len(count) == 2 && binary.BigEndian.Uint16(count) == c.framesIn+1
-	if inTurn {
-		c.framesIn++
-	}
-	return frame, inTurn
 }
 
 // arrearsFor returns those that the connection's next frame belongs to.
@@ -145,11 +133,6 @@ type debit struct {
 	sentAhead  int
 	// signDue is when the next signed frame must leave, or 0.
 	signDue time.Duration
-}
-
-func (d *debit) countOut(frame []byte) []byte {
-	d.framesOut++
-	return binary.BigEndian.AppendUint16(frame, d.framesOut)
 }
 
 func (d *debit) signAt() time.Duration {

@@ -137,21 +137,29 @@ func TestHostThatNeverSignsLosesItsLinkAndFramesNobody(t *testing.T) {
 	}
 }
 
-func TestVoteIsReadBeforeMessagesThatWaitForTheTick(t *testing.T) {
-	m := newAcquaintedMesh(t, "a-b")
-	m.every(time.Millisecond, time.Second, func() {
-		m.send("a b", core.ClassMessage, "bulk")
-		m.send("a b", core.ClassMessage, "bulk")
-		m.send("a b", core.ClassRound, "vote")
-	})
-	moments := map[time.Duration]bool{}
-	for _, d := range m.at("b") {
-		if d.Class == core.ClassMessage {
-			moments[d.at] = true
+func TestVoteIsReadBeforeTheMessagesThatCameWithIt(t *testing.T) {
+	m := newAcquaintedMesh(t, "a-d")
+	m.atOnce(func() {
+		for range 60 {
+			m.send("a d", core.ClassMessage, strings.Repeat("x", 1000))
 		}
+		m.Run(100 * time.Millisecond)
+		m.send("a d", core.ClassRound, "vote")
+	})
+	if got := m.at("d"); len(got) != 61 || got[0].Class != core.ClassRound {
+		t.Errorf("%d of 61 packets came, the first of class %d", len(got), got[0].Class)
 	}
-	if len(moments) == 0 || len(moments) > 45 {
-		t.Errorf("beside 1,000 votes, messages were read at %d moments", len(moments))
+}
+
+func TestCallIsPassedOnBeforeItIsRead(t *testing.T) {
+	m := newAcquaintedMesh(t, "a-b b-c")
+	var passed []uint64
+	m.Host("b").Node.Env.Ports[core.PortGather] = func(core.Packet) {
+		passed = append(passed, m.relay("b").Stats().Sent[core.ClassRound].Packets)
+	}
+	m.flood("a", core.ClassRound, "call")
+	if m.Run(5 * time.Millisecond); !slices.Equal(passed, []uint64{1}) {
+		t.Errorf("on reading the call, b had passed on %v", passed)
 	}
 }
 

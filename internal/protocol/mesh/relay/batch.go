@@ -18,17 +18,13 @@ const (
 // batch holds the frames that came in one turn of the loop, so that their signatures and their
 // floods' are checked together, at less than half the cost. Nothing in a frame is acted on before that.
 type batch struct {
-	waiting  []unread
-	frames   [maxBatchFrames]incoming
-	checks   []keys.Signed
-	verdicts []bool
-}
-
-type unread struct {
-	from *link
-	data []byte
-	// arrears is nil for a frame that is out of turn.
-	arrears *arrears
+	waiting []unread
+	frames  [maxBatchFrames]incoming
+	checks  []keys.Signed
+	// reading says that readSoon waits for the loop, and ticking that readInTick does.
+	reading, ticking bool
+	turn             uint
+	verdicts         []bool
 }
 
 // incoming is a frame of the batch.
@@ -41,48 +37,6 @@ type incoming struct {
 	// signatures counts the checks that the frame has caused.
 	signatures int
 	arrivals   []arrival
-}
-
-func (r *Relay) receive(from core.HostID, data []byte, bulk bool) {
-	l := r.link(from)
-	if l == nil || l.closing {
-		return
-	}
-	r.stats.FramesReceived++
-	r.stats.BytesReceived += uint64(len(data))
-	data, inTurn := l.countIn(data)
-	next, signed := unread{from: l, data: data}, block.IsSigned(data)
-	if arrears := l.arrearsFor(signed && inTurn, r.env.Now); inTurn { // After a stray frame too, a signed one falls due.
-		next.arrears = arrears
-	}
-	if !signed && !bulk && l.mayOvertake() {
-		r.batch.waiting = append(r.batch.waiting, next)
-		return
-	}
-	l.unread, l.unreadBytes = append(l.unread, next), l.unreadBytes+len(data)
-	if bulk && len(l.unread) < maxBatchFrames && l.unreadBytes < maxBudget {
-		r.env.WantTick()
-		return
-	}
-	r.batch.include(l)
-}
-
-// mayOvertake reports whether an unsigned frame can be read before those that wait for the tick.
-func (l *link) mayOvertake() bool {
-	return l.last.Height > 0 && (len(l.unread) == 0 || block.IsSigned(l.unread[len(l.unread)-1].data))
-}
-
-func (b *batch) include(l *link) {
-	b.waiting = append(b.waiting, l.unread...)
-	clear(l.unread)
-	l.unread, l.unreadBytes = l.unread[:0], 0
-}
-
-func (r *Relay) takeBulk() {
-	for _, l := range r.links {
-		r.batch.include(l)
-	}
-	r.TakeFrames()
 }
 
 // TakeFrames checks and serves the frames that have come. It runs at Idle, and a loop may call it sooner.

@@ -41,14 +41,15 @@ func TestABusyHostReadsAllItsLinksOnOneTickAndAVoteWaitsForNone(t *testing.T) {
 		m.send(string("abcd"[sent%4])+" hub", core.ClassMessage, "reading")
 		sent++
 	})
-	instants := map[time.Duration]bool{}
+	ticks, began := 0, time.Duration(0)
 	for _, got := range m.at("hub") {
-		if got.at > m.Now()-2*time.Second { // The first ticks need no gap.
-			instants[got.at] = true
+		// The first ticks need no gap. The slices of one follow each other within a millisecond.
+		if got.at > m.Now()-2*time.Second && got.at > began+time.Millisecond {
+			ticks, began = ticks+1, got.at
 		}
 	}
-	if most := int(2*time.Second/core.TickGap) + 1; len(instants) > most {
-		t.Errorf("the hub took messages at %d instants, want at most %d", len(instants), most)
+	if most := int(2*time.Second/core.TickGap) + 1; ticks > most {
+		t.Errorf("the hub took messages in %d ticks, want at most %d", ticks, most)
 	}
 	at := m.Now()
 	m.send("a hub", core.ClassRound, "vote")

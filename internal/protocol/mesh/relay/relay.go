@@ -124,10 +124,8 @@ type link struct {
 	statement core.Statement
 	closing   bool // The connection is being reset.
 	refused   bool // The last frame was.
-	// unread holds the frames of bulk that wait for the tick, of unreadBytes in all.
-	unread      []unread
-	unreadBytes int
 
+	inbox
 	credit
 	debit
 
@@ -151,8 +149,8 @@ type link struct {
 	// packets are those that are about to leave, of which the first pressing are of proofs and rounds. full says that more would not fit.
 	packets  []block.Packet
 	pressing int
-	// prompt says that the neighbour must read the frame being built at once.
-	full, prompt bool
+	// prompt says that the frame being built must not wait for the neighbour's tick, and foremost that it must wait for nothing.
+	full, prompt, foremost bool
 }
 
 // New makes env's Net. It comes before the other cores, so that a link is ready when they hear of it.
@@ -162,7 +160,7 @@ func New(env *core.Env) *Relay {
 	r.Builder = block.NewBuilder(env.Author, r.groupMACs)
 	r.Build = r.Builder.Build
 	env.Net, env.ReceiveFrame = r, r.receive
-	env.Tick.Watch(r.takeBulk)
+	env.Tick.Watch(r.readInTick)
 	env.Ticked.Watch(r.releaseBulk)
 	env.Idle.Watch(r.TakeFrames)
 	env.Hurry.Watch(func() { r.hurried = true })
@@ -209,15 +207,18 @@ func (r *Relay) linkUp(peer core.HostID) {
 }
 
 func (r *Relay) linkDown(peer core.HostID) {
+	l := r.link(peer)
+	if l == nil {
+		return
+	}
 	if r.manifest == r.env.Manifest() {
-		r.takeBulk() // The cores get a connection's last frames before they hear of its end.
-	} else if l := r.link(peer); l != nil {
+		r.batch.include(l, 0, len(l.unread))
+		r.TakeFrames() // The cores get a connection's last frames before they hear of its end.
+	} else {
 		l.closing = true // A new manifest has ended it, and the cores are not ready for packets until they have seen that.
 	}
-	if l := r.link(peer); l != nil {
-		r.links = slices.DeleteFunc(r.links, func(other *link) bool { return other == l })
-		r.closeAccounts(l)
-	}
+	r.links = slices.DeleteFunc(r.links, func(other *link) bool { return other == l })
+	r.closeAccounts(l)
 	r.Builder.Forget(peer)
 }
 
