@@ -25,7 +25,7 @@ const (
 	writeAfter = 2 * time.Second
 	writeBytes = 256 << 10
 	// No promise rests on the log. Syncs only bound what a power cut takes, and what a tally's sync can find ahead of it.
-	syncAfter = 10 * time.Second
+	syncAfter = 30 * time.Second
 	syncBytes = 1 << 20
 	// maxWaiting bounds what waits for a slow disk. Past it, blocks are left out of the log.
 	maxWaiting = 8 << 20

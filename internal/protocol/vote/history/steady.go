@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// steadyTick is how often the steady clock is stored. A restart looks that much longer than it was.
-	steadyTick = 10 * time.Second
+	// The steady clock is stored in each steadyTick that has brought an outcome, and else in each idleTick. A power cut looks that much longer than it was.
+	steadyTick, idleTick = 10 * time.Second, time.Minute
 	// leastJump is the least that the wall clock must gain or lose between two readings to have jumped.
 	leastJump = 100 * time.Millisecond
 	// maxRuns bounds the spans of a steady clock. One that is left out only makes its slots wait.
@@ -35,6 +35,8 @@ type steadyClock struct {
 	// wall is the last reading, taken at readAt.
 	wall   uint64
 	readAt time.Duration
+	// storeAt is from when a tick stores it again.
+	storeAt time.Duration
 }
 
 func millis(t time.Time) uint64 { return uint64(max(0, t.UnixMilli())) }
@@ -59,12 +61,15 @@ func (c *steadyClock) start(env *core.Env, jumped func()) {
 }
 
 func (c *steadyClock) tick() {
-	c.store()
+	if c.env.Now() >= c.storeAt {
+		c.store()
+	}
 	c.env.After(steadyTick, c.tick)
 }
 
 func (c *steadyClock) store() {
 	c.passed()
+	c.storeAt = c.env.Now() + idleTick
 	c.env.Disk.Put(stateTable, passedKey, tally.Encode(c.runs))
 	if boot := c.env.Boot; boot.ID != 0 {
 		var w wire.Writer
@@ -114,6 +119,7 @@ func (c *steadyClock) confirm() {
 	c.passed()
 	if c.landed == landed {
 		c.adopt(Span{From: landed, Below: c.wall + 1})
+		c.storeAt = 0
 	}
 }
 
