@@ -78,7 +78,7 @@ func (x *exchange) init(p *Presence) {
 
 // held returns an item's bytes, or nil.
 func (x *exchange) held(host core.HostID, what item) []byte {
-	e := x.presence.hosts[host]
+	e := x.presence.known(host)
 	switch {
 	case e == nil:
 	case what == itemAnnouncement:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -18,7 +19,7 @@ type Presence struct {
 	Alarmed core.Event[*Twin]
 
 	env       *core.Env
-	hosts     map[core.HostID]*entry // The manifest bounds it.
+	hosts     []*entry // By host. The manifest bounds it.
 	twins     []*Twin
 	votesFrom time.Time
 	ephemeral keys.Signer // Holds the private half of this incarnation's Seal.
@@ -63,20 +64,38 @@ type entry struct {
 
 // New chooses env.Incarnation, and sets env.Presence.
 func New(env *core.Env) *Presence {
-	p := &Presence{env: env, hosts: map[core.HostID]*entry{}}
+	p := &Presence{env: env}
 	env.Presence = p
 	p.begin()
 	p.loadAlarms()
 	p.exchange.init(p)
 	env.OnNewKey(func(host core.HostID) {
-		p.hosts[host] = &entry{twin: p.Twin(host)}
+		twin := p.entry(host).twin
+		p.hosts[host] = &entry{twin: twin}
 		env.After(0, func() { env.HostRestarted.Fire(host) })
 	})
 	return p
 }
 
 // entry returns what is known of a host of the manifest.
-func (p *Presence) entry(host core.HostID) *entry { return core.Entry(p.hosts, host) }
+func (p *Presence) entry(host core.HostID) *entry {
+	if host >= manifest.MaxHosts {
+		return &entry{}
+	}
+	if p.known(host) == nil {
+		p.hosts = append(p.hosts, make([]*entry, max(0, int(host)+1-len(p.hosts)))...)
+		p.hosts[host] = &entry{}
+	}
+	return p.hosts[host]
+}
+
+// known is entry for any number, and returns nil if nothing is known.
+func (p *Presence) known(host core.HostID) *entry {
+	if uint64(host) >= uint64(len(p.hosts)) {
+		return nil
+	}
+	return p.hosts[host]
+}
 
 // current reports whether a statement claims its host's present key.
 func (p *Presence) current(s *core.Statement) bool {

@@ -73,7 +73,7 @@ func (p *Presence) Twins() []*Twin { return slices.Clone(p.twins) }
 
 // Twin returns the latest alarm about a host, or nil.
 func (p *Presence) Twin(host core.HostID) *Twin {
-	if e := p.hosts[host]; e != nil {
+	if e := p.known(host); e != nil {
 		return e.twin
 	}
 	return nil

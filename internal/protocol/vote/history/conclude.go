@@ -1,8 +1,9 @@
 package history
 
 import (
-	"maps"
 	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // hearing returns what the peers have shown of the slots from a given one on, and whether any is still bringing outcomes there.
@@ -11,7 +12,7 @@ func (c *comparison) hearing(from uint64) (h hearing, busy bool) {
 	h.held, h.patient = c.held, c.patient
 	for host, s := range c.peers {
 		if s.word != nil && s.word.reached <= from {
-			h.words[host] = s.word.standing
+			h.words[host] = &s.word.standing
 			h.unjudged = h.unjudged || s.word.unjudged
 		}
 		busy = busy || (s.giving && s.next.reached > from)
@@ -28,12 +29,7 @@ func (c *comparison) conclude() {
 		c.judgement.By(c.env.Now() + answerWait/4)
 		return
 	}
-	for _, host := range slices.Sorted(maps.Keys(c.peers)) {
-		if s := c.peers[host]; s.idle && s.word.reached > c.bottom() { // This host needs more than it asked for, as when it is named an archiver.
-			s.idle = false
-			c.resume(s)
-		}
-	}
+	c.resumeTheShort()
 	c.ask(c.loneHelpers())
 	all, busy := c.hearing(c.bottom())
 	whole := !busy && all.enough()
@@ -59,6 +55,22 @@ func (c *comparison) conclude() {
 	c.stop()
 	c.debt.comparison, c.debt.since = nil, endOfTime
 	c.storeGap()
+}
+
+// resumeTheShort asks again where this host needs more than it asked for, as when it is named an archiver.
+func (c *comparison) resumeTheShort() {
+	var short []core.HostID
+	bottom := c.bottom()
+	for host, s := range c.peers {
+		if s.idle && s.word.reached > bottom {
+			short = append(short, host)
+		}
+	}
+	slices.Sort(short)
+	for _, host := range short {
+		c.peers[host].idle = false
+		c.resume(c.peers[host])
+	}
 }
 
 // concludeOwnTerm notes that the newest term's referees have shown its recent slots, though former voters may be silent.

@@ -144,8 +144,9 @@ type hearing struct {
 	*Log
 	from uint64
 	// held lists the terms that are asked, newest first.
-	held  []holding
-	words map[core.HostID]standing
+	held []holding
+	// words holds each host's, or nil.
+	words []*standing
 	// disk is what this host's own disk says, which may be an old one.
 	disk standing
 	// patient is set once the silent have had time to answer. That alone is never enough.
@@ -161,7 +162,13 @@ func (l *Log) newHearing(from uint64) hearing {
 	if own.keptFrom = max(own.keptFrom, l.heardFrom()); l.debt.since != endOfTime || l.heardFrom() > 1 {
 		own.intactIn = 0
 	}
-	return hearing{Log: l, from: from, disk: disk, words: map[core.HostID]standing{l.env.Self: own}}
+	h := hearing{Log: l, from: from, disk: disk, words: make([]*standing, len(l.env.Manifest().Hosts))}
+	h.words[l.env.Self] = &own
+	return h
+}
+
+func (h hearing) silent(host core.HostID) bool {
+	return int(host) >= len(h.words) || h.words[host] == nil
 }
 
 // final reports whether a peer could say no more if it were asked again.
@@ -195,8 +202,8 @@ func (h hearing) heir(s standing, term holding) bool {
 // members returns those of a term whose last word has come, and passes a test.
 func (h hearing) members(term holding, test func(standing, holding) bool) wire.Bits {
 	return membersWhere(term.Agreement, func(host core.HostID) bool {
-		s, answered := h.words[host]
-		return answered && s.sealed >= term.sealedAt && test(s, term)
+		s := h.words[host]
+		return s != nil && s.sealed >= term.sealedAt && test(*s, term)
 	})
 }
 
@@ -232,7 +239,9 @@ func (h hearing) enough() bool {
 func (h hearing) losslessFrom(otherwise uint64) uint64 {
 	candidates := []uint64{max(h.from, 1)}
 	for _, s := range h.words {
-		candidates = append(candidates, s.keptFrom)
+		if s != nil {
+			candidates = append(candidates, s.keptFrom)
+		}
 	}
 	for _, term := range h.held {
 		candidates = append(candidates, term.start)
@@ -284,14 +293,13 @@ func (h hearing) allAnswered(term holding) bool {
 
 // accountFor reports whether all that can be had of a term's own slots has been shown.
 func (h hearing) accountFor(term holding) bool {
-	silent := func(host core.HostID) bool { _, answered := h.words[host]; return !answered }
 	switch {
 	case h.speakFor(term, h.keeper), h.begins(term):
 		return true
 	case h.tracesIn(term): // Its neighbours' traces show whether it has lost anything.
-		return h.heardTraces() && !slices.ContainsFunc(h.loneHelpers(), silent)
+		return h.heardTraces() && !slices.ContainsFunc(h.loneHelpers(), h.silent)
 	}
-	return !h.lossless && h.allAnswered(term) && !slices.ContainsFunc(h.helpers(term.Agreement), silent) && !h.mayLackHeirs()
+	return !h.lossless && h.allAnswered(term) && !slices.ContainsFunc(h.helpers(term.Agreement), h.silent) && !h.mayLackHeirs()
 }
 
 // begins reports whether an authority is as new as this host's disk. Only a founder does without the absent, since they may hold what this disk has lost.

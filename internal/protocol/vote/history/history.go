@@ -184,6 +184,8 @@ type Log struct {
 	emptyAsOf time.Duration
 	late      lateRuns
 	conflict  Conflict
+	// sizes holds those of the newest outcomes, newest first.
+	sizes []sized
 
 	unfinished unfinished
 }

@@ -144,6 +144,10 @@ func (l *Log) sweep(from uint64) {
 		l.endSweep()
 		return
 	}
+	if len(slots) == batch { // A block that is cut in two would be compressed again.
+		last := blockOf(slots[batch-1] / blockSlots)
+		slots = slices.DeleteFunc(slots, last.Has)
+	}
 	next := slots[len(slots)-1] + 1
 	if slots = slices.DeleteFunc(slots, l.marks.kept.Has); len(slots) == 0 {
 		l.sweep(next)
@@ -155,8 +159,9 @@ func (l *Log) sweep(from uint64) {
 			l.endSweep()
 			return
 		}
-		l.drop(held)
-		l.env.Disk.Sync(func(error) { l.env.After(batchPause, func() { l.sweep(next) }) })
+		l.drop(held, nil, func() {
+			l.env.Disk.Sync(func(error) { l.env.After(batchPause, func() { l.sweep(next) }) })
+		})
 	}
 	if l.hasArchivers() {
 		l.askArchivers(slots, drop)
@@ -165,9 +170,11 @@ func (l *Log) sweep(from uint64) {
 	drop(slots)
 }
 
-func (l *Log) drop(slots []uint64) {
-	var gone []uint64
-	for _, slot := range slots {
+// drop deletes outcomes, a few in each piece of work. gone holds those of the first one's block that are about to go. It stops if the leave to delete may have ended.
+func (l *Log) drop(slots, gone []uint64, done func()) {
+	block, under := blockOf(slots[0]/blockSlots), l.env.Manifest()
+	for read := 0; read < sliceRows && len(slots) > 0 && block.Has(slots[0]); read, slots = read+1, slots[1:] {
+		slot := slots[0]
 		record := l.Record(slot)
 		if slot >= l.marks.shown && l.inForce(record) { // The voters that signed the mark may have missed it.
 			continue
@@ -177,9 +184,23 @@ func (l *Log) drop(slots []uint64) {
 		}
 		gone = append(gone, slot)
 	}
-	l.remove(gone)
-	l.env.Disk.Delete(stateTable, l.key(rowArchived)) // Should this host be named an archiver again, it must refill.
-	l.pruner.deleted += len(gone)
+	if len(slots) == 0 || !block.Has(slots[0]) {
+		l.remove(gone)
+		l.env.Disk.Delete(stateTable, l.key(rowArchived)) // Should this host be named an archiver again, it must refill.
+		l.pruner.deleted, gone = l.pruner.deleted+len(gone), nil
+	}
+	if len(slots) == 0 {
+		done()
+		return
+	}
+	l.env.Later(func() {
+		if l.env.Manifest() != under || slots[len(slots)-1] >= l.deleteBelow() {
+			l.pruner.refused = true
+			done()
+			return
+		}
+		l.drop(slots, gone, done)
+	})
 }
 
 func (l *Log) endSweep() {

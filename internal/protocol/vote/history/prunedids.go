@@ -91,7 +91,7 @@ func (p *idPage) onAnswer(host core.HostID, r *wire.Reader) bool {
 	}
 	p.answered.Add(int(host))
 	if host != p.env.Self {
-		p.words[host] = standing
+		p.words[host] = &standing
 	}
 	p.conclude()
 	return p.final(host, standing)

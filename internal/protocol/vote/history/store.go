@@ -168,11 +168,14 @@ func (l *Log) Keep(record *tally.Record, rival *tally.Motion) Result {
 		l.storeMarks()
 	}
 	o := &outcome{record, l.env.Wall(), rival}
-	l.env.Disk.Put(outcomeTable, l.key(record.Slot.Number), l.encode(o))
+	row := l.encode(o)
+	l.env.Disk.Put(outcomeTable, l.key(record.Slot.Number), row)
+	l.noteSize(l.sizeOf(record, row))
 	l.packer.first = min(l.packer.first, record.Slot.Number)
 	l.packSoon(record.Slot.Number / blockSlots)
 	l.indexRecord(record)
 	l.noteKept(record)
+	l.clock.storeAt = 0
 	l.noteLate(record)
 	if record.Saved() {
 		l.leaveTrace(record.Slot.Number)

@@ -1,10 +1,13 @@
 package history
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
 const (
@@ -44,19 +47,40 @@ func (h *History) Usage() (u Usage) {
 	return u
 }
 
+// sized is the room that one outcome takes.
+type sized struct {
+	slot  uint64
+	bytes int
+}
+
+func (l *Log) sizeOf(record *tally.Record, row []byte) sized {
+	s := sized{record.Slot.Number, len(row) + rowOverhead}
+	if l.rounds != nil {
+		s.bytes += len(record.Motion.ID) + rowOverhead
+	}
+	return s
+}
+
+// noteSize keeps the sample up to date, once it has been read. To read it at each scrape would hold up the loop for milliseconds.
+func (l *Log) noteSize(s sized) {
+	if l.sizes != nil && s.slot <= l.present() {
+		at, _ := slices.BinarySearchFunc(l.sizes, s, func(a, b sized) int { return cmp.Compare(b.slot, a.slot) })
+		l.sizes = slices.Insert(l.sizes, at, s)
+		l.sizes = l.sizes[:min(len(l.sizes), usageSample)]
+	}
+}
+
 func (l *Log) bytesPerDay() float64 {
 	present := l.present()
+	if len(l.sizes) == 0 || l.sizes[0].slot > present || !l.Decided(l.sizes[0].slot) {
+		l.sizes = []sized{}
+		for record := l.Record(l.LastDecided(present + 1)); record != nil && len(l.sizes) < usageSample; record = l.Record(l.LastDecided(record.Slot.Number)) {
+			l.sizes = append(l.sizes, l.sizeOf(record, l.row(record.Slot.Number)))
+		}
+	}
 	first, bytes := present+1, 0
-	for range usageSample {
-		record := l.Record(l.LastDecided(first))
-		if record == nil {
-			break
-		}
-		first = record.Slot.Number
-		bytes += len(l.row(first)) + rowOverhead
-		if l.rounds != nil {
-			bytes += len(record.Motion.ID) + rowOverhead
-		}
+	for _, s := range l.sizes {
+		first, bytes = s.slot, bytes+s.bytes
 	}
 	return float64(bytes) * float64(day) / (float64(l.spec().Period) * float64(max(1, present+1-first)))
 }
