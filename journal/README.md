@@ -13,6 +13,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How does an amount's record stay small? | [amounts](amounts.md) | |
 | When does an opener stop waiting for ballots? | [close-votes](close-votes.md) | |
 | Why sums of BLS signatures, and when are they checked? | [certificates](certificates.md), [round-pairings](round-pairings.md) | |
+| What do an opener and a voter cost? | [round-ends](round-ends.md) | |
 | How are seat keys kept safe, without a C compiler? | [seat-keys](seat-keys.md), [without-cgo](without-cgo.md) | |
 | Who finishes an overdue slot, and at what cost? | [round-closing](round-closing.md), [closing-share](closing-share.md) | |
 | Who opens a slot? | [claims](claims.md) | |

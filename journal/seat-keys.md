@@ -46,6 +46,24 @@ The point is checked to be on the curve before the key meets it.
 
 **What is left.** The hash takes 78 µs. The multiplication and its last inversion take 187 in portable Go. The inversion must stay in constant time too, since a product's projective form tells of its factor.
 
+## Combs
+
+**Idea.** Only the key is secret. So gnark-crypto makes 16 multiples of the public hash, in variable time, and the curve's endomorphism gives 16 more for one multiplication each.
+What meets the key is then 32 doublings and 64 additions of circl's, where its own routine takes 256 and 78. The last inversion is of z times a fresh uniform number, so it may take variable time.
+
+| µs, on a busy core | Before | Combs |
+| --- | --: | --: |
+| The public multiples | | 31 |
+| The part with the key | 165 | 76 |
+| The inversion | 22 | 8 |
+| A whole share with its hash, the best of eight runs in turn | 212 | 146 |
+
+**The trade.** No field or curve formula is ours, but the ladder is: about 60 lines that split the key, pick entries and add. The project prefers libraries, and the table above had turned a ladder down.
+We took it because shares are on every round's path, three times. One test compares 1,500 keys with circl's own routine, edge cases among them. Another pins the calls and indices of those lines, and allows no branch.
+We did not measure timing leaks, and Go's compiler promises nothing about them, here as in circl.
+
+Formulas of our own on gnark-crypto's assembly would save about 30 µs more, by count. Its portable multiplication branches, so ARM and old x86 hosts would lose constant time.
+
 ## Keys that cancel
 
 **Problem.** Two hosts enrol k and −k, with true proofs of possession. When they alone make a choice, its true sum is the group's zero, which we
