@@ -52,6 +52,8 @@ propose = { above = 59.9, for = "10s" }
 type Utility struct {
 	Substations, Breakers, LimitMW int
 	Period, ShortestRotation       time.Duration
+	// Proposing is how many gateways may propose the automatic shed.
+	Proposing int
 }
 
 // Substation names one, and its host and gateway, which have the same number.
@@ -97,6 +99,9 @@ func (u Utility) Body(office string, rtus []string) (manifest.Body, error) {
 	table := []byte("Feeder,Substation,Usual MW,Group,Priority,Exempt,Under-frequency,Stage MW,Protocol,Address,Outstation,Trip,Close,Position,Lockout,Meter\n")
 	for i := range u.Substations {
 		north.Voters = append(north.Voters, add(u.Substation(i), u.Substation(i), i+1, i+max(2, u.Substations/10)))
+		if i < u.Proposing {
+			north.Openers, north.Proposers = append(north.Openers, manifest.HostID(i)), append(north.Proposers, manifest.AgentID(i))
+		}
 		for b := range u.Breakers {
 			use := []string{"yes,no,", "no,both,30", "no,no,"}[min(b, 2)]
 			table = fmt.Appendf(table, "%s,%s,%v,block %d,%d,%s,dnp3,%s,%d,%d,%d,%d,%d,%d\n",
