@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -42,6 +43,7 @@ type wholeUtility struct {
 	mesh  *hosttest.Mesh
 	yards []*yard
 	desks []qmeshv1connect.DispatchServiceClient
+	takes time.Duration
 	// down is the host that is stopped, if any. sagSince is zero at 60 Hz.
 	down          string
 	sagSince      time.Time
@@ -60,8 +62,11 @@ type yard struct {
 	excused map[int]bool
 }
 
-func newWholeUtility(t *testing.T) *wholeUtility {
-	u := &wholeUtility{T: t, Utility: utility.Utility{Substations: 5, Breakers: 4, LimitMW: 60, Period: time.Second, ShortestRotation: 20 * time.Second}}
+func newWholeUtility(t *testing.T) *wholeUtility { return newUtilityOf(t, 4, 60, 0) }
+
+// newUtilityOf has RTUs that take some time for each request.
+func newUtilityOf(t *testing.T, breakers, limitMW int, takes time.Duration) *wholeUtility {
+	u := &wholeUtility{T: t, takes: takes, Utility: utility.Utility{Substations: 5, Breakers: breakers, LimitMW: limitMW, Period: time.Second, ShortestRotation: 20 * time.Second}}
 	u.mesh = hosttest.Start(t, tooltest.Must(u.Body(t.TempDir(), slices.Repeat([]string{"127.0.0.1"}, u.Substations))))
 	for i := range u.Substations {
 		path := tooltest.Must(u.WriteGateway(u.mesh.Network, i, u.mesh.Folder(u.Substation(i))))
@@ -80,8 +85,23 @@ func newWholeUtility(t *testing.T) *wholeUtility {
 	return u
 }
 
+type slowLine struct {
+	net.Conn
+	takes time.Duration
+}
+
+func (l slowLine) Read(data []byte) (int, error) {
+	n, err := l.Conn.Read(data)
+	time.Sleep(l.takes)
+	return n, err
+}
+
 func (u *wholeUtility) startGateway(y *yard) {
-	protocols := map[string]func(field.Settings) (field.Device, error){"dnp3": (&driver.Masters{Dial: y.Dial}).New}
+	dial := func(ctx context.Context, address string, timeout time.Duration) (net.Conn, error) {
+		conn, err := y.Dial(ctx, address, timeout)
+		return slowLine{conn, u.takes}, err
+	}
+	protocols := map[string]func(field.Settings) (field.Device, error){"dnp3": (&driver.Masters{Dial: dial}).New}
 	g := tooltest.Must(loadWith(y.machine.path, slog.New(slog.NewTextHandler(y.machine.bench, nil)), protocols))
 	g.machine = y.machine
 	ctx, cancel := context.WithCancel(context.Background())
@@ -341,6 +361,24 @@ func TestRotationGoesOnOnceVotersAreBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestManyBreakersBehindASlowLineAllOpenAndCloseAgain(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		u := newUtilityOf(t, 13, 1000, 150*time.Millisecond)
+		tooltest.Must(0, u.order(0, 1000))
+		time.Sleep(10 * time.Second)
+		if u.judge(); u.trips != 60 || len(u.view(0).GetConcerns()) > 1 {
+			t.Errorf("%d have opened, and the centre says %q", u.trips, u.view(0).GetConcerns())
+		}
+		restore := &qmeshv1.OrderRequest{Authority: utility.Authority, Mw: new(0.0), StageMw: 1000, Give: &qmeshv1.OrderRequest_Unseen{Unseen: true}}
+		tooltest.Must(u.desks[0].Order(t.Context(), connect.NewRequest(restore)))
+		time.Sleep(10 * time.Second)
+		if u.judge(); u.closes != u.trips {
+			t.Errorf("%d of %d have closed again", u.closes, u.trips)
+		}
+	})
 }
 
 func TestCentreThatReachesNoQuorumDoesNotSayThatAllIsWell(t *testing.T) {

@@ -23,8 +23,9 @@ type Channel struct {
 	dial     func(ctx context.Context, timeout time.Duration) (net.Conn, error)
 	sessions []*Session
 	// A request holds line. A poll holds polls first, so a command waits for at most one.
+	// A command holds commands first, so a poll does too: a breaker that is not seen to open earns no permit.
 	// A poll of a silent outstation holds doubtful before that, so that many of them cost the rest no more than one.
-	line, polls, doubtful turn
+	line, polls, commands, doubtful turn
 
 	// conn belongs to whoever holds line.
 	conn *connection
@@ -46,7 +47,7 @@ func (t turn) release() { <-t }
 
 // NewChannel returns a channel that connects with dial.
 func NewChannel(dial func(ctx context.Context, timeout time.Duration) (net.Conn, error)) *Channel {
-	return &Channel{dial: dial, line: make(turn, 1), polls: make(turn, 1), doubtful: make(turn, 1)}
+	return &Channel{dial: dial, line: make(turn, 1), polls: make(turn, 1), commands: make(turn, 1), doubtful: make(turn, 1)}
 }
 
 // Config describes the conversation with one outstation.

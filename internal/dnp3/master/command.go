@@ -35,6 +35,10 @@ func (s *Session) Operate(ctx context.Context, c Command) (sent bool, err error)
 	if c.Direct {
 		steps = []dnp3.Function{dnp3.DirectOperate}
 	}
+	if err := s.channel.commands.take(ctx); err != nil {
+		return false, err
+	}
+	defer s.channel.commands.release()
 	objects := c.Objects()
 	err = s.onLine(ctx, func(p *peer) error {
 		for _, function := range steps {

@@ -24,8 +24,8 @@ const (
 const (
 	// watchFor is how long after its order's expiry an output is still watched, if the event is over.
 	watchFor = time.Hour
-	// votersWait is how long a step's trip may wait for their word. After an outage they first close its rounds.
-	votersWait = 8 * time.Second
+	// stepWait is how long a step's trip may be in line. After an outage the voters first close its rounds.
+	stepWait = 8 * time.Second
 	// conflictShown is the least time for which a conflict is reported, so that it is scraped however brief its orders are.
 	conflictShown = 30 * time.Second
 )
@@ -90,15 +90,19 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 		return HeldBack, "its lockout " + v.Lock(t).Unread + " cannot be read"
 	case over:
 		return Missed, cmp.Or(t.Trouble, "it expired before it could be sent")
-	case t.awaitsVoters() && v.Now.Sub(t.Seen) < votersWait:
+	case o.inLine(t) && v.Now.Sub(t.Seen) < stepWait:
 		return "", ""
-	case t.awaitsVoters():
+	case o.inLine(t) && t.Stage == Due:
 		return Missed, cmp.Or(t.Trouble, "the voters have not said that its order still stands")
 	}
 	return o.late(t, v, cmp.Or(t.Trouble, "nothing shows that a command has arrived"))
 }
 
-func (t *Task) awaitsVoters() bool { return t.Step && t.Stage == Due && (t.waits || t.Trouble == "") }
+// inLine reports whether a step's first command waits for the voters' word, or behind other commands.
+func (o *Output) inLine(t *Task) bool {
+	unsent := t.Stage == Due || (t == o.command && t.before == Due)
+	return t.Step && unsent && (t.waits || t.Trouble == "")
+}
 
 // free reports whether others may undo a task: it is gateways' shed and its event is over, or an order has come that only others can carry out.
 func (o *Output) free(t *Task, v View) bool {
@@ -134,6 +138,8 @@ func (o *Output) late(t *Task, v View, why string) (kind, _ string) {
 	waited := v.Now.Sub(t.Seen)
 	if t.Lowered {
 		waited = v.Now.Sub(t.sent)
+	} else if t.Step && !t.firstSent.IsZero() { // The alarm has another feeder opened in its place.
+		waited = v.Now.Sub(t.firstSent)
 	}
 	if waited > allowed || t.Trouble != "" {
 		return Missed, why

@@ -1,6 +1,7 @@
 package switchgear
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -234,7 +235,7 @@ func (o *Output) End(c Command, result Result, trouble string, v View) {
 		}
 		return
 	}
-	t.sent, t.Accepted = v.Now, t.Accepted || result == Accepted
+	t.firstSent, t.sent, t.Accepted = cmp.Or(t.firstSent, v.Now), v.Now, t.Accepted || result == Accepted
 	if o.armed != nil {
 		o.armed.sent = v.Now
 	}

@@ -154,8 +154,8 @@ type Task struct {
 	// Trouble is why it is barred, or why its last attempt failed.
 	Trouble string `json:"trouble,omitempty"`
 
-	// sent is when its last command left, and failed when an attempt last ended with nothing carried out.
-	sent, failed time.Time
+	// firstSent and sent are when its first and last commands left, and failed when an attempt last ended with nothing carried out.
+	firstSent, sent, failed time.Time
 	// before is the stage from before the attempt that is under way.
 	before Stage
 	// waits is set while it cannot go for want of news.

@@ -154,6 +154,27 @@ func (b *bus) bits(count, stride int) map[string]float64 {
 	return values
 }
 
+func TestLongRunOfCommandsLeavesReadingsFresh(t *testing.T) {
+	onBus(t, field.Settings{}, func(b *bus) {
+		b.takes = 150 * time.Millisecond
+		positions := b.bits(2, 2)
+		var trips sync.WaitGroup
+		for address := range 30 {
+			coil := b.coil(address)
+			trips.Go(func() {
+				time.Sleep(3 * time.Second)
+				began := time.Now()
+				if err := b.trip(coil); err != nil || time.Since(began) > 60*b.takes {
+					t.Errorf("a trip gives %v after %v", err, time.Since(began))
+				}
+			})
+		}
+		defer trips.Wait()
+		b.run(2 * time.Second)
+		b.wantFresh(positions)
+	})
+}
+
 func TestDeviceThatNeedsAPauseGetsEveryTripAtTheFirstTry(t *testing.T) {
 	for _, c := range []struct {
 		gap, after time.Duration

@@ -10,6 +10,9 @@ import (
 // longestRest is how long the link is left to the sound points after a request has gone unanswered again, so that their readings are fresh for a while.
 const longestRest = time.Second
 
+// longestRun is how long commands keep the link before the polls that wait get it, for as long at most. A breaker that is not seen to open earns no permit.
+const longestRun = 500 * time.Millisecond
+
 // lane is a queue for the link. Commands go first. The other lanes take turns, so that many requests in one hold up none in another.
 type lane int
 
@@ -24,30 +27,47 @@ const (
 // run gives the link to one job at a time.
 func (l *link) run(ctx context.Context) {
 	defer l.hangUp()
+	var commandsSince, pollsUntil time.Time
 	for turn := otherPolls; l.rest(ctx); {
-		var job func()
+		order := []lane{commands, (turn + 1) % commands, (turn + 2) % commands, turn, commands}
+		if time.Now().Before(pollsUntil) {
+			order = order[1:]
+		}
+		job, from := l.nextJob(ctx, order)
+		if job == nil {
+			return
+		}
+		if from != commands {
+			turn, commandsSince = from, time.Time{}
+		} else if pollsUntil = (time.Time{}); commandsSince.IsZero() {
+			commandsSince = time.Now()
+		}
+		if job(); from == commands && time.Since(commandsSince) >= longestRun {
+			pollsUntil = time.Now().Add(longestRun)
+		}
+	}
+}
+
+// nextJob takes from the first of some lanes that has one, or else waits for any. It returns nil if ctx ends.
+func (l *link) nextJob(ctx context.Context, order []lane) (func(), lane) {
+	for _, from := range order {
 		select {
-		case job = <-l.queues[commands]:
+		case job := <-l.queues[from]:
+			return job, from
 		default:
 		}
-		for tries := 0; job == nil && tries < int(commands); tries++ {
-			turn = (turn + 1) % commands
-			select {
-			case job = <-l.queues[turn]:
-			default:
-			}
-		}
-		if job == nil {
-			select {
-			case job = <-l.queues[commands]:
-			case job = <-l.queues[readBacks]:
-			case job = <-l.queues[votingPolls]:
-			case job = <-l.queues[otherPolls]:
-			case <-ctx.Done():
-				return
-			}
-		}
-		job()
+	}
+	select {
+	case job := <-l.queues[commands]:
+		return job, commands
+	case job := <-l.queues[readBacks]:
+		return job, readBacks
+	case job := <-l.queues[votingPolls]:
+		return job, votingPolls
+	case job := <-l.queues[otherPolls]:
+		return job, otherPolls
+	case <-ctx.Done():
+		return nil, lanes
 	}
 }
 
