@@ -139,6 +139,8 @@ type site struct {
 	// cutOff is set while the host cannot ask the voters.
 	cutOff   bool
 	unjudged []*client.Result
+	// questions counts those for newer orders.
+	questions atomic.Int64
 	// diskError fails each write of the state, and diskDelay slows it.
 	diskError error
 	diskDelay time.Duration
@@ -278,6 +280,7 @@ func (b *bench) Write(line []byte) (n int, err error) {
 }
 
 func (s *site) Current(ctx context.Context, _ time.Time) error {
+	s.questions.Add(1)
 	for {
 		var cutOff bool
 		var saved []*verify.Outcome

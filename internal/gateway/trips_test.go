@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -378,5 +379,21 @@ func TestShedFromBeforeABootWaitsForItsAgeAndIsAskedForAgain(t *testing.T) {
 		b.want(0, "", missed)
 		b.ageless.Store(false)
 		b.want(second, "trip=1", "")
+	})
+}
+
+func TestBreakersOfOneOrderShareOneQuestion(t *testing.T) {
+	tables, rows := "", ""
+	for i := range 10 {
+		tables += fmt.Sprintf("breaker.b%d = { device = 'rtu', trip = { at = 'c%[1]d', value = 1 }, position = 'none' }\n", i)
+		rows += fmt.Sprintf("{ breaker = 'b%d', at_least = 30 },", i)
+	}
+	onBench(t, tables+shedHead+"open = ["+rows+"]", func(b *bench) {
+		b.with(func() { b.cutOff = true })
+		b.automatic("shed", "30")
+		b.with(func() { b.cutOff = false })
+		if time.Sleep(shedWait / 2); len(b.sent()) != 10 || b.questions.Load() != int64(len(b.g.sources)) {
+			t.Errorf("%d questions for the commands %q", b.questions.Load(), b.sent())
+		}
 	})
 }

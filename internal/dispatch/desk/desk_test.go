@@ -185,7 +185,9 @@ func TestLiarSpeaksOnlyForItsOwnFeedersAndTwiceTheirLoad(t *testing.T) {
 		r.Breakers = append(r.Breakers, report.Breaker{Name: "f2", Position: report.Open})
 	}
 	w.report()
-	w.order(0, 40, 0)
+	if plan := w.order(0, 40, 0); !strings.HasSuffix(strings.Join(plan.GetWarnings(), ""), "usual load or more: f0") {
+		t.Error(plan)
+	}
 	w.run(turn)
 	w.wantOff("f0 f2 f3 f4")
 	w.wantView(0, 40, 40)

@@ -126,6 +126,8 @@ func (p *planner) warnings(open, keep, waiting []*feeder) (lines []string) {
 	warn(rotates && slices.ContainsFunc(waiting, func(f *feeder) bool { return usualKW(f) > room }),
 		"the limit of %s MW leaves little room, so a rotation may close a feeder some seconds before it opens the next", step.MW(p.limitKW()))
 	warn(len(blind) > 0, "no gateway has reported on %d of the feeders to open", len(blind))
+	doubted := where(open, func(f *feeder) bool { return f.load.KW >= credible*f.UsualKW })
+	warn(len(doubted) > 0, "less may go off, since these meters read twice the usual load or more: %s", names(doubted))
 	for _, f := range unfit {
 		warn(true, "%s is passed over: %s", f.Name, f.why)
 	}
