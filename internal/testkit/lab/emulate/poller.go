@@ -109,6 +109,9 @@ func (p *poller) stir(l *line) {
 	if p.stirred = append(p.stirred, l); !p.held.Load() {
 		p.inner.Wake()
 	}
+	if len(p.stirred) == 1 && l.conn.shape.Delay > 0 {
+		countOverhead(overhead.wakeUp)
+	}
 }
 
 // tend tells the loop of each line that has something for it.
