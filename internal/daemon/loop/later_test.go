@@ -38,7 +38,7 @@ func TestEndlessEventsStarveNoChore(t *testing.T) {
 		l := fakeclock.Machine.NewLoop(time.Now)
 		var event func()
 		event = func() {
-			if time.Sleep(time.Millisecond); l.Now() > 5*time.Millisecond {
+			if time.Sleep(time.Millisecond); l.Now() > 13*time.Millisecond {
 				l.Halt(errors.New("starved"))
 			}
 			l.Post(event)

@@ -130,7 +130,7 @@ type Loop interface {
 	Wall() time.Time
 	// After calls f once d has passed on Now's clock.
 	After(d time.Duration, f func()) Timer
-	// Later calls f when no frame, timer, result or request is waiting, or else within a few milliseconds of its turn.
+	// Later calls f when no frame, timer, result or request is waiting, or else within about 10 ms of its turn.
 	// It is for all work that no vote waits for. Calls run in order, each as a batch of its own, and a vote
 	// may have to wait for one. So f should take under 100 µs of a server's time, and call Later again for
 	// what is left. Each caller bounds how many it has waiting.

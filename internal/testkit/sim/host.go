@@ -214,7 +214,7 @@ func (l *life) Later(f func()) {
 	l.settle()
 }
 
-// longestChoreWait is how long a real loop that is full passes over the calls of Later.
+// longestChoreWait is about how long a busy loop passes over a call of Later.
 const longestChoreWait = 2 * time.Millisecond
 
 // nextChore lets a moment pass first, in which other events may come between.
