@@ -168,7 +168,9 @@ func (p *Presence) Newest(host core.HostID) (core.Incarnation, bool) {
 		return core.Incarnation{}, false
 	}
 	e := p.entry(host)
-	p.checkAnnouncement(host, e)
+	if e.announcement == nil || e.announced != e.newest { // Or a checked statement has shown as much.
+		p.checkAnnouncement(host, e)
+	}
 	return e.newest, e.newest != core.Incarnation{}
 }
 

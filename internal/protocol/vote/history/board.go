@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -21,18 +22,20 @@ const (
 	lull, longestLull = 2 * pace.QuietPeriod, 30 * time.Second
 	// keptDigests is how many states of its own group a host remembers.
 	keptDigests = 32
+	maxUnread   = 256
 )
 
 // board is a host's part in the bulletins that follow its start. Nothing rests on their coming: it asks those from whom it has none.
 type board struct {
 	// own is the one that it will flood at dueAt, or nil until it has begun on one. whole is set once that lists all its authorities.
-	own   *bulletin
-	whole bool
-	dueAt time.Duration
+	own                        *bulletin
+	whole, posted              bool
+	dueAt, writtenAt, tendedAt time.Duration
 	// It waits for those of others until waitsUntil, which never passes endsAt.
 	waitsUntil, endsAt time.Duration
 	// digests holds what this host's own group has hashed to.
 	digests []startsDigest
+	unread  int
 }
 
 // awaitsBulletins reports whether a comparison that all hosts make at once should hold its requests back.
@@ -55,7 +58,7 @@ func (h *History) openBoard() {
 	window := time.Duration(hosts) * bulletinGap
 	b.endsAt = now + window + longestLull
 	if peers.Count() >= max(leastPeers, hosts/peerShare) {
-		b.dueAt = now + time.Duration(h.env.Rand.Int64N(int64(window)))
+		b.tendedAt, b.dueAt = now, now+time.Duration(h.env.Rand.Int64N(int64(window)))
 		h.tendBoard()
 	}
 }
@@ -70,12 +73,36 @@ func (h *History) eachComparison(visit func(*comparison)) {
 
 func (h *History) prolongBoard() { h.board.waitsUntil = min(h.env.Now()+lull, h.board.endsAt) }
 
-// tendBoard writes this host's bulletin as soon as it can, and anew after each start that it hears of. The rounds that
-// it lists have then mostly ended when it is due.
-func (h *History) tendBoard() {
-	if !h.any(func(l *Log) bool { return l.debt.comparison != nil }) { // Then others have heard enough too.
-		return
+// paceBoard moves its times, so that bulletins come faster while no round runs, and slower while rounds leave no pause or are left out.
+func (h *History) paceBoard() {
+	b, now := &h.board, h.env.Now()
+	passed, lost := now-b.tendedAt, time.Duration(0)
+	switch {
+	case h.env.ShortOfCPU():
+		lost = passed * 3 / 4
+	case h.turns.voting():
+		lost = passed / 2
+	case len(h.exchange.fresh) == 0 && !h.turns.narrowed():
+		b.dueAt = max(b.dueAt-3*passed, min(b.dueAt, now))
 	}
+	b.tendedAt, b.dueAt, b.endsAt = now, b.dueAt+lost, b.endsAt+lost
+	if now < b.waitsUntil {
+		b.waitsUntil += lost
+	}
+}
+
+func (h *History) tendBoard() {
+	if h.paceBoard(); !h.board.posted {
+		h.tendBulletin()
+	}
+	if b, now := &h.board, h.env.Now(); now < b.waitsUntil || (!b.posted && now < b.endsAt) {
+		h.turns.betweenRounds(grantGap, h.tendBoard)
+	}
+}
+
+// tendBulletin writes this host's as soon as it can, and anew after each start that it hears of. The rounds that
+// it lists have then mostly ended when it is due.
+func (h *History) tendBulletin() {
 	b, next := &h.board, &bulletin{}
 	for group := range next.starts {
 		next.starts[group] = h.startsOf(group)
@@ -91,15 +118,12 @@ func (h *History) tendBoard() {
 	if outdated {
 		h.prolongBoard()
 	}
-	posted := false
-	if now := h.env.Now(); b.whole && now >= b.dueAt && (!outdated || now >= b.dueAt+lull) {
-		posted = h.env.Net.Flood(nil, core.PortHistory, core.ClassMessage, append([]byte{packetBulletin}, tally.Encode(b.own)...))
+	now := h.env.Now()
+	if settled := !outdated && now >= b.writtenAt+grantGap/2; b.whole && now >= b.dueAt && (settled || now >= b.dueAt+lull) {
+		b.posted = h.env.Net.Flood(nil, core.PortHistory, core.ClassMessage, append([]byte{packetBulletin}, tally.Encode(b.own)...))
 	} else if outdated {
-		b.own, b.whole = next, false
+		b.own, b.whole, b.writtenAt = next, false, now
 		h.fill(next, intact)
-	}
-	if !posted && h.env.Now() < b.endsAt {
-		h.turns.betweenRounds(grantGap, h.tendBoard)
 	}
 }
 
@@ -129,7 +153,19 @@ func (h *History) followsOwnStart(digest startsDigest) bool {
 	return slices.Contains(h.board.digests, digest)
 }
 
-func (h *History) onBulletin(author core.HostID, r *wire.Reader) {
+// onBulletin reads one behind the votes, since many come in one frame.
+func (h *History) onBulletin(p core.Packet) {
+	if b := &h.board; b.unread < maxUnread {
+		b.unread++
+		body := bytes.Clone(p.Payload[1:])
+		h.env.Later(func() {
+			b.unread--
+			h.readBulletin(p.Origin, wire.NewReader(body))
+		})
+	}
+}
+
+func (h *History) readBulletin(author core.HostID, r *wire.Reader) {
 	var starts [startGroups]startsDigest
 	for group := range starts {
 		r.Fill(starts[group][:])
@@ -151,7 +187,7 @@ func (h *History) onBulletin(author core.HostID, r *wire.Reader) {
 func (c *comparison) onListing(author core.HostID, body []byte) {
 	s := c.peers[author]
 	list, err := tally.Decode(body, readListing)
-	if err != nil || s == nil || s.word != nil || !c.saysAll(author, &list) {
+	if err != nil || s == nil || s.word != nil || !c.saysAll(&list) {
 		return
 	}
 	if c.env.Now() < c.board.waitsUntil {

@@ -110,14 +110,17 @@ func (l *Log) listing() listing {
 }
 
 // saysAll reports whether a peer's listing covers all that this comparison would ask it, and leaves it nothing to show but rounds.
-func (c *comparison) saysAll(host core.HostID, list *listing) bool {
+func (c *comparison) saysAll(list *listing) bool {
 	for stage, mark := range list.marks {
 		if mark.above(c.marks.best[stage].rank()) {
 			return false
 		}
 	}
-	sameTerms := list.standing.term == c.debt.term && list.boundaries == digestOf(c.judge.Boundaries(c.id))
-	return c.goesByBulletins() && sameTerms && list.from <= c.bottom() && (hearing{held: c.held}).final(host, list.standing)
+	if list.boundaries != c.boundaries || c.boundaries == (boundaryDigest{}) {
+		c.boundaries = digestOf(c.judge.Boundaries(c.id))
+	}
+	sameTerms := list.standing.intactIn == c.debt.term && list.boundaries == c.boundaries
+	return c.goesByBulletins() && sameTerms && list.from <= c.bottom()
 }
 
 // goesByBulletins reports whether any word since this host's start will do. A lost row needs a later one, and an ended term a seal.

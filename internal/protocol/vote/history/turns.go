@@ -69,6 +69,8 @@ type turns struct {
 	// askedAt is when the last was.
 	askedAt time.Duration
 	voting  func() bool
+	// unpaused is set if the last wait for a pause between rounds found none.
+	unpaused bool
 
 	usualHops func() uint
 }
@@ -143,13 +145,16 @@ func (t *turns) serve(in lane, to core.HostID) {
 // YieldTo tells history when rounds run or are about to open. Requests that nothing waits for keep out of their way.
 func (h *History) YieldTo(voting func() bool) { h.turns.voting = voting }
 
-// betweenRounds calls f at the next shared instant of a period, or once the rounds that then run have ended. If they never pause, that takes a period more.
+// betweenRounds calls f at the next shared instant of a period, or once the rounds that then run have ended. If they never pause, that is at some time within another period.
 func (t *turns) betweenRounds(period time.Duration, f func()) {
 	const look = 5 * leisureGap
 	waits := period / look
+	if t.unpaused { // All hosts' work would otherwise meet the same votes.
+		waits = time.Duration(t.env.Rand.Int64N(int64(waits))) + 1
+	}
 	var try func()
 	try = func() {
-		if waits--; waits > 0 && t.voting() {
+		if waits, t.unpaused = waits-1, t.voting(); waits > 0 && t.unpaused {
 			t.env.After(look, try)
 		} else {
 			t.env.Later(f)
