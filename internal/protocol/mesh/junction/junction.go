@@ -122,6 +122,8 @@ func New(env *core.Env, reader Reader) *Flooder {
 	f.alarm = core.NewAlarm(env, func() {})
 	env.Ports[core.PortBundles] = f.receive
 	env.Idle.Watch(f.runIfDue)
+	env.Started.Watch(f.prepare)
+	env.ManifestChanged.Watch(f.prepare)
 	return f
 }
 

@@ -47,6 +47,9 @@ type mesh struct {
 	perBundle, perKiB time.Duration
 }
 
+// prepare spares the first round of an attack the work on the graph.
+func (f *Flooder) prepare() { f.env.Later(func() { f.fit() }) }
+
 // fit returns the mesh of the newest manifest.
 func (f *Flooder) fit() *mesh {
 	m := f.env.Manifest()
