@@ -104,11 +104,11 @@ func (f *Flooder) admit(b *bundle, now time.Duration) {
 	if f.mesh.isSpent(&b.Bundle, o) {
 		return
 	}
-	if b.Incarnation != o.incarnation {
-		*o = origin{incarnation: b.Incarnation, spent: o.spent, trusted: o.trusted}
+	if b.Incarnation != o.incarnation && o.newest > 0 {
+		*o = origin{spent: o.spent, trusted: o.trusted}
 	}
 	o.seen.Add(b.Sequence)
-	o.newest = max(o.newest, b.Sequence)
+	o.incarnation, o.newest = b.Incarnation, max(o.newest, b.Sequence)
 	if !f.env.Presence.Observe(&b.batch) {
 		return
 	}

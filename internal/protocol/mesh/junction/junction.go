@@ -21,7 +21,7 @@ const (
 	// maxBatch bounds the signatures that are checked at once, and so what one forgery can spoil.
 	maxBatch = 128
 	// A largeBatch is checked beside the loop, where a busy junction has a thread for it. A smaller one is not worth the wake-ups.
-	largeBatch = 48
+	largeBatch = 8
 	// allowanceDepth is how much of an origin's allowance may come at once.
 	allowanceDepth = 2 * time.Second
 	// forgeryCost is how long an inlet's bundles are ignored after a forgery, and forgeryDepth how much of that is let off.

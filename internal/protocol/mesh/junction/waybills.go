@@ -137,17 +137,9 @@ func (f *Flooder) verifyWith(waybills []*block.Waybill, sample []*bundle, checks
 
 // trust spreads a bundle unchecked, unless there is anything unusual about its number or its origin's pace.
 func (f *Flooder) trust(b *bundle, now time.Duration) bool {
-	o := f.origins[b.Host]
-	if o == nil {
-		newest, known := f.env.Presence.Newest(b.Host)
-		if !known {
-			return false
-		}
-		o = &origin{incarnation: newest}
-		f.origins[b.Host] = o
-	}
+	o := core.Entry(f.origins, b.Host)
 	last := &o.unchecked[b.Sequence%maxUnchecked]
-	inTurn := b.Incarnation == o.incarnation && b.Sequence > last.sequence && b.Sequence <= o.newest+maxUnchecked
+	inTurn := (o.newest == 0 || b.Incarnation == o.incarnation) && b.Sequence > last.sequence && b.Sequence <= o.newest+maxUnchecked
 	if !inTurn || f.mesh.isSpent(&b.Bundle, o) || o.trusted.Debt(now) >= allowanceDepth {
 		return false
 	}

@@ -71,6 +71,5 @@ func (m *Mesh) lets(n *node.Node, to core.HostID, p *block.Packet, released map[
 // presence takes every incarnation for its host's newest.
 type presence struct{ core.Presence }
 
-func (presence) Observe(*core.Statement) bool                { return true }
-func (presence) Newest(core.HostID) (core.Incarnation, bool) { return core.Incarnation{}, false }
-func (presence) Heard(*core.Statement) bool                  { return true }
+func (presence) Observe(*core.Statement) bool { return true }
+func (presence) Heard(*core.Statement) bool   { return true }
