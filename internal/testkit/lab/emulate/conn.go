@@ -19,15 +19,11 @@ import (
 )
 
 // Each write crosses the socket at once, behind a timestamp: its length (4 bytes),
-// when it was written (8, Unix nanoseconds) and how long it travels (4,
-// microseconds). The reader sits on it until it is due. Delaying at the reader
+// when it was written (8, Unix nanoseconds), how long it travels (4,
+// microseconds) and the writer's leastAge (8). The reader sits on it until it is due. Delaying at the reader
 // needs no queue or goroutine, and a sender that is busy or has been killed
 // cannot hold up what it has already sent.
-const timestampBytes = 16
-
-// maxDrift is the inverse of the fastest rate at which two machines' clocks
-// are expected to part: 100 parts in a million.
-const maxDrift = 10_000
+const timestampBytes = 24
 
 // conn is one end of an emulated connection. It allows one reader and one
 // writer at a time, which is how crypto/tls uses it.
@@ -42,11 +38,10 @@ type conn struct {
 	wasReset  atomic.Bool
 
 	// The reader's state.
-	in       *bufio.Reader
-	unread   int       // bytes left of the current write
-	due      time.Time // when they arrive
-	skew     time.Duration
-	skewedAt time.Time
+	in     *bufio.Reader
+	unread int       // bytes left of the current write
+	due    time.Time // when they arrive
+	skew   skew
 
 	// The writer's state.
 	shape Shape // that the socket has room for
@@ -105,6 +100,7 @@ func (c *conn) stamp(p []byte, lag time.Duration) (out []byte, stall time.Durati
 	c.out = binary.BigEndian.AppendUint32(c.out[:0], uint32(len(p)))
 	c.out = binary.BigEndian.AppendUint64(c.out, uint64(now.UnixNano()))
 	c.out = binary.BigEndian.AppendUint32(c.out, uint32(min((lag+arrival).Microseconds(), math.MaxUint32)))
+	c.out = binary.BigEndian.AppendUint64(c.out, uint64(c.skew.leastAge.Load()))
 	c.out = append(c.out, p...)
 	c.links.sent.Add(int64(len(p)))
 	return c.out, stall
@@ -184,7 +180,7 @@ func (c *conn) readStamp() error {
 	now := time.Now()
 	age := time.Duration(now.UnixNano() - int64(binary.BigEndian.Uint64(timestamp[4:])))
 	if c.link.Load().remote {
-		age -= c.learnSkew(now, age)
+		age -= c.skew.learn(now, age, time.Duration(binary.BigEndian.Uint64(timestamp[16:])))
 	}
 	travel := time.Duration(binary.BigEndian.Uint32(timestamp[12:])) * time.Microsecond
 	c.unread = int(binary.BigEndian.Uint32(timestamp))
@@ -198,17 +194,6 @@ func (c *conn) take(n int) ([]byte, error) {
 		_, err = c.in.Discard(n)
 	}
 	return b, err
-}
-
-// learnSkew estimates how far our clock is ahead of the writer's, as the least
-// age that any timestamp has had. That includes the real network's delay, which
-// therefore adds to the emulated one: bytes may come late, but never early.
-func (c *conn) learnSkew(now time.Time, age time.Duration) time.Duration {
-	if !c.skewedAt.IsZero() {
-		age = min(age, c.skew+now.Sub(c.skewedAt)/maxDrift)
-	}
-	c.skew, c.skewedAt = age, now
-	return age
 }
 
 // explain makes an error look as it would on a plain socket.
