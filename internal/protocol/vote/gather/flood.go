@@ -12,8 +12,11 @@ import (
 )
 
 const (
-	// The first bundle after a pause waits one part in lingerShare of core.BundleGap.
+	// A reply waits for the gap after the last bundle, and for one part in lingerShare of it in any case.
 	lingerShare = 4
+	// A round that is short of time gets a shorter gap: one part in hurryShare of what is left, down to one in mostHurry
+	// of core.BundleGap. A voter can so get hurryBurst bundles ahead of its pace.
+	hurryShare, mostHurry, hurryBurst = 16, 3, 6
 	// maxInBundle keeps the proof against a batched ballot small.
 	maxInBundle = block.MaxBundleLeaves
 
@@ -29,10 +32,10 @@ const (
 
 // outbox holds the replies that wait to be flooded. Each held call is in it at most once.
 type outbox struct {
-	waiting []*Incoming
-	timer   core.Timer
-	lastAt  time.Duration
-	spare   pace.Allowance
+	waiting     []*Incoming
+	alarm       *core.Alarm
+	lastAt      time.Duration
+	sent, spare pace.Allowance
 }
 
 func (in *Incoming) flood() {
@@ -42,14 +45,14 @@ func (in *Incoming) flood() {
 		return
 	}
 	in.held, g.outbox.waiting = g.env.Now()-in.heardAt, append(g.outbox.waiting, in)
-	g.floodSoon()
+	g.floodWithin((in.caller.find(in.latest.Tag()).until - g.env.Now()) / hurryShare)
 }
 
-func (g *Gatherer) floodSoon() {
-	o, gap := &g.outbox, core.BundleGap(g.env.Manifest())
-	if o.timer == nil && len(o.waiting) > 0 {
-		o.timer = g.env.After(max(gap/lingerShare, o.lastAt+gap-g.env.Now()), g.floodWaiting)
-	}
+// floodWithin asks for the next bundle to follow the last by about so long at most.
+func (g *Gatherer) floodWithin(wanted time.Duration) {
+	o, usual, now := &g.outbox, core.BundleGap(g.env.Manifest()), g.env.Now()
+	gap := min(max(wanted, usual/mostHurry), usual)
+	o.alarm.By(max(now+gap/lingerShare, o.lastAt+gap, now+o.sent.Wait(now, usual, hurryBurst)))
 }
 
 // floodWaiting floods, as one bundle, the waiting replies that are still of use and that an allowance covers.
@@ -79,9 +82,9 @@ func (g *Gatherer) floodWaiting() {
 		in.floods, in.floodedAt = in.floods+1, now
 		return true
 	})
-	o.timer = nil
 	if len(entries) > 0 {
 		o.lastAt = now
+		o.sent.Spend(now, core.BundleGap(env.Manifest()))
 		if tooLarge == nil {
 			g.flooder.Flood(leaves, entries.Encode())
 		} else {
@@ -90,7 +93,9 @@ func (g *Gatherer) floodWaiting() {
 		g.stats.ReplyFloods++
 		g.stats.FloodedReplies += uint64(len(entries))
 	}
-	g.floodSoon()
+	if len(o.waiting) > 0 {
+		g.floodWithin(core.BundleGap(env.Manifest()))
+	}
 }
 
 // pay charges a flooded reply to its caller's allowance as an opener, or else to the spare one.
