@@ -165,6 +165,8 @@ type Urgency int
 // The others run beside the loop, on a thread that is dear to start. Lengthy is for jobs that would hold up the Background ones for too long.
 const (
 	Urgent Urgency = iota
+	// Relaying is as urgent, and is for others' replies, which must not wait behind this host's own.
+	Relaying
 	Routine
 	Background
 	Lengthy

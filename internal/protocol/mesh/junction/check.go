@@ -4,125 +4,120 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// check verifies bundles together, but for those of a sender that has lied. So many of the repeats had come when they were due.
-func (f *Flooder) check(due []*bundle, repeats int) {
+const (
+	// maxBatch bounds the signatures that are checked at once, and so what one forgery can spoil.
+	maxBatch = 128
+	// allowanceDepth is how much of an origin's allowance may come at once.
+	allowanceDepth = 2 * time.Second
+	// forgeryCost is how long an inlet's bundles are ignored after a forgery, and forgeryDepth how much of that is let off.
+	forgeryCost, forgeryDepth = 50 * time.Millisecond, 500 * time.Millisecond
+)
+
+// check verifies bundles together, but for those of a sender that has lied.
+func (s *sorter) check(due []*bundle) {
 	for len(due) > 0 {
 		size := 1
-		for size < min(len(due), maxBatch) && !f.doubts(due[0].parcel.by) && !f.doubts(due[size].parcel.by) {
+		for size < min(len(due), maxBatch) && !s.doubts(due[0].parcel.by) && !s.doubts(due[size].parcel.by) {
 			size++
 		}
-		batch, checks := f.screen(due[:size])
-		suite := f.env.Manifest().Suite
+		batch, checks := s.screen(due[:size])
+		s.judge(batch, s.mesh.manifest.Suite.VerifyBatch(checks))
 		due = due[size:]
-		if len(batch) < largeBatch {
-			f.judge(batch, checks, suite.VerifyBatch(checks))
-			continue
-		}
-		var verdicts []bool
-		f.checking = true
-		f.env.Work(core.Urgent, func() { verdicts = suite.VerifyBatch(checks) }, func() {
-			f.checking = false
-			f.judge(batch, checks, verdicts)
-			f.check(due, repeats)
-			f.sendAll()
-		})
-		return
-	}
-	again, skipped := f.repeats, f.skipped
-	f.repeats, f.skipped = slices.Clone(again[repeats:]), false
-	for i := 0; skipped && i < len(again); i++ {
-		f.receive(again[i].Packet)
 	}
 }
 
-func (f *Flooder) doubts(w *way) bool {
-	return w.forgeries != 0 || len(w.path) > 0 && f.env.Standing.Quarantined(w.end())
+func (s *sorter) doubts(w *way) bool {
+	return w.forgeries != 0 || len(w.path) > 0 && s.quarantined.Has(int(w.end()))
 }
 
 // screen returns the bundles that are worth a check, and those checks. One that is trusted is no news by any other way, so it is never skipped.
-func (f *Flooder) screen(batch []*bundle) ([]*bundle, []keys.Signed) {
-	now, checks := f.env.Now(), make([]keys.Signed, 0, len(batch))
+func (s *sorter) screen(batch []*bundle) ([]*bundle, []keys.Signed) {
+	checks := make([]keys.Signed, 0, len(batch))
 	batch = slices.DeleteFunc(batch, func(b *bundle) bool {
-		if !b.trusted && b.parcel.by.forgeries.Debt(now) > forgeryDepth {
-			f.skipped = true
-			f.release(b)
+		if !b.trusted && b.parcel.by.isMuted(s.now) {
+			s.skipped = true
+			b.release()
 			return true
 		}
-		b.batch = b.Statement()
-		signed, err := b.batch.Signed(f.env.Chain)
+		statement := b.Statement()
+		signed, err := statement.Signed(s.chain)
 		if err != nil {
-			f.blame(b, now)
+			s.blame(b)
 		}
-		if err != nil || !f.env.Manifest().Trusts(b.Host, signed.Key) { // Nobody would pay for the check of a retired key.
-			f.release(b)
+		if err != nil || !s.mesh.manifest.Trusts(b.Host, signed.Key) { // Nobody would pay for the check of a retired key.
+			b.release()
 			return true
 		}
-		checks = append(checks, signed)
+		b.checked, checks = &checked{&statement, signed.Key}, append(checks, signed)
 		return false
 	})
 	return batch, checks
 }
 
-func (f *Flooder) judge(batch []*bundle, checks []keys.Signed, verdicts []bool) {
-	m, now := f.env.Manifest(), f.env.Now()
-	f.stats.Checked += uint64(len(batch))
+func (s *sorter) judge(batch []*bundle, verdicts []bool) {
+	s.stats.Checked += uint64(len(batch))
 	for i, b := range batch {
-		f.release(b)
-		if !verdicts[i] {
-			f.blame(b, now)
-		} else if m.Trusts(b.Host, checks[i].Key) {
-			f.admit(b, now)
+		if b.release(); !verdicts[i] {
+			s.blame(b)
+			continue
+		}
+		by := b.parcel.by
+		by.spent.Spend(b.Host, s.now, s.mesh.price(len(b.Raw)))
+		by.limitsUntil = max(by.limitsUntil, s.now+by.spent[b.Host].Debt(s.now)-allowanceDepth)
+		if b.Incarnation.Compare(b.origin.incarnation) > 0 {
+			s.strangers = append(s.strangers, b)
+		} else {
+			s.admit(b)
 		}
 	}
 }
 
 // blame charges a forgery to the way that it came by, and has its sender convicted. That fails
-// only if the sender has spoilt its own waybill, and so has sent nothing but noise.
-func (f *Flooder) blame(b *bundle, now time.Duration) {
-	f.stats.Forged++
-	excused, likely := f.excuses(b, now)
+// only if the sender has spoilt its own seal, and so has sent nothing but noise.
+func (s *sorter) blame(b *bundle) {
+	s.stats.Forged++
+	excused, likely := s.excuses(b)
 	if likely {
 		return
 	}
-	p := b.parcel
-	told := p.by.forgeries.Debt(now) > forgeryDepth
-	p.by.forgeries.Spend(now, forgeryCost)
-	if !excused && !told && !f.env.Standing.Quarantined(p.Origin) {
-		f.env.Standing.Report(block.ForgedParcel(p.Payload, b.offset))
+	if !excused && !b.parcel.by.isMuted(s.now) {
+		s.forgeries = append(s.forgeries, b)
 	}
+	b.parcel.by.forgeries.Spend(s.now, forgeryCost)
+}
+
+// meet is admit for a stranger, once the host has said whether its incarnation is live.
+func (s *sorter) meet(b *bundle, live bool) {
+	if o := b.origin; b.Incarnation.Compare(o.incarnation) > 0 {
+		if o.newest > 0 {
+			*o = origin{spent: o.spent, trusted: o.trusted}
+		}
+		o.incarnation, o.ended = b.Incarnation, !live
+	}
+	s.admit(b)
 }
 
 // admit delivers and spreads a bundle whose signature is good. Only now does it count as seen, or cost its origin anything.
-func (f *Flooder) admit(b *bundle, now time.Duration) {
-	price, o := f.mesh.price(len(b.Raw)), core.Entry(f.origins, b.Host)
-	b.parcel.by.spent.Spend(b.Host, now, price)
-	if f.mesh.isSpent(&b.Bundle, o) {
+func (s *sorter) admit(b *bundle) {
+	o := b.origin
+	if s.mesh.isSpent(&b.Bundle, o) {
 		return
-	}
-	if b.Incarnation != o.incarnation && o.newest > 0 {
-		*o = origin{spent: o.spent, trusted: o.trusted}
 	}
 	o.seen.Add(b.Sequence)
-	o.incarnation, o.newest = b.Incarnation, max(o.newest, b.Sequence)
-	if !f.env.Presence.Observe(&b.batch) {
-		return
+	o.newest = max(o.newest, b.Sequence)
+	if b.mine {
+		s.taken = append(s.taken, b)
 	}
-	mine := slices.Contains(b.hosts, f.env.Self)
+	switch {
 	// A host that is no junction is sent others' bundles only by one that has another manifest, and then stands in.
-	if !b.trusted && (f.mesh.isJunction || !mine) {
-		if o.spent.Debt(now) < allowanceDepth {
-			o.spent.Spend(now, price)
-			f.spread(b)
-		} else {
-			f.stats.Limited++
-		}
-	}
-	if mine {
-		f.reader.Take(&b.batch, b.Payload)
+	case b.trusted || b.mine && !s.mesh.isJunction:
+	case o.spent.Debt(s.now) < allowanceDepth:
+		o.spent.Spend(s.now, s.mesh.price(len(b.Raw)))
+		s.spread(b)
+	default:
+		s.stats.Limited++
 	}
 }

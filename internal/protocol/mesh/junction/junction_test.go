@@ -34,6 +34,8 @@ type reader struct {
 	self core.HostID
 }
 
+func (reader) Refresh() {}
+
 func (r reader) For(payload []byte, hosts []core.HostID) []core.HostID {
 	if r.over {
 		return hosts

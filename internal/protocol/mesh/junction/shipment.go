@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -12,13 +13,21 @@ type shipment struct {
 	loads []block.Load
 	ways  []*way
 	// size is that of the last load, and others says that some bundle is another host's.
-	size    int
-	others  bool
+	size   int
+	others bool
+
+	// ready has the parcels that have been sealed, whose bytes are in payloads.
+	ready    []ready
+	payloads []byte
+}
+
+type ready struct {
+	path    core.Path
 	payload []byte
 }
 
 // add puts a bundle in a parcel of about limit bytes at most. It returns the bytes that this has added.
-func (s *shipment) add(env *core.Env, w *way, b *bundle, limit int) int {
+func (s *shipment) add(author signing.Author, w *way, b *bundle, limit int) int {
 	var cited *block.Waybill
 	size := len(b.Raw)
 	if b.cited != nil && (b.trusted || w.toJunction) {
@@ -26,7 +35,7 @@ func (s *shipment) add(env *core.Env, w *way, b *bundle, limit int) int {
 	}
 	last := len(s.loads) - 1
 	if last < 0 || s.ways[last] != w || s.size+size > limit || len(s.loads[last].Cited) == block.MaxCited || len(s.loads[last].Bundles) == block.MaxMarks {
-		s.begin(env, w)
+		s.begin(author, w)
 	}
 	load := &s.loads[len(s.loads)-1]
 	if cited == nil || slices.Contains(load.Cited, cited) {
@@ -35,34 +44,40 @@ func (s *shipment) add(env *core.Env, w *way, b *bundle, limit int) int {
 		load.Cited = append(load.Cited, cited)
 	}
 	load.Bundles, load.Sums = append(load.Bundles, b.Raw), append(load.Sums, b.sum)
-	s.size, s.others = s.size+size, s.others || b.Host != env.Self
+	s.size, s.others = s.size+size, s.others || b.Host != author.Host
 	return size
 }
 
 // begin adds an empty load, in the memory of an earlier one.
-func (s *shipment) begin(env *core.Env, w *way) {
+func (s *shipment) begin(author signing.Author, w *way) {
 	if len(s.loads) == block.MaxSealed {
-		s.send(env)
+		s.seal(author)
 	}
 	s.loads, s.ways, s.size = slices.Grow(s.loads, 1)[:len(s.loads)+1], append(s.ways, w), 0
 }
 
-func (s *shipment) send(env *core.Env) {
+func (s *shipment) seal(author signing.Author) {
 	var head []byte
 	if s.others {
-		head = block.Seal(env.Author(), s.loads...)
+		head = block.Seal(author, s.loads...)
 	}
 	for i := range s.loads {
-		load := &s.loads[i]
+		load, start := &s.loads[i], len(s.payloads)
 		if s.others {
-			s.payload = load.AppendTo(append(s.payload[:0], head...))
+			s.payloads = load.AppendTo(append(s.payloads, head...))
 		} else {
-			s.payload = append(s.payload[:0], slices.Concat(load.Bundles...)...)
+			s.payloads = append(s.payloads, slices.Concat(load.Bundles...)...)
 		}
-		env.Net.Send(s.ways[i].path, core.PortBundles, core.ClassRound, s.payload)
+		s.ready = append(s.ready, ready{s.ways[i].path, s.payloads[start:]})
 		clear(load.Cited)
 		clear(load.Bundles)
 		*load = block.Load{Cited: load.Cited[:0], Bundles: load.Bundles[:0], Sums: load.Sums[:0]}
 	}
 	s.loads, s.ways, s.others = s.loads[:0], s.ways[:0], false
+}
+
+// reset follows the sending of all that is ready.
+func (s *shipment) reset() {
+	clear(s.ready)
+	s.ready, s.payloads = s.ready[:0], s.payloads[:0]
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // A busy junction checks a few waybills in place of many bundles. It takes a bundle on trust if the junction before
@@ -25,14 +24,7 @@ const (
 	maxExcused = 2048
 )
 
-// parcel is a packet of bundles.
-type parcel struct {
-	core.Packet
-	by *way
-	block.Parcel
-}
-
-func (p *parcel) isSigned() bool { return p.Signed && p.Own.Host == p.Origin }
+func (p *parcel) isSigned() bool { return p.Signed && p.Own.Host == p.sender }
 
 // cite lets a parcel's news go on with its waybill, unless that would more than double their bytes.
 func (p *parcel) cite(news []*bundle, sums []keys.Hash) {
@@ -48,15 +40,20 @@ func (p *parcel) cite(news []*bundle, sums []keys.Hash) {
 	}
 }
 
-// unchecked is the last bundle with some remainder of its sequence number that was taken on trust.
-type unchecked struct {
-	sequence uint64
-	mark     block.Mark
+// listing returns a cited waybill that has a mark, or nil. Bundles lie in the order of their waybills.
+func (p *parcel) listing(mark block.Mark) *block.Waybill {
+	for range p.Cited {
+		if w := p.Cited[p.lastCited]; w.Lists(mark) {
+			return w
+		}
+		p.lastCited = (p.lastCited + 1) % len(p.Cited)
+	}
+	return nil
 }
 
 // takeOnTrust spreads the bundles that waybills answer for. It returns those that still need their own check.
-func (f *Flooder) takeOnTrust(arrived []*bundle, now time.Duration) (rest []*bundle) {
-	if now < f.waryUntil {
+func (s *sorter) takeOnTrust(arrived []*bundle) (rest []*bundle) {
+	if s.now < s.waryUntil {
 		return arrived
 	}
 	var listed, sample []*bundle
@@ -65,9 +62,9 @@ func (f *Flooder) takeOnTrust(arrived []*bundle, now time.Duration) (rest []*bun
 		from, fromWaybill, p := len(listed), len(waybills), arrived[0].parcel
 		for ; len(arrived) > 0 && arrived[0].parcel == p; arrived = arrived[1:] {
 			switch b := arrived[0]; {
-			case !f.isListed(b):
+			case !s.isListed(b):
 				rest = append(rest, b)
-			case f.env.Rand.IntN(sampleBytes) < max(len(b.Raw), leastBytes):
+			case s.random.IntN(sampleBytes) < max(len(b.Raw), leastBytes):
 				sample = append(sample, b)
 			default:
 				listed, waybills = append(listed, b), appendNew(waybills, b.cited, b.earlier)
@@ -77,11 +74,11 @@ func (f *Flooder) takeOnTrust(arrived []*bundle, now time.Duration) (rest []*bun
 			rest, listed, waybills = append(rest, listed[from:]...), listed[:from], waybills[:fromWaybill]
 		}
 	}
-	sample, checks := f.screen(sample)
-	forged := f.verifyWith(waybills, sample, checks)
+	sample, checks := s.screen(sample)
+	forged := s.verifyWith(waybills, sample, checks)
 	for _, b := range listed {
 		sound := !slices.Contains(forged, b.cited) && !slices.Contains(forged, b.earlier)
-		if !sound || now < f.waryUntil || !f.trust(b, now) || slices.Contains(b.hosts, f.env.Self) {
+		if !sound || s.now < s.waryUntil || !s.trust(b) || b.mine {
 			rest = append(rest, b)
 		}
 	}
@@ -98,35 +95,31 @@ func appendNew(waybills []*block.Waybill, more ...*block.Waybill) []*block.Waybi
 }
 
 // isListed reports whether two junctions in a row seem to have signed for a bundle, under the newest manifest.
-func (f *Flooder) isListed(b *bundle) bool {
-	by, m := b.parcel.by, f.env.Manifest()
-	if b.cited == nil || f.doubts(by) || by.manifest != m {
+func (s *sorter) isListed(b *bundle) bool {
+	by, m := b.parcel.by, s.mesh.manifest
+	if b.cited == nil || s.doubts(by) || by.manifest != m {
 		return false
 	}
-	for i := 0; i < len(b.parcel.Cited) && b.earlier == nil; i++ {
-		if earlier := b.parcel.Cited[i]; earlier.Lists(b.mark()) {
-			b.earlier = earlier
-		}
-	}
+	b.earlier = b.parcel.listing(b.mark())
 	return b.earlier != nil && b.Manifest == m.Number && b.cited.Manifest == m.Number && b.earlier.Manifest == m.Number &&
-		f.mesh.beyond(by).Has(int(b.earlier.Host)) && !f.env.Standing.Quarantined(b.earlier.Host)
+		s.mesh.beyond(by).Has(int(b.earlier.Host)) && !s.quarantined.Has(int(b.earlier.Host))
 }
 
 // verifyWith returns the waybills that are false. It judges a screened sample of bundles in the same batch.
-func (f *Flooder) verifyWith(waybills []*block.Waybill, sample []*bundle, checks []keys.Signed) (forged []*block.Waybill) {
+func (s *sorter) verifyWith(waybills []*block.Waybill, sample []*bundle, checks []keys.Signed) (forged []*block.Waybill) {
 	places := make([]int, len(waybills))
 	for i, w := range waybills {
-		signed, _ := w.Signed(f.env.Chain) // A blank one fails.
+		signed, _ := w.Signed(s.chain) // A blank one fails.
 		if places[i] = slices.Index(checks, signed); places[i] < 0 {
 			places[i], checks = len(checks), append(checks, signed)
-			f.stats.Waybills++
+			s.stats.Waybills++
 		}
 	}
 	if len(checks) == 0 {
 		return nil
 	}
-	verdicts := f.env.Manifest().Suite.VerifyBatch(checks)
-	f.judge(sample, checks, verdicts)
+	verdicts := s.mesh.manifest.Suite.VerifyBatch(checks)
+	s.judge(sample, verdicts)
 	for i, w := range waybills {
 		if !verdicts[places[i]] || !w.IsSealed() {
 			forged = append(forged, w)
@@ -136,28 +129,28 @@ func (f *Flooder) verifyWith(waybills []*block.Waybill, sample []*bundle, checks
 }
 
 // trust spreads a bundle unchecked, unless there is anything unusual about its number or its origin's pace.
-func (f *Flooder) trust(b *bundle, now time.Duration) bool {
-	o := core.Entry(f.origins, b.Host)
-	last := &o.unchecked[b.Sequence%maxUnchecked]
+func (s *sorter) trust(b *bundle) bool {
+	o := b.origin
+	last := b.recent()
 	inTurn := (o.newest == 0 || b.Incarnation == o.incarnation) && b.Sequence > last.sequence && b.Sequence <= o.newest+maxUnchecked
-	if !inTurn || f.mesh.isSpent(&b.Bundle, o) || o.trusted.Debt(now) >= allowanceDepth {
+	if !inTurn || s.mesh.isSpent(&b.Bundle, o) || o.trusted.Debt(s.now) >= allowanceDepth {
 		return false
 	}
-	o.trusted.Spend(now, f.mesh.price(len(b.Raw)))
-	*last, b.trusted = unchecked{b.Sequence, b.mark()}, true
-	f.stats.Trusted++
-	f.spread(b)
-	f.release(b)
+	o.trusted.Spend(s.now, s.mesh.price(len(b.Raw)))
+	last.sequence, last.mark, b.trusted = b.Sequence, b.mark(), true
+	s.stats.Trusted++
+	s.spread(b)
+	b.release()
 	return true
 }
 
 // excuses reports whether a forgery's sender had it from the junction before, and may have missed it in good faith.
-func (f *Flooder) excuses(b *bundle, now time.Duration) (excused, likely bool) {
+func (s *sorter) excuses(b *bundle) (excused, likely bool) {
 	p := b.parcel
-	excused, err := p.Excused(f.env.Chain, b.mark())
+	excused, err := p.Excused(s.chain, b.mark())
 	if !excused && err == nil {
 		return false, false
 	}
-	f.waryUntil = now + waryFor
-	return true, p.by.excused.Take(now, waryFor/maxExcused, maxExcused)
+	s.waryUntil = s.now + waryFor
+	return true, p.by.excused.Take(s.now, waryFor/maxExcused, maxExcused)
 }

@@ -82,9 +82,10 @@ func TestLoneForgerIsStoppedAndConvictedByTheNextJunctionWhateverItCites(t *test
 		if len(by) > 2 {
 			listed = m.forgeries("z", 3)
 		}
+		before := m.flooders[m.id("j4")].Stats().Trusted
 		m.passOff(forged, listed, by[0], by[1])
 		m.Run(time.Second)
-		if passed := m.flooders[m.id("j4")].Stats().Trusted; passed > 0 || len(m.Proofs) == 0 {
+		if passed := m.flooders[m.id("j4")].Stats().Trusted - before; passed > 0 || len(m.Proofs) == 0 {
 			t.Fatalf("%s: j4 passed on %d forgeries, and there are %d proofs", cites, passed, len(m.Proofs))
 		}
 		if finding, err := proof.Verify(m.Chain, m.Proofs[0]); err != nil || finding.Host != m.id("j3") {

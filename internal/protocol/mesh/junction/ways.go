@@ -20,9 +20,15 @@ type way struct {
 	manifest   *manifest.Manifest
 	path       core.Path
 	toJunction bool
-	queue      []*bundle
-	// spent is each origin's allowance on this way alone, so that no liar elsewhere can use it up.
+	// bit is its own, if it is one of the first chains. From any other way, a liar could have rushed a bundle past the far end.
+	bit uint64
+	// waiting counts its bytes for the next batch. It is the loop's, and all that follows is the sorter's.
+	waiting int
+
+	queue []*bundle
+	// spent is each origin's allowance on this way alone, so that no liar elsewhere can use it up. None is used up after limitsUntil.
 	spent              pace.Allowances[core.HostID]
+	limitsUntil        time.Duration
 	forgeries, excused pace.Allowance
 	// beyond holds the hosts whose waybills the junction at its end may cite, once that has been needed.
 	beyond wire.Bits
@@ -34,33 +40,30 @@ func (m *mesh) newWay(path core.Path, toJunction bool) *way {
 
 func (w *way) end() core.HostID { return w.path[len(w.path)-1] }
 
+func (w *way) isMuted(now time.Duration) bool { return w.forgeries.Debt(now) > forgeryDepth }
+
 // mesh is what one manifest means for this host.
 type mesh struct {
 	manifest   *manifest.Manifest
 	graph      *graph.Graph
 	isJunction bool
-	// ways holds those to each host, and chains those that end at another junction.
+	neighbours []core.HostID
+	// ways holds those to each host, and chains those that end at another junction. near holds the ends of the others.
 	ways   map[core.HostID][]*way
 	chains []*way
+	near   wire.Bits
 	// strays stands, for each neighbour, for all the other paths through it.
-	strays            map[core.HostID]*way
-	perBundle, perKiB time.Duration
+	strays                    map[core.HostID]*way
+	period, perBundle, perKiB time.Duration
 }
 
-// prepare spares the first round of an attack the work on the graph.
-func (f *Flooder) prepare() { f.env.Later(func() { f.fit() }) }
-
-// fit returns the mesh of the newest manifest.
-func (f *Flooder) fit() *mesh {
-	m := f.env.Manifest()
-	if f.mesh.manifest == m {
-		return &f.mesh
-	}
+func newMesh(m *manifest.Manifest, self core.HostID) *mesh {
 	g := m.Graph()
 	junctions, slots := m.Junctions(g), core.SlotsPerSecond(m, func(*manifest.Authority) bool { return true })
 	kiB := allowedKiBPerPeriod/core.ShortestPeriod(m).Seconds() + allowedKiBPerSlot*slots
-	f.mesh = mesh{
-		manifest: m, graph: g, isJunction: junctions.Has(int(f.env.Self)), ways: map[core.HostID][]*way{}, strays: map[core.HostID]*way{},
+	fit := &mesh{
+		neighbours: m.Neighbours(self), period: core.ShortestPeriod(m),
+		manifest: m, graph: g, isJunction: junctions.Has(int(self)), ways: map[core.HostID][]*way{}, strays: map[core.HostID]*way{},
 		perBundle: core.BundleGap(m) / 2, perKiB: time.Duration(float64(time.Second) / kiB),
 	}
 	// Without its junctions the mesh has no cycle, so this visits each path once.
@@ -70,17 +73,18 @@ func (f *Flooder) fit() *mesh {
 			if len(path) == block.MaxRoute || slices.Contains(path, next) {
 				continue
 			}
-			w := f.mesh.newWay(append(slices.Clip(path), next), junctions.Has(int(next)))
-			f.mesh.ways[next] = append(f.mesh.ways[next], w)
+			w := fit.newWay(append(slices.Clip(path), next), junctions.Has(int(next)))
+			fit.ways[next] = append(fit.ways[next], w)
 			if w.toJunction {
-				f.mesh.chains = append(f.mesh.chains, w)
+				w.bit, fit.chains = 1<<len(fit.chains), append(fit.chains, w)
 			} else {
+				fit.near.Add(int(next))
 				explore(w.path)
 			}
 		}
 	}
-	explore(core.Path{f.env.Self})
-	return &f.mesh
+	explore(core.Path{self})
+	return fit
 }
 
 // wayOf returns the way by which a packet came.
@@ -114,5 +118,5 @@ func (m *mesh) price(bytes int) time.Duration {
 // allowanceDepth. Old bundles are of no use, and a liar that had kept enough of them could spend their origin's allowance.
 func (m *mesh) isSpent(b *block.Bundle, o *origin) bool {
 	order := b.Incarnation.Compare(o.incarnation)
-	return order < 0 || order == 0 && (o.seen.Has(b.Sequence) || o.seen.Behind(b.Sequence) > uint64(allowanceDepth/(2*m.perBundle)))
+	return order < 0 || order == 0 && (o.ended || o.seen.Has(b.Sequence) || o.seen.Behind(b.Sequence) > uint64(allowanceDepth/(2*m.perBundle)))
 }

@@ -93,6 +93,7 @@ func (g *Gatherer) hear(p core.Packet) {
 	if c == nil || (c.forgotten.Has(m.Number) && c.find(m.Tag()) == nil) {
 		return
 	}
+	g.reader.changed[p.Origin] = c
 	if ended := c.find(tagOf(m.Incarnation, m.Ends)); ended != nil {
 		ended.until = min(ended.until, now)
 	}
