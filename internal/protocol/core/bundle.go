@@ -9,10 +9,10 @@ import (
 // BundlesPerPeriod is the most floods of replies that a voter sends in ShortestPeriod.
 const BundlesPerPeriod = 32
 
-// Each bundle costs every junction a signature check, so a voter's bundles are gapPerHost apart
+// Each bundle costs every junction some work, so a voter's bundles are gapPerHost apart
 // for each host of the mesh, but close enough for a round's steps: leastBundles a period.
 const (
-	gapPerHost   = 150 * time.Microsecond
+	gapPerHost   = 200 * time.Microsecond
 	leastBundles = 6
 )
 

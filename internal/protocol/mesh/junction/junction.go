@@ -16,7 +16,7 @@ import (
 
 const (
 	// batchGap is the time between a junction's batches. The first after a pause waits for nothing.
-	batchGap = 8 * time.Millisecond
+	batchGap = 10 * time.Millisecond
 	// A batch of largeBatch bytes is sorted beside the loop, so that calls and replies pass it. A smaller one is not worth the wake-ups.
 	largeBatch = 2 << 10
 	// maxWaiting bounds the bytes that wait for a batch, from each way.

@@ -115,12 +115,18 @@ func TestTwoForgersInARowShutNothingOutAndFrameNobody(t *testing.T) {
 }
 
 func TestJunctionThatPassesOnAForgeryUncheckedCannotBeConvicted(t *testing.T) {
-	m := newRow()
 	var parcels [][]byte
-	m.Host("a").Node.Env.Ports[core.PortBundles] = func(p core.Packet) { parcels = append(parcels, p.Payload) }
-	forged := m.forgeries("a", 2)[:6]
-	m.passOff(forged, forged, "j2", "j2")
-	m.Run(time.Second)
+	var m *mesh
+	for earlier := range uint64(5) { // A sample may stop them.
+		m = newRow()
+		for range earlier {
+			m.vote()
+		}
+		m.Host("a").Node.Env.Ports[core.PortBundles] = func(p core.Packet) { parcels = append(parcels, p.Payload) }
+		forged := m.forgeries("a", 2+earlier)[:6]
+		m.passOff(forged, forged, "j2", "j2")
+		m.Run(time.Second)
+	}
 	if len(parcels) == 0 {
 		t.Fatal("no forgery came through")
 	}

@@ -16,7 +16,7 @@ const (
 	lingerShare = 4
 	// A round that is short of time gets a shorter gap: one part in hurryShare of what is left, down to one in mostHurry
 	// of core.BundleGap. A voter can so get hurryBurst bundles ahead of its pace.
-	hurryShare, mostHurry, hurryBurst = 16, 3, 6
+	hurryShare, mostHurry, hurryBurst = 12, 3, 6
 	// maxInBundle keeps the proof against a batched ballot small.
 	maxInBundle = block.MaxBundleLeaves
 

@@ -32,8 +32,11 @@ type bundleReader struct {
 
 func (r *bundleReader) Refresh() {
 	r.now, r.own = r.g.env.Now(), r.own[:0]
-	for tag := range r.g.calls {
-		r.own = append(r.own, tag)
+	for tag, c := range r.g.calls {
+		// Late replies show who is there, and what a tree has lost. A later step's show nothing new.
+		if !c.stopped || c.step == 0 || c.tree != nil {
+			r.own = append(r.own, tag)
+		}
 	}
 	if r.now-r.tidiedAt > holdFor {
 		r.tidiedAt = r.now
