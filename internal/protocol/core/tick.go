@@ -11,8 +11,9 @@ const (
 	TickGap = 45 * time.Millisecond
 	// tickBurst ticks need no gap, so that a lone message and its receipts wait for nothing.
 	tickBurst = 4
-	// longestStretch is the most that a hold adds to a whole gap. Longer waits save little more.
-	longestStretch = 300 * time.Millisecond
+	// longestStretch is the most that a hold adds to the gap. Longer waits save little more.
+	// One that a long route has shortened grows by stretchFactor at most, so that its round trip stays under a channel's longest timeout.
+	longestStretch, stretchFactor = 300 * time.Millisecond, 14
 	// sliceCost is how much work on messages a vote may find ahead of it, in a server's time.
 	sliceCost = 150 * time.Microsecond
 )
@@ -113,7 +114,7 @@ func (e *Env) runSlice() {
 	t.slice = slice{}
 	if t.ticks && !t.underWay() {
 		gap := TickGap - t.saved
-		t.spent.Spend(e.Now(), gap+min(e.MailHold(), time.Duration(float64(gap)/float64(TickGap)*float64(longestStretch))))
+		t.spent.Spend(e.Now(), gap+min(e.MailHold(), longestStretch, stretchFactor*gap))
 		t.saved = 0
 		e.Ticked.Fire()
 	}
