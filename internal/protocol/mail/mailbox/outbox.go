@@ -218,7 +218,7 @@ func (m *Mailbox) take(s *outStream, r *outRun) {
 	if m.saveRun(r, !r.ahead); r.lone {
 		m.unsaved.restUntil = 0
 	}
-	if r.lone && r.ahead && m.hold() == 0 {
+	if r.lone && m.hold() == 0 {
 		m.channels.Hurry()
 	}
 }
