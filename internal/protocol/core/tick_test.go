@@ -70,3 +70,25 @@ func TestOnlyAHostThatIsBusyAndCarriesVotesTicksLessOften(t *testing.T) {
 		}
 	}
 }
+
+func TestTickTakesLittleOfALoopThatVotesFill(t *testing.T) {
+	loop, slices := &stepped{cores: 1, now: time.Minute}, 0
+	env := &core.Env{Loop: loop, RoundPackets: func() uint64 { return uint64(loop.now.Milliseconds()) }}
+	env.Tick.Watch(func() {
+		for env.Affords(time.Millisecond) {
+			slices++
+		}
+	})
+	env.WantTick()
+	for end := loop.now + time.Second; loop.now < end; {
+		env.EndBatch()
+		loop.now += 4 * time.Millisecond
+		for _, chore := range loop.chores {
+			chore()
+		}
+		loop.chores = nil
+	}
+	if slices < 20 || slices > 40 {
+		t.Errorf("it had %d slices in a second", slices)
+	}
+}

@@ -131,14 +131,14 @@ func (c *Channel) choose(now time.Duration) (best *way) {
 	return best
 }
 
-// isOpen reports whether a segment may leave by a way. Behind a queue, a flow that has little to send
-// keeps few packets on their way, since a small one costs a full link several times its size.
+// isOpen reports whether a segment may leave by a way. Behind a queue or among busy hosts, a flow that has little
+// to send keeps few packets on their way, since a small one costs them several times its size.
 func (c *Channel) isOpen(w *way, now time.Duration) bool {
 	flight := c.out.flight
 	if len(flight) == 0 || w.flying == 0 && (w.queued == 0 || flight[0].lost()) {
 		return true
 	}
-	return w.flying < w.limit(now) && (c.out.behind || now >= c.out.cutAt+w.queueing(now))
+	return w.flying < w.limit(now) && (c.out.behind || now >= c.out.cutAt+max(w.queueing(now), 3*w.held/4))
 }
 
 // Press has each packet answered at once until some time, so that a path which fails is soon left.

@@ -99,9 +99,9 @@ func (w *way) price(now time.Duration) time.Duration {
 // timeLimit is the wait for an answer that is sent at once.
 func (w *way) timeLimit() time.Duration {
 	if w.smooth == 0 {
-		return 2*minTimeout + ticks(w.path) + w.held
+		return 2*minTimeout + ticks(w.path) + 2*w.held
 	}
-	return max(w.smooth+max(4*w.spread, w.smooth/2), minTimeout)
+	return max(w.smooth+max(4*w.spread, w.smooth/2, 2*w.held), minTimeout)
 }
 
 // echoed takes the echo of a packet, and reports whether that was one of this way's.
