@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
@@ -144,6 +147,11 @@ func TestIncidentAgreesWithACountOfTheBallotsFromAHostAndFromAnArchiveAlone(t *t
 	a.offline(t, "incident", "c", since, until, "--archive", a.folder, "--out", out+"/archive").Want(0)
 	a.offline(t, "incident", "c", since, "--archive", a.folder, "--out", out+"/open").Want(1, "UTC on: the archive ends earlier")
 	a.wantIncident(t, out+"/archive", want)
+	path := out + "/archive/evidence/rounds/000001.json"
+	altered := tooltest.Must(verify.ReadFile(path))
+	altered.Outcomes[1] = bytes.Replace(altered.GetOutcomes()[1], []byte("script"), []byte("scrupt"), 1)
+	must(t, os.WriteFile(path, tooltest.Must(protojson.Marshal(altered)), 0o600))
+	a.offline(t, "verify", out+"/archive").Want(1, "NOT GENUINE", "outcomes[1]")
 
 	must(t, os.Remove(tooltest.Must(filepath.Glob(a.folder + "/rounds-main-*"))[0]))
 	must(t, os.Remove(tooltest.Must(filepath.Glob(a.folder + "/alarm-*"))[0]))
@@ -182,6 +190,9 @@ func (a *archived) wantIncident(t *testing.T, dir string, want map[uint64]part) 
 		proved[o.Slot] = partOfC(o)
 	}
 	a.offline(t, "verify", dir+"/evidence/host.json").Want(0, "PROOF of")
+	for _, folder := range []string{dir, dir + "/evidence"} {
+		a.offline(t, "verify", folder).Want(0, "PROOF of", fmt.Sprintf("All %d rounds", len(want)))
+	}
 	for name, got := range map[string]map[uint64]part{"JSON": listed, "CSV": tabled, "evidence": proved} {
 		if !maps.Equal(got, want) {
 			t.Errorf("the %s has\n%v, and the ballots show\n%v", name, got, want)

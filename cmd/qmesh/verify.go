@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarantine-mesh/qmesh/internal/operator/incident"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -33,6 +34,8 @@ type verifier struct {
 	// through is a date, which ends at throughTime.
 	through     string
 	throughTime time.Time
+	// incidentRounds is set by checkIncident.
+	incidentRounds int
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -40,8 +43,8 @@ func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify (FILE | ARCHIVE) (--network IDENTITY | --manifest FILE)",
 		Short: "Check an exported tally, proof or archive offline, and say what it shows",
-		Long: `Check an exported tally or proof, or the folder of an archive, offline, and say what it
-shows. FILE may be "-".
+		Long: `Check an exported tally or proof, or the folder of an archive or an incident, offline, and
+say what it shows. FILE may be "-".
 
 Anyone can make a network of their own, so say which one you trust: by the identity
 that "qmesh init" printed, or by one or more of its manifests.
@@ -75,7 +78,7 @@ Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
 		case err != nil:
 			return errors.New(printable(err.Error()))
 		default:
-			found.Genuine, found.Findings = true, *shown
+			found.Genuine, found.Findings, found.IncidentRounds = true, *shown, v.incidentRounds
 			err = v.lacks(found)
 			if err != nil {
 				status = genuineButLacking
@@ -124,6 +127,8 @@ func (v *verifier) addTrustFlags(command *cobra.Command) {
 type findings struct {
 	Genuine bool   `json:"genuine"`
 	Problem string `json:"problem,omitempty"`
+	// IncidentRounds counts those in the evidence of `qmesh incident`.
+	IncidentRounds int `json:"incidentRounds,omitempty"`
 	verify.Findings
 }
 
@@ -133,6 +138,9 @@ func (v *verifier) check(stdin io.Reader, path string) (*verify.Findings, error)
 		if err := judge.Consult(v.boundaries); err != nil {
 			return nil, err
 		}
+	}
+	if files := incident.EvidenceIn(path); files != nil && v.through == "" {
+		return v.checkIncident(judge, files)
 	}
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		return judge.Folder(path, verify.Demand{Authority: v.authority, Through: v.throughTime})
@@ -221,6 +229,9 @@ func (f *findings) write(w io.Writer, asJSON bool) error {
 	}
 	for _, alarm := range f.Alarms {
 		parts = append(parts, alarm.Explain())
+	}
+	if f.IncidentRounds > 0 {
+		parts = append(parts, fmt.Sprintf("All %d rounds in the evidence are genuine. To read some, verify their file. The report's own page and tables are not checked.\n", f.IncidentRounds))
 	}
 	for _, lack := range f.Lacks {
 		parts = append(parts, "MISSING: "+lack+".\n")

@@ -48,8 +48,10 @@ type Decision struct {
 	Voted  bool `json:"voted"`
 	Tipped bool `json:"tipped"`
 	// ItsVotes counts the host's own agents, and Otherwise has the results that other votes of theirs would have given.
-	ItsVotes  []int           `json:"itsVotes"`
-	Otherwise []verify.Result `json:"otherwise,omitempty"`
+	ItsVotes     []int           `json:"itsVotes"`
+	ItsAbstained int             `json:"itsAbstained"`
+	ItsSilent    int             `json:"itsSilent"`
+	Otherwise    []verify.Result `json:"otherwise,omitempty"`
 	// AccusedKey is false if the host took part under a key that no proof or twin alarm names.
 	AccusedKey bool   `json:"accusedKey"`
 	Evidence   string `json:"evidence"`
@@ -91,6 +93,7 @@ func (r *Report) decision(o *verify.Outcome) *Decision {
 	}
 	if part := o.Part(r.Host); part != nil {
 		d.Voted, d.Tipped, d.ItsVotes, d.Otherwise = true, len(part.Otherwise) > 0, part.Votes, part.Otherwise
+		d.ItsAbstained, d.ItsSilent = part.Abstained, part.Silent
 	}
 	return d
 }
@@ -128,8 +131,8 @@ func (d *Decision) cells(text func(string) string) []string {
 	}
 	body, binary := archive.BodyText(d.Body)
 	return []string{
-		date(d.At), text(d.Authority), strconv.FormatUint(d.Slot, 10), text(d.Motion), verdict, text(resultText(d.Result)), text(d.votesText(d.Votes)), strconv.Itoa(d.Agents),
-		yes[d.Opened], yes[d.Voted], yes[d.Tipped], text(d.votesText(d.ItsVotes)), text(strings.Join(otherwise, " | ")), yes[d.AccusedKey], d.Evidence, text(body), text(binary),
+		date(d.At), text(d.Authority), strconv.FormatUint(d.Slot, 10), text(d.Motion), verdict, text(resultText(d.Result)), text(d.votesText(d.Votes, 0, 0)), strconv.Itoa(d.Agents),
+		yes[d.Opened], yes[d.Voted], yes[d.Tipped], text(d.votesText(d.ItsVotes, d.ItsAbstained, d.ItsSilent)), text(strings.Join(otherwise, " | ")), yes[d.AccusedKey], d.Evidence, text(body), text(binary),
 	}
 }
 
@@ -143,12 +146,18 @@ func resultText(r verify.Result) string {
 	return "(none)"
 }
 
-func (d *Decision) votesText(votes []int) string {
+func (d *Decision) votesText(votes []int, abstained, silent int) string {
 	var each []string
 	for option, count := range votes {
 		if count > 0 {
 			each = append(each, fmt.Sprintf("%d for %s", count, d.Options[option]))
 		}
+	}
+	if abstained > 0 {
+		each = append(each, fmt.Sprint(abstained, " abstained"))
+	}
+	if silent > 0 {
+		each = append(each, fmt.Sprint(silent, " silent"))
 	}
 	return strings.Join(each, " | ")
 }

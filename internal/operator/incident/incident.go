@@ -71,7 +71,7 @@ func (q *Inquiry) Write(ctx context.Context, dir string) (*Report, error) {
 	}
 	work, err := os.MkdirTemp(filepath.Dir(filepath.Clean(dir)), ".incident-")
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("cannot make %s: %w; name another folder with --out", dir, errors.Unwrap(err))
 	}
 	defer func() { _ = os.RemoveAll(work) }() // Already gone after the rename.
 	f, err := newFolder(work)
