@@ -8,7 +8,7 @@
 - **The loop polls, reads and writes its links itself.** A frame passes through no other goroutine, so it wakes no other thread. A short read ends a turn, so no read finds nothing.
   The loop's own epoll instance is what Go's poller watches.
 - **`Later`** is for work that no vote waits for. The loop looks at the links before each piece.
-- **A host that uses a third of a core runs four threads.** A quick host stays on one, which costs less.
+- **A host that uses a third of a core runs five threads.** A quick host stays on one, which costs less.
 
 | Not built | Why |
 | --- | --- |

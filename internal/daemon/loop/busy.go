@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -55,11 +56,12 @@ func throttled(stat []byte) time.Duration {
 // rereader keeps one of the kernel's files open. A round's opening waits for each reading, so its calls wake no other thread.
 func rereader(path string) func() []byte {
 	file, _ := os.Open(path) // Reading it then fails too.
-	text := make([]byte, 4<<10)
+	fd, text := file.Fd(), make([]byte, 4<<10)
 	return func() []byte {
+		defer runtime.KeepAlive(file)
 		for {
 			// The offset is 0, in whichever arguments this processor has it.
-			n, _, _ := unix.RawSyscall6(unix.SYS_PREAD64, file.Fd(), uintptr(unsafe.Pointer(&text[0])), uintptr(len(text)), 0, 0, 0)
+			n, _, _ := unix.RawSyscall6(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(&text[0])), uintptr(len(text)), 0, 0, 0)
 			if int(n) < len(text) {
 				return text[:max(int(n), 0)]
 			}

@@ -14,10 +14,10 @@ import (
 const (
 	// A long job gets a thread of its own. On the loop's, it would hold up every packet for 10 ms at a time.
 	jobThreads = 2
-	// BusyThreads are for a host that is using a third of a core: one each for the loop, an urgent job, a long one,
+	// BusyThreads are for a host that is using a third of a core: one each for the loop, two urgent jobs, a long one,
 	// and the API, the store or the collector. See journal/two-cores.md.
 	// It goes by the time that it was given: on a machine with none to spare, more threads only cost more.
-	BusyThreads = 4
+	BusyThreads = 5
 	// The use is measured over busyWindow. The threads stay for busyLinger, which spans the lull between two rounds.
 	busyWindow, busyLinger = 250 * time.Millisecond, 3 * time.Second
 )
