@@ -125,7 +125,7 @@ func (c *connection) sleep(wait time.Duration) {
 // readMessage goes on where errNotYet has stopped it.
 func (c *connection) readMessage() (kind, []byte, error) {
 	m := &c.partial
-	n, err := io.ReadFull(c.Conn, m.header[m.filled:])
+	n, err := io.ReadFull(c, m.header[m.filled:])
 	if m.filled += n; err != nil {
 		return 0, nil, err
 	}
@@ -136,7 +136,7 @@ func (c *connection) readMessage() (kind, []byte, error) {
 	for have := len(m.body); have < int(length); have = len(m.body) {
 		piece := min(int(length)-have, core.MaxFrame) // A manifest's memory grows only with what really comes.
 		m.body = slices.Grow(m.body, piece)
-		n, err := io.ReadFull(c.Conn, m.body[have:have+piece])
+		n, err := io.ReadFull(c, m.body[have:have+piece])
 		if m.body = m.body[:have+n]; err != nil {
 			return 0, nil, err
 		}

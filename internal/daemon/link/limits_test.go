@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"context"
 	"net"
 	"testing"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/fakeclock"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/memnet"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestBothEndsOfALinkKeepLittleWaitingInTheKernel(t *testing.T) {
@@ -99,6 +102,38 @@ func TestThrottledNeighbourIsNeitherReadNorTakenForSilent(t *testing.T) {
 		})
 		if b.await(t, string(large)); time.Since(began) != pause {
 			t.Errorf("the frame was read after %v", time.Since(began))
+		}
+	})
+}
+
+func TestTinyRecordsDoNotHoldTheLoop(t *testing.T) {
+	t.Parallel()
+	fakeclock.Test(t, func(t *testing.T) {
+		m := newMesh(t, "a-b")
+		m.dial = func(context.Context, core.HostID, string) (net.Conn, error) { return nil, net.ErrClosed }
+		a, mostInOneEvent := m.start(t, 0, m.Secrets[0].Signing, m.Chain), 0
+		m.watch = func(l *Links) {
+			post, had := l.Post, 0
+			l.Post = func(event func()) {
+				post(func() {
+					if event(); l.connections[0] != nil && len(l.connections[0].partial.body) > had {
+						has := len(l.connections[0].partial.body)
+						mostInOneEvent, had = max(mostInOneEvent, has-had), has
+					}
+				})
+			}
+		}
+		b := m.start(t, 1, m.Secrets[1].Signing, m.Chain)
+		conn := tooltest.Must(a.links.greet(t.Context(), tooltest.Must(memnet.Dial(m.listeners[1].Addr().String())), &attempt{peer: 1, turn: &turn{}}))
+		time.Sleep(time.Millisecond)
+		b.links.Post(func() { b.links.Throttle(0, time.Second) }) // So that all of it waits.
+		time.Sleep(time.Millisecond)
+		frame := bytes.Repeat([]byte{7}, 4000)
+		for _, each := range appendMessage(nil, kindFrame, frame) {
+			tooltest.Must(conn.Write([]byte{each}))
+		}
+		if b.await(t, string(frame)); mostInOneEvent == 0 || mostInOneEvent > turnBytes/recordBytes {
+			t.Errorf("the longest event before the frame's last read %d records", mostInOneEvent)
 		}
 	})
 }

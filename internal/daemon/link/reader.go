@@ -12,6 +12,8 @@ import (
 const (
 	// A link's turn ends after so many messages or bytes. That is all by which a neighbour that floods delays the others.
 	turnMessages, turnBytes = 8, 128 << 10
+	// Each TLS record counts as recordBytes more, or a neighbour could fill its turn with thousands.
+	recordBytes = 1 << 10
 	// Heartbeats bring the relay nothing to charge, so they are read at most one in heartbeatGap, after a burst.
 	heartbeatGap, heartbeatBurst = heartbeatEvery / 8, 32
 )
@@ -61,6 +63,14 @@ func (l *Links) readTurn(c *connection) error {
 		c.wantTurn()
 	}
 	return nil
+}
+
+// Read decrypts at most one record.
+func (c *connection) Read(p []byte) (int, error) {
+	if c.turnLeft = max(c.turnLeft-recordBytes, 0); c.line != nil && c.turnLeft == 0 {
+		return 0, errNotYet
+	}
+	return c.Conn.Read(p)
 }
 
 // readLine gives TLS the bytes of a connection that the loop has adopted.

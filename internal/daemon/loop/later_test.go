@@ -36,17 +36,24 @@ func TestEventsAreServedAndFlushedBetweenChores(t *testing.T) {
 func TestEndlessEventsStarveNoChore(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		l := fakeclock.Machine.NewLoop(time.Now)
-		var event func()
+		var events, chores int
+		var event, chore func()
 		event = func() {
-			if time.Sleep(time.Millisecond); l.Now() > 13*time.Millisecond {
-				l.Halt(errors.New("starved"))
+			time.Sleep(100 * time.Microsecond)
+			if events++; events == 10_000 {
+				l.Halt(errDone)
 			}
 			l.Post(event)
 		}
+		chore = func() {
+			time.Sleep(100 * time.Microsecond)
+			chores++
+			l.Later(chore)
+		}
 		l.Post(event)
-		l.Later(func() { l.Halt(errDone) })
-		if err := l.Run(t.Context(), func() {}); !errors.Is(err, errDone) {
-			t.Error(err)
+		l.Later(chore)
+		if err := l.Run(t.Context(), func() {}); !errors.Is(err, errDone) || chores < events/10 || chores > events/8 {
+			t.Errorf("ran %d chores among %d events, and ended with %v", chores, events, err)
 		}
 	})
 }

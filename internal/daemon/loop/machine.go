@@ -37,6 +37,6 @@ var Linux = Machine{
 func (m Machine) NewLoop(wall func() time.Time) *Loop {
 	return &Loop{
 		began: time.Now(), uptime: m.Uptime, booted: m.Uptime(), newPoller: m.NewPoller, wall: wall,
-		usage: usage{cpu: m.Used, used: m.Used()}, processors: m.Processors(),
+		usage: usage{cpu: m.Used, used: m.Used()}, processors: m.Processors(), choreTook: chorePatience / choreShare,
 	}
 }
