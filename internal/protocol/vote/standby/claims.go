@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 )
@@ -15,6 +16,8 @@ const (
 	// A host repeats a claim once in repeatGap times the number of authorities, after a first repeatBurst.
 	// So openers that an attack keeps apart add little to the floods of a large mesh.
 	repeatGap, repeatBurst = 50 * time.Millisecond, 8
+	// A first answer keeps within nearHops of the ways between the openers.
+	nearHops = 2
 )
 
 func (r *Rota) mayRepeat() bool {
@@ -23,12 +26,36 @@ func (r *Rota) mayRepeat() bool {
 
 // claim floods the slots that this host wants, and those that it yields.
 func (r *Rota) claim(slots []uint64) {
+	r.tell(r.gatherer.Scope(route.SetOf(r.terms.Concerned(r.terms.At(r.terms.Present()))), false), slots)
+}
+
+// nearOpeners returns the hosts on and around the ways to the other openers, and one that a claim has just come by.
+func (r *Rota) nearOpeners(came core.Path) (near wire.Bits) {
+	near = route.SetOf(came)
+	for _, opener := range r.terms.Openers() {
+		for _, host := range r.env.Routes.Path(opener) {
+			near.Add(int(host))
+		}
+	}
+	for range nearHops {
+		for host := range slices.Clone(near).All() {
+			for _, neighbour := range r.env.Manifest().Neighbours(core.HostID(host)) {
+				if r.env.Standing.Carriage(neighbour) != core.Removed {
+					near.Add(int(neighbour))
+				}
+			}
+		}
+	}
+	return near
+}
+
+func (r *Rota) tell(scope wire.Bits, slots []uint64) {
 	self := r.env.Self
 	c := Claim{Authority: r.id, Incarnation: r.env.Incarnation, Serial: r.claims[self].Serial + 1, Slots: slots}
 	c.Yields = r.yields(slots)
 	r.env.Log.Debug("slots are claimed", "authority", r.terms.Spec().Name, "slots", slots, "yields", c.Yields)
 	// A claim that the others were not told would start a contest, unless this host needs none of them for a round.
-	sent := r.env.Net.Flood(r.gatherer.Scope(route.SetOf(r.terms.Concerned(r.terms.At(r.terms.Present()))), false), core.PortClaim, core.ClassRound, c.Encode())
+	sent := r.env.Net.Flood(scope, core.PortClaim, core.ClassRound, c.Encode())
 	r.yielded = r.lastYielded(r.terms.Present())
 	if sent || len(slots) == 0 || r.isOnlyVoter() {
 		r.noteClaim(self, c)
@@ -87,9 +114,9 @@ func (r *Rota) OnClaim(p core.Packet, c Claim) {
 	asksAgain := slices.Contains(c.Slots, present) && slices.Contains(yields, present) && r.answeredIn != present
 	if asksAgain {
 		r.answeredIn = present
-	}
-	if asksAgain || slices.ContainsFunc(yields, func(number uint64) bool { return !slices.Contains(own.Yields, number) }) {
 		r.claim(own.Slots)
+	} else if slices.ContainsFunc(yields, func(number uint64) bool { return !slices.Contains(own.Yields, number) }) {
+		r.tell(r.nearOpeners(p.Path), own.Slots) // No voter goes by a yield.
 	}
 }
 
