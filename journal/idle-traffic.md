@@ -21,3 +21,17 @@ A host makes 2.0 blocks a second, and each neighbour checks nearly all of them.
 | And heads every 16 s | about 600 | A fork too |
 
 So frames and heads alone exceed the aim. Only shorter receipts and frames would save bytes with no such price.
+
+Heartbeats outside the log would leave an idle chain still, and so need no audits. But neighbours must compare a log every 4 s, and those comparisons move it again.
+
+## What it writes
+
+**Aim.** 2 kB a second by the kernel's count. **Not met.** These are single runs of `idle`, over two minutes after the start.
+
+| Bytes a second | Median host | Mean host | Of that, the log's own bytes |
+| --- | --: | --: | --: |
+| The steady clock stored, and the log synced, every 10 s | 3,170 | 3,640 | 1,890 |
+| Every 60 s while no outcome comes, and every 30 s | 2,560 | 3,130 | 2,660 |
+
+So all but the log fell from 1,750 to 470. The second build also had the frames that send votes ahead. Why its log was larger was not traced.
+After a power cut of an idle mesh, slots turn empty up to 50 s later.
