@@ -49,6 +49,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | Why did a day with no intruder cost as much as an attack? | [ordinary-day](ordinary-day.md) | |
 | Which library signs frames? | [ed25519-library](ed25519-library.md) | |
 | What may catching up cost? | [catching-up](catching-up.md) | |
+| How does background work keep out of the rounds' way? | [background](background.md) | |
 | What does an idle host send? | [idle-traffic](idle-traffic.md) | |
 | How is a neighbour dialled? | [dialling](dialling.md) | |
 

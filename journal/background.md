@@ -21,7 +21,7 @@ The old frames are of a longer time, and of a build whose frames differed. What 
 Beside rounds the bulletins come a quarter as fast: by arithmetic 800 hosts then need 45 s, 90 if rounds never pause, and 3 minutes while slots are left out.
 
 Played with 300 hosts, 40 authorities of 112 voters and rounds in every slot, history's time on the loop fell from 1.0 to 2.3 ms a second for the whole minute, to 0.9 for 12 s and then 0.02, or 0.13 under attack.
-That leaves out signatures. Calm frames fell by a tenth. On 800 real slow hosts history was about 1.5% of the CPU, before the bulletins were paced, and 4.7% in the run before.
+That leaves out signatures. Calm frames fell by a tenth. On 800 real slow hosts history fell from 4.7% of the CPU under attack to about 1%, and all background work with presence and followers is 2.6%. Checking and relaying their floods is not in that.
 
 | Option | Why not |
 | --- | --- |
