@@ -38,6 +38,7 @@ type electorate struct {
 	firstTrip time.Duration
 	// Until attackedUntil, late replies are put down to the relays that have just spoilt a tree.
 	attackedUntil time.Duration
+	futility      futility
 	// missed holds the voters that the last tree did not bring. stranded says that some may have no way but through a removed host.
 	missed   wire.Bits
 	stranded bool
@@ -157,6 +158,9 @@ func (c *Call) review() {
 		"lists", c.message.Attempt, "after", c.lasted, "routed", c.routed.Count(), "heard", c.heard.Count(), "overload", c.g.env.Overload())
 	if c.tree == nil {
 		return
+	}
+	if c.step == 0 {
+		c.noteFutility()
 	}
 	// A call that was stopped early has not waited for voters that think.
 	silenceCounts := !c.request.Slow || 2*c.thought < c.lasted
