@@ -78,6 +78,17 @@ func EncodeTree(m *manifest.Manifest, root manifest.HostID, t graph.Tree, needed
 	return code
 }
 
+// TreeLinks returns the links of the tree that EncodeTree wrote, each with its parent first.
+func TreeLinks(m *manifest.Manifest, root manifest.HostID, code wire.Bits) (links []manifest.Link) {
+	walkTree(m, root, func(bit int, parent, host manifest.HostID) bool {
+		if code.Has(bit) {
+			links = append(links, manifest.Link{A: parent, B: host})
+		}
+		return code.Has(bit)
+	})
+	return links
+}
+
 // Place is where a host is in a tree.
 type Place struct {
 	// Up leads from the host to the root. It is empty for the root, and for a host that the tree leaves out.

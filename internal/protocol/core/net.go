@@ -22,6 +22,8 @@ type Packet struct {
 	Payload []byte
 	// Up leads up the tree of a flood that has one, if that holds this host.
 	Up Path
+	// Tree is that tree's code.
+	Tree []byte
 	// Raw is the whole packet.
 	Raw []byte
 }

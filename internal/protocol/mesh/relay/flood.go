@@ -251,7 +251,7 @@ func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
 		r.floods.grownTo(a.Origin).hold = hold{p.Entry.Port(), now + wait}
 	}
 	sent := r.spread(p, &a.Course, place, from, s.charge(from, now, p), now)
-	packet := r.describe(p, core.Packet{Path: s.path, Payload: a.Payload, Up: place.Up})
+	packet := r.describe(p, core.Packet{Path: s.path, Payload: a.Payload, Up: place.Up, Tree: a.Tree})
 	if packet.Class == core.ClassRound && (sent || len(r.floods.undelivered) > 0) {
 		r.floods.undelivered = append(r.floods.undelivered, packet)
 	} else {

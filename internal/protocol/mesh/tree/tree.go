@@ -20,6 +20,9 @@ const replanSpread = 2 * time.Second
 // lostLinkCost is the price of a link that is reported as lost. A host with no other way stays in the tree, since it may be back.
 const lostLinkCost = 500 * route.HopCost
 
+// strayCost is more than most detours add, and less than a strong suspicion.
+const strayCost = 40 * route.HopCost
+
 // Tree is the routes of some hosts' replies to this one.
 type Tree struct {
 	graph.Tree
@@ -97,14 +100,15 @@ func (p *Planner) suspicion() *route.Suspicion {
 func (p *Planner) Suspects() []route.Suspect { return p.suspicion().Suspects() }
 
 // Choose returns the tree for an authority's voters and for other hosts that are to hear its calls.
+// It keeps to the links of a guide, if one is given, which is another opener's tree.
 // It returns nil unless this host may open for the authority, since no other has a share of the plan.
-func (p *Planner) Choose(authority manifest.AuthorityID, voters []core.HostID, audience wire.Bits) *Tree {
+func (p *Planner) Choose(authority manifest.AuthorityID, voters []core.HostID, audience wire.Bits, guide []manifest.Link) *Tree {
 	tolls, opens := p.tolls[authority]
 	if !opens {
 		return nil
 	}
 	atlas, self := p.atlases.Current(), int(p.env.Self)
-	price := p.suspicion().Price(tolled(atlas, tolls))
+	price := p.suspicion().Price(guided(tolled(atlas, tolls), guide, atlas.Len()))
 	t := &Tree{Manifest: atlas.Manifest, Tree: atlas.Cheapest(self, func(from, to int) int {
 		if from == self && p.down.Has(to) {
 			return graph.Impassable
@@ -125,6 +129,24 @@ func (p *Planner) Choose(authority manifest.AuthorityID, voters []core.HostID, a
 		return nil
 	}
 	return t
+}
+
+// guided adds strayCost to each link that a guide lacks.
+func guided(base graph.Cost, guide []manifest.Link, hosts int) graph.Cost {
+	if len(guide) == 0 {
+		return base
+	}
+	parent := slices.Repeat([]int{graph.Unreachable}, hosts)
+	for _, link := range guide {
+		parent[link.B] = int(link.A)
+	}
+	return func(from, to int) int {
+		cost := base(from, to)
+		if cost != graph.Impassable && parent[to] != from && parent[from] != to {
+			cost += strayCost
+		}
+		return cost
+	}
 }
 
 // Weigh takes the fate of the replies that were to come up a tree.

@@ -39,7 +39,7 @@ func (b *Budget) estimate(s sample) {
 		b.adjust(s)
 	default:
 		b.capacity = min(max(b.roomFor(s), 1), ample)
-		if s.needs < wantedTime {
+		if s.needs < toleratedTime {
 			b.easy = max(b.easy, b.demand.sum(justOpened))
 		}
 	}

@@ -53,6 +53,7 @@ func (s *Series) Call(request Request) *Call {
 	c.message = CallMessage{
 		Incarnation: env.Incarnation, Number: g.lastNumber, Authority: s.electorate.authority, Expect: request.Expect, Payload: request.Payload,
 	}
+	c.message.Attacked = env.Now() < s.electorate.attackedUntil
 	everyone := slices.Concat(request.Voters, request.Listeners)
 	for _, host := range everyone {
 		if atlas.Manifest.Active(host) && host != env.Self && !atlas.Removed(int(host)) {
@@ -99,7 +100,7 @@ func (c *Call) chooseWays() {
 		}
 	}
 	if len(c.voters) > 0 && (last == nil || s.tree != nil && s.tree.Manifest != c.g.env.Manifest()) {
-		s.tree = c.g.trees.Choose(m.Authority, c.voters, m.Audience)
+		s.tree = c.g.trees.Choose(m.Authority, c.voters, m.Audience, s.guide())
 	}
 	// While floods carry a series, its first call's replies are enough to try the tree with.
 	if s.tree != nil && s.tree.Manifest == c.g.env.Manifest() && (last == nil || !s.flooding) {

@@ -45,8 +45,10 @@ type CallMessage struct {
 	Flood    wire.Bits
 	// In a list, so do those whose replies were ready within ReadyBy of their hearing the call.
 	ReadyBy time.Duration
-	Expect  Template
-	Payload []byte
+	// Attacked says that relays have lately spoilt a tree of the authority's.
+	Attacked bool
+	Expect   Template
+	Payload  []byte
 }
 
 // Encode returns the payload of a PortGather packet.
@@ -63,6 +65,7 @@ func (c *CallMessage) Encode() []byte {
 	w.Bool(c.FloodAll)
 	w.Bytes(c.Flood)
 	putSpan(&w, c.ReadyBy)
+	w.Bool(c.Attacked)
 	w.Text(string(c.Expect.Purpose))
 	w.Bytes(c.Expect.Prefix)
 	w.Bytes(c.Payload)
@@ -75,7 +78,7 @@ func DecodeCall(data []byte) (CallMessage, error) {
 	c := CallMessage{
 		Incarnation: core.ReadIncarnation(r), Number: r.Uint(), Ends: r.Uint(), Authority: wire.ID[manifest.AuthorityID](r),
 		Age: readSpan(r), Lasts: readSpan(r), Attempt: r.Below(maxLists + 1), Audience: r.Bits(manifest.MaxHosts),
-		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), ReadyBy: readSpan(r),
+		FloodAll: r.Bool(), Flood: r.Bits(manifest.MaxHosts), ReadyBy: readSpan(r), Attacked: r.Bool(),
 		Expect:  Template{Purpose: keys.Purpose(r.Text(maxTemplateBytes)), Prefix: r.Bytes(maxTemplateBytes)},
 		Payload: r.Bytes(MaxPayload),
 	}

@@ -34,11 +34,14 @@ type electorate struct {
 	// that lately. usual is how long each step takes with the voters' work. Zero is unknown.
 	roundTrip, quickest time.Duration
 	usual               [stepsTimed]time.Duration
+	// recent is like usual, but soon forgets a slow round.
+	recent [stepsTimed]time.Duration
 	// firstTrip is like quickest, for the first step alone.
 	firstTrip time.Duration
 	// Until attackedUntil, late replies are put down to the relays that have just spoilt a tree.
 	attackedUntil time.Duration
 	futility      futility
+	loan          loan
 	// missed holds the voters that the last tree did not bring. stranded says that some may have no way but through a removed host.
 	missed   wire.Bits
 	stranded bool
@@ -85,6 +88,7 @@ func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration
 		c.series.suspect = c.series.suspect || c.slowed
 		c.follow(&e.roundTrip, c.slowest)
 		c.follow(&e.usual[c.step], age)
+		e.recent[c.step] = max(age, (e.recent[c.step]+age)/2)
 		if e.quickest == 0 {
 			e.quickest = c.slowest / 2 // A first round is slow, with nothing in any cache.
 		}
@@ -191,6 +195,9 @@ func (c *Call) review() {
 	}
 	if (e.flooding || c.slowed) && !c.series.strained {
 		e.attackedUntil = c.g.env.Now() + attackMemory
+	}
+	if c.series.guided && (c.slowed || !c.isQuorum(c.routed)) {
+		e.loan.shunnedUntil = c.g.env.Now() + loanPause
 	}
 	e.stranded = c.stranded || silenceCounts && c.heard.Count() < len(c.voters)
 	c.g.trees.Weigh(c.tree, func(v int) route.Fate { return fates[v] })

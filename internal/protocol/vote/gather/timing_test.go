@@ -175,3 +175,25 @@ func TestVotersThatTheTreeMissesFloodOnlyTheirBallots(t *testing.T) {
 		t.Errorf("the steps ordered %v floods", ordered)
 	}
 }
+
+// A step takes about 260 ms, and the first round over twice as long.
+func TestTreeThatOnlyTricklesIsGivenUpSoonAfterItsUsualTime(t *testing.T) {
+	p := newPoll(t, "grid118.csv", sized(1, 100, 1)...)
+	for _, delay := range []time.Duration{60, 26, 26, 26, 26, 26} {
+		for _, edge := range p.Graph.Edges() {
+			p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay = delay * time.Millisecond
+		}
+		p.run()
+	}
+	step := p.run()[0] / steps
+	p.corrupt(p.Chain.Latest().Neighbours(p.openers[0]), attacks[2].conduct(p))
+	env, began, listedAfter := p.Hosts[p.openers[0]].Node.Env, p.Now(), period
+	env.Net = tapped{env.Net, func(_ block.Course, m gather.CallMessage) {
+		if m.Attempt > 0 {
+			listedAfter = min(listedAfter, p.Now()-began)
+		}
+	}}
+	if p.run(); listedAfter > step*3/2 {
+		t.Errorf("the first list left after %v, where a step took %v", listedAfter, step)
+	}
+}

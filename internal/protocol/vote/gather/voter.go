@@ -116,7 +116,7 @@ func (g *Gatherer) hear(p core.Packet) {
 	}
 	in.noteTrail(p.Path)
 	if m.Attempt == 0 && g.opens(p.Origin, m.Authority) {
-		g.electorate(m.Authority).othersFlood = m.FloodAll
+		g.learnFromOpener(p, &m)
 	}
 	heard.in = in
 	g.handle(in)
