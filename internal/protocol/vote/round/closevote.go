@@ -102,9 +102,9 @@ func (o *opening) keepWaiting() {
 	if o.awaitsTheLiving() {
 		until = max(until, latestClose(o.Deadline, ambushed/2))
 		until = max(until, min(w.quorumAfter+lull, w.latest)) // They may be just behind a quorum that was itself late.
-		// A host that got the motion late gives its agents half of what was left.
+		// A host that got the motion late gives its agents half of what was left. The steps after such a wait are flooded, and so slower.
 		if late := o.ballots.Call.HeardBy(); late > 0 {
-			until = max(until, min((o.Deadline+late)/2+o.ballots.Call.NextStep(), w.latest))
+			until = max(until, min((o.Deadline+late)/2+o.ballots.Call.NextStep(), w.latest-step/4))
 		}
 	} else { // Those who are missing were so a round ago. They get no time that slow steps may need.
 		until = min(until, latestClose(o.Deadline, step*3/2))

@@ -231,7 +231,11 @@ func (r *Rota) giveBackAfter(last uint64) {
 }
 
 // ClaimNext claims the next slot that can be claimed, for a proposer that was refused the present one and may come again.
+// One that has just had its turn must come again first. It may be handing over, and its claim would then keep a slot empty.
 func (r *Rota) ClaimNext() {
+	if r.savedIn+1 == r.terms.Present() {
+		return
+	}
 	r.AwaitTurn(FirstClaimable(r.terms.Spec(), r.env.Wall()))
 	r.waiting = false
 }

@@ -1,0 +1,28 @@
+package round_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+)
+
+// Host 0's proposer is refused once, sees that host 1 has taken over, and proposes no more.
+func TestHostThatIsRefusedJustAfterItsTurnKeepsNoSlotEmpty(t *testing.T) {
+	w := worldWithOpeners(t, 0, 1, 2)
+	w.want(round.Saved, w.propose(0), period/2)
+	taken := func(host int) bool {
+		_, err := w.try(host, question(w.Now().String()))
+		return errors.Is(err, round.ErrNotItsTurn)
+	}
+	taken(1)
+	w.nextSlot()
+	w.Hosts[0].Do(func(n *node.Node) { n.Rounds.ClaimNext(0) })
+	if taken(1) {
+		t.Fatal("the standby did not get the slot that it had claimed")
+	}
+	if w.nextSlot(); taken(1) {
+		t.Error("the next slot is kept for a host that has no proposal")
+	}
+}
