@@ -179,9 +179,9 @@ func TestVotersThatTheTreeMissesFloodOnlyTheirBallots(t *testing.T) {
 // A step takes about 260 ms, and the first round over twice as long.
 func TestTreeThatOnlyTricklesIsGivenUpSoonAfterItsUsualTime(t *testing.T) {
 	p := newPoll(t, "grid118.csv", sized(1, 100, 1)...)
-	for _, delay := range []time.Duration{60, 26, 26, 26, 26, 26} {
+	for _, delay := range []int{60, 26, 26, 26, 26, 26} {
 		for _, edge := range p.Graph.Edges() {
-			p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay = delay * time.Millisecond
+			p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay = time.Duration(delay) * time.Millisecond
 		}
 		p.run()
 	}

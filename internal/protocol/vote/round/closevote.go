@@ -43,6 +43,9 @@ type ballotWait struct {
 	// quorumAfter is the round's age when the wait began. It is over at the age within, or at latest if the last two steps need the time.
 	quorumAfter, within, latest time.Duration
 	over                        bool
+	// lastCall and waveIsOver are what those methods last said.
+	lastCall   time.Duration
+	waveIsOver bool
 	// ballotAt is when the last ballot with a vote came.
 	openedAt, ballotAt time.Duration
 }
@@ -77,6 +80,23 @@ func (o *opening) firstHalfIn() time.Duration {
 	return o.Deadline*5/8 + 2*max(0, o.ballots.Call.NextStep()-o.Deadline/5)
 }
 
+// lastCall returns the age after which no ballot is waited for. Where floods carry them, some voters are most likely
+// cut off, so it gives up in time for two more flooded steps, unless those are sure to come too late.
+func (o *opening) lastCall() time.Duration {
+	_, trip := o.ballots.Call.Wave()
+	if trip == 0 || o.wait.quorumAfter > latestClose(o.Deadline, trip*2/3) {
+		return o.firstHalfIn()
+	}
+	return min(o.firstHalfIn(), max(latestClose(o.Deadline, trip), o.wait.quorumAfter+lull(o.Deadline)))
+}
+
+// waveIsOver reports whether floods have brought the ballots that were ready. What comes later has leaked past a dropper, or was slow.
+func (o *opening) waveIsOver() bool {
+	began, trip := o.ballots.Call.Wave()
+	quiet, tail := o.env.Now()-o.wait.ballotAt, max(o.wait.quorumAfter-began, trip)/2
+	return trip > 0 && (quiet > max(trip/3, lull(o.Deadline)) || o.age() > o.wait.quorumAfter+tail)
+}
+
 // awaitsTheLiving reports whether a ballot is missing from a host that replied in the last round.
 func (o *opening) awaitsTheLiving() bool {
 	for at, member := range o.Members {
@@ -98,6 +118,7 @@ func (o *opening) keepWaiting() {
 	// Hosts that were slow to vote may be quick in the next step, so each ballot can only shorten the guess.
 	step := max(o.ballots.Call.NextStep(), o.auth.lately.steps/2)
 	w.latest = max(w.latest, latestClose(o.Deadline, step))
+	w.lastCall, w.waveIsOver = o.lastCall(), o.waveIsOver()
 	until, ambushed := min(w.within, w.latest), o.ballots.Call.IfAmbushed(2)+o.auth.lately.steps
 	if o.awaitsTheLiving() {
 		until = max(until, latestClose(o.Deadline, ambushed/2))
@@ -110,11 +131,15 @@ func (o *opening) keepWaiting() {
 		until = min(until, latestClose(o.Deadline, step*3/2))
 	}
 	if o.env.Now()-w.ballotAt < lull || o.ballots.Checking {
-		until = max(until, min(max(o.firstHalfIn(), w.latest), w.within+maxLulls*lull))
+		bound := w.latest
+		if !w.waveIsOver {
+			bound = max(bound, w.lastCall)
+		}
+		until = max(until, min(bound, w.within+maxLulls*lull))
 	}
 	w.over = w.over || age >= until
 	if w.over {
-		until = o.firstHalfIn()
+		until = w.lastCall
 		o.ballots.Call.Brace(ambushed)
 		o.tryToClose()
 	}
@@ -132,9 +157,9 @@ func (o *opening) awaited(member manifest.Member) int {
 		return 0
 	case !o.wait.over:
 		return len(member.Agents)
-	case o.age() >= o.firstHalfIn() || lately.missed(member.Host):
+	case o.age() >= o.wait.lastCall || lately.missed(member.Host):
 		return 0
-	case o.age() < 2*o.wait.quorumAfter: // It may be twice as far or as slow as the quorum.
+	case o.age() < 2*o.wait.quorumAfter && !o.wait.waveIsOver: // It may be twice as far or as slow as the quorum.
 		return len(member.Agents)
 	case lately.silent || o.sawSilence(): // It may be holding its other agents' votes for a silent one.
 		return len(member.Agents) - 1

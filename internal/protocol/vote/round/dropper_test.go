@@ -94,3 +94,18 @@ func TestVoterThatMissedAStartGetsItAroundARelayThatDropsItsQuestions(t *testing
 		t.Errorf("it is still in term %d", term)
 	}
 }
+
+// A step takes 0.4 s. An attack begins that leaves only floods, and cuts off four voters who could have decided.
+func TestCloseVoteThatFloodsCarryEndsWithTheirWave(t *testing.T) {
+	w := newWorld(t, 16)
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/6)] }
+	w.delayLinks(190 * time.Millisecond)
+	w.want(round.Saved, w.propose(0), period, 0)
+	for voter := range core.HostID(16) {
+		w.loseRoutedReplies(voter)
+	}
+	w.Partition(12, 13, 14, 15)
+	if result := w.want(round.Saved, w.propose(0), 3*period, 0); result.Late || result.Count.Members.Count() != 12 {
+		t.Errorf("it counts %d hosts; late: %v", result.Count.Members.Count(), result.Late)
+	}
+}
