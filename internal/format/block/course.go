@@ -1,6 +1,8 @@
 package block
 
 import (
+	"iter"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
@@ -68,13 +70,12 @@ func readCourse(r *wire.Reader) Course {
 // EncodeTree writes the part of t that holds the needed hosts.
 func EncodeTree(m *manifest.Manifest, root manifest.HostID, t graph.Tree, needed wire.Bits) []byte {
 	var code wire.Bits
-	walkTree(m, root, func(bit int, parent, host manifest.HostID) bool {
-		child := needed.Has(int(host)) && t.Parent[host] == int(parent)
-		if child {
-			code.Add(bit)
+	for step := range walkTree(m, root) {
+		step.isChild = needed.Has(int(step.host)) && t.Parent[step.host] == int(step.parent())
+		if step.isChild {
+			code.Add(step.bit)
 		}
-		return child
-	})
+	}
 	return code
 }
 
@@ -98,42 +99,54 @@ type Place struct {
 
 // PlaceIn finds a host in the tree that EncodeTree wrote.
 func PlaceIn(m *manifest.Manifest, root manifest.HostID, code wire.Bits, self manifest.HostID) (p Place) {
-	parents := make([]manifest.HostID, len(m.Hosts))
-	walkTree(m, root, func(bit int, parent, host manifest.HostID) bool {
-		if !code.Has(bit) {
-			return false
+	var way manifest.Path
+	for step := range walkTree(m, root) {
+		if way != nil && len(step.way) < len(way) {
+			break // The walk has left the host behind.
 		}
-		parents[host] = parent
-		if host == self {
-			p.Up = manifest.Path{self}
-			for ; host != root; host = parents[host] {
-				p.Up = append(p.Up, parents[host])
-			}
-		} else if parent == self {
-			p.Children = append(p.Children, host)
+		step.isChild = code.Has(step.bit)
+		if step.isChild && step.host == self {
+			way = append(slices.Clone(step.way), self)
+			p.Up = way.Reversed()
+		} else if step.isChild && step.parent() == self {
+			p.Children = append(p.Children, step.host)
 		}
-		return true
-	})
+	}
 	return p
 }
 
-func walkTree(m *manifest.Manifest, root manifest.HostID, isChild func(bit int, parent, host manifest.HostID) bool) {
-	if !m.Active(root) {
-		return
-	}
-	entered, bit := make([]bool, len(m.Hosts)), -1
-	var visit func(parent manifest.HostID)
-	visit = func(parent manifest.HostID) {
-		entered[parent] = true
-		for _, host := range m.Neighbours(parent) {
-			if entered[host] {
+// step asks whether a host is a child of the last on the way from the root.
+type step struct {
+	bit     int
+	way     manifest.Path
+	host    manifest.HostID
+	isChild bool
+}
+
+func (s *step) parent() manifest.HostID { return s.way[len(s.way)-1] }
+
+func walkTree(m *manifest.Manifest, root manifest.HostID) iter.Seq[*step] {
+	return func(yield func(*step) bool) {
+		if !m.Active(root) {
+			return
+		}
+		entered, s := make([]bool, len(m.Hosts)), step{way: append(make(manifest.Path, 0, 64), root)}
+		untried := append(make([][]manifest.HostID, 0, 64), m.Neighbours(root))
+		for entered[root] = true; len(untried) > 0; {
+			last := len(untried) - 1
+			if len(untried[last]) == 0 {
+				untried, s.way = untried[:last], s.way[:last]
 				continue
 			}
-			bit++
-			if isChild(bit, parent, host) {
-				visit(host)
+			if s.host, untried[last] = untried[last][0], untried[last][1:]; entered[s.host] {
+				continue
+			}
+			if !yield(&s) {
+				return
+			}
+			if s.bit++; s.isChild {
+				entered[s.host], untried, s.way = true, append(untried, m.Neighbours(s.host)), append(s.way, s.host)
 			}
 		}
 	}
-	visit(root)
 }

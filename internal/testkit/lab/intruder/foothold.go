@@ -105,9 +105,9 @@ func (f *Foothold) intercept(draft *block.Draft) block.Built {
 	for i := range draft.Slices {
 		slice := &draft.Slices[i]
 		kept := slice.Packets[:0]
-		for _, packet := range slice.Packets {
-			if f.lets(slice.To, &packet) {
-				kept = append(kept, packet)
+		for j := range slice.Packets {
+			if packet := &slice.Packets[j]; f.lets(slice.To, packet) {
+				kept = append(kept, *packet)
 			}
 		}
 		slice.Packets = kept
