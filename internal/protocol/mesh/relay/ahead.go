@@ -91,6 +91,7 @@ func (r *Relay) openUnsigned(in *incoming, now time.Duration) error {
 func (r *Relay) takeAhead(in *incoming, now time.Duration) {
 	l := in.from
 	if len(in.Ahead) > 0 {
+		r.votingUntil = now + votingLull
 		r.Passed.Fire(Passage{l.peer, in.Serial})
 	}
 	for i := range in.Ahead {

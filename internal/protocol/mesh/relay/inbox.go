@@ -11,7 +11,7 @@ import (
 
 const (
 	// Frames with no proof or vote give way to all other events, until a link has so many waiting.
-	maxUnreadFrames, maxUnreadBytes = 32, core.MaxFrame
+	maxUnreadFrames, maxUnreadBytes = 128, maxHeld
 	// frameCost and kiBCost are about what a server takes to check and serve one.
 	frameCost, kiBCost = 50 * time.Microsecond, 4 * time.Microsecond
 )
@@ -74,7 +74,7 @@ func (r *Relay) receive(from core.HostID, data []byte, bulk bool) {
 	for len(l.unread) > maxUnreadFrames || l.unreadBytes > maxUnreadBytes {
 		r.batch.include(l, 0, 1)
 	}
-	if bulk && len(l.unread) < maxBatchFrames && l.unreadBytes < maxBudget {
+	if little := bulk && len(l.unread) < maxBatchFrames && l.unreadBytes < maxBudget; little || r.holds() && (bulk || len(data) >= minBudget) {
 		r.env.WantTick()
 	} else {
 		l.soon = len(l.unread)

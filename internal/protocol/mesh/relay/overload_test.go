@@ -144,3 +144,22 @@ func TestHostShortOfTimeTakesOnlySoMuchBulkOfOneNeighbourWhateverItsOrigins(t *t
 		}
 	}
 }
+
+func TestAHostThatHoldsMessagesPassesFullFramesOnOnlyInTicks(t *testing.T) {
+	m := newMesh(t, "a-b b-c")
+	m.Host("b").Overload = 200 * time.Millisecond
+	m.every(10*time.Millisecond, 5*time.Second, func() {
+		m.send("a b c", core.ClassMessage, string(make([]byte, 8000)))
+		m.send("a b", core.ClassRound, "vote")
+	})
+	bursts, last := 0, time.Duration(0)
+	for _, got := range m.at("c") {
+		if got.at > m.Now()-3*time.Second && got.at > last+2*core.TickGap {
+			bursts++
+		}
+		last = got.at
+	}
+	if bursts < 10 || bursts > 13 || len(m.at("c")) < 460 {
+		t.Errorf("%d of 500 packets came, those of the last 3 s in %d bursts", len(m.at("c")), bursts)
+	}
+}

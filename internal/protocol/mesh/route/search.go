@@ -23,7 +23,8 @@ const (
 	// spreadPerHost spreads first searches out, so that in a large mesh the crowd is seen before it is complete.
 	spreadPerHost = 500 * time.Microsecond
 	// An overloaded host waits searchOverloads times its overload after a first loss, and after each search. Most likely its packets are only late.
-	searchOverloads = 4
+	// So are those of one that holds messages for its rounds. It waits heldGap at least, and heeds the crowd searchOverloads times as much.
+	searchOverloads, heldGap = 4, 2 * time.Second
 	// Answers have a budget for each asker, so that one cannot spend another's.
 	answerBurst = 4
 )
@@ -82,10 +83,14 @@ func (r *Router) Searches(to core.HostID) bool {
 	if d == nil || d.losses < searchAfter || now < d.searchedAt+d.searchGap || r.searches.Debt(now) > mostDebt-searchGap {
 		return false
 	}
-	if now < d.searchedAt+searchOverloads*r.env.Overload() {
+	wait, perOther := searchOverloads*r.env.Overload(), crowdGap
+	if r.env.MailHold() > r.env.Overload() {
+		wait, perOther = max(wait, heldGap), searchOverloads*crowdGap
+	}
+	if now < d.searchedAt+wait {
 		return false
 	}
-	since, gap := r.searchedAt, time.Duration(r.crowd.sizeAt(now))*crowdGap-searchGap
+	since, gap := r.searchedAt, time.Duration(r.crowd.sizeAt(now))*perOther-searchGap
 	if d.searchGap == 0 {
 		since, gap = max(since, d.searchedAt), max(gap, time.Duration(len(r.env.Manifest().Hosts))*spreadPerHost)
 	}
