@@ -81,12 +81,12 @@ func EncodeTree(m *manifest.Manifest, root manifest.HostID, t graph.Tree, needed
 
 // TreeLinks returns the links of the tree that EncodeTree wrote, each with its parent first.
 func TreeLinks(m *manifest.Manifest, root manifest.HostID, code wire.Bits) (links []manifest.Link) {
-	walkTree(m, root, func(bit int, parent, host manifest.HostID) bool {
-		if code.Has(bit) {
-			links = append(links, manifest.Link{A: parent, B: host})
+	for step := range walkTree(m, root) {
+		if code.Has(step.bit) {
+			links = append(links, manifest.Link{A: step.parent(), B: step.host})
 		}
-		return code.Has(bit)
-	})
+		step.isChild = code.Has(step.bit)
+	}
 	return links
 }
 
