@@ -2,3 +2,5 @@
 
 **Question for full-size runs.** With these changes together, does `field-hardware` miss an owed round, which pace of bundles is best, and what fills a hub now?
 [Slow time](hub-time.md) on one machine is 20 to 40% too quick, and the prototype itself has only 6% to spare. The scenario names 320 cores.
+
+A second question for the same machines: do the five attacks at a server's speed keep every promise at their full length?
