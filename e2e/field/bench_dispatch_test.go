@@ -111,7 +111,9 @@ func BenchmarkOrder(b *testing.B) {
 }
 
 func shedAll(b *testing.B, u *grid.Utility) (toLastTrip, toResult time.Duration) {
-	ctx, began, feeders := b.Context(), time.Now(), u.Substations*(u.Breakers-1)
+	ctx, cancel := context.WithTimeout(b.Context(), 45*time.Second)
+	defer cancel()
+	began, feeders := time.Now(), u.Substations*(u.Breakers-1)
 	slot := tooltest.Must(u.Order(ctx, 0, &qmeshv1.OrderRequest{Mw: new(float64(u.LimitMW))}))
 	view := tooltest.Must(u.Await(ctx, 0, (*qmeshv1.SheddingView).GetSettled))
 	whole := time.Now()
