@@ -43,11 +43,23 @@ An approval is a second step from another host. An agent has no key, so two disp
 | A step that is dated ahead can be dropped at once | The outside check set a clock back for 3 s, and that ended the order |
 | An approved order may use the whole limit | The outside check had 6 MW approved, and then shed 54 alone. The approver now signs a limit too |
 | A desk may try until the lapse | In the outside check, its last attempt was still waiting when the quorum returned, and the rotation resumed after SCADA had taken over |
+| Commands should always go before polls | With 12 breakers on a line of 150 ms, 42 of 60 opened, and 14 of those were not seen to in time, so they stayed open. Polls now get turns, and all 60 open and close |
+| A breaker that has not moved 2 s after the step is stuck | It may be in line, or wait for voters who are closing an outage's rounds |
 | Renewals are harmless to the rest | They looked like a habit, so each finished order ended with "the authority has gone quiet" |
 
 ## Measured
 
 The goal for 1,000 breakers was 0.5 s from the tally to the last trip. The worst of three orders took 0.60, 0.45 and 0.52 s in three runs, with 202 processes and all RTUs on 32 cores and one disk.
+
+A profile of 20 substations showed each breaker asking its host for newer orders by itself, and each trip rewriting the state. Each call also built a new client, and the first order decoded all voters' keys.
+Those four are mended, and a gateway keeps to one thread. They were timed only together. In the profile of the trips, the saves were 20% of the gateways' CPU, the questions 7%, and Go's scheduler 29%.
+
+| 1,000 breakers, in turn on 32 cores | The worst of three orders | A gateway |
+| --- | --- | --- |
+| Before | 0.45 and 0.60 s, each the first order. A third run did not end in 90 s, on a starved machine, and was not traced | 30 MiB |
+| After | 0.31, 0.30 and 0.20 s | 26 MiB |
+
+An earlier pair of runs gave 0.8 s for both. The lab's hosts then did not wake for a frame.
 
 | Test | Result |
 | --- | --- |
