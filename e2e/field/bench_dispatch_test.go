@@ -1,6 +1,7 @@
 package field
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"

@@ -179,7 +179,10 @@ func (c *controlRoom) judge(context.Context) (err error) {
 		}
 	}
 	if err == nil {
-		fmt.Fprintf(c.out, "The RTUs got %d commands, and no hospital's breaker got any. %d breakers are open.\n", commands, len(c.open))
+		fmt.Fprintf(c.out, "The RTUs got %d commands, and no hospital's breaker got any.\n", commands)
+	}
+	if len(c.open) > 0 {
+		fmt.Fprintf(c.out, "Still open, and left to SCADA: %s.\n", strings.Join(c.open, ", "))
 	}
 	return err
 }
