@@ -131,6 +131,8 @@ type site struct {
 
 	// mail holds the reports that it has sent, by their readers.
 	mail map[string][]*report.Report
+	// mailDelay holds up each.
+	mailDelay atomic.Int64
 	// answer is the equipment's to a command. If lost is set it never gets one.
 	answer error
 	lost   bool
@@ -221,6 +223,7 @@ func (s *site) start() {
 	}
 	tasks.Go(func() {
 		tooltest.Must(0, g.keepReporting(ctx, func(to string, payload []byte) error {
+			field.Sleep(ctx, time.Duration(s.mailDelay.Load()))
 			s.with(func() { s.mail[to] = append(s.mail[to], tooltest.Must(report.Decode(payload))) })
 			return nil
 		}))

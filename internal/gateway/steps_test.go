@@ -414,3 +414,12 @@ func TestGatewayThatOnlyWatchesSendsNothingAndLeavesNoPermit(t *testing.T) {
 		pilot.want(time.Minute, "", heldBack)
 	})
 }
+
+func TestShedWaitsForNoReport(t *testing.T) {
+	onTable(t, dualUse, func(b *bench) {
+		b.mailDelay.Store(int64(time.Hour))
+		time.Sleep(2 * time.Minute)
+		b.automatic("shed", "30")
+		b.want(0, "trip=1", "")
+	})
+}
