@@ -22,7 +22,7 @@ const (
 	// A host wants the word of over a third of the hosts: of fewestWitnesses at least, and of mostWitnesses at most.
 	fewestWitnesses, mostWitnesses = 2, 8
 	// The wait between two askings doubles from soonestAsking up to slowestAsking, or blankAsking while the host waits.
-	soonestAsking, blankAsking, slowestAsking = time.Second / 2, 2 * time.Second, time.Minute
+	soonestAsking, blankAsking, slowestAsking = time.Second / 2, time.Second, time.Minute
 	// For the questions that come by one link, a host signs one answer in signGap and sends one proof in offerGap, after a burst.
 	signGap, signBurst   = 100 * time.Millisecond, 32
 	offerGap, offerBurst = time.Second, 4
