@@ -25,8 +25,8 @@ const (
 type Credit struct {
 	// usual is the bytes again, fading over usualMemory. All three are as of at.
 	bytes, seconds, usual float64
-	// earnedAt is the last acknowledgement, and behindFrom when the lane last had nothing waiting.
-	at, earnedAt, behindFrom time.Duration
+	// earnedAt is the last acknowledgement, behindFrom when the lane last had nothing waiting, and countedTo the end of the last wait in seconds.
+	at, earnedAt, behindFrom, countedTo time.Duration
 	// down is the channel's Down as of at. That time neither makes the lane's backlog older, nor what it usually carries less.
 	down time.Duration
 	// reopening is how much longer the path may need to reach its rate again.
@@ -63,7 +63,11 @@ func (c *Credit) Fade(path Path, behind bool, now time.Duration) {
 		kept := math.Exp(-float64(now-c.at) / float64(creditMemory))
 		c.bytes, c.seconds, c.usual = kept*c.bytes, kept*c.seconds, math.Exp(-float64(now-c.at-outage)/float64(usualMemory))*c.usual
 		if since, limited := path.Limited(); behind && limited {
-			c.seconds += min(now-max(c.at, since), creditMemory).Seconds()
+			from := c.at
+			if c.seconds >= leastProof.Seconds() { // The bytes of the round trip that shows it to be full again count, so its time must too.
+				from = max(c.countedTo, c.earnedAt, c.behindFrom)
+			}
+			c.seconds, c.countedTo = c.seconds+min(now-max(from, since), creditMemory).Seconds(), now
 		}
 	}
 	c.at = now
