@@ -7,7 +7,7 @@
 A slot that was left out was not free either: standbys surveyed it, and claimed the next.
 
 **Choice.** Package `vote/budget`. Each host estimates the share of the wanted rounds that it can carry, takes off what the overdue slots will cost, and opens by a ring that all hosts share.
-[The manual](../docs/standbys.md#when-the-mesh-is-short-of-processor-time) has the rules.
+[The manual](../spec/limits.md#short-of-processor-time) has the rules.
 
 ## Other rules, each by itself
 

@@ -74,7 +74,7 @@ Between two hosts five hops apart, on an otherwise idle `grid30`. A call takes a
 | `qmesh send`, until consumed | 167 | 630 | 736 |
 | `qmesh listen --count`, with the messages waiting | 8.8 | 44 | 24 |
 
-Most of the time until a message is consumed is [pacing](../docs/relay.md#what-goes-first): a packet that does not fill a frame, such as an acknowledgement,
+Most of the time until a message is consumed is [pacing](../docs/dev/relay.md#what-goes-first): a packet that does not fill a frame, such as an acknowledgement,
 can wait 33 ms at each of these hops. A channel has at most 256 KiB on its way, so 1 MiB waits for several round trips.
 
 | Logs | A few seconds old | 16 MiB |

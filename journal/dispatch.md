@@ -2,7 +2,7 @@
 
 **The problem.** In a trial as a cooperative's engineer, nobody could order an amount at 60 Hz. With three stuck breakers 27 of 42 MW came off, and every screen said "saved". Fifty switchings took 101 s, one a slot.
 
-**The choice.** A [step](../docs/formats/dispatch.md) names all that is to be off. A pure core, `internal/dispatch/desk`, plans the next from saved steps and reports. Each dispatcher's host runs one.
+**The choice.** A [step](../spec/dispatch.md) names all that is to be off. A pure core, `internal/dispatch/desk`, plans the next from saved steps and reports. Each dispatcher's host runs one.
 The rejected options below were weighed on paper, and not built.
 
 ## What a step says

@@ -1,6 +1,6 @@
 # Manifest format 3
 
-**Problem.** Four pieces of work each needed a field in the manifest: the ends of terms, clearances, staged upgrades and a dispatcher's orders. Each change of format makes every gateway and verifier upgrade, so they were designed together. [The bytes](../docs/formats/basics.md#manifest) are in the manual.
+**Problem.** Four pieces of work each needed a field in the manifest: the ends of terms, clearances, staged upgrades and a dispatcher's orders. Each change of format makes every gateway and verifier upgrade, so they were designed together. [The bytes](../spec/basics.md#manifest) are in the manual.
 
 | Field | Where | Why there |
 | --- | --- | --- |

@@ -99,7 +99,7 @@ The second and third came from fixes that were under an hour old. Each had added
 | **b79a135** | **8 machines** | **none of 67** |
 
 Those are all the runs that ended. One more, of seed 2, was stopped by a time limit before its evidence was verified. The runs on one machine had 8 cores, and after the first their disks were in memory.
-The two on 8 machines had the same site and the same plan of faults. [Promises](../docs/promises.md#results) has the last one's size.
+The two on 8 machines had the same site and the same plan of faults. [Promises](#results-of-2d9ea34) has the last one's size.
 
 So 2 of 11 runs on one machine passed, and they stay out of CI with their limits unchanged. The two last `winnable-saved` breaches are fixed. The refusals and the read at 77a4e87 are not.
 One refusal said that earlier messages needed ten minutes, so the rate was probably measured while the path was cut. The read is not traced.
@@ -235,3 +235,37 @@ The check of 4dd6410 was run on the hosts of 6679ffd (seed 1, `--attacks equivoc
 | Silence is called abstention, and a vote that the absent could have decided `undecided` | `true-votes`, `true-verdict` | 73 and 174 |
 
 No message came twice to a receiver with a cursor in this run. The other breaches show a missing feature, or the load average of 160 to 230, which may also have added to `uncontested`.
+
+## Results of 2d9ea34
+
+**On separate machines, 2d9ea34 kept all 71 checks.** That is one wide run.
+
+| | |
+| --- | --- |
+| Mesh | 216 hosts on 8 virtual machines of 8 cores, and the agents on a ninth. 207 hosts were plain, and 9 were intruders. 8 authorities of 32 voting hosts |
+| Faults | 27, some overlapping: 22 losses of a machine's power that drop unsynced writes, 3 partitions, a pause, and a clock 40 s ahead. After 10 of the 22 the disks were old or empty, and 8 came at once |
+| Load | 6 min 44 s: 2,411 rounds opened, 2,299 slots saved, 1.64 million messages through the library and 101,416 over plain JSON |
+
+One loss of power was meant to follow a save, and came without one, since that authority saved nothing in the 8 s of waiting.
+A run on nearly the same code broke `readable`: 3 of 32,610 reads of a saved slot had no answer within 5 s, each while another machine was down or paused. That is not known to be fixed.
+
+The site was made with this command, and run as [its README says](../blackbox/README.md#running-it):
+
+```sh
+bin/qmesh-blackbox enrol site --machines ... --bind 0.0.0.0 --hosts 27 --seats 4 --authorities 4 --seed 1 --wide 200s --rogue squat \
+  --attack-every 4s --attacks equivocate-ballot,tamper-relay,smother,fork-log,exhaust,ambush
+```
+
+**On one machine, 3 of 10 wide runs kept all 71 checks.** Each had an idle virtual machine of 8 cores, and the seeds were 201 to 210. None gave a wrong answer or lost a confirmed message.
+The 48 hosts are short of CPU there: around most breaches, messages took 0.3 to 0.6 s, and they take 0.1 s with CPU to spare.
+
+| What broke | Runs | Cause |
+| --- | --: | --- |
+| An actuator missed an order | 6 | Two faults that can do this are fixed |
+| Rounds were late or failed | 5 | Those that were traced came within seconds of a fault or a new manifest, on hosts that were short of CPU |
+| Reads took over 5 s, and once a listing over 20 s | 4 | All four runs have archivers, from which every host then reads all but the last 30 s |
+| Messages expired between joined hosts | 3 | 22 in all |
+| An archiver with an empty disk needed over a minute to refill, and fell behind in its own rounds meanwhile | 1 | Not traced. The run ended there |
+| Proposals opened out of order | 1 | Their host was cut off and refused them as `unavailable`, and the Go library sent them again in another order. The library's proposals now keep their places |
+
+The first release fails the wide run, on 29 of its checks: [its section](#the-first-release) has the reasons.

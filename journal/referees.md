@@ -107,7 +107,7 @@ Five of the first ten runs failed: one on a follower ([YF2](bugs/YF2-gap-of-a-st
 
 ## Cost
 
-An id with no date waits or is refused in the cases that [the manual](../docs/history.md#motion-ids) lists. With one of four voters dead and another restarted, the slots just before the restart are no longer marked `unused`.
+An id with no date waits or is refused in the cases that [the manual](../docs/rounds.md#motion-ids) lists. With one of four voters dead and another restarted, the slots just before the restart are no longer marked `unused`.
 A round costs nothing more.
 
 A voter whose disk was full when its referees answered judged their answers only 10 s later, and meanwhile gave neither a ballot nor a refusal. It now looks every half second:

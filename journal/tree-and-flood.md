@@ -9,7 +9,7 @@ the votes cost it 17 winnable rounds, and two neighbours that sent junk in voter
 counted before they were authenticated. Each rung was a guess for which an attacker could charge a timeout, and the budgets that kept the rungs from
 feeding each other also gave up the promise of finding any honest path.
 
-So there are now [a tree, one timeout, and a flood that may stay on](../docs/replies.md). That works only if the flood is cheap, and most of this page is about what it really cost. [Held floods](held-floods.md) and [routes before floods](routes-before-floods.md) came later.
+So there are now [a tree, one timeout, and a flood that may stay on](../docs/dev/replies.md). That works only if the flood is cheap, and most of this page is about what it really cost. [Held floods](held-floods.md) and [routes before floods](routes-before-floods.md) came later.
 
 All full-size figures are single runs on 40 machines of 8 cores, 20 hosts each, with messages at full load. On them 6679ffd needs 0.10 core a host
 for `tidewater`, where earlier machines needed 0.076, so they are about a third slower. Three sets of machines were used, and the rest of the product changed between runs.

@@ -5,7 +5,7 @@ are stricter now. Links into the manual lead to today's pages. [Performance](../
 [against version 1](against-version-1.md) has both on one machine.
 
 The tables include the runs that missed their goals. The goals are the `[expect]` lines of the
-[scenarios](../docs/scenarios.md), and [lab results](../docs/lab-results.md) defines each figure. Exit status 0 means that every promise
+[scenarios](../scenarios/README.md), and [lab results](../scenarios/results.md) defines each figure. Exit status 0 means that every promise
 and goal held, 3 that every promise held but a goal was missed, and 1 that a promise was broken. Misses are in **bold**.
 
 Every host is a real process, built with Go 1.26.8. Hosts, agents and emulated links share the machines' cores, so times include waiting for one.
@@ -18,7 +18,7 @@ bin/qmesh-lab run scenarios/NAME.toml --out out
 
 ## On separate machines
 
-Fifty virtual machines of 8 AMD EPYC cores, or 16 where a row says 128 cores, run as [the lab's manual](../docs/lab.md#several-machines) shows.
+Fifty virtual machines of 8 AMD EPYC cores, or 16 where a row says 128 cores, run as [the lab's manual](../docs/dev/lab.md#several-machines) shows.
 A link between two machines costs about 1 ms more. No machine waited over 0.1% of the time for its physical cores; where machines did wait, rounds were much slower.
 Each row is one run, at commit f55750b.
 
@@ -46,7 +46,7 @@ The records of `tidewater` take 27 MB, and those of `growth` 33 MB.
 
 - **`tidewater-regional`** misses by 21 ms. Its links account for 20 ms a round trip, or 60 ms a round. The rest is work and waiting for a core, since all 40 rounds open at once, with 50 hosts to a machine.
   A profile of ten hosts has no peak to remove: system calls take 20%, Ed25519 checks 9%, BLS 8%, allocation 8% and the scheduler 6%.
-- **Central relays that drop only some replies** break L1 in the first two periods of the attack. Their lucky passes [mislead the search for honest routes](../docs/replies.md#limits), on paths
+- **Central relays that drop only some replies** break L1 in the first two periods of the attack. Their lucky passes [mislead the search for honest routes](../docs/dev/replies.md#limits), on paths
   where a round trip takes 150 ms. Five of the six rounds opened in the first period. Each ended late or failed, and none was wrong.
 - **What grows with the mesh** is memory, mostly for each host's announcement, and not CPU. [Growth](growth.md) takes the simulator to 8,387 hosts.
 
@@ -134,7 +134,7 @@ message had had such a path for 5 s. With seed 2, the droppers cut the rings so 
 
 ## Too few cores
 
-When CPU is short, [messages give way to rounds](../docs/relay.md#overload). That goes only so far. These are runs of `message-load` for 14 s under `taskset`, one each:
+When CPU is short, [messages give way to rounds](../docs/dev/relay.md#overload). That goes only so far. These are runs of `message-load` for 14 s under `taskset`, one each:
 
 | Cores | Exit | Rounds saved in time, of 105 | Tally p99 ms | Message p99 ms | µs a logged message | Undecided, though there was a winner |
 | --: | --: | --: | --: | --: | --: | --: |
@@ -143,7 +143,7 @@ When CPU is short, [messages give way to rounds](../docs/relay.md#overload). Tha
 | 7 | **1** | **32** | | **12,902** | | **1** |
 | 5 | **1** | **10** | | **24,166** | | **4** |
 
-Every message arrived, and no tally had a wrong winner. Tallies are undecided when [votes reach their hosts too late](../docs/rounds.md#limits).
+Every message arrived, and no tally had a wrong winner. Tallies are undecided when [votes reach their hosts too late](../spec/limits.md#handovers).
 
 `tidewater` needs about 60 cores for its hosts and 7 to 13 for its agents. On 32 in all, **none of 200 rounds was saved**, 37 slots stayed overdue, and 4.6 million of 10 million
 messages had been neither delivered nor reported when the run ended. In that profile, taking in frames is 54% of the CPU, and half of that is checking signatures.

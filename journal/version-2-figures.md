@@ -17,7 +17,7 @@ bin/qmesh-lab run scenarios/first-rounds.toml --out out --set duration=16s
 go test ./e2e -run '^$' -bench 'Neighbours/(lone|stream)'
 ```
 
-**On separate machines.** Each had 8 virtual AMD EPYC cores, with about 3 ms between any two on top of the emulated delay. Each scenario ran once for each seed, whole, with [`--machines`](../docs/lab.md).
+**On separate machines.** Each had 8 virtual AMD EPYC cores, with about 3 ms between any two on top of the emulated delay. Each scenario ran once for each seed, whole, with [`--machines`](../docs/dev/lab.md).
 At most 33 machines could be had, which is 264 cores where the scenarios allow 320 or 400. Drawn and second seeds were chosen at random before the runs.
 
 Machines of this kind differ widely. Version 1 had a p99 of 302 to 359 ms in `tidewater` on the machines behind the goals, and 694 ms on these. So compare only runs that took turns on the same machines, as [the journal](against-version-1.md) does.

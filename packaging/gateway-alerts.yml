@@ -52,7 +52,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The file of {{ $labels.instance }} does not declare all its equipment, so no restore closes that. Run `qmesh-gateway check`"
-          runbook: docs/gateway.md#files-of-earlier-versions
+          runbook: docs/gateway-convert.md
 
       - alert: QmeshGatewayGetsNoOrders
         expr: up{job="qmesh-gateway"} == 0 or max without (point) (qmesh_gateway_health{point="host_up"}) == 0

@@ -1,4 +1,4 @@
-// Package judge checks a record against the promises of docs/promises.md. It does its own arithmetic
+// Package judge checks a record against the promises of blackbox/README.md. It does its own arithmetic
 // from the site and the faults. From the product it takes only the verdicts on signatures.
 package judge
 

@@ -1,5 +1,5 @@
 // Package dnp3 holds the application layer of a subset of DNP3, for both roles: fragments, objects, readings and controls.
-// It has no clock and no socket. docs/dnp3.md lists the subset.
+// It has no clock and no socket. spec/devices.md lists the subset.
 package dnp3
 
 import (

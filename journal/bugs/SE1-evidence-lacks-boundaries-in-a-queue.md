@@ -10,7 +10,7 @@ An actuator could, after it had asked its host for the boundaries. No answer was
 **Cause.** Evidence carried boundaries only if they settled the matter for a verifier with no memory. And a verifier took the word of a term that votes on only from `Learn`, never from evidence.
 
 **Fix.** One rule, `Boundaries.Confirms`, says both whether a tally is confirmed and whether its evidence carries the boundaries. A verifier takes those as it would from `Learn`.
-`qmesh verify` remembers nothing, so it calls such an export `unconfirmed` until the last handover has ended, [as before](../../docs/rounds.md#while-a-handover-waits).
+`qmesh verify` remembers nothing, so it calls such an export `unconfirmed` until the last handover has ended, [as before](../../spec/limits.md#handovers).
 
 **Test.** `TestEvidenceOfAConfirmedTallyNeedsNoOtherBoundariesWhileTermsAreQueued`.
 

@@ -1,4 +1,4 @@
-// Command qmesh-blackbox checks the promises from outside, on one machine or on several: see docs/promises.md.
+// Command qmesh-blackbox checks the promises from outside, on one machine or on several: see blackbox/README.md.
 package main
 
 import (

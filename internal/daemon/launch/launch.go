@@ -1,6 +1,6 @@
 // Package launch is `qmesh run`. While no manifest names a release, the process is the host. Once one does, it runs the
 // named binary as its child, and outlives it, so that a build which dies or hangs is replaced. upgrade.Record decides.
-// A machine keeps its first launcher for years: docs/formats/releases.md freezes what passes between the two processes.
+// A machine keeps its first launcher for years: spec/releases.md freezes what passes between the two processes.
 package launch
 
 import (

@@ -15,7 +15,7 @@ import (
 )
 
 // Hosts that share no protocol exchange the frozen greeting, and hang up. Every release must speak it as
-// docs/formats/releases.md has it, so this file uses none of the link's own framing.
+// spec/releases.md has it, so this file uses none of the link's own framing.
 const (
 	frozenGreeting = "qmesh-greeting"
 	maxFrozenBytes = 1 << 20

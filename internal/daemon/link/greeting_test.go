@@ -31,7 +31,7 @@ func (p pilot) Hear(from core.HostID, w upgrade.Word) {
 	p <- fmt.Sprint("host ", from, " has settled: ", w.Stage == upgrade.Settled)
 }
 
-// The peer is a later release, written from docs/formats/releases.md. No change to the product may need a change to these bytes.
+// The peer is a later release, written from spec/releases.md. No change to the product may need a change to these bytes.
 func TestFrozenGreetingHasItsPublishedBytesAndPassesOverWhatIsToCome(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		m, told := newMesh(t, "a-b"), make(pilot, 4)

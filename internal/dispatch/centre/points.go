@@ -8,7 +8,7 @@ import (
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
-// Control centres are configured with these indexes, which docs/dnp3.md lists, so none may ever move.
+// Control centres are configured with these indexes, which spec/devices.md lists, so none may ever move.
 const (
 	hostUp = iota
 	quorum

@@ -1,4 +1,4 @@
-// Package archiveindex says what a host signs of an archive's index. docs/formats/history.md gives the bytes.
+// Package archiveindex says what a host signs of an archive's index. spec/history.md gives the bytes.
 package archiveindex
 
 import (

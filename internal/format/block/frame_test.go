@@ -110,7 +110,7 @@ func TestEveryLeafClimbsToTheRoot(t *testing.T) {
 }
 
 func TestManualShowsTheRealFrame(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/formats/block.md")
+	page, err := os.ReadFile("../../../spec/block.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -83,7 +83,7 @@ func TestThirdLayoutKeepsEveryFieldAndItsPublishedBytes(t *testing.T) {
 	if !reflect.DeepEqual(fields(&m.Body), fields(&draft.Body)) {
 		t.Errorf("it came back as %+v", fields(&m.Body))
 	}
-	published := tooltest.Must(os.ReadFile("../../../docs/formats/vectors/format-3.hex"))
+	published := tooltest.Must(os.ReadFile("../../../spec/vectors/format-3.hex"))
 	if want := hex.EncodeToString(m.File()); strings.Join(strings.Fields(string(published)), "") != want {
 		t.Errorf("format-3.hex is not %s", want)
 	}
@@ -155,7 +155,7 @@ func TestEndsAndFeedersStayAndAClearanceDoesNot(t *testing.T) {
 	}
 }
 
-// The file is put together as docs/formats/basics.md says, with a field to come in its header and content that no release can read.
+// The file is put together as spec/basics.md says, with a field to come in its header and content that no release can read.
 func TestHeaderOfALaterFormatIsCheckedAloneAndNamesItsRelease(t *testing.T) {
 	o := newOffice()
 	last, operator, content := o.Chain.Latest(), keys.Standard.NewSigner(o.Operator.Signing), []byte("to come")

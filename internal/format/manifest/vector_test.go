@@ -24,11 +24,11 @@ func TestTheManualsVectorStillHolds(t *testing.T) {
 	m := network.Chain.Latest()
 	statement := core.Statement{Purpose: "example", Incarnation: core.Incarnation{Number: 1, Nonce: 2}, Body: []byte("hello")}
 	statement.Sign(m, keys.Standard.NewSigner(network.Secrets[0].Signing))
-	page, err := os.ReadFile("../../../docs/formats/basics.md")
+	page, err := os.ReadFile("../../../spec/basics.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	published, err := os.ReadFile("../../../docs/formats/vectors/two-hosts.hex")
+	published, err := os.ReadFile("../../../spec/vectors/two-hosts.hex")
 	if want := hex.EncodeToString(m.File()); err != nil || strings.Join(strings.Fields(string(published)), "") != want {
 		t.Errorf("two-hosts.hex is not %s (%v)", want, err)
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 func TestFormatsMatchTheManual(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/formats/proofs.md")
+	page, err := os.ReadFile("../../../spec/proofs.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,5 +1,5 @@
 // Package step is what dispatchers and gateways agree on: the motion for one step of an order, and its check against the
-// signed feeder table. See docs/formats/dispatch.md.
+// signed feeder table. See spec/dispatch.md.
 package step
 
 import (

@@ -63,7 +63,7 @@ func TestPublishedVectorsAreWhatTheCodeMakesAndGiveTheirVerdicts(t *testing.T) {
 		"no-boundaries":   {excerpt, plain, "cannot judge"},
 		"whole-manifests": {next.chain.Files(), next.record(f.recipe()).Encode(), "inconclusive "},
 	} {
-		path := filepath.Join("../../../docs/formats/vectors", name+".json")
+		path := filepath.Join("../../../spec/vectors", name+".json")
 		file := append(tooltest.Must(json.MarshalIndent(vector{c.manifests, [][]byte{c.evidence}}, "", " ")), '\n')
 		if *rewrite {
 			if err := os.WriteFile(path, file, 0o600); err != nil {

@@ -1,6 +1,6 @@
 // Package upgrade decides which release a host runs. A manifest names two releases and a time. The running host's
 // [Pilot] finds the moment, and judges whether the new release works. Between two processes, [Record.Launch] decides.
-// docs/upgrading.md describes the rules, and docs/formats/releases.md what no later release may change.
+// docs/upgrading.md describes the rules, and spec/releases.md what no later release may change.
 package upgrade
 
 import (

@@ -875,7 +875,7 @@ type ArchiveIndex struct {
 	// Its place among the archive's signed indexes, from 1, and the digest of the one before.
 	Number   uint64 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
 	Previous []byte `protobuf:"bytes,8,opt,name=previous,proto3" json:"previous,omitempty"`
-	// A host's dated signature on all the other fields: see docs/formats/history.md. Format version 2 had only the first three.
+	// A host's dated signature on all the other fields: see spec/history.md. Format version 2 had only the first three.
 	Signature []byte `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Slots that held rounds which the mesh could not give, such as those that were pruned before the archive began.
 	Missing []*SlotRange `protobuf:"bytes,10,rep,name=missing,proto3" json:"missing,omitempty"`

@@ -24,7 +24,7 @@ func TestPacketMatchesItsPageAndOpensUnderOneKeyOnly(t *testing.T) {
 		t.Fatal(err)
 	}
 	sealed := sent.seal(key, new(wire.Writer))
-	page, err := os.ReadFile("../../../../docs/formats/mail.md")
+	page, err := os.ReadFile("../../../../spec/mail.md")
 	if err != nil || !strings.Contains(string(page), hex.EncodeToString(sealed)) {
 		t.Errorf("the page lacks the vector %x: %v", sealed, err)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func TestRecordsMatchTheirPage(t *testing.T) {
-	page, err := os.ReadFile("../../../../docs/formats/mail.md")
+	page, err := os.ReadFile("../../../../spec/mail.md")
 	if err != nil {
 		t.Error(err)
 	}

@@ -1,5 +1,5 @@
 // Package history keeps the outcomes of rounds, copies them to hosts that lack them, answers
-// reads of past slots, and deletes what has been archived. docs/history.md describes the rules.
+// reads of past slots, and deletes what has been archived. spec/limits.md gives its limits.
 package history
 
 import (

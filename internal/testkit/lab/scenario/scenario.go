@@ -1,5 +1,5 @@
 // Package scenario reads the lab's input: one TOML file that describes a mesh,
-// a load and what goes wrong. docs/scenarios.md describes the format.
+// a load and what goes wrong. scenarios/README.md describes the format.
 package scenario
 
 import (

@@ -37,14 +37,14 @@ func TestShippedScenariosLoad(t *testing.T) {
 
 func TestManualsExampleLoadsAndEveryFigureIsExplained(t *testing.T) {
 	manual := func(page string) string {
-		text, err := os.ReadFile("../../../../docs/" + page)
+		text, err := os.ReadFile("../../../../scenarios/" + page)
 		if err != nil {
 			t.Fatal(err)
 		}
 		return string(text)
 	}
-	parse(t, strings.TrimPrefix(strings.Split(manual("scenarios.md"), "```")[1], "toml"))
-	results := manual("lab-results.md")
+	parse(t, strings.TrimPrefix(strings.Split(manual("README.md"), "```")[1], "toml"))
+	results := manual("results.md")
 	for _, key := range Figures {
 		parts := strings.Split(key, ".")
 		if !strings.Contains(results, parts[min(1, len(parts)-1)]+"`") {
