@@ -107,6 +107,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How does one breaker serve a rotation and the automatic shed? | [gateway-steps](gateway-steps.md) | |
 | How does the gateway live with slow and faulty devices? | [devices](devices.md) | |
 | Why our own DNP3, and what is a fresh reading in it? | [dnp3](dnp3.md) | |
+| What belongs in the manual, and in which words? | [manual](manual.md) | |
 
 ## Testing
 

@@ -48,3 +48,8 @@ and broke each other's connections. They now take the links in turn, as in a rea
 
 **Not covered.** Messages are taken to be even over the hosts, though hubs relay far more. Closing overdue slots has no price. Detours are a fixed factor.
 `draw` keeps its own rule for links, so that its seeds keep their scenarios; `plan` refuses 3 of its first 40 small ones.
+
+## Against a full-size run
+
+For `half-droppers` on 800 hosts, `plan` asked for 240 cores in all, and 0.94 of one for the busiest junction. Version 3's hosts used 170 in their worst period, and the busiest 0.64 to 0.72 on average.
+Each host needs its share at the same instant as the others, so hosts on one machine cannot take turns with a core. The idle traffic that `plan` assumes is up to twice what real hosts sent in meshes of up to 30.
