@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,6 +19,8 @@ var feederSheet = layout{
 	required: []string{"feeder", "substation", "usual MW", "exempt"},
 	decimals: []string{"usual MW", "stage MW", "load_scale"},
 	guards:   []string{"exempt", "critical", "frequency", "ufls"},
+	dashed: slices.Concat([]string{"usual MW", "group", "priority", "stage MW", "longest off", "device", "reads_open", "reads_closed", "load_scale"},
+		deviceKeys, slices.Collect(maps.Keys(usualKinds))),
 	headings: map[string][]string{
 		"feeder":          {"feeder", "feedername", "breaker", "circuit"},
 		"substation":      {"substation", "station"},

@@ -1,6 +1,7 @@
 package feeders
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -35,6 +36,9 @@ func points(r *row) (list []manifest.Point) {
 	values := deviceValues(r)
 	for _, key := range slices.Sorted(maps.Keys(usualKinds)) {
 		values[key], values[key+"_type"] = place(r, key, values["protocol"])
+	}
+	if strings.HasPrefix(values["trip"], "close ") && strings.HasPrefix(values["close"], "trip ") {
+		r.fail("a shed would send %q, and a restore %q: the columns look swapped", values["trip"], values["close"])
 	}
 	for _, key := range []string{"unit", "outstation", "master", "reads_open", "reads_closed"} {
 		if r.text(key) != "" {
@@ -108,12 +112,14 @@ func (w wiring) add(f *manifest.Feeder) error {
 				return fmt.Errorf(`device %q has the %s %q here, and %q for feeder %q: give each device of a gateway its own name in the column "device"`, f.Device, key, f.Point(key), first.Point(key), first.Name)
 			}
 		}
+		// One device may go by two names.
+		station := fmt.Sprintln(gateway, f.Point("address"), f.Point("outstation"), cmp.Or(f.Point("unit"), "1"))
 		for _, key := range []string{"trip", "close", "position"} {
 			at, _, _ := strings.Cut(f.Point(key), " for ")
-			if owner := w.owners[device+" "+at]; at != "" && owner != "" {
+			if owner := w.owners[station+at]; at != "" && owner != "" {
 				return fmt.Errorf("%q of device %q is a point of feeder %q already", at, f.Device, owner)
 			}
-			w.owners[device+" "+at] = f.Name
+			w.owners[station+at] = f.Name
 		}
 	}
 	return nil

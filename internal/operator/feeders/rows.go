@@ -29,6 +29,8 @@ type layout struct {
 	decimals []string
 	// guards are parts of the headings of columns that protect something. One that is not read is refused.
 	guards []string
+	// dashed are the columns in which a dash or "N/A" stands for an empty cell. It lifts no protection there.
+	dashed []string
 }
 
 // read visits a sheet's rows, and returns remarks on what had no effect.
@@ -86,7 +88,7 @@ func (l *layout) parse(text string, visit func(*row)) (notes []string, err error
 		}
 	}
 	return sheet.Unread(others), table.Each(func(cells sheet.Row) error {
-		r := &row{cells: cells, columns: columns}
+		r := &row{cells: cells, columns: columns, dashed: l.dashed}
 		visit(r)
 		return r.err
 	})
@@ -96,12 +98,22 @@ func (l *layout) parse(text string, visit func(*row)) (notes []string, err error
 type row struct {
 	cells   sheet.Row
 	columns map[string]sheet.Column
+	dashed  []string
 	err     error
 }
 
 func (r *row) fail(format string, args ...any) { r.check(fmt.Errorf(format, args...)) }
 func (r *row) check(err error)                 { r.err = cmp.Or(r.err, err) }
-func (r *row) text(key string) string          { return r.cells.Cell(r.columns[key]) }
+
+var placeholders = []string{"-", "–", "—", "n/a"}
+
+func (r *row) text(key string) string {
+	cell := r.cells.Cell(r.columns[key])
+	if slices.Contains(placeholders, strings.ToLower(cell)) && slices.Contains(r.dashed, key) {
+		return ""
+	}
+	return cell
+}
 
 // typed gives a name as a dispatcher would type it. Text that was pasted into a sheet often has spaces that do not break.
 func typed(name string) string { return strings.ReplaceAll(name, "\u00a0", " ") }

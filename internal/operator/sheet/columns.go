@@ -182,7 +182,7 @@ func ReadTime(text, unit string) (time.Duration, error) {
 	scale, known := timeUnits[strings.ToLower(q.Unit)]
 	nanoseconds := q.Number * float64(scale)
 	if err != nil || !known || nanoseconds > 1e18 {
-		return 0, errors.New(`is not a time with a unit, such as "2s" or "2.5ms"`)
+		return 0, errors.New(`is not a time with a unit, such as "45m", "2s" or "2.5ms"`)
 	}
 	return time.Duration(nanoseconds + 0.5), nil
 }
