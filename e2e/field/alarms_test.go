@@ -205,6 +205,7 @@ func TestBrokerThatHasStalledIsSentNoCommandToDeliverLate(t *testing.T) {
 }
 
 // Of seven, three ask for 30 MW, three for 60, and one is down.
+// The gateways start during the sag, some perhaps after its first order.
 func TestLowerBoundShedsWhatAllWhoVotedAskFor(t *testing.T) {
 	t.Parallel()
 	hosts := strings.Fields("a b c d e f")
@@ -214,13 +215,13 @@ func TestLowerBoundShedsWhatAllWhoVotedAskFor(t *testing.T) {
 	for i, host := range hosts {
 		s := newStation(t, mesh, []uint32{49_300, 48_500}[i%2], 0)
 		stations = append(stations, s)
-		configure(t, mesh, host, s.tables()+`
+		configure(t, mesh, host, s.tables()+breaker(0)+breaker(1)+`
 			[question.shed]
 			point = "frequency"
 			amounts = [0, 100, 10]
 			vote = [{ below = 49.0, choose = 60 }, { below = 49.5, choose = 30 }]
 			propose = { below = 49.5, retry = "1s" }
-			write = [{ device = "rtu", at = "coil 0", at_least = 30, value = 1 }, { device = "rtu", at = "coil 1", at_least = 40, value = 1 }]
+			open = [{ breaker = "0", at_least = 30 }, { breaker = "1", at_least = 40 }]
 		`)()
 	}
 	for i, s := range stations {
