@@ -91,6 +91,20 @@ func TestOldFileThatOnlyObeysShedsForAProposalWhateverItsOptionIsCalled(t *testi
 	})
 }
 
+func TestCheckRefusesAnOldFileOnlyIfItsShedsWouldBeHeldBack(t *testing.T) {
+	unordered := strings.NewReplacer("stage-1", "light", "stage-2", "heavy").Replace(oldStages)
+	for tables, want := range map[string]string{
+		loneRow("stage-a", ""): "closes = false", unordered: `say "up" or "down"`,
+		loneRow("stage-a", ", closes = false"): "", loneRow("trip-2", ""): "", oldStages: "",
+	} {
+		onBench(t, tables, func(b *bench) {
+			if err := b.g.Check(); (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("got %v, want %q, for %s", err, want, tables)
+			}
+		})
+	}
+}
+
 func TestLoneRowShedsIfItsNamesSayThatItIsAStageOfAShed(t *testing.T) {
 	for names, sheds := range map[[2]string]bool{
 		{"shed", "stage-a"}: true, {"breaker", "trip-2"}: true, {"pickup", "stage-1"}: false, {"shed", "stage-0"}: false, {"shed", "shed-off"}: false,

@@ -116,7 +116,7 @@ func (g *Gateway) addBreaker(name string, c breakerConfig) error {
 		o.Toggles = !o.Apart && o.raise.value == o.lower.value
 	}
 	if c.guessed {
-		o.needs = append(o.needs, "close: nothing shows whether its old row sheds or closes, so only operators send it. Give that row closes = false if it sheds, or closes = true")
+		o.needToShed("close: nothing shows whether its old row sheds or closes, so only operators send it. Give that row closes = false if it sheds, or closes = true")
 	}
 	if o.lower != nil && o.lockout == nil {
 		o.needs = append(o.needs, "lockout: a breaker that can be closed needs a point that bars it, and reads 0 while it may be closed")
@@ -236,7 +236,7 @@ func (g *Gateway) doubtRestores() {
 		switch {
 		case o.Level || shed == nil || shed.reserve:
 		case g.converted && o.raise == nil && !g.config.Breakers[o.name].guessed && shed.closesUnpermitted(o):
-			o.needs = append(o.needs, "close: no shed opens it, so question."+shed.name+" has no permit to close it. If it is a generator or a reserve feeder, give that question reserve = true")
+			o.needToShed("close: no shed opens it, so question." + shed.name + " has no permit to close it. If it is a generator or a reserve feeder, give that question reserve = true")
 		case !slices.ContainsFunc(shed.restoredBy, names):
 		case !names(shed):
 			o.needs = append(o.needs, "trip: no shed of this gateway opens it, so no restore closes it. Give one breaker both commands")
@@ -269,7 +269,7 @@ func (g *Gateway) addLevel(name string, c levelConfig) error {
 		o.sign = -1
 	case undeclared:
 		o.Unsigned = true
-		o.needs = append(o.needs, `sheds: say "up" or "down". Until then only operators' orders write it`)
+		o.needToShed(`sheds: say "up" or "down". Until then only operators' orders write it`)
 	default:
 		return errors.New(`sheds: say "up" if a higher value sheds more, or "down"`)
 	}
@@ -298,6 +298,11 @@ func (g *Gateway) Needs() (needs []string) {
 		}
 	}
 	return needs
+}
+
+// needToShed notes a setting for want of which gateways' proposals are held back.
+func (o *output) needToShed(need string) {
+	o.needs, o.unshed = append(o.needs, need), errors.Join(o.unshed, errors.New(o.table()+"."+need))
 }
 
 func (o *output) table() string {

@@ -192,12 +192,19 @@ func (g *Gateway) tolerate(table string, err error) error {
 	return err
 }
 
-// Check returns what is wrong with a file that still runs. Only one of an earlier release may leave equipment undeclared.
+// Check returns what is wrong with a file that still runs. Only one of an earlier release may leave equipment undeclared, as far as it still sheds.
 func (g *Gateway) Check() error {
 	if needs := g.Needs(); len(needs) > 0 && !g.converted {
 		return errors.Join(g.unsound, errors.New(strings.Join(needs, "\n")))
 	}
-	return g.unsound
+	var unshed error
+	for _, o := range g.outputs {
+		unshed = errors.Join(unshed, o.unshed)
+	}
+	if unshed != nil {
+		unshed = fmt.Errorf("this release would hold back proposals that the last obeyed, so add these before you upgrade:\n%w", unshed)
+	}
+	return errors.Join(g.unsound, unshed)
 }
 
 // Summary counts what the configuration holds.

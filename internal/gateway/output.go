@@ -27,7 +27,9 @@ type output struct {
 	lockout, operations, load *point
 	// needs says what its table must add, since it is of an earlier release.
 	needs []string
-	wake  chan struct{}
+	// unshed holds those for want of which it obeys no proposal.
+	unshed error
+	wake   chan struct{}
 
 	// The gateway's lock guards the rest.
 	switchgear.Output

@@ -12,8 +12,14 @@ Found by a model's reading of the converter, and shown by tests of version 4 on 
   An operator sends either of two opposite rows on one contact.
 - **Plain coils after a start.** A coil that was never seen to hold may be a pulse, and was never tripped for an order from before the start. Now it is, if the last process stopped in good order with no standby,
   and a stamp shows that its state is no copy. The state of version 4 counts too, since that release recorded each command first.
-- **What is left.** Two files can be alike but for the meaning of a word, so any other such row pages until it has `closes = false`, or its level `sheds`. After a kill, a pulse that left looks like one that did not, and that pages too.
+- **The upgrade stops, and not the shedding.** `check` used to call such a file sound. It now exits 1. The playbooks run the new package's `check` on each gateway's file before they install anything,
+  so the machine stays on version 4 until the row has `closes`, or its level `sheds`.
+- **What is left, and why no gateway can mend it.** Each case has a twin that differs in nothing that the gateway can read, and in which the same command does harm. Both page.
+  - After an upgrade by hand, past `check`, such a row is held back. Its twin is wired to the close coil. The contact's usual reading does not tell them apart, since a crew may have had the breaker open all along.
+    Nor does a falling frequency, on which a reserve feeder closes.
+  - A breaker with no position is not tripped in an event that began before a kill, a boot or a new state, even by that event's later orders. In its twin the pulse has left, and a second one toggles the breaker shut.
+    Only a record before each pulse would tell, and a shed waits for no disk. `TestLowerBoundShedsWhatAllWhoVotedAskFor` met this once, when one of its gateways started late. It now declares its breakers.
 - **Built and taken out.** As in version 4, gateways' proposal sent a lone row once unless its name or its votes spoke against it, and stages on a register went by the order in the proposal's id. That passed the test below.
   A model-made second reading showed that any proposer can choose such an id, and so close a breaker with no permit.
 - **Not chosen.** A stamp without the file's change date lets a backup of a stopped gateway repeat a pulse.
-- **Tests.** `TestOldFileThatOnlyObeysShedsForAProposalWhateverItsOptionIsCalled`, an expected failure; the two after it; `TestNoNameLetsACloseGoAgainWhenAnOlderStateReturns`; `TestPlainCoilIsTrippedOnceInAnEventThroughCleanStops`.
+- **Tests.** `TestOldFileThatOnlyObeysShedsForAProposalWhateverItsOptionIsCalled`, an expected failure; the three after it; `.ci/check-gateway-files`; `TestNoNameLetsACloseGoAgainWhenAnOlderStateReturns`; `TestPlainCoilIsTrippedOnceInAnEventThroughCleanStops`.

@@ -36,5 +36,9 @@ Seeds 201 to 210 have not been run, and a disk whose two syncs take longer than 
 But a crash could then bring back several finished orders, and the state is promised to be synced around each action. `Config.Saved` offers that trade already. [The patch](../patches/actuator-line.patch) has the code and its test.
 A log that is appended to would halve the syncs, and leave the same bound on the rate.
 
+**Why no default can end it.** While a sync is outstanding, an actuator can hand an order over or not. If it does and the power fails, its disk is the same as if it had not.
+The next start must then hand the order over again, which may be a second close onto a fault, or drop it, which is the miss once more. The library cannot tell a close from a trip, so it waits, and tells `Config.Missed`.
+A record in the mesh only moves the wait to other disks. An agent that knows which of its actions can be repeated sets `Config.Saved`.
+
 The miss that was not explained fits a stream that stalled while its host copied history. That is a guess. The actuator now also asks its host each second for newer rounds: the case "…though the stream has stalled".
 An order that reaches a starved host just before its expiry can still be late, and goes to `Config.Missed`.

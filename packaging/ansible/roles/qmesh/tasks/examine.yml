@@ -11,17 +11,21 @@
 - name: Copy the package
   ansible.builtin.copy:
     src: "{{ qmesh_build_path }}"
-    dest: /var/cache/qmesh.deb
+    dest: "{{ qmesh_package_copy }}"
     mode: "0644"
   register: qmesh_copied
+  when: qmesh_package | length > 0
+
+- name: Try the gateways' files
+  ansible.builtin.import_tasks: try_gateways.yml
   when: qmesh_package | length > 0
 
 - name: Compare the package with what is installed
   ansible.builtin.shell:
     cmd: |
       set -o pipefail
-      [ "$(dpkg-query -W -f '${db:Status-Status} ${Version}' qmesh)" = "installed $(dpkg-deb -f /var/cache/qmesh.deb Version)" ] &&
-        dpkg-deb --fsys-tarfile /var/cache/qmesh.deb | tar -xO ./usr/bin/qmesh | cmp -s - /usr/bin/qmesh
+      [ "$(dpkg-query -W -f '${db:Status-Status} ${Version}' qmesh)" = "installed $(dpkg-deb -f {{ qmesh_package_copy }} Version)" ] &&
+        dpkg-deb --fsys-tarfile {{ qmesh_package_copy }} | tar -xO ./usr/bin/qmesh | cmp -s - /usr/bin/qmesh
     executable: /bin/bash
   register: qmesh_installed
   check_mode: false

@@ -2,7 +2,7 @@
 # Unlike the apt module, this also finishes an installation that failed, and takes another build of the same version.
 - name: Install the package
   ansible.builtin.command: # noqa: command-instead-of-module
-    argv: [apt-get, install, -qy, --reinstall, --allow-downgrades, -o, "Dpkg::Options::=--force-confold", -o, "DPkg::Lock::Timeout=60", /var/cache/qmesh.deb]
+    cmd: apt-get install -qy --reinstall --allow-downgrades -o Dpkg::Options::=--force-confold -o DPkg::Lock::Timeout=60 {{ qmesh_package_copy }}
   environment:
     DEBIAN_FRONTEND: noninteractive
   when: qmesh_package | length > 0 and qmesh_to_install

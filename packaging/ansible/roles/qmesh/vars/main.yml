@@ -7,6 +7,8 @@ qmesh_signed: "{{ query('ansible.builtin.fileglob', qmesh_office_path + '/manife
 qmesh_build_path: "{{ [qmesh_here, qmesh_package or qmesh_binary] | path_join }}"
 # The program that the host is started with.
 qmesh_launcher: "{{ '/usr/lib/qmesh/start/qmesh' if qmesh_package else qmesh_command }}"
+qmesh_started_gateway: /usr/lib/qmesh/start/qmesh-gateway
+qmesh_package_copy: /var/cache/qmesh.deb
 qmesh_adopt_package: ln -f /usr/bin/qmesh /usr/bin/qmesh-gateway /usr/lib/qmesh/start/ && systemctl try-restart qmesh 'qmesh-gateway@*'
 qmesh_start_binary: "{{ qmesh_start_prefix + ['start-stop-daemon', '--start', '--background', '--chuid', qmesh_user] + qmesh_files + qmesh_program }}"
 qmesh_files: [--make-pidfile, --pidfile, "{{ qmesh_pid_file }}", --output, "{{ qmesh_dir }}/qmesh.log"]
