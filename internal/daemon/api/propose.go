@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,9 +28,10 @@ type proposal struct {
 	who     caller
 	request *qmeshv1.ProposeRequest
 	// done is called once, unless the proposal is cancelled first.
-	done   func(*qmeshv1.ProposeResponse, error)
-	queue  *proposalQueue
-	waited bool
+	done  func(*qmeshv1.ProposeResponse, error)
+	queue *proposalQueue
+	// waitsFor is why its last try opened nothing.
+	waitsFor error
 	// arrival numbers the proposals of a queue. A retry has that of the first try.
 	arrival uint64
 	// patient is set if the caller would only propose again, and lose its place, were it told that the queue is stuck.
@@ -39,6 +41,8 @@ type proposal struct {
 	// notBefore is how long it only keeps its place.
 	notBefore time.Duration
 }
+
+var errNeverTried = errors.New("this host had not come to the proposal")
 
 // stallGap is how late a timer may be before the host counts as having been paused, and how long it then leaves for reading.
 const stallGap = 100 * time.Millisecond
@@ -215,7 +219,8 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 	}
 	if p.until != 0 && env.Now() > p.until {
 		// The time errs early, so a caller that is still there may try again.
-		p.done(nil, refuse(connect.CodeUnavailable, "nothing was opened: the caller's time has run out"))
+		why := cmp.Or(p.waitsFor, q.node.Rounds.Hindrance(q.authority, p.request.GetId()), errNeverTried)
+		p.done(nil, refuse(connect.CodeUnavailable, "nothing was opened in time: %w", why))
 		return nil
 	}
 	a := &env.Manifest().Authorities[q.authority]
@@ -226,9 +231,9 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 		p.done(nil, refuse(connect.CodeUnavailable, "nothing was opened: %w", err))
 		return nil
 	case isBusy && (slot == 0 || slot >= a.SlotAt(env.Wall().Add(busy.RetryAfter))):
-		p.waited = true
+		p.waitsFor = busy
 		return busy
-	case errors.Is(err, round.ErrNotItsTurn) && !p.waited:
+	case errors.Is(err, round.ErrNotItsTurn) && p.waitsFor == nil:
 		q.node.Rounds.ClaimNext(q.authority)
 	case err == nil:
 		q.moved = env.Now()

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,6 +80,37 @@ func TestProposalWhoseCallerLeftDuringAPauseNeverOpens(t *testing.T) {
 	mesh.Run(time.Minute)
 	if !slices.Equal(opened, []string{"takes the slot"}) {
 		t.Errorf("it has opened %q", opened)
+	}
+}
+
+func TestProposalWhoseTimeRunsOutIsToldWhatItWaitedFor(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b a-c a-d b-c"), Seed: 1})
+	host := mesh.Hosts[0]
+	mesh.Run(6 * time.Second)
+	mesh.Hosts[3].Crash()
+	host.Crash()
+	host.Start()
+	mesh.Run(20 * time.Second)
+	ahead := host.Chain.Latest().Authorities[0].SlotAt(host.Node.Env.Wall()) + 2
+	for _, c := range []struct {
+		id       string
+		patience time.Duration
+		want     string
+	}{
+		{fmt.Sprint("early/at:", ahead), time.Second, "which has not begun"},
+		{"undated", -time.Millisecond, `an answer from d; if the question is new, ask it under a dated id, such as "undated/at:`},
+	} {
+		var refusal error
+		host.Do(func(n *node.Node) {
+			(&proposalQueue{node: n}).add(&proposal{
+				who: caller{role: agentRole, share: &share{life: t.Context()}}, request: &qmeshv1.ProposeRequest{Id: c.id, Options: []string{"yes", "no"}},
+				until: n.Env.Now() + c.patience, done: func(_ *qmeshv1.ProposeResponse, err error) { refusal = err },
+			})
+		})
+		mesh.Run(10 * time.Second)
+		if !strings.Contains(fmt.Sprint(refusal), c.want) {
+			t.Errorf("%s: %v", c.id, refusal)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -67,6 +68,19 @@ func (a *authority) hindrance(id string) error {
 func (a *authority) offerDate(id string) string {
 	name, _, _ := strings.Cut(id, tally.DateMark)
 	return fmt.Sprintf("if the question is new, ask it under a dated id, such as %q", tally.Dated(name, a.currentSlot()+1))
+}
+
+// Hindrance returns what keeps this host from opening one id, as against any other, or nil.
+func (s *Service) Hindrance(id manifest.AuthorityID, motion string) error {
+	a := s.authorities[id]
+	if a == nil {
+		return nil
+	}
+	slot, err := a.terms.Agreement(a.currentSlot())
+	if err != nil {
+		return err
+	}
+	return a.mayAsk(motion, slot)
 }
 
 // mayAsk returns why this host cannot open an id now, or nil. Only a voter's doubts hold a round up.
