@@ -200,7 +200,7 @@ func (a *archived) amend(t *testing.T, change func(*manifest.Body)) {
 }
 
 func (a *archived) publish(t *testing.T, drafted time.Time, change func(*manifest.Body)) {
-	a.qmesh(t, "a", "manifest", "publish", a.signNext(t, drafted, change)).Want(0)
+	a.qmesh(t, "a", "manifest", "publish", "--anyway", a.signNext(t, drafted, change)).Want(0)
 }
 
 // signNext returns the file of the next manifest.

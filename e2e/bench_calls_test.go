@@ -234,7 +234,9 @@ func (v *voting) casting(b *testing.B, sessionCalls int) {
 		})
 	})
 	measure(b, "qmesh-vote", func(b *testing.B, timed stopwatch) {
-		v.inOpenRound(b, func(uint64) { v.command(b, timed, "counted", "vote", v.question.GetId(), "option-0", "--as", v.agent) })
+		v.inOpenRound(b, func(uint64) {
+			v.command(b, timed, "counted", "vote", v.question.GetId(), "option-0", "--as", v.agent, "--body", string(v.question.GetBody()))
+		})
 	})
 	service := client.Service(v.host.Dial(), v.credential, qmeshv1connect.NewAgentServiceClient)
 	measure(b, "Session", func(b *testing.B, timed stopwatch) {

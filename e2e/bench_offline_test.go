@@ -24,7 +24,7 @@ func offline(b *testing.B, grid, initGrid, seats string) {
 	key, inventory := filepath.Join(office, "operator.key"), filepath.Join(office, "inventory.csv")
 	operator := strings.TrimSpace(stopwatch(untimed).command(b, "\n", "keygen", key))
 	draft := func(file string) []string {
-		return []string{"manifest", "draft", file, "--dir", office, "--topology", topologyFile(grid), "--operator", operator}
+		return []string{"manifest", "draft", file, "--dir", office, "--topology", topologyFile(grid), "--operator", operator, "--trial"}
 	}
 	unsigned, signed := filepath.Join(office, "unsigned"), filepath.Join(office, "signed")
 	stopwatch(untimed).command(b, "manifest 1", draft(unsigned)...)

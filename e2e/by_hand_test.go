@@ -58,7 +58,7 @@ func TestManifestThatRetiresTheLastHoldersIsNotInstalledOnEveryStoppedHost(t *te
 			t.Errorf("%s runs on manifest %d", host, held)
 		}
 	}
-	a.qmesh(t, "a", "manifest", "publish", file).Want(2, "last copies", "draft that change alone")
+	a.qmesh(t, "a", "manifest", "publish", "--anyway", file).Want(2, "last copies", "draft that change alone")
 }
 
 func TestHostThatMissedAManifestWhichAllOthersGotByHandCatchesUp(t *testing.T) {
@@ -93,7 +93,7 @@ func startWithALoneHolder(t *testing.T, change func(*manifest.Body)) *archived {
 		b.Drop(6)
 		change(b)
 	})
-	a.qmesh(t, "a", "manifest", "publish", refused).Want(2, "last copies")
+	a.qmesh(t, "a", "manifest", "publish", "--anyway", refused).Want(2, "last copies")
 	a.qmesh(t, "b", "manifest", "install", refused).Want(0, "manifest 2 is left out", "holds manifests 1 to 1")
 	return a
 }

@@ -23,7 +23,7 @@ func TestPlanLeavesOutAHostThatTheOfficeHasRevoked(t *testing.T) {
 	o.write("inventory.csv", "agent,host,authority,role\nx,a,main,both\nz,c,main,voter\n")
 	harness.Qmesh(t, "plan", o.path("topology.csv"), o.path("inventory.csv"), "--stop", "b").Want(0, "decides")
 	operator := strings.TrimSpace(harness.Qmesh(t, "keygen", o.path("key")).Want(0))
-	for i, change := range [][]string{{"--operator", operator}, {"--revoke", "d"}} {
+	for i, change := range [][]string{{"--operator", operator, "--trial"}, {"--revoke", "d"}} {
 		file := strings.Repeat("m", i+1)
 		o.manifest("draft", file, change...).Want(0)
 		o.manifest("sign", file, "--key", o.path("key")).Want(0)

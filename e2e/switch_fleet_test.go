@@ -105,7 +105,7 @@ func newFleet(t testing.TB, launcher build, links string, authorities ...elector
 	tooltest.Must(0, os.WriteFile(f.office()+"/inventory.csv", []byte(inventory), 0o600))
 	tooltest.Must(0, os.WriteFile(f.office()+"/topology.csv", []byte("a,b\n"+strings.NewReplacer("-", ",", " ", "\n").Replace(links)), 0o600))
 	operator := harness.Qmesh(t, "keygen", f.office()+"/operator.key").Want(0)
-	first, _ := f.sign("--operator", strings.TrimSpace(operator))
+	first, _ := f.sign("--trial", "--operator", strings.TrimSpace(operator))
 	harness.Qmesh(t, "manifest", "install", first, "--dir", f.office()).Want(0)
 	for _, name := range f.names {
 		f.Host(name).Qmesh("manifest", "install", first).Want(0)

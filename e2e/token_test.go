@@ -31,7 +31,7 @@ func TestOperatorsSignThroughSSHAgentAndWithAToken(t *testing.T) {
 		softhsm2-util --init-token --free --label trial --pin 1234 --so-pin 12345
 		ssh-keygen -q -t ed25519 -N '' -f desk
 		printf 'a,b\nridge,mill\n' > office/topology.csv
-		printf 'agent,host,authority,role\none,ridge,north,both\ntwo,mill,north,voter\n' > office/inventory.csv
+		printf 'agent,host,authority,role,archiver\none,ridge,north,both,yes\ntwo,mill,north,voter,yes\n' > office/inventory.csv
 		for host in ridge mill; do qmesh enrol $host --seats 1 --dir $host --address $host:7400 --out office/enrolments/$host.enrolment; done`).Want(0)
 	page := tooltest.Must(os.ReadFile(filepath.Join(harness.Root(), "docs/tokens.md")))
 	var output string

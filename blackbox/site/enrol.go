@@ -46,7 +46,7 @@ func Enrol(spec Spec, bin, dir string) (*Site, error) {
 	if err := o.writeCertificate(spec.Machines); err != nil {
 		return nil, err
 	}
-	if err := s.eachHost(func(h *Host) error { return o.equip(s, h, spec) }); err != nil {
+	if err := s.eachHost(func(h *Host) error { return o.equip(h, spec) }); err != nil {
 		return nil, err
 	}
 	text, err := json.Marshal(s)
@@ -80,6 +80,11 @@ func (o Office) signManifest(s *Site) (string, error) {
 	for _, host := range s.Archivers {
 		flags = append(flags, "--archiver", s.Hosts[host].Name)
 	}
+	if len(s.Archivers) > 0 {
+		flags = append(flags, "--archive-keep", ArchiverKeep.String())
+	} else {
+		flags = append(flags, "--trial")
+	}
 	if err := o.approve(1, flags...); err != nil {
 		return "", err
 	}
@@ -95,7 +100,7 @@ func (o Office) signManifest(s *Site) (string, error) {
 }
 
 // equip gives a host its manifest and settings, and collects its credentials.
-func (o Office) equip(s *Site, h *Host, spec Spec) (err error) {
+func (o Office) equip(h *Host, spec Spec) (err error) {
 	if _, err := o.run("manifest", "install", firstManifest, "--dir", h.folder()); err != nil {
 		return err
 	}
@@ -107,9 +112,6 @@ func (o Office) equip(s *Site, h *Host, spec Spec) (err error) {
 		bound(h.Listen), bound(h.API), certificateFile, certificateKeyFile)
 	if spec.LogLevel != "" {
 		config += fmt.Sprintf("log_level = %q\n", spec.LogLevel)
-	}
-	if len(s.Archivers) > 0 {
-		config += fmt.Sprintf("archive_keep_s = %d\n", int(ArchiverKeep.Seconds()))
 	}
 	if err := o.write(filepath.Join(h.folder(), "config.toml"), config); err != nil {
 		return err

@@ -71,7 +71,7 @@ func (o Office) approve(manifest uint64, flags ...string) error {
 // Sign makes the manifest for one of the site's changes. They must be made in order, and once.
 func (o Office) Sign(s *Site, manifest uint64) error {
 	c := s.Changes[manifest-2]
-	flags := []string{"--note", c.Note}
+	flags := []string{"--note", c.Note, "--offline"}
 	for _, host := range c.Revoke {
 		flags = append(flags, "--revoke", s.Hosts[host].Name)
 	}
@@ -87,9 +87,9 @@ func (o Office) Sign(s *Site, manifest uint64) error {
 	return o.approve(manifest, flags...)
 }
 
-// Publish gives a signed manifest to a running host.
+// Publish gives a signed manifest to a running host. It waits for no handover, since queues of those are to be checked too.
 func (o Office) Publish(ctx context.Context, h *Host, manifest uint64) error {
-	return o.runAt(ctx, h, "manifest", "publish", draftFile(manifest))
+	return o.runAt(ctx, h, "manifest", "publish", draftFile(manifest), "--anyway")
 }
 
 // Archive adds to the archive of Pruned, through a host.

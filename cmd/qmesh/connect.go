@@ -37,8 +37,13 @@ type target struct {
 }
 
 func targetFlags(command *cobra.Command) *target {
-	t := &target{folder: folderFlag(command)}
-	command.Flags().StringVar(&t.api, "api", "", "the host's API, as unix:PATH or HOST:PORT, in place of --dir; set $"+credentialVariable+" too")
+	return apiFlags(command, folderFlag(command), "--dir")
+}
+
+// apiFlags adds the other way to name a host than by the flag for its folder.
+func apiFlags(command *cobra.Command, folder *config.Folder, flag string) *target {
+	t := &target{folder: folder}
+	command.Flags().StringVar(&t.api, "api", "", "the host's API, as unix:PATH or HOST:PORT, in place of "+flag+"; set $"+credentialVariable+" too")
 	command.Flags().StringVar(&t.ca, "ca", "", "with --api: use TLS, and trust the certificates in this PEM file")
 	return t
 }

@@ -24,7 +24,7 @@ func newKeygenCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	command.Flags().StringVar(&name, "name", "", "who holds the key; it is printed as NAME=KEY, for \"manifest draft --operator\"")
-	command.Flags().BoolVar(&protect, "passphrase", false, "ask for a passphrase, and encrypt the key with it")
+	command.Flags().BoolVar(&protect, "passphrase", hasTerminal(), "ask for a passphrase, and encrypt the key with it; at a terminal only --passphrase=false leaves that out")
 	source := passphraseFlag(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		secret := keys.NewSecret()
@@ -45,6 +45,8 @@ func newKeygenCommand() *cobra.Command {
 	return command
 }
 
+func hasTerminal() bool { return term.IsTerminal(int(os.Stdin.Fd())) }
+
 // maxPassphraseFile keeps a wrong file from being read whole.
 const maxPassphraseFile = 1 << 20
 
@@ -57,7 +59,7 @@ func passphraseFlag(command *cobra.Command) *passphraseSource {
 
 func (s passphraseSource) read(prompt string) (string, error) {
 	if s == "" {
-		if !term.IsTerminal(int(os.Stdin.Fd())) {
+		if !hasTerminal() {
 			return "", errors.New("there is no terminal to ask for the passphrase: give --passphrase-file")
 		}
 		fmt.Fprint(os.Stderr, prompt)

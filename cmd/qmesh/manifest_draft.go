@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -40,6 +41,8 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 	flags.StringArrayVar(&operators, "operator", nil, "an operator's public key, NAME=KEY, or NAME=@FILE for one in PEM or OpenSSH form; give all of them to set or change the list")
 	flags.IntVar(&wanted.Threshold, "threshold", 0, "how many operators must sign: over half of them")
 	flags.StringArrayVar(&wanted.Archivers, "archiver", nil, "a host that keeps all outcomes; give all of them, two or more, to set or change the list")
+	flags.DurationVar(&wanted.ArchiveKeep, "archive-keep", 0, "how long voters keep a round that the archivers hold (at first, 24h); it stays until it is changed")
+	fetchProofs := proofsFlags(command, folder)
 	wanted.Caps, wanted.Switch = capsFlags(command), switchFlags(command)
 	flags.StringArrayVar(&wanted.Revoke, "revoke", nil, "a host whose key must never be trusted again")
 	flags.StringArrayVar(&wanted.Readmit, "readmit", nil, "a host that has been cleaned, and whose new key ends its quarantine or revocation")
@@ -48,7 +51,7 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 	flags.StringArrayVar(&wanted.Force, "force-handover", nil, "an authority whose old electorate is lost for good; if it still works, one slot can get two tallies")
 	flags.DurationVar(&forceIn, "force-in", 10*time.Minute, "how long from now a forced handover takes effect")
 	flags.StringArrayVar(&left, "left", nil, "a `folder` that holds or has left another branch of the manifests, whose hosts are stopped; the draft names the ends of its terms")
-	trial := flags.Bool("trial", false, "the network switches nothing real, and may have an authority with one voter; it stays until it is changed")
+	trial := flags.Bool("trial", false, "the network switches nothing real, and may have an authority with one voter, and no archivers; it stays until it is changed")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if flags.Changed("trial") {
 			wanted.Trial = trial
@@ -82,10 +85,11 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 		}
 		wanted.ForceAt, wanted.Remark = time.Now().Add(forceIn), remarker(command)
 		draft, err := enrol.Draft(chain, wanted, time.Now())
-		if err == nil {
-			err = enrol.CheckProofs(chain, &draft.Body, folder.Proofs(), wanted.Remark)
-		}
 		if err != nil {
+			return err
+		}
+		unfetched := fetchProofs(chain, &draft.Body)
+		if err := cmp.Or(enrol.CheckProofs(chain, &draft.Body, folder.Proofs(), wanted.Remark), unfetched); err != nil {
 			return err
 		}
 		if err := disk.WriteNew(args[0], draft.Encode(), 0o644); err != nil {

@@ -208,6 +208,7 @@ func newManifestPublishCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	host := targetFlags(command)
+	anyway := command.Flags().Bool("anyway", false, "even if its handover must wait, for an earlier one or for new voters that are not running")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		file, err := os.ReadFile(args[0])
 		if err != nil {
@@ -217,7 +218,7 @@ func newManifestPublishCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
-		request := &qmeshv1.InstallManifestRequest{File: file}
+		request := &qmeshv1.InstallManifestRequest{File: file, Anyway: *anyway}
 		if _, err := ask(command.Context(), host, qmeshv1connect.NewAdminServiceClient, qmeshv1connect.AdminServiceClient.InstallManifest, request); err != nil {
 			return err
 		}

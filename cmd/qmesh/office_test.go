@@ -44,7 +44,7 @@ func openOffice(t *testing.T, voters ...string) string {
 	}
 	tooltest.Must(0, os.WriteFile("office/inventory.csv", []byte(inventory), 0o600))
 	tooltest.Must(0, os.WriteFile("office/topology.csv", []byte("a,b\na,b\nb,c\nc,d\nd,a\n"), 0o600))
-	return "manifest draft first --dir office --operator " + tooltest.Must(typed("keygen op.key"))
+	return "manifest draft first --dir office --archiver a --archiver b --operator " + tooltest.Must(typed("keygen op.key"))
 }
 
 func foundNetwork(t *testing.T) {
@@ -89,7 +89,26 @@ func TestNewMachineIsNotDraftedAsARotation(t *testing.T) {
 	wantFailure(t, refusalOf("manifest draft second --dir office"), `--readmit "c"`)
 	enrolHost("c", "new-machine", "--rotate")
 	wantFailure(t, refusalOf("manifest draft second --dir office"), `--readmit "c"`)
-	tooltest.Must(typed("manifest draft second --dir office --readmit c"))
+	tooltest.Must(typed("manifest draft second --dir office --readmit c --offline"))
+}
+
+func TestRotationIsDraftedOnlyWithAHostsProofsOrOffline(t *testing.T) {
+	foundNetwork(t)
+	enrolHost("b", "b", "--rotate")
+	wantFailure(t, refusalOf("manifest draft second --dir office"), "--proofs-from")
+	wantFailure(t, refusalOf("manifest draft second --dir office --proofs-from a"), "fetching the proofs")
+	tooltest.Must(typed("manifest draft second --dir office --offline"))
+}
+
+func TestTimeToKeepArchivedRoundsStaysInLaterManifests(t *testing.T) {
+	foundNetwork(t)
+	for _, line := range []string{"draft second --archive-keep 48h", "sign second --key op.key", "install second", "draft third"} {
+		tooltest.Must(typed("manifest %s --dir office", line))
+	}
+	if printed := tooltest.Must(typed("manifest show third")); !strings.Contains(printed, "archived rounds for 48h") {
+		t.Errorf("it printed:\n%s", printed)
+	}
+	wantFailure(t, refusalOf("manifest draft other --dir office --archive-keep -1h"), "whole seconds")
 }
 
 func TestMoreOperatorsRaiseTheThresholdToOverHalf(t *testing.T) {

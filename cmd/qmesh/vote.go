@@ -22,10 +22,10 @@ func newVoteCommand() *cobra.Command {
 motion is proposed. A motion that asks for an amount takes only a vote with --amount. OPTION is
 then a step's name, or any number: the vote goes to the nearest step.
 
-Any of the authority's hosts can open a motion under any id. Give --body, so that the vote
-goes only to the text that you mean.
+Any of the authority's hosts can open a motion under any id. So the vote goes only to
+the text that --body gives, and without that, only to a motion that has no text.
 
-Exit status: 0 the vote was counted, 1 it was late or refused, 2 the motion never came.`,
+Exit status: 0 the vote was counted, 1 it was late or refused, 2 the motion never came, or needs --body.`,
 		Args: cobra.ExactArgs(2),
 	}
 	host, out, flags := targetFlags(command), outputFlag(command), command.Flags()
@@ -50,8 +50,11 @@ Exit status: 0 the vote was counted, 1 it was late or refused, 2 the motion neve
 			if err != nil || motion.GetId() != args[0] || (authority != "" && motion.GetAuthority() != authority) {
 				continue
 			}
-			if flags.Changed("body") && string(motion.GetBody()) != *body {
-				continue
+			if text := motion.GetBody(); string(text) != *body {
+				if flags.Changed("body") {
+					continue
+				}
+				return fmt.Errorf("no vote was cast: motion %q says %.200q, so give the text that you mean with --body", args[0], text)
 			}
 			reply, err := cast(ctx, agent, motion, args[1], *amount)
 			if errors.Is(err, client.ErrWrongKind) {

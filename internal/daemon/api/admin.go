@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -15,6 +16,9 @@ import (
 // withdrawal is the way past a refused manifest, since none can be published before it.
 const withdrawal = ". If another change cannot wait, such as a revocation, delete this manifest and any later ones, also in office/manifests, and draft that change alone"
 
+// anyway is the way past a refusal that only spares the mesh a wait.
+const anyway = ". Or publish it with --anyway, although rounds and orders may then wait"
+
 type adminService struct{ *Server }
 
 func (s adminService) InstallManifest(
@@ -26,9 +30,16 @@ func (s adminService) InstallManifest(
 	if err == nil {
 		next := longer.Latest()
 		stays, err = await(ctx, s.Server, func(n *node.Node, done func(bool, error)) {
-			n.Changes.Publish(chain, next, func(verdict error) {
-				done(next.Trusts(n.Env.Self, n.Env.Signer.Public()), codedVerdict(verdict, withdrawal))
-			})
+			judge := func(untimely error) {
+				n.Changes.Publish(chain, next, func(verdict error) {
+					done(next.Trusts(n.Env.Self, n.Env.Signer.Public()), cmp.Or(codedVerdict(verdict, withdrawal), codedVerdict(untimely, anyway)))
+				})
+			}
+			if r.Msg.GetAnyway() {
+				judge(nil)
+			} else {
+				n.Changes.Timely(chain, next, judge)
+			}
 		})
 		if err != nil {
 			return nil, err

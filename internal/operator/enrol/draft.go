@@ -27,7 +27,8 @@ type Wanted struct {
 	// OperatorNames is empty, or has an entry for each of Operators.
 	OperatorNames []string
 	// Archivers names hosts, in place of those that the inventory or the last manifest names.
-	Archivers []string
+	Archivers   []string
+	ArchiveKeep time.Duration
 	// Caps changes an authority's caps before the inventory's columns apply.
 	Caps      func(*manifest.Caps)
 	Threshold int
@@ -63,6 +64,7 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 		draft.Threshold = max(draft.Threshold, len(draft.Operators)/2+1)
 	}
 	draft.Threshold = cmp.Or(wanted.Threshold, draft.Threshold)
+	draft.ArchiveKeep = cmp.Or(wanted.ArchiveKeep, draft.ArchiveKeep)
 	if wanted.Trial != nil {
 		draft.Trial = *wanted.Trial
 	}

@@ -35,7 +35,7 @@ func triangle(t *testing.T) Wanted {
 	}
 	agents := []inventory.Agent{{Name: "ax", Host: "x"}, {Name: "ay", Host: "y"}, {Name: "az", Host: "z"}}
 	return Wanted{
-		Vouchers: map[string]keys.Signature{}, Mesh: mesh, Operators: []keys.Public{operator.Public()},
+		Vouchers: map[string]keys.Signature{}, Mesh: mesh, Operators: []keys.Public{operator.Public()}, Trial: new(true),
 		Inventory:  &inventory.Inventory{Agents: agents, Authorities: []*inventory.Authority{{Name: "main", Voters: agents, Proposers: agents}}},
 		Enrolments: map[string]manifest.Host{"x": entry("x", 1), "y": entry("y", 2), "z": entry("z", 3)},
 	}

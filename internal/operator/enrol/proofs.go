@@ -23,7 +23,7 @@ import (
 
 // CheckProofs refuses a later manifest that rotates a key which one of the exports in a folder convicts.
 func CheckProofs(chain *manifest.Chain, later *manifest.Body, dir string, remark func(string)) error {
-	if chain == nil || !rotatesAny(chain.Latest(), later) {
+	if len(Rotated(chain, later)) == 0 {
 		return nil
 	}
 	guilty, err := convictions(chain, dir, remark)
@@ -64,13 +64,18 @@ func convictions(chain *manifest.Chain, dir string, remark func(string)) (guilty
 	return guilty, nil
 }
 
-func rotatesAny(last *manifest.Manifest, later *manifest.Body) bool {
+// Rotated returns the hosts that a later manifest gives new keys without readmitting them. chain is nil for a first manifest.
+func Rotated(chain *manifest.Chain, later *manifest.Body) (hosts []manifest.HostID) {
+	if chain == nil {
+		return nil
+	}
+	last := chain.Latest()
 	for id, host := range last.Hosts {
 		if later.RotatesOut(last, manifest.HostID(id), host.Key) || later.Reinstates(last, manifest.HostID(id), host.Key) {
-			return true
+			hosts = append(hosts, manifest.HostID(id))
 		}
 	}
-	return false
+	return hosts
 }
 
 func judge(chain *manifest.Chain, encoded []byte) (blame.Finding, error) {

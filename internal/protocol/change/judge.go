@@ -101,7 +101,7 @@ func (j *Judge) besideLoop(done func(error), work func() error) {
 
 // ownKnowledge needs no other host.
 func (h *hearing) ownKnowledge(done func(error)) {
-	done(cmp.Or(checkEnforced(&h.next.Body), CheckCulprits(h.chain, &h.next.Body, h.guilty()), h.checkOverrides()))
+	done(cmp.Or(checkGrants(&h.next.Body), CheckCulprits(h.chain, &h.next.Body, h.guilty()), h.checkOverrides()))
 }
 
 func (j *Judge) guilty() (findings []blame.Finding) {

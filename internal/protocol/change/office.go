@@ -19,11 +19,11 @@ func CheckDraft(chain *manifest.Chain, next *manifest.Body) error {
 	if chain != nil {
 		was = &chain.Latest().Body
 	}
-	err := cmp.Or(checkEnforced(next), checkThreshold(was, next), checkElectorates(was, next))
-	if err != nil || chain == nil {
-		return err
+	err := cmp.Or(checkGrants(next), checkThreshold(was, next), checkElectorates(was, next))
+	if err == nil && chain != nil {
+		err = newStep(chain.Latest(), next).checkRoles()
 	}
-	return newStep(chain.Latest(), next).checkRoles()
+	return cmp.Or(err, checkArchivers(was, next))
 }
 
 // CheckClearance refuses to have a draft signed without the clearance that it needs.
@@ -59,12 +59,7 @@ func NeedsClearance(chain *manifest.Chain, next *manifest.Body) (string, error) 
 // leave unverifiable until a manifest names their end. Nothing holds up a revocation, so these are for the signers to weigh.
 func CostOfRevocations(chain *manifest.Chain, next *manifest.Body) (lost, unended []string, err error) {
 	s := newStep(chain.Latest(), next)
-	var revoked []core.HostID
-	for host := range s.last.Hosts {
-		if s.revokes(core.HostID(host)) {
-			revoked = append(revoked, core.HostID(host))
-		}
-	}
+	revoked := s.revoked()
 	if len(revoked) == 0 {
 		return nil, nil, nil
 	}
@@ -84,12 +79,18 @@ func CostOfRevocations(chain *manifest.Chain, next *manifest.Body) (lost, unende
 	return slices.Compact(lost), unended, cmp.Or(err, errEnds)
 }
 
-// checkEnforced refuses rules that the format has room for, and that hosts of this release would pass over.
-func checkEnforced(b *manifest.Body) error {
-	if b.ArchiveKeep != 0 {
-		return refuse("the manifest names a time to keep archived rounds, and this release does not act on that")
+// checkArchivers refuses to begin a mesh that cannot prune itself, or to make one so by anything but a revocation.
+func checkArchivers(was, next *manifest.Body) error {
+	needed := history.MinArchivers
+	if inService := was.Number > 0 && !was.Trial; inService {
+		unrevoked := slices.DeleteFunc(slices.Clone(was.Archivers), func(host core.HostID) bool { return next.Hosts[host].Retired && next.Hosts[host].Revoked })
+		needed = min(needed, len(unrevoked))
 	}
-	return checkGrants(b)
+	if len(next.Archivers) < needed && !next.Trial {
+		return refuse("with fewer than two archivers no host deletes a tally, so all disks fill. Name two hosts with large disks, by --archiver or the inventory's " +
+			"archiver column, or draft with --trial if the network switches nothing real")
+	}
+	return nil
 }
 
 // checkThreshold sees that any two sets of signers share a key, whose record then refuses a second manifest with one number.

@@ -29,6 +29,7 @@ func TestOfficeRefusesWhatNoClearanceCouldMakeSafe(t *testing.T) {
 		b.Archivers, b.Authorities[0].Openers = []manifest.HostID{5, 7}, []manifest.HostID{0, 1, 2, 6}
 	})
 	heavy := func(b *manifest.Body) { b.Agents[1].Host, b.Agents[2].Host, b.Agents[3].Host = 0, 0, 0 }
+	oneArchiver := func(b *manifest.Body) { b.Archivers = b.Archivers[:1] }
 	trial := func(b *manifest.Body) { b.Trial = true }
 	for _, c := range []struct {
 		each changes
@@ -50,7 +51,10 @@ func TestOfficeRefusesWhatNoClearanceCouldMakeSafe(t *testing.T) {
 			b.Grants = []manifest.Grant{{Agent: asker, Rotation: time.Minute, Approvers: []manifest.AgentID{manifest.AgentID(len(b.Agents))}}}
 			b.Agents = append(b.Agents, manifest.Agent{Name: "second", Host: b.Agents[asker].Host})
 		}}, "second person's approval"},
-		{changes{func(b *manifest.Body) { b.ArchiveKeep = time.Hour }}, "does not act on that"},
+		{changes{func(b *manifest.Body) { b.ArchiveKeep = time.Hour }}, ""},
+		{changes{oneArchiver}, "fewer than two archivers"},
+		{changes{oneArchiver, trial}, ""},
+		{changes{revoke(5)}, ""},
 	} {
 		w.want(c.want, change.CheckDraft(w.Chain, &w.draft(c.each...).Body))
 	}
@@ -62,6 +66,16 @@ func TestPresentElectoratesAndThresholdsGoOn(t *testing.T) {
 	w.want("", change.CheckDraft(w.Chain, &w.draft(harmless, w.rotate(0)).Body))
 	w.want("one voting host", change.CheckDraft(w.Chain, &w.draft(voters(1)).Body))
 	w.want("one voting host", change.CheckDraft(nil, &tooltest.Must(w.Chain.At(1)).Body))
+}
+
+func TestOnlyATrialBeginsWithoutArchiversAndItEndsOnlyWithTwo(t *testing.T) {
+	w := newWorld(t)
+	w.want("fewer than two archivers", change.CheckDraft(nil, &w.Chain.Latest().Body))
+	w.Chain = tooltest.Must(w.sign(w.draft(func(b *manifest.Body) { b.Trial = true })))
+	serious := w.draft(func(b *manifest.Body) { b.Trial = false })
+	w.want("fewer than two archivers", change.CheckDraft(w.Chain, &serious.Body))
+	serious.Archivers = []manifest.HostID{5, 7}
+	w.want("", change.CheckDraft(w.Chain, &serious.Body))
 }
 
 func TestSignersAreToldOfTheLastCopiesThatARevocationTakes(t *testing.T) {

@@ -67,4 +67,13 @@ func (s *step) forces() bool {
 	return slices.ContainsFunc(s.next.Authorities, func(a manifest.Authority) bool { return a.Term == s.next.Number && a.ForcedFrom != 0 })
 }
 
+func (s *step) revoked() (hosts []core.HostID) {
+	for host := range s.last.Hosts {
+		if s.revokes(core.HostID(host)) {
+			hosts = append(hosts, core.HostID(host))
+		}
+	}
+	return hosts
+}
+
 func (s *step) name(host core.HostID) string { return s.next.Hosts[host].Name }

@@ -22,8 +22,10 @@ const (
 )
 
 type InstallManifestRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// Take it even if its handover must wait, for an earlier one or for new voters that are not running.
+	Anyway        bool `protobuf:"varint,2,opt,name=anyway,proto3" json:"anyway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (x *InstallManifestRequest) GetFile() []byte {
 		return x.File
 	}
 	return nil
+}
+
+func (x *InstallManifestRequest) GetAnyway() bool {
+	if x != nil {
+		return x.Anyway
+	}
+	return false
 }
 
 type InstallManifestResponse struct {
@@ -434,9 +443,10 @@ var File_qmesh_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x14qmesh/v1/admin.proto\x12\bqmesh.v1\",\n" +
+	"\x14qmesh/v1/admin.proto\x12\bqmesh.v1\"D\n" +
 	"\x16InstallManifestRequest\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"5\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\x12\x16\n" +
+	"\x06anyway\x18\x02 \x01(\bR\x06anyway\"5\n" +
 	"\x17InstallManifestResponse\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\x04R\bmanifest\",\n" +
 	"\x14ClearManifestRequest\x12\x14\n" +

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/interval"
@@ -11,7 +12,7 @@ import (
 const (
 	// DefaultKeep is the default of History.KeepFor.
 	DefaultKeep = 24 * time.Hour
-	// An archiver fetches an authority's new outcomes every followEvery, and marks advance in steps of markEvery. A short KeepFor shortens both.
+	// An archiver fetches an authority's new outcomes every followEvery, and marks advance in steps of markEvery. A short time to keep shortens both.
 	followEvery, markEvery = time.Minute, time.Hour
 	stepsPerKeep           = 4
 	// passAfter is how long an archiver waits for a slot to be settled before it goes on to the next.
@@ -31,8 +32,11 @@ func (l *Log) archivedHere() uint64 {
 	return below
 }
 
+// keep returns how old a round must be before this host agrees that archivers alone may hold it.
+func (h *History) keep() time.Duration { return cmp.Or(h.env.Manifest().ArchiveKeep, h.KeepFor) }
+
 func (h *History) step(longest time.Duration) time.Duration {
-	return min(longest, h.KeepFor/stepsPerKeep)
+	return min(longest, h.keep()/stepsPerKeep)
 }
 
 func (l *Log) archiveSoon() {

@@ -143,6 +143,22 @@ func TestArchivingGoesOnWithAVoterThatNeverComes(t *testing.T) {
 	w.wantHolders(old, 4, 5)
 }
 
+func TestManifestsTimeToKeepOutranksEachHostsOwn(t *testing.T) {
+	tooltest.Slow(t)
+	body := withArchivers()
+	body.ArchiveKeep = 8 * time.Minute
+	for _, own := range []time.Duration{time.Minute, history.DefaultKeep} {
+		w := (&world{t: t, prepare: func(n *node.Node) { n.Rounds.History.KeepFor = own }}).start(body)
+		w.save()
+		w.Run(10 * period)
+		old := w.save()
+		w.Run(7 * time.Minute)
+		w.wantHolders(old, 0, 1, 2, 3, 4, 5)
+		w.Run(10 * time.Minute)
+		w.wantHolders(old, 4, 5)
+	}
+}
+
 func TestArchiverWithANewDiskWaitsForTheOtherToRefillIt(t *testing.T) {
 	tooltest.Slow(t)
 	w := newWorld(t, withArchivers())

@@ -39,7 +39,7 @@ func (l *Log) claim() uint64 {
 		claim = max(claim, below)
 	}
 	archivers, receipt := l.trustedArchivers(), uint64(endOfTime)
-	if len(archivers) < minArchivers {
+	if len(archivers) < MinArchivers {
 		return claim
 	}
 	for _, archiver := range archivers {

@@ -34,7 +34,7 @@ func (l *Log) closable() Spans {
 // unvouched returns the slots below a given one of which this host has no reason to say that they are archived.
 func (l *Log) unvouched(below uint64) Spans {
 	m, byArchivers := &l.marks, Spans{}
-	if archivers := l.trustedArchivers(); len(archivers) >= minArchivers {
+	if archivers := l.trustedArchivers(); len(archivers) >= MinArchivers {
 		byArchivers = Spans{{From: 0, Below: endOfTime}}
 		for _, archiver := range archivers {
 			byArchivers = byArchivers.Within(m.receipts[archiver].covers...)

@@ -66,7 +66,7 @@ type History struct {
 	Reporting core.Event[*Report]
 	// Settling fires when Settled may say more of an authority.
 	Settling core.Event[manifest.AuthorityID]
-	// KeepFor is how old a round must be before this host agrees that archivers alone may hold it. It may be set until Started.
+	// KeepFor is how long this host keeps an archived round, unless the manifest names a time. It may be set until Started.
 	KeepFor time.Duration
 	// RememberFor is RememberIDs, unless a test runs its days faster.
 	RememberFor time.Duration

@@ -18,8 +18,8 @@ const (
 	sweepSpread = 2 * time.Second
 )
 
-// minArchivers is how many archivers the mesh needs to prune itself.
-const minArchivers = 2
+// MinArchivers is how many archivers the mesh needs to prune itself.
+const MinArchivers = 2
 
 // pruner deletes an authority's outcomes. That takes two things: a Synced mark, so that no slot is ever closed again,
 // and the word of whoever must hold the outcome from now on, which is every archiver or else this host's operator.
@@ -83,7 +83,7 @@ func (h *History) Waiting(id manifest.AuthorityID) bool {
 }
 
 // hasArchivers reports whether the mesh prunes itself.
-func (h *History) hasArchivers() bool { return len(h.env.Manifest().Archivers) >= minArchivers }
+func (h *History) hasArchivers() bool { return len(h.env.Manifest().Archivers) >= MinArchivers }
 
 // trustedArchivers returns those that must each hold an outcome before another host deletes it.
 func (h *History) trustedArchivers() []core.HostID {
@@ -98,7 +98,7 @@ func (h *History) archives() bool { return slices.Contains(h.env.Manifest().Arch
 func (l *Log) expendable() uint64 {
 	below := l.marks.shown
 	if l.hasArchivers() {
-		below = max(below, l.spec().SlotAt(l.passedUntil().Add(-l.KeepFor)))
+		below = max(below, l.spec().SlotAt(l.passedUntil().Add(-l.keep())))
 	}
 	return min(below, l.floor())
 }
@@ -243,7 +243,7 @@ func spansOf(slots []uint64) (spans Spans) {
 func (l *Log) askArchivers(slots []uint64, done func(held []uint64)) {
 	q, archivers := holdsRequest{l.env.Manifest().Number, spansOf(slots)}, l.trustedArchivers()
 	held, waiting := q.slots, len(archivers)
-	if waiting < minArchivers {
+	if waiting < MinArchivers {
 		done(nil)
 		return
 	}

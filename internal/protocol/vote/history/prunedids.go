@@ -175,5 +175,5 @@ func (l *Log) unvouchedBelow() uint64 {
 
 // archiversVouch reports whether hosts include two archivers, on whose word the round was pruned.
 func (h *History) archiversVouch(hosts wire.Bits) bool {
-	return len(slices.DeleteFunc(h.otherArchivers(), func(host core.HostID) bool { return !hosts.Has(int(host)) })) >= minArchivers
+	return len(slices.DeleteFunc(h.otherArchivers(), func(host core.HostID) bool { return !hosts.Has(int(host)) })) >= MinArchivers
 }

@@ -30,11 +30,11 @@ func (l *Log) passedSince(from uint64) time.Time {
 	return l.spec().SlotStart(from)
 }
 
-// ripeBelow returns the slot below which all rounds were KeepFor old at some time,
+// ripeBelow returns the slot below which all rounds had been kept long enough at some time,
 // and are no longer in force. An actuator that starts must still find such a tally.
 // It reads one batch of outcomes at most, and sets pruner.scanning if a further call would get further.
 func (l *Log) ripeBelow(now time.Time) uint64 {
-	p, below := &l.pruner, l.spec().SlotAt(now.Add(-l.KeepFor))
+	p, below := &l.pruner, l.spec().SlotAt(now.Add(-l.keep()))
 	slots := l.decided(Span{From: max(p.expiredBelow, l.floor()), Below: below}, batch)
 	p.scanning = false
 	for _, slot := range slots {

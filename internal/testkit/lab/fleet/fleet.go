@@ -141,7 +141,7 @@ func (f *Fleet) Up(host int) bool { return f.Members[host] != nil && f.Members[h
 func (m *Member) Install(ctx context.Context, chain *manifest.Chain) error {
 	admin := client.Service(m.Conn, m.fleet.Network.Secrets[m.Host].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
 	for _, file := range chain.Files()[1:] {
-		if _, err := admin.InstallManifest(ctx, connect.NewRequest(&qmeshv1.InstallManifestRequest{File: file})); err != nil {
+		if _, err := admin.InstallManifest(ctx, connect.NewRequest(&qmeshv1.InstallManifestRequest{File: file, Anyway: true})); err != nil {
 			return err
 		}
 	}

@@ -22,6 +22,9 @@ qmesh_credentials_file: /root/qmesh-credentials.json
 qmesh_start_prefix: []
 qmesh_ready_within_s: 120
 
+# For deploy.yml: publish a manifest even if its handover must wait, which may cost rounds and orders.
+qmesh_publish_anyway: false
+
 # For gateways.yml. With qmesh_binary it only writes and checks the files, and you install and restart the gateways yourself.
 qmesh_gateway_command: /usr/bin/qmesh-gateway
 qmesh_gateways_dir: /var/lib/qmesh-gateway

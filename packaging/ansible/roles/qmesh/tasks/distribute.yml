@@ -41,7 +41,7 @@
       changed_when: true
     - name: Publish them to a running host
       ansible.builtin.command:
-        argv: "{{ qmesh_run + ['manifest', 'publish', item] }}"
+        argv: "{{ qmesh_run + ['manifest', 'publish', item] + (['--anyway'] if qmesh_publish_anyway | bool else []) }}"
       loop: "{{ qmesh_copies if qmesh_answers else [] }}"
       # A host that takes up a new key restarts, perhaps before it has answered.
       register: qmesh_published
