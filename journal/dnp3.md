@@ -36,6 +36,7 @@ Events still matter: a crew may close and open a breaker between two polls. So a
 - The master first made one step of its start in each poll. With a poll every hour, the peer was never invited to report. The tests against our own outstation, at 200 ms, had passed.
 - A master's first frame on a connection ended its other one, even if that was the newer. A late direct operate on an abandoned connection was carried out by the test RTU.
 - The tests' terminal server hung up when an idle RTU behind it did, which failed 2 of 30 runs. A serial unit cannot do that. It was mended, with the same assertions, and passed 400.
+- On a slow machine tshark called a sound, empty response malformed. It had failed to join an earlier fragment whose last segment's number had wrapped round to 0, and mixed its remains in 64 segments later. A fast run ended before that. Our fragments now begin at 0 where they would wrap.
 - A check expected tshark to see our restart flag while the peer's master read us, and it never did. That master writes to clear it, seemingly before its first read. The check now looks for that write and for the class 1 flag, and our restart flag is tested only by our own code.
 
 Of 18 rules that were broken on purpose, the tests noticed 15. Three cases were added, and they notice all.

@@ -48,6 +48,18 @@ func TestFragmentsOfEverySizeArriveWhole(t *testing.T) {
 	}
 }
 
+func TestNumbersWrapRoundInNoFragmentThatIsSentButMayInOneThatComes(t *testing.T) {
+	master, outstation := stations()
+	segment := func(data ...byte) []byte { return master.frame(primary|unconfirmedData, data).Append(nil) }
+	master.sent = sequenceMask
+	if wire := master.Send(make([]byte, maxDataBytes)); !bytes.HasSuffix(wire, segment(finalSegment|1, 0)) {
+		t.Errorf("it sends % x", wire)
+	}
+	if got, _, err := feed(outstation, slices.Concat(segment(firstSegment|sequenceMask, 'a'), segment(finalSegment, 'b'))); fmt.Sprintf("%s", got) != "[ab]" {
+		t.Errorf("it takes %q, %v", got, err)
+	}
+}
+
 func TestAnyFlippedBitLosesOnlyItsOwnFragment(t *testing.T) {
 	master, _ := stations()
 	first, second := master.Send(make([]byte, 300)), master.Send([]byte("next"))

@@ -37,6 +37,10 @@ type Station struct {
 
 // Send returns the frames that carry a fragment.
 func (s *Station) Send(fragment []byte) (wire []byte) {
+	// A first segment may have any number. Wireshark 4.0 cannot join a fragment in which they wrap round, and then garbles a later one.
+	if later := (len(fragment) - 1) / (maxDataBytes - 1); int(s.sent&sequenceMask)+later > sequenceMask {
+		s.sent = 0
+	}
 	for marks := byte(firstSegment); len(fragment) > 0; marks = 0 {
 		size := min(len(fragment), maxDataBytes-1)
 		if size == len(fragment) {
