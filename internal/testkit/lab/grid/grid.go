@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -95,15 +96,18 @@ func (d *demo) awaitShed(ctx context.Context, mw int, verb string) {
 	d.say("%s %s their breakers: %d MW is shed", strings.Join(moved, ", "), verb, mw)
 }
 
-func (d *demo) isHeldBack(i int) bool {
+// A close may be held back only until the voters have answered. One that needs a person stays so.
+var heldBack, needsAPerson = regexp.MustCompile(`alarm=held_back`), regexp.MustCompile(`alarm=held_back.*[Oo]nly an (order by hand|operator)`)
+
+func (d *demo) hasAlarm(i int, alarm *regexp.Regexp) bool {
 	log, _ := os.ReadFile(d.Folder(i).Path("gateway.log")) // One that cannot be read has no alarm.
-	return strings.Contains(string(log), "alarm=held_back")
+	return alarm.Match(log)
 }
 
 // hasLostPermit reports whether a breaker with no lockout has been left to a person.
 func (d *demo) hasLostPermit() bool {
 	for i, b := range d.power.breakersNow() {
-		if b.open && i != lockedOut && d.isHeldBack(i) {
+		if b.open && i != lockedOut && d.hasAlarm(i, needsAPerson) {
 			return true
 		}
 	}
@@ -159,7 +163,7 @@ func describe(o *verify.Outcome) string {
 }
 
 func (d *demo) judge() (err error) {
-	if !d.isHeldBack(lockedOut) {
+	if !d.hasAlarm(lockedOut, heldBack) {
 		err = fmt.Errorf("%s raised no alarm for its lockout", substations[lockedOut].name)
 	}
 	var leftOpen []string
@@ -171,7 +175,7 @@ func (d *demo) judge() (err error) {
 		if i == lockedOut {
 			want.open, want.closes = true, 0
 		}
-		if got != want && got == (breaker{open: true, opens: want.opens}) && d.isHeldBack(i) {
+		if got != want && got == (breaker{open: true, opens: want.opens}) && d.hasAlarm(i, needsAPerson) {
 			leftOpen = append(leftOpen, substations[i].name)
 		} else if got != want {
 			err = errors.Join(err, fmt.Errorf("the breaker of %s is %+v, and not %+v", substations[i].name, got, want))
