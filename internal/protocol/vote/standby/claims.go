@@ -26,7 +26,30 @@ func (r *Rota) mayRepeat() bool {
 
 // claim floods the slots that this host wants, and those that it yields.
 func (r *Rota) claim(slots []uint64) {
+	r.untold = nil
 	r.tell(r.gatherer.Scope(route.SetOf(r.terms.Concerned(r.terms.At(r.terms.Present()))), false), slots)
+}
+
+// extend is claim for slots that add to those held. Voters go by the best claim alone, and all the hosts of a failing authority claim
+// together. So while there is time, one that may be outranked tells only the openers, and leaves the voters to repeatClaim.
+func (r *Rota) extend(slots []uint64) {
+	spec, held := r.terms.Spec(), r.claims[r.env.Self].Slots
+	added := slices.DeleteFunc(slices.Clone(slots), func(number uint64) bool { return slices.Contains(held, number) })
+	canWait := len(added) > 0 && added[0] >= FirstClaimable(spec, r.env.Wall().Add(Crossing(spec)))
+	if !canWait || slices.ContainsFunc(added, r.owns) {
+		r.claim(slots)
+		return
+	}
+	r.untold = append(slices.DeleteFunc(r.untold, func(number uint64) bool { return !slices.Contains(slots, number) }), added...)
+	r.tell(r.nearOpeners(nil), slots)
+}
+
+// votersLackClaim reports whether this host has the best claim on a slot of which only the openers were told.
+func (r *Rota) votersLackClaim() bool {
+	return slices.ContainsFunc(r.untold, func(number uint64) bool {
+		holder, claimed := r.claims.Holder(r.order(number), number)
+		return claimed && holder == r.env.Self && number > r.terms.Present()
+	})
 }
 
 // nearOpeners returns the hosts on and around the ways to the other openers, and one that a claim has just come by.
@@ -105,6 +128,7 @@ func (r *Rota) OnClaim(p core.Packet, c Claim) {
 	if !p.Flooded || !r.terms.MayOpen(p.Origin) || p.Origin == r.env.Self {
 		return
 	}
+	known := r.claims[p.Origin]
 	r.noteClaim(p.Origin, c)
 	if !r.terms.MayOpen(r.env.Self) {
 		return
@@ -112,7 +136,7 @@ func (r *Rota) OnClaim(p core.Packet, c Claim) {
 	own, present := r.claims[r.env.Self], r.terms.Present()
 	yields := r.yields(own.Slots)
 	asksAgain := slices.Contains(c.Slots, present) && slices.Contains(yields, present) && r.answeredIn != present
-	if asksAgain {
+	if asksAgain && !c.addsAfter(present, known) {
 		r.answeredIn = present
 		r.claim(own.Slots)
 	} else if slices.ContainsFunc(yields, func(number uint64) bool { return !slices.Contains(own.Yields, number) }) {
@@ -125,7 +149,7 @@ func (r *Rota) OnClaim(p core.Packet, c Claim) {
 func (r *Rota) repeatClaim() {
 	r.repeater = nil
 	own, next := r.claims[r.env.Self], r.terms.Present()+1
-	if slices.Contains(own.Slots, next) && !r.allAnswered(next) && r.mayRepeat() {
+	if unanswered := slices.Contains(own.Slots, next) && !r.allAnswered(next); r.votersLackClaim() || unanswered && r.mayRepeat() {
 		r.claim(own.Slots)
 	}
 	r.repeatClaimSoon()

@@ -54,6 +54,8 @@ type Rota struct {
 	claims, timely Claims
 	repeater       core.Timer
 	repeats        pace.Allowance
+	// untold holds the slots that this host has claimed among the openers alone.
+	untold []uint64
 	// waiting is set while a proposal here waits for a slot.
 	waiting bool
 	// named is the last slot for which a proposal here has waited by name.
@@ -211,7 +213,7 @@ func (r *Rota) AwaitTurn(wanted uint64) {
 	}
 	slots = slices.Compact(slices.Sorted(slices.Values(slots)))
 	if !slices.Equal(slots, held) {
-		r.claim(slots)
+		r.extend(slots)
 	}
 }
 

@@ -64,6 +64,14 @@ func Decode(data []byte) (Claim, error) {
 
 func readSlots(r *wire.Reader) []uint64 { return wire.List(r, maxSlots, (*wire.Reader).Uint) }
 
+// addsAfter reports whether a claim wants or yields a slot after the given one that an earlier claim did not.
+func (c *Claim) addsAfter(slot uint64, earlier Claim) bool {
+	adds := func(now, before []uint64) bool {
+		return slices.ContainsFunc(now, func(number uint64) bool { return number > slot && !slices.Contains(before, number) })
+	}
+	return adds(c.Slots, earlier.Slots) || adds(c.Yields, earlier.Yields)
+}
+
 // Claims holds the newest claim of each of one authority's hosts.
 type Claims map[core.HostID]Claim
 
