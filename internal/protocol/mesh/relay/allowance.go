@@ -31,6 +31,8 @@ const (
 	// urgentBytesPerSlot is added for each slot of every authority, in which the origin may have to reply.
 	urgentBytesPerSlot = 1536
 	urgentDepth        = time.Second
+	// One of the proofs' class makes every relay sign as well. Proofs go from neighbour to neighbour, and only a host's questions for them go farther.
+	relayedProofGap, relayedProofBurst = 250 * time.Millisecond, 32
 )
 
 // urgentPrice returns the time that a KiB of urgent packets costs its origin.
@@ -47,14 +49,20 @@ func (n *neighbour) hasteFor(p *block.Packet, now, perKiB time.Duration) haste {
 	if haste := hasteOf(p.Entry.Class()); haste != atOnce {
 		return haste
 	}
-	spent := &n.urgent[p.Entry.Origin()%maxFlows]
-	if spent.Debt(now) < 2*urgentDepth {
-		spent.Spend(now, perKiB*time.Duration(len(p.Raw)+itemOverhead)/1024)
-	}
-	if spent.Debt(now) > urgentDepth {
+	flow := p.Entry.Origin() % maxFlows
+	tooMany := p.Entry.Class() == core.ClassProof && overdraws(&n.proofs[flow], now, relayedProofGap, relayedProofBurst*relayedProofGap)
+	if overdraws(&n.urgent[flow], now, perKiB*time.Duration(len(p.Raw)+itemOverhead)/1024, urgentDepth) || tooMany {
 		return withBulk
 	}
 	return atOnce
+}
+
+// overdraws spends from an allowance, and reports whether that is past its depth. It stays so for as long as too much comes.
+func overdraws(spent *pace.Allowance, now, price, depth time.Duration) bool {
+	if spent.Debt(now) < 2*depth {
+		spent.Spend(now, price)
+	}
+	return spent.Debt(now) > depth
 }
 
 // A relay that is short of processor time takes only so much bulk of one origin from a neighbour, after a second's burst.
@@ -102,6 +110,8 @@ type source struct {
 	// spent is by incoming link, so that old floods which one neighbour replays
 	// to a host that has just started cannot use up the origin's allowance on the others.
 	spent []spending
+	// spentInAll counts the same for all links together, since floods that come first by each in turn would fill none.
+	spentInAll pace.Allowance
 }
 
 type spending struct {
@@ -142,9 +152,10 @@ func (s *source) overRate(from core.HostID, now time.Duration) bool {
 
 // charge spends a flood's share of the allowance, and says how soon the flood should go on.
 func (s *source) charge(from core.HostID, now time.Duration, p *block.Packet) haste {
-	spent := s.spentBy(from)
-	spent.Spend(now, max(s.perFlood, s.perKiB*time.Duration(len(p.Raw))/1024))
-	if spent.Debt(now) > floodBurst/2 {
+	spent, price := s.spentBy(from), max(s.perFlood, s.perKiB*time.Duration(len(p.Raw))/1024)
+	spent.Spend(now, price)
+	excessive := spent.Debt(now) > floodBurst/2 || !s.opens && overdraws(&s.spentInAll, now, price, floodBurst/2)
+	if excessive || p.Entry.Class() == core.ClassProof { // Every host would sign a block for that.
 		return max(withBulk, hasteOf(p.Entry.Class()))
 	}
 	return hasteOf(p.Entry.Class())

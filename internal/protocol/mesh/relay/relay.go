@@ -107,7 +107,7 @@ func (r *Relay) shape() *shape {
 type neighbour struct {
 	checks                    pace.Allowance
 	forwarded, forwardedAhead forwarded
-	urgent, bulk              [maxFlows]pace.Allowance // By origin.
+	urgent, proofs, bulk      [maxFlows]pace.Allowance // By origin.
 	// allBulk is what bulk counts, for all origins together.
 	allBulk pace.Allowance
 	// spoiler says that it has sent something false. A false signature triples the cost of its batch, so its frames are checked apart.

@@ -1,0 +1,96 @@
+package relay_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+)
+
+// besideMessages returns the blocks and frames of host b in 10 s of a's messages to c, once something that happens every 50 ms has gone on for as long.
+func besideMessages(t *testing.T, edges string, happen func(m *mesh, turn int)) (spent relay.Stats) {
+	m, turn := newMesh(t, edges), 0
+	for range 2 {
+		before := m.relay("b").Stats()
+		m.every(10*time.Millisecond, 10*time.Second, func() {
+			if m.send("a b c", core.ClassMessage, "reading"); turn%5 == 0 {
+				happen(m, turn/5)
+			}
+			turn++
+		})
+		after := m.relay("b").Stats()
+		spent = relay.Stats{Blocks: after.Blocks - before.Blocks, FramesSent: after.FramesSent - before.FramesSent, Relayed: after.Relayed}
+	}
+	return spent
+}
+
+func TestJunkInTheProofsClassMakesARelaySignNoMore(t *testing.T) {
+	const edges = "x-b a-b b-c"
+	calm := besideMessages(t, edges, func(*mesh, int) {})
+	for name, junk := range map[string]func(*mesh, int){
+		"routed": func(m *mesh, _ int) { m.send("x b c", core.ClassProof, "junk") },
+		"flooded": func(m *mesh, turn int) {
+			if turn%6 == 0 {
+				m.flood("x", core.ClassProof, "junk")
+			}
+		},
+	} {
+		if got := besideMessages(t, edges, junk); got.Blocks > calm.Blocks+2 || got.Relayed[core.ClassProof].Packets < 60 {
+			t.Errorf("b signed %d blocks beside %d %s packets, and %d without", got.Blocks, got.Relayed[core.ClassProof].Packets, name, calm.Blocks)
+		}
+	}
+}
+
+func TestAFewQuestionsForProofsWaitForNoTick(t *testing.T) {
+	m := newMesh(t, "a-b b-c")
+	m.Host("b").Overload = 300 * time.Millisecond
+	m.every(10*time.Millisecond, 300*time.Millisecond, func() { m.send("a b c", core.ClassProof, "question") })
+	if len(m.at("c")) != 30 {
+		t.Errorf("%d of 30 have come", len(m.at("c")))
+	}
+}
+
+func TestFloodsGainNoHasteByComingOverEachLinkInTurn(t *testing.T) {
+	const edges = "a-b b-c c-d b-p b-q p-x q-x"
+	calm := besideMessages(t, edges, func(*mesh, int) {})
+	got := besideMessages(t, edges, func(m *mesh, _ int) {
+		m.Host("x").Do(func(n *node.Node) {
+			for _, by := range m.path("p q") {
+				n.Relay.Enqueue(by, n.Relay.SignFlood(block.Course{}, core.PortGather, core.ClassRound, nil))
+			}
+		})
+	})
+	// Each tick now has a frame for all four links, and not only for c's.
+	if floods := got.Relayed[core.ClassRound].Packets; got.FramesSent > 4*calm.FramesSent+8 || floods < 1500 {
+		t.Errorf("b sent %d frames beside %d copies of floods, and %d without", got.FramesSent, floods, calm.FramesSent)
+	}
+}
+
+func TestVoteWaitsForNoSignatureOverJunk(t *testing.T) {
+	m := newAcquaintedMesh(t, "x-b a-b b-c")
+	junk := func() { m.send("x b c", core.ClassProof, strings.Repeat("x", 1400)) }
+	m.Link(m.id("b"), m.id("c")).BytesPerSecond = 10_000_000
+	m.every(100*time.Microsecond, 200*time.Millisecond, junk)
+	r, votes := m.relay("b"), map[bool]int{}
+	r.Build = func(draft *block.Draft) block.Built {
+		for _, slice := range draft.Slices {
+			for _, p := range slice.Packets {
+				if p.GoesAhead() {
+					votes[draft.Signs()]++
+				}
+			}
+		}
+		return r.Builder.Build(draft)
+	}
+	for range 50 {
+		m.send("a b c", core.ClassRound, "vote")
+		m.every(100*time.Microsecond, 10*time.Millisecond, junk)
+	}
+	if m.Run(time.Second); votes[false] != 50 {
+		t.Errorf("%d votes left ahead of b's signature, and %d waited for one", votes[false], votes[true])
+	}
+}
