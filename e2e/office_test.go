@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // office is an operator's folder for a ring of four with a spur, whose host e is reached only through d.
@@ -63,6 +65,18 @@ func TestPlanHoldsAMeasuredMachineAndTheLinksAgainstTheFloods(t *testing.T) {
 	}
 	plan("1Mbit").Want(0, "5 links and 1 hosts were checked", "4 hosts without a --machine")
 	plan("2kbit").Want(1, "CANNOT CARRY", "link a - b has 2 kbit/s")
+}
+
+func TestKeygenAsksForAPassphraseAtATerminal(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	key := filepath.Join(t.TempDir(), "key")
+	terminal := exec.Command("script", "--return", "--command", harness.Build(t, "cmd/qmesh")+" keygen "+key, os.DevNull)
+	terminal.Stdin = strings.NewReader("correct horse\ncorrect horse\n")
+	said, err := terminal.CombinedOutput()
+	if file, _ := os.ReadFile(key); err != nil || !strings.HasPrefix(string(file), "-----BEGIN AGE") {
+		t.Errorf("the key is not encrypted: %v: %s", err, said)
+	}
 }
 
 func TestAKeyWithAPassphraseSignsOnlyWithIt(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestPersonAtAShellDecidesAnAmountThroughAStandbyAndReplacesCredentials(t *testing.T) {
@@ -64,6 +65,16 @@ func TestNumberThatWasNotCastAsAnAmountIsRefusedOnAnOrderedMotion(t *testing.T) 
 	voter := mesh.Host("a").Qmesh("vote", "feeder", "8", "--as", "a.1")
 	mesh.Host("b").Qmesh("propose", "main", "feeder", "--as", "b.1", "--amounts", "7:9:1")
 	voter.Want(1, "refused", "--amount")
+}
+
+func TestVoteWithoutABodyGoesToNoText(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	mesh := harness.New(t, square, harness.Unhurried)
+	mesh.Start(fourHosts...)
+	voter := mesh.Host("a").Qmesh("vote", "feeder", "yes", "--as", "a.1")
+	mesh.Host("b").Qmesh("propose", "main", "feeder", "--as", "b.1", "--body", "open them all")
+	voter.Want(2, "no vote was cast", `"open them all"`, "--body")
 }
 
 func TestDatedProposalIsSavedUnderItsNameAndASlotThatHasBegun(t *testing.T) {

@@ -119,6 +119,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | What does the outside check cover? | [outside-check](outside-check.md), [outside-check-5](outside-check-5.md) |
 | What does CI judge, and on which clock? | [ci](ci.md) |
 | How does a fleet change its release? | [upgrading](upgrading.md) |
+| Which warnings became defaults? | [defaults](defaults.md) |
 | What did an intruder tip? | [incident](incident.md) |
 | How is an upgrade tested? | [upgrade-test](upgrade-test.md) |
 | Which tests were changed after they failed, and why? | [changed-tests](changed-tests.md), [steady-tests](steady-tests.md) |

@@ -133,3 +133,17 @@ One run shared its cores with nine builds. Its disk stalled, and six tests faile
 | A dispatcher's rotation | A turn of 3 s never stood still, so the command never ended | The result is read from an order with no rotation |
 
 `check-slow` no longer repeats the twelve packages that `check-long` runs whole.
+
+The next such run failed two more by their timing. tshark [garbled a response](dnp3.md) that only a slow run reaches.
+The grid's demonstration took a close that still waited for the voters for one that had lost its permit, and ended.
+
+## The disk
+
+A run failed in a dozen steps once its disk was full. The next one was measured every 40 s, beside other builds:
+
+| What | Most | Now |
+| --- | --: | --- |
+| The outside check's hosts, each with a reserve of 16 MiB | 4.3 GB | Deleted once a run has passed |
+| The planted bugs' builds | 1.2 GB after a third of them | Each is deleted when its hunt ends |
+| The empty cache of the README's tests | 1 GB | Deleted when they end, as before |
+| Real hosts' folders, in memory | 4.3 GB | As before |

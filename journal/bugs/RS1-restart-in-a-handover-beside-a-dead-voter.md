@@ -10,6 +10,8 @@ A voter that was merely down when the manifest came is in the same place.
 
 **Why it stays.** The same hosts see the same when voting on would void a tally. [waits-of-terms.md](../waits-of-terms.md) has that history, and the cures that were built.
 
+**What averts it.** `publish` refuses a new term while a voter is down beside the dead one, if its host reaches most of the mesh: `TestNoTermChangesWhileItsVotersAreTooFewToHandOver`. Nothing averts a restart after the manifest.
+
 **What ends it.** The dead voter comes back, is revoked, or the handover is forced. It takes 3f+1 voters with f of them dead, so five voters do not have it.
 
 **Tests.** `TestTermOfFourVotesOnThoughAVoterRestartsWhileItsHandoverWaits` and `TestTermOfFourVotesOnWhenAStoppedVoterStartsWithAManifest`, both expected failures.
