@@ -35,8 +35,9 @@ func (s *standard) point(share Share) *bls.G1Affine {
 	return s.shares.get(share, maxCachedShares, decodeShare)
 }
 
-// noteSigned encodes a new share, and keeps its point for Hint.
-func (s *standard) noteSigned(point *bls.G1Affine) Share {
+// noteSigned compresses a new share, and keeps its point for Hint.
+func (s *standard) noteSigned(uncompressed []byte) Share {
+	point := decode[bls.G1Affine](uncompressed)
 	share := point.Bytes()
 	s.signed.put(share, maxCachedSigned, point)
 	return share

@@ -7,7 +7,6 @@ import (
 	"unsafe"
 
 	"github.com/cloudflare/circl/ecc/bls12381"
-	"github.com/cloudflare/circl/ecc/bls12381/ff"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
@@ -27,20 +26,15 @@ const (
 // comb holds multiples of a point: entry i is the point times the number that has i's bits, a stride apart.
 type comb [1 << teeth]limbs
 
-// projective has the fields of circl's G1, and limbs its memory. Both libraries keep a coordinate alike, as a test makes sure.
-type (
-	projective struct{ x, y, z ff.Fp }
-	limbs      [3 * fp.Limbs]uint64
-)
+// limbs is the memory of circl's G1, which has no other way to take a point without a check of the subgroup, or to select one.
+// Both libraries keep a coordinate alike, as a test makes sure.
+type limbs [3 * fp.Limbs]uint64
+
+// This compiles only while the sizes are equal.
+var _ [unsafe.Sizeof(limbs{})]byte = [unsafe.Sizeof(bls12381.G1{})]byte{}
 
 func (l *limbs) point() *bls12381.G1      { return (*bls12381.G1)(unsafe.Pointer(l)) }
 func (l *limbs) elements() *[3]fp.Element { return (*[3]fp.Element)(unsafe.Pointer(l)) }
-func fieldsOf(p *bls12381.G1) *projective { return (*projective)(unsafe.Pointer(p)) }
-func publicElement(x *ff.Fp) *fp.Element  { return (*fp.Element)(unsafe.Pointer(x)) }
-func invertInVariableTime(x *ff.Fp)       { publicElement(x).Inverse(publicElement(x)) }
-func publicPoint(x, y *ff.Fp) *bls.G1Affine {
-	return &bls.G1Affine{X: *publicElement(x), Y: *publicElement(y)}
-}
 
 // cubeRoot is the β for which (βx, -y) is curveSeed² times any (x, y) of the group.
 var cubeRoot = sync.OnceValue(func() *fp.Element {

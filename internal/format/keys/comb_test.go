@@ -2,34 +2,18 @@ package keys
 
 import (
 	"math/big"
-	"reflect"
 	"testing"
-	"unsafe"
 
 	"github.com/cloudflare/circl/ecc/bls12381"
-	"github.com/cloudflare/circl/ecc/bls12381/ff"
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
 
-func TestProjectiveHasTheFieldsOfCirclsPoint(t *testing.T) {
-	ours, theirs := reflect.TypeFor[projective](), reflect.TypeFor[bls12381.G1]()
-	if ours.NumField() != theirs.NumField() {
-		t.Fatalf("circl's point has %d fields", theirs.NumField())
-	}
-	for i := range ours.NumField() {
-		if a, b := ours.Field(i), theirs.Field(i); a.Name != b.Name || a.Type != b.Type || a.Offset != b.Offset {
-			t.Errorf("field %d is %v, and circl's is %v", i, a, b)
-		}
-	}
-}
-
-func TestBothLibrariesKeepACoordinateAlike(t *testing.T) {
-	if unsafe.Sizeof(limbs{}) != unsafe.Sizeof(bls12381.G1{}) || unsafe.Sizeof(ff.Fp{}) != unsafe.Sizeof(fp.Element{}) {
-		t.Fatal("the sizes differ")
-	}
-	var x ff.Fp
-	if x.SetUint64(12345); publicElement(&x).String() != "12345" {
-		t.Errorf("circl's 12345 is gnark-crypto's %v", publicElement(&x))
+func TestBothLibrariesKeepAPointAlike(t *testing.T) {
+	generator, _, _, _ := bls.Generators()
+	var point limbs
+	if *point.elements() = [3]fp.Element{generator.X, generator.Y, generator.Z}; *point.point() != *bls12381.G1Generator() {
+		t.Errorf("circl reads gnark-crypto's generator as %v", point.point())
 	}
 }
 
@@ -50,7 +34,7 @@ func TestCombsGiveTheShareThatCirclAloneWould(t *testing.T) {
 			var key bls12381.Scalar
 			key.SetBytes(new(big.Int).Sub(edge, big.NewInt(below)).Bytes())
 			want.ScalarMult(&key, &hash)
-			if got := reveal(multiply(&key, &combs)).Bytes(); got != Share(want.BytesCompressed()) {
+			if got := new(standard).noteSigned(multiply(&key, &combs).Bytes()); got != Share(want.BytesCompressed()) {
 				t.Fatalf("key %v signs %x, want %x", key, got, want.BytesCompressed())
 			}
 		}

@@ -2,14 +2,11 @@ package keys
 
 import (
 	"crypto/hkdf"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"math/bits"
 
 	"github.com/cloudflare/circl/ecc/bls12381"
-	"github.com/cloudflare/circl/ecc/bls12381/ff"
-	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 )
 
 // All that touches a seat's private key is in this file, and uses circl, which multiplies in constant time.
@@ -65,7 +62,8 @@ func (s *signer) SignShare(seats []int, digest Hash) Share {
 		sum.Add(&sum, s.seat(seat))
 	}
 	combs := combsOf(s.suite.hash(digest))
-	return s.suite.noteSigned(reveal(multiply(&sum, &combs)))
+	// The product's z tells of the key, so circl divides by it.
+	return s.suite.noteSigned(multiply(&sum, &combs).Bytes())
 }
 
 // multiply makes the same calls and reads the same memory for every key. circl's addition has no special cases.
@@ -113,18 +111,4 @@ func split(key *bls12381.Scalar) [2][2]uint64 {
 		quotient = [2]uint64{quotient[0]<<1 | fits, quotient[1]<<1 | quotient[0]>>63}
 	}
 	return [2][2]uint64{rest, quotient}
-}
-
-// reveal returns a product's affine form, which is public. Its z tells of the key, so what is inverted is z times
-// a fresh number that is uniform over the field. That is uniform too, whatever z is, and the number itself meets only circl.
-func reveal(product *bls12381.G1) *bls.G1Affine {
-	p := fieldsOf(product)
-	var mask, inverse ff.Fp
-	_ = mask.Random(rand.Reader) // It never fails.
-	inverse.Mul(&p.z, &mask)
-	invertInVariableTime(&inverse)
-	inverse.Mul(&inverse, &mask)
-	p.x.Mul(&p.x, &inverse)
-	p.y.Mul(&p.y, &inverse)
-	return publicPoint(&p.x, &p.y)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Time cannot be measured reliably on a shared machine, so this holds the code to its rule: gnark-crypto and
-// math/big take variable time, and the file with the private keys may use the first only to name a point's type.
+// math/big take variable time, and the file with the private keys may use neither.
 func TestSeatKeysMeetNoArithmeticThatTakesVariableTime(t *testing.T) {
 	file, err := parser.ParseFile(token.NewFileSet(), "seat.go", nil, 0)
 	if err != nil {
@@ -23,7 +23,7 @@ func TestSeatKeysMeetNoArithmeticThatTakesVariableTime(t *testing.T) {
 			switch name := use.Sel.Name; {
 			case name == "ScalarMult":
 				multiplications++
-			case name == "SetBytes", name == "ScalarMultiplication", from != nil && (from.Name == "big" || from.Name == "fr" || from.Name == "bls" && name != "G1Affine"):
+			case name == "SetBytes", name == "ScalarMultiplication", from != nil && (from.Name == "big" || from.Name == "fr" || from.Name == "bls"):
 				t.Errorf("seat.go uses %s", name)
 			}
 		}
@@ -41,11 +41,10 @@ func TestShareIsMultipliedWithoutABranch(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := map[string]string{
-		"SignShare": "sum.Add s.seat combsOf s.suite.hash s.suite.noteSigned reveal multiply",
+		"SignShare": "sum.Add s.seat combsOf s.suite.hash s.suite.noteSigned multiply(&sum, &combs).Bytes multiply",
 		"multiply":  "split new product.SetIdentity (column >= 0) product.Double [bit / 64] combs[i].pick [i] product.Add term.point",
 		"pick":      "uint64 subtle.ConstantTimeByteEq byte byte [i] [at]",
 		"split":     "key.MarshalBinary bits.Mul64 len uint64 [bit / 8] bits.Sub64 bits.Sub64",
-		"reveal":    "fieldsOf mask.Random inverse.Mul invertInVariableTime inverse.Mul p.x.Mul p.y.Mul publicPoint",
 	}
 	for _, declaration := range file.Decls {
 		if f, ok := declaration.(*ast.FuncDecl); ok && want[f.Name.Name] != "" {
