@@ -21,6 +21,8 @@ type bundleReader struct {
 	g *Gatherer
 	// changed has the callers whose calls are not as they were at the last Refresh.
 	changed map[core.HostID]*caller
+	// taking is the batch of the bundle whose replies are being delivered, or nil.
+	taking *core.Statement
 
 	// For may run beside the loop, and uses only these. until says when replies to a call cease to be of use, as its caller has said.
 	now, tidiedAt time.Duration
@@ -75,8 +77,13 @@ func (r *bundleReader) isOver(e *Entry) bool {
 func (r *bundleReader) Take(batch *core.Statement, payload []byte) {
 	var entries Entries
 	if entries.Decode(payload) == nil {
+		r.taking = batch
 		for i := range entries {
 			r.g.take(batch, nil, &entries[i])
 		}
+		r.taking = nil
 	}
 }
+
+// CheckedBatch is for OnReply. If the reply has come in a bundle, it returns that one's batch, whose signature this host has checked.
+func (g *Gatherer) CheckedBatch() *core.Statement { return g.reader.taking }

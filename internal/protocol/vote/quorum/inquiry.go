@@ -158,6 +158,7 @@ func (q *Inquiry) receive(from core.HostID, data []byte) {
 		q.afterReplies()
 		return
 	}
+	reply.batch = q.desk.gatherer.CheckedBatch()
 	q.queue = append(q.queue, reply)
 	q.unchecked[from]++
 	q.replied.Add(member)
@@ -222,7 +223,11 @@ func checkReplies(chain *manifest.Chain, a tally.Agreement, replies []Reply) (ge
 	var batch []keys.Signed
 	for _, reply := range replies {
 		check, err := reply.Statement().Signed(chain)
-		if err == nil && a.Holds(reply.Statement().Host, check.Key) && a.Slot.Binds(reply.Statement()) {
+		switch {
+		case err != nil || !a.Holds(reply.Statement().Host, check.Key) || !a.Slot.Binds(reply.Statement()):
+		case reply.hasPassed(chain, check):
+			genuine = append(genuine, reply)
+		default:
 			signed, batch = append(signed, reply), append(batch, check)
 		}
 	}
@@ -232,6 +237,15 @@ func checkReplies(chain *manifest.Chain, a tally.Agreement, replies []Reply) (ge
 		}
 	}
 	return genuine
+}
+
+// hasPassed reports whether a reply's bundle has been through this very check.
+func (r Reply) hasPassed(chain *manifest.Chain, check keys.Signed) bool {
+	if r.batch == nil {
+		return false
+	}
+	passed, err := r.batch.Signed(chain)
+	return err == nil && passed == check
 }
 
 // accept passes a reply on, unless its incarnation is shut out.

@@ -14,11 +14,14 @@ const PurposeReport keys.Purpose = "report"
 // MaxRefusal bounds the words of a refusal, in bytes.
 const MaxRefusal = 256
 
-// Reply is a voter's reply to a call: one signed statement. Exactly one field is set.
+// Reply is a voter's reply to a call: one signed statement. Exactly one of its kinds is set.
 type Reply struct {
 	Ballot      *tally.Ballot
 	SignedShare *tally.SignedShare
 	Report      *Report
+
+	// batch is that of the bundle which brought it, or nil. Its signature is known to be good.
+	batch *core.Statement
 }
 
 // Statement returns what the voter signed.
