@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // Unsigned replies cost nothing to make, and convict nobody.
@@ -39,4 +40,50 @@ func TestForgedRepliesDoNotCrowdOutGenuineOnes(t *testing.T) {
 	w.Hosts[3].Do(func(*node.Node) { send() })
 	w.Hosts[0].WorkTime = 2 * time.Millisecond
 	w.want(round.Saved, w.propose(0), period)
+}
+
+// checkCounter counts the checks of each signature.
+type checkCounter struct {
+	keys.Suite
+	checks map[keys.Signature]int
+}
+
+func (c checkCounter) VerifyBatch(batch []keys.Signed) []bool {
+	for _, signed := range batch {
+		c.checks[signed.Signature]++
+	}
+	return c.Suite.VerifyBatch(batch)
+}
+
+func TestBundleSparesTheCheckOfItsBallotButNotOfOneWithItsOwnSignature(t *testing.T) {
+	suite := checkCounter{sim.Cheap, map[keys.Signature]int{}}
+	w := worldOf(t, sim.Options{Body: sim.Layout("a-b"), Seed: 1, Suite: suite})
+	opener, voter := w.Hosts[0].Node, w.Hosts[1].Node.Gather
+	receive, deliver, reply := opener.Env.Ports[core.PortGather], opener.Gather.Deliver, voter.Reply
+	opener.Env.Ports[core.PortGather] = func(p core.Packet) {
+		if p.Flooded {
+			receive(p)
+		}
+	}
+	var came core.Statement
+	opener.Gather.Deliver = func(c *gather.Call, from core.HostID, payload []byte) {
+		if s, err := core.DecodeStatement(payload, tally.PurposeBallot); err == nil && opener.Gather.CheckedBatch() != nil {
+			came = s
+		}
+		deliver(c, from, payload)
+	}
+	if w.want(round.Saved, w.propose(0), period); suite.checks[came.Signature] != 1 {
+		t.Errorf("the flooded ballot was checked %d times", suite.checks[came.Signature])
+	}
+
+	voter.Reply = func(in *gather.Incoming, payload []byte) {
+		if s, err := core.DecodeStatement(payload, tally.PurposeBallot); err == nil {
+			s.Incarnation.Number++ // It then travels whole, and its signature is false.
+			payload = s.Encode()
+		}
+		reply(in, payload)
+	}
+	if w.want(round.Failed, w.propose(0), 5*period); len(came.Batch) > 0 || suite.checks[came.Signature] == 0 {
+		t.Error("the false ballot was not checked")
+	}
 }
