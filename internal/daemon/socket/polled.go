@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -52,19 +51,17 @@ func Poll(conn net.Conn) (Polled, error) {
 }
 
 func (p *epolled) Arm(read, write bool) {
-	event := unix.EpollEvent{Events: unix.EPOLLONESHOT}
+	events := uint32(unix.EPOLLONESHOT)
 	if read {
-		event.Events |= unix.EPOLLIN
+		events |= unix.EPOLLIN
 	}
 	if write {
-		event.Events |= unix.EPOLLOUT
+		events |= unix.EPOLLOUT
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	// It fails only once the socket is closed, and Wait has then returned.
-	_ = p.poller.raw.Control(func(epoll uintptr) {
-		_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, epoll, unix.EPOLL_CTL_MOD, uintptr(p.fd), uintptr(unsafe.Pointer(&event)), 0, 0)
-	})
+	_ = p.poller.raw.Control(func(epoll uintptr) { listenFor(epoll, p.fd, events) })
 }
 
 func (p *epolled) Wait() error {

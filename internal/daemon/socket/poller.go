@@ -29,7 +29,11 @@ const longestRun = time.Millisecond
 // Poller lets one goroutine wait for many sockets, a time and other goroutines. Bytes that come are handed through
 // no other goroutine, so they wake no second thread, and it can look for them between two pieces of work.
 type Poller struct {
-	epoll
+	// gate holds only instance, which holds the lines and the timer. Go's poller hears of those unless the gate is shut.
+	gate     epoll
+	instance int
+	shut     bool
+
 	lines  map[int32]*line // By descriptor. A closed one stays until its number is used again.
 	events [64]unix.EpollEvent
 	try    func(epoll uintptr) bool
@@ -47,27 +51,35 @@ type Poller struct {
 
 // NewPoller returns a poller, which the caller must close.
 func NewPoller() (*Poller, error) {
-	instance, err := newEpoll()
+	gate, err := newEpoll()
 	if err != nil {
 		return nil, err
 	}
-	p := &Poller{epoll: instance, lines: map[int32]*line{}, Stretch: 1}
+	p := &Poller{gate: gate, lines: map[int32]*line{}, Stretch: 1}
 	p.try = p.finishes // So that no wait allocates.
-	if p.timer, err = newTimer(); err != nil {
-		return nil, errors.Join(err, p.file.Close())
+	if p.instance, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, errors.Join(os.NewSyscallError("create a poller", err), gate.file.Close())
 	}
-	if err := unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, p.timer, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(p.timer)}); err != nil {
+	if p.timer, err = newTimer(); err != nil {
+		return nil, errors.Join(err, unix.Close(p.instance), gate.file.Close())
+	}
+	if err := errors.Join(
+		unix.EpollCtl(gate.fd, unix.EPOLL_CTL_ADD, p.instance, &unix.EpollEvent{Events: unix.EPOLLIN}),
+		unix.EpollCtl(p.instance, unix.EPOLL_CTL_ADD, p.timer, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(p.timer)}),
+	); err != nil {
 		return nil, errors.Join(os.NewSyscallError("poll a timer", err), p.Close())
 	}
 	return p, nil
 }
 
 // Close leaves the lines open.
-func (p *Poller) Close() error { return errors.Join(unix.Close(p.timer), p.file.Close()) }
+func (p *Poller) Close() error {
+	return errors.Join(unix.Close(p.timer), unix.Close(p.instance), p.gate.file.Close())
+}
 
 // Watch makes a line of a TCP socket, which it closes unless it fails. Wait calls changed when the line may have bytes, room or an error.
 func (p *Poller) Watch(conn net.Conn, changed func()) (Line, error) {
-	socket, err := take(conn, p.fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET)
+	socket, err := take(conn, p.instance, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET)
 	if err != nil {
 		return nil, err
 	}
@@ -79,22 +91,48 @@ func (p *Poller) Watch(conn net.Conn, changed func()) (Line, error) {
 // Wait tells of the lines that have changed, and goes on with that until the given time or a Wake.
 func (p *Poller) Wait(until time.Time) {
 	p.until = until
-	for errors.Is(p.raw.Read(p.try), os.ErrDeadlineExceeded) {
-		_ = p.file.SetReadDeadline(time.Time{}) // It fails only on a closed poller.
+	for errors.Is(p.gate.raw.Read(p.try), os.ErrDeadlineExceeded) {
+		_ = p.gate.file.SetReadDeadline(time.Time{}) // It fails only on a closed poller.
 	}
+	if !p.shut && runtime.GOMAXPROCS(0) > 2 {
+		p.Mute()
+	}
+}
+
+// Mute keeps bytes that come from waking an idle thread, which could do nothing with them, until a Wait has to rest.
+func (p *Poller) Mute() {
+	if !p.shut {
+		p.shut = true
+		listenFor(uintptr(p.gate.fd), p.instance, 0)
+	}
+}
+
+// Resume is a Wait that takes no time, for a goroutine that has just rested elsewhere.
+func (p *Poller) Resume() {
+	p.restedAt = time.Now()
+	p.tell()
 }
 
 // Wake ends the present Wait, or else the next. Any goroutine may call it.
 func (p *Poller) Wake() {
 	if p.woken.Store(true); p.asleep.Swap(false) {
-		_ = p.file.SetReadDeadline(time.Unix(1, 0)) // That takes no system call. A closed poller has nobody to wake.
+		_ = p.gate.file.SetReadDeadline(time.Unix(1, 0)) // That takes no system call. A closed poller has nobody to wake.
 	}
 }
 
 // finishes returns false to rest until the instance has an event.
-func (p *Poller) finishes(epoll uintptr) bool {
+func (p *Poller) finishes(gate uintptr) bool {
+	if p.look(); p.resting && p.shut {
+		p.shut = false
+		listenFor(gate, p.instance, unix.EPOLLIN)
+	}
+	return !p.resting
+}
+
+// look tells of the lines that have changed, and decides whether to rest.
+func (p *Poller) look() {
 	p.asleep.Store(false)
-	p.tell(epoll)
+	p.tell()
 	now := time.Now()
 	if p.resting {
 		p.restedAt = now
@@ -103,7 +141,7 @@ func (p *Poller) finishes(epoll uintptr) bool {
 		if p.resting = now.Sub(p.restedAt) > longestRun && p.yield(now); !p.resting {
 			p.woken.Store(false)
 		}
-		return !p.resting
+		return
 	}
 	if !p.armedFor.Equal(p.until) {
 		p.armedFor = p.until
@@ -111,7 +149,6 @@ func (p *Poller) finishes(epoll uintptr) bool {
 	}
 	p.asleep.Store(true)
 	p.resting = !p.woken.Swap(false)
-	return !p.resting
 }
 
 // yield has another thread look at Go's sockets. If there is none, it reports that this one must.
@@ -126,9 +163,9 @@ func (p *Poller) yield(now time.Time) (mustRest bool) {
 	return true
 }
 
-func (p *Poller) tell(epoll uintptr) {
+func (p *Poller) tell() {
 	for more := true; more; {
-		events := ready(epoll, p.events[:])
+		events := ready(uintptr(p.instance), p.events[:])
 		for _, event := range events {
 			if int(event.Fd) == p.timer {
 				p.armedFor = time.Time{}

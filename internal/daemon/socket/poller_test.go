@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -100,4 +102,27 @@ func TestPollerThatNeverWaitsLetsGoServeItsOtherSockets(t *testing.T) {
 		p.restedAt, p.resting = time.Time{}, false
 		p.Wait(time.Time{})
 	}
+}
+
+func TestBytesForAMutedPollerWakeNoThreadAndAreNotLost(t *testing.T) {
+	p, near, far := watched(t)
+	isReady := func(fd, waitMs int) bool {
+		for {
+			if n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, waitMs); err == nil {
+				return n > 0
+			}
+		}
+	}
+	p.Wait(never()) // The new line has room.
+	p.Mute()
+	tooltest.Must(far.Write([]byte{1}))
+	if isReady(p.instance, -1); isReady(p.gate.fd, 0) {
+		t.Error("Go's poller hears of the bytes")
+	}
+	p.Wait(never())
+	if n := tooltest.Must(near.Read(make([]byte, 2))); n != 1 {
+		t.Errorf("read %d bytes", n)
+	}
+	time.AfterFunc(time.Millisecond, func() { _ = far.Close() })
+	p.Wait(never())
 }

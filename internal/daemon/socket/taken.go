@@ -102,3 +102,9 @@ func ready(epoll uintptr, room []unix.EpollEvent) []unix.EpollEvent {
 	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
 	return room[:max(int(n), 0)]
 }
+
+// listenFor changes which events of a descriptor an instance tells of. It fails only once either is closed.
+func listenFor(epoll uintptr, fd int, events uint32) {
+	event := unix.EpollEvent{Events: events}
+	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, epoll, unix.EPOLL_CTL_MOD, uintptr(fd), uintptr(unsafe.Pointer(&event)), 0, 0)
+}

@@ -75,12 +75,13 @@ func (p *poller) Wait(until time.Time) {
 		if looked && !owes && !next.After(now) {
 			break
 		}
-		if idled = idled || next.After(now); owes {
-			p.held.Store(true)
-			next, delayed = freeAt, true
-		}
-		p.cpu.leaveLoop()
-		for p.inner.Wait(next); owes && time.Now().Before(next); {
+		idled, delayed = idled || next.After(now), delayed || owes
+		p.held.Store(owes)
+		if p.cpu.leaveLoop(); owes { // A loop that is truly at work is not woken by what comes meanwhile.
+			p.inner.Mute()
+			sleep(freeAt.Sub(now))
+			p.inner.Resume()
+		} else {
 			p.inner.Wait(next)
 		}
 		p.held.Store(true)
