@@ -62,6 +62,9 @@ type destination struct {
 	answeredAt time.Duration
 	found      bool // Whether path came from a search.
 	answers    pace.Allowance
+	// searchedAgain says that its last search for this host came before the searchingUntil of an earlier one.
+	searchedAgain  bool
+	searchingUntil time.Duration
 	// failed holds the paths that have lost packets. It outlasts a delivery, since a relay may pass each try and nothing else.
 	failed, detours []core.Path
 	trouble

@@ -2,7 +2,6 @@ package route_test
 
 import (
 	"encoding/hex"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -220,37 +219,6 @@ func TestAnyHonestPathIsFoundAndRemembered(t *testing.T) {
 				t.Errorf("%s, %s: no attacker was in the way", file, name)
 			}
 		}
-	}
-}
-
-// Forty hosts on dead ends are cut off from routed packets, and see none of each other's traffic.
-func TestHostsOnDeadEndsShareTheBudgetForSearches(t *testing.T) {
-	const spurs, seconds = 40, 20
-	edges := "d-x x-y y-d"
-	for i := range spurs {
-		edges += fmt.Sprintf(" x-s%d", i)
-	}
-	e := layout(edges)
-	d := e.Host("d").ID
-	e.Conduct[e.Host("x").ID] = conducts["pass floods and probes"]
-	for range seconds * time.Second / waitLimit {
-		for _, h := range e.Hosts[3:] {
-			h.Do(func(n *node.Node) {
-				n.Routes.Lost(n.Routes.Path(d))
-				n.Routes.Send(d, core.PortMail, core.ClassMessage, []byte{question})
-			})
-		}
-		e.Run(waitLimit)
-	}
-	var searches uint64
-	for _, h := range e.Hosts[3:] {
-		searches += h.Node.Routes.Floods()
-		if h.Node.Routes.Floods() < 2 {
-			t.Errorf("host %s got %d turns", h.Name, h.Node.Routes.Floods())
-		}
-	}
-	if searches > 20*seconds {
-		t.Errorf("%d searches in %d s", searches, seconds)
 	}
 }
 

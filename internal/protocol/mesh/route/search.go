@@ -20,13 +20,15 @@ const (
 	searchRate = 3 << 10
 	// crowdGap is the wait that each other search adds, for about 20 a second in the whole mesh.
 	crowdGap = 50 * time.Millisecond
-	// spreadPerHost spreads first searches out, so that in a large mesh the crowd is seen before it is complete.
+	// spreadPerHost spreads first searches out, so that in a large mesh the crowd is seen before it is complete. Holds slow that news.
 	spreadPerHost = 500 * time.Microsecond
 	// An overloaded host waits searchOverloads times its overload after a first loss, and after each search. Most likely its packets are only late.
-	// So are those of one that holds messages for its rounds. It waits heldGap at least, and heeds the crowd searchOverloads times as much.
-	searchOverloads, heldGap = 4, 2 * time.Second
+	// So are those of one that holds messages for its rounds. It waits heldGap at least. Both heed a crowd the more the larger it is, up to mostHeed times as much.
+	searchOverloads, heldGap, mostHeed = 4, 2 * time.Second, 16
 	// Answers have a budget for each asker, so that one cannot spend another's.
 	answerBurst = 4
+	// A busy host that has seen more than smallCrowd searches takes them for lateness too. It floods an answer only to one that is repeated within repeatWithin.
+	smallCrowd, repeatWithin = 4, time.Minute
 )
 
 // Search is a flooded packet for one host. It carries a core's own packet where
@@ -83,16 +85,21 @@ func (r *Router) Searches(to core.HostID) bool {
 	if d == nil || d.losses < searchAfter || now < d.searchedAt+d.searchGap || r.searches.Debt(now) > mostDebt-searchGap {
 		return false
 	}
-	wait, perOther := searchOverloads*r.env.Overload(), crowdGap
-	if r.env.MailHold() > r.env.Overload() {
-		wait, perOther = max(wait, heldGap), searchOverloads*crowdGap
+	wait, hold := searchOverloads*r.env.Overload(), r.env.MailHold()
+	if hold > r.env.Overload() {
+		wait = max(wait, heldGap)
 	}
 	if now < d.searchedAt+wait {
 		return false
 	}
-	since, gap := r.searchedAt, time.Duration(r.crowd.sizeAt(now))*perOther-searchGap
+	others := int(r.crowd.sizeAt(now))
+	if hold > 0 {
+		others *= min(others, mostHeed)
+	}
+	since, gap := r.searchedAt, time.Duration(others)*crowdGap-searchGap
 	if d.searchGap == 0 {
-		since, gap = max(since, d.searchedAt), max(gap, time.Duration(len(r.env.Manifest().Hosts))*spreadPerHost)
+		spread := time.Duration(len(r.env.Manifest().Hosts)*int(1+hold/core.TickGap)) * spreadPerHost
+		since, gap = max(since, d.searchedAt), max(gap, spread)
 	}
 	return float64(now-since) >= r.luck*float64(gap)
 }
@@ -112,10 +119,16 @@ func (r *Router) flood(s Search, class core.Class) bool {
 // Reply implements core.Routes.
 func (r *Router) Reply(to core.Packet, port core.Port, class core.Class, payload []byte) bool {
 	sent := len(to.Path) > 1 && r.env.Net.Send(to.Path.Reversed(), port, class, payload)
-	if d := r.destination(to.Origin); to.Flooded && d != nil && len(payload) <= MaxSearchPayload && d.answers.Take(r.env.Now(), searchGap, answerBurst) {
+	if d := r.destination(to.Origin); to.Flooded && d != nil && len(payload) <= MaxSearchPayload && r.floodsAnswer(d) {
 		return r.flood(Search{To: to.Origin, Answer: true, Port: port, Payload: payload}, class) || sent
 	}
 	return sent
+}
+
+func (r *Router) floodsAnswer(d *destination) bool {
+	now := r.env.Now()
+	trailWillDo := !d.searchedAgain && r.env.MailHold() > 0 && r.crowd.sizeAt(now) > smallCrowd
+	return !trailWillDo && d.answers.Take(now, searchGap, answerBurst)
 }
 
 func (r *Router) receive(p core.Packet) {
@@ -124,7 +137,7 @@ func (r *Router) receive(p core.Packet) {
 		return
 	}
 	if !s.Answer {
-		r.crowd.add(p.Origin, r.env.Now())
+		r.noteSearch(p.Origin, s.To)
 	}
 	// Whoever it is for, its trail suggests a way to each host on it.
 	for back := p.Path.Reversed(); len(back) > 1; back = slices.Clip(back[:len(back)-1]) {
@@ -133,5 +146,15 @@ func (r *Router) receive(p core.Packet) {
 	if receiver := r.env.Ports[s.Port]; s.To == r.env.Self && receiver != nil {
 		p.Port, p.Payload = s.Port, s.Payload
 		receiver(p)
+	}
+}
+
+func (r *Router) noteSearch(from, to core.HostID) {
+	now := r.env.Now()
+	if r.crowd.add(from, now); to != r.env.Self {
+		return
+	}
+	if d := r.destination(from); d != nil {
+		d.searchedAgain, d.searchingUntil = now < d.searchingUntil, now+repeatWithin
 	}
 }

@@ -1,0 +1,70 @@
+package route_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+)
+
+// crowdOf returns a mesh in which no routed packet reaches host d from so many dead ends, which see none of each other's traffic.
+func crowdOf(spurs int) *echoes {
+	edges := "d-x x-y y-d"
+	for i := range spurs {
+		edges += fmt.Sprintf(" x-s%d", i)
+	}
+	e := layout(edges)
+	e.Conduct[e.Host("x").ID] = conducts["pass floods and probes"]
+	return e
+}
+
+// searchesIn has all the dead ends keep asking d.
+func (e *echoes) searchesIn(span time.Duration) (searches uint64) {
+	d := e.Host("d").ID
+	for range span / waitLimit {
+		for _, h := range e.Hosts[3:] {
+			h.Do(func(n *node.Node) {
+				n.Routes.Lost(n.Routes.Path(d))
+				n.Routes.Send(d, core.PortMail, core.ClassMessage, []byte{question})
+			})
+		}
+		e.Run(waitLimit)
+	}
+	for _, h := range e.Hosts[3:] {
+		searches += h.Node.Routes.Floods()
+	}
+	return searches
+}
+
+func TestHostsOnDeadEndsShareTheBudgetForSearches(t *testing.T) {
+	const seconds = 20
+	e := crowdOf(40)
+	if searches := e.searchesIn(seconds * time.Second); searches > 20*seconds {
+		t.Errorf("%d searches in %d s", searches, seconds)
+	}
+	for _, h := range e.Hosts[3:] {
+		if h.Node.Routes.Floods() < 2 {
+			t.Errorf("host %s got %d turns", h.Name, h.Node.Routes.Floods())
+		}
+	}
+}
+
+func TestBusyHostsInACrowdFloodFewSearchesAndFewerAnswers(t *testing.T) {
+	const seconds = 60
+	e := crowdOf(60)
+	for _, h := range e.Hosts {
+		h.Overload = 100 * time.Millisecond
+	}
+	searches, answers := e.searchesIn(seconds*time.Second), e.Host("d").Node.Routes.Floods()
+	if searches > 6*seconds || answers == 0 || answers > searches-30 {
+		t.Errorf("%d searches and %d flooded answers in %d s", searches, answers, seconds)
+	}
+	for _, h := range e.Hosts[3:] {
+		if h.Node.Routes.Floods() < 2 {
+			t.Errorf("host %s got %d turns", h.Name, h.Node.Routes.Floods())
+		}
+	}
+	t.Logf("%d searches and %d flooded answers", searches, answers)
+}
