@@ -41,6 +41,8 @@ func (p Packet) Inlet() Inlet { return Inlet{p.Origin, p.Path[max(0, len(p.Path)
 type Net interface {
 	// Send sends a packet along path, which begins with this host and has at least one hop.
 	Send(path Path, port Port, class Class, payload []byte) bool
+	// SendPacket is Send for a packet that has been made for that path, perhaps beside the loop.
+	SendPacket(path Path, packet block.Packet) bool
 	// Flood signs a packet and sends it to every other host in scope that can be
 	// reached through hosts in scope. An empty scope is the whole mesh. It also
 	// returns false once the host is over its rate of floods in that class.

@@ -179,7 +179,7 @@ func (f *Flooder) finish() {
 		f.nextAt = 0
 	}
 	for _, out := range s.shipment.ready {
-		env.Net.Send(out.path, core.PortBundles, core.ClassRound, out.payload)
+		env.Net.SendPacket(out.path, out.packet)
 	}
 	for _, b := range s.forgeries {
 		if !env.Standing.Quarantined(b.parcel.sender) {

@@ -16,14 +16,15 @@ type shipment struct {
 	size   int
 	others bool
 
-	// ready has the parcels that have been sealed, whose bytes are in payloads.
-	ready    []ready
-	payloads []byte
+	// ready has the parcels that have been sealed, and sent counts all that ever were.
+	ready   []ready
+	sent    uint32
+	payload []byte
 }
 
 type ready struct {
-	path    core.Path
-	payload []byte
+	path   core.Path
+	packet block.Packet
 }
 
 // add puts a bundle in a parcel of about limit bytes at most. It returns the bytes that this has added.
@@ -62,13 +63,14 @@ func (s *shipment) seal(author signing.Author) {
 		head = block.Seal(author, s.loads...)
 	}
 	for i := range s.loads {
-		load, start := &s.loads[i], len(s.payloads)
+		load, path := &s.loads[i], s.ways[i].path
 		if s.others {
-			s.payloads = load.AppendTo(append(s.payloads, head...))
+			s.payload = load.AppendTo(append(s.payload[:0], head...))
 		} else {
-			s.payloads = append(s.payloads, slices.Concat(load.Bundles...)...)
+			s.payload = append(s.payload[:0], slices.Concat(load.Bundles...)...)
 		}
-		s.ready = append(s.ready, ready{s.ways[i].path, s.payloads[start:]})
+		s.sent++
+		s.ready = append(s.ready, ready{path, block.NewPacket(path, core.PortBundles, core.ClassRound, s.sent, s.payload)})
 		clear(load.Cited)
 		clear(load.Bundles)
 		*load = block.Load{Cited: load.Cited[:0], Bundles: load.Bundles[:0], Sums: load.Sums[:0]}
@@ -79,5 +81,5 @@ func (s *shipment) seal(author signing.Author) {
 // reset follows the sending of all that is ready.
 func (s *shipment) reset() {
 	clear(s.ready)
-	s.ready, s.payloads = s.ready[:0], s.payloads[:0]
+	s.ready = s.ready[:0]
 }

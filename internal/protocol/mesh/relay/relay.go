@@ -249,7 +249,21 @@ func (r *Relay) manifestChanged() {
 
 // Send implements core.Net.
 func (r *Relay) Send(path core.Path, port core.Port, class core.Class, payload []byte) bool {
-	if len(path) < 2 || len(path) > block.MaxRoute || path[0] != r.env.Self || len(payload) > core.MaxPayload {
+	if len(payload) > core.MaxPayload || !r.takes(path, class) {
+		return false
+	}
+	r.nonce++
+	return r.Enqueue(path[1], block.NewPacket(path, port, class, r.nonce, payload))
+}
+
+// SendPacket implements core.Net.
+func (r *Relay) SendPacket(path core.Path, packet block.Packet) bool {
+	return r.takes(path, packet.Entry.Class()) && r.Enqueue(path[1], packet)
+}
+
+// takes reports whether a packet of this host's can set out on a path.
+func (r *Relay) takes(path core.Path, class core.Class) bool {
+	if len(path) < 2 || len(path) > block.MaxRoute || path[0] != r.env.Self {
 		return false
 	}
 	l := r.link(path[1])
@@ -257,14 +271,7 @@ func (r *Relay) Send(path core.Path, port core.Port, class core.Class, payload [
 		return false
 	}
 	// All of a host's own packets have one origin, so they take turns by destination.
-	to := path[len(path)-1]
-	if !l.queue.hasRoom(class, r.env.Self, to) {
-		return false
-	}
-	r.nonce++
-	packet := block.NewPacket(path, port, class, r.nonce, payload)
-	r.enqueue(l, &packet, r.env.Self, to, ownHaste(&packet), r.env.Now())
-	return true
+	return l.queue.hasRoom(class, r.env.Self, path[len(path)-1])
 }
 
 // Room implements core.Net. A link that is down takes anything, and drops it.

@@ -33,6 +33,10 @@ func (w wiretap) Send(path core.Path, port core.Port, class core.Class, payload 
 	return w.handle(Parcel{port, slices.Clone(payload), path, func(data []byte) bool { return w.Net.Send(path, port, class, data) }})
 }
 
+func (w wiretap) SendPacket(path core.Path, p block.Packet) bool {
+	return w.Send(path, p.Entry.Port(), p.Entry.Class(), p.Payload())
+}
+
 func (w wiretap) Flood(scope wire.Bits, port core.Port, class core.Class, payload []byte) bool {
 	return w.Cast(block.Course{Scope: scope}, port, class, payload)
 }
