@@ -120,6 +120,9 @@ func (r *Relay) carriesFloods(neighbour core.HostID, class core.Class, scope wir
 // spread queues a flood on every link of its course but the one that it came by. The trail has no say: a relay could have forged it.
 func (r *Relay) spread(p *block.Packet, course *block.Course, place block.Place, from core.HostID, haste haste, now time.Duration) (sent bool) {
 	origin := p.Entry.Origin()
+	if p.Entry.Port() == core.PortRoute && r.holds() { // No round that is on time waits for a search.
+		haste = max(haste, withBulk)
+	}
 	for _, l := range r.links {
 		switch {
 		case l.peer == from || l.peer == origin || !r.carriesFloods(l.peer, p.Entry.Class(), course.Scope):

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -161,5 +162,19 @@ func TestAHostThatHoldsMessagesPassesFullFramesOnOnlyInTicks(t *testing.T) {
 	}
 	if bursts < 10 || bursts > 13 || len(m.at("c")) < 460 {
 		t.Errorf("%d of 500 packets came, those of the last 3 s in %d bursts", len(m.at("c")), bursts)
+	}
+}
+
+func TestSearchWaitsForTheTickOnlyOfAHostThatHoldsMessages(t *testing.T) {
+	for overload, waits := range map[time.Duration]bool{0: false, 200 * time.Millisecond: true} {
+		m := newMesh(t, "a-b b-c")
+		m.Host("b").Overload = overload
+		m.every(10*time.Millisecond, time.Second, func() { m.send("a b", core.ClassMessage, "reading") })
+		m.Host("a").Do(func(n *node.Node) { n.Relay.Flood(nil, core.PortRoute, core.ClassRound, []byte("search")) })
+		if m.Run(10 * time.Millisecond); (len(m.at("c")) == 0) != waits {
+			t.Errorf("with an overload of %v, %d searches came at once", overload, len(m.at("c")))
+		}
+		m.Run(300 * time.Millisecond)
+		m.wantPayloads("c", "search")
 	}
 }
