@@ -45,6 +45,8 @@ An approval is a second step from another host. An agent has no key, so two disp
 | A desk may try until the lapse | In the outside check, its last attempt was still waiting when the quorum returned, and the rotation resumed after SCADA had taken over |
 | Commands should always go before polls | With 12 breakers on a line of 150 ms, 42 of 60 opened, and 14 of those were not seen to in time, so they stayed open. Polls now get turns, and all 60 open and close |
 | A breaker that has not moved 2 s after the step is stuck | It may be in line, or wait for voters who are closing an outage's rounds |
+| A feeder whose turn is over can always come back at once | The outside check lowered 40 MW to 10 and named a group. All old feeders were then due, and 32 MW came back in a second. The rotation now waits for the stages |
+| Stages and the rotation can run side by side | [Built](patches/stages-beside-the-rotation.patch). In 1 of 1,000 drawn stories it opened a feeder for each that a stage closed, and kept about 70 MW off for two minutes under an order of 30 |
 | Renewals are harmless to the rest | They looked like a habit, so each finished order ended with "the authority has gone quiet" |
 
 ## Measured

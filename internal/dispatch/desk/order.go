@@ -125,6 +125,8 @@ func (p *planner) warnings(open, keep, waiting []*feeder) (lines []string) {
 	warn(rotates && loadKW(waiting...) < int64(p.order.KW), "only %v MW wait for a turn, so some feeders will stay off for longer than %v", megawatts(loadKW(waiting...)), p.order.Rotation())
 	warn(rotates && slices.ContainsFunc(waiting, func(f *feeder) bool { return usualKW(f) > room }),
 		"the limit of %s MW leaves little room, so a rotation may close a feeder some seconds before it opens the next", step.MW(p.limitKW()))
+	due := where(keep, p.due)
+	warn(len(due) > 0, "these stay off only until the next in line can take their place, after any stages: %s", names(due))
 	warn(len(blind) > 0, "no gateway has reported on %d of the feeders to open", len(blind))
 	doubted := where(open, func(f *feeder) bool { return f.load.KW >= credible*f.UsualKW })
 	warn(len(doubted) > 0, "less may go off, since these meters read twice the usual load or more: %s", names(doubted))

@@ -24,6 +24,9 @@ func (p *planner) due(f *feeder) bool {
 	return p.mayRelease(f) && (turnOver || p.order.KW > 0 && p.Table.MayOpen(&p.order, f.at) != nil)
 }
 
+// inherited reports whether an earlier order has opened a feeder.
+func (p *planner) inherited(f *feeder) bool { return f.turn.Tripped.Before(p.began) }
+
 func (p *planner) mayRelease(f *feeder) bool {
 	return f.turn.wanted() && step.Among(p.grant.Groups, f.Group)
 }
@@ -106,11 +109,20 @@ func spare(list []*feeder, surplusKW int64) (spared []*feeder) {
 	return spared
 }
 
-// unneeded returns what can come back before its turn is over. This order's own feeders stay off for a while, or they would only blink.
+// unneeded returns what can come back with none in its place, from those that are due. This order's own feeders stay off for a while, or they would only blink.
 func (p *planner) unneeded() []*feeder {
-	return spare(where(p.longestOff(), func(f *feeder) bool {
-		return p.order.KW == 0 || f.turn.Tripped.Before(p.began) || p.now.Sub(f.turn.Tripped) >= p.grant.Rotation
-	}), p.surplusKW())
+	list := p.longestOff()
+	early := where(list, func(f *feeder) bool {
+		return !p.due(f) && (p.order.KW == 0 || p.inherited(f) || p.now.Sub(f.turn.Tripped) >= p.grant.Rotation)
+	})
+	return spare(append(where(list, p.due), early...), p.surplusKW())
+}
+
+// descending reports whether earlier orders have left more off than this one needs. The rotation then waits for the stages,
+// or it would bring all of that back at once.
+func (p *planner) descending() bool {
+	own := where(p.feeders, func(f *feeder) bool { return f.counts && !p.inherited(f) })
+	return len(spare(where(p.longestOff(), p.inherited), p.surplusKW()-loadKW(own...))) > 0
 }
 
 // stage returns the next part of a restore, if it is time for one.
@@ -151,6 +163,9 @@ func (p *planner) next() (open, release []*feeder) {
 		return open, nil
 	}
 	due := where(p.longestOff(), p.due)
+	if p.descending() {
+		due = where(due, func(f *feeder) bool { return !f.Ordered }) // One that has become exempt waits for nothing.
+	}
 	if release = spare(due, p.surplusKW()); len(release) == 0 {
 		release = p.stage()
 	}
