@@ -50,12 +50,13 @@ func (r *Relay) TakeFrames() {
 				break
 			}
 			rest = rest[1:]
-			if !r.shuns(next.from, now) {
-				r.read(&b.frames[size], next, now)
-				size++
-				if next.from.spoiler {
-					break
-				}
+			if r.shuns(next.from, now) {
+				r.conclude(next, false)
+				continue
+			}
+			r.read(&b.frames[size], next, now)
+			if size++; next.from.spoiler {
+				break
 			}
 		}
 		if len(b.checks) > 0 {

@@ -1,11 +1,13 @@
 package relay_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -93,4 +95,50 @@ func TestVoteWaitsForNoSignatureOverJunk(t *testing.T) {
 	if m.Run(time.Second); votes[false] != 50 {
 		t.Errorf("%d votes left ahead of b's signature, and %d waited for one", votes[false], votes[true])
 	}
+}
+
+func TestFramesThatAreDroppedUnreadLeaveNothingBehind(t *testing.T) {
+	m := newAcquaintedMesh(t, "x-d")
+	m.atOnce(func() {
+		for range 1000 {
+			m.relay("x").WriteInTurn(m.id("d"), []byte("\x01 is how a signed frame begins"))
+		}
+	})
+	if s, kept := m.relay("d").Stats(), m.relay("d").Unsettled(m.id("x")); kept > 0 || s.FramesReceived < s.FramesRefused+100 {
+		t.Errorf("d took %d frames and read %d bad ones, and keeps %d accounts", s.FramesReceived, s.FramesRefused, kept)
+	}
+}
+
+func FuzzUnsignedFrameFramesNoRelay(f *testing.F) {
+	const edges = "w-x x-b b-c c-d a-b"
+	m := newAcquaintedMesh(f, edges)
+	r := m.relay("x")
+	r.Build = func(draft *block.Draft) block.Built {
+		built := r.Builder.Build(draft)
+		for _, frame := range built.Frames {
+			f.Add(slices.Clone(frame))
+		}
+		return built
+	}
+	m.send("x b c d", core.ClassRound, "own")
+	m.send("w x b c d", core.ClassRound, "relayed")
+	m.flood("x", core.ClassRound, "call")
+	m.Run(time.Second)
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		m := newAcquaintedMesh(t, edges)
+		m.relay("x").WriteInTurn(m.id("b"), slices.Clone(frame))
+		m.send("x b", core.ClassMessage, "it signs for less than it sent")
+		m.Run(time.Second)
+		m.send("a b c d", core.ClassRound, "vote")
+		m.Run(time.Second)
+		if got := m.at("d"); len(got) == 0 || string(got[len(got)-1].Payload) != "vote" {
+			t.Error("another host's vote has not come")
+		}
+		m.logged("b")
+		for _, p := range m.proofs {
+			if finding, err := proof.Verify(m.Chain, p); err == nil && finding.Host != m.id("x") {
+				t.Errorf("%+v", finding)
+			}
+		}
+	})
 }

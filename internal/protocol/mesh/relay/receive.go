@@ -54,17 +54,12 @@ func (r *Relay) serve(in *incoming, now time.Duration) {
 		r.stats.FramesRefused++
 		r.env.Log.Debug("frame refused", "from", l.peer, "reason", err)
 		l.refused, l.spoiler = true, true
-		if in.arrears != nil && in.arrears.Len() > 0 { // No later frame can sign for them.
-			r.cut(l)
-		}
 	} else if in.IsSigned {
 		l.refused, checks, least = false, in.Groups()/groupsPerCheck, blockChecks*(1+len(in.Skipped))
 	} else {
 		l.refused, checks = false, 0
 	}
-	if in.arrears != nil && block.IsSigned(in.data) && !l.closing {
-		l.settle()
-	}
+	r.conclude(in.unread, !l.refused)
 	r.stats.Signatures += uint64(in.signatures)
 	checks += in.signatures
 	if r.env.Standing.Carriage(l.peer) == core.Removed {
@@ -73,6 +68,17 @@ func (r *Relay) serve(in *incoming, now time.Duration) {
 	l.checks.Spend(now, time.Duration(max(checks, least))*checkInterval)
 	if debt := l.checks.Debt(now); debt > checkBurst {
 		r.env.Links.Throttle(l.peer, debt-checkBurst)
+	}
+}
+
+// conclude follows every frame, whether it was taken, refused or dropped unread.
+func (r *Relay) conclude(frame unread, taken bool) {
+	switch l := frame.from; {
+	case frame.arrears == nil || l.closing:
+	case !taken && frame.arrears.Len() > 0: // No later frame can sign for them.
+		r.cut(l)
+	case block.IsSigned(frame.data):
+		l.settle()
 	}
 }
 
