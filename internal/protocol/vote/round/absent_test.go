@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
@@ -44,5 +45,19 @@ func TestReportAloneCostsNoVoterItsSay(t *testing.T) {
 		if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes {
 			t.Errorf("%s, and its deciding vote was not waited for", name)
 		}
+	}
+}
+
+// The acting host is dead, and its vote would decide. The standby listens for a rival before it opens.
+func TestCloseVoteThatOpenedLateEndsWithinADeadlineOfItsProposal(t *testing.T) {
+	w := newWorld(t, 10)
+	w.want(round.Saved, w.propose(0), period, 0)
+	w.Hosts[0].Crash()
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/5)] }
+	slot := w.propose(1)
+	result := w.want(round.Saved, slot, period, 1)
+	proposed := w.Hosts[1].Chain.Latest().Authorities[0].SlotStart(slot)
+	if opened, saved := result.Motion.Opened.Sub(proposed), w.Hosts[1].Node.Env.Wall().Sub(proposed); opened < period/10 || saved > period {
+		t.Errorf("it opened after %v, and was saved after %v", opened, saved)
 	}
 }

@@ -48,6 +48,8 @@ type ballotWait struct {
 	waveIsOver bool
 	// ballotAt is when the last ballot with a vote came.
 	openedAt, ballotAt time.Duration
+	// putOff is how long the opening waited for the authority's other hosts to yield.
+	putOff time.Duration
 }
 
 // latestClose returns when the opener must sign, for two more steps to end in time.
@@ -129,6 +131,10 @@ func (o *opening) keepWaiting() {
 		}
 	} else { // Those who are missing were so a round ago. They get no time that slow steps may need.
 		until = min(until, latestClose(o.Deadline, step*3/2))
+	}
+	// The proposer counts the deadline from its proposal. That can be met too if it takes none of the agents' time.
+	if punctual := latestClose(o.Deadline-w.putOff, step); w.putOff > 0 && punctual > o.motion.VoteWithin {
+		until = min(until, max(punctual, o.motion.VoteWithin+step/2))
 	}
 	if o.env.Now()-w.ballotAt < lull || o.ballots.Checking {
 		bound := w.latest

@@ -263,3 +263,11 @@ func (r *Rota) AskToYield(number uint64, now time.Time) time.Duration {
 	}
 	return wait
 }
+
+// Asked returns for how long this host has been asking the others to yield a slot.
+func (r *Rota) Asked(number uint64, now time.Time) time.Duration {
+	if r.askedIn != number {
+		return 0
+	}
+	return now.Sub(r.firstAsked)
+}
