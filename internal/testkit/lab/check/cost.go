@@ -127,8 +127,10 @@ func (j *judge) measureCost() {
 	if emulation := total(used(func(u history.Usage) int64 { return int64(u.Emulation) })); emulation > 0 {
 		r.ratio("cost.emulation_share", emulation, total(cpu))
 	}
-	if queued := total(used(func(u history.Usage) int64 { return int64(u.Queued) })); queued > 0 {
-		r.ratio("cost.queued_share", queued/max(1, r.Figures["dilation"]), total(cpu)*j.plan.Scenario.Hosts.CPUSlowdown)
+	if queued := used(func(u history.Usage) int64 { return int64(u.Queued) }); total(queued) > 0 {
+		sampled := maps.Clone(cpu)
+		maps.DeleteFunc(sampled, func(host int, _ float64) bool { return queued[host] == 0 })
+		r.ratio("cost.queued_share", total(queued)/max(1, r.Figures["dilation"]), total(sampled)*j.plan.Scenario.Hosts.CPUSlowdown)
 	}
 	if total(sent) > 0 {
 		r.distribution("cost.link_bytes_per_s", scaled(sent, 1/duration.Seconds()))

@@ -110,7 +110,7 @@ func TestCostsCoverTheMeasuredRunAcrossRestarts(t *testing.T) {
 	s.want(r, nil, figures{
 		"cost.cpu_per_host": 0.2, "cost.cpu_busiest_host": 0.3, "cost.cpu_worst_period": 0.8, "cost.machine_worst_period": 1.05, "cost.cpu_ms_per_round": 800, "cost.bytes_per_round": 2000,
 		"cost.rss_mib.p50": 30, "cost.rss_mib.max": 50, "cost.disk_bytes_per_s.max": 50, "cost.lab_cpu": 0.5,
-		"cost.kernel_disk_bytes_per_s.max": 70, "cost.emulation_share": 0.05, "cost.queued_share": 0.1,
+		"cost.kernel_disk_bytes_per_s.max": 70, "cost.emulation_share": 0.05, "cost.queued_share": 0.4,
 		"cost.audit_cpu_share": 0.02, "cost.audit_byte_share": 0.05,
 		"routing.busiest_before": 20, "routing.busiest_after": 60, "routing.pile_up": 3,
 	})

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
@@ -73,6 +74,7 @@ type process struct {
 	number   int
 	before   hostproc.Reading // the host's meter when it started
 	told     hostproc.State   // the last state sent
+	queued   time.Duration    // the most that Queued has said
 	profiled atomic.Bool
 	halted   atomic.Bool
 	detach   func() // ends the agents of a second face

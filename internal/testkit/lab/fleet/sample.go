@@ -46,10 +46,16 @@ func (m *Member) sample(ctx context.Context, lead time.Duration) {
 	})
 }
 
+// One host in queuedOneIn has its waits for a core read. To list all hosts' threads would hold up the next proposals on a full machine.
+const queuedOneIn = 16
+
 // sampleUsage needs m.mu. A twin's link and disk bytes count as the main process's, since they share a meter.
 func (m *Member) sampleUsage(p *process, lead time.Duration) {
+	if m.Host%queuedOneIn == 0 {
+		p.queued = max(p.queued, p.Queued())
+	}
 	used := p.Usage()
-	sample := history.Usage{Host: m.Host, Process: p.number, CPU: used.CPU, RSS: used.PeakRSS, KernelDiskBytes: used.Written, Queued: used.Queued}
+	sample := history.Usage{Host: m.Host, Process: p.number, CPU: used.CPU, RSS: used.PeakRSS, KernelDiskBytes: used.Written, Queued: p.queued}
 	if p == m.main {
 		now := m.fleet.meter.Read(m.Host)
 		sample.LinkBytes, sample.DiskBytes, sample.Emulation = now.Sent-p.before.Sent, now.Written-p.before.Written, now.Emulation-p.before.Emulation

@@ -19,8 +19,6 @@ type Usage struct {
 	PeakRSS int64 // bytes; 0 once the process has exited
 	// Written is the kernel's count of the bytes that it has caused to go to a disk.
 	Written int64
-	// Queued is how long its present threads have truly waited for a core.
-	Queued time.Duration
 }
 
 // OwnUsage returns the usage of the lab itself, without its hosts.
@@ -34,12 +32,12 @@ func readUsage(pid int) (Usage, error) {
 	}
 	peakKiB, err := procField(pid, "status", "\nVmHWM:")
 	written, _ := procField(pid, "io", "\nwrite_bytes:") // Some kernels do not count that.
-	return Usage{CPU: time.Duration(cpu.Nano()), PeakRSS: peakKiB << 10, Written: written, Queued: queued(pid)}, err
+	return Usage{CPU: time.Duration(cpu.Nano()), PeakRSS: peakKiB << 10, Written: written}, err
 }
 
-// queued is 0 where the kernel does not count it.
-func queued(pid int) (total time.Duration) {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
+// Queued returns how long the present threads have truly waited for a core, or 0 where the kernel does not count it.
+func (p *Process) Queued() (total time.Duration) {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", p.cmd.Process.Pid))
 	for _, thread := range threads {
 		var waited time.Duration
 		text, _ := os.ReadFile(thread)
