@@ -12,25 +12,27 @@ const (
 	burstShare, steadyShare = 0.5, 0.3
 	// Least is what any lane may have waiting, besides what the channel has taken.
 	Least = 4 << 10
-	// Credit fades over creditMemory. With under leastProof of waiting in it, nothing shows the path to be the limit.
-	creditMemory, leastProof = 2 * time.Second, 250 * time.Millisecond
+	// Credit fades over one part in memoryShare of the expiry, from creditMemory to usualMemory. With under leastProof of waiting in it, nothing shows the path to be the limit.
+	memoryShare, creditMemory, leastProof = 4, 2 * time.Second, 250 * time.Millisecond
 	// After an outage, a path gets one part in reopenShare of that time to open its window, up to usualMemory.
 	reopenShare = 2
-	// Through a burst, a path is trusted to come back to headroom times what it has carried over usualMemory.
+	// Through a burst, a path is trusted to come back to headroom times what it has carried over usualMemory, up to now or to when the lane fell behind.
 	headroom, usualMemory = 2, 8 * time.Second
 )
 
 // Credit is what a path has lately carried for a lane, and for how long the lane had to wait for that.
 // An outage is no waiting: that path is dead and not full, and messages are kept for the next.
 type Credit struct {
-	// usual is the bytes again, fading over usualMemory. All three are as of at.
-	bytes, seconds, usual float64
+	// usual is the bytes again, fading over usualMemory. All three are as of at, and before is usual as of behindFrom.
+	bytes, seconds, usual, before float64
 	// earnedAt is the last acknowledgement, behindFrom when the lane last had nothing waiting, and countedTo the end of the last wait in seconds.
 	at, earnedAt, behindFrom, countedTo time.Duration
 	// down is the channel's Down as of at. That time neither makes the lane's backlog older, nor what it usually carries less.
 	down time.Duration
 	// reopening is how much longer the path may need to reach its rate again.
 	reopening time.Duration
+	// expiry is that of the lane's last message.
+	expiry time.Duration
 	// Flying is what the channel has taken, and is not acknowledged.
 	Flying int
 }
@@ -55,12 +57,9 @@ func (c *Credit) Earn(bytes int) {
 func (c *Credit) Fade(path Path, behind bool, now time.Duration) {
 	down := path.Down(now)
 	outage := min(down-c.down, now-c.at)
-	if c.down, c.behindFrom = down, c.behindFrom+outage; !behind {
-		c.behindFrom = now
-	}
 	if now > c.at {
 		c.reopening = min(max(c.reopening+outage/reopenShare-(now-c.at-outage), 0), usualMemory)
-		kept := math.Exp(-float64(now-c.at) / float64(creditMemory))
+		kept := math.Exp(-float64(now-c.at) / float64(min(max(c.expiry/memoryShare, creditMemory), usualMemory)))
 		c.bytes, c.seconds, c.usual = kept*c.bytes, kept*c.seconds, math.Exp(-float64(now-c.at-outage)/float64(usualMemory))*c.usual
 		if since, limited := path.Limited(); behind && limited {
 			from := c.at
@@ -70,17 +69,20 @@ func (c *Credit) Fade(path Path, behind bool, now time.Duration) {
 			c.seconds, c.countedTo = c.seconds+min(now-max(from, since), creditMemory).Seconds(), now
 		}
 	}
-	c.at = now
+	if c.at, c.down, c.behindFrom = now, down, c.behindFrom+outage; !behind {
+		c.behindFrom, c.before = now, c.usual
+	}
 }
 
 // Rate returns the bytes that the path carries in a second, and how many may wait with a message of some expiry. It is false if nothing shows the path to be the limit.
 func (c *Credit) Rate(expiry time.Duration) (rate, most float64, proved bool) {
+	c.expiry = expiry
 	burst, share := burstShare*expiry.Seconds(), steadyShare
 	if c.seconds < leastProof.Seconds() || c.reopening > 0 || (c.at-c.earnedAt).Seconds() > burst {
 		return 0, 0, false
 	}
 	if rate = c.bytes / c.seconds; (c.at - c.behindFrom).Seconds() <= burst {
-		rate, share = max(rate, headroom*c.usual/usualMemory.Seconds()), burstShare
+		rate, share = max(rate, headroom*max(c.usual, c.before)/usualMemory.Seconds()), burstShare
 	}
 	return rate, Least + rate*share*expiry.Seconds(), true
 }

@@ -203,3 +203,15 @@ func TestBurstOnAPathThatWasLatelyFullIsRefusedAtOnce(t *testing.T) {
 	stream(w, time.Second, 12_000, expiry)
 	wantNoneExpired(w, expiry)
 }
+
+func TestSteadyFlowIsNotRefusedInASqueezeOfUnderHalfItsExpiry(t *testing.T) {
+	const expiry = 30 * time.Second
+	w, link := chain(t)
+	link.BytesPerSecond = 1_000_000
+	stream(w, 15*time.Second, 1000, expiry)
+	link.BytesPerSecond = 4000
+	stream(w, 14*time.Second, 1000, expiry)
+	link.BytesPerSecond = 1_000_000
+	stream(w, 10*time.Second, 1000, expiry)
+	w.await(expiry, mailbox.Consumed, w.all()...)
+}
