@@ -18,7 +18,7 @@ const (
 	sliceCost = 150 * time.Microsecond
 	// A slice that has waited for crowdedWait has found no gap between the votes. On a host that holds messages,
 	// the next one then keeps out of their way for restFactor times as long, up to longestRest.
-	crowdedWait, restFactor, longestRest = 3 * time.Millisecond, 6, 40 * time.Millisecond
+	crowdedWait, restFactor, longestRest = 3 * time.Millisecond, 2, 40 * time.Millisecond
 )
 
 // ticker paces all bulk work. It is the only place where messages wait for company.

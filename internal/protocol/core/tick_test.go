@@ -88,7 +88,7 @@ func TestTickTakesLittleOfALoopThatVotesFill(t *testing.T) {
 		}
 		loop.chores = nil
 	}
-	if slices < 20 || slices > 40 {
+	if slices < 70 || slices > 90 {
 		t.Errorf("it had %d slices in a second", slices)
 	}
 }

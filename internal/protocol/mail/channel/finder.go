@@ -105,15 +105,15 @@ func (c *Channel) lookForWays(now time.Duration) {
 	}
 	best := c.choose(now)
 	c.forget(func(w *way) bool { return w != best && w.flying == 0 && now > max(w.heardAt+idleWay, w.shunnedUntil) })
-	lag := best.roundTrip(now) - 2*best.held // No other path would avoid the holds.
-	poor := c.isBehind(best, now) || lag > c.patience()/2
+	delay := best.roundTrip(now) - max(2*best.held, best.lag) // No other path would avoid the holds.
+	poor := c.isBehind(best, now) || delay > c.patience()/2
 	gap, first := memory, end-1
 	if poor { // Links are full, so the trial takes no segment.
 		gap, first = min(max(minTimeout, best.base, (now-out.poorSince)/2), gap), end
 	} else if now > out.trialAt+leaderPause {
 		out.poorSince, out.tooSlow = now, false
 	}
-	if !out.tooSlow && lag > c.patience() {
+	if !out.tooSlow && delay > c.patience() {
 		gap, out.tooSlow = 0, true
 	}
 	if now < out.trialAt+gap && slices.Equal(routes.Path(c.Host), out.preferred) {
@@ -122,7 +122,7 @@ func (c *Channel) lookForWays(now time.Duration) {
 	if out.trial != nil && !poor {
 		routes.Lost(out.trial)
 	}
-	if lag > c.patience() && now >= out.trialAt+gap {
+	if delay > c.patience() && now >= out.trialAt+gap {
 		routes.Lost(best.path)
 	}
 	path := routes.Path(c.Host)

@@ -44,6 +44,9 @@ type way struct {
 	queued time.Duration
 	// held is what its hosts may add to their ticks, if they are as short of time as this one.
 	held time.Duration
+	// lag is what they may add while they put rounds first, and pause the longest recent wait for an echo.
+	// Such a host passes all on at once, where a full link trickles. So a lag explains only as much delay as the pauses bear out.
+	lag, pause time.Duration
 
 	// heardAt is the last echo, or when a segment left with none on its way.
 	heardAt, shunnedUntil time.Duration
@@ -99,9 +102,9 @@ func (w *way) price(now time.Duration) time.Duration {
 // timeLimit is the wait for an answer that is sent at once.
 func (w *way) timeLimit() time.Duration {
 	if w.smooth == 0 {
-		return 2*minTimeout + ticks(w.path) + 2*w.held
+		return 2*minTimeout + ticks(w.path) + max(2*w.held, w.lag)
 	}
-	return max(w.smooth+max(4*w.spread, w.smooth/2, 2*w.held), minTimeout)
+	return max(w.smooth+max(4*w.spread, w.smooth/2, 2*w.held, w.lag), minTimeout)
 }
 
 // echoed takes the echo of a packet, and reports whether that was one of this way's.
@@ -153,7 +156,8 @@ func (w *way) measure(roundTrip, patience time.Duration, alone bool, now time.Du
 	if most := 2*roundTrip + leastStall; w.smooth > most {
 		w.smooth, w.spread = most, min(w.spread, most/4)
 	}
-	w.queued, w.heardAt = max(0, roundTrip-min(w.base, patience/2)-ticks(w.path)-w.held), now
+	w.pause = max(now-w.heardAt, w.pause-(now-w.heardAt)/8)
+	w.queued, w.heardAt = max(0, roundTrip-min(w.base, patience/2)-ticks(w.path)-max(w.held, min(w.lag, 2*w.pause))), now
 	if w.queued == 0 {
 		w.least, w.leastAt = 0, now
 		w.window, w.former = max(w.window, w.former/2), 0 // It was dead, and not full.

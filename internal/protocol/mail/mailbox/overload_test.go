@@ -164,3 +164,49 @@ func urgentMessagesGoRoundAFault(t *testing.T, at int) {
 		t.Errorf("long after the last urgent message, the agent is asked to pause for %v", pause)
 	}
 }
+
+// laden is the loop of a host that uses a third of a core.
+type laden struct{ core.Loop }
+
+func (l laden) Used() time.Duration { return l.Now() / 3 }
+
+// lade has every host seem busy with rounds.
+func lade(w *world) {
+	for _, h := range w.Hosts {
+		env := h.Node.Env
+		env.Loop, env.RoundPackets = laden{env.Loop}, func() uint64 { return uint64(env.Now().Milliseconds()) }
+	}
+}
+
+// Each of two hubs has no time for messages in three quarters of every period.
+func TestFlowKeepsItsRateThroughHubsThatPutRoundsFirst(t *testing.T) {
+	const expiry, quarter = 30 * time.Second, 500 * time.Millisecond
+	w := newWorld(t, "a-x x-y y-c", 1)
+	lade(w)
+	stream(w, 10*time.Second, 2000, expiry)
+	x, y := w.Host("x"), w.Host("y")
+	for range 12 {
+		for _, step := range []func(){x.Pause, y.Resume, y.Pause, x.Resume} {
+			step()
+			stream(w, quarter, 2000, expiry)
+		}
+	}
+	y.Resume()
+	w.await(expiry, mailbox.Consumed, w.all()...)
+	for _, m := range w.all() {
+		if took := m.delivered - (m.deadline - expiry); took > 5*time.Second {
+			t.Fatalf("message %d took %v", m.sequence, took)
+		}
+	}
+}
+
+func TestLadenHostsStillMakeGoodUseOfAFullLink(t *testing.T) {
+	const expiry = 30 * time.Second
+	w, link := chain(t)
+	lade(w)
+	link.BytesPerSecond = 20_000
+	stream(w, time.Minute, 2000, expiry)
+	if share := wantNoneExpired(w, expiry); share < 0.44 {
+		t.Errorf("a link for half of the messages carried %.2f of them", share)
+	}
+}
