@@ -210,6 +210,7 @@ func (m *Mailbox) judge(r *inRun) (life uint64, good bool, before *inRun) {
 		if o.heardAt > 0 && m.inOrder(s, o) {
 			switch other, sentBefore := m.stranded(r, o); {
 			case other == nil:
+				r.afterLoss = true // Another life gave it its place, which may be ahead of this one's gaps.
 				return o.life, true, nil
 			case sentBefore:
 				before = other

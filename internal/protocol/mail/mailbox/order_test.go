@@ -613,3 +613,31 @@ func TestCopyFromABackupFillsNoPlaceAheadOfAnEarlierMessage(t *testing.T) {
 	k.pollFor(mesh, 20*time.Second)
 	k.want(t, "hello", "open?", "close?")
 }
+
+func TestMessageThatAnOldDiskPlacedAheadOfItsLifesGapIsMarked(t *testing.T) {
+	mesh := newTriangle()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	k := &keeper{host: c}
+	older := b.Disk.Copy()
+	restart(b, nil)
+	mustPost(t, b, fromThere(1), 1, "first")
+	k.pollFor(mesh, 10*time.Second)
+	mesh.Partition(b.ID)
+	tooltest.Must(0, post(b, fromThere(2), 1, "open", time.Nanosecond))
+	mustPost(t, b, fromThere(3), 1, "close")
+	mesh.Run(time.Second)
+	newer := b.Disk.Copy()
+	restart(b, older)
+	mustPost(t, b, fromThere(3), 1, "close")
+	mesh.Run(5 * time.Second)
+	b.Crash()
+	mesh.Heal()
+	move(t, mesh, here, a)
+	for _, disk := range []*sim.Disk{nil, newer} {
+		restart(b, disk)
+		mesh.Run(5 * time.Second)
+	}
+	k.host = a
+	k.pollFor(mesh, 10*time.Second)
+	k.wantMarks(t, "^first", "^~close", "gap?")
+}
