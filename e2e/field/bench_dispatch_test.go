@@ -89,15 +89,17 @@ func sag(b *testing.B, u *grid.Utility) [4]time.Time {
 
 // BenchmarkOrder sheds every feeder but the hospitals in one step, and restores them. Hosts and gateways are processes. It gives the worst of its runs.
 func BenchmarkOrder(b *testing.B) {
-	for _, size := range [][2]int{{5, 2}, {5, 50}, {20, 11}, {100, 11}} {
+	for _, size := range [][2]int{{5, 2}, {5, 50}, {20, 11}, {100, 11}, {300, 2}} {
 		b.Run(fmt.Sprintf("substations=%d/breakers=%d", size[0], size[0]*size[1]), func(b *testing.B) {
 			u, gateways := startUtility(b, utility.Utility{Substations: size[0], Breakers: size[1]})
-			var trip, result time.Duration
+			var trip, result, restore time.Duration
 			for b.Loop() {
 				time.Sleep(5 * time.Second)
 				tripped, known := shedAll(b, u)
-				trip, result = max(trip, tripped), max(result, known)
-				b.Logf("%v to the last trip, and %v more to the result", tripped, known)
+				time.Sleep(5 * time.Second) // Slots with no round follow, as between any two steps.
+				closed := restoreAll(b, u)
+				trip, result, restore = max(trip, tripped), max(result, known), max(restore, closed)
+				b.Logf("%v to the last trip, %v more to the result, and %v to restore", tripped, known, closed)
 			}
 			var peak uint64
 			for _, gateway := range gateways {
@@ -106,6 +108,7 @@ func BenchmarkOrder(b *testing.B) {
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(float64(trip.Milliseconds()), "tally-to-last-trip-ms")
 			b.ReportMetric(float64(result.Milliseconds()), "last-position-to-result-ms")
+			b.ReportMetric(float64(restore.Milliseconds()), "tally-to-all-restored-ms")
 			b.ReportMetric(float64(peak)/(1<<20), "gateway-MiB")
 		})
 	}
@@ -123,10 +126,18 @@ func shedAll(b *testing.B, u *grid.Utility) (toLastTrip, toResult time.Duration)
 		b.Fatalf("%d trips have opened %d of %d feeders with %.1f MW, and the desk says %v MW, %q", trips, len(open), feeders, mw, view.GetOffMw(), view.GetConcerns())
 	}
 	saved := tooltest.Must(u.Dispatchers[0].Result(ctx, utility.Authority, slot)).GetLearned().AsTime()
-	tooltest.Must(u.Order(ctx, 0, &qmeshv1.OrderRequest{Mw: new(0.0), StageMw: float64(u.LimitMW)}))
-	tooltest.Must(u.Await(ctx, 0, grid.AllOn))
-	if open, _ := u.Open(); len(open) > 0 {
-		b.Fatalf("%q are open after the restore", open)
-	}
 	return last.Sub(saved), whole.Sub(last)
+}
+
+// restoreAll has every gateway close at once. Each first asks all voters for a newer order.
+func restoreAll(b *testing.B, u *grid.Utility) time.Duration {
+	ctx, cancel := context.WithTimeout(b.Context(), 45*time.Second)
+	defer cancel()
+	tooltest.Must(u.Order(ctx, 0, &qmeshv1.OrderRequest{Mw: new(0.0), StageMw: float64(u.LimitMW)}))
+	saved := time.Now()
+	_, err := u.Await(ctx, 0, grid.AllOn)
+	if open, _ := u.Open(); len(open) > 0 || err != nil {
+		b.Fatalf("%d are open after the restore: %v", len(open), err)
+	}
+	return time.Since(saved)
 }
