@@ -31,6 +31,16 @@ func TestRepeatedShedIsNotConfirmedUntilItsOwnCommandIsAnswered(t *testing.T) {
 	}
 }
 
+func TestAgentsOwnShedIsWrittenThoughItsLastIsStillInForce(t *testing.T) {
+	onBench(t, latched, func(b *bench) {
+		for range 2 {
+			b.give(b.outcome("gateway", "shed", "30"))
+			b.want(3*second, "a=1", "")
+			b.set("position", 0)
+		}
+	})
+}
+
 func TestStandbyTakesNoEarlierShedForThatOfANewOrder(t *testing.T) {
 	tooltest.Slow(t)
 	for _, answer := range []error{field.ErrNotSent, errSilent} {

@@ -41,8 +41,6 @@ type order struct {
 	Releases []string `json:"releases,omitempty"`
 	// Crossed is set if it is a step whose order had been replaced in an earlier slot. It then names only what it had switched before that was known.
 	Crossed bool `json:"crossed,omitempty"`
-	// Stranger is set if it is no gateway's proposal, and its proposer may be no operator.
-	Stranger bool `json:"stranger,omitempty"`
 	// Cleared is set if the condition has been false for long enough while this was its subject's newest order.
 	Cleared bool `json:"cleared,omitempty"`
 	// Watched is a recent date at which its event had been seen to go on without a gap, so that a short restart is none.

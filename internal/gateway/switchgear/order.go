@@ -35,6 +35,8 @@ type Order struct {
 	Proposer string `json:"proposer,omitempty"`
 	// ByHand is set if an operator gave it. Any other order is a proposal.
 	ByHand bool `json:"byHand,omitempty"`
+	// Stranger is set if it is no gateway's proposal, and its proposer may be no operator.
+	Stranger bool `json:"stranger,omitempty"`
 	// Step is set if it is one of a dispatcher's steps, which are by hand too. All steps of one order of theirs have one Plan.
 	Step bool  `json:"step,omitempty"`
 	Plan int64 `json:"plan,omitempty"`

@@ -252,7 +252,8 @@ func (o *Output) proves(t *Task, v View) bool {
 		return t.raised
 	}
 	sawItMove := !o.low.IsZero() && t.Seen.Sub(o.low) < o.Within
-	done := func(other *Task) bool { return other.Stage == Done }
+	// Only gateways say which event they propose for. Another agent may ask again because the breaker has been closed.
+	done := func(other *Task) bool { return other.Stage == Done && !t.Stranger }
 	return o.Sense != Coil || t.takesBack() || t.Accepted || (sawItMove && (v.Standby || t.Stage == Sent)) || slices.ContainsFunc(o.sameEvent(t), done)
 }
 
