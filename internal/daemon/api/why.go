@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/quarantine"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -56,6 +58,7 @@ func (e *explanation) write() {
 	}
 	e.verified("Host %s opened motion %s at %s UTC, with %v to its deadline.",
 		e.Result.GetMotion().GetOpener(), strconv.QuoteToGraphic(r.Motion.ID), r.Motion.Opened.UTC().Format("2006-01-02 15:04:05.000"), r.Electorate.Deadline)
+	e.writeStep()
 	switch {
 	case r.State == round.Saved:
 		e.writeSaved()
@@ -69,6 +72,27 @@ func (e *explanation) write() {
 		e.claimed("Host %s opened motion %s in the same slot. That round has failed.", e.Result.GetRival().GetOpener(), strconv.QuoteToGraphic(r.Rival.ID))
 	}
 	e.writeAbsent()
+}
+
+// writeStep puts a dispatcher's step into words, since its text has only the feeders' numbers.
+func (e *explanation) writeStep() {
+	motion, feeders := e.Result.GetMotion(), e.node.Env.Manifest().Feeders
+	s, err := step.Read(step.Round{}, motion.GetBody(), motion.GetOptions(), motion.GetOrdered())
+	if err != nil {
+		return
+	}
+	list := func(numbers []int) string {
+		var names []string
+		for _, at := range numbers {
+			if at < len(feeders) {
+				names = append(names, feeders[at].Name)
+			} else {
+				names = append(names, fmt.Sprint("unknown feeder ", at))
+			}
+		}
+		return cmp.Or(some(names), "none")
+	}
+	e.verified("Its text is a step of an order for %s MW off. To open: %s. To keep off: %s.", step.MW(s.Order.KW), list(s.Open), list(s.Keep))
 }
 
 func (e *explanation) writeSaved() {

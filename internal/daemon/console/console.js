@@ -131,7 +131,7 @@ class MeshConsole {
     this.shade(host, []);
     if (round) this.fillDetail("reading", () => [make("h2", "", `${round.authority}/${round.slot}`), make("p", "hint", "Reading. The host may have to ask the voters.")]);
     this.showDetail();
-    if (host) void this.readHost(host);
+    if (host) void this.readHost(host).then(() => this.readReleases());
     element("#detail").scrollIntoView({ block: "nearest" });
   }
 
@@ -141,8 +141,12 @@ class MeshConsole {
     const { hosts } = await call("OperatorService/Hosts", {}).catch(() => ({ hosts: [] }));
     this.hostView = hosts.find((host) => host.name === name && host.state === "STATE_OK");
     this.showDetail();
+  }
+
+  /** This asks every host, and may take seconds. */
+  async readReleases() {
     /** @type {{hosts: HostView[]}} */
-    const asked = await call("OperatorService/Hosts", { releases: true }).catch(() => ({ hosts: [] })); // It may take seconds.
+    const asked = await call("OperatorService/Hosts", { releases: true }).catch(() => ({ hosts: [] }));
     this.releases = new Map(asked.hosts.map((host) => [host.name, host.releases]));
     this.showDetail();
   }

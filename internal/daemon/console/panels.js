@@ -200,8 +200,22 @@ function fill(target, data, render) {
   if (shown.get(target) === key) return;
   shown.set(target, key);
   const focused = target.contains(document.activeElement) ? document.activeElement : null;
+  const putBack = notePlace(target);
   target.replaceChildren(...render());
+  putBack();
   if (focused instanceof HTMLElement) successor(target, focused)?.focus({ preventScroll: true });
+}
+
+/** Notes which folds are open and how far lists are scrolled, and returns what makes their successors alike. @param {Element} target */
+function notePlace(target) {
+  const folds = () => [...target.querySelectorAll("details")], lists = () => [target, ...target.querySelectorAll(".feeders, .motion")];
+  /** @param {HTMLDetailsElement} fold */
+  const subject = (fold) => fold.firstChild?.textContent?.replace(/^\d+|[\d.]+ (MW|more)$/g, "");
+  const open = new Map(folds().map((fold) => [subject(fold), fold.open])), scrolled = lists().map((list) => list.scrollTop);
+  return () => {
+    for (const fold of folds()) fold.open = open.get(subject(fold)) ?? fold.open;
+    for (const [at, list] of lists().entries()) list.scrollTop = scrolled[at] ?? 0;
+  };
 }
 
 /** Finds what has taken the place of a button. A bar that has dropped out gives way to the oldest. @param {Element} target @param {HTMLElement} old */

@@ -9,10 +9,22 @@
 const inTrouble = ({ state, tooLong }) => tooLong || /FAILED|SILENT/.test(state);
 
 /** @param {FeederView} feeder */
-function feederLine(feeder) {
-  const { name, state, mw, measured, offSince, tooLong, why } = feeder;
-  const facts = [word(state), `${mw} MW${measured ? "" : " (usual)"}`, offSince && `opened at ${timeOfDay(Date.parse(offSince))}`, tooLong && "too long", why];
-  return make("p", inTrouble(feeder) ? "bad" : "", `${name}: ${facts.filter(Boolean).join(", ")}`);
+function feederLine({ name, state, mw, measured, offSince, why }) {
+  const facts = [word(state), `${mw} MW${measured ? "" : " (usual)"}`, offSince && `opened at ${timeOfDay(Date.parse(offSince))}`, why];
+  return make("p", "", `${name}: ${facts.filter(Boolean).join(", ")}`);
+}
+
+/** One fold for each state. Those in trouble come first, and a long one begins closed. @param {FeederView[]} feeders */
+function feederLists(feeders) {
+  const LONG = 8;
+  /** @param {FeederView} feeder */
+  const kindOf = ({ state, tooLong }) => (tooLong ? "off for too long" : word(state));
+  const kinds = new Set([...feeders.filter(inTrouble), ...feeders].map(kindOf));
+  return [...kinds].map((kind) => {
+    const some = feeders.filter((feeder) => kindOf(feeder) === kind), mw = some.reduce((sum, feeder) => sum + feeder.mw, 0);
+    const fold = folded(`${some.length} ${kind}, ${Number(mw.toFixed(3))} MW`, ...some.map(feederLine));
+    return Object.assign(fold, { className: inTrouble(some[0]) ? "bad" : "", open: some.length <= LONG });
+  });
 }
 
 /** What one authority has ordered, and what is off. @param {SheddingView} view @param {Openers} open */
@@ -22,6 +34,6 @@ function sheddingPanel({ authority, orderedMw, offMw, rotateS, slot, dispatcher,
   return [
     make("h2", "", `${authority}: ${unsure ? "NOT KNOWN, and last seen as " : ""}ordered ${orderedMw} MW, ${off} `, badge("BASIS_CLAIMED")),
     make("p", lapsed ? "bad" : "hint", lapsed ? "The order has lapsed. " : "", ...(slot === "0" ? [] : order)),
-    make("div", "feeders", ...feeders.toSorted((a, b) => Number(inTrouble(b)) - Number(inTrouble(a))).map(feederLine)),
+    make("div", "feeders", ...feederLists(feeders)),
   ];
 }

@@ -50,6 +50,10 @@ func TestConsoleAndMetricsSayWhatCameOffAndOnlyADispatcherOrders(t *testing.T) {
 	for _, text := range []string{"ordered 40 MW, off 26.6 MW", "Ferry: failed to open", markup, "Quarry: silent"} {
 		page.Await("#shedding", text)
 	}
+	page.Await("#shedding", "1 failed to open, 14 MW")
+	page.Click("#shedding .link")
+	page.Await("#detail", "step of an order for 40 MW off")
+	page.Await("#detail", ": Mill")
 	page.Await("#concerns", "13.4 MW of the order are not off")
 	hosttest.Eventually(t, "the same in the metrics", func() bool {
 		_, metrics := hosttest.HTTP(mesh.Socket("a"), "GET", "/metrics", viewer, "")

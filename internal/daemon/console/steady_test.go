@@ -58,6 +58,29 @@ func TestWithAllAgentsStoppedTheConsoleSaysSoNamesThemAndKeepsItsPlace(t *testin
 		t.Error("a new round took the focus")
 	}
 
+	if !page.MustEval(`() => {
+		const panel = document.body.appendChild(make("div", ""));
+		const show = (count) => fill(panel, count, () => sheddingPanel({ slot: "0", feeders: Array(count).fill({ name: "f", state: "STATE_OFF", mw: 1 }) }, {}));
+		show(300);
+		panel.querySelector("summary").click();
+		panel.querySelector(".feeders").scrollTop = 500;
+		show(301);
+		const kept = panel.querySelector(".feeders").scrollTop === 500;
+		return panel.remove(), kept;
+	}`).Bool() {
+		t.Error("an update has folded a long list, or scrolled it back")
+	}
+	if !page.MustEval(`async () => {
+		const { map } = meshConsole.mesh;
+		map.zoom(2);
+		const before = String(map.position(0));
+		element("footer").style.height = "90px";
+		await new Promise((resolve) => new ResizeObserver(resolve).observe(map.canvas));
+		return String(map.position(0)) === before;
+	}`).Bool() {
+		t.Error("the map has lost its zoom to a change of its height, as when the header gains a line")
+	}
+
 	page.MustSetViewport(360, 740, 2, true)
 	const mapPlace = `() => JSON.stringify(document.querySelector("#map").getBoundingClientRect())`
 	page.MustEval(`() => scrollTo(0, 200)`)

@@ -60,7 +60,7 @@ class MeshMap {
     element.classList.add("meshmap");
     element.replaceChildren(this.canvas, this.makeTools(), this.legend);
     this.listen();
-    new ResizeObserver(() => this.fit()).observe(this.canvas);
+    new ResizeObserver(() => (this.scale > this.fitScale ? this.resize() : this.fit())).observe(this.canvas);
     this.paint(graph.hosts.map(() => "ok"));
   }
 
@@ -110,8 +110,12 @@ class MeshMap {
     this.stretch = Math.min((width - 60) / (x1 - x0 || 1) / this.scale, 1.5);
     this.left = (width - (x0 + x1) * this.scale * this.stretch) / 2;
     this.top = (height - (y0 + y1) * this.scale) / 2;
-    this.canvas.width = width * devicePixelRatio;
-    this.canvas.height = height * devicePixelRatio;
+    this.resize();
+  }
+
+  resize() {
+    this.canvas.width = this.canvas.clientWidth * devicePixelRatio;
+    this.canvas.height = this.canvas.clientHeight * devicePixelRatio;
     this.draw();
   }
 
