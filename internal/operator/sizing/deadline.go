@@ -93,7 +93,7 @@ func (n *network) hopTimes(given Given) []time.Duration {
 			if m := given.machine(n.Hosts[ends[1]].Name); m != nil {
 				speed = m.Speed()
 			}
-			hops[n.graph.EdgeIndex(ends[0], ends[1])] = took + times(1/speed, hop.Price())
+			hops[n.graph.EdgeIndex(ends[0], ends[1])] = took + times(1/speed, perHop)
 		}
 	}
 	return hops

@@ -70,6 +70,8 @@ type load struct {
 	// cpu is each host's time on the reference core, and votes the rounds that it votes in.
 	cpu   []time.Duration
 	votes []float64
+	// beside is the part of cpu that need not be on the loop.
+	beside []time.Duration
 	// opens has the rounds that each host may open, and sees those whose calls cross it.
 	opens, sees []float64
 }
@@ -122,7 +124,9 @@ func (n *network) load(span time.Duration, rounds func(*manifest.Authority) floa
 			w.Bundles, w.Packets = all.count, w.Frames/2
 		}
 		idle := times(span.Seconds()*float64(len(n.graph.Neighbours(host))), perIdleLink)
-		l.cpu[host] += max(w.Price(), idle) + times(w.Votes*jobsPerVote, PerJob)
+		jobs := times(w.Votes*jobsPerVote, PerJob)
+		l.cpu[host] += max(w.Price(), idle) + jobs
+		l.beside = append(l.beside, jobs+times(w.Bundles, perBundle))
 	}
 	return l
 }

@@ -104,9 +104,17 @@ func ReadMachine(path string) (*Machine, error) {
 	return m, nil
 }
 
-// Speed is the machine's CPU in reference cores. A host's work is one thread, so one core counts, and the slower of its two tests.
+// Speed is one of the machine's cores in reference cores, by the slower of its two tests.
 func (m *Machine) Speed() float64 {
 	return min(referenceSignature.Seconds()*1e6/m.Signature, referencePairing.Seconds()*1e6/m.Pairing)
+}
+
+// gain returns how much faster than one core the machine does some work, of which a part runs beside the loop.
+func (m *Machine) gain(beside, all float64) float64 {
+	if m.Cores < 2 || beside == 0 {
+		return 1
+	}
+	return min(all/(all-beside), secondCoreGain)
 }
 
 // Slower returns a machine whose core takes so many times as long as the reference one, with a server's disk that takes sync.

@@ -19,9 +19,10 @@ const (
 	perVote      = 3000 * time.Microsecond
 	// PerJob is the mean of the jobs beside the loop, which sign shares and check records.
 	PerJob         = 800 * time.Microsecond
-	perReplyTaken  = 35 * time.Microsecond // At the host that opens the round.
-	perIdleLink    = time.Millisecond      // In each second, for heartbeats and audits that find no frame to ride in.
-	messagingCores = 0.02                  // What any steady flow of messages costs in ticks and syncs, beside its bytes.
+	perReplyTaken  = 35 * time.Microsecond  // At the host that opens the round.
+	perHop         = 260 * time.Microsecond // What a call or a reply spends in a relay, with its wait for the loop.
+	perIdleLink    = time.Millisecond       // In each second, for heartbeats and audits that find no frame to ride in.
+	messagingCores = 0.02                   // What any steady flow of messages costs in ticks, beside its bytes.
 
 	// Bytes on a link.
 	replyBytes       = 67
@@ -69,6 +70,9 @@ const (
 	// A close vote leaves only lastPart of the deadline, for two steps and three of those syncs.
 	lastPart, lastSteps, lastSyncs = 0.35, 2, 3
 )
+
+// secondCoreGain is the most that a second core is counted for. The loop is about half of a busy host's time, and the cores share a cache.
+const secondCoreGain = 1.5
 
 // usable is the share of a link or a core that may be planned for, and of a deadline that may go in waiting.
 const usable = 0.8

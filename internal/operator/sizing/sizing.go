@@ -75,7 +75,7 @@ type Host struct {
 	Links int    `json:"links"`
 	// Junction is set if it checks every flooded reply.
 	Junction bool `json:"junction"`
-	// Has is 0 if the machine is unknown. Needs is the least that carries the floods in time.
+	// Has is what its work can use of its machine, or 0 if that is unknown. Needs is the least that carries the floods in time.
 	Has               float64 `json:"has"`
 	Needs             float64 `json:"needs"`
 	NeedsWithMessages float64 `json:"needs_with_messages"`
@@ -170,7 +170,7 @@ func (r *Report) sizeHosts(n *network, d demand, given Given) {
 			HistoryADay: d.kept[id] * secondsADay, CopySeconds: d.kept[id] * secondsADay / spare[id],
 		}
 		if m := given.machine(entry.Name); m != nil {
-			host.Has = m.Speed()
+			host.Has = m.Speed() * m.gain(d.second.beside[id].Seconds(), d.second.cpu[id].Seconds()+messageCores)
 			if written > usable*m.WriteBytesS {
 				disks = append(disks, fmt.Sprintf("host %s writes %.2f MB/s to its disk, and needs %.2f", entry.Name, m.WriteBytesS/1e6, written/usable/1e6))
 			}

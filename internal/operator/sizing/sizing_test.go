@@ -13,6 +13,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -137,5 +138,20 @@ func TestALinkWithALongRoundTripCarriesNoMoreThanTheSocketsWindow(t *testing.T) 
 	want := []string{"link c - far has 20.0 Mbit/s, of which its delay lets hosts use 5.2 Mbit/s, and the messages alone need 10.6 Mbit/s"}
 	if !slices.Equal(r.Problems, want) {
 		t.Errorf("%q", r.Problems)
+	}
+}
+
+func TestSecondCoreCountsOnlyForWorkBesideTheLoop(t *testing.T) {
+	body := sim.Layout("a-b b-c c-d d-a a-relay relay-c")
+	body.Authorities[0].Voters = body.Authorities[0].Voters[:4]
+	body.Authorities[0].Period, body.Authorities[0].Deadline = 2*time.Second, 2*time.Second
+	for cores, helps := range map[int]bool{1: false, 2: true, 64: true} {
+		g, m := given(&body, 0), Slower(1, time.Millisecond)
+		m.Cores, g.Machines = cores, map[string]*Machine{"": m}
+		for _, host := range New(&body, g).Hosts {
+			if gains := helps && host.Name != "relay"; host.Has > 1 != gains || host.Has > 1.5 {
+				t.Errorf("with %d cores, %s has %.2f", cores, host.Name, host.Has)
+			}
+		}
 	}
 }

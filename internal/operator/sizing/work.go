@@ -6,7 +6,7 @@ import "time"
 type Work struct {
 	// Blocks are signed and logged. Frames and KiB are sent or received.
 	Blocks, Frames, KiB float64
-	// Signatures are those of frames and calls, which are checked singly. Bundles are checked in batches, by junctions.
+	// Signatures are those of frames and calls, which are checked singly. Bundles, or waybills in their place, are checked in batches by junctions.
 	Signatures, Bundles float64
 	// Packets are those of rounds that are addressed to the host. Votes are the rounds that it votes in, without their jobs.
 	Packets, Votes float64
@@ -17,6 +17,3 @@ func (w Work) Price() time.Duration {
 	return times(w.Blocks, perBlock) + times(w.Frames, perFrame) + times(w.KiB, perKiB) +
 		times(w.Signatures, perSignature) + times(w.Bundles, perBundle) + times(w.Packets, perPacket) + times(w.Votes, perVote)
 }
-
-// hop is what a host does before a lone packet can leave it again.
-var hop = Work{Blocks: 1, Frames: 2, Signatures: 2, KiB: 2}
