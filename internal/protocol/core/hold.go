@@ -49,3 +49,9 @@ func (e *Env) MailLag() time.Duration {
 	}
 	return min(max(time.Duration((e.load.cores-calmLoad)*float64(lagPerCore)), 0), longestLag)
 }
+
+// Cores returns how many cores this host has lately used.
+func (e *Env) Cores() float64 {
+	e.followLoad()
+	return e.load.cores
+}

@@ -17,10 +17,14 @@ import (
 const (
 	// batchGap is the time between a junction's batches. The first after a pause waits for nothing.
 	batchGap = 10 * time.Millisecond
+	// On a host that uses slowCores, batches form while the last is sorted, and the rounds have no time for a gap.
+	slowCores = 0.5
 	// A batch of largeBatch bytes is sorted beside the loop, so that calls and replies pass it. A smaller one is not worth the wake-ups.
 	largeBatch = 2 << 10
 	// maxWaiting bounds the bytes that wait for a batch, from each way.
 	maxWaiting = 512 << 10
+	// A link's room is for one batchGap. A host whose batches take longer fills it for that time, up to maxStride gaps, or its links would idle.
+	maxStride = 6
 )
 
 // Reader is the core whose payloads the bundles hold.
@@ -113,7 +117,8 @@ func (f *Flooder) hasWork() bool {
 }
 
 func (f *Flooder) runIfDue() {
-	if f.hasWork() && f.env.Now() >= f.nextAt {
+	presses := len(f.parcels)+len(f.own) > 0 && f.env.Cores() >= slowCores
+	if f.hasWork() && (presses || f.env.Now() >= f.nextAt) {
 		f.run()
 	}
 	if f.hasWork() {
@@ -192,5 +197,6 @@ func (f *Flooder) finish() {
 		}
 	}
 	s.shipment.reset()
+	s.stride = min(int((env.Now()-s.now)/batchGap), maxStride)
 	s.strangers, s.forgeries, s.taken, f.stats, f.sorting = nil, nil, nil, s.stats, false
 }

@@ -34,25 +34,26 @@ func (s *sorter) enqueue(w *way, b *bundle) {
 }
 
 func (s *sorter) sendAll() {
+	s.sent = append(s.sent[:0], make([]int, len(s.rooms))...)
 	s.backlog = slices.DeleteFunc(s.backlog, s.send)
 	s.shipment.seal(s.author)
 }
 
 // send fills parcels for a way, no faster than its link takes them, and reports whether nothing is left.
 func (s *sorter) send(w *way) bool {
-	link, room := slices.Index(s.mesh.neighbours, w.path[1]), new(int)
+	link, room := slices.Index(s.mesh.neighbours, w.path[1]), 0
 	if link >= 0 {
-		room = &s.rooms[link]
+		room = s.rooms[link]
 	}
 	closed := link < 0 || slices.ContainsFunc(w.path, func(host core.HostID) bool { return s.removed.Has(int(host)) })
 	// A vote may have to wait behind a parcel, so a slow link gets small ones.
-	limit, taken := min(max(*room/2, block.MaxBundle), block.MaxLoad), 0
+	limit, taken := min(max(room/2, block.MaxBundle), block.MaxLoad), 0
 	for _, b := range w.queue {
 		if !closed && b.came&w.bit == 0 && s.isStillWanted(b) {
-			if *room <= 0 {
+			if s.sent[link] >= room*max(s.stride, 1) {
 				break
 			}
-			*room -= s.shipment.add(s.author, w, b, limit)
+			s.sent[link] += s.shipment.add(s.author, w, b, limit)
 		}
 		taken++
 		b.queued--

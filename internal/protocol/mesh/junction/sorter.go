@@ -28,6 +28,9 @@ type sorter struct {
 	author               signing.Author
 	quarantined, removed wire.Bits
 	rooms                []int
+	// stride is how many gaps the last batch took, and sent what this one has put on each link.
+	stride int
+	sent   []int
 
 	origins   []*origin
 	waryUntil time.Duration
