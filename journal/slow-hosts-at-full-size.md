@@ -4,3 +4,5 @@
 [Slow time](hub-time.md) on one machine is 20 to 40% too quick, and the prototype itself has only 6% to spare. The scenario names 320 cores.
 
 A second question for the same machines: do the five attacks at a server's speed keep every promise at their full length?
+
+A third: three of forty machines delayed each frame by 20 to 60 ms, even when calm. How many of the misses are theirs? That takes a few spare machines, so that a run can leave out those that lose most time to others.

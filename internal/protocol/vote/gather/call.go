@@ -100,7 +100,7 @@ func (c *Call) chooseWays() {
 		}
 	}
 	if len(c.voters) > 0 && (last == nil || s.tree != nil && s.tree.Manifest != c.g.env.Manifest()) {
-		s.tree = c.g.trees.Choose(m.Authority, c.voters, m.Audience, s.guide())
+		s.chooseTree(c.voters, m.Audience)
 	}
 	// While floods carry a series, its first call's replies are enough to try the tree with.
 	if s.tree != nil && s.tree.Manifest == c.g.env.Manifest() && (last == nil || !s.flooding) {

@@ -14,9 +14,6 @@ import (
 const (
 	// A reply waits for the gap after the last bundle, and for one part in lingerShare of it in any case.
 	lingerShare = 4
-	// A round that is short of time gets a shorter gap: one part in hurryShare of what is left, down to one in mostHurry
-	// of core.BundleGap. A voter can so get hurryBurst bundles ahead of its pace.
-	hurryShare, mostHurry, hurryBurst = 12, 3, 6
 	// maxInBundle keeps the proof against a batched ballot small.
 	maxInBundle = block.MaxBundleLeaves
 
@@ -32,10 +29,10 @@ const (
 
 // outbox holds the replies that wait to be flooded. Each held call is in it at most once.
 type outbox struct {
-	waiting     []*Incoming
-	alarm       *core.Alarm
-	lastAt      time.Duration
-	sent, spare pace.Allowance
+	waiting []*Incoming
+	alarm   *core.Alarm
+	lastAt  time.Duration
+	spare   pace.Allowance
 }
 
 func (in *Incoming) flood() {
@@ -45,14 +42,12 @@ func (in *Incoming) flood() {
 		return
 	}
 	in.held, g.outbox.waiting = g.env.Now()-in.heardAt, append(g.outbox.waiting, in)
-	g.floodWithin((in.caller.find(in.latest.Tag()).until - g.env.Now()) / hurryShare)
+	g.floodSoon()
 }
 
-// floodWithin asks for the next bundle to follow the last by about so long at most.
-func (g *Gatherer) floodWithin(wanted time.Duration) {
-	o, usual, now := &g.outbox, core.BundleGap(g.env.Manifest()), g.env.Now()
-	gap := min(max(wanted, usual/mostHurry), usual)
-	o.alarm.By(max(now+gap/lingerShare, o.lastAt+gap, now+o.sent.Wait(now, usual, hurryBurst)))
+func (g *Gatherer) floodSoon() {
+	o, gap := &g.outbox, core.BundleGap(g.env.Manifest())
+	o.alarm.By(max(g.env.Now()+gap/lingerShare, o.lastAt+gap))
 }
 
 // floodWaiting floods, as one bundle, the waiting replies that are still of use and that an allowance covers.
@@ -84,7 +79,6 @@ func (g *Gatherer) floodWaiting() {
 	})
 	if len(entries) > 0 {
 		o.lastAt = now
-		o.sent.Spend(now, core.BundleGap(env.Manifest()))
 		if tooLarge == nil {
 			g.flooder.Flood(leaves, entries.Encode())
 		} else {
@@ -94,7 +88,7 @@ func (g *Gatherer) floodWaiting() {
 		g.stats.FloodedReplies += uint64(len(entries))
 	}
 	if len(o.waiting) > 0 {
-		g.floodWithin(core.BundleGap(env.Manifest()))
+		g.floodSoon()
 	}
 }
 

@@ -49,3 +49,16 @@ func TestBorrowedTreeThatFailsCostsOneTimeout(t *testing.T) {
 		t.Errorf("the counts went from %+v to %+v", before, p.stats())
 	}
 }
+
+// Suspicions fade within seconds, but droppers stay.
+func TestOpenerPaysNoSecondTimeoutForTheSameDroppers(t *testing.T) {
+	p := newFork()
+	p.run()
+	before := p.stats().Retries
+	for range 100 {
+		p.run()
+	}
+	if lists := p.stats().Retries - before; lists > 0 {
+		t.Errorf("it needed %d more lists", lists)
+	}
+}

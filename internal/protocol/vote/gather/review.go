@@ -59,6 +59,8 @@ type arrivals struct {
 	routedAt []time.Duration
 	// slowest is the longest trip by a route, and thought the longest that a voter took.
 	slowest, thought time.Duration
+	// tripOfTree is what slowest was when routes had brought a quorum.
+	tripOfTree time.Duration
 	// lastNews is when a voter was last heard for the first time, and lasted when the call had all that it needed.
 	lastNews, lasted   time.Duration
 	stranded, reviewed bool
@@ -84,7 +86,7 @@ func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration
 	c.routed.Add(v)
 	c.slowest, c.routedAt = max(c.slowest, trip), append(c.routedAt, age)
 	if e := c.series.electorate; len(c.routedAt) == c.quorum() && !c.reviewed {
-		c.slowed = c.turnedSlow()
+		c.slowed, c.tripOfTree = c.turnedSlow(), c.slowest
 		c.series.suspect = c.series.suspect || c.slowed
 		c.follow(&e.roundTrip, c.slowest)
 		c.follow(&e.usual[c.step], age)
@@ -138,6 +140,12 @@ func (c *Call) neededFloods() bool {
 	return c.heard.Count() > c.routed.Count() && !c.isQuorum(c.routed)
 }
 
+// isMarginal reports whether a tree still loses replies to an attack, and is so slow that its round could not afford a timeout.
+func (c *Call) isMarginal() bool {
+	lossy := c.message.Attacked && c.heard.Count() > c.routed.Count()
+	return lossy && c.tripOfTree > c.series.longestTimeout()*3/4 && !c.g.env.ShortOfCPU()
+}
+
 // isQuorum counts the caller too.
 func (c *Call) isQuorum(voters wire.Bits) bool {
 	return manifest.Supermajority(voters.Count()+1, len(c.voters)+1)
@@ -147,8 +155,12 @@ func (c *Call) quorum() int { return 2*len(c.voters)/3 + 1 }
 
 // keepsUp reports whether the tree has lately brought as many replies as it still owes. It is then slow, and not broken.
 func (c *Call) keepsUp(owed int) bool {
-	before, _ := slices.BinarySearch(c.routedAt, c.age()-c.patience()+1)
-	return len(c.routedAt)-before >= max(owed, leastStream)
+	return c.routedWithin(c.patience()) >= max(owed, leastStream)
+}
+
+func (c *Call) routedWithin(last time.Duration) int {
+	before, _ := slices.BinarySearch(c.routedAt, c.age()-last+1)
+	return len(c.routedAt) - before
 }
 
 // review compares what the tree and the floods brought, once every reply has had time to come.
@@ -186,19 +198,19 @@ func (c *Call) review() {
 			missed.Add(v)
 		}
 	}
+	c.series.marginal = c.series.marginal || c.isMarginal()
 	// A list's floods leave too late to show that replies were held. If no later step has tried the tree, the next round must.
-	e.flooding, e.missed = c.neededFloods() || c.slowed && c.series.flooding, missed
+	e.flooding, e.missed = c.neededFloods() || c.series.marginal || c.slowed && c.series.flooding, missed
 	// If floods have brought no quorum either, this host is cut off or the mesh has no time, and more of them would mend neither.
 	// A later step may only have met the deadline.
 	if !c.isQuorum(c.heard) && (c.step == 0 || c.g.env.Overload() > 0) {
 		e.flooding, e.missed = false, nil
 	}
-	if (e.flooding || c.slowed) && !c.series.strained {
+	// Busy hosts make a tree late, but they do not keep half of a quorum back while floods bring it.
+	if (e.flooding || c.slowed) && (!c.series.strained || 2*len(c.routedAt) < c.quorum()) {
 		e.attackedUntil = c.g.env.Now() + attackMemory
 	}
-	if c.series.guided && (c.slowed || !c.isQuorum(c.routed)) {
-		e.loan.shunnedUntil = c.g.env.Now() + loanPause
-	}
+	c.reviewLoan()
 	e.stranded = c.stranded || silenceCounts && c.heard.Count() < len(c.voters)
 	c.g.trees.Weigh(c.tree, func(v int) route.Fate { return fates[v] })
 }

@@ -197,3 +197,24 @@ func TestTreeThatOnlyTricklesIsGivenUpSoonAfterItsUsualTime(t *testing.T) {
 		t.Errorf("the first list left after %v, where a step took %v", listedAfter, step)
 	}
 }
+
+func TestSlowTreeThatStillLosesRepliesEndsNoFloods(t *testing.T) {
+	for delay, wantFloods := range map[time.Duration]bool{2 * time.Millisecond: false, 48 * time.Millisecond: true} {
+		p := newFork()
+		for _, edge := range p.Graph.Edges() {
+			p.Link(core.HostID(edge[0]), core.HostID(edge[1])).Delay = delay
+		}
+		victim := p.Host("v1").ID
+		p.corrupt(p.IDs("m"), dropping(func(_ *poll, packet *core.Packet) bool {
+			return packet.Port == core.PortGather && packet.Origin == victim
+		})(p))
+		for range 4 {
+			p.run()
+		}
+		env, floods := p.Host("a").Node.Env, false
+		env.Net = tapped{env.Net, func(_ block.Course, m gather.CallMessage) { floods = floods || m.FloodAll && m.Attempt == 0 }}
+		if p.run(); floods != wantFloods {
+			t.Errorf("with links of %v, all voters flood: %v", delay, floods)
+		}
+	}
+}
