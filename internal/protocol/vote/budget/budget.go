@@ -3,8 +3,8 @@
 //
 //  1. A host's capacity is the share of the demand for rounds that it can carry. It reviews that just before each deadline.
 //  2. While its processors have idle time the capacity is not cut, however late rounds are. So neither an attack nor a slow disk cuts it.
-//  3. Nor is it cut while most rounds are saved. Once most miss with no idle time, it falls to what their progress shows.
-//     A load that has been easy must miss twice in a row.
+//  3. Nor is it cut while most rounds are saved. Once most miss with no idle time, it falls to what their progress shows,
+//     or to two thirds of what was saved before. A load that has been easy must miss twice in a row.
 //  4. The rounds that missed then, or in a pause, are a debt. New rounds get the capacity less the debt.
 //  5. Authorities take turns in that share, by places that every host works out from the manifest.
 //
@@ -27,9 +27,14 @@ type Budget struct {
 	precedence map[manifest.AuthorityID]precedence
 	// saved is the cost of all the rounds that it has seen end in time.
 	saved float64
-	// easy is the most demand that has been carried with time to spare, and steady counts the reviews since most rounds last missed.
-	easy   float64
+	// easy is the most demand that has been carried with time to spare twice running, and justCarried what the last review saw so.
+	easy, justCarried float64
+	// proven is the largest share that has lately been saved.
+	proven float64
+	// steady counts the reviews since most rounds last missed.
 	steady int
+	// full is set if the last review found no time to spare.
+	full bool
 	// pressed is set if the last review came after a pause, or found no time to spare though slots are left out.
 	pressed bool
 	// draining is set once rounds have missed beside the debt's closers.
@@ -50,20 +55,27 @@ func New(env *core.Env) *Budget {
 	return &Budget{env: env, capacity: ample, precedence: map[manifest.AuthorityID]precedence{}}
 }
 
-// Follow counts a round that opened at a time on the loop's clock. own says that this host opened it. Call it once a slot.
-func (b *Budget) Follow(id manifest.AuthorityID, authority *manifest.Authority, opened time.Duration, own bool) *Round {
+// Follow counts a round. Its opening and its slot's start are on the loop's clock, and own says that this host opened it. Call it once a slot.
+func (b *Budget) Follow(id manifest.AuthorityID, authority *manifest.Authority, start, opened time.Duration, own bool) *Round {
 	b.reviewIfDue(0)
-	now := b.env.Now()
+	now, last := b.env.Now(), b.demand.last(id)
+	// Work that is left over from one period holds up the proposals of the next. That wait is the first sign of overload, so it counts.
+	heldUp := b.full && last != nil && last.punctual && opened-start < authority.Deadline*3/4
+	if heldUp {
+		opened = start
+	}
 	r := &Round{clock: b.env, id: id, authority: authority, opened: opened, own: own, since: mark{opened, b.saved}, movedAt: now}
+	r.punctual = opened-start < authority.Deadline/8
 	overdue := now >= r.at(1)
 	if overdue && !b.owesToo(id) {
 		return nil
 	}
-	if b.timer == nil || len(b.running) == 0 && !overdue {
+	resumes, justReviewed := b.timer == nil || len(b.running) == 0 && !overdue, heldUp && b.began > r.at(judgedAt-1)
+	if resumes && !justReviewed {
 		b.began, b.busy = now, b.env.Busy()
 	}
-	if r.before = r.since; b.demand.last(id) != nil {
-		r.before = b.demand.last(id).lastInTime()
+	if r.before = r.since; last != nil {
+		r.before = last.lastInTime()
 	}
 	b.demand.note(id, r)
 	if overdue {

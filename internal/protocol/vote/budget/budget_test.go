@@ -211,7 +211,7 @@ func TestOverdueRoundsThatARogueMakesUpKeepNoSlotClosed(t *testing.T) {
 		for i := range 30 {
 			for _, a := range m.authorities {
 				for range 8 {
-					a.budget.Follow(0, &m.specs[0], m.now-5*period, false)
+					a.budget.Follow(0, &m.specs[0], m.now-5*period, m.now-5*period, false)
 				}
 				if i == 10 {
 					a.leftOut = 0
@@ -228,7 +228,7 @@ func TestRoundThatARogueTimesToMissInABurstCutsNothing(t *testing.T) {
 	seeds(t, alike(fits/2), func(t *testing.T, m *machine) {
 		for range 20 {
 			for _, a := range m.authorities {
-				a.budget.Follow(0, &m.specs[0], m.now-period*3/4, false)
+				a.budget.Follow(0, &m.specs[0], m.now-period*3/4, m.now-period*3/4, false)
 			}
 			m.run(1)
 		}
@@ -242,5 +242,39 @@ func TestOpenersThatFullerHostsHoldUpLeaveSlotsOutToo(t *testing.T) {
 		m.heldUp = 0.18
 		m.run(10)
 		wantRounds(t, m.run(40), 0.6)
+	})
+}
+
+// Each round is quick once it has opened, but opens later than the last.
+func TestProposalsThatWaitForTheLastPeriodsWorkShowAnOverload(t *testing.T) {
+	seeds(t, alike(fits*13/10), func(t *testing.T, m *machine) {
+		m.recordAt, m.crowded = 0.6, true
+		m.run(5)
+		wantRounds(t, m.run(20), 0.75)
+	})
+}
+
+// Each period opens a little later than the last, and no review comes before that.
+func TestLateReviewsStillSeeWhatWasOpened(t *testing.T) {
+	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
+		m.run(12)
+		m.timerLag = period / 8
+		saved := 0.0
+		for i := range 10 {
+			m.lag = m.now + time.Duration(i+1)*step
+			saved += m.run(1) / 10
+		}
+		wantRounds(t, saved, 0.75)
+	})
+}
+
+func TestOneSlowPeriodOfAnOverloadedMeshLeavesMostOfItsShare(t *testing.T) {
+	seeds(t, alike(2*fits), func(t *testing.T, m *machine) {
+		m.run(12)
+		m.speed = 0.2
+		m.run(1)
+		m.speed = 1
+		m.run(2)
+		wantRounds(t, m.run(2), 0.55)
 	})
 }

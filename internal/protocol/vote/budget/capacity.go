@@ -5,6 +5,8 @@ const (
 	wantedUse = 0.9
 	// It aims for rounds that take wantedTime of their deadline, and is left alone up to toleratedTime.
 	wantedTime, toleratedTime = 0.75, 0.85
+	// Records are checked after their rounds, so processors may be full once those take brinkTime. From brinkUse on, only nudges lead past that.
+	brinkTime, brinkUse = 0.55, 0.7
 	// Rounds that open one by one are quick until a queue forms, which then grows fast. So they get less of both.
 	queuedUse, queuedTime = 0.8, 0.3
 	// The capacity goes this part of the way to a higher estimate, which is at most mostGrowth times as high.
@@ -14,6 +16,8 @@ const (
 	// Rounds can be slow whatever their number. So after retryAfter reviews with no miss, a load that was once easy gets one more try.
 	// After each probeAfter, any other gets a nudge.
 	retryAfter, probeAfter = 4, 16
+	// A lost period leaves keptShare of what has lately been saved, which counts for fading times as much at each review.
+	keptShare, fading = 2.0 / 3, 0.9
 	// An authority gets at least leastShare of its slots. ample is more capacity than any debt needs.
 	leastShare, ample = 1.0 / 32, 16.0
 )
@@ -28,11 +32,12 @@ func (b *Budget) wasEasy() bool { return b.easy*nudge*nudge >= b.demand.unit() }
 func (b *Budget) estimate(s sample) {
 	// Closers take all the time that they can get, so rounds beside them say nothing of the capacity.
 	besideClosers := b.weighs(max(b.debt(), s.typical.debt))
-	if s.full && s.mostMissed() {
+	carriedBefore := b.justCarried
+	if b.justCarried = 0; s.full && s.mostMissed() {
 		b.collapse(s, besideClosers)
 		return
 	}
-	b.excused = nil
+	b.excused, b.proven = nil, max(b.proven*fading, min(s.opened*s.inTime, s.load))
 	switch {
 	case besideClosers:
 	case b.limited():
@@ -40,7 +45,8 @@ func (b *Budget) estimate(s sample) {
 	default:
 		b.capacity = min(max(b.roomFor(s), 1), ample)
 		if s.needs < toleratedTime {
-			b.easy = max(b.easy, b.demand.sum(justOpened))
+			b.justCarried = b.demand.sum(b.justOpened)
+			b.easy = max(b.easy, min(carriedBefore, b.justCarried))
 		}
 	}
 }
@@ -54,8 +60,9 @@ func (b *Budget) collapse(s sample, besideClosers bool) {
 	case b.excused == nil && b.wasEasy() && !b.limited(): // The start of an attack costs more than what follows.
 		b.excused = s.rounds
 		return
-	default:
-		b.cutTo(s.byTime(), s)
+	default: // Their progress understates the capacity if they had to wait for the last period's work.
+		b.cutTo(max(s.byTime(), b.proven*keptShare), s)
+		b.proven = 0
 	}
 	b.owed, b.excused = append(append(b.owed, b.excused...), s.rounds...), nil
 }
@@ -77,7 +84,7 @@ func (b *Budget) adjust(s sample) {
 	case s.queued:
 		b.cutTo(min(s.byTime(), s.load/nudge), s)
 	case s.needs < wantedTime:
-		b.growTo(s.byTime())
+		b.growTo(s.grown())
 	case s.needs > toleratedTime:
 		b.cutTo(s.load/nudge, s)
 	case b.steady%probeAfter == 0:
@@ -94,7 +101,7 @@ func (b *Budget) roomFor(s sample) float64 {
 	case s.queued:
 		byUse *= queuedUse / wantedUse
 	case s.needs < wantedTime:
-		return max(byUse, s.byTime())
+		return max(byUse, s.grown())
 	}
 	if s.busyAndSlow() {
 		return min(byUse, s.load*nudge)

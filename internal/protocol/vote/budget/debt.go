@@ -2,13 +2,14 @@ package budget
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
 const (
 	// A debt is forgotten if the processors are idle, or if none of its slots has moved for debtDeadlines.
-	// Nobody is working on them, or they cannot close.
+	// Nobody is working on them, or they cannot close. The first step of a large debt gets up to twice as long.
 	debtDeadlines = 5
 	// So is one under smallDebt, stallPeriods after a stall. Those slots close between the rounds.
 	smallDebt, stallPeriods = 0.8, 2
@@ -53,7 +54,10 @@ func (b *Budget) wake(caught []*Round) {
 }
 
 func (b *Budget) forgetDebt(use float64) {
-	moving := slices.ContainsFunc(b.owed, func(r *Round) bool { return b.env.Now() < r.movedAt+debtDeadlines*r.authority.Deadline })
+	patience := min(max(b.debt()/b.capacity, debtDeadlines), 2*debtDeadlines)
+	moving := slices.ContainsFunc(b.owed, func(r *Round) bool {
+		return b.env.Now() < r.movedAt+time.Duration(patience)*r.authority.Deadline
+	})
 	b.owed = slices.DeleteFunc(b.owed, func(r *Round) bool { return r.ended() || !moving || use < idleUse })
 	b.draining = b.draining && b.weighs(b.debt())
 }

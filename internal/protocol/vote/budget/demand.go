@@ -52,9 +52,9 @@ func aboutNow(last *Round) float64 {
 	return math.Floor((age+half)/period) - math.Floor((age-half)/period)
 }
 
-// justOpened counts those that it has opened within the last deadline.
-func justOpened(last *Round) float64 {
-	if last.age() > min(last.authority.Period, last.authority.Deadline) {
+// justOpened counts those that it has opened within a deadline of when the review was due. Full processors make that late.
+func (b *Budget) justOpened(last *Round) float64 {
+	if min(b.env.Now(), b.due)-last.opened > min(last.authority.Period, last.authority.Deadline) {
 		return 0
 	}
 	return withinDeadline(last)

@@ -16,8 +16,8 @@ import (
 const (
 	period = 2 * time.Second
 	step   = 10 * time.Millisecond
-	// A round of a hundred voters takes roundTime of the processors, and has its record after recordAt of that. A closing takes closingRounds as much.
-	roundTime, recordAt, closingRounds = 125 * time.Millisecond, 0.85, 1.4
+	// A round of a hundred voters takes roundTime of the processors. A closing takes closingRounds as much.
+	roundTime, closingRounds = 125 * time.Millisecond, 1.4
 	// fits is how many such rounds the processors can do in a period.
 	fits = int(period / roundTime)
 )
@@ -40,6 +40,11 @@ type machine struct {
 	lag time.Duration
 	// calm says that no timer rings late.
 	calm bool
+	// Rounds have their records after recordAt of their work. If crowded is set, proposals wait for the rest of it.
+	recordAt float64
+	crowded  bool
+	// timerLag is how late timers ring.
+	timerLag time.Duration
 
 	specs       []manifest.Authority
 	authorities []*authority
@@ -61,7 +66,7 @@ type authority struct {
 type job struct {
 	*authority
 	spec           *manifest.Authority
-	opened         time.Duration
+	start, opened  time.Duration
 	done, cost     float64
 	views          []*budget.Round
 	overdue, ended bool
@@ -76,7 +81,7 @@ func alike(count int) []manifest.Authority {
 }
 
 func newMachine(seed uint64, specs []manifest.Authority) *machine {
-	m := &machine{rand: rand.New(rand.NewPCG(seed, 0)), speed: 1, specs: specs, saved: map[int]int{}}
+	m := &machine{rand: rand.New(rand.NewPCG(seed, 0)), speed: 1, recordAt: 0.85, specs: specs, saved: map[int]int{}}
 	for range specs {
 		m.authorities = append(m.authorities, &authority{budget: budget.New(&core.Env{Loop: m, Log: slog.New(slog.DiscardHandler)})})
 	}
@@ -95,7 +100,9 @@ func (m *machine) Overload() time.Duration {
 	return pace.MaxOverload
 }
 
-func (m *machine) After(d time.Duration, f func()) core.Timer { return m.timers.Add(m.now+d, f) }
+func (m *machine) After(d time.Duration, f func()) core.Timer {
+	return m.timers.Add(m.now+d+m.timerLag, f)
+}
 
 // run goes on for some periods, and returns how many rounds of a hundred voters were saved in each, on average.
 func (m *machine) run(periods int) (rounds float64) {
@@ -116,6 +123,9 @@ func (m *machine) run(periods int) (rounds float64) {
 }
 
 func (m *machine) propose() {
+	if m.crowded && slices.ContainsFunc(m.jobs, func(j *job) bool { return j.ended && !j.overdue }) {
+		return
+	}
 	var opened []*job
 	for id, a := range m.authorities {
 		spec := &m.specs[id]
@@ -129,14 +139,19 @@ func (m *machine) propose() {
 			continue
 		}
 		a.waited = 0
-		opened = append(opened, &job{authority: a, spec: spec, opened: m.now, cost: float64(len(spec.Voters)) / 100 * (0.9 + 0.2*m.rand.Float64())})
+		opened = append(opened, &job{authority: a, spec: spec, start: m.start(spec), opened: m.now, cost: float64(len(spec.Voters)) / 100 * (0.9 + 0.2*m.rand.Float64())})
 	}
 	for _, j := range opened {
 		for _, voter := range j.voters {
-			j.views = append(j.views, voter.budget.Follow(manifest.AuthorityID(slices.Index(m.authorities, j.authority)), j.spec, m.now, voter == j.authority))
+			j.views = append(j.views, voter.budget.Follow(manifest.AuthorityID(slices.Index(m.authorities, j.authority)), j.spec, j.start, m.now, voter == j.authority))
 		}
 	}
 	m.jobs = append(m.jobs, opened...)
+}
+
+// start returns when an authority's present slot began.
+func (m *machine) start(spec *manifest.Authority) time.Duration {
+	return m.now - (m.now+spec.Period-spec.Offset)%spec.Period
 }
 
 func (m *machine) work() {
@@ -155,11 +170,11 @@ func (m *machine) work() {
 	}
 	for _, j := range active {
 		j.done += m.speed * float64(step) / float64(roundTime) / weight
-		if j.done >= recordAt && !j.ended && !j.overdue {
+		if j.done >= m.recordAt && !j.ended && m.now < j.start+j.spec.Deadline {
 			m.saved[int(j.opened/period)] += len(j.spec.Voters)
 			j.saved++
 		}
-		j.ended = j.done >= recordAt
+		j.ended = j.done >= m.recordAt
 		for _, view := range j.views {
 			switch {
 			case j.ended:

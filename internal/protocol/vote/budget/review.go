@@ -81,7 +81,8 @@ func (b *Budget) reviewIfDue(leeway time.Duration) {
 func (b *Budget) weigh(judged []*Round, use float64) {
 	hadDebt := len(b.owed) > 0
 	b.forgetDebt(use)
-	b.pressed = use >= fullUse && b.env.ShortOfCPU()
+	b.full = use >= fullUse
+	b.pressed = b.full && b.env.ShortOfCPU()
 	if len(judged) == 0 {
 		if !hadDebt && use < idleUse && b.env.Overload() == 0 { // With no round to go by, it must not wait for one.
 			b.capacity = min(b.capacity*mostGrowth*mostGrowth, ample)

@@ -22,7 +22,7 @@ const (
 // Both are from runs of real hosts: see journal/budget.md.
 var (
 	progress    = [...]float64{Asked: 0.25, Tallied: 0.5, Locked: 0.7, Closing: 0.3}
-	closingCost = [...]float64{Asked: 2, Tallied: 2, Locked: 1.5, Closing: 1.5}
+	closingCost = [...]float64{Asked: 2, Tallied: 2, Locked: 0.75, Closing: 1}
 )
 
 // Round is one that a host takes part in. Its methods do nothing on nil.
@@ -31,8 +31,8 @@ type Round struct {
 	id        manifest.AuthorityID
 	authority *manifest.Authority
 	opened    time.Duration
-	// carried is set once it has been too young for a review.
-	own, carried bool
+	// carried is set once it has been too young for a review, and punctual if it was proposed for its slot's start.
+	own, carried, punctual bool
 	// load is the share of the demand that the host had taken on when the round opened, and debt the part of that which was owed.
 	load, debt float64
 	// since is its opening, and before that of the authority's last round in time before it.

@@ -24,6 +24,8 @@ type sample struct {
 	use, needs float64
 	// load is the share of the demand that gave those.
 	load float64
+	// opened is the share of the demand that it saw opened, and inTime the part of the rounds that did not miss.
+	opened, inTime float64
 	// full is set if this host has no time to spare, or is held up by others that have none.
 	full bool
 	// queued is set if the rounds opened one by one, and waited for the processor. Their time then says little of their work.
@@ -32,8 +34,10 @@ type sample struct {
 
 func (b *Budget) sample(rounds []*Round, use float64) sample {
 	slices.SortStableFunc(rounds, func(x, y *Round) int { return cmp.Compare(x.needs(), y.needs()) })
-	typical := typicalOf(rounds)
+	inTime := slices.DeleteFunc(slices.Clone(rounds), func(r *Round) bool { return r.needs() > 1 })
+	typical := typicalOf(rounds, inTime)
 	s := sample{rounds: rounds, typical: typical, use: use, needs: typical.needs(), load: typical.load}
+	s.opened, s.inTime = b.demand.share(b.justOpened), float64(len(inTime))/float64(len(rounds))
 	if rounds[len(rounds)/4].needs() <= 1 {
 		s.needs = min(s.needs, nearMiss)
 	}
@@ -43,7 +47,7 @@ func (b *Budget) sample(rounds []*Round, use float64) sample {
 		return s
 	}
 	// Openers must agree on a share, or the boldest would take the others' room. All see much the same rounds.
-	if common := (s.load + b.demand.share(justOpened)) / 2; s.full || s.busyAndSlow() || common > s.load {
+	if common := (s.load + s.opened + typical.debt) / 2; s.full || s.busyAndSlow() || common > s.load {
 		s.load = common
 	}
 	s.queued = b.env.Overload() > 0 && !s.mostMissed() && !together(rounds, typical)
@@ -58,9 +62,16 @@ func (s sample) busyAndSlow() bool { return s.use > idleUse && s.needs > wantedT
 
 func (s sample) byTime() float64 { return s.load * wantedTime / s.needs }
 
+// grown returns what a load whose rounds were quick may grow to.
+func (s sample) grown() float64 {
+	if s.use < brinkUse {
+		return s.byTime()
+	}
+	return s.load * min(wantedTime/s.needs, max(brinkTime/s.needs, nudge))
+}
+
 // typicalOf returns one of the slower rounds that were in time, unless most have missed. The quickest come first in rounds.
-func typicalOf(rounds []*Round) *Round {
-	inTime := slices.DeleteFunc(slices.Clone(rounds), func(r *Round) bool { return r.needs() > 1 })
+func typicalOf(rounds, inTime []*Round) *Round {
 	// Other authorities may be failing on purpose, so they count for nothing against a round of its own that was in time.
 	if 2*len(inTime) >= len(rounds) || slices.ContainsFunc(inTime, func(r *Round) bool { return r.own }) {
 		return inTime[len(inTime)*3/4]

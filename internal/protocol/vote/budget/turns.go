@@ -10,8 +10,8 @@ const (
 	// A proposal counts as urgent if its authority has wanted no slot for seldomSlots. It is no cause of the overload.
 	seldomSlots = 16
 	// So does one whose authority has saved no round for starvedSlots, while the others saved starvedTurns each.
-	// Its host may be a hub, which is fuller than theirs.
-	starvedSlots, starvedTurns = 4, 1.5
+	// Its host may be a hub, which is fuller than theirs. With fewer turns, all who had lost one round would go together.
+	starvedSlots, starvedTurns = 4, 2
 	// longestRest bounds, twice over, the slots for which an authority must keep to its turns.
 	longestRest = 128
 	// goldenSection is that of 2^64. Its multiples lie evenly, however many are taken.
@@ -47,6 +47,7 @@ func (b *Budget) Affords(authorities []manifest.Authority, id manifest.Authority
 	if slot < p.restsUntil || !urgent && !seldom && !b.starves(last) {
 		return false
 	}
+	b.env.Log.Debug("slot is taken out of turn", "authority", id, "slot", slot, "urgent", urgent)
 	p.taken = slot
 	return true
 }
