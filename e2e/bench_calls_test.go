@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -218,6 +219,16 @@ func (v *voting) proposing(b *testing.B) {
 		timed.call(b, v.host, v.credential, "AgentService/Propose", asJSON(b, v.next("")), `"deadline"`)
 	})
 	measure(b, "Decide", func(b *testing.B, timed stopwatch) { v.decide(b, timed) })
+	measure(b, "decide-in-JSON", func(b *testing.B, timed stopwatch) {
+		q := v.next("")
+		var start jsonEvents
+		must(b, json.Unmarshal(timed.call(b, v.host, v.credential, "AgentService/Poll", `{"results": true}`, `"cursor"`), &start))
+		timed.call(b, v.host, v.credential, "AgentService/Propose", asJSON(b, q), `"deadline"`)
+		poll := fmt.Sprintf(`{"results": true, "evidence": true, "waitMs": 5000, "cursor": %q}`, start.Cursor)
+		if result := timed.call(b, v.host, v.credential, "AgentService/Poll", poll, `"winner":"option-0"`); !strings.Contains(string(result), q.GetId()) {
+			b.Fatalf("the tally is not of %s: %.1000s", q.GetId(), result)
+		}
+	})
 	measure(b, "qmesh-propose", func(b *testing.B, timed stopwatch) {
 		q := v.next("")
 		v.command(b, timed, "saved: option-0", "propose", "main", q.GetId(), "--as", v.agent, "--options", strings.Join(q.GetOptions(), ","), "--body", string(q.GetBody()))
