@@ -52,7 +52,7 @@ func BenchmarkSag(b *testing.B) {
 			u, _ := startUtility(b, utility.Utility{Substations: size[0], Breakers: 2, Proposing: size[1]})
 			var sums [3]time.Duration
 			for b.Loop() {
-				time.Sleep(12*time.Second + rand.N(u.Period)) // The last event ends.
+				time.Sleep(14*time.Second + rand.N(u.Period)) // The last event ends, and so does the slot of its restore.
 				moments := sag(b, u)
 				for i := range sums {
 					sums[i] += moments[i+1].Sub(moments[i])
@@ -83,6 +83,9 @@ func sag(b *testing.B, u *grid.Utility) [4]time.Time {
 	rounds := slices.DeleteFunc(tooltest.Must(reader.SlotsWithEvidence(ctx, utility.Authority, slot, 3)), func(r *client.Result) bool { return r.GetWinner() == "" })
 	if trips != u.Substations || len(rounds) == 0 {
 		b.Fatalf("%d trips in %d substations, after %d tallies", trips, u.Substations, len(rounds))
+	}
+	if m := rounds[0].GetMotion(); string(m.GetBody()) != "shed" {
+		b.Fatalf("the decision was not alone: %s came before it", m.GetId())
 	}
 	return [4]time.Time{began, rounds[0].GetMotion().GetOpened().AsTime(), rounds[0].GetLearned().AsTime(), last}
 }
