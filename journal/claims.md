@@ -80,3 +80,15 @@ With that rule alone added to 211142b, the scenario saves 56 rounds of 56. A rog
 | **asks, and waits for three crossings** | Chosen. 0 of 20 |
 
 A rogue that claims a slot and withdraws can so delay an opening by a third of the deadline. It could have kept the slot instead.
+
+**That wait fell on most sheds.** When several gateways see a sag, the standbys claim up to their own slots, and withdraw at the tally. So the acting host has yielded the next five slots or so.
+On real processes, with three gateways that propose, a first sag opened its round after 0.53 to 0.62 s. Each of 18 that came 4 to 6 s after a restore took 1.15 to 1.91 s.
+We first blamed the benchmark, and a simulation with three hosts and 10 s between sags agreed. With five hosts and 2 to 8 s, 63 of 80 sags waited.
+
+| Option | Result |
+| --- | --- |
+| The last tally's opener goes by old yields, and only the others wait | Not built. After a heal two hosts take themselves for that one |
+| The slot's owner does | Not built. It is the acting host in one slot of five |
+| **An answer names the host that it leaves the present slot to, and all such grants end the wait** | Chosen. 0 of 80, and 0 of 300 seeds had a contest |
+
+A host's newest claim holds one grant, and it grants no slot that it has opened. While one of the authority's hosts is down, the three crossings remain.

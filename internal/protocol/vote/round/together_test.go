@@ -11,17 +11,19 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-// Gateways on all three of an authority's hosts see each sag within a poll of each other, and withdraw once it has a tally.
+// Gateways on three of an authority's hosts see each sag within a poll of each other, and withdraw once it has a tally.
 func TestHostsThatProposeTogetherDoNotHoldEachOtherUp(t *testing.T) {
+	tooltest.Slow(t)
 	const poll, prompt = 200 * time.Millisecond, 100 * time.Millisecond
-	body := sim.Layout(complete(5))
-	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{0, 1, 2}, nil
+	body := sim.Layout(complete(7))
+	body.Authorities[0].Openers, body.Authorities[0].Proposers = []manifest.HostID{0, 1, 2, 5, 6}, nil
 	w, random := worldOf(t, sim.Options{Body: body, Seed: 1}), rand.New(rand.NewPCG(1, 1))
 	for sag := range 80 {
 		w.nextSlot()
-		w.Run(5*period + period*time.Duration(sag%40)/40)
+		w.Run(time.Duration(1+sag%3)*period + period*time.Duration(sag%40)/40)
 		began, before := w.Now(), len(w.outcomes)
 		for host := range 3 {
 			var try func()

@@ -76,6 +76,7 @@ func (r *Rota) tell(scope wire.Bits, slots []uint64) {
 	self := r.env.Self
 	c := Claim{Authority: r.id, Incarnation: r.env.Incarnation, Serial: r.claims[self].Serial + 1, Slots: slots}
 	c.Yields = r.yields(slots)
+	c.Grant = r.grant(c.Yields)
 	r.env.Log.Debug("slots are claimed", "authority", r.terms.Spec().Name, "slots", slots, "yields", c.Yields)
 	// A claim that the others were not told would start a contest, unless this host needs none of them for a round.
 	sent := r.env.Net.Flood(scope, core.PortClaim, core.ClassRound, c.Encode())
@@ -113,6 +114,19 @@ func (r *Rota) yields(claimed []uint64) (slots []uint64) {
 		}
 	}
 	return slots
+}
+
+func (r *Rota) grant(yields []uint64) Grant {
+	present := r.terms.Present()
+	if holder, claimed := r.claims.Holder(r.order(present), present); claimed && slices.Contains(yields, present) {
+		return Grant{present, holder}
+	}
+	return Grant{}
+}
+
+func (r *Rota) allGranted(number uint64) bool {
+	self := r.env.Self
+	return !slices.ContainsFunc(r.order(number), func(host core.HostID) bool { return host != self && r.claims[host].Grant != Grant{number, self} })
 }
 
 func (r *Rota) noteClaim(host core.HostID, c Claim) {
@@ -179,9 +193,9 @@ func (r *Rota) allAnswered(number uint64) bool {
 // Unopposed reports whether no other honest host can be opening a slot unheard. While rounds find their quorums, only
 // the opener of the last tally opens without asking, so its word is enough. Otherwise the mesh may be split, and all must answer.
 func (r *Rota) Unopposed(number uint64) bool {
-	// Another host may be opening on this one's word. Its answer would be as old, so only time tells.
+	// Another host may be opening on this one's word. Its yield would be as old.
 	if r.tookBack == number || r.hasYielded(number) {
-		return false
+		return !r.hasYielded(number) && r.allGranted(number)
 	}
 	if r.allAnswered(number) {
 		return true

@@ -9,6 +9,7 @@
 //  6. The opener of the last tally opens at once, unless it has since yielded or seen another's round. Another host opens once that one
 //     has yielded, or all have if a round found no quorum. Without an answer it first listens for a rival, since claims are lost in a partition.
 //  7. A host that opens gives back the rest of its claim, but for the slot that it owns.
+//  8. A host that takes a yield back opens once all others have granted it the slot, or else after it has listened for longer.
 //
 // A voter applies only rule 3, to the claims that it heard in time, and never waits for a host that might still come.
 package standby
@@ -42,6 +43,14 @@ type Claim struct {
 	Slots       []uint64
 	// Yields lists the slots that the host has not opened, and leaves to a better claim that it has heard.
 	Yields []uint64
+	// Grant is zero unless the present slot is among those, and the better claim still stands.
+	Grant Grant
+}
+
+// Grant says to which host a slot is left. A yield may be older than that host's claim, and a grant cannot be.
+type Grant struct {
+	Slot uint64
+	To   core.HostID
 }
 
 // Encode returns the claim's bytes.
@@ -52,13 +61,15 @@ func (c *Claim) Encode() []byte {
 	w.Uint(c.Serial)
 	wire.PutList(&w, c.Slots, (*wire.Writer).Uint)
 	wire.PutList(&w, c.Yields, (*wire.Writer).Uint)
+	w.Uint(c.Grant.Slot)
+	wire.PutID(&w, c.Grant.To)
 	return w
 }
 
 // Decode reads what Encode wrote.
 func Decode(data []byte) (Claim, error) {
 	r := wire.NewReader(data)
-	c := Claim{wire.ID[manifest.AuthorityID](r), core.ReadIncarnation(r), r.Uint(), readSlots(r), readSlots(r)}
+	c := Claim{wire.ID[manifest.AuthorityID](r), core.ReadIncarnation(r), r.Uint(), readSlots(r), readSlots(r), Grant{r.Uint(), wire.ID[core.HostID](r)}}
 	return c, r.Finish()
 }
 
