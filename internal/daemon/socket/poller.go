@@ -125,6 +125,7 @@ func (p *Poller) finishes(gate uintptr) bool {
 	if p.look(); p.resting && p.shut {
 		p.shut = false
 		listenFor(gate, p.instance, unix.EPOLLIN)
+		p.look() // Opening the gate may wake nobody for what has come since the last look.
 	}
 	return !p.resting
 }

@@ -126,3 +126,11 @@ func TestBytesForAMutedPollerWakeNoThreadAndAreNotLost(t *testing.T) {
 	time.AfterFunc(time.Millisecond, func() { _ = far.Close() })
 	p.Wait(never())
 }
+
+func TestTimerThatRingsAsAMutedPollerComesToRestIsNotLost(t *testing.T) {
+	p, _, _ := watched(t)
+	for wait := range 5000 {
+		p.Mute()
+		p.Wait(time.Now().Add(time.Duration(wait%50) * 200))
+	}
+}
