@@ -79,6 +79,9 @@ func (c *Call) noteArrival(voter core.HostID, came core.Path, held time.Duration
 		if !byRoute {
 			c.rescued[voter] = soundUntil(age, trip)
 		}
+		if c.request.Slow && len(c.trips) == c.quorum() {
+			c.g.env.After(c.patience()/4, c.awaitTail)
+		}
 	}
 	if until, ok := c.rescued[voter]; !byRoute || c.routed.Has(v) || ok && age > until {
 		return

@@ -120,6 +120,20 @@ func TestDecidingVoteThatTheTreeLosesIsAskedForInTimeOnLongPaths(t *testing.T) {
 	}
 }
 
+// The same, on an opener whose timers ring late and whose last rounds were slow.
+func TestBusyOpenerAsksInTimeForADecidingVoteThatTheTreeLoses(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, 22)
+	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/10)] }
+	w.delayLinks(190 * time.Millisecond)
+	w.want(round.Saved, w.propose(0), period, 0)
+	w.loseRoutedReplies(21)
+	w.Hosts[0].Overload, w.Hosts[0].Node.Env.StrainedUntil = period/4, time.Hour
+	if result := w.want(round.Saved, w.propose(0), period, 0); result.Count.Winner != yes || result.Late {
+		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
+	}
+}
+
 // loseRoutedReplies has only floods bring a voter's replies to host 0.
 func (w *world) loseRoutedReplies(voter core.HostID) {
 	env := w.Hosts[0].Node.Env
