@@ -49,7 +49,7 @@ The point is checked to be on the curve before the key meets it.
 ## Combs
 
 **Idea.** Only the key is secret. So gnark-crypto makes 16 multiples of the public hash, in variable time, and the curve's endomorphism gives 16 more for one multiplication each.
-What meets the key is then 32 doublings and 64 additions of circl's, where its own routine takes 256 and 78. The last inversion is of z times a fresh uniform number, so it may take variable time.
+What meets the key is then 32 doublings and 64 additions of circl's, where its own routine takes 256 and 78. At first the last inversion was of z times a fresh uniform number, in variable time.
 
 | µs, on a busy core | Before | Combs |
 | --- | --: | --: |
@@ -60,7 +60,28 @@ What meets the key is then 32 doublings and 64 additions of circl's, where its o
 
 **The trade.** No field or curve formula is ours, but the ladder is: about 60 lines that split the key, pick entries and add. The project prefers libraries, and the table above had turned a ladder down.
 We took it because shares are on every round's path, three times. One test compares 1,500 keys with circl's own routine, edge cases among them. Another pins the calls and indices of those lines, and allows no branch.
-We did not measure timing leaks, and Go's compiler promises nothing about them, here as in circl.
+
+**Would a library call do?** We asked again, with 3,000 turns on a busy core:
+
+| µs a share, with its hash | 5th percentile | Median |
+| --- | --: | --: |
+| circl alone | 393 | 449 |
+| gnark-crypto's hash, given to circl by `SetBytes` | 471 | 535 |
+| **Combs, and circl's own inversion** | 254 | 283 |
+
+circl alone would cost a voter in 15 electorates 7 ms more a period, or 37 on a slow host. So the combs stay. The masked inversion went, at a price of about 14 µs: it was the only place where a value that the key
+had shaped met code of variable time, and it took four of the six `unsafe` conversions. The other two only view a point's memory. A change of its size stops the build, and any other change fails two tests.
+
+**Is it constant?** The amd64 code of the three functions branches only on loop counters, a slice's length and the stack's room. We also timed 100,000 multiplications with their encoding, each drawn at random
+from a fixed key and fresh ones, and took Welch's t of the quickest half and of the quickest nine tenths:
+
+| | t |
+| --- | --- |
+| Combs, the key 1 | -0.4, -1.0 |
+| Combs, an ordinary key | 0.7, 1.0 |
+| gnark-crypto, that key, to show that the test can tell | -244, -152 |
+
+That bounds a difference of the means at about 0.3 µs of 90, on one processor. It says nothing of caches, power or ARM, and Go's compiler promises nothing, here as in circl.
 
 Formulas of our own on gnark-crypto's assembly would save about 30 µs more, by count. Its portable multiplication branches, so ARM and old x86 hosts would lose constant time.
 
