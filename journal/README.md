@@ -34,7 +34,8 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | What may stand before a vote on a host with two slow cores, and how does the lab emulate those? | [two-cores](two-cores.md) | |
 | Where does a round's CPU go? | [vote-path-costs](vote-path-costs.md), [fixed-costs](fixed-costs.md) | |
 | How do trees get round a fixed set of droppers? | [inquests](inquests.md) | |
-| What fills a slow hub? | [hub-time](hub-time.md) | |
+| What fills a slow hub, and why did it miss rounds? | [hub-time](hub-time.md), [slow-hosts-at-full-size](slow-hosts-at-full-size.md) | |
+| How can a junction check only some bundles? | [waybills](waybills.md) | |
 | Where do the time and the CPU go at full size? | [where-the-time-goes](where-the-time-goes.md) | |
 
 ## Relaying and load
