@@ -70,3 +70,9 @@ An earlier pair of runs gave 0.8 s for both. The lab's hosts then did not wake f
 | The same with a crew that reopens shed feeders, 60 from seed 5000 | two fail: a crew opened a stuck breaker within 2 s of its trip, which no contact can tell from the trip. That is now its one excuse |
 | 30 from seed 9000 | none fails or is excused. 1,025 trips and 967 closes; 14 feeders are left to a person, each stuck or behind a restarted gateway |
 | A gateway that needs no permit | passed 9 stories before that crew was added, and fails 2 of 3 since |
+| The gateway's own stories, 2,000 from seed 262412050 | one fails: a latched coil was not written for another agent's second shed. With that mended, 10,000 from seed 536949650 pass |
+
+## The console on 300 hosts
+
+There were 298 substations, 25 of them dead or quarantined, and about 150 feeders off. The first view took 0.3 to 1.4 s in Chromium, and each call of an update 7 to 54 ms, on a busy machine.
+The map stayed readable. The feeders were one red list that jumped to its top at each update, and a step showed only their numbers. Both are mended. The run also found [DP3](bugs/DP3-large-order-asks-all-voters.md).

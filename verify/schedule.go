@@ -114,3 +114,6 @@ func (n *Network) ManifestHash(number uint64) (string, error) {
 	}
 	return m.Hash.String(), nil
 }
+
+// Voters returns how many agents vote in a round.
+func (s Schedule) Voters() int { return len(s.authority.Voters) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	justNow = time.Second
 	// recentSlots is how far back a host outside the electorate is asked for rounds while a reading of all slots is held up.
 	recentSlots = 10 * time.Second
+	// restPerVoter, for each voter beyond fewVoters, bounds the rest after listings that were too slow to be news.
+	restPerVoter, fewVoters = 25 * time.Millisecond, 32
 )
 
 var errNoHost = errors.New("the host does not answer")
@@ -152,22 +155,36 @@ func (a *Actuator) awaitSurvey(ctx context.Context, from uint64) (*survey, error
 
 // keepSurveying also stands in for the reports that a host outside the electorate does not give.
 func (a *Actuator) keepSurveying(ctx context.Context) {
-	for ; ctx.Err() == nil; pause(ctx, retryAfter, a.wanted) {
+	for slow := 0; ctx.Err() == nil; pause(ctx, retryAfter, a.wanted) {
 		reports, recent := a.hostReports(), a.slotAt(a.clock.Own().Add(-recentSlots))
 		a.mu.Lock()
-		s := a.nextSurvey
-		if s == nil && !reports && time.Since(a.readAt) > justNow {
+		s, asked := a.nextSurvey, a.nextSurvey != nil
+		if !asked && !reports && time.Since(a.readAt) > justNow {
 			s = &survey{from: recent, done: make(chan struct{})}
 		}
 		if s != nil {
 			s.began, a.lastSurvey, a.nextSurvey = time.Now(), s, nil
 		}
 		a.mu.Unlock()
-		if s != nil {
-			s.unknown, s.err = a.list(ctx, s.from)
-			close(s.done)
+		if s == nil {
+			continue
+		}
+		s.unknown, s.err = a.list(ctx, s.from)
+		close(s.done)
+		if slow++; !asked || age(s.began) <= a.slowestAnswer() {
+			slow = 0
+		} else {
+			pause(ctx, a.rest(slow), nil)
 		}
 	}
+}
+
+// rest spreads out the actuators of one large order. Each listing asks every voter, so if all asked again at once, none would ever be quick enough.
+func (a *Actuator) rest(slowListings int) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	crowd := max(0, a.schedule.Voters()-fewVoters)
+	return rand.N(1 + min(time.Duration(crowd*slowListings)*restPerVoter, 2*longestRest))
 }
 
 // list takes what the slots from one to the present hold, and returns the newest that stays unknown.

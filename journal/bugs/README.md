@@ -415,6 +415,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [GW4](GW4-damaged-state-stops-all-trips.md) | A gateway with a damaged state file never started again, and missed every shed | fixed |
 | [DP1](DP1-step-crosses-a-restore.md) | A step of a replaced order was saved after the restore | fixed |
 | [DP2](DP2-commands-that-say-too-little.md) | Commands that say too little, or raise a false alarm | fixed |
+| [DP3](DP3-large-order-asks-all-voters.md) | A step that switches at hundreds of substations is slow | **partly fixed** |
 | [GW2](GW2-false-pages.md) | Three false pages of a gateway | fixed |
 | [QH5](QH5-new-gateway-holds-its-first-amount-back.md) | A new gateway holds an amount back because of an operator's order of any age | fixed |
 | [QH6](QH6-retired-operators-restore-is-forgotten.md) | A new state forgets the restore of an operator who has since been retired | fixed |

@@ -1,0 +1,17 @@
+# DP3: a step that switches at hundreds of substations is slow
+
+State: partly fixed
+
+Found by a model that rotated 900 MW on 300 real hosts, to try the console.
+
+- **How it shows.** Of about 150 gateways in one step, 100 did not trip in time and were replaced, and two rounds failed. At the restore, 76 feeders had not closed after 15 s. All of it paged.
+- **Cause.** Before a close, or any trip but an order's first, each gateway has its host ask every voter for a newer order. That grows with the square of their number.
+  An answer that has taken over a second is not news, so all asked again at once, for good.
+- **Fix.** After a slow listing an actuator rests for a random time, which grows with the electorate, up to 10 s. What counts as fresh is unchanged.
+- **What is left.** The square. Trips that wait for over 8 s are still replaced. The voters could sign one statement for each step, which the opener would flood. That is a change of the protocol, and was not built.
+- **Tests.** `TestManyActuatorsThatAskAtOnceAllGetTheVotersWord`, in which 30 of 40 were never answered. `BenchmarkOrder`, below.
+
+| From a restore's tally until all are known closed, on 32 cores | Before | With the rest |
+| --- | --- | --- |
+| 100 gateways, 1,000 breakers | 0.84, 1.76 and 0.85 s | 0.72, 1.08 and 0.97 s |
+| 300 gateways, 300 breakers | 296, 300 and 300 were open after 45 s | 18.3 and 17.1 s. A third run, on a starved machine, had not settled its shed after 45 s, and was not traced |
