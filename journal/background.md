@@ -18,7 +18,8 @@ It needs no question if it is provably newer than the reader's start, and lists 
 | 800 | 67 s, now 16 | 1,034, now 308 | 4,878, now 1,555 |
 
 The old frames are of a longer time, and of a build whose frames differed. What is left is mostly the greetings and the first three pages of each authority.
-Beside rounds the bulletins come a quarter as fast: by arithmetic 800 hosts then need 45 s, 90 if rounds never pause, and 3 minutes while slots are left out.
+Beside rounds the bulletins come a quarter as fast. With 6 of the 40 authorities opening a round in every slot, 800 hosts needed 50 s at a first start, and 82 s after a blackout.
+There 763 were done at 44 s. Why the others needed longer was not traced. By arithmetic most need 90 s if rounds never pause, and 3 minutes while slots are left out, so the last may then miss the aim of 2 minutes.
 
 Played with 300 hosts, 40 authorities of 112 voters and rounds in every slot, history's time on the loop fell from 1.0 to 2.3 ms a second for the whole minute, to 0.9 for 12 s and then 0.02, or 0.13 under attack.
 That leaves out signatures. Calm frames fell by a tenth. On 800 real slow hosts history fell from 4.7% of the CPU under attack to about 1%, and all background work with presence and followers is 2.6%. Checking and relaying their floods is not in that.

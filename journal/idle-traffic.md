@@ -26,12 +26,19 @@ Heartbeats outside the log would leave an idle chain still, and so need no audit
 
 ## What it writes
 
-**Aim.** 2 kB a second by the kernel's count. **Not met.** These are single runs of `idle`, over two minutes after the start.
+**Aim.** 2 kB a second by the kernel's count. **The median host just meets it, and hubs do not.** These are single runs of `idle`, over two minutes after the start.
 
 | Bytes a second | Median host | Mean host | Of that, the log's own bytes |
 | --- | --: | --: | --: |
 | The steady clock stored, and the log synced, every 10 s | 3,170 | 3,640 | 1,890 |
 | Every 60 s while no outcome comes, and every 30 s | 2,560 | 3,130 | 2,660 |
 
-So all but the log fell from 1,750 to 470. The second build also had the frames that send votes ahead. Why its log was larger was not traced.
+So all but the log fell from 1,750 to 470. The second build also had the frames that send votes ahead. Why its log was larger was not traced: sending large audits at once was blamed, and changes nothing in the simulator.
 After a power cut of an idle mesh, slots turn empty up to 50 s later.
+
+At 8ef5bcef, one run each, on a busy machine:
+
+| Bytes a second | Written: median; most | Sent: median; most |
+| --- | --- | --- |
+| `idle` as it stands | 1,989; 9,187 | 3,247; 22,445 |
+| From 70 s after the start, for 4 minutes | 1,758; 7,748 | 3,066; 21,783 |

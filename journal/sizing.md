@@ -53,3 +53,20 @@ and broke each other's connections. They now take the links in turn, as in a rea
 
 For `half-droppers` on 800 hosts, `plan` asked for 240 cores in all, and 0.94 of one for the busiest junction. Version 3's hosts used 170 in their worst period, and the busiest 0.64 to 0.72 on average.
 Each host needs its share at the same instant as the others, so hosts on one machine cannot take turns with a core. The idle traffic that `plan` assumes is up to twice what real hosts sent in meshes of up to 30.
+
+## After votes stopped waiting for signatures
+
+The prices were held against one run of `half-droppers` on 800 servers, in which junctions also had waybills. Milliseconds of CPU in a period of 2 s:
+
+| | Used | Its real counts, priced | `plan`'s own counts, priced | Asked for |
+| --- | --: | --: | --: | --: |
+| Mean host, calm | 159 | 175 | | |
+| Mean host, attacked | 284 | 287 | 346 | 580 |
+| Hubs, attacked; `plan`'s busiest host | 813 | 895 | 984 | 1,760 |
+
+So they stay. `plan` asks for twice what is used because the work must fit in the 1.1 s that paths leave of the deadline. It gives waybills no credit, since two colluders can make a junction check every bundle.
+The busiest disk took 1.75 MB a second, of 2.25 planned, and the median 0.40. A hop keeps its 260 µs: it no longer signs, but slow hosts showed a wait for the loop that is at least as long.
+
+**A second core** now counts for the jobs and bundles that run beside the loop, up to half a core. The loop was 48 to 65% of the CPU in full-size profiles.
+For 30 hosts with 16 authorities and 1,000 messages a second, `plan` accepted cores 6.25 times slower than a server's, and now two that are 8.5 times slower. Real hosts of that speed, with two droppers, saved all 501 owed rounds of three seeds.
+At 800 hosts it still refuses the junctions of `field-hardware`, whose busiest uses 88% of its two cores.
