@@ -21,10 +21,11 @@ type batch struct {
 	waiting []unread
 	frames  [maxBatchFrames]incoming
 	checks  []keys.Signed
-	// reading says that readSoon waits for the loop, and ticking that readInTick does.
-	reading, ticking bool
-	turn             uint
-	verdicts         []bool
+	// reading says that readSoon waits for the loop. readUntil is 0 unless readInTick does.
+	reading   bool
+	readUntil time.Duration
+	turn      uint
+	verdicts  []bool
 }
 
 // incoming is a frame of the batch.

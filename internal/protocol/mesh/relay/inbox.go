@@ -14,6 +14,8 @@ const (
 	maxUnreadFrames, maxUnreadBytes = 128, maxHeld
 	// frameCost and kiBCost are about what a server takes to check and serve one.
 	frameCost, kiBCost = 50 * time.Microsecond, 4 * time.Microsecond
+	// Nothing that a tick has read leaves before its end. Among many votes that could take seconds, and the packets would be stale.
+	longestReading = 500 * time.Millisecond
 )
 
 type unread struct {
@@ -30,6 +32,8 @@ type inbox struct {
 	unreadBytes int
 	// So many of them are read as soon as the loop is free, and so many by the tick that is under way.
 	soon, inTick int
+	// lately is the bytes that ticks have read. It halves at each.
+	lately int
 }
 
 // A frame's trailer is twice the count of the connection's frames, plus 1 if it is pressing.
@@ -127,23 +131,41 @@ func (r *Relay) readSoon() {
 	})
 }
 
-// readInTick reads the frames that had come when the tick began, in as many slices as that takes.
+// readInTick reads the frames that had come when the tick began, in as many slices as that takes. The links share them by the byte, for longestReading at most.
 func (r *Relay) readInTick() {
 	b := &r.batch
 	defer r.TakeFrames()
-	if !b.ticking {
+	if b.readUntil == 0 {
+		b.readUntil = r.env.Now() + longestReading
 		for _, l := range r.links {
-			l.inTick = len(l.unread)
+			l.inTick, l.lately = len(l.unread), l.lately/2
 		}
 	}
-	b.ticking = true
+	for l := r.leastRead(); l != nil && r.env.Now() < b.readUntil; l = r.leastRead() {
+		size := len(l.unread[0].data)
+		if !r.env.Affords(frameCost + kiBCost*time.Duration(size>>10)) {
+			return
+		}
+		l.lately += size
+		b.include(l, 0, 1)
+	}
+	b.readUntil = 0
+}
+
+// leastRead returns the link whose turn it is in a tick, or nil.
+func (r *Relay) leastRead() (least *link) {
 	for _, l := range r.links {
-		for l.inTick > 0 {
-			if !r.env.Affords(frameCost + kiBCost*time.Duration(len(l.unread[0].data)>>10)) {
-				return
-			}
-			b.include(l, 0, 1)
+		if l.inTick > 0 && (least == nil || l.lately < least.lately) {
+			least = l
 		}
 	}
-	b.ticking = false
+	return least
+}
+
+// endTick lets the messages leave, and asks for another tick if frames are left over.
+func (r *Relay) endTick() {
+	r.releaseBulk()
+	if slices.ContainsFunc(r.links, func(l *link) bool { return l.inTick > 0 }) {
+		r.env.WantTick()
+	}
 }

@@ -178,3 +178,28 @@ func TestSearchWaitsForTheTickOnlyOfAHostThatHoldsMessages(t *testing.T) {
 		m.wantPayloads("c", "search")
 	}
 }
+
+// crowded is a loop on which each call of Later waits long for a gap between the votes.
+type crowded struct{ core.Loop }
+
+func (c crowded) Later(f func()) { c.After(60*time.Millisecond, f) }
+
+func TestOneLinksBacklogHoldsUpNoOtherOnAHubThatVotesFill(t *testing.T) {
+	m := newMesh(t, "a-b b-c d-b b-e")
+	hub := m.Host("b")
+	hub.Overload, hub.Node.Env.Loop = 200*time.Millisecond, crowded{hub.Node.Env.Loop}
+	m.every(10*time.Millisecond, 10*time.Second, func() {
+		m.send("a b c", core.ClassMessage, string(make([]byte, 8000)))
+		m.send("d b e", core.ClassMessage, "reading")
+		m.send("a b", core.ClassRound, "vote")
+	})
+	got := m.at("e")
+	for i := 1; i < len(got); i++ {
+		if gap := got[i].at - got[i-1].at; gap > time.Second {
+			t.Fatalf("no message came for %v", gap)
+		}
+	}
+	if len(got) < 500 {
+		t.Errorf("%d of 1,000 came", len(got))
+	}
+}

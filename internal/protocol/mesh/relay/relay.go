@@ -161,7 +161,7 @@ func New(env *core.Env) *Relay {
 	r.Build = r.Builder.Build
 	env.Net, env.ReceiveFrame = r, r.receive
 	env.Tick.Watch(r.readInTick)
-	env.Ticked.Watch(r.releaseBulk)
+	env.Ticked.Watch(r.endTick)
 	env.Idle.Watch(r.TakeFrames)
 	env.Hurry.Watch(func() { r.hurried = true })
 	env.Flush.Watch(r.flush)
