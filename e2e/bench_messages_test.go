@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -25,6 +26,8 @@ const (
 	// maxBatch is the most messages that one call takes.
 	maxBatch      = 4096
 	largeLogBytes = 16 << 20
+	// After lonePause, the hosts on the way count as quiet again.
+	lonePause = 1500 * time.Millisecond
 )
 
 // mailing is two hosts of an idle mesh. The first agent of far consumes all that it gets, and the second only when a trial does.
@@ -72,6 +75,11 @@ func (m *mailing) send(b *testing.B, timed stopwatch, count, size int, agent, un
 
 func (m *mailing) messages(b *testing.B, count, size int) {
 	measure(b, "qmesh-send", func(b *testing.B, timed stopwatch) { m.send(b, timed, count, size, ".1", "consumed") })
+	measure(b, "qmesh-send-lone", func(b *testing.B, timed stopwatch) {
+		time.Sleep(lonePause)
+		m.send(b, timed, count, size, ".1", "consumed")
+	})
+	measure(b, "library-lone", func(b *testing.B, timed stopwatch) { m.sendByLibrary(b, timed, count, size) })
 	measure(b, "qmesh-listen", func(b *testing.B, timed stopwatch) {
 		m.send(b, untimed, count, size, ".2", "acknowledged")
 		timed.command(b, fmt.Sprintf("#%d: x", count), "listen", "--as", m.far.Name+".2", "--count", fmt.Sprint(count), "--dir", m.far.Dir)
@@ -83,6 +91,11 @@ func (m *mailing) messages(b *testing.B, count, size int) {
 	for _, method := range []string{"Send", "GetReceipts", "Receive", "Confirm"} {
 		measure(b, method, func(b *testing.B, timed stopwatch) { m.carry(b, batchTo(".2"), method, timed) })
 	}
+	measure(b, "JSON-lone", func(b *testing.B, timed stopwatch) {
+		time.Sleep(lonePause)
+		batch := batchTo(".2")
+		timed(func() { m.carry(b, batch, "", untimed) })
+	})
 	service := client.Service(m.near.Dial(), m.sender, qmeshv1connect.NewMailServiceClient)
 	measure(b, "Exchange", func(b *testing.B, timed stopwatch) {
 		stream, batch := service.Exchange(hosttest.Context(b)), batchTo(".1")
@@ -98,6 +111,31 @@ func (m *mailing) messages(b *testing.B, count, size int) {
 			}
 		})
 		must(b, stream.CloseRequest())
+	})
+}
+
+func (m *mailing) sendByLibrary(b *testing.B, timed stopwatch, count, size int) {
+	finished := make(chan client.Receipt, count)
+	mail, err := m.near.Agent(1).Mail(client.MailOptions{OnReceipt: func(r client.Receipt) {
+		if r.Final() {
+			finished <- r
+		}
+	}})
+	must(b, err)
+	defer mail.Close()
+	payload := make([]byte, size)
+	time.Sleep(lonePause)
+	timed(func() {
+		for range count {
+			_, err := mail.Send(m.far.Name+".1", payload, time.Minute)
+			must(b, err)
+		}
+		for left := uint64(count); left > 0; {
+			r := <-finished
+			if left -= r.Last - r.First + 1; r.State != client.MessageConsumed {
+				b.Fatalf("got the receipt %+v", r)
+			}
+		}
 	})
 }
 

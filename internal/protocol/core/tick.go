@@ -11,6 +11,8 @@ const (
 	TickGap = 45 * time.Millisecond
 	// tickBurst ticks need no gap, so that a lone message and its receipts wait for nothing.
 	tickBurst = 4
+	// A host that uses under idleLoad of a core gets them anew for each frame of largeFrame bytes.
+	idleLoad, largeFrame = 0.02, 16 << 10
 	// longestStretch is the most that a hold adds to the gap. Longer waits save little more.
 	// One that a long route has shortened grows by stretchFactor at most, so that its round trip stays under a channel's longest timeout.
 	longestStretch, stretchFactor = 300 * time.Millisecond, 14
@@ -70,6 +72,13 @@ func (e *Env) Affords(cost time.Duration) bool {
 
 // ShortenTick makes the next gap between ticks at most so long, before any hold.
 func (e *Env) ShortenTick(gap time.Duration) { e.ticker.saved = max(e.ticker.saved, TickGap-gap) }
+
+// NoteFrame takes the size of one that has come or gone. A large message takes many round trips, and an idle host need not slow them.
+func (e *Env) NoteFrame(size int) {
+	if size >= largeFrame && e.load.cores < idleLoad && e.MailHold() == 0 {
+		e.ticker.spent = 0
+	}
+}
 
 func (e *Env) untilTick() time.Duration { return e.ticker.spent.Wait(e.Now(), TickGap, tickBurst) }
 

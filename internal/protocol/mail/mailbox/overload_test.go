@@ -210,3 +210,15 @@ func TestLadenHostsStillMakeGoodUseOfAFullLink(t *testing.T) {
 		t.Errorf("a link for half of the messages carried %.2f of them", share)
 	}
 }
+
+func TestLargeMessageAcrossIdleHostsWaitsForFewTicks(t *testing.T) {
+	w := newWorld(t, "a-x x-y y-b", 1)
+	for _, link := range w.Chain.Latest().Links {
+		w.Link(link.A, link.B).BytesPerSecond = 1_000_000_000 / 8
+	}
+	m, sent := w.agent("a").send(w.agent("b"), 1<<20, long), w.Now()
+	w.await(time.Minute, mailbox.Consumed, m)
+	if took := m.delivered - sent; took > 200*time.Millisecond {
+		t.Errorf("it took %v", took)
+	}
+}

@@ -65,6 +65,7 @@ func (r *Relay) receive(from core.HostID, data []byte, bulk bool) {
 	}
 	r.stats.FramesReceived++
 	r.stats.BytesReceived += uint64(len(data))
+	r.env.NoteFrame(len(data))
 	data, inTurn, pressing := l.cutTrailer(data)
 	next := unread{from: l, data: data}
 	if arrears := l.arrearsFor(inTurn && block.IsSigned(data), r.env.Now); inTurn { // After a stray frame too, a signed one falls due.
