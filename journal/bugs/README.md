@@ -559,3 +559,4 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [ZP1](ZP1-paused-host-panics.md) | A host that was paused while it sent a request for history crashed | fixed |
 | [ZP2](ZP2-listings-of-pruned-slots-never-complete.md) | Under stalls, a long listing of pruned slots stays incomplete | fixed |
 | [ZM1](ZM1-message-passes-a-gap-unmarked.md) | After two restores, a message came ahead of a gap, with no mark | fixed |
+| [ZM2](ZM2-status-crosses-repeats.md) | After a restore, confirmed messages ended `undeliverable` | fixed |

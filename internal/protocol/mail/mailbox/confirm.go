@@ -140,6 +140,10 @@ func (s *inStream) nextPage() (page Mark, last bool) {
 	if len(page.Gaps) > mark.FewGaps+pageGaps {
 		page = page.Through(page.Gaps[mark.FewGaps+pageGaps].First - 1)
 	}
-	s.told = page.Sequence
-	return page, page.Sequence == s.consumed.Sequence
+	if s.told, last = page.Sequence, page.Sequence == s.consumed.Sequence; last {
+		// The sender's host takes no word of messages that it lacks, and its agent may be about to repeat them.
+		v := s.voucher
+		s.told = min(s.told, bit(v.peer == s.statusTo && v.epoch == s.statusTo.epoch, v.through))
+	}
+	return page, last
 }

@@ -203,3 +203,28 @@ func TestAfterARestartOnlyMessagesWithinAJoinedGapAreNotKnownToBeConsumed(t *tes
 		t.Errorf("%d of %d confirmed messages are called consumed", len(got), len(want))
 	}
 }
+
+// The status for message 25 is on its way as the agent repeats the others, of which its host has just lost all but two.
+func TestStatusThatCrossesRepeatsTellsEveryGapApart(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	postBrief(t, a, toHere(1), 1, "expires")
+	mustPost(t, a, toHere(1), 2, "lasts")
+	mesh.Run(time.Second)
+	backup := a.Disk.Copy()
+	postBetweenGaps(t, mesh)
+	k.pollFor(mesh, time.Second)
+	want := consumedOf(mesh)
+	mustPost(t, a, toHere(1), 25, "lasts")
+	mesh.Run(time.Second)
+	restart(a, backup)
+	mesh.Run(5 * time.Second)
+	mesh.Link(a.ID, mesh.Host("b").ID).Delay = 600 * time.Millisecond
+	k.pollFor(mesh, 400*time.Millisecond)
+	for n := uint64(3); n <= 24; n++ {
+		mustPost(t, a, toHere(1), n, "again")
+	}
+	if got := consumedOf(mesh); len(want) != 12 || !slices.Equal(got, want) {
+		t.Errorf("%v were consumed, and %v are called so", want, got)
+	}
+}
