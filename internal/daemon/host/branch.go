@@ -8,7 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/oldrows"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 )
 
@@ -47,7 +47,7 @@ func (h *incarnation) followBranch(kept core.Disk) error {
 	}
 	parting.Leave(archived)
 	if !chain.KeepsNamesOf(left) {
-		mailbox.Erase(kept)
+		oldrows.Erase(kept)
 	}
 	for number := left.Latest().Number; number >= parted; number-- {
 		kept.Delete(manifestTable, manifestKey(number))
