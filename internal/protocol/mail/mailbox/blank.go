@@ -39,7 +39,7 @@ func (m *Mailbox) putOff(r *inRun) {
 	m.empty(r)
 	r.setMissing(true)
 	if p := m.peerOf(r.stream.From); p != nil && r.askedIn != p.epoch+1 {
-		r.askedIn, r.stream.unordered = p.epoch+1, true
+		r.askedIn, r.waitUntil, r.stream.unordered = p.epoch+1, 0, true // An earlier wait for it may be over.
 		r.stream.askForMissing(p)
 	}
 	if now := m.env.Now(); now < r.stream.lane.waitedUntil+resendGrace && r.stream.lane.waitedUntil > 0 {

@@ -387,12 +387,12 @@ func (s *outStream) latestDeadline(m *Mailbox) time.Duration {
 // None of the stream's messages has a deadline after latest.
 func (s *outStream) unheld(latest time.Duration) (runs []*outRun) {
 	known := slices.DeleteFunc(slices.Clone(s.runs), func(r *outRun) bool { return r.blank > 0 && !r.lost })
-	gap := func(place, first, before uint64, deadline time.Duration) *outRun {
-		return &outRun{run: run{place: place, first: first, blank: before - first, Expiry: expiry.At(deadline), byWall: deadline != 0, mayRepeat: s.restored}, stream: s}
+	gap := func(place, first, before uint64, deadline time.Duration, guessed bool) *outRun {
+		return &outRun{run: run{place: place, first: first, blank: before - first, Expiry: expiry.At(deadline), byWall: guessed, mayRepeat: s.restored}, stream: s}
 	}
 	for _, o := range s.outcomes {
 		if o.last > s.consumed.Sequence {
-			known = append(known, gap(o.place, o.first, o.last+1, 0))
+			known = append(known, gap(o.place, o.first, o.last+1, 0, false))
 		}
 	}
 	slices.SortFunc(known, func(a, b *outRun) int { return cmp.Compare(a.first, b.first) })
@@ -401,7 +401,7 @@ func (s *outStream) unheld(latest time.Duration) (runs []*outRun) {
 	unlisted := func(before, limit uint64) {
 		if next < before {
 			place = max(place, min(s.oldest, limit))
-			runs = append(runs, gap(place, next, before, latest))
+			runs = append(runs, gap(place, next, before, latest, true))
 		}
 	}
 	for _, r := range known {

@@ -245,3 +245,46 @@ func TestRepeatThatGivesWayLeavesNoGapBehindALaterMessage(t *testing.T) {
 	k.pollFor(mesh, 5*time.Second)
 	k.want(t, "hello", "gap", "status?", "open?")
 }
+
+// The host restarts in the millisecond in which its last message expires, so its guess at the skipped one's deadline is 0.
+func TestSkipCutsNoAcknowledgedMessageShortWhateverTheClockReads(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(time.Second)
+	mesh.Partition(a.ID)
+	restart(a, sim.NewDisk())
+	restart(k.host, nil)
+	mesh.Run(time.Second)
+	payloads, _ := mailbox.Pack([][]byte{[]byte("expires")})
+	a.Do(func(n *node.Node) {
+		_, _, _ = n.Mailbox.Send(mailbox.Batch{Stream: toHere(1), First: 2, Skip: 1, Payloads: payloads, Expiry: time.Nanosecond})
+	})
+	mesh.Run(20 * time.Millisecond)
+	restart(a, nil)
+	mesh.Heal()
+	mesh.Run(8 * time.Second)
+	k.pollFor(mesh, 5*time.Second)
+	k.wantTexts(t, "open")
+}
+
+// "open" is lost from the inbox and comes again. Long after, its life turns out to have no place, and only its sender's host knows of the repeat.
+func TestMessageThatWasOnceMissingIsStillAskedForWhenItsTurnComes(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 2*time.Second)
+	mesh.Partition(a.ID)
+	restart(a, sim.NewDisk())
+	mustPost(t, a, toHere(2), 1, "open")
+	mesh.Run(time.Second)
+	restart(a, nil)
+	mesh.Heal()
+	mustPost(t, a, toHere(3), 1, "close")
+	mesh.Run(8 * time.Second)
+	loseRow(k.host, "mail-inbox", 0)
+	mesh.Run(15 * time.Second)
+	mustPost(t, a, toHere(2), 1, "open")
+	k.pollFor(mesh, 30*time.Second)
+	k.wantTexts(t, "hello", "open", "close")
+}
