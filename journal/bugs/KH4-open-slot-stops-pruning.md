@@ -18,3 +18,8 @@ Only the absent voter's word tells them apart, and with a host that holds over a
 
 With [referees](../referees.md) that takes 3f+1 voters, or a heavy one. Of five, one may be dead while another restarts.
 `TestRoundInWhichAVoterRestartsClosesThoughAnotherOfFourIsDead` shows it.
+
+**It could strand a saved tally.** Seed 61015933 of 8408ae33 saved one among four voters. Within 1.5 s all lost power, and one was retired. The record was on no disk yet, since it waited 2 s for a lazy sync, and the three could not use their locks.
+Now the opener, and all of four voters or fewer, sync a saved record at once. That costs each one more sync a round. `TestSavedTallyOutlastsABlackoutFromWhichOneOfFourDoesNotReturn` fails without it.
+
+Nothing waits for that sync, since a shed must wait for no disk. So the case remains for a blackout of all voters within those milliseconds, or within 2 s if the opener is among the third of a larger electorate that never returns.

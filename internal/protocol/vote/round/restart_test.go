@@ -481,3 +481,21 @@ func TestOnlyVoterClosesACededSlotFromBeforeItsTermThoughItHasRestarted(t *testi
 		t.Errorf("term %d has closed the slot", term)
 	}
 }
+
+func TestSavedTallyOutlastsABlackoutFromWhichOneOfFourDoesNotReturn(t *testing.T) {
+	for lost := range 4 {
+		w := newWorld(t, 4)
+		slot := w.propose(0)
+		w.want(round.Saved, slot, period)
+		w.Run(period / 20)
+		for _, h := range w.Hosts {
+			h.Crash()
+		}
+		for i, h := range w.Hosts {
+			if i != lost {
+				h.Start()
+			}
+		}
+		w.want(round.Saved, slot, 30*period)
+	}
+}
