@@ -78,6 +78,22 @@ func TestPermitEndsWithAnySignOfAnotherHand(t *testing.T) {
 			tooltest.Must(0, os.WriteFile(b.stateFile(), []byte("{"), 0o600))
 			b.restart(0)
 		},
+		"closed and opened, and the state put back": func(b *bench) {
+			old := tooltest.Must(os.ReadFile(b.stateFile()))
+			b.set("position", 0)
+			b.set("position", 1)
+			b.stop()
+			tooltest.Must(0, os.WriteFile(b.stateFile(), old, 0o600))
+			b.restart(0)
+		},
+		"closed and opened on a full disk, and killed": func(b *bench) {
+			b.with(func() { b.diskError = errFull })
+			b.set("position", 0)
+			b.set("position", 1)
+			b.stop()
+			b.with(func() { b.diskError = nil })
+			b.restart(0)
+		},
 		"closed on an order, tripped, and the state put back": func(b *bench) {
 			old := tooltest.Must(os.ReadFile(b.stateFile()))
 			b.order("restore", "restore")

@@ -29,10 +29,14 @@ func (g *Gateway) renewStamp() (last, next string) {
 	}
 	path := filepath.Join(g.mesh.State, stampFile)
 	last = stampOf(path)
+	return last, writeStamp(path)
+}
+
+func writeStamp(path string) string {
 	if os.WriteFile(path, []byte(rand.Text()), 0o600) != nil {
-		return last, ""
+		return ""
 	}
-	return last, stampOf(path)
+	return stampOf(path)
 }
 
 // recordedSince returns the date from which the state has all of an output's commands, as the gateway stops, or the zero time.

@@ -47,6 +47,9 @@ func (g *Gateway) look() {
 		v := g.view(o)
 		o.noteBefore()
 		o.Observe(v)
+		if o.Forfeited {
+			g.disk.ask()
+		}
 		if o.attempt != nil && o.Withdrawn(*o.attempt, v) {
 			o.abort()
 		}

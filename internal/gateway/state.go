@@ -15,6 +15,8 @@ import (
 
 const (
 	stateFile = "switching.state"
+	// permitsFile is a stamp that changes whenever a permit ends unused. A state with another one is a copy, or out of date.
+	permitsFile = "permits"
 	// stateFormat is the file's layout. The earlier ones are in events.json.
 	stateFormat durable.Format = "qmesh gateway state 5"
 )
@@ -28,6 +30,8 @@ type state struct {
 	Boot string `json:"boot,omitempty"`
 	// Stamp is that of the start whose process wrote this.
 	Stamp string `json:"stamp,omitempty"`
+	// Permits is the stamp under which its breakers' permits hold.
+	Permits string `json:"permits,omitempty"`
 	// Orders is sorted from the oldest to the newest.
 	Orders  []*order `json:"orders"`
 	Outputs []stored `json:"outputs"`
@@ -67,8 +71,23 @@ func (o *output) wiring() string {
 	return fmt.Sprint(parts)
 }
 
+// stampPermits outdates the earlier states if a permit has been forfeited. Even on a full disk, the attempt changes the stamp.
+func (g *Gateway) stampPermits() {
+	due := false
+	g.locked(func() {
+		for _, o := range g.outputs {
+			due, o.Forfeited = due || o.Forfeited || (o.Permit != nil && g.state.Permits == ""), false
+		}
+	})
+	if due {
+		stamp := writeStamp(filepath.Join(g.mesh.State, permitsFile))
+		g.locked(func() { g.state.Permits = stamp })
+	}
+}
+
 // snapshot returns the state file as it should be now.
 func (g *Gateway) snapshot(stopping bool) ([]byte, error) {
+	g.stampPermits()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.state
@@ -101,9 +120,11 @@ func (g *Gateway) loadState() {
 		g.log.Error("the state cannot be read, so no breaker has a permit", "folder", g.mesh.State, "error", err)
 	}
 	lastStamp, stamp := g.renewStamp()
+	permits := stampOf(filepath.Join(g.mesh.State, permitsFile))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.state = state{Caller: g.caller, Boot: g.machine.boot(), Stamp: stamp}
+	g.state = state{Caller: g.caller, Boot: g.machine.boot(), Stamp: stamp, Permits: permits}
+	permitsHold := s.Boot != "" && s.Boot == g.state.Boot && permits != "" && s.Permits == permits
 	isLast := stamp != "" && s.Stamp == lastStamp && (s.Boot == g.state.Boot || carried)
 	if s.Caller == g.caller {
 		g.state.Agent = s.Agent
@@ -120,7 +141,7 @@ func (g *Gateway) loadState() {
 			at = slices.IndexFunc(s.Outputs, func(kept stored) bool { return kept.Name == o.name })
 		}
 		if at >= 0 {
-			o.resume(s.Outputs[at], s.Boot != "" && s.Boot == g.state.Boot)
+			o.resume(s.Outputs[at], permitsHold)
 		}
 		if at >= 0 && isLast && o.isPlainCoil() {
 			o.Recorded = s.Outputs[at].Recorded
@@ -142,8 +163,8 @@ func (g *Gateway) endPermits(lost error) {
 	})
 }
 
-func (o *output) resume(kept stored, sameBoot bool) {
-	if o.Given = kept.Given; (sameBoot || o.Level) && kept.Wiring == o.wiring() {
+func (o *output) resume(kept stored, permitsHold bool) {
+	if o.Given = kept.Given; (permitsHold || o.Level) && kept.Wiring == o.wiring() {
 		o.Permit = kept.Permit
 	}
 	for _, t := range o.Tasks {

@@ -81,6 +81,8 @@ type Output struct {
 	Tasks []*Task
 	// Permit is nil unless a shed of the mesh is known to have raised it.
 	Permit *Permit
+	// Forfeited is set when that ends unused. The caller clears it, and sees to it that no earlier state brings the permit back.
+	Forfeited bool
 	// Given is the most that a level may have been left with, or nil. PastUnread is set while orders from before the start may add to that.
 	Given      *float64
 	PastUnread bool

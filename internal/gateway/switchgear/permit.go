@@ -63,7 +63,7 @@ func (o *Output) followPermit(v View) {
 		}
 	}
 	if o.Permit != nil && !o.keepsPermit(v) {
-		o.Permit = nil
+		o.Permit, o.Forfeited = nil, true
 	}
 }
 
