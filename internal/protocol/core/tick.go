@@ -18,9 +18,6 @@ const (
 	longestStretch, stretchFactor = 300 * time.Millisecond, 14
 	// sliceCost is how much work on messages a vote may find ahead of it, in a server's time.
 	sliceCost = 150 * time.Microsecond
-	// A slice that has waited for crowdedWait has found no gap between the votes. On a host that holds messages,
-	// the next one then keeps out of their way for restFactor times as long, up to longestRest.
-	crowdedWait, restFactor, longestRest = 3 * time.Millisecond, 2, 40 * time.Millisecond
 )
 
 // ticker paces all bulk work. It is the only place where messages wait for company.
@@ -36,11 +33,10 @@ type ticker struct {
 	steps []func()
 	done  int
 	ticks bool
-	// queued says that runSlice waits for its turn, since queuedAt.
-	queued              bool
-	queuedAt, restUntil time.Duration
-	runSlice            func()
-	slice               slice
+	// queued says that runSlice waits for its turn.
+	queued   bool
+	runSlice func()
+	slice    slice
 }
 
 // slice is as much of a tick as is done in one piece.
@@ -94,10 +90,8 @@ func (e *Env) EndBatch() {
 	e.Flush.Fire()
 	switch {
 	case t.queued:
-	case t.underWay() && e.Now() < t.restUntil:
-		t.alarm.By(t.restUntil)
 	case t.underWay() || t.postWanted || due || t.wanted && e.untilTick() <= 0:
-		t.queued, t.queuedAt = true, e.Now()
+		t.queued = true
 		e.Later(t.runSlice)
 	case t.wanted:
 		t.alarm.By(e.Now() + e.untilTick())
@@ -119,9 +113,6 @@ func (e *Env) runSlice() {
 			t.steps, t.wanted = append(t.steps, e.Tick.watchers...), false
 		}
 		t.steps = append(t.steps, e.Post.watchers...)
-	}
-	if now := e.Now(); now-t.queuedAt >= crowdedWait {
-		t.restUntil = now + min(restFactor*(now-t.queuedAt), longestRest, e.MailHold())
 	}
 	t.slice = slice{running: true}
 	for t.underWay() && !t.slice.full {

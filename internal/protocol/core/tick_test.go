@@ -70,25 +70,3 @@ func TestOnlyAHostThatIsBusyAndCarriesVotesTicksLessOften(t *testing.T) {
 		}
 	}
 }
-
-func TestTickTakesLittleOfALoopThatVotesFill(t *testing.T) {
-	loop, slices := &stepped{cores: 1, now: time.Minute}, 0
-	env := &core.Env{Loop: loop, RoundPackets: func() uint64 { return uint64(loop.now.Milliseconds()) }}
-	env.Tick.Watch(func() {
-		for env.Affords(time.Millisecond) {
-			slices++
-		}
-	})
-	env.WantTick()
-	for end := loop.now + time.Second; loop.now < end; {
-		env.EndBatch()
-		loop.now += 4 * time.Millisecond
-		for _, chore := range loop.chores {
-			chore()
-		}
-		loop.chores = nil
-	}
-	if slices < 70 || slices > 90 {
-		t.Errorf("it had %d slices in a second", slices)
-	}
-}
