@@ -48,7 +48,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How is a full link shared? | [fair-queues](fair-queues.md), [slow-links](slow-links.md) | |
 | When does a busy host send its frames? | [bulk-tick](bulk-tick.md) | [flush-pacing](flush-pacing.md) |
 | What does a wake-up cost? | [wake-ups](wake-ups.md) | |
-| What gives way when CPU is short? | [budget](budget.md), [sparing-cuts](sparing-cuts.md), [held-replies](held-replies.md), [overload](overload.md), [mail-overload](mail-overload.md) | [admission](admission.md) |
+| What gives way when CPU is short? | [budget](budget.md), [sparing-cuts](sparing-cuts.md), [held-replies](held-replies.md), [overload](overload.md), [mail-overload](mail-overload.md), [mail-slices](mail-slices.md) | [admission](admission.md) |
 | Why did a day with no intruder cost as much as an attack? | [ordinary-day](ordinary-day.md) | |
 | Which library signs frames? | [ed25519-library](ed25519-library.md) | |
 | What may catching up cost? | [catching-up](catching-up.md) | |
@@ -66,7 +66,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | What happens when a table is full? | [mail-tables](mail-tables.md) | |
 | How fast may a host send, and when does it refuse? | [mail-credit](mail-credit.md), [mail-queues](mail-queues.md) | [mail-congestion](mail-congestion.md), [mail-admission](mail-admission.md), [mail-saturation](mail-saturation.md) |
 | How does a flow find an honest path? | [mail-credit](mail-credit.md), [mail-paths](mail-paths.md), [searches](searches.md), [search-storm](search-storm.md) | |
-| Where does a message's CPU go? | [mail-tick](mail-tick.md), [mail-pipe](mail-pipe.md) | [mail-costs](mail-costs.md) |
+| Where does a message's CPU go? | [mail-slices](mail-slices.md), [mail-tick](mail-tick.md), [mail-pipe](mail-pipe.md) | [mail-costs](mail-costs.md) |
 | What if a record does not parse? | [mail-records](mail-records.md) | |
 | Can a consumed message still be read? | [mail-secrets](mail-secrets.md) | |
 

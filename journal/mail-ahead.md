@@ -40,7 +40,7 @@ They alone took an idle host from 15.2 to 3.5 kB/s by the kernel's count, where 
 
 **What stands in the way.** In a profile of the hosts, the mailbox, the channel and the API now take about a quarter together, and the store under 1%.
 The rest is frames, signatures, links, Go's scheduler and the lab's emulation. So the goal would be missed even if messages themselves cost nothing.
-A tick's work on messages is still one piece, which a vote can find ahead of it.
+A tick's work on messages was then still one piece: see [mail-slices.md](mail-slices.md).
 
 ## Size
 

@@ -34,3 +34,5 @@ Two more rules were tried on the build that [sends ahead of the sync](../mail-ah
 
 Neither was kept. We traced the worst flow of the 333. The flooder was on its path of 4 hops, and the only other has 25, where a round trip took 2.3 to 4.2 s behind the flood.
 Its tries got no answer for 9 s, and its messages live for 10. Only the relays could shorten those queues.
+
+**On slow hosts** it shows in `field-hardware`, about 14 s into the attack, where votes leave the hubs too little time. `long-chains` has shown it too. [mail-slices.md](../mail-slices.md) has three causes that are gone, and what is left.
