@@ -32,6 +32,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | Why may a reply wait at a relay? | [reply-hold](reply-hold.md) | |
 | What keeps a busy junction from falling behind? | [threads](threads.md) | |
 | What may stand before a vote on a host with two slow cores, and how does the lab emulate those? | [two-cores](two-cores.md) | |
+| What keeps a calm round from the prototype's speed? | [calm-rounds](calm-rounds.md) | |
 | Where does a round's CPU go? | [vote-path-costs](vote-path-costs.md), [fixed-costs](fixed-costs.md) | |
 | How do trees get round a fixed set of droppers? | [inquests](inquests.md) | |
 | What fills a slow hub, and why did it miss rounds? | [hub-time](hub-time.md), [slow-hosts-at-full-size](slow-hosts-at-full-size.md) | |

@@ -6,6 +6,17 @@ liar. Later versions are measured against it. [Performance](../docs/performance.
 All runs were on 32-core AMD EPYC virtual machines that did nothing else. Such machines differ in speed by up to 1.7 times, so only rows of one table compare. The baseline and the later commit ran in turn, three times each,
 with no run thrown away. Each used its own lab, whose checker also changed in between. The scenario files did not.
 
+## Against 141b41d2
+
+`versus-cometbft`, on 12 cores. Every run saved all 25 rounds, kept every promise and missed its goals.
+
+| Commit | p50 ms | p99 ms | CPU-ms a round | Most MiB | Core-seconds that the machine waited |
+| --- | --- | --- | --- | --- | --- |
+| baseline | 78, 76, 215 | 87, 85, 312 | 1,835, 1,837, 2,803 | 41, 42, 42 | 0, 0, 106 |
+| 141b41d2 | 73, 84, 126 | 92, 356, 300 | 1,624, 2,138, 2,190 | 56, 55, 55 | 0, 38, 50 |
+
+Other tenants disturbed the last three runs. In the three before, a lone round was no faster than at the baseline, and took 12% less CPU and a third more memory. [One shared disk](calm-rounds.md) takes about two fifths of its time.
+
 ## Against f55750b
 
 | Scenario | Commit | Exit | Saved in time | p50 ms | p99 ms | CPU-ms a round | MB a round |
