@@ -1,19 +1,21 @@
-# The first outside check of version 5
+# The outside checks of version 5
 
 **Problem.** Version 5's known losses and wrong answers were believed fixed. That rested on tests by those who had written the fixes.
 
-A model that wrote none of the code listed the promises, and recorded real hosts, gateways and breakers under faults. Its checks come from the manual.
-It read code to aim single cases, for the second readings, and for the dispatcher's steps before they had a page. The product changed throughout, so **the check must be repeated on the last build.**
+Models that wrote none of the code listed the promises, and recorded real hosts, gateways and breakers under faults. Their checks come from the manual.
+They read code only to aim single cases, for the second readings, and for the dispatcher's steps before those had a page.
+[The first check](#the-first-check) followed the fixes. Speed work then changed relaying, floods, messages, history and the host's loop, so [it was repeated](#during-the-speed-work) as that went on.
 
 ## Method
 
 Each host and gateway has a machine of its own: an ext4 disk on a loop device, a boot id, an uptime and a wall clock. A power cut drops what was not synced, and no neighbour sees a connection close.
-A disk can hang or fill, be emptied, or come back from a backup. A clock can be wrong by 1.5 s to 400 days, or say 1970. For that, the builds had an offset in Go's `time.Now`, and no other change.
+Runs that name no such fault have plain processes and folders instead. A disk can hang or fill, be emptied, or come back from a backup. A clock can be wrong by 1.5 s to 400 days, or say 1970. For that, the builds had an offset in Go's `time.Now`, and no other change.
 The RTUs are the checker's own, in Modbus and DNP3. They lose commands and answers, most often just as a command arrives.
 
 | Part | Load |
 | --- | --- |
 | `chaos`, `storm` | 25 hosts with intruders; 13 with archivers and very uneven flows |
+| `crowd` | 68 voters on eight hubs and their chains. Blackouts with old and empty disks, relays that lose power in mid-round, and hubs that drop, smother and forge. Not in the first check |
 | `churn` | 9 hosts, with a manifest every few seconds |
 | `crush` | 20 authorities on one core |
 | `post`, `ahead` | Messages in JSON; busy ones on the Go library, whose senders die |
@@ -24,8 +26,9 @@ The RTUs are the checker's own, in Modbus and DNP3. They lose commands and answe
 
 | Subject | What was checked | Parts |
 | --- | --- | --- |
-| Tallies | One outcome a slot, which verifies from the formats alone and says what agents said. None is lost or later called empty. Followers get each once | the first four |
-| Quarantine | Only by a proof, never of an honest host, and everywhere in 5 s | `chaos`, and "never" in the first five |
+| Tallies | One outcome a slot, which verifies from the formats alone and says what agents said. None is lost or later called empty. Followers get each once | the first five |
+| Quarantine | Only by a proof, never of an honest host, and everywhere in 5 s | `chaos` and `crowd`, and "never" in the first six |
+| Time | A round is saved, failed or overdue within 1.5 s of its deadline. A joined quorum saves it in time. A message expires only with no clean path | the first six |
 | Referees and dated ids | No id is saved twice, over old and empty disks. None opens before its date | `storm`, `churn`, `crush` |
 | Clearances | No tally leaves with a host that is readmitted | `churn` |
 | Overload | A refused round never opens, and every authority saves again | `crush` |
@@ -34,12 +37,88 @@ The RTUs are the checker's own, in Modbus and DNP3. They lose commands and answe
 | Trips | Only with a shed in force. Within 3 s where nothing has failed | `field`, `rota` |
 | Orders | No exempt feeder, no passing of the limit, no close in a sag, no feeder forgotten, no return of a replaced order. True positions and MW | `rota` |
 | Switches of releases | All of the above through a switch, and all hosts end on the signed release | `churn`, `rota`, single cases |
-| Hand-back, approvals, replaced credentials | As their pages say | single cases |
+| Stages, hand-back, approvals, replaced credentials | As their pages say | single cases |
 
 **Can the checks fail?** Wrong things were planted in kept records, and every check of a record then failed, but for two on counting a proved host.
 No fault was planted for the checks that only `chaos` reaches, or that a run makes live, such as that all hosts end on one release.
 
-## Breaches
+## During the speed work
+
+### The manual, to a reader who had not seen the code
+
+From the pages alone, the reader gave, lowered and ended a dispatcher's order on the practice grid. On five hosts of its own it switched releases and went back, recovered a host from a backup made before the switch, and reported an incident from a host and from an archive.
+Each job worked, and one showed the first breach below. It had to guess in eight places, such as what `closing` means, and found `QMESH_RELEASES` only in `--help`. It tried neither Ansible nor systemd.
+
+### Breaches
+
+| Kind | What happened | Build | State |
+| --- | --- | --- | --- |
+| Wrong switching | An order was lowered, with a group or a rotation. 36 MW came back within 6 s, where the plan said 10 MW a stage. Nothing had failed | b43ef726 | fixed by 9f922e72; both cases right at a3aa4ff6 |
+| Vague receipt | After three old disks, 18 confirmed messages with an hour to live ended "undeliverable, may have arrived". Four tries to reduce it on real hosts failed | cc018426 | fixed: [ZM2](bugs/ZM2-status-crosses-repeats.md) |
+| Late trip | One of five voters was cut off, and another restarted in a round that failed. Two later steps tripped up to 7 s late. A step's trip waits for word on every slot of its order, which fits | b43ef726 | as [specified](../spec/dispatch.md); the check keeps its 3 s |
+| Refusal | `publish` refused a rotation for want of an answer from a host that ran and had two live links. The cores were full | b43ef726 | seen once, and not traced |
+| No outcome | Seven slots of four voters stayed overdue. One voter had been rebuilt, and others restarted | 0ac2b51f | listed: [KH4](bugs/KH4-open-slot-stops-pruning.md) |
+| Late | In five runs, messages with 4 or 10 s to live expired on clean paths. Three rounds were late or failed, and agents heard of others up to 5 s after the deadline | all | listed: [KH9](bugs/KH9-collapse-with-too-little-cpu.md) |
+
+The random runs missed a wrong close that a seeded test then found, [GW5](bugs/GW5-old-state-revives-a-permit.md), so it got a single case.
+Those five runs were short of CPU: the agents' own loop was 0.3 to 0.7 s late at p99.9. The median message then took 1 to 2 s while a motion took 0.1 s. With CPU to spare both take about 0.1 s or less.
+
+### Runs
+
+Three shared cores. Each seed was judged once. A *rough* run has about three times the faults, and `churn` now also swaps almost all voters.
+
+| Build | Part | Seed | Also had | Faults | Tallies | Messages | Commands | Busy | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b43ef726 | `churn` | 1100001 | disks, clocks | 95 | 193 | 29,419 |  | 83% | held |
+| b43ef726 | `post` | 1100002 | disks, clocks | 103 |  | 12,212 |  | 84% | held |
+| b43ef726 | `rota` | 1100003 | disks, switches | 44 | 71 |  | 98 | 83% | late trips |
+| b43ef726 | `field` | 1100004 | disks, clocks | 83 | 44 |  | 196 | 82% | held |
+| b43ef726 | `chaos` | 1100005 | power |  |  |  |  | 90% | a refused rotation ended the run unjudged |
+| b43ef726 | `crowd` | 1100006 | power | 18 | 134 | 1,749 |  | 80% | late words, rounds and messages |
+| b43ef726 | `ahead` | 1100007 | disks, new keys, rough | 69 |  | 112,526 |  | 83% | held |
+| b43ef726 | `churn` | 1100008 | disks, switches | 82 | 195 | 30,485 |  | 81% | held |
+| b43ef726 | `storm` | 1100009 | disks, clocks | 53 | 158 | 174,435 |  | 75% | held |
+| b43ef726 | `crush` | 1100010 | disks | 14 | 1,092 |  |  | 78% | held |
+| a3aa4ff6 | `chaos` | 1110001 | power | 44 | 272 | 38,939 |  | 79% | late messages |
+| a3aa4ff6 | `crowd` | 1120011 | power |  |  |  |  | 64% | late words and a message; the checker crashed, and judged the kept record once mended |
+| cc018426 | `churn` | 1130001 |  | 78 | 188 | 30,428 |  | 79% | held |
+| cc018426 | `rota` | 1130002 | disks, clocks, rough | 110 | 59 |  | 60 | 78% | held |
+| cc018426 | `field` | 1130003 | disks, rough | 172 | 37 |  | 127 | 79% | held |
+| cc018426 | `post` | 1130004 | disks, new keys | 91 |  | 18,420 |  | 76% | vague receipts |
+| cc018426 | `chaos` | 1130008 | rough | 141 | 296 | 45,359 |  | 91% | a late round, and messages |
+| cc018426 | `churn` | 1130009 | disks | 101 | 196 | 29,312 |  | 79% | held |
+| cc018426 | `post` | 1130010 | disks, clocks, rough | 171 |  | 18,855 |  | 80% | held |
+| 0ac2b51f | `post` | 1140001 | disks, rough | 159 |  | 14,856 |  | 91% | held |
+| 0ac2b51f | `post` | 1140002 |  | 101 |  | 23,166 |  | 90% | held |
+| 0ac2b51f | `churn` | 1140003 | disks, clocks, switches, rough | 116 | 129 | 27,264 |  | 87% | stranded slots; a fast clock's right answers |
+| 0ac2b51f | `ahead` | 1140004 | disks, clocks | 57 |  | 108,673 |  | 88% | held |
+| 0ac2b51f | `crowd` | 1140006 | power | 18 | 134 | 2,095 |  | 74% | late words and messages |
+| 0ac2b51f | `rota` | 1140007 | disks, clocks, switches | 46 | 51 |  | 65 | 80% | held |
+| 0ac2b51f | `field` | 1140008 | disks, clocks, rough | 145 | 34 |  | 149 | 74% | held |
+| 0ac2b51f | `chaos` | 1140009 |  | 43 | 230 | 45,010 |  | 55% | held |
+| 0ac2b51f | `post` | 1140010 | rough | 193 |  | 17,347 |  | 74% | held |
+| e650f1db | `post` | 1150002 | disks, new keys, rough | 145 |  | 10,643 |  | 67% | held |
+| e650f1db | `churn` | 1150003 | disks, clocks | 55 | 156 | 24,358 |  | 63% | held |
+| e650f1db | `churn` | 1150004 | disks, clocks | 71 | 138 | 20,845 |  | 63% | held |
+| | | | 31 runs | 2,618 | 3,807 | 836,396 | 695 | | |
+
+The first check's 26 single cases were right at a3aa4ff6, but for the listed one of KS4. Of 34 probes, which are small meshes written for earlier releases, 28 held at cc018426:
+
+| Probe | Why not |
+| --- | --- |
+| `restart-one-down`, `overdue-for-good` | The listed limits of four voters: [RS1](bugs/RS1-restart-in-a-handover-beside-a-dead-voter.md) and KH4. The second first needed `--readmit` |
+| `readmitted-sender` | It lacked `--readmit`, and held with that |
+| `archiver-away` | It cannot be set up, since voters no longer prune while an archiver is away |
+| `amounts` | One of 33 rounds was inconclusive, with every agent silent. They had probably not yet connected |
+| `full-disk` | Only 25 of 40 large messages came within its 10 s, and it waited no longer. In five runs made to trace that, all came |
+
+**Changes to the checker.** Three checks took a host with a wrong clock to be wrong when it spoke by that clock. They now go by the offset that the run gave it, and still fail on planted faults.
+It verifies proofs of forged bundles, but not whether a waybill excuses one. It publishes with `--anyway`, so that handovers still queue. A refused `publish` fails the run, but no longer ends it.
+After two runs `crowd` was made to fetch its credentials before the load, since that had starved its first rounds.
+
+## The first check
+
+### Breaches
 
 | Kind | What happened | Build | State |
 | --- | --- | --- | --- |
@@ -52,8 +131,8 @@ No fault was planted for the checks that only `chaos` reaches, or that a run mak
 | Rights | After a restore, a replaced credential read hosts and results during the wait | 4c93eb2b | fixed; right at dfb577ec |
 | Rights | A folder that was moved aside and back revived all credentials | 4c93eb2b | listed: [KS4](bugs/KS4-restored-key-file.md) |
 | Missed trips | A gateway with an empty record of orders exited at every start | dfb577ec | fixed; right at 117ae1af |
-| Crossed order | A restore was answered as saved, and the other centre's step of the replaced order was saved after it. The restore was back 1.7 s later. That step opened nothing, though one could | 117ae1af | **open**; seen once, and not reduced to a case |
-| Exit | A paused gateway ended by SIGHUP, just as the shell that had begun its run ended. The sender was not traced. Compare [KH11](bugs/KH11-seen-once-and-never-traced.md) | 117ae1af | **open**; seen once |
+| Crossed order | A restore was answered as saved, and the other centre's step of the replaced order was saved after it. The restore was back 1.7 s later. That step opened nothing, though one could | 117ae1af | fixed since: [DP1](bugs/DP1-step-crosses-a-restore.md) |
+| Exit | A paused gateway ended by SIGHUP, just as the shell that had begun its run ended. The sender was not traced. Compare [KH11](bugs/KH11-seen-once-and-never-traced.md) | 117ae1af | listed; seen once |
 | No outcome | Five slots of four voters were stranded, after a rebuilt host and blackouts | 117ae1af | listed: [KH4](bugs/KH4-open-slot-stops-pruning.md) |
 | False gap | After two restores, a gap for a consumed message had no mark | 4c93eb2b | fixed; right at 1b4623d7 |
 | Stop | A centre's clock was slow for 3 s, which ended the rotation for good | 00273f84 | fixed; right at 1b4623d7 |
@@ -62,7 +141,7 @@ No fault was planted for the checks that only `chaos` reaches, or that a run mak
 Random runs found seven of these, and single cases the rest. No run lost a tally, saved an id twice, or quarantined an honest host.
 A host whose new build is killed twelve times in 48 s stays on the old one, and is named. The manual says so.
 
-## Runs
+### Runs
 
 Four shared cores, 46 to 97% busy. Each seed was judged once. Faults are kills, pauses and cuts, with the disks' and clocks' faults among them.
 
@@ -108,7 +187,7 @@ One more, `field` 920035, was stopped unjudged to free the machine. Two starts f
 **The checker's own mistakes.** It counted the load of a feeder that was open before its step. It repeated ids across authorities, which each have their own.
 It held a feeder to be kept off after a crew had closed it, which the manual says withdraws the trip. Those three are mended. It still reports what a host with a slow clock rightly says.
 
-## Second readings
+### Second readings
 
 [KS2](bugs/KS2-rotated-cheat-votes.md)'s argument holds for a proof that comes after the rotation, and for a rotation that the culprit spreads. It did not hold for `publish` at an honest host, as above.
 KS4 is no hard limit, since a wait would end two of its three cases. The README no longer calls it one.
@@ -123,9 +202,10 @@ KS4 is no hard limit, since a wait would end two of its three cases. The README 
 
 ## Not covered
 
-- More than 25 hosts, thin or slow links, and idle cores. So this says little about time, and nothing about the brief's three failures at scale.
-- Intruders beside breakers, lost power or a switch. Only `chaos` and two single cases had any.
+- More than 68 hosts, and thin or slow links. So this says little about time, and nothing about the brief's three failures at scale.
+- Whether `crowd` really set off bulletins, or made a junction trust its neighbours' seals. Agents cannot see either. No intruder withheld a signature.
+- Intruders beside a switch, hung disks or wrong clocks. Beside breakers there were only two single cases and the practice grid.
 - Retiring a host, forced handovers, branches, and a quorum's clocks wrong together.
 - MQTT, levels, latched coils, old gateway files, unsolicited DNP3, our outstation, and real devices.
-- The packages, Ansible, systemd, a final switch, and the step from version 4. The two releases differed only in name and protocol.
-- Torn sectors, disks that lie about a sync, and the console.
+- Installed packages, Ansible, systemd, a final switch, and the step from version 4. The two releases differed only in name and protocol.
+- Torn sectors, disks that lie about a sync, slow disks, and the console.
