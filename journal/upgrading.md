@@ -29,6 +29,8 @@
 
 That meets the goal of three with nothing to spare. 30 hosts on three busy cores also lost 3, 2 and 1. Why the first switch costs more was not traced. Small ARM machines and slow links were not measured: hashing the binary lies inside the pause.
 
+`packaging/rehearse` passed whole at c5d1889b, in 55 minutes on three shared cores. Its last part brings two machines up on version 4's own package, and takes them to this one with `restart.yml`. They kept their tally, took a manifest and voted again.
+
 **What went wrong.**
 
 - On real hosts a proposal that waited at the switch lost its connection. `Decide` then had to learn the fate of that slot, which needs referees. With three of ten voters out it waited until one came back. The host now answers such proposals before it leaves. A call that arrives in the instant of the close can still wait so.
