@@ -143,7 +143,7 @@ A run failed in a dozen steps once its disk was full. The next one was measured 
 
 | What | Most | Now |
 | --- | --: | --- |
-| The outside check's hosts, each with a reserve of 16 MiB | 4.3 GB | Deleted once a run has passed |
+| The outside check's hosts, each with a reserve of 16 MiB | 4.3 GB | Deleted at the end of a run, as before |
 | The planted bugs' builds | 1.2 GB after a third of them | Each is deleted when its hunt ends |
 | The empty cache of the README's tests | 1 GB | Deleted when they end, as before |
 | Real hosts' folders, in memory | 4.3 GB | As before |
