@@ -11,6 +11,7 @@ A culprit that is the host's only neighbour brings no proof against itself.
 | the word of over a third of the hosts, 2 to 8 of them, signed under its nonce, that they hold no proof that it lacks; or that of a quorum which it completes | vote, or hand an agent another host's message |
 
 It asks its neighbours, then the neighbours of those that have answered, so each question follows a path that works. Later tries also ask two hosts at random.
+A blank host asks each second, and also beyond a culprit that still relays. By chance alone, one with three witnesses on its side of a culprit took 10.5 s, and now takes 71 ms.
 Every start asks, so a restored disk mends too, but only a blank one waits.
 
 | Option | Result |

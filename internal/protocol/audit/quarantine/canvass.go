@@ -117,10 +117,17 @@ func (c *canvass) advance() {
 		}
 	}
 	var paths []core.Path
-	for _, way := range ways {
+	var crossed wire.Bits
+	for i := 0; i < len(ways); i++ {
+		way := slices.Clip(ways[i])
 		for _, next := range m.Neighbours(way[len(way)-1]) {
-			if c.wanted(next) && !slices.Contains(way, next) {
-				paths = append(paths, append(slices.Clip(way), next))
+			switch {
+			case slices.Contains(way, next):
+			case c.wanted(next):
+				paths = append(paths, append(way, next))
+			case c.blank.Pending() && c.keeper.Quarantined(next) && !c.cutOut(next) && !crossed.Has(int(next)): // It is no witness, but still relays.
+				crossed.Add(int(next))
+				ways = append(ways, append(way, next))
 			}
 		}
 	}

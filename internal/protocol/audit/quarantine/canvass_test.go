@@ -98,3 +98,16 @@ func TestBlankHostThatHearsOnlyCulpritsTakesNoCommandThoughItRestarts(t *testing
 		t.Error("it has caught up on the culprits' word")
 	}
 }
+
+func TestBlankHostAsksBeyondAConfinedCulpritAtOnce(t *testing.T) {
+	mesh := start("a-b b-x x-c c-d")
+	a := mesh.Host("a")
+	accuse(mesh.Host("b"), mesh.Host("x"))
+	mesh.Run(5 * time.Second)
+	a.Crash()
+	a.Disk = sim.NewDisk()
+	a.Start()
+	if a.Node.Quarantine.Informed() || !mesh.RunUntil(400*time.Millisecond, a.Node.Quarantine.Informed) {
+		t.Error("it did not wait, or waited for a second asking")
+	}
+}
