@@ -116,12 +116,29 @@ func (sl *slot) sureOf(req request, c *quorum.Call, again func()) bool {
 	} else if !a.unsureOf(id, sl.Agreement) && !a.history.AboutToHear() {
 		return true
 	}
-	if why, _ := a.history.Hindrance(id); why != "" {
-		sl.refuse(req, &quorum.Report{Refusal: refusedForDoubt})
-	} else {
+	why, forGood := a.history.Hindrance(id)
+	if why == "" {
 		sl.putOff(again)
+		return false
+	}
+	sl.refuse(req, &quorum.Report{Refusal: refusedForDoubt})
+	if c.Kind == quorum.CallMotion && !forGood {
+		sl.onceSureOf(id, again)
 	}
 	return false
+}
+
+// onceSureOf takes a refused motion up again, if the silent answer while its round lasts.
+func (sl *slot) onceSureOf(id string, again func()) {
+	sl.putOff(func() {
+		switch {
+		case sl.auth.slots[sl.Slot.Number] != sl:
+		case sl.auth.unsureOf(id, sl.Agreement):
+			sl.onceSureOf(id, again)
+		default:
+			again()
+		}
+	})
 }
 
 const refusedForDoubt = "it cannot tell whether the id was saved before"

@@ -1,0 +1,14 @@
+# ZR1: a voter that could not judge an id stayed out of its round, though it soon could
+
+State: fixed
+
+Found by a test of four new, real hosts on a busy machine. All had said that they were ready, and one never showed its agent the first motion.
+
+**Cause.** A voter whose referees have been silent for 2 s refuses an undated id, so that the proposer learns why. It did not look again when they answered.
+The real run left no trace of that refusal. The simulator gives the same failure from it.
+
+**Fix.** The voter takes the motion up once it can judge the id, while the round lasts.
+
+**Tests.** `TestVoterThatCouldNotJudgeAnIDVotesOnceItsRefereesAnswerWithinTheRound`.
+
+**Cost.** Such a voter looks every 10 ms until the round ends.
