@@ -561,6 +561,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [ZP2](ZP2-listings-of-pruned-slots-never-complete.md) | Under stalls, a long listing of pruned slots stays incomplete | fixed |
 | [ZM1](ZM1-message-passes-a-gap-unmarked.md) | After two restores, a message came ahead of a gap, with no mark | fixed |
 | [ZR1](ZR1-doubt-outlasts-its-cause.md) | A voter that could not judge an id stayed out of its round, though it soon could | fixed |
+| [ZR2](ZR2-second-driver-spoils-a-slot.md) | A second driver cost a new term its first round | fixed |
 | [ZM2](ZM2-status-crosses-repeats.md) | After a restore, confirmed messages ended `undeliverable` | fixed |
 | [ZM3](ZM3-guessed-deadline-of-zero.md) | A skip ended an acknowledged message | fixed |
 | [ZM4](ZM4-old-wait-ends-a-new-one.md) | A repeated message became a gap, after damage and a lost disk | fixed |

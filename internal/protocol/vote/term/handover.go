@@ -295,6 +295,11 @@ func (p *Part) onStart(req request, c *quorum.Call) {
 		if !p.mayStartAt(own.Agreement) || !p.knowsOfNoStart(own.Agreement) || c.Slot.Number < signed.first {
 			return
 		}
+		// Two drivers may be at work. A later start would spoil the slots of the first, which may yet be certified in time.
+		if signed.first > p.terms.Present() && c.Slot.Number > signed.highest {
+			p.env.After(min(own.SlotStart(signed.first).Sub(p.env.Wall()), quorum.Pace(own.Agreement)), func() { p.onStart(req, c) })
+			return
+		}
 		signed = signedStarts{cmp.Or(signed.first, c.Slot.Number), max(signed.highest, c.Slot.Number)}
 		p.promises.starts[c.Slot.Term] = signed
 		p.env.Disk.Put(startTable, core.RowKey(p.id, c.Slot.Term), tally.Encode(signed))
