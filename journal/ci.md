@@ -147,3 +147,5 @@ A run failed in a dozen steps once its disk was full. The next one was measured 
 | The planted bugs' builds | 1.2 GB after a third of them | Each is deleted when its hunt ends |
 | The empty cache of the README's tests | 1 GB | Deleted when they end, as before |
 | Real hosts' folders, in memory | 4.3 GB | As before |
+
+Go's own cache grew by 17 GB meanwhile, with those other builds. Allow a run 20 GB.
