@@ -208,9 +208,15 @@ func TestOneAgentUsesUpOnlyItsOwnShareAndTheOperatorStillGetsAnAnswer(t *testing
 			defer conn.Close()
 			abuse(buggy{t, mesh, conn, credential})
 			decide(t, mesh, name, 2)
-			if status, page := hosttest.HTTP(mesh.Socket("a"), http.MethodGet, "/readyz", mesh.Secrets[0].OperatorCredential(), ""); status != http.StatusOK {
-				t.Errorf("the operator got %d %s", status, page)
-			}
+			// Each request must get its answer. All hosts share this process, so after a stall that may truly be that the neighbours are silent.
+			hosttest.Eventually(t, "the host to be ready", func() bool {
+				status, page := hosttest.HTTP(mesh.Socket("a"), http.MethodGet, "/readyz", mesh.Secrets[0].OperatorCredential(), "")
+				stalled := status == http.StatusServiceUnavailable && string(page) == "no neighbour is connected\n" && !tooltest.Idle()
+				if status != http.StatusOK && !stalled {
+					t.Fatalf("the operator got %d %s", status, page)
+				}
+				return !stalled
+			})
 		})
 	}
 }
