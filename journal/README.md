@@ -49,7 +49,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How is a full link shared? | [fair-queues](fair-queues.md), [slow-links](slow-links.md) | |
 | When does a busy host send its frames? | [bulk-tick](bulk-tick.md) | [flush-pacing](flush-pacing.md) |
 | What does a wake-up cost? | [wake-ups](wake-ups.md) | |
-| What gives way when CPU is short? | [budget](budget.md), [sparing-cuts](sparing-cuts.md), [held-replies](held-replies.md), [overload](overload.md), [mail-overload](mail-overload.md), [mail-slices](mail-slices.md) | [admission](admission.md) |
+| What gives way when CPU is short? | [budget](budget.md), [sparing-cuts](sparing-cuts.md), [late-openings](late-openings.md), [held-replies](held-replies.md), [overload](overload.md), [mail-overload](mail-overload.md), [mail-slices](mail-slices.md) | [admission](admission.md) |
 | Why did a day with no intruder cost as much as an attack? | [ordinary-day](ordinary-day.md) | |
 | Which library signs frames? | [ed25519-library](ed25519-library.md) | |
 | What may catching up cost? | [catching-up](catching-up.md) | |

@@ -52,7 +52,9 @@ Three more runs, at 50856c55 with disks on the shared drive, saved 51, 77 and 87
 
 **On an idle machine,** held to 8 cores and in turn with f74d572, 2e5bea3 kept every promise of `small-stall` three times running, and saved 143, 143 and 144 of 160. f74d572 saved 50, 34 and 144. The failures above were on a machine that other work shared.
 
-**Still open.** The budget has not run `small-stall` on its 8 cores.
+**Still open.** Neither `small-stall` nor `overload-stall` has passed [three times running](../late-openings.md#all-scenarios-three-times) on a real disk.
+In one other run a slot of the third period stayed empty. Two hosts had proposed one question, and the one that was refused claimed the next slot for a proposer that never came again.
+[This patch](../patches/claim-for-a-decided-question.patch) gives such a claim back. It passes the tests of rounds and `play`, but has not been through all of CI.
 
 **Tests.** `TestEveryRoundIsSavedFromTheThirdPeriodAfterAStall`, `TestMeshWithLittleTimeToSpareComesBackAfterAStall` (51% without the fix), those of `gather/overload_test.go`, and `TestSaturatedOpenerLetsOverdueSlotsCloseFirstButNotForEver`.
 They succeed the tests of overloaded callers and closers that went at 59c7d5e (KT6). `TestOverloadPutsOffAFloodByNoMoreThanItself` replaces a test of the rule that caused the fault. It allows the overload's delay, and the same floods.
@@ -66,3 +68,5 @@ We also made overloaded hosts wait longer for history's answers, and took that b
 
 **At full size,** `stall-and-recover` on 128 cores saved 37 of 1,000 rounds, and none with no stall. Machines were 80 to 88% busy, since the fullest held the rest back. So slowness started floods, and the budget hardly cut.
 With [that mended](../budget.md), other machines saved 542, and 924 with no stall. Slots were still left out 18 periods after the stall.
+Since [a stall cuts nothing](../sparing-cuts.md), one run on 128 cores saved 878, and all 40 in the second period after it. With no stall it saved 963.
+That run missed 35 owed rounds in eight periods. In those that we read, trees had lost nothing but took 0.5 to 1 s a step, and up to 15 calls a period were flooded.

@@ -53,3 +53,7 @@ In the slower run it first blamed paths of up to 19 hops of 10 ms after 400 ms o
 
 `late-replies` missed 4 to 7 of 51 owed rounds. [That is mended](../held-replies.md) for hosts with time to spare: `TestHeldRepliesCostARoundOneTimeoutThoughItsCallersTimersRingLate`.
 Hosts that are over half busy cannot tell it from overload. On 4 cores of a busy machine the scenario still missed 13 owed rounds, and 6 slots were left out.
+With [sparing cuts](../sparing-cuts.md) it mostly misses none.
+
+**Two more rules** for close votes are in [late openings](../late-openings.md#two-rules-for-close-votes). Their tests are `TestCloseVoteThatOpenedLateEndsWithinADeadlineOfItsProposal` and `TestBusyOpenerAsksInTimeForADecidingVoteThatTheTreeLoses`.
+`late-with-a-bare-quorum` still fails with them.
