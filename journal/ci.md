@@ -136,6 +136,8 @@ One run shared its cores with nine builds. Its disk stalled, and six tests faile
 
 The next such run failed two more by their timing. tshark [garbled a response](dnp3.md) that only a slow run reaches.
 The grid's demonstration took a close that still waited for the voters for one that had lost its permit, and ended.
+In a later run, a case of `check-field` sent through a host that had not started, and now waits for its link.
+And under the race detector the test of agents' shares heard "no neighbour is connected", most likely after a stall. That one answer may now come before "ready", except on an idle machine.
 
 ## The disk
 
