@@ -62,6 +62,9 @@ Two rules of windows depended on the phase of the ticks, which slices changed. A
 
 **Hubs under attack lack the time.** They use 94% of both cores, and by their bytes carry a third to a half of their messages. After about 14 s those flows are refused: 146,000 of 26 million messages in the run without rests, and 23,000 ended undeliverable. The lab counts links and not processors, and calls that room.
 
+Three whole runs of d823bd54 delivered 99.56, 99.65 and 99.65%, with a p99 of 18 s, and missed 100,000 to 137,000 owed messages.
+On the same old machines, two runs of `half-droppers` missed 5,222 and 3,333, which we did not trace.
+
 In one run of `long-chains` on machines that were 80% full, 4,248 messages of ten flows were refused. That was before ticks were bounded. Their times fit a backlog since the flood began. Two flooders among 40 real hosts caused no refusal, so that cause is not shown.
 
 ## A lone message
