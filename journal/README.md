@@ -134,6 +134,6 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | --- | --- |
 | How fast was the first whole system? | [baseline](baseline.md) |
 | How fast was version 1? | [version-1-figures](version-1-figures.md), [call-timings](call-timings.md) |
-| How fast was version 2, and how did it compare with version 1? | [version-2-figures](version-2-figures.md), [against-version-1](against-version-1.md) |
+| How fast was version 2, and how did it compare with version 1? | [version-2-figures](version-2-figures.md), [version-3-and-4-figures](version-3-and-4-figures.md), [against-version-1](against-version-1.md) |
 | How does version 3 compare with it? | [against-version-2](against-version-2.md) |
 | What grows with the mesh? | [growth](growth.md) |

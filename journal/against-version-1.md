@@ -2,7 +2,7 @@
 
 ## At b79a135
 
-Version 1 (6679ffd) and b79a135 took turns on one machine, three runs each, with the [commands of the manual](../docs/performance.md#method). The cells list the runs, and every run kept every promise.
+Version 1 (6679ffd) and b79a135 took turns on one machine, three runs each, with the [commands of the manual](version-3-and-4-figures.md#method). The cells list the runs, and every run kept every promise.
 In the first pair the machine's cores waited 48 s a run for physical ones, and in the others 3 to 12 s.
 
 | Scenario | Figure | 6679ffd | b79a135 |

@@ -22,8 +22,11 @@ Each row is one short run on 40 virtual machines of 8 cores, with throwaway coun
 | No gap and no hurry | 3 | 44% | 360 | 0 |
 | Floods go on while a tree is slow and lossy, on processors a third slower | 10 | 63% | 495 | 97 |
 | the same on mixed processors, with no gap only on slow hosts | 10 | 49% | 410 | 4 |
+| the same on other such machines, with longer windows for messages | 10 | 62% | | 46 |
+| and with no rest between slices of messages, of which 99.2% then came, not 97.5 | 10 | 60% | | 34 |
 
 Three machines' records were too large to fetch in the runs that were not judged. [Performance](../docs/performance.md) has the release's whole runs.
+On the machines of those, and straight after the third run of `half-droppers`, version 4 missed 72 of 562 on that seed. It used 0.261 core in its worst period, and wrote 1.3 MB/s.
 
 ## What each change does
 
@@ -51,6 +54,8 @@ Three machines' records were too large to fetch in the runs that were not judged
 - **A mesh whose calm rounds take half of the deadline counts as strained.** Its openers list the missing only after 1 s, and the first two attacked periods are lost. That is the guard against storms after a stall, and it explains the 118 and the 97.
 - **A hub uses all of its two cores under attack.** Its profile is flat: sockets and TLS 16%, the scheduler 10, sorting bundles 17, frames 15, pairings and shares 13, messages 5, the emulation's poller 5.
   Hubs therefore hold messages for seconds, and senders behind them are refused.
+- **CPU does not fall as an attack goes on.** At a server's speed half of the openers have a tree again after 10 s. But five that are cut off keep flooding, and so do the voters that trees miss. A voter then sends nearly as many bundles, only smaller ones.
+- **Untraced.** In one whole run a standby's claim made the acting host refuse a round. In another a round failed before the attack.
 
 ## A change to the lab
 

@@ -2,7 +2,7 @@
 
 State: open
 
-Found by runs of the lab on 40 machines, in which 1 to 70 of about 600 owed rounds were missed, most when a busy junction's machine was slow: see [performance](../../docs/performance.md#under-attack).
+Found by runs of the lab on 40 machines, in which 1 to 70 of about 600 owed rounds were missed, most when a busy junction's machine was slow: see [performance](../version-3-and-4-figures.md#under-attack).
 
 No fix was aimed at it, and none is shown to be impossible. The runs point to a lack of CPU, and do not prove that it is the only cause.
 `thirty-central` missed 70 rounds when one machine lost 42% of its cores' time to others, and 7 when none lost over 10%. `half-droppers` missed 3 at 30%, and none at 16% on another seed. Every round that was saved had the right tally.
@@ -23,3 +23,5 @@ Its expected failure is that real run, which needs 320 cores, so CI leaves it ou
 | --- | --- | --- | --- | --- | --- |
 | Owed rounds missed | 63 of 551 | 134 of 604 | 115 of 602 | 604 of 965 | 23 of 784 |
 | Messages delivered | 99.9% | 94.3% | over 99.9% | 97.7% | 95.4% |
+
+**After the speed work of version 5,** none of the five attacks missed an owed round at a server's speed. [Slow hosts](../slow-hosts-at-full-size.md) still miss 1 to 13 of 660.
