@@ -55,6 +55,17 @@ Where none was missed, every promise held. So did every goal, but that only 42% 
 Each time, five meshes that ran together failed together, and no time was lost to other machines. We suspect their one disk, and did not measure it.
 If so, busy hosts do take a slow disk for overload: at 16 authorities they refused two rounds in three.
 
+So we ran the first six rows three times more with `--work /dev/shm`, on a later build without that patch. The five after the sweep then kept every promise each time, and both stalls were over in two periods.
+
+| `overload-sweep` in memory: saved a period, of | 16 | 20 | 26 | 40 | 80 |
+| --- | --: | --: | --: | --: | --: |
+| First | 15.9 | 10.2 | 17.5 | 14.2 | 13.0 |
+| Second | 16.0 | 20.0 | 17.0 | 17.1 | 15.5 |
+| Third | 16.0 | 12.4 | 17.0 | 15.1 | 14.6 |
+
+The aim was 12 a period, 85% of the best rate up to twice its load, and 70% at four times. Only the second met all of it. The weak place is a load that just fits, and we have not traced those runs.
+Nearly every run over the capacity also missed owed rounds after its warm-up, from 4 to 65.
+
 ## Two rules for close votes
 
 | Seen | Rule | Gain |

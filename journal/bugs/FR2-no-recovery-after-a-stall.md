@@ -52,7 +52,7 @@ Three more runs, at 50856c55 with disks on the shared drive, saved 51, 77 and 87
 
 **On an idle machine,** held to 8 cores and in turn with f74d572, 2e5bea3 kept every promise of `small-stall` three times running, and saved 143, 143 and 144 of 160. f74d572 saved 50, 34 and 144. The failures above were on a machine that other work shared.
 
-**Still open.** Neither `small-stall` nor `overload-stall` has passed [three times running](../late-openings.md#all-scenarios-three-times) on a real disk.
+**Still open.** Neither `small-stall` nor `overload-stall` has passed [three times running](../late-openings.md#all-scenarios-three-times) on a disk that five meshes shared. With disks in memory both have.
 In one other run a slot of the third period stayed empty. Two hosts had proposed one question, and the one that was refused claimed the next slot for a proposer that never came again.
 [This patch](../patches/claim-for-a-decided-question.patch) gives such a claim back. It passes the tests of rounds and `play`, but has not been through all of CI.
 
