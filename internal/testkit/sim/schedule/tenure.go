@@ -98,9 +98,8 @@ func running(h *sim.Host) bool { return h.Node != nil }
 
 func (t *tenure) votes(h *sim.Host) bool { return t.Chain.Latest().VotesIn(h.ID, 0) }
 
-// unheld returns the slots whose tallies no running host of the mesh holds, and that the operator has not given up.
-func (t *tenure) unheld() []uint64 {
-	hosts := t.members(running)
+// unheld returns the slots whose tallies none of some hosts holds, and that the operator has not given up.
+func (t *tenure) unheld(hosts []core.HostID) []uint64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.saved)), func(slot uint64) bool {
 		return t.givenUp[slot] || slices.ContainsFunc(hosts, func(host core.HostID) bool { return t.Hosts[host].Node.Rounds.History.Log(0).Decided(slot) })
 	})
@@ -133,7 +132,7 @@ func (t *tenure) startAll() {
 		t.Hosts[host].Start()
 	}
 	t.Run(settleTime)
-	if lost := t.unheld(); len(lost) > 0 {
+	if lost := t.unheld(t.members(running)); len(lost) > 0 {
 		t.broke("T2", "the tally of slot %d has left the mesh with its last holders", lost[0])
 	}
 }
@@ -180,11 +179,12 @@ func (t *tenure) force() {
 	for _, host := range dead {
 		t.Hosts[host].Crash()
 	}
-	onlyTheirs := t.unheld()
+	survivors := t.members(running)
 	for _, h := range t.Hosts { // With a quorum dead, no promise covers a survivor's copy that is not on its disk yet.
 		h.Do(func(n *node.Node) { n.Env.Disk.Sync(func(error) {}) })
 	}
 	t.Run(100 * time.Millisecond)
+	onlyTheirs := t.unheld(survivors) // They may just have pruned what dead archivers hold.
 	forced := t.amend(fmt.Sprint("revokes ", dead, " and forces a handover to ", heirs), func(b *manifest.Body) {
 		b.Drop(dead...)
 		for _, host := range dead {
