@@ -99,3 +99,10 @@ view, with guards first, finished four views in 20.6 million states, but with no
 view gave 729,000, and still passed 35 million with one restart. Guessing the contested view too, and sending no call
 whose reply is of no use, gave 31,665 states with no restart, 1.2 million with one, and 16.4 million with two (33 s, 2 GB).
 Spin's `COLLAPSE` made that worse: 73 s and 2.8 GB. The price is that the reductions rest on an argument, which the file's header gives.
+
+## Two faults of the simulated operator
+
+Both came in 30,000 fresh schedules of 3bcdd310.
+
+- Seed 72007111 called a tally lost that the last survivor had pruned 100 ms before both dead archivers were revoked. The check now looks at the moment of the revocation, and demands that a dead host had it.
+- In seed 72019802 the operator publishes at a host that restarts just then, for a switch of releases, and takes that for a refusal. That is by a reading of the trace, and is not mended.

@@ -1,6 +1,10 @@
 # Bugs
 
+<<<<<<< HEAD
 Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 493, 445 are fixed, 29 partly fixed, 5 open, and 14 are limits that have no fix.
+=======
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 486, 437 are fixed, 28 partly fixed, 7 open, and 14 are limits that have no fix.
+>>>>>>> 62069ac4 (Keep a gap's mark when it is handed over again)
 The manual's [known issues](../../docs/known-issues.md) say what those that are left mean for an operator, and their tests are [expected to fail](../../docs/dev/testing.md#open-bugs).
 
 ## Saved tallies that were lost, denied or saved twice
@@ -565,3 +569,4 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [ZM2](ZM2-status-crosses-repeats.md) | After a restore, confirmed messages ended `undeliverable` | fixed |
 | [ZM3](ZM3-guessed-deadline-of-zero.md) | A skip ended an acknowledged message | fixed |
 | [ZM4](ZM4-old-wait-ends-a-new-one.md) | A repeated message became a gap, after damage and a lost disk | fixed |
+| [ZM5](ZM5-gap-loses-its-mark.md) | A gap lost its `may_repeat` when it was handed over again | fixed |

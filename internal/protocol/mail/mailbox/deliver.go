@@ -257,7 +257,10 @@ func (p *Port) deliverGap(r *inRun, through uint64) {
 	s := r.stream
 	if first := s.handed.Sequence + 1; first <= through {
 		skipped := first < r.first || r.byWall
-		p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: first, Gap: through - first + 1, MayRepeat: (r.mayRepeat || skipped) && !s.placeKnown})
+		if (r.mayRepeat || skipped) && !s.placeKnown {
+			s.markedThrough = max(s.markedThrough, through)
+		}
+		p.update.Deliveries = append(p.update.Deliveries, Delivery{Stream: s.Stream, First: first, Gap: through - first + 1, MayRepeat: first <= s.markedThrough})
 		s.handed = s.handed.Miss(through)
 	}
 }

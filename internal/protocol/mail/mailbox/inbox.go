@@ -113,6 +113,8 @@ type inStream struct {
 
 	// given says that this start has handed a message over. placeKnown says that one was new, or that the agent showed its place before any.
 	given, placeKnown bool
+	// markedThrough is the end of the last gap that was handed over without that knowledge. A new message behind it says nothing of it.
+	markedThrough uint64
 
 	listed, unsure           bool
 	copied                   bool // in the list

@@ -192,3 +192,24 @@ func TestGapThatDamageTakesFromItsSendersHostLeavesAMark(t *testing.T) {
 	mesh.Run(10 * time.Second)
 	r.wantMarks(t, "^hello", "^~close")
 }
+
+// Both disks forget that "hello" was consumed. The first reader is given its gap and a new message, and confirms neither.
+func TestGapKeepsItsMarkForTheNextReader(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 2*time.Second)
+	a.Crash()
+	restart(k.host, sim.NewDisk())
+	restart(a, sim.NewDisk())
+	payloads, _ := mailbox.Pack([][]byte{[]byte("open")})
+	a.Do(func(n *node.Node) {
+		_, _, _ = n.Mailbox.Send(mailbox.Batch{Stream: toHere(1), First: 2, Skip: 1, Payloads: payloads, Expiry: long})
+	})
+	mesh.Run(10 * time.Second)
+	port := holdUnconfirmed(mesh, k.host)
+	k.host.Do(func(*node.Node) { port.Close() })
+	r := read(mesh, k.host, here)
+	mesh.Run(time.Second)
+	r.wantMarks(t, "gap?", "^open")
+}

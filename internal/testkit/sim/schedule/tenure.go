@@ -176,6 +176,7 @@ func (t *tenure) force() {
 	if len(heirs) < leastHosts {
 		return
 	}
+	notTheirs := t.unheld(dead)
 	for _, host := range dead {
 		t.Hosts[host].Crash()
 	}
@@ -184,7 +185,8 @@ func (t *tenure) force() {
 		h.Do(func(n *node.Node) { n.Env.Disk.Sync(func(error) {}) })
 	}
 	t.Run(100 * time.Millisecond)
-	onlyTheirs := t.unheld(survivors) // They may just have pruned what dead archivers hold.
+	// Survivors may just have pruned what dead archivers hold.
+	onlyTheirs := slices.DeleteFunc(t.unheld(survivors), func(slot uint64) bool { return slices.Contains(notTheirs, slot) })
 	forced := t.amend(fmt.Sprint("revokes ", dead, " and forces a handover to ", heirs), func(b *manifest.Body) {
 		b.Drop(dead...)
 		for _, host := range dead {
