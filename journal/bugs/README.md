@@ -1,10 +1,6 @@
 # Bugs
 
-<<<<<<< HEAD
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 493, 445 are fixed, 29 partly fixed, 5 open, and 14 are limits that have no fix.
-=======
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 486, 437 are fixed, 28 partly fixed, 7 open, and 14 are limits that have no fix.
->>>>>>> 62069ac4 (Keep a gap's mark when it is handed over again)
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 494, 446 are fixed, 29 partly fixed, 5 open, and 14 are limits that have no fix.
 The manual's [known issues](../../docs/known-issues.md) say what those that are left mean for an operator, and their tests are [expected to fail](../../docs/dev/testing.md#open-bugs).
 
 ## Saved tallies that were lost, denied or saved twice
