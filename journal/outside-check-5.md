@@ -6,6 +6,10 @@ Models that wrote none of the code listed the promises, and recorded real hosts,
 They read code only to aim single cases, for the second readings, and for the dispatcher's steps before those had a page.
 [The first check](#the-first-check) followed the fixes. Speed work then changed relaying, floods, messages, history and the host's loop, so [it was repeated](#during-the-speed-work) as that went on.
 
+**Result.** [The last check](#the-last-check) had 24 runs of 3bcdd310, and 20 more after two further fixes. It found that a gap could lose its mark, which is fixed.
+**One fault of safety stays open:** after a brief restart, a gateway closed a breaker that a crew had opened. `publish` also refused a sound rotation once.
+None of the 44 lost a tally, lost a message unmarked, gave a slot two outcomes, quarantined an honest host, or missed a round that it was owed.
+
 ## Method
 
 Each host and gateway has a machine of its own: an ext4 disk on a loop device, a boot id, an uptime and a wall clock. A power cut drops what was not synced, and no neighbour sees a connection close.
@@ -42,6 +46,85 @@ The RTUs are the checker's own, in Modbus and DNP3. They lose commands and answe
 **Can the checks fail?** Wrong things were planted in kept records, and every check of a record then failed, but for two on counting a proved host.
 No fault was planted for the checks that only `chaos` reaches, or that a run makes live, such as that all hosts end on one release.
 
+## The last check
+
+All parts ran side by side on 32 cores, with the disks in memory. Each seed was judged once. "Busy" includes other work at idle priority.
+A *rough* run has up to three times the faults, and `churn` now also swaps almost all voters.
+
+| Build | Part | Seed | Also had | Faults | Tallies | Messages | Commands | Busy | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3bcdd310 | `crowd` | 1200001 | power | 18 | 112 | 1,919 |  | 83% | held |
+| 3bcdd310 | `rota` | 1200003 | disks, clocks, rough | 122 | 60 |  | 57 | 84% | held |
+| 3bcdd310 | `rota` | 1200004 | disks, switches | 53 | 86 |  | 114 | 84% | the checker's stuck breaker |
+| 3bcdd310 | `field` | 1200005 | disks, clocks | 106 | 64 |  | 225 | 84% | held |
+| 3bcdd310 | `field` | 1200006 | disks, rough | 182 | 37 |  | 166 | 84% | held |
+| 3bcdd310 | `chaos` | 1200007 |  | 43 | 230 | 44,069 |  | 82% | held |
+| 3bcdd310 | `churn` | 1200008 |  | 102 | 218 | 32,766 |  | 83% | held |
+| 3bcdd310 | `chaos` | 1200009 |  | 43 | 231 | 44,193 |  | 82% | held |
+| 3bcdd310 | `churn` | 1200010 |  | 79 | 217 | 34,479 |  | 84% | held |
+| 3bcdd310 | `chaos` | 1200011 |  | 42 | 221 | 43,233 |  | 82% | held |
+| 3bcdd310 | `churn` | 1200012 | disks | 84 | 192 | 31,682 |  | 84% | held |
+| 3bcdd310 | `chaos` | 1200013 | rough | 138 | 259 | 46,756 |  | 83% | held |
+| 3bcdd310 | `churn` | 1200014 | disks, clocks | 99 | 205 | 32,431 |  | 84% | held |
+| 3bcdd310 | `chaos` | 1200015 | power | 44 | 236 | 46,103 |  | 83% | held |
+| 3bcdd310 | `churn` | 1200016 | disks, switches | 95 | 191 | 32,096 |  | 84% | held |
+| 3bcdd310 | `storm` | 1200017 | disks, clocks | 73 | 227 | 257,821 |  | 84% | held |
+| 3bcdd310 | `crush` | 1200018 | disks | 14 | 1,513 |  |  | 83% | held |
+| 3bcdd310 | `ahead` | 1200019 | disks, clocks | 54 |  | 110,709 |  | 84% | held |
+| 3bcdd310 | `ahead` | 1200020 | disks, new keys, rough | 76 |  | 115,929 |  | 84% | held |
+| 3bcdd310 | `post` | 1200021 |  | 102 |  | 15,582 |  | 83% | held |
+| 3bcdd310 | `post` | 1200022 | disks | 103 |  | 15,747 |  | 83% | unmarked gap |
+| 3bcdd310 | `post` | 1200023 | disks, clocks | 91 |  | 22,030 |  | 83% | held |
+| 3bcdd310 | `post` | 1200024 | disks, clocks, rough | 188 |  | 17,567 |  | 84% | unmarked gap |
+| 3bcdd310 | `post` | 1200025 | disks, new keys | 103 |  | 19,191 |  | 85% | held |
+| | | | 24 runs | 2,054 | 4,299 | 964,303 | 562 | | |
+
+**The unmarked gap.** Both hosts got old disks, so a receiver with no cursor was given a gap for messages that it had consumed. That gap had `may_repeat`, as it must.
+The receiver asked again before it confirmed, and got the same gap with no mark. A single case shows it: [ZM5](bugs/ZM5-gap-loses-its-mark.md).
+
+**The stuck breaker** was the checker's mistake. It expected a breaker that it had jammed to open. The trip came within 0.1 s, and was repeated. The mended check asks for that trip, and still fails on the late trips below.
+
+Of 30 single cases, 28 were right. One is the listed [KS4](bugs/KS4-restored-key-file.md). The other read receipts before they had come: of eight runs made to trace it, one failed alike, and was right 4 s later. It now waits for each.
+The case for GW5 was also right on a build without that fix, so it shows nothing.
+
+Of 33 probes, which are small meshes written for earlier releases, 30 held. Two met the limits of four voters, as below. The third, `amounts`, failed twice:
+
+- It expects an amount to be no lower than the lowest honest vote, which version 5 does not promise. Four of nine abstained, and the tally followed the rule.
+- One round was inconclusive, with three silent agents. They share a process with slow checks of signatures, but the cause was not traced.
+
+### After its fixes
+
+16a79138 has the fix of ZM5, whose case is now right, and one for a new disk's wait for proofs. Eight single cases were run, and were right. `storm`, `crush`, the probes and the other cases were not repeated.
+
+| Build | Part | Seed | Also had | Faults | Tallies | Messages | Commands | Busy | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 16a79138 | `churn` | 1210001 |  | 104 | 199 | 33,210 |  | 83% | held |
+| 16a79138 | `churn` | 1210002 |  | 96 | 197 | 33,259 |  | 83% | held |
+| 16a79138 | `churn` | 1210003 | disks | 92 | 207 | 32,362 |  | 83% | held |
+| 16a79138 | `churn` | 1210004 | disks, clocks | 112 | 218 | 33,869 |  | 83% | held |
+| 16a79138 | `churn` | 1210005 | disks, switches | 89 | 188 | 31,280 |  | 83% | held |
+| 16a79138 | `crowd` | 1210006 | power | 18 | 110 | 1,886 |  | 78% | held |
+| 16a79138 | `chaos` | 1210007 |  | 43 | 240 | 46,855 |  | 79% | held |
+| 16a79138 | `chaos` | 1210008 |  | 43 | 231 | 45,047 |  | 78% | held |
+| 16a79138 | `chaos` | 1210009 |  | 43 | 233 | 45,112 |  | 78% | held |
+| 16a79138 | `chaos` | 1210010 | rough | 126 | 218 | 44,944 |  | 78% | held |
+| 16a79138 | `chaos` | 1210011 | power | 44 | 269 | 52,677 |  | 81% | a refused rotation |
+| 16a79138 | `ahead` | 1210012 | disks, clocks | 45 |  | 119,499 |  | 83% | held |
+| 16a79138 | `ahead` | 1210013 | disks, new keys, rough | 73 |  | 108,300 |  | 82% | held |
+| 16a79138 | `post` | 1210014 |  | 115 |  | 11,042 |  | 81% | held |
+| 16a79138 | `post` | 1210015 | disks | 90 |  | 17,579 |  | 80% | held |
+| 16a79138 | `post` | 1210016 | disks, clocks | 97 |  | 17,531 |  | 80% | held |
+| 16a79138 | `post` | 1210017 | disks, clocks, rough | 182 |  | 14,186 |  | 81% | held |
+| 16a79138 | `post` | 1210018 | disks, new keys | 113 |  | 21,388 |  | 81% | held |
+| 16a79138 | `field` | 1210020 | disks, clocks | 54 | 36 |  | 136 | 78% | held |
+| 16a79138 | `rota` | 1210021 | disks, clocks, switches | 33 | 49 |  | 94 | 78% | close after a crew |
+| | | | 20 runs | 1,612 | 2,395 | 710,026 | 230 | | |
+
+**The close.** A crew closed a shed breaker and opened it again, without setting its lockout, while the gateway was away for 5 s. The permit outlasted that, and the rotation closed the breaker.
+The manual states this limit. But the breaker had an operations counter, which showed the switching, so it could have been avoided: [GW6](bugs/GW6-restart-ignores-the-counter.md).
+
+**The refusal** came when two keys were rotated just after one of those hosts had been killed. `publish` had too few answers, and took the manifest when asked again. It had happened once before, below, and is not traced.
+
 ## During the speed work
 
 ### The manual, to a reader who had not seen the code
@@ -56,16 +139,16 @@ Each job worked, and one showed the first breach below. It had to guess in eight
 | Wrong switching | An order was lowered, with a group or a rotation. 36 MW came back within 6 s, where the plan said 10 MW a stage. Nothing had failed | b43ef726 | fixed by 9f922e72; both cases right at a3aa4ff6 |
 | Vague receipt | After three old disks, 18 confirmed messages with an hour to live ended "undeliverable, may have arrived". Four tries to reduce it on real hosts failed | cc018426 | fixed: [ZM2](bugs/ZM2-status-crosses-repeats.md) |
 | Late trip | One of five voters was cut off, and another restarted in a round that failed. Two later steps tripped up to 7 s late. A step's trip waits for word on every slot of its order, which fits | b43ef726 | as [specified](../spec/dispatch.md); the check keeps its 3 s |
-| Refusal | `publish` refused a rotation for want of an answer from a host that ran and had two live links. The cores were full | b43ef726 | seen once, and not traced |
+| Refusal | `publish` refused a rotation for want of an answer from a host that ran and had two live links. The cores were full | b43ef726 | not traced: [KH11](bugs/KH11-seen-once-and-never-traced.md) |
 | No outcome | Seven slots of four voters stayed overdue. One voter had been rebuilt, and others restarted | 0ac2b51f | listed: [KH4](bugs/KH4-open-slot-stops-pruning.md) |
 | Late | In five runs, messages with 4 or 10 s to live expired on clean paths. Three rounds were late or failed, and agents heard of others up to 5 s after the deadline | all | listed: [KH9](bugs/KH9-collapse-with-too-little-cpu.md) |
 
-The random runs missed a wrong close that a seeded test then found, [GW5](bugs/GW5-old-state-revives-a-permit.md), so it got a single case.
 Those five runs were short of CPU: the agents' own loop was 0.3 to 0.7 s late at p99.9. The median message then took 1 to 2 s while a motion took 0.1 s. With CPU to spare both take about 0.1 s or less.
+The random runs missed a wrong close that a seeded test then found, [GW5](bugs/GW5-old-state-revives-a-permit.md), so it got a single case.
 
 ### Runs
 
-Three shared cores. Each seed was judged once. A *rough* run has about three times the faults, and `churn` now also swaps almost all voters.
+Three shared cores. Each seed was judged once.
 
 | Build | Part | Seed | Also had | Faults | Tallies | Messages | Commands | Busy | Result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -102,14 +185,14 @@ Three shared cores. Each seed was judged once. A *rough* run has about three tim
 | e650f1db | `churn` | 1150004 | disks, clocks | 71 | 138 | 20,845 |  | 63% | held |
 | | | | 31 runs | 2,618 | 3,807 | 836,396 | 695 | | |
 
-The first check's 26 single cases were right at a3aa4ff6, but for the listed one of KS4. Of 34 probes, which are small meshes written for earlier releases, 28 held at cc018426:
+The first check's 26 single cases were right at a3aa4ff6, but for the listed one of KS4. Of 34 probes, 28 held at cc018426:
 
 | Probe | Why not |
 | --- | --- |
 | `restart-one-down`, `overdue-for-good` | The listed limits of four voters: [RS1](bugs/RS1-restart-in-a-handover-beside-a-dead-voter.md) and KH4. The second first needed `--readmit` |
 | `readmitted-sender` | It lacked `--readmit`, and held with that |
 | `archiver-away` | It cannot be set up, since voters no longer prune while an archiver is away |
-| `amounts` | One of 33 rounds was inconclusive, with every agent silent. They had probably not yet connected |
+| `amounts` | One of 33 rounds was inconclusive, with every agent silent. That was not traced |
 | `full-disk` | Only 25 of 40 large messages came within its 10 s, and it waited no longer. In five runs made to trace that, all came |
 
 **Changes to the checker.** Three checks took a host with a wrong clock to be wrong when it spoke by that clock. They now go by the offset that the run gave it, and still fail on planted faults.

@@ -414,6 +414,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [GW3](GW3-late-reading-earns-a-permit.md) | A crew's opening earned a permit, if the gateway had been blind since its trip | fixed |
 | [GW4](GW4-damaged-state-stops-all-trips.md) | A gateway with a damaged state file never started again, and missed every shed | fixed |
 | [GW5](GW5-old-state-revives-a-permit.md) | A state of some seconds ago brought back a permit that a crew's switching had ended | fixed |
+| [GW6](GW6-restart-ignores-the-counter.md) | A permit outlasts a brief restart, though the operations counter has moved | **open** |
 | [DP1](DP1-step-crosses-a-restore.md) | A step of a replaced order was saved after the restore | fixed |
 | [DP2](DP2-commands-that-say-too-little.md) | Commands that say too little, or raise a false alarm | fixed |
 | [DP3](DP3-large-order-asks-all-voters.md) | A step that switches at hundreds of substations is slow | **partly fixed** |
