@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 494, 446 are fixed, 29 partly fixed, 5 open, and 14 are limits that have no fix.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 495, 447 are fixed, 29 partly fixed, 5 open, and 14 are limits that have no fix.
 The manual's [known issues](../../docs/known-issues.md) say what those that are left mean for an operator, and their tests are [expected to fail](../../docs/dev/testing.md#open-bugs).
 
 ## Saved tallies that were lost, denied or saved twice
@@ -567,3 +567,4 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [ZM3](ZM3-guessed-deadline-of-zero.md) | A skip ended an acknowledged message | fixed |
 | [ZM4](ZM4-old-wait-ends-a-new-one.md) | A repeated message became a gap, after damage and a lost disk | fixed |
 | [ZM5](ZM5-gap-loses-its-mark.md) | A gap lost its `may_repeat` when it was handed over again | fixed |
+| [ZM6](ZM6-power-cut-renews-the-wait-for-proofs.md) | A power cut made a host wait again for witnesses that it had heard | fixed |

@@ -33,6 +33,8 @@ type canvass struct {
 	env    *core.Env
 	blank  *core.Blank
 	met    func()
+	// saving says that the end of the blank store's wait is not on the disk yet.
+	saving bool
 
 	nonce uint64
 	// sent holds the hash of the last question to each host, and the path that it took. asked is cleared at each asking.
@@ -202,7 +204,9 @@ func (c *canvass) finish() {
 	}
 	if c.blank.Pending() {
 		c.blank.Filled()
-		c.env.After(0, func() { // What it sets going may send, and this may be the end of a batch.
+		c.saving = true
+		c.env.Disk.Sync(func(error) { // After a power cut the witnesses may be gone. A disk that fails only risks that wait.
+			c.saving = false
 			c.met()
 			c.env.ProofsHeard.Fire()
 		})

@@ -111,3 +111,22 @@ func TestBlankHostAsksBeyondAConfinedCulpritAtOnce(t *testing.T) {
 		t.Error("it did not wait, or waited for a second asking")
 	}
 }
+
+func TestHostThatHasHeardOfTheProofsNeedsNoWitnessAfterAPowerCut(t *testing.T) {
+	mesh := start("a-b b-c c-d")
+	a := mesh.Host("a")
+	for range 8 { // A crash may keep what was not synced.
+		mesh.Heal()
+		a.Crash()
+		a.Disk = sim.NewDisk()
+		a.Start()
+		if !mesh.RunUntil(20*time.Second, a.Node.Quarantine.Informed) {
+			t.Fatal("it heard no witnesses")
+		}
+		a.Crash()
+		mesh.Partition(a.ID)
+		if a.Start(); !a.Node.Quarantine.Informed() {
+			t.Fatal("it waits for witnesses again")
+		}
+	}
+}

@@ -199,7 +199,7 @@ func (k *Keeper) Convicted(key keys.Public) (core.Proof, time.Duration, bool) {
 func (k *Keeper) Quarantined(host core.HostID) bool { return k.byHost[host] != nil }
 
 // Informed implements core.Standing.
-func (k *Keeper) Informed() bool { return !k.canvass.blank.Pending() }
+func (k *Keeper) Informed() bool { return !k.canvass.blank.Pending() && !k.canvass.saving }
 
 // Carriage implements core.Standing.
 func (k *Keeper) Carriage(host core.HostID) core.Carriage {
