@@ -202,6 +202,37 @@ func TestCountOfOperationsShowsACrewsSwitchingJustAfterTheTrip(t *testing.T) {
 	})
 }
 
+func TestCountOfOperationsShowsACrewsSwitchingDuringARestart(t *testing.T) {
+	for moved, want := range map[bool][2]string{false: {"shut=1", ""}, true: {"", heldBack}} {
+		for _, sinceTrip := range []time.Duration{second, 20 * second} {
+			onBench(t, strings.Replace(declared, contactKey, contactKey+"\noperations = 'count'", 1), func(b *bench) {
+				b.order("shed", "30")
+				b.want(sinceTrip, "trip=1", "")
+				time.AfterFunc(second, func() {
+					if moved {
+						b.set("position", 0)
+						b.set("position", 1)
+					}
+				})
+				b.restart(3 * second)
+				time.Sleep(second)
+				b.order("restore", "restore")
+				b.want(5*second, want[0], want[1])
+			})
+		}
+	}
+}
+
+func TestCloseAfterARestartWaitsForTheCountOfOperations(t *testing.T) {
+	onBench(t, strings.Replace(declared, contactKey, contactKey+"\noperations = 'count'", 1), func(b *bench) {
+		b.shed("trip=1")
+		b.with(func() { b.dark = "count" })
+		b.restart(3 * second)
+		b.order("restore", "restore")
+		b.want(5*second, "", heldBack)
+	})
+}
+
 func TestOldReadingOfAClosedBreakerEarnsNoPermit(t *testing.T) {
 	slow := `point.slow = { device = "rtu", at = "position", max_age = "1h" }` + strings.Replace(declared, `point = "position"`, `point = "slow"`, 1)
 	onBench(t, slow, func(b *bench) {

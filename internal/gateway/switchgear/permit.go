@@ -25,11 +25,14 @@ type Permit struct {
 	Seen time.Duration `json:"seen"`
 	// Manual is set once a gateways' restore has been held back for good. Only an operator then restores.
 	Manual bool `json:"manual,omitempty"`
+	// Operations is the breaker's count of them, once it has had time to count the trip. Untripped is its count before that.
+	Operations *float64 `json:"operations,omitempty"`
+	Untripped  *float64 `json:"untripped,omitempty"`
 
 	// earned is when it was last proved, and sent when its last command left.
 	earned, sent time.Time
-	// operations is the breaker's count of them, once it has had time to count the trip. untripped is its count before that.
-	operations, untripped *float64
+	// carried is set once this process may let the count carry the permit over a gap.
+	carried bool
 }
 
 // arm notes a trip that leaves while the output reads Rest. An older reading of a breaker may hide a crew's opening.
@@ -42,7 +45,7 @@ func (o *Output) arm(t *Task, v View) {
 	case atRest && o.Sense == Contact, o.Level && !r.Known && !o.lowers(&Task{Kind: Shed, To: o.Rest}, r):
 		o.armed = &Permit{Shed: t.Opened, Level: t.To, Seen: v.Up, sent: v.Now}
 		if r.Counted {
-			o.armed.untripped = &r.Operations
+			o.armed.Untripped = &r.Operations
 		}
 	}
 }
@@ -89,19 +92,19 @@ func (o *Output) keepsPermit(v View) bool {
 	if p.earned.IsZero() {
 		p.earned = v.Since
 	}
-	counted := r.Counted && p.operations != nil
+	counted := r.Counted && p.Operations != nil
 	switch {
-	case r.Changed.After(p.earned), r.Known && r.Level != Open, counted && r.Operations != *p.operations:
+	case r.Changed.After(p.earned), r.Known && r.Level != Open, counted && r.Operations != *p.Operations:
 		return false
-	case r.Counted && p.untripped != nil && r.Operations > *p.untripped+mostCounted:
+	case r.Counted && p.Untripped != nil && r.Operations > *p.Untripped+mostCounted:
 		return false
-	case v.Up < p.Seen, v.Up-p.Seen > blindFor && p.operations == nil:
+	case v.Up < p.Seen, v.Up-p.Seen > blindFor && !p.carried:
 		return false
 	case !r.Known, v.Up-p.Seen > blindFor && !counted:
 		return true
 	}
-	if r.Counted && p.operations == nil && v.Now.Sub(p.earned) >= o.Within {
-		p.operations = &r.Operations
+	if r.Counted && !p.carried && v.Now.Sub(p.earned) >= o.Within {
+		p.Operations, p.carried = &r.Operations, true
 	}
 	if seen := v.Up - min(v.Now.Sub(r.Taken), usualAge); seen-p.Seen >= seenEvery {
 		p.Seen = seen
@@ -109,9 +112,14 @@ func (o *Output) keepsPermit(v View) bool {
 	return true
 }
 
-// permitted reports whether the permit can be used now. One that rests on the count of operations waits for that.
+// permitted reports whether the permit can be used now. One that rests on the count of operations waits for that, and so does one from before the start.
 func (o *Output) permitted(v View) bool {
-	return o.Permit != nil && (o.Level || v.Up-o.Permit.Seen <= blindFor)
+	p := o.Permit
+	if p == nil || o.Level {
+		return p != nil
+	}
+	hasCount, inherited := p.Operations != nil || p.Untripped != nil, !p.earned.After(v.Since) && !p.carried
+	return v.Up-p.Seen <= blindFor && (v.Position.Counted || !hasCount || !inherited)
 }
 
 // spend uses the permit for a close. A level keeps it for what is still shed.
