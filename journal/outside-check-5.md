@@ -121,7 +121,7 @@ Of 33 probes, which are small meshes written for earlier releases, 30 held. Two 
 | | | | 20 runs | 1,612 | 2,395 | 710,026 | 230 | | |
 
 **The close.** A crew closed a shed breaker and opened it again, without setting its lockout, while the gateway was away for 5 s. The permit outlasted that, and the rotation closed the breaker.
-The manual states this limit. But the breaker had an operations counter, which showed the switching, so it could have been avoided: [GW6](bugs/GW6-restart-ignores-the-counter.md).
+The manual states this limit. But the breaker had an operations counter, which showed the switching, so it could have been avoided: [GW6](bugs/GW6-restart-ignores-the-counter.md), which has since been fixed for breakers with a counter.
 
 **The refusal** came when two keys were rotated just after one of those hosts had been killed. `publish` had too few answers, and took the manifest when asked again. It had happened once before, below, and is not traced.
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -120,7 +121,7 @@ func (o *output) reading() (r switchgear.Reading) {
 	}
 	if o.operations != nil {
 		count, _ := o.operations.undisputed()
-		r.Operations, r.Counted = count.Value, count.Err == nil
+		r.Operations, r.Counted = count.Value, count.Err == nil && !math.IsNaN(count.Value) && !math.IsInf(count.Value, 0) // The state could not hold those.
 	}
 	return o.pretended.over(r)
 }
