@@ -77,3 +77,5 @@ Played copies of `long-chains`, `slow-relays` and `silent-relays`, with every vo
 
 **A wrong guess.** A close vote under attack ends at about 1.9 s, and we blamed its wait for voters that got the motion by a list. Cutting that changed nothing.
 It waits for votes that are cast at half time, as promised.
+
+A test that plays the sweep on the simulator came too late for the release: [its patch](patches/played-sweep-test.patch).

@@ -292,3 +292,12 @@ KS4 is no hard limit, since a wait would end two of its three cases. The README 
 - MQTT, levels, latched coils, old gateway files, unsolicited DNP3, our outstation, and real devices.
 - Installed packages, Ansible, systemd, a final switch, and the step from version 4. The two releases differed only in name and protocol.
 - Torn sectors, disks that lie about a sync, slow disks, and the console.
+
+## Wide runs with their time limits
+
+Two ran on a half-busy machine, on a build of the speed work. Neither missed an order.
+
+| Seed | Winnable rounds saved | Other timed checks that broke |
+| --- | --- | --- |
+| 7701 | 300 of 300 | `delivered`, `queue-order` |
+| 7702 | 196 of 200. Too few voters could judge four undated ids | `readable`, `taken`, `delivered`, `plain-delivered`, and a ceiling of `overdue-ends` |

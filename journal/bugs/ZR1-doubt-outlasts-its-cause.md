@@ -12,3 +12,6 @@ The real run left no trace of that refusal. The simulator gives the same failure
 **Tests.** `TestVoterThatCouldNotJudgeAnIDVotesOnceItsRefereesAnswerWithinTheRound`.
 
 **Cost.** Such a voter looks every 10 ms until the round ends.
+
+**The proposer's side.** The same late referees made a host that had just turned ready refuse a proposal as `unavailable`, in one run of CI. For its first 10 s a host now lets such a proposal wait.
+`TestProposalAtANewHostWaitsForRefereesThatAreStillStarting` fails without that. Why the first questions get lost is not traced.

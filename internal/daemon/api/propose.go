@@ -23,6 +23,9 @@ import (
 // maxWaiting is how many proposals one agent may have in an authority's queue, and as many urgent ones again.
 const maxWaiting = 64
 
+// Hosts that start together lose some of their first questions. So for startGrace a proposal waits for silent referees, and is not refused.
+const startGrace = 10 * time.Second
+
 // proposal is a motion on its way to being opened. It belongs to the loop.
 type proposal struct {
 	who     caller
@@ -225,6 +228,9 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 	}
 	a := &env.Manifest().Authorities[q.authority]
 	opened, err := q.node.Rounds.Submit(&round.Proposal{Authority: q.authority, Slot: slot, Question: p.question(), Urgent: p.request.GetUrgent()})
+	if errors.Is(err, round.ErrAwaitsReferees) && env.Now() < startGrace {
+		err = &round.BusyError{Reason: err, RetryAfter: outcomePoll, OnlyThis: true}
+	}
 	busy, isBusy := errors.AsType[*round.BusyError](err)
 	switch {
 	case isBusy && slot == 0 && q.givesUpOn(p):

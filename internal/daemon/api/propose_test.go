@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -110,6 +112,33 @@ func TestProposalWhoseTimeRunsOutIsToldWhatItWaitedFor(t *testing.T) {
 		mesh.Run(10 * time.Second)
 		if !strings.Contains(fmt.Sprint(refusal), c.want) {
 			t.Errorf("%s: %v", c.id, refusal)
+		}
+	}
+}
+
+func TestProposalAtANewHostWaitsForRefereesThatAreStillStarting(t *testing.T) {
+	for _, starts := range []bool{true, false} {
+		mesh := sim.New(sim.Options{Body: sim.Layout("a-b b-c c-d d-a"), Seed: 1})
+		late := mesh.Hosts[2:]
+		for _, h := range late {
+			h.Crash()
+		}
+		mesh.Run(4 * time.Second)
+		answer := errNeverTried
+		mesh.Hosts[0].Do(func(n *node.Node) {
+			(&proposalQueue{node: n}).add(&proposal{
+				who: caller{role: agentRole, share: &share{life: t.Context()}}, request: &qmeshv1.ProposeRequest{Id: "undated", Options: []string{"yes", "no"}},
+				done: func(_ *qmeshv1.ProposeResponse, err error) { answer = err },
+			})
+		})
+		if mesh.Run(100 * time.Millisecond); starts {
+			for _, h := range late {
+				h.Start()
+			}
+		}
+		mesh.Run(10 * time.Second)
+		if starts && answer != nil || !starts && !errors.Is(answer, round.ErrAwaitsReferees) {
+			t.Errorf("the others start: %v, and the answer is %v", starts, answer)
 		}
 	}
 }
