@@ -293,6 +293,19 @@ KS4 is no hard limit, since a wait would end two of its three cases. The README 
 - Installed packages, Ansible, systemd, a final switch, and the step from version 4. The two releases differed only in name and protocol.
 - Torn sectors, disks that lie about a sync, slow disks, and the console.
 
+## On the release
+
+The same checker, unchanged, ran once more on c59e146c, which has the last change to the product. It had seeds 1300000 to 1300057. This time the record was read by the model that had made the last fixes.
+
+Of 24 random runs, 22 held: all five each of `churn` and `post`, and four of `chaos`. None lost a tally, lost a message unmarked, or quarantined an honest host. Of 31 single cases, 29 were right.
+
+| Where | Breach |
+| --- | --- |
+| A case | A close left 4 s after its lockout was set: [GW7](bugs/GW7-pause-just-before-an-operate.md) |
+| `field` 1300004 | A trip came after 3.5 s: [GW8](bugs/GW8-close-just-before-a-shed.md) |
+| `chaos` 1300010 | `publish` refused a sound manifest, as under [KH11](bugs/KH11-seen-once-and-never-traced.md) |
+| A case, and two probes | As before: [KS4](bugs/KS4-restored-key-file.md), [KH4](bugs/KH4-open-slot-stops-pruning.md) and [RS1](bugs/RS1-restart-in-a-handover-beside-a-dead-voter.md) |
+
 ## Wide runs with their time limits
 
 Two ran on a half-busy machine, on a build of the speed work. Neither missed an order.

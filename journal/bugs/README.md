@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 496, 447 are fixed, 30 partly fixed, 5 open, and 14 are limits that have no fix.
+Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 498, 447 are fixed, 30 partly fixed, 7 open, and 14 are limits that have no fix.
 The manual's [known issues](../../docs/known-issues.md) say what those that are left mean for an operator, and their tests are [expected to fail](../../docs/dev/testing.md#open-bugs).
 
 ## Saved tallies that were lost, denied or saved twice
@@ -415,6 +415,8 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [GW4](GW4-damaged-state-stops-all-trips.md) | A gateway with a damaged state file never started again, and missed every shed | fixed |
 | [GW5](GW5-old-state-revives-a-permit.md) | A state of some seconds ago brought back a permit that a crew's switching had ended | fixed |
 | [GW6](GW6-restart-ignores-the-counter.md) | A permit outlasts a brief restart, though the operations counter has moved | **partly fixed** |
+| [GW7](GW7-pause-just-before-an-operate.md) | A gateway that is frozen just before an operate still sends it | **open** |
+| [GW8](GW8-close-just-before-a-shed.md) | A breaker that is closed just before a shed is not tripped | **open** |
 | [DP1](DP1-step-crosses-a-restore.md) | A step of a replaced order was saved after the restore | fixed |
 | [DP2](DP2-commands-that-say-too-little.md) | Commands that say too little, or raise a false alarm | fixed |
 | [DP3](DP3-large-order-asks-all-voters.md) | A step that switches at hundreds of substations is slow | **partly fixed** |
