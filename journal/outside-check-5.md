@@ -314,3 +314,10 @@ Two ran on a half-busy machine, on a build of the speed work. Neither missed an 
 | --- | --- | --- |
 | 7701 | 300 of 300 | `delivered`, `queue-order` |
 | 7702 | 196 of 200. Too few voters could judge four undated ids | `readable`, `taken`, `delivered`, `plain-delivered`, and a ceiling of `overdue-ends` |
+
+On c59e146c the steps of `.ci/run --idle` ran side by side, each group on its own cores. The fixed list, the lab, the field and the lone tests passed. **Both wide runs failed,** though neither missed an order. None of this is traced.
+
+| Seed | Winnable rounds missed | Other timed checks that broke, or passed the ceiling of their excuses |
+| --- | --- | --- |
+| 1 | none | `takeover`, `delivered`, `overdue-ends`, `standby-saves`, `queue-order`, `plain-delivered` |
+| 2 | 1 of 281 | `overdue-ends`, `standby-saves`, `queue-order` |
