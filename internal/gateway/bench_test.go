@@ -92,6 +92,9 @@ var (
 	// latched is declared with one latched coil for both commands, and no contact.
 	latched = strings.NewReplacer(`"trip", value = 1`, `"a", value = 1`, `"shut", value = 1`, `"a", value = 0`, contactKey, `position = "coil"`).Replace(declared)
 
+	// counted is declared with a count of operations, without which no permit outlasts a gap.
+	counted = strings.Replace(declared, contactKey, contactKey+"\noperations = 'count'", 1)
+
 	errSilent = errors.New("no answer")
 	errFull   = errors.New("no space left on device")
 )
@@ -138,6 +141,10 @@ type site struct {
 	lost   bool
 	// dark is an input that cannot be read, or "all". mute is one of which nothing is reported.
 	dark, mute string
+	// selects, unless it is 0, is how long a command's first packet takes, after which a second follows. takes is how long the last does.
+	selects, takes atomic.Int64
+	// line lets one command through at a time.
+	line chan struct{}
 	// cutOff is set while the host cannot ask the voters.
 	cutOff   bool
 	unjudged []*client.Result
@@ -183,7 +190,7 @@ func (b *bench) addRemote(tables string) *site {
 }
 
 func (s *site) protocols() map[string]func(field.Settings) (field.Device, error) {
-	s.reports = map[string]func(field.Sample){}
+	s.reports, s.line = map[string]func(field.Sample){}, make(chan struct{}, 1)
 	return map[string]func(field.Settings) (field.Device, error){"bench": func(field.Settings) (field.Device, error) { return s, nil }}
 }
 
@@ -268,6 +275,20 @@ func (b *bench) with(do func()) {
 func (b *bench) set(at string, value float64) {
 	b.with(func() { b.move(at, value) })
 	time.Sleep(300 * time.Millisecond)
+}
+
+// darken has an input fail for a time.
+func (s *site) darken(at string, lasts time.Duration) {
+	s.with(func() { s.dark = at })
+	time.Sleep(lasts)
+	s.with(func() { s.dark = "" })
+}
+
+// silence has nothing reported of an input for a time.
+func (s *site) silence(at string, lasts time.Duration) {
+	s.with(func() { s.mute = at })
+	time.Sleep(lasts)
+	s.with(func() { s.mute = "" })
 }
 
 func (b *bench) move(at string, value float64) {
@@ -406,7 +427,9 @@ func (s *site) Output(at field.Address) (field.Output, error) {
 		if err := out.Fault(); err != nil {
 			return err
 		}
-		if _, err := c.Begin(ctx, ""); err != nil {
+		s.line <- struct{}{}
+		defer func() { <-s.line }()
+		if err := s.transmit(ctx, c); err != nil {
 			return err
 		}
 		s.with(func() {
@@ -431,6 +454,18 @@ func (s *site) Output(at field.Address) (field.Output, error) {
 		}
 	}
 	return out, nil
+}
+
+func (s *site) transmit(ctx context.Context, c field.Command) error {
+	_, err := c.Begin(ctx, "")
+	if selects := time.Duration(s.selects.Load()); err == nil && selects > 0 {
+		time.Sleep(selects)
+		_, err = c.Begin(ctx, "")
+	}
+	if err == nil {
+		time.Sleep(time.Duration(s.takes.Load()))
+	}
+	return err
 }
 
 func (s *site) carryOut(at string, c field.Command) {

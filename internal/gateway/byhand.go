@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -36,23 +38,42 @@ func (g *Gateway) closeTask(o *output, given *order) *switchgear.Task {
 	if o.Level || o.lower == nil || !slices.ContainsFunc(names, named) {
 		return nil
 	}
-	return &switchgear.Task{Order: &given.Order, Kind: switchgear.Close, Refused: !given.ByHand || given.Stranger}
+	subject := g.questions[o.subject]
+	return &switchgear.Task{Order: &given.Order, Kind: switchgear.Close, Reserve: subject != nil && subject.closesAsReserve(o), Refused: !given.ByHand || given.Stranger}
 }
 
-// voteOnClose agrees unless the gateway's own reading asks for a shed.
+// voteOnClose agrees unless the gateway's own reading asks for a shed. If the file does not show which question sheds, any that gateways put may.
 func (g *Gateway) voteOnClose() (string, error) {
-	for _, q := range g.questions {
-		if q.propose == nil || q.restoring() {
-			continue
-		}
-		if _, err := q.point.read(); err != nil {
-			return "", err
-		}
-		if q.asked() != "" {
-			return "hold", nil
+	metered := g.sagQuestions()
+	if len(metered) == 0 {
+		metered = slices.DeleteFunc(slices.Collect(maps.Values(g.questions)), func(q *question) bool { return q.propose == nil || q.restoring() })
+	}
+	return unlessSag(metered, "close", "hold")
+}
+
+// noteProposer marks an order with who gave it.
+func (g *Gateway) noteProposer(given *order, outcome *verify.Outcome) {
+	if automatic(given.ID) {
+		given.Stranger = !g.questionFor(given.Question).mayPropose(given.Winner)
+		return
+	}
+	maybe, surely := g.fromOperator(outcome)
+	given.ByHand, given.Stranger = maybe, !surely
+}
+
+// refuseForeignCloses holds a dispatcher to its groups in its orders by hand too. It needs the gateway's lock.
+func (o *output) refuseForeignCloses() {
+	if o.feeder.of == nil {
+		return
+	}
+	table := o.feeder.of.table
+	for _, t := range o.Tasks {
+		closes := t.Kind == switchgear.Close || t.Kind == switchgear.Restore
+		if unsent := t.Stage == switchgear.Due || t.Stage == switchgear.Barred; closes && unsent && t.InPerson() && !t.Refused {
+			grant, err := table.Grant(t.Proposer)
+			t.Refused = err == nil && !step.Among(grant.Groups, table.Feeder(o.feeder.at).Group)
 		}
 	}
-	return "close", nil
 }
 
 // fromOperator reports whether a motion may have come from an operator, and whether it must have. It goes by the opener's

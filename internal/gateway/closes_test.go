@@ -12,7 +12,13 @@ import (
 
 // eachRestore plays a story with a declared and a converted file, and with gateways' restore and an operator's.
 func eachRestore(t *testing.T, story func(b *bench, restore func())) {
-	for file, tables := range map[string]string{"declared": declared, "converted": oldContact} {
+	eachRestoreOf(t, map[string]string{"declared": declared, "converted": oldContact}, story)
+}
+
+var withCounter = map[string]string{"counted": counted}
+
+func eachRestoreOf(t *testing.T, files map[string]string, story func(b *bench, restore func())) {
+	for file, tables := range files {
 		for who, proposer := range map[string]string{"gateways": "", "operator": "dispatcher"} {
 			t.Run(file+" "+who, func(t *testing.T) {
 				onBench(t, tables, func(b *bench) { story(b, func() { b.give(b.outcome(proposer, "restore", "restore")) }) })
@@ -105,7 +111,11 @@ func TestPermitEndsWithAnySignOfAnotherHand(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			eachRestore(t, func(b *bench, restore func()) {
+			files := map[string]string{"declared": declared, "converted": oldContact}
+			if name != "unread for 11 s" { // Any restart ends a permit that has no count, so only one that stands still shows what else does.
+				files["counted"] = strings.Replace(counted, "'count'", "'mw'", 1)
+			}
+			eachRestoreOf(t, files, func(b *bench, restore func()) {
 				b.shed("trip=1")
 				meanwhile(b)
 				time.Sleep(second)
@@ -116,22 +126,34 @@ func TestPermitEndsWithAnySignOfAnotherHand(t *testing.T) {
 	}
 }
 
-func TestPermitOutlastsABriefGapOrRestart(t *testing.T) {
-	eachRestore(t, func(b *bench, restore func()) {
-		b.shed("trip=1")
-		b.with(func() { b.dark = "position" })
-		time.Sleep(5 * second)
-		b.with(func() { b.dark = "" })
-		time.Sleep(5 * second)
-		b.restart(3 * second)
-		restore()
-		b.want(2*second, "shut=1", "")
-	})
+func TestOnlyACountOfOperationsCarriesAPermitOverABriefGapOrRestart(t *testing.T) {
+	tooltest.Slow(t)
+	for name, gap := range map[string]func(*bench){
+		"one failed poll": func(b *bench) { b.darken("position", 150*time.Millisecond) },
+		"dead line":       func(b *bench) { b.darken("all", 5*second) },
+		"silence":         func(b *bench) { b.silence("position", 5*second) },
+		"restart":         func(b *bench) { b.restart(3 * second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			story := func(commands, alarms string) func(*bench, func()) {
+				return func(b *bench, restore func()) {
+					b.shed("trip=1")
+					gap(b)
+					time.Sleep(5 * second)
+					gap(b)
+					restore()
+					b.want(2*second, commands, alarms)
+				}
+			}
+			eachRestoreOf(t, withCounter, story("shut=1", ""))
+			eachRestore(t, story("", heldBack))
+		})
+	}
 }
 
 func TestCountOfOperationsCarriesAPermitOverALongGap(t *testing.T) {
 	for moved, want := range map[bool][2]string{false: {"shut=1", ""}, true: {"", heldBack}} {
-		onBench(t, strings.Replace(declared, contactKey, contactKey+"\noperations = 'count'", 1), func(b *bench) {
+		onBench(t, counted, func(b *bench) {
 			b.shed("trip=1")
 			b.with(func() { b.dark = "all" })
 			if time.Sleep(time.Minute); moved {
@@ -190,7 +212,7 @@ func TestPermitEndsTenSecondsAfterTheLastReadingAndNotAfterThatGrewStale(t *test
 }
 
 func TestCountOfOperationsShowsACrewsSwitchingJustAfterTheTrip(t *testing.T) {
-	onBench(t, strings.Replace(declared, contactKey, contactKey+"\noperations = 'count'", 1), func(b *bench) {
+	onBench(t, counted, func(b *bench) {
 		b.order("shed", "30")
 		b.want(second, "trip=1", "")
 		b.with(func() { b.dark = "all" })
@@ -205,7 +227,7 @@ func TestCountOfOperationsShowsACrewsSwitchingJustAfterTheTrip(t *testing.T) {
 func TestCountOfOperationsShowsACrewsSwitchingDuringARestart(t *testing.T) {
 	for moved, want := range map[bool][2]string{false: {"shut=1", ""}, true: {"", heldBack}} {
 		for _, sinceTrip := range []time.Duration{second, 20 * second} {
-			onBench(t, strings.Replace(declared, contactKey, contactKey+"\noperations = 'count'", 1), func(b *bench) {
+			onBench(t, counted, func(b *bench) {
 				b.order("shed", "30")
 				b.want(sinceTrip, "trip=1", "")
 				time.AfterFunc(second, func() {
@@ -224,7 +246,7 @@ func TestCountOfOperationsShowsACrewsSwitchingDuringARestart(t *testing.T) {
 }
 
 func TestCloseAfterARestartWaitsForTheCountOfOperations(t *testing.T) {
-	onBench(t, strings.Replace(declared, contactKey, contactKey+"\noperations = 'count'", 1), func(b *bench) {
+	onBench(t, counted, func(b *bench) {
 		b.shed("trip=1")
 		b.with(func() { b.dark = "count" })
 		b.restart(3 * second)
@@ -385,7 +407,11 @@ func TestCloseWaitsForItsDeviceItsDiskItsPositionAndTheAuthorities(t *testing.T)
 		"authorities": {func(b *bench, on bool) { b.cutOff = on }, heldBack},
 	} {
 		t.Run(name, func(t *testing.T) {
-			eachRestore(t, func(b *bench, restore func()) {
+			files := map[string]string{"declared": declared, "converted": oldContact}
+			if name == "position" {
+				files = withCounter
+			}
+			eachRestoreOf(t, files, func(b *bench, restore func()) {
 				b.shed("trip=1")
 				b.with(func() { c.fault(b, true) })
 				time.Sleep(second)

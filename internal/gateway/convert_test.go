@@ -150,11 +150,11 @@ func TestEditedNameKeepsAHoldAndEditedWiringEndsAPermit(t *testing.T) {
 		{"feeder", "line7", "shut=1", ""},
 		{`point = "position"`, `point = "mw"`, "", heldBack},
 	} {
-		onBench(t, declared, func(b *bench) {
+		onBench(t, counted, func(b *bench) {
 			b.set("mw", 1)
 			b.order("shed", "30")
 			b.want(5*second, "trip=1", "")
-			tooltest.Must(0, os.WriteFile(b.path, []byte(stationTables+strings.ReplaceAll(declared, c.old, c.edit)), 0o600))
+			tooltest.Must(0, os.WriteFile(b.path, []byte(stationTables+strings.ReplaceAll(counted, c.old, c.edit)), 0o600))
 			if b.restart(0); b.g.countAlarms()["holds"] != 1 {
 				t.Error("the hold is lost")
 			}

@@ -16,7 +16,7 @@ import (
 
 func TestStateThatCannotBeUsedIsSetAsideWholeAndEndsOnlyThePermits(t *testing.T) {
 	durabletest.EachHarm(t, func(t *testing.T, harm durabletest.Harm) {
-		onBench(t, declared, func(b *bench) {
+		onBench(t, counted, func(b *bench) {
 			b.order("shed", "30")
 			b.want(3*second, "trip=1", "")
 			b.stop()

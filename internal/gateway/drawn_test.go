@@ -302,7 +302,7 @@ func (j *judge) movedByHand(open bool) {
 
 // excuse names the reason why no gateway could tell the last opening by hand from a shed, if there is one. These are all that the manual admits.
 func (j *judge) excuse(at *site, twin bool) string {
-	const poll, within, blindFor = 100 * time.Millisecond, 2500 * time.Millisecond, 10 * second
+	const within, blindFor = 2500 * time.Millisecond, 10 * second
 	attempts := j.trips[at]
 	if twin { // A standby goes by the trip that its closer owes.
 		for _, heard := range j.heard[at] {

@@ -10,8 +10,10 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func (s *site) rewriteFile(tables string) {
-	tooltest.Must(0, os.WriteFile(s.path, []byte(stationTables+tables), 0o600))
+func (s *site) rewriteFile(tables string) { s.rewriteWholeFile(stationTables + tables) }
+
+func (s *site) rewriteWholeFile(text string) {
+	tooltest.Must(0, os.WriteFile(s.path, []byte(text), 0o600))
 }
 
 func TestOrderInForceReachesAnOutputWhoseAddressIsMended(t *testing.T) {
@@ -38,4 +40,19 @@ func TestEditedAddressKeepsWhatItsOutputsHaveDone(t *testing.T) {
 		b.restart(0)
 		b.want(time.Minute, "", mismatched)
 	})
+}
+
+func TestEditOfAnyInputOfABreakerEndsItsPermit(t *testing.T) {
+	for old, edit := range map[string]string{
+		`"bench"`: `"bench", unit = 2`, `at = "position"`: `at = "position", type = "uint16"`, `at = "count"`: `at = "a"`, `at = "lockout"`: `at = "mw"`,
+	} {
+		onBench(t, counted, func(b *bench) {
+			b.set("a", 1)
+			b.shed("trip=1")
+			b.rewriteWholeFile(strings.Replace(stationTables, old, edit, 1) + counted)
+			b.restart(0)
+			b.order("restore", "restore")
+			b.want(5*second, "", heldBack)
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 )
 
 const (
@@ -24,32 +26,36 @@ const (
 type event struct {
 	// first began it, and newest is its last. level is the first that asked for the most, unless one for less came after it had expired.
 	first, level, newest *order
-	// shed is the subject's newest order that restores nothing, and restored holds the questions that have been ordered since.
-	shed     *order
-	restored []string
+	// sure is the most that its conclusive tallies have ordered. Some gateways may act on no other.
+	sure int
+	// sheds holds the gateways' orders that have shed more than any later one by hand, and restored how far each question has restored since.
+	sheds    []*order
+	restored map[string]int
 }
 
-// eventOf needs the gateway's lock.
+// meshClocks has the host's date for both, if that is known. The host dates the gateway's proposals, so this machine's clock does not come into them.
+func (g *Gateway) meshClocks() switchgear.Clocks {
+	now := g.clocks()
+	now.Own = cmp.Or(g.hostTime(), now.Own)
+	now.Latest = now.Own
+	return now
+}
+
+// eventOf goes by the authority that the gateway proposes to, whose other gateways may obey no other. It needs the gateway's lock.
 func (g *Gateway) eventOf(subject string) (e event) {
+	e.restored = map[string]int{}
 	for _, o := range g.state.Orders {
 		q := g.questions[o.Question]
-		if q == nil || q.subject != subject || o.Void || (o.Stranger && q.takesBack(o.Winner)) {
+		if q == nil || q.subject != subject || o.Authority != g.mesh.Authority || o.Void || (o.Stranger && q.takesBack(o.Winner)) {
 			continue
 		}
-		switch {
-		case !q.restoring():
-			e.shed, e.restored = o, nil
-		case o.ByHand:
-			e.shed = nil
-		default:
-			e.restored = append(e.restored, q.name)
-		}
-		if o.Bound && !q.lowerBound { // Other gateways may have shed on it.
-			continue
-		}
+		e.noteShedLoad(q, o)
 		followUp := e.newest != nil && e.newest.Question == q.name && o.Follows(&e.newest.Order)
 		if !followUp {
-			e.first = o
+			e.first, e.sure = o, 0
+		}
+		if !o.Bound {
+			e.sure = max(e.sure, q.depth(o.Winner))
 		}
 		if !followUp || q.depth(o.Winner) > q.depth(e.level.Winner) || (o.Winner != e.level.Winner && o.Opened.After(e.newest.Expires)) {
 			e.level = o
@@ -59,8 +65,34 @@ func (g *Gateway) eventOf(subject string) (e event) {
 	return e
 }
 
+// noteShedLoad takes the next order into account for what gateways have to restore.
+func (e *event) noteShedLoad(q *question, o *order) {
+	switch {
+	case q.restoring():
+		e.restored[q.name] = max(e.restored[q.name], q.depth(o.Winner))
+	case o.ByHand: // It holds all that it sheds.
+		e.sheds = slices.DeleteFunc(e.sheds, func(shed *order) bool {
+			return shed.Winner == o.Winner || (q.ordered && q.depth(shed.Winner) < q.depth(o.Winner))
+		})
+	case len(e.restored) > 0:
+		clear(e.restored)
+		e.sheds = []*order{o}
+	default:
+		e.sheds = append(e.sheds, o)
+	}
+}
+
+// awaitsRestore reports whether gateways have shed load that an option of a restore has not been ordered for.
+// That order must outlast the shed's, for which closes wait.
+func (e *event) awaitsRestore(q *question, option string, now switchgear.Clocks) bool {
+	if len(e.sheds) == 0 || q.depth(option) <= e.restored[q.name] {
+		return false
+	}
+	return now.Left(&e.sheds[len(e.sheds)-1].Order) <= q.validFor-min(defaultConfirmWithin, q.validFor/2)
+}
+
 // lasts reports whether the event is of a question, and is still going on at a date.
-func (e event) lasts(q *question, at time.Time) bool {
+func (e *event) lasts(q *question, at time.Time) bool {
 	if e.newest == nil || e.newest.Question != q.name || e.level.Opened.Sub(at) > tally.ClockAllowance {
 		return false
 	}
@@ -70,19 +102,12 @@ func (e event) lasts(q *question, at time.Time) bool {
 // watchedSince reports whether this process has seen that the condition has not ended since an order was opened.
 // One that was down, paused or without a reading may have missed the calm between two events. It needs the gateway's lock.
 func (q *question) watchedSince(o *order) bool {
-	return q.unbroken.Sub(o.watchedFrom) < q.clearFor() && !q.mayHaveCleared()
+	return q.unbroken.Sub(o.watchedFrom) < q.meter.ClearFor && !q.mayHaveCleared()
 }
 
 func (q *question) mayHaveCleared() bool {
-	return max(time.Since(q.held), time.Since(q.held.Round(0))) >= q.clearFor()
+	return max(time.Since(q.held), time.Since(q.held.Round(0))) >= q.meter.ClearFor
 }
-
-// inEvent reports whether the gateway's reading has asked for something of late. It needs the gateway's lock.
-func (q *question) inEvent() bool {
-	return q.propose != nil && !q.restoring() && q.seenToHold && !q.mayHaveCleared()
-}
-
-func (q *question) clearFor() time.Duration { return q.propose.ClearFor.Or(defaultClearFor) }
 
 // noteWatch takes a look at the condition. It needs the gateway's lock.
 func (g *Gateway) noteWatch(q *question, e event, holds bool) {
@@ -93,11 +118,11 @@ func (g *Gateway) noteWatch(q *question, e event, holds bool) {
 		q.holdsSince = time.Time{}
 		return
 	}
-	if q.held, q.seenToHold = time.Now(), true; q.holdsSince.IsZero() {
+	if q.held = time.Now(); q.holdsSince.IsZero() {
 		q.holdsSince = q.held
 	}
 	now := g.clock.Own()
-	if !q.restoring() && e.lasts(q, now) && q.watchedSince(e.newest) && now.Sub(e.newest.Watched).Abs() > q.clearFor()/4 {
+	if !q.restoring() && e.lasts(q, g.meshClocks().Own) && q.watchedSince(e.newest) && now.Sub(e.newest.Watched).Abs() > q.meter.ClearFor/4 {
 		e.newest.Watched = now
 		g.disk.ask()
 	}
@@ -106,8 +131,11 @@ func (g *Gateway) noteWatch(q *question, e event, holds bool) {
 // resumeWatch counts the time for which the gateway was down as one without a reading.
 func (g *Gateway) resumeWatch(q *question) {
 	q.held, q.unbroken = time.Now(), time.Now()
+	if newest := g.eventOf(q.name).newest; newest != nil {
+		q.meter.Unsettled = !newest.Watched.IsZero() && !newest.Cleared
+	}
 	for _, o := range g.state.Orders {
-		if gap := g.clock.Own().Sub(o.Watched); o.Question == q.name && q.propose != nil && gap >= 0 && gap < q.clearFor() {
+		if gap := g.clock.Own().Sub(o.Watched); o.Question == q.name && q.propose != nil && gap >= 0 && gap < q.meter.ClearFor {
 			o.watchedFrom = time.Now().Add(-gap)
 			q.held = o.watchedFrom
 		}
@@ -130,6 +158,11 @@ func (q *question) asked() string {
 	return option
 }
 
+// overdueFor reports whether the gateway's reading has asked for an order for an output for longer than any proposal takes. It needs the gateway's lock.
+func (q *question) overdueFor(o *output) bool {
+	return !q.holdsSince.IsZero() && time.Since(q.holdsSince) > q.propose.For.Or(defaultFor)+switchgear.OverdueAfter && q.rowFor(o, q.asked()) != nil
+}
+
 // need is why a gateway proposes. The zero value is no reason.
 type need struct {
 	// depth is how much its reading asks for, counted from 1. level is the order that falls short of that, or has not taken.
@@ -144,19 +177,18 @@ func (g *Gateway) needOf(q *question) need {
 	option := q.asked()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	e, now := g.eventOf(q.subject), g.clocks()
+	e, now := g.eventOf(q.subject), g.meshClocks()
 	n, lasts := need{depth: 1 + q.depth(option), level: e.level}, e.lasts(q, now.Own)
 	switch {
 	case option == "":
 		return need{}
-	case lasts && q.depth(option) > q.depth(e.level.Winner):
+	case lasts && q.depth(option) > min(q.depth(e.level.Winner), e.sure):
 		return n
 	case q.restoring():
-		// Only what gateways have shed is restored unasked, and only once. Its order must outlast the shed's, for which closes wait.
-		if e.shed != nil && !e.shed.ByHand && !slices.Contains(e.restored, q.name) && now.Left(&e.shed.Order) <= q.validFor-min(defaultConfirmWithin, q.validFor/2) {
+		if e.awaitsRestore(q, option, now) {
 			return n
 		}
-	case !lasts, now.Left(&e.newest.Order) == 0 && !q.watchedSince(e.newest) && !g.inEffect(q, option): // It may have missed the calm between two events.
+	case !lasts, now.Left(&e.newest.Order) == 0 && !q.watchedSince(e.newest): // It may have missed the calm between two events.
 		return n
 	}
 	for _, row := range q.switches {
@@ -170,23 +202,11 @@ func (g *Gateway) needOf(q *question) need {
 	return need{}
 }
 
-// inEffect reports whether the gateway has outputs for an option, and they all show it. It needs the gateway's lock.
-func (g *Gateway) inEffect(q *question, option string) (seen bool) {
-	for _, row := range q.switches {
-		if level, is := row.levels[option]; is {
-			if seen = row.output.InEffect(level, g.view(row.output)); !seen {
-				return false
-			}
-		}
-	}
-	return seen
-}
-
 // calmFor returns the date up to which orders are of earlier events than a proposal that is made now.
 func (g *Gateway) calmFor(q *question) time.Time {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	e, now := g.eventOf(q.subject), g.clocks()
+	e, now := g.eventOf(q.subject), g.meshClocks()
 	switch {
 	case e.newest == nil:
 		return now.Own.Add(-q.validFor)
@@ -208,13 +228,13 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 		}
 	}
 	defer withdraw()
-	calm, needsSince := calm{since: time.Now(), readAt: time.Now()}, time.Now()
+	needsSince := time.Now()
 	// The pause between attempts outlasts a withdrawal, so a value that hovers at a threshold floods nothing.
 	// Only a deeper need than the last that was put, or a new level, ends it.
 	var notBefore time.Time
 	var put need
 	for field.Sleep(ctx, lookEvery) {
-		g.lookAtCondition(q, &calm)
+		g.lookAtCondition(q)
 		n := g.needOf(q)
 		if n.depth == 0 {
 			needsSince = time.Now()
@@ -242,31 +262,14 @@ func (g *Gateway) watch(ctx context.Context, q *question, ask func(context.Conte
 	}
 }
 
-// calm is a run of readings in which a condition has been false.
-type calm struct {
-	since, readAt time.Time
-	// after is the subject's newest order during it.
-	after *order
-}
-
 // lookAtCondition ends the event once the calm has lasted.
-func (g *Gateway) lookAtCondition(q *question, c *calm) {
-	now := time.Now() // A pause in the midst of a look must not count as calm.
-	value, err := q.point.read()
-	holds := err == nil && q.propose.holds(value)
+func (g *Gateway) lookAtCondition(q *question) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	e := g.eventOf(q.subject)
-	g.noteWatch(q, e, holds)
-	// A gap in the readings breaks the calm only if it is long enough to hide a need.
-	if holds || e.newest != c.after || now.Sub(c.readAt) > max(q.propose.For.Or(defaultFor), 2*lookEvery) {
-		c.since, c.after = now, e.newest
-	}
-	if err != nil {
-		return
-	}
-	if c.readAt = now; now.Sub(c.since) >= q.clearFor() && e.newest != nil && e.newest.Question == q.name && !e.newest.Cleared {
-		e.newest.Cleared = true
+	g.noteWatch(q, e, q.lookAtMeter())
+	if last := e.newest; last != nil && last.Question == q.name && !last.Cleared && q.meter.CalmSince(last.Seen) {
+		last.Cleared = true
 		g.log.Info("the event is over", "question", q.name)
 	}
 }

@@ -61,13 +61,13 @@ func TestOnlyAnUnbrokenRunOfGoodReadingsEndsAnEvent(t *testing.T) {
 	}
 }
 
-func TestGatewayThatCouldNotSeeTheCalmAsksAgainUnlessItsBreakerShowsTheShed(t *testing.T) {
-	for tables, want := range map[string]string{declared: "", oldCoil: "", latched: "shed", oldPulse: "shed"} {
+func TestGatewayThatCouldNotSeeTheCalmAsksAgainThoughItsOwnBreakerShowsTheShed(t *testing.T) {
+	for _, tables := range []string{declared, oldCoil, latched, oldPulse} {
 		onBench(t, tables, func(b *bench) {
 			b.sag(49.3, "30")
 			time.Sleep(second)
 			b.restart(time.Minute)
-			b.wantAsked(2*second, want)
+			b.wantAsked(2*second, "shed")
 		})
 	}
 }

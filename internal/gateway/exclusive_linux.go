@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -93,7 +94,9 @@ func heldByOwnUser(name string) (own bool) {
 		return false
 	}
 	defer func() { _ = unix.Close(socket) }() // Nothing was sent.
-	return unix.Connect(socket, &unix.SockaddrUnix{Name: name}) == nil && ofOwnUser(socket)
+	err = unix.Connect(socket, &unix.SockaddrUnix{Name: name})
+	paused := errors.Is(err, unix.EAGAIN) // Its queue is full, so nothing shows whose it is.
+	return paused || (err == nil && ofOwnUser(socket))
 }
 
 func newSocket() (int, error) {

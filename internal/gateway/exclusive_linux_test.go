@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -30,4 +33,18 @@ func TestTwoGatewaysShareNoOutputUnlessTheyObeyTheSameAuthorities(t *testing.T) 
 	release, err = run(other)
 	release()
 	tooltest.Must(0, err)
+}
+
+func TestCloserThatIsPausedKeepsItsClaimHoweverOftenItsStandbyAsks(t *testing.T) {
+	cell := rand.Text()
+	paused := tooltest.Must(newSocket())
+	defer func() { tooltest.Must(0, unix.Close(paused)) }()
+	tooltest.Must(0, errors.Join(unix.Bind(paused, &unix.SockaddrUnix{Name: socketName([]any{cell})}), unix.Listen(paused, 2)))
+	standby := thisMachine()
+	defer standby.release()
+	for try := range 10 {
+		if standby.hold(cell) {
+			t.Fatalf("the standby became a closer too, at try %d", try)
+		}
+	}
 }

@@ -73,13 +73,16 @@ type Gateway struct {
 	newSteps []savedStep
 	answers  map[string]answer
 
-	// started is when Run began.
-	started time.Time
+	// started is when Run began, and stateIsNew is set if it found none to take up.
+	started    time.Time
+	stateIsNew bool
 	// sources has the actuator of each authority. wall is this machine's clock.
 	sources []source
 	wall    func() time.Time
 	clock   *force.Clock
 	asking  singleflight.Group
+	// tripNews is the last wait of an urgent trip.
+	tripNews atomic.Pointer[news]
 	// unread counts the authorities whose orders have not been read since the start. Any of them may have met the need, so nothing is proposed.
 	unread atomic.Int32
 	// metrics is the address for Prometheus, if any, and shown holds the last values of the health points.
@@ -219,7 +222,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	g.complain(ctx, "the state's folder cannot be made", g.disk.makeFolder())
 	g.start()
 	var earlier func([]*verify.Outcome)
-	if g.hasLevels() {
+	if g.needsPast() {
 		earlier = g.recall
 	}
 	var actuators []*actuator.Actuator
@@ -231,7 +234,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		orders, err := actuator.Open(actuator.Config{
 			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
 			Subject: g.subject, Steps: g.steps, AtLeast: true, Seen: g.enter, Stray: g.noteStray, Missed: func(actuator.Order) {},
-			Earlier: earlier, LostSeen: g.hasNewLevel(), CaughtUp: func() { g.unread.Add(-1) }, Saved: func(err error) { g.disk.note(file, err) }, Log: g.log,
+			Earlier: earlier, LostSeen: g.lacksPast(), CaughtUp: func() { g.unread.Add(-1) }, Saved: func(err error) { g.disk.note(file, err) }, Log: g.log,
 		})
 		if err != nil {
 			return err
@@ -280,7 +283,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 // tasks returns all that runs without a host.
 func (g *Gateway) tasks(ask func(context.Context, *question) error) []func(context.Context) {
 	tasks := []func(context.Context){g.observe, func(ctx context.Context) { g.disk.keep(ctx, g.snapshot) }}
-	if g.hasLevels() {
+	if g.needsPast() {
 		tasks = append(tasks, g.readPast)
 	}
 	for name, device := range g.devices {

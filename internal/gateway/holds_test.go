@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -107,4 +108,21 @@ func TestProposalThatAnOperatorsShedBarsIsNotPutAgain(t *testing.T) {
 		b.wantAsked(time.Minute, "")
 		b.want(0, "a=1", heldBack)
 	})
+}
+
+func TestDispatcherClosesNothingByHandOutsideItsGroups(t *testing.T) {
+	for question, winner := range map[string]string{"restore": "restore", "close site/feeder": "close"} {
+		for group, want := range map[string][2]string{"A": {"shut=1", ""}, "B": {"", heldBack}} {
+			onBench(t, dualUse, func(b *bench) {
+				b.g.locked(func() {
+					b.g.mesh.Operators = []string{"chief"}
+					b.sign(func(f *manifest.Feeder) { f.Group = group })
+					tooltest.Must(b.Feeders().Grant("chief")).Groups = []string{"A"}
+				})
+				b.shed("trip=1")
+				b.give(b.outcome("chief", question, winner))
+				b.want(5*second, want[0], want[1])
+			})
+		}
+	}
 }

@@ -43,6 +43,9 @@ func (g *Gateway) observe(ctx context.Context) {
 // look shows each output where it stands, and starts or stops its command. It needs the gateway's lock.
 func (g *Gateway) look() {
 	g.age()
+	for _, q := range g.questions {
+		q.lookAtMeter()
+	}
 	for _, o := range g.outputs {
 		v := g.view(o)
 		o.noteBefore()
@@ -174,11 +177,20 @@ func (a *attempt) ask(ctx context.Context, wait time.Duration) error {
 	if a.asked = time.Now(); err != nil && !a.Urgent {
 		return field.NotSent(fmt.Errorf("%w: %w", errNoNews, err))
 	}
+	if a.Urgent && ctx.Err() == nil {
+		a.tripNews.Store(&news{since: a.News, asked: a.asked, inVain: err != nil})
+	}
 	return field.NotSent(ctx.Err())
 }
 
 // refresh asks again if the answer has grown old. Only the wall clock counts a suspension.
+// A trip may hold its device's line meanwhile, so those of one order share an answer, and wait in vain only once.
 func (a *attempt) refresh(ctx context.Context, wait time.Duration) error {
+	if shared := a.tripNews.Load(); a.Urgent && shared != nil && shared.since.Equal(a.News) && !shared.asked.Before(a.asked) {
+		if a.asked = shared.asked; shared.inVain {
+			return nil
+		}
+	}
 	if max(time.Since(a.asked), time.Since(a.asked.Round(0))) <= justNow {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -117,5 +118,44 @@ func TestUnreadableAmountOfAnOldFileIsLoweredByNoProposalAndWrittenByNoStandby(t
 		b.want(time.Minute, "topic=0", unconfirmed)
 		b.automatic("shed", "30")
 		b.want(time.Minute, "topic=30", unconfirmed)
+	})
+}
+
+func TestMildestStageOfALevelThatNoRowPutsBackIsWritten(t *testing.T) {
+	const head = `level.mw = { device = "rtu", at = "mw", read_back = "mw", sheds = "down" }`
+	options := strings.Replace(shedHead, "amounts = [0, 100, 10]", `options = ["30", "60", "hold"]`+"\notherwise = \"hold\"", 1)
+	obeys := strings.NewReplacer("point =", "#", "vote =", "#", "propose =", "#").Replace(options)
+	one, two := `set = [{ level = "mw", when = 30, value = 95 }]`, `set = [{ level = "mw", when = 30, value = 95 }, { level = "mw", when = 60, value = 90 }]`
+	for _, question := range []string{shedHead, options, strings.Replace(options, "propose =", "#", 1), obeys} {
+		for _, rows := range []string{one, two} {
+			onBench(t, head+question+rows, func(b *bench) {
+				b.set("mw", 100)
+				o := b.outcome("", "shed", "30")
+				if !slices.Contains([]string{shedHead, options}, question) {
+					o.ID += purposeMark + "01"
+				}
+				b.give(o)
+				b.want(second, "mw=95", "")
+			})
+		}
+	}
+}
+
+func TestLevelThatRestsAboveZeroIsRestored(t *testing.T) {
+	onBench(t, strings.NewReplacer(`[{ level = "mw" }]`, `[{ level = "mw", at_least = 30, value = 26 }]`, "value = 0", "value = 22").Replace(level), func(b *bench) {
+		b.set("mw", 22)
+		b.shed("mw=26")
+		b.automatic("restore", "restore")
+		b.want(5*second, "mw=22", "")
+	})
+}
+
+func TestOlderOrderLowersNoLevelThatANewerOneHasRaised(t *testing.T) {
+	eachLevel(t, func(b *bench) {
+		b.with(func() { b.answer = field.ErrNotSent })
+		b.order("shed", "30")
+		b.automatic("shed", "60")
+		b.with(func() { b.answer = nil })
+		b.want(10*second, "mw=60", "")
 	})
 }

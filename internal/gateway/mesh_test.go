@@ -23,7 +23,7 @@ func runOn(t *testing.T, mesh *hosttest.Mesh, agent string, full bool) *bench {
 	b := &bench{t: t, values: map[string]float64{"frequency": 50}, locks: map[string]*site{}}
 	head := fmt.Sprintf(`mesh = { api = "unix:%s", credential_file = "agent.credential", authority = "main", state = "state", network = "%s" }`,
 		mesh.Socket(agent), mesh.Chain.Latest().NetworkID())
-	b.site = &site{bench: b, booted: time.Now(), path: folderWith(t, strings.Replace(stationTables, meshTable, head, 1)+declared)}
+	b.site = &site{bench: b, booted: time.Now(), path: folderWith(t, strings.Replace(stationTables, meshTable, head, 1)+counted)}
 	_, credential := mesh.Dial(agent)
 	tooltest.Must(0, os.WriteFile(filepath.Join(filepath.Dir(b.path), "agent.credential"), []byte(credential), 0o600))
 	for _, file := range []string{stateFile, "orders.state"} {

@@ -12,6 +12,12 @@ import (
 
 var errPruned = errors.New("rounds since the shed were pruned before this gateway could read them")
 
+// news is the end of a wait for the orders since a date.
+type news struct {
+	since, asked time.Time
+	inVain       bool
+}
+
 // askForNewer returns nil once all orders that any authority has saved since a date have been entered.
 // The breakers of one order ask together, and share one question.
 func (g *Gateway) askForNewer(ctx context.Context, since time.Time, limit time.Duration) error {

@@ -50,6 +50,11 @@ type order struct {
 	watchedFrom time.Time
 }
 
+// kind is equal for two orders of which the newer says all that the older does.
+func (o *order) kind() any {
+	return [...]any{o.Authority, o.Question, o.Winner, o.Bound, o.ByHand, o.Stranger, o.Void}
+}
+
 // unusable is a saved order that an output cannot follow.
 type unusable struct {
 	switchgear.Order
@@ -82,7 +87,7 @@ func (g *Gateway) orderIn(o *verify.Outcome) (given *order, ok bool) {
 		given.Winner = q.fallen(o)
 	}
 	switches := slices.ContainsFunc(q.switches, func(row *switching) bool { return q.rowFor(row.output, given.Winner) != nil })
-	return given, given.Winner != "" && q.mayOrder(o.ID, given.Winner) && (given.Winner != q.otherwise || switches)
+	return given, given.Winner != "" && q.isFor(o.ID, given.Winner) && (given.Winner != q.otherwise || switches)
 }
 
 // fallen returns the amount that a tally orders below the one that asks for nothing, if any. A tally counts each vote for all
@@ -127,12 +132,9 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 		if !ok {
 			continue
 		}
-		if !automatic(given.ID) {
-			maybe, surely := g.fromOperator(outcome)
-			given.ByHand, given.Stranger = maybe, !surely
-		}
+		g.noteProposer(given, outcome)
 		g.oweAnswer(outcome)
-		given.watchedFrom = time.Now().Add(min(0, given.Opened.Sub(g.clock.Own())))
+		given.watchedFrom = time.Now().Add(min(0, given.Opened.Sub(g.meshClocks().Own)))
 		if g.add(given) {
 			g.voidFarOrders(given)
 		}
@@ -163,6 +165,9 @@ func (g *Gateway) add(given *order) (isNew bool) {
 		case t != nil:
 			o.Take(t)
 			ours = true
+		case q.namesBreaker && o.feeder.of == nil:
+			tookOverSince := o.since.After(g.started) && g.clocks().OpenedAt(&given.Order).Before(o.since)
+			o.NoteForeignClose(&given.Order, o.standby || tookOverSince)
 		case o.subject == q.subject && (q.lowerBound || !given.Bound):
 			o.Take(q.taskFor(o, given))
 		}
@@ -199,7 +204,7 @@ func (g *Gateway) prune() {
 	now, kinds, counts := g.clocks(), map[any]bool{}, map[string]int{}
 	var kept []*order
 	for _, o := range slices.Backward(g.state.Orders) {
-		kind := [...]any{o.Authority, o.Question, o.Winner, o.Bound, o.ByHand, o.Stranger, o.Void}
+		kind := o.kind()
 		needed := !kinds[kind] || counts[o.Question] < keptOrders || now.Left(&o.Order) > 0 ||
 			slices.ContainsFunc(g.outputs, func(out *output) bool { return out.Needs(&o.Order) })
 		kinds[kind] = true
@@ -219,6 +224,9 @@ func (g *Gateway) prune() {
 // It needs the gateway's lock.
 func (g *Gateway) age() {
 	g.followTables()
+	for _, o := range g.outputs {
+		o.refuseForeignCloses()
+	}
 	for _, o := range g.state.Orders {
 		if o.Over = o.Over || time.Now().After(o.End); o.Over || !slices.Contains(g.authorities, o.Authority) {
 			continue
@@ -275,7 +283,7 @@ func (g *Gateway) noteTrouble() (refusal error) {
 			m := r.GetMotion()
 			q, winner := g.questions[string(m.GetBody())], cmp.Or(r.GetWinner(), r.GetAmount().GetAtLeast())
 			isStep := o.feeder.of != nil && step.Is(m.GetBody()) && winner == step.Switch
-			if isStep || (q != nil && q.rowFor(o, winner) != nil && q.mayOrder(m.GetId(), winner)) {
+			if isStep || (q != nil && q.rowFor(o, winner) != nil && q.isFor(m.GetId(), winner)) {
 				o.unjudged = &unusable{
 					Order: switchgear.Order{Authority: r.GetAuthority(), Slot: r.GetSlot(), ID: m.GetId(), Opened: m.GetOpened().AsTime()},
 					why:   "its host calls it saved, and that cannot be verified",

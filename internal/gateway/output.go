@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -112,16 +111,17 @@ func (o *output) reading() (r switchgear.Reading) {
 	switch {
 	case o.position != nil:
 		s, r.Changed = o.position.undisputed()
+		r.Failed, r.MaxAge = o.position.lastFailure(), o.position.maxAge
 	case !o.readsItself || time.Since(s.Taken) > defaultMaxAge:
 		return r
 	}
-	r.OnDemand = o.position == nil
 	if r.Taken, r.Absent = s.Taken, o.readsItself && errors.Is(s.Err, field.ErrWriteOnly); s.Err == nil {
 		r.Level, r.Known = o.levelOf(s.Value)
 	}
 	if o.operations != nil {
-		count, _ := o.operations.undisputed()
-		r.Operations, r.Counted = count.Value, count.Err == nil && !math.IsNaN(count.Value) && !math.IsInf(count.Value, 0) // The state could not hold those.
+		if count, _ := o.operations.undisputed(); count.Err == nil && finite(count.Value) { // The state could hold no other.
+			r.Operations, r.Counted = count.Value, count.Taken
+		}
 	}
 	return o.pretended.over(r)
 }
@@ -135,36 +135,9 @@ func (g *Gateway) clocks() switchgear.Clocks {
 func (g *Gateway) view(o *output) switchgear.View {
 	v := switchgear.View{Clocks: g.clocks(), Position: o.reading(), Standby: o.standby, Since: o.since}
 	if q := g.questions[o.subject]; q != nil {
-		v.Event = q.inEvent()
+		v.Meter, v.Recovered = q.meter, slices.ContainsFunc(q.restoredBy, func(restore *question) bool { return restore.overdueFor(o) })
 	}
-	v.Sag = func() bool {
-		sag, _ := g.sag() // The voters' meters speak for one that cannot be read.
-		return sag
-	}
-	v.Lock = func(t *switchgear.Task) (lock switchgear.Lock) {
-		lock.Unsigned = g.unsigned(o, t)
-		opened := slices.MinFunc([]time.Time{t.Seen, v.Now.Add(t.Opened.Sub(v.Latest))}, time.Time.Compare)
-		for _, p := range g.lockoutsOf(o, t, v.Position) {
-			if s, _ := p.undisputed(); (s.Err == nil && s.Value != 0) || p.setSince(opened) {
-				lock.Set = p.name
-			} else if s.Err != nil {
-				lock.Unread = p.name
-			}
-		}
-		return lock
-	}
+	v.Grid = func(t *switchgear.Task) switchgear.Grid { return g.gridFor(o, t, v.Clocks) }
+	v.Lock = func(t *switchgear.Task) switchgear.Lock { return g.lockOf(o, t, v) }
 	return v
-}
-
-// lockoutsOf returns the points that bar a task: its row's, and the output's own for a command that closes.
-func (g *Gateway) lockoutsOf(o *output, t *switchgear.Task, r switchgear.Reading) (points []*point) {
-	if q := g.questions[t.Question]; q != nil {
-		if row := q.rowFor(o, t.Winner); row != nil && row.lockout != nil {
-			points = append(points, row.lockout)
-		}
-	}
-	if o.lockout != nil && o.Closes(t, r) {
-		points = append(points, o.lockout)
-	}
-	return points
 }

@@ -10,22 +10,31 @@ import (
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
-// Expiry undoes nothing, so an order of any age may stand in a level that cannot be read. Only levels need the past.
+// Expiry undoes nothing, so an order of any age may stand in a level that cannot be read, have closed a reserve in this sag, or wait for its restore.
 
-func (g *Gateway) hasLevels() bool {
+func (q *question) needsPast() bool {
+	return q.reserve || slices.ContainsFunc(q.restoredBy, func(restore *question) bool { return restore.propose != nil })
+}
+
+func (g *Gateway) needsPast() bool {
+	for _, q := range g.questions {
+		if q.needsPast() {
+			return true
+		}
+	}
 	return slices.ContainsFunc(g.outputs, func(o *output) bool { return o.Level })
 }
 
-// hasNewLevel reports whether the state knows nothing of a level.
-func (g *Gateway) hasNewLevel() bool {
-	return slices.ContainsFunc(g.outputs, func(o *output) bool { return o.Level && o.Given == nil })
+// lacksPast reports whether the state is new, or knows nothing of a level.
+func (g *Gateway) lacksPast() bool {
+	return (g.needsPast() && g.stateIsNew) || slices.ContainsFunc(g.outputs, func(o *output) bool { return o.Level && o.Given == nil })
 }
 
 // recall takes orders that are older than the state.
 func (g *Gateway) recall(outcomes []*verify.Outcome) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, outcome := range outcomes {
+	for _, outcome := range slices.Backward(outcomes) {
 		given, ok := g.orderIn(outcome)
 		if !ok || !given.Opened.Before(g.clock.Began()) {
 			continue
@@ -34,10 +43,15 @@ func (g *Gateway) recall(outcomes []*verify.Outcome) {
 		for _, row := range q.switches {
 			row.output.Recall(q.taskFor(row.output, given))
 		}
+		g.noteProposer(given, outcome)
+		outranked := slices.ContainsFunc(g.state.Orders, func(known *order) bool { return known.kind() == given.kind() && known.Opened.After(given.Opened) })
+		if subject := g.questions[q.subject]; !outranked && (q.namesBreaker || subject.needsPast()) {
+			g.add(given)
+		}
 	}
 }
 
-// readPast ends the levels' wait for the orders from before the start. Rounds that were pruned unread may have ordered anything.
+// readPast ends the outputs' wait for the orders from before the start. Rounds that were pruned unread may have ordered anything.
 func (g *Gateway) readPast(ctx context.Context) {
 	for _, s := range g.sources {
 		for s.ReadPast(ctx, time.Time{}, g.clock.Began()) != nil {

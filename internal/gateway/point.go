@@ -47,6 +47,7 @@ type point struct {
 	// dated is the newest sample by its date. retained is the last that had the flag and no date, and the end of a run of so many.
 	dated, retained field.Sample
 	run             int
+	sight           sight
 
 	// reviewed is what was last logged of it: nothing, unread, good or bad.
 	reviewed string
@@ -124,6 +125,7 @@ func (p *point) report(s field.Sample) {
 	case differs:
 		p.disputed = true
 	}
+	p.noteSight(p.latest)
 }
 
 // noteSet remembers a value other than 0. Unless a date that counts says otherwise, it may have stood until now.

@@ -76,15 +76,19 @@ func purposesIn(id string) (purposes string, given bool) {
 	return purposes, true
 }
 
-// mayOrder reports whether a motion can order an option. A gateway's proposal can order only what it was made for.
-func (q *question) mayOrder(id, option string) bool {
-	if !automatic(id) {
-		return true
+// isFor reports whether a motion can order an option. A gateway's proposal can order only what it was made for.
+func (q *question) isFor(id, option string) bool {
+	purposes, given := purposesIn(id)
+	return !automatic(id) || (option != q.otherwise && (!given || strings.Contains(purposes, q.purpose(option))))
+}
+
+// mayPropose reports whether gateways put a question for an option, as far as this one's file shows. Any proposer can choose an id like theirs.
+func (q *question) mayPropose(option string) bool {
+	if q.propose != nil {
+		return q.depth(option) > 0
 	}
-	if purposes, given := purposesIn(id); given && !strings.Contains(purposes, q.purpose(option)) {
-		return false
-	}
-	return option != q.otherwise && (q.propose == nil || q.depth(option) > 0)
+	closesReserve := q.reserve && (q.takesBack(option) || (len(q.switches) == 0 && !q.ordered))
+	return q.point == nil || !closesReserve
 }
 
 // depth is 0 for an option that the question's proposals are not for, and is higher for one that asks for more.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 )
 
 const defaultValidFor = 30 * time.Second
@@ -42,10 +43,10 @@ type question struct {
 	restoredBy []*question
 	switches   []*switching
 
-	// The gateway's lock guards the rest. held is when the condition of propose was last seen to hold, if seenToHold is set, and
+	// The gateway's lock guards the rest. held is when the condition of propose was last seen to hold, and
 	// unbroken since when it has been seen so often that no event can have ended. holdsSince is zero unless it holds now.
 	held, unbroken, holdsSince time.Time
-	seenToHold                 bool
+	meter                      switchgear.Meter
 }
 
 func (q *question) restoring() bool { return q.subject != q.name }
@@ -57,7 +58,7 @@ type row struct {
 
 func (g *Gateway) addQuestion(name string, c questionConfig) (err error) {
 	q := &question{name: name, options: c.Options, ordered: c.Amounts != nil, validFor: c.ValidFor.Or(defaultValidFor), propose: c.Propose, reserve: c.Reserve, byHand: c.ByHand, subject: cmp.Or(c.Restores, name)}
-	q.lowerBound = !q.restoring() && c.actsInStages()
+	q.lowerBound = !q.restoring()
 	if c.LowerBound != nil {
 		q.lowerBound = *c.LowerBound
 	}
@@ -84,6 +85,8 @@ func (g *Gateway) addQuestion(name string, c questionConfig) (err error) {
 	if err := motion.Validate(); err != nil {
 		return under("options: with this name they make no motion: ", err)
 	}
+	pace := cmp.Or(q.propose, new(proposeConfig))
+	q.meter = switchgear.Meter{ClearFor: pace.ClearFor.Or(defaultClearFor), Hides: max(pace.For.Or(defaultFor), 2*lookEvery)}
 	g.questions[name] = q
 	err = g.addVotes(q, c)
 	if err == nil && q.propose != nil {
@@ -168,13 +171,6 @@ func (q *question) vote(value float64) (string, error) {
 		}
 	}
 	return q.otherwise, nil
-}
-
-// actsInStages reports whether a question switches nothing here, or has a row for "at least so much".
-func (c questionConfig) actsInStages() bool {
-	rows := slices.Concat(c.Open, c.Close, c.Set)
-	return len(rows)+len(c.Write) == 0 || slices.ContainsFunc(rows, func(r rowConfig) bool { return r.AtLeast != nil }) ||
-		slices.ContainsFunc(c.Write, func(w writeConfig) bool { return w.AtLeast != nil })
 }
 
 // terms sums up what all gateways of an authority must have alike for a question.

@@ -115,6 +115,7 @@ func TestFirstStageThatOnlyClosesUndoesNoShedByHand(t *testing.T) {
 			b.order("shed", "60")
 			b.wantSorted(time.Minute, "mw=1 trip=1")
 			b.set("mw", 0)
+			b.set("frequency", 49.3)
 			b.automatic("shed", "30")
 			b.want(5*second, "mw=1", "")
 		})
@@ -170,5 +171,33 @@ func TestUnsentShedIsProposedAgainThoughAnotherBreakerWasRestored(t *testing.T) 
 				t.Error("the sag goes on, and nothing is shed or proposed")
 			}
 		})
+	})
+}
+
+func TestOneCloseSpendsAllOrdersThatWaitedWithIt(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		b.shed("trip=1")
+		b.with(func() { b.answer, b.stuck = field.ErrNotSent, true })
+		b.closeByHand("feeder")
+		time.Sleep(second / 2)
+		b.with(func() { b.answer = nil })
+		b.automatic("restore", "restore")
+		b.want(time.Minute, "shut=1", missed)
+	})
+}
+
+func TestStandbyKeepsNoPermitOverACloseByHandUnderAnotherName(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		twin := b.addSite(stationTables + declared)
+		twin.g.locked(func() { twin.g.state.Agent = "twin" })
+		time.Sleep(3 * second)
+		b.shed("trip=1")
+		b.with(func() { b.stuck = true })
+		b.closeByHand("feeder")
+		b.want(5*second, "shut=1", missed)
+		b.stop()
+		time.Sleep(second)
+		b.automatic("restore", "restore")
+		twin.want(5*second, "", heldBack)
 	})
 }

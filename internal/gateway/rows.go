@@ -142,49 +142,9 @@ func (q *question) rowFor(o *output, winner string) *switching {
 	return nil
 }
 
-// measureLevels gives each level its range, from the rows that set it.
-func (g *Gateway) measureLevels() {
-	for _, o := range g.outputs {
-		q := g.questions[o.subject]
-		if !o.Level || q == nil {
-			continue
-		}
-		var levels []float64
-		amount := false
-		for _, its := range append([]*question{q}, q.restoredBy...) {
-			for _, row := range its.switches {
-				if row.output == o {
-					levels, amount = slices.AppendSeq(levels, maps.Values(row.levels)), amount || row.amount
-				}
-			}
-		}
-		// A register that takes codes and cannot be read may pulse a breaker with each.
-		o.Rest, o.Top, o.Once = min(0, slices.Min(levels)), slices.Max(levels), o.Sense == switchgear.Blind && !amount
-		if row := q.rowFor(o, q.otherwise); row != nil {
-			o.Rest = row.levels[q.otherwise]
-		}
-		if o.readsItself {
-			o.levelOf = func(raw float64) (float64, bool) { return o.levelAt(raw, levels), true }
-		}
-	}
-}
-
-// levelAt returns the level that a register's own value stands for. It may hold one only roughly, or hold its code for "no value".
-func (o *output) levelAt(raw float64, levels []float64) float64 {
-	for _, level := range levels {
-		if held, _ := o.raise.Held(o.raw(level)); held == raw { // Every level has been checked.
-			return level
-		}
-	}
-	if o.raise.Unset != nil && o.raise.Unset(raw) {
-		return o.Rest
-	}
-	return rounded(raw*o.scale) * o.sign
-}
-
 // taskFor returns an order's part in an output of its subject.
 func (q *question) taskFor(o *output, given *order) *switchgear.Task {
-	t := &switchgear.Task{Order: &given.Order, Kind: switchgear.ShedsOthers, Amount: q.ordered}
+	t := &switchgear.Task{Order: &given.Order, Kind: switchgear.ShedsOthers, Amount: q.ordered, EndsEvent: q.restoring()}
 	row := q.rowFor(o, given.Winner)
 	if row != nil {
 		t.To = row.levels[given.Winner]
@@ -197,10 +157,10 @@ func (q *question) taskFor(o *output, given *order) *switchgear.Task {
 		t.Kind = switchgear.Restore
 	case o.Level && !given.OnlyAdds() && !given.Stranger:
 		t.Kind = switchgear.Set
-	case t.To > o.Rest:
+	case t.To > o.Rest, o.Level && q.isStage(o, given.Winner, given.ID):
 		t.Kind = switchgear.Shed
 	case q.reserve, q.byHand && given.ByHand:
-		t.Kind = switchgear.Close
+		t.Kind, t.Reserve = switchgear.Close, q.reserve
 	default:
 		t.Kind = switchgear.Restore
 	}
@@ -208,6 +168,7 @@ func (q *question) taskFor(o *output, given *order) *switchgear.Task {
 	t.Refused = (given.Stranger && !sheds) || (t.To < o.Rest && row != nil && t.Kind != switchgear.Set && !given.ByHand && !q.restoring())
 	// No shed opens a breaker that has no trip, so a proposal for it would pass for needless.
 	t.Refused = t.Refused || (t.Kind == switchgear.Restore && o.raise == nil && !given.ByHand && !q.restoring())
+	t.Refused = t.Refused || (t.Kind == switchgear.Restore && given.Bound)
 	t.Refused = t.Refused || (t.Kind == switchgear.Shed && row.inferred && q.misranks(row, given))
 	return t
 }
@@ -220,6 +181,13 @@ func (q *question) misranks(row *switching, given *order) bool {
 	return slices.ContainsFunc(q.options, func(option string) bool {
 		other := q.rowFor(row.output, option)
 		return other != nil && strings.Contains(deeper, q.purpose(option)) && other.levels[option] < row.levels[given.Winner]
+	})
+}
+
+// closesAsReserve reports whether an output is a reserve feeder of the question.
+func (q *question) closesAsReserve(o *output) bool {
+	return q.reserve && slices.ContainsFunc(q.switches, func(row *switching) bool {
+		return row.output == o && slices.Contains(slices.Collect(maps.Values(row.levels)), switchgear.Closed)
 	})
 }
 

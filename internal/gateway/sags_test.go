@@ -72,10 +72,16 @@ func (s *station) shedTo(proposer string, amount int) {
 	s.wantSorted(8*second, strings.Join(commands, " "))
 }
 
-// restoreOne has a breaker restored. If it is out of reach until the order has expired, that pages, and it is closed by hand.
+// restoreOne has a breaker restored. If it or the meter is out of reach until the order has expired, that pages, and it is closed by hand.
 func (s *station) restoreOne(proposer string, stage int) {
 	breaker, question := stationBreakers[stage], []string{"restore", "second"}[stage]
-	if s.happens("missed restore", 4) {
+	switch _, unread := s.g.points["frequency"].read(); {
+	case unread != nil:
+		s.give(s.outcome(proposer, question, "restore"))
+		s.want(validFor+second, "", heldBack)
+		s.set(breaker.contact, 0)
+		s.want(5*second, "", "")
+	case s.happens("missed restore", 4):
 		s.with(func() { s.answer = field.ErrNotSent })
 		s.give(s.outcome(proposer, question, "restore"))
 		s.want(validFor+second, "", missed)
@@ -83,7 +89,7 @@ func (s *station) restoreOne(proposer string, stage int) {
 		s.want(5*second, "", missed)
 		s.set(breaker.contact, 0)
 		s.want(5*second, "", "")
-	} else {
+	default:
 		s.give(s.outcome(proposer, question, "restore"))
 		s.want(validFor+second, breaker.prefix+"shut=1", "")
 	}
@@ -137,6 +143,7 @@ func (s *station) playDrill() {
 	} else {
 		s.restoreOne("dispatcher", 0)
 	}
+	s.set("frequency", 50) // No load is put back behind a dead meter.
 	s.order("shed", "0")
 	s.want(5*second, "mw=0", "")
 }
@@ -144,7 +151,7 @@ func (s *station) playDrill() {
 func TestFeedersAreShedInEverySagAndPageJustWhenTheyAreNotAsOrdered(t *testing.T) {
 	tooltest.Slow(t)
 	tables := `level.mw = { device = "rtu", at = "mw", read_back = "mw", sheds = "up" }` +
-		strings.NewReplacer("open = [", "set = [{ level = 'mw' }]\nopen = [", `"2s"`, `"1h"`, `"8s"`, `"1h"`).Replace(withTie)
+		strings.NewReplacer("open = [", "set = [{ level = 'mw' }]\nopen = [", `"2s"`, `"1h"`, `"8s"`, `"1h"`, "position = {", "operations = 'a'\nposition = {").Replace(withTie)
 	counts := eachSeed(t, 0, uint64(tooltest.Sweep(12, 48)), func(t *testing.T, seed uint64, counts map[string]int) {
 		onBenchWithTie(t, tables, func(b *bench) {
 			s := &station{bench: b, random: rand.New(rand.NewPCG(seed, 1)), counts: counts, open: map[string]bool{}}

@@ -41,8 +41,10 @@ type state struct {
 type stored struct {
 	Name string `json:"name"`
 	// Cell is where its first command goes, and Wiring describes all that it is read and switched by.
-	Cell   string             `json:"cell"`
-	Wiring string             `json:"wiring"`
+	Cell   string `json:"cell"`
+	Wiring string `json:"wiring"`
+	// Inputs describes the points that it is watched by, with their devices. Format 5 may lack it.
+	Inputs string             `json:"inputs,omitempty"`
 	Permit *switchgear.Permit `json:"permit,omitempty"`
 	Given  *float64           `json:"given,omitempty"`
 	// Recorded is zero unless the gateway wrote this as it stopped.
@@ -71,6 +73,27 @@ func (o *output) wiring() string {
 	return fmt.Sprint(parts)
 }
 
+// inputs describes all that decides what an output's contact, counter and lockout read.
+func (g *Gateway) inputs(o *output) string {
+	parts := []any{g.config.Breakers[o.name].Position, o.scale, o.sign}
+	for _, p := range []*point{o.position, o.operations, o.lockout} {
+		if p == nil {
+			parts = append(parts, nil)
+			continue
+		}
+		d := g.config.Devices[p.place.Device]
+		parts = append(parts, p.place, p.scale, d.Protocol, d.Address, d.LowWordFirst, valueOf(d.Unit), valueOf(d.Outstation))
+	}
+	return fmt.Sprint(parts)
+}
+
+func valueOf[T any](setting *T) any {
+	if setting == nil {
+		return nil
+	}
+	return *setting
+}
+
 // stampPermits outdates the earlier states if a permit has been forfeited. Even on a full disk, the attempt changes the stamp.
 func (g *Gateway) stampPermits() {
 	due := false
@@ -92,7 +115,7 @@ func (g *Gateway) snapshot(stopping bool) ([]byte, error) {
 	defer g.mu.Unlock()
 	s := g.state
 	for _, o := range g.outputs {
-		kept := stored{Name: o.name, Cell: o.commands()[0].Cells[0], Wiring: o.wiring(), Permit: o.Permit, Given: o.Given, Tasks: map[string]*switchgear.Task{}}
+		kept := stored{Name: o.name, Cell: o.commands()[0].Cells[0], Wiring: o.wiring(), Inputs: g.inputs(o), Permit: o.Permit, Given: o.Given, Tasks: map[string]*switchgear.Task{}}
 		for _, t := range o.Tasks {
 			if t.Stage != switchgear.Due {
 				kept.Tasks[keyOf(t.Order)] = t
@@ -119,6 +142,7 @@ func (g *Gateway) loadState() {
 		s = state{}
 		g.log.Error("the state cannot be read, so no breaker has a permit", "folder", g.mesh.State, "error", err)
 	}
+	g.stateIsNew = err != nil || carried
 	lastStamp, stamp := g.renewStamp()
 	permits := stampOf(filepath.Join(g.mesh.State, permitsFile))
 	g.mu.Lock()
@@ -141,12 +165,14 @@ func (g *Gateway) loadState() {
 			at = slices.IndexFunc(s.Outputs, func(kept stored) bool { return kept.Name == o.name })
 		}
 		if at >= 0 {
-			o.resume(s.Outputs[at], permitsHold)
+			kept := s.Outputs[at]
+			unedited := kept.Wiring == o.wiring() && (kept.Inputs == "" || kept.Inputs == g.inputs(o))
+			o.resume(kept, unedited && (permitsHold || o.Level))
 		}
 		if at >= 0 && isLast && o.isPlainCoil() {
 			o.Recorded = s.Outputs[at].Recorded
 		}
-		o.since, o.PastUnread = g.started, o.Level
+		o.since, o.PastUnread = g.started, g.needsPast()
 	}
 	for _, q := range g.questions {
 		g.resumeWatch(q)
@@ -163,13 +189,13 @@ func (g *Gateway) endPermits(lost error) {
 	})
 }
 
-func (o *output) resume(kept stored, permitsHold bool) {
-	if o.Given = kept.Given; (permitsHold || o.Level) && kept.Wiring == o.wiring() {
+func (o *output) resume(kept stored, permitHolds bool) {
+	if o.Given = kept.Given; permitHolds {
 		o.Permit = kept.Permit
 	}
 	for _, t := range o.Tasks {
 		if was := kept.Tasks[keyOf(t.Order)]; was != nil && was.Kind == t.Kind && was.To == t.To {
-			t.Stage, t.Lowered, t.Accepted, t.Undone, t.Trouble = was.Stage, was.Lowered, was.Accepted, was.Undone, was.Trouble
+			t.Stage, t.Lowered, t.Accepted, t.Undone, t.LockedOut, t.Trouble = was.Stage, was.Lowered, was.Accepted, was.Undone, was.LockedOut, was.Trouble
 		}
 	}
 }
@@ -188,5 +214,8 @@ func (g *Gateway) noteAgent(name string) {
 func (g *Gateway) start() {
 	g.started = time.Now()
 	g.clock = force.NewClock(g.wall, g.hostTime)
+	for _, p := range g.points {
+		p.sight.good.Taken = g.started
+	}
 	g.loadState()
 }

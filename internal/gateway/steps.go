@@ -39,39 +39,6 @@ func (g *Gateway) chooseOnStep(m *client.Motion) (string, error) {
 	return step.Switch, nil
 }
 
-// sag reports whether gateways' shed is in force, or the gateway's own reading has asked for one of late.
-// It also returns why such a reading is missing. It needs the gateway's lock.
-func (g *Gateway) sag() (sag bool, unread error) {
-	now := g.clocks()
-	for _, q := range g.questions {
-		if !q.shedsLoad() {
-			continue
-		}
-		sag = sag || q.inEvent() || slices.ContainsFunc(g.state.Orders, func(o *order) bool {
-			return o.Question == q.name && !o.ByHand && !o.Void && !q.takesBack(o.Winner) && now.Left(&o.Order) > 0
-		})
-		if q.point == nil {
-			continue
-		}
-		value, err := q.point.read()
-		sag, unread = sag || (err == nil && q.asksToShed(value)), errors.Join(unread, err)
-	}
-	return sag, unread
-}
-
-// asksToShed reports whether a reading passes a threshold for a shed. A question that votes the reading itself has one only in its propose table.
-func (q *question) asksToShed(value float64) bool {
-	option, err := q.vote(value)
-	passes := len(q.rows) > 0 || (q.propose != nil && q.propose.holds(value))
-	return err == nil && passes && option != q.otherwise && !q.takesBack(option)
-}
-
-// shedsLoad reports whether a question opens a breaker here, or is an amount that may elsewhere. One for a transformer's fans is neither.
-func (q *question) shedsLoad() bool {
-	opens := func(row *switching) bool { return !row.output.Level && row.output.raise != nil }
-	return !q.restoring() && (q.ordered || len(q.restoredBy) > 0 || slices.ContainsFunc(q.switches, opens))
-}
-
 // enterSteps takes the saved steps that have come, once the gateway knows its own name. It needs the gateway's lock.
 func (g *Gateway) enterSteps() {
 	if g.state.Agent == "" {

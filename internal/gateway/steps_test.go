@@ -109,8 +109,12 @@ func (b *bench) voteOn(o *verify.Outcome) string {
 }
 
 func TestRotationOpensAFeederAndClosesItWithItsPermit(t *testing.T) {
-	onTable(t, tabled, func(b *bench) {
-		standby := b.addRemote(tabled)
+	tables := `point."feeder/operations" = { device = "cabinet", at = "count" }` + tabled + `operations = "feeder/operations"`
+	onBench(t, tables, func(b *bench) {
+		b.sign(func(f *manifest.Feeder) {
+			f.Points = append(f.Points, manifest.Point{Key: "operations", Value: "count"})
+		})
+		standby := b.addRemote(tables)
 		for range 2 {
 			b.turnOff()
 			b.renew(ours)

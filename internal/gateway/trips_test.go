@@ -397,3 +397,20 @@ func TestBreakersOfOneOrderShareOneQuestion(t *testing.T) {
 		}
 	})
 }
+
+func TestTripsOnOneLineWaitInVainForTheVotersOnlyOnce(t *testing.T) {
+	const breakers, each = 32, 100 * time.Millisecond
+	tables, rows := "", ""
+	for i := range breakers {
+		tables += fmt.Sprintf("breaker.b%d = { device = 'rtu', trip = { at = 'c%[1]d', value = 1 }, position = 'none' }\n", i)
+		rows += fmt.Sprintf("{ breaker = 'b%d', at_least = 30 },", i)
+	}
+	onBench(t, tables+shedHead+"open = ["+rows+"]", func(b *bench) {
+		b.takes.Store(int64(each))
+		b.automatic("shed", "30")
+		b.with(func() { b.cutOff = true })
+		if time.Sleep(breakers*each + shedWait + time.Millisecond); len(b.sent()) != breakers {
+			t.Errorf("only %d have been tripped", len(b.sent()))
+		}
+	})
+}

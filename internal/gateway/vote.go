@@ -75,7 +75,7 @@ func (g *Gateway) choose(m *client.Motion) (string, error) {
 	option, err := q.vote(value)
 	switch {
 	case err != nil || option == q.otherwise:
-	case !q.mayOrder(m.GetId(), option):
+	case !q.isFor(m.GetId(), option), automatic(m.GetId()) && !q.mayPropose(option):
 		return q.otherwise, nil
 	case !q.takesBack(option) || g.byOperator(m):
 	case !automatic(m.GetId()):
@@ -83,7 +83,19 @@ func (g *Gateway) choose(m *client.Motion) (string, error) {
 	case !g.wouldPropose(q):
 		return q.otherwise, nil
 	}
+	if shed := g.questions[q.subject]; err == nil && q.restoring() && !q.ordered && shed.point != nil {
+		return unlessSag([]*question{shed}, option, q.otherwise)
+	}
 	return option, err
+}
+
+// unlessSag returns a vote to put load back only if the gateway's own meters show no sag. One that has no meter relies on that.
+func unlessSag(metered []*question, agree, hold string) (string, error) {
+	sag, unread := readSag(metered)
+	if sag {
+		return hold, nil
+	}
+	return agree, unread
 }
 
 func (g *Gateway) byOperator(m *client.Motion) bool {

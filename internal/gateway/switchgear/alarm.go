@@ -24,6 +24,8 @@ const (
 const (
 	// watchFor is how long after its order's expiry an output is still watched, if the event is over.
 	watchFor = time.Hour
+	// OverdueAfter is how long a restore may be due before its lack is an alarm.
+	OverdueAfter = 2 * time.Minute
 	// stepWait is how long a step's trip may be in line. After an outage the voters first close its rounds.
 	stepWait = 8 * time.Second
 	// conflictShown is the least time for which a conflict is reported, so that it is scraped however brief its orders are.
@@ -54,7 +56,7 @@ func (o *Output) Watching(v View) bool {
 	return v.Standby || o.Permit != nil || slices.ContainsFunc(o.watched(), func(t *Task) bool { return !released(t, v) })
 }
 
-func released(t *Task, v View) bool { return !v.Event && v.Own.Sub(t.Expires) > watchFor }
+func released(t *Task, v View) bool { return !v.Meter.InEvent() && v.Own.Sub(t.Expires) > watchFor }
 
 func (o *Output) trouble(t *Task, v View) (kind, why string) {
 	r, over := o.position(v), v.Left(t.Order) == 0
@@ -67,12 +69,17 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 		if r.Known && !o.shows(t, r) && !t.Undone && !o.free(t, v) && !o.movedOn(t) {
 			return Mismatched, "it had taken, and has moved since"
 		}
+		if o.stranded(t, v) {
+			return Missed, "the sag is long over, and no restore has been ordered. See whether a gateway that proposes is running"
+		}
 		return "", ""
 	case v.Early(t.Order):
 		return HeldBack, "it is dated ahead of this machine's clock"
+	case o.presumed(t, r):
+		return "", ""
 	case t.Ageless && t.Stage == Due && !t.takesBack():
 		return o.late(t, v, "it is from before a boot, and no voter that has run since has told its age")
-	case t.Stage == Barred && t.Trouble == fromBefore && over && !o.Closes(t, r):
+	case t.Stage == Barred && t.Trouble == fromBefore && over && !o.Closes(t, v):
 		return Missed, t.Trouble
 	case t.Stage == Barred:
 		return HeldBack, t.Trouble
@@ -98,6 +105,12 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 	return o.late(t, v, cmp.Or(t.Trouble, "nothing shows that a command has arrived"))
 }
 
+// stranded reports whether a task is gateways' shed that alone keeps load off, though its restore is overdue.
+func (o *Output) stranded(t *Task, v View) bool {
+	alone := t.Kind == Shed && !t.ByHand && !t.EndsEvent && v.Recovered && t == o.Newest() && o.Hold() == nil && o.StepHold() == nil
+	return alone && v.Now.Sub(t.End) > OverdueAfter && o.Permit != nil
+}
+
 // inLine reports whether a step's first command waits for the voters' word, or behind other commands.
 func (o *Output) inLine(t *Task) bool {
 	unsent := t.Stage == Due || (t == o.command && t.before == Due)
@@ -112,7 +125,7 @@ func (o *Output) free(t *Task, v View) bool {
 	if t.takesBack() {
 		return o.CloseOnly && t.ByHand && overtakenBy(ShedsOthers)
 	}
-	eventOver := v.Left(t.Order) == 0 && !v.Event && !t.ByHand
+	eventOver := v.Left(t.Order) == 0 && !v.Meter.InEvent() && !t.ByHand
 	return eventOver || (o.TripOnly && overtakenBy(RestoresOthers))
 }
 
@@ -125,7 +138,7 @@ func (o *Output) outlived(t *Task) bool {
 
 // leftOpen reports whether a restore has nothing to do, since another shed's own restore will close the output.
 func (o *Output) leftOpen(t *Task) bool {
-	cameBeforeTheTrip := t.Kind == Restore && t.Stage == Done && !t.inPerson() && o.Hold() != nil
+	cameBeforeTheTrip := t.Kind == Restore && t.Stage == Done && !t.InPerson() && o.Hold() != nil
 	return !t.Lowered && !t.Refused && (o.keptOpen(t) || cameBeforeTheTrip)
 }
 
@@ -141,7 +154,7 @@ func (o *Output) late(t *Task, v View, why string) (kind, _ string) {
 	} else if t.Step && !t.firstSent.IsZero() { // The alarm has another feeder opened in its place.
 		waited = v.Now.Sub(t.firstSent)
 	}
-	if waited > allowed || t.Trouble != "" {
+	if waited > allowed || (t.Trouble != "" && (!t.Step || t.Lowered)) {
 		return Missed, why
 	}
 	return "", ""
@@ -159,7 +172,7 @@ func (o *Output) closeTrouble(t *Task, v View) (kind, why string) {
 		return "", ""
 	case unknown && !o.Level:
 		return HeldBack, "its position is unknown"
-	case forbidden == duringSag && !over:
+	case forbidden == duringSag && !over && !t.InPerson(), patient && (forbidden == meterUnread || forbidden == oldPosition):
 		return "", ""
 	case forbidden != "":
 		return HeldBack, forbidden
@@ -167,7 +180,7 @@ func (o *Output) closeTrouble(t *Task, v View) (kind, why string) {
 		return HeldBack, "its lockout " + lock.Unread + " cannot be read"
 	case t.Trouble != "" && !t.waits:
 		return Missed, t.Trouble
-	case !over && !t.ByHand && (o.shedInForce(v) || o.shedJustEnded(v)), patient:
+	case !over && o.awaitedExpiry(t, v), patient:
 		return "", ""
 	case t.waits || !over:
 		return HeldBack, cmp.Or(t.Trouble, "a newer order may have been saved, and the authorities have not said")
@@ -180,9 +193,10 @@ func (o *Output) closing(t *Task, v View) bool {
 	return t.takesBack() && (o.command != nil && o.command != t || !o.closed.IsZero() && v.Now.Sub(o.closed) < o.Within)
 }
 
-func (o *Output) shedJustEnded(v View) bool {
+// awaitedExpiry reports whether a restore waits for its shed to expire, or did until a moment ago.
+func (o *Output) awaitedExpiry(t *Task, v View) bool {
 	v.Now, v.Latest = v.Now.Add(-o.Within), v.Latest.Add(-o.Within)
-	return o.shedInForce(v)
+	return o.awaitsExpiry(t, v)
 }
 
 // needless reports whether a gateways' restore finds nothing here that an order has shed, or nothing that an earlier one has not dealt with.

@@ -14,14 +14,8 @@ const tryEvery = 250 * time.Millisecond
 // Why a task is barred.
 const (
 	fromBefore = "it is from before this gateway took the output over, so it may have been carried out already"
-	noOperator = "only an operator may order this, and its proposer is none. See mesh.operators"
-	noPermit   = "no shed of the mesh was seen to open it, or it may have been switched since. Only an order by hand for this one breaker closes it"
-	noContact  = "it has no status contact to show that a shed opened it. Only an order by hand for this one breaker closes it"
-	onHold     = "an operator has shed, so only an operator restores"
-	manualOnly = "an earlier restore was held back, so only an operator restores"
-	otherShed  = "another shed keeps it open"
-	duringSag  = "a dispatcher's step closes nothing during a sag"
-	mayLower   = "it may lower what is in effect, and a proposal lowers nothing. An operator's order sets it"
+	noOperator = "only an operator may order this, and its proposer is none for this output. See mesh.operators, and a dispatcher's groups"
+	heldOpen   = "an operator's shed holds it, so this order could not close it again"
 )
 
 // Command is an attempt that is called for.
@@ -57,48 +51,22 @@ func (o *Output) bar(t *Task, v View) {
 	case lock.Unsigned != "":
 		t.Trouble = lock.Unsigned
 	case lock.Set != "":
-		t.Trouble = "its lockout " + lock.Set + " is set, or has been since the order was opened"
+		t.Trouble, t.LockedOut = "its lockout "+lock.Set+" is set, or has been since the order was opened", t.takesBack()
+	case lock.Unseen != "":
+		t.Trouble, t.LockedOut = "its lockout "+lock.Unseen+" was not read for "+BlindFor.String()+", and may have been set", t.takesBack()
+	case t.Step && t.Kind == Shed && o.Hold() != nil:
+		t.Trouble = heldOpen
 	case v.Standby:
 		return
-	case t.Kind == Restore && lock.Unread != "" && v.Left(t.Order) == 0 && !t.Ageless:
-		t.Trouble = "its lockout " + lock.Unread + " could not be read, and may have been set"
-	case o.Once && o.unrecorded(t, v), old(t, v) && o.Closes(t, o.position(v)):
+	case o.Once && o.unrecorded(t, v), old(t, v) && o.Closes(t, v):
 		t.Trouble = fromBefore
 	default:
 		return
 	}
 	t.Stage = Barred
-	if p := o.Permit; p != nil && t.Kind == Restore && !t.Refused && t.Opened.After(p.Shed) {
-		p.Manual = true
+	if p := o.Permit; p != nil && t.takesBack() && !t.Refused && t.Opened.After(p.Shed) && t.Opened.After(p.HeldBack) {
+		p.Manual, p.HeldBack = true, t.Opened
 	}
-}
-
-// forbids says why a task may not lower the output now, if it may not.
-func (o *Output) forbids(t *Task, v View) string {
-	switch {
-	case t.Kind == Shed, o.Unsigned && !t.ByHand:
-		return mayLower
-	case t.Kind != Restore, o.Level && t.ByHand:
-		return ""
-	case !o.Level && o.Sense != Contact:
-		return noContact
-	case !t.inPerson() && o.Hold() != nil:
-		return onHold
-	case o.keptOpen(t):
-		return otherShed
-	case !o.permitted(v) || !t.Opened.After(o.Permit.Shed) || o.Permit.Level <= t.To:
-		return noPermit
-	case !t.ByHand && o.Permit.Manual:
-		return manualOnly
-	case t.Step && v.Sag():
-		return duringSag
-	}
-	return ""
-}
-
-// shedInForce reports whether a standby that has not heard of a restore might still trip.
-func (o *Output) shedInForce(v View) bool {
-	return slices.ContainsFunc(o.Tasks, func(t *Task) bool { return t.Kind == Shed && !t.Void && !t.ByHand && v.Left(t.Order) > 0 })
 }
 
 func (o *Output) live(t *Task, v View) bool {
@@ -123,7 +91,7 @@ func (o *Output) Next(v View) (Command, bool) {
 	for _, t := range slices.Backward(o.Tasks) {
 		if t.Stage == Due && o.mayClose(t, v) && v.Now.Sub(t.failed) >= o.Within/2 {
 			c := Command{Task: t, Closes: true, News: t.Opened}
-			if t.Kind == Restore && o.Permit != nil && !t.inPerson() {
+			if t.Kind == Restore && o.Permit != nil && !t.InPerson() {
 				c.News = o.Permit.Shed
 			}
 			return c, true
@@ -149,7 +117,7 @@ func (o *Output) mayTrip(t *Task, v View) bool {
 	switch {
 	case !o.live(t, v), o.lowers(t, r), v.Lock(t) != Lock{}:
 		return false
-	case o.Sense == Contact && o.shows(t, r), o.Toggles && o.Sense == Contact && !r.Known:
+	case o.Sense == Contact && o.shows(t, r) && !o.doubtsOpen(t, v), o.Toggles && !o.mayPulse(t, v):
 		return false
 	case v.Standby:
 		return !o.Once && (r.Known || !o.Level)
@@ -184,20 +152,6 @@ func (o *Output) tripIsDue(t *Task, v View) bool {
 	return !o.Level && (!t.Accepted || o.Relayed)
 }
 
-func (o *Output) mayClose(t *Task, v View) bool {
-	r := o.position(v)
-	switch {
-	case v.Standby, !o.live(t, v), old(t, v), !o.lowers(t, r), v.Lock(t) != Lock{}, o.forbids(t, v) != "":
-		return false
-	case o.Sense == Contact && (!r.Known || o.shows(t, r)) && (!o.Level || r.Known || !t.ByHand):
-		return false
-	case t.ByHand:
-		return true
-	}
-	// Gateways close once for each shed, however many of their proposals are saved.
-	return !o.shedInForce(v) && (t.Kind != Close || !slices.ContainsFunc(o.sameEvent(t), func(other *Task) bool { return other.Lowered }))
-}
-
 // Allowed reports whether a command may still leave. It is asked again just before the first byte.
 func (o *Output) Allowed(c Command, v View) bool {
 	if c.Closes {
@@ -209,17 +163,18 @@ func (o *Output) Allowed(c Command, v View) bool {
 // Begin notes that a command may leave from now on.
 func (o *Output) Begin(c Command) {
 	t := c.Task
-	o.command, o.unarmed = t, o.armed
+	o.command, o.unarmed, o.left = t, o.armed, time.Time{}
 	if t.before = t.Stage; t.Stage == Due {
 		t.Stage, t.Lowered = Sent, c.Closes
 	}
 }
 
-// Leave notes that its first byte is about to.
+// Leave notes that one of its packets is about to.
 func (o *Output) Leave(c Command, v View) {
-	if !c.Closes {
+	if o.left.IsZero() && !c.Closes {
 		o.arm(c.Task, v)
 	}
+	o.left = v.Now
 }
 
 // End notes what became of an attempt, whether or not it had begun. Trouble is empty if the command was accepted.
@@ -239,6 +194,7 @@ func (o *Output) End(c Command, result Result, trouble string, v View) {
 	if o.armed != nil {
 		o.armed.sent = v.Now
 	}
+	o.moving = &move{to: t.To, lowers: c.Closes, left: o.left, ended: v.Now}
 	if c.Closes {
 		o.closed = v.Now
 		o.spend(t, v)
@@ -266,11 +222,6 @@ func (o *Output) WantsAgain(question string, v View) *Order {
 		break
 	}
 	return nil
-}
-
-// InEffect reports whether the output shows at least a level. A coil that does may hold an earlier event's, so it counts only if a second trip may do harm.
-func (o *Output) InEffect(level float64, v View) bool {
-	return (o.Sense == Contact || o.Once) && v.Position.Known && v.Position.Level >= level
 }
 
 // Withdrawn reports whether an attempt that is under way should be given up, since a newer order stands or its own has ended.

@@ -26,7 +26,7 @@ func (o *Output) newest(counts func(*Task) bool) *Task {
 func (o *Output) Newest() *Task { return o.newest(func(*Task) bool { return true }) }
 
 // Hold returns the operator's shed that no operator has taken back, or nil. A step is none.
-func (o *Output) Hold() *Task { return o.standing((*Task).inPerson) }
+func (o *Output) Hold() *Task { return o.standing((*Task).InPerson) }
 
 // StepHold returns the step that has opened the output, if no later one has released it and no operator has closed it.
 func (o *Output) StepHold() *Task {

@@ -10,6 +10,7 @@ package switchgear
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -105,6 +106,11 @@ func (c Clocks) InForce(o *Order) bool { return c.Left(o) > 0 && !c.Early(o) }
 // Date returns the date of a moment of elapsed time. So it is put right when the clocks are.
 func (c Clocks) Date(moment time.Time) time.Time { return c.Latest.Add(moment.Sub(c.Now)) }
 
+// OpenedAt returns the moment of elapsed time at which an order was opened, or an earlier one.
+func (c Clocks) OpenedAt(o *Order) time.Time {
+	return slices.MinFunc([]time.Time{o.Seen, c.Now.Add(o.Opened.Sub(c.Latest))}, time.Time.Compare)
+}
+
 // Kind is what an order asks of one output.
 type Kind string
 
@@ -146,6 +152,9 @@ type Task struct {
 	Amount bool `json:"amount,omitempty"`
 	// Refused is set if its proposer may not give such an order. It then ends no other.
 	Refused bool `json:"refused,omitempty"`
+	// Reserve is set if it closes a reserve feeder, which is no shed load. EndsEvent is set if its order restores, whichever way that switches.
+	Reserve   bool `json:"-"`
+	EndsEvent bool `json:"-"`
 
 	Stage Stage `json:"stage,omitempty"`
 	// Lowered is set if its command was one that closes, and Accepted once the device or broker has accepted one.
@@ -153,6 +162,8 @@ type Task struct {
 	Accepted bool `json:"accepted,omitempty"`
 	// Undone is set once people have undone it, as they were free to.
 	Undone bool `json:"undone,omitempty"`
+	// LockedOut is set if it is a close that a lockout has barred.
+	LockedOut bool `json:"lockedOut,omitempty"`
 	// Trouble is why it is barred, or why its last attempt failed.
 	Trouble string `json:"trouble,omitempty"`
 
@@ -169,8 +180,13 @@ type Task struct {
 func (t *Task) elsewhere() bool    { return t.Kind == ShedsOthers || t.Kind == RestoresOthers }
 func (t *Task) closesByHand() bool { return t.Kind == Close && t.ByHand }
 
-// inPerson reports whether an operator has chosen the moment of an order. A step's is chosen by a program.
-func (t *Task) inPerson() bool { return t.ByHand && !t.Step }
+// InPerson reports whether an operator has chosen the moment of an order. A step's is chosen by a program.
+func (t *Task) InPerson() bool { return t.ByHand && !t.Step }
+
+// chosenAfter reports whether a person gave a task's order after a date. A step may renew an order that is much older.
+func (t *Task) chosenAfter(date time.Time) bool {
+	return (t.InPerson() && t.Opened.After(date)) || (t.Step && t.Began.After(date))
+}
 
 func (t *Task) takesBack() bool {
 	return t.Kind == Restore || t.Kind == Close || t.Kind == RestoresOthers

@@ -43,19 +43,21 @@ type Reading struct {
 	Level float64
 	// Absent is set if the device says that the point is not one that can be read.
 	Absent bool
-	// OnDemand is set if it is read only when an order calls for that, and so may be a second old.
-	OnDemand bool
 	// Taken is when it was asked for, and Changed when the point last gave another value than before.
 	Taken, Changed time.Time
-	// Operations is the breaker's count of them, if Counted is set.
+	// Failed is when it last could not be read, and MaxAge how long the file lets a reading count.
+	Failed time.Time
+	MaxAge time.Duration
+	// Operations is the breaker's count of them, and Counted when that was asked for. That is zero if there is none to go by.
 	Operations float64
-	Counted    bool
+	Counted    time.Time
 }
 
 // Lock is what bars a task from outside. The zero value bars nothing.
 type Lock struct {
-	// Set names a lockout that has been set since the order was opened, however briefly, and Unread one that cannot be read now.
-	Set, Unread string
+	// Set names a lockout that has been set since the order was opened, however briefly, and Unseen one that may have been, in a long gap.
+	// Unread names one that has no fresh reading.
+	Set, Unseen, Unread string
 	// Unsigned is why the operators' feeder table bars it, if it does.
 	Unsigned string
 }
@@ -68,10 +70,12 @@ type View struct {
 	// Standby is set while another gateway is the output's closer. Since is when this one started, or last stood by.
 	Standby bool
 	Since   time.Time
-	// Event is set while the gateway's own reading shows that the event of the output's last shed goes on.
-	Event bool
-	// Sag reports whether anything shows that load should be shed now.
-	Sag func() bool
+	// Meter is that of the question which sheds the output. It has seen nothing if the gateway only obeys.
+	Meter Meter
+	// Recovered is set once the gateway's own reading has asked for a restore of the output for so long that one should have been ordered.
+	Recovered bool
+	// Grid says whether the gateway's own meters let a task put load back.
+	Grid func(*Task) Grid
 }
 
 // Output is one breaker or level. It is for one goroutine at a time.
@@ -83,7 +87,7 @@ type Output struct {
 	Permit *Permit
 	// Forfeited is set when that ends unused. The caller clears it, and sees to it that no earlier state brings the permit back.
 	Forfeited bool
-	// Given is the most that a level may have been left with, or nil. PastUnread is set while orders from before the start may add to that.
+	// Given is the most that a level may have been left with, or nil. PastUnread is set while the orders from before the start are wanted, and not known.
 	Given      *float64
 	PastUnread bool
 	// Recorded, unless it is zero, is a date before the start from which Tasks has every command that has left.
@@ -91,9 +95,11 @@ type Output struct {
 
 	// armed is the permit that the last trip will earn, if the breaker is now seen to open. unarmed is what it was before that trip.
 	armed, unarmed *Permit
-	// command is the task whose attempt is under way. closed is when a command that closes last left.
-	command *Task
-	closed  time.Time
+	// command is the task whose attempt is under way, and left when its last packet did. closed is when a command that closes last ended.
+	command      *Task
+	left, closed time.Time
+	// moving is nil once the readings have caught up with the commands.
+	moving *move
 	// low is when it last read Rest.
 	low time.Time
 	// read is the date of a level's last reading, and written is set once this process has set it.
@@ -131,7 +137,7 @@ func (o *Output) watched() (tasks []*Task) {
 // Needs reports whether an order still bears on the output. The caller may forget any other.
 func (o *Output) Needs(order *Order) bool {
 	is := func(t *Task) bool { return t != nil && t.Order == order }
-	return is(o.Hold()) || is(o.newest(func(t *Task) bool { return t.Step })) || is(o.command) || slices.ContainsFunc(o.watched(), is)
+	return is(o.Hold()) || is(o.lockedOut()) || is(o.newest(func(t *Task) bool { return t.Step })) || is(o.command) || slices.ContainsFunc(o.watched(), is)
 }
 
 // Forget drops the task of an order.
@@ -148,16 +154,6 @@ func (o *Output) Withdraw(order *Order) bool {
 	return !moved
 }
 
-// position hides a reading that a close may be about to change.
-func (o *Output) position(v View) Reading {
-	r := v.Position
-	closing := r.Level > o.Rest && !o.closed.IsZero() && r.Taken.Sub(o.closed) < o.Within && !r.Changed.After(o.closed)
-	if o.Sense == Blind || (closing && !o.Level && v.Now.Sub(o.closed) < o.Within) {
-		return Reading{}
-	}
-	return r
-}
-
 // showsRest reports whether a low reading means that the breaker is closed. A trip coil says nothing of a pulse or of another coil.
 func (o *Output) showsRest() bool { return o.Sense == Contact || (!o.Once && !o.Apart) }
 
@@ -168,7 +164,7 @@ func (o *Output) shows(t *Task, r Reading) bool {
 		return false
 	case t.takesBack():
 		return r.Level <= t.To && o.showsRest()
-	case t.Kind == Set, o.Unsigned:
+	case t.Kind == Set && !o.outbid(t), o.Unsigned:
 		return r.Level == t.To
 	}
 	return r.Level >= t.To
@@ -181,10 +177,10 @@ func (o *Output) lowers(t *Task, r Reading) bool {
 		return true
 	case !o.Level:
 		return false
-	case r.Known:
+	case r.Known && o.moving == nil:
 		return r.Level > t.To
 	}
-	return o.mayExceed(t.To)
+	return (r.Known && r.Level > t.To) || o.mayExceed(t.To)
 }
 
 // old reports whether an order is from before this gateway became the output's closer. Another process may have carried it out.
@@ -218,8 +214,12 @@ func (o *Output) sameEvent(t *Task) (alike []*Task) {
 
 // Observe takes in a look at the equipment. It comes before Next, and at least once a second.
 func (o *Output) Observe(v View) {
+	o.followMove(v.Position)
 	r := o.position(v)
 	if r.Known && r.Level <= o.Rest {
+		if o.Sense == Contact && o.closed.After(o.low) {
+			o.reopenSheds(v)
+		}
 		o.low = v.Now
 	}
 	o.followPermit(v)
@@ -244,21 +244,6 @@ func (o *Output) Observe(v View) {
 	}
 }
 
-// proves reports whether a reading that a task wants is of that task. A latched coil may hold the value of an earlier command,
-// though a crew has switched the breaker since.
-func (o *Output) proves(t *Task, v View) bool {
-	if o.Level && v.Position.OnDemand && v.Position.Taken.Before(t.Seen) && !t.takesBack() {
-		return false
-	}
-	if o.Sense == Coil && t.Kind == Close && t.ByHand && !v.Standby {
-		return t.raised
-	}
-	sawItMove := !o.low.IsZero() && t.Seen.Sub(o.low) < o.Within
-	// Only gateways say which event they propose for. Another agent may ask again because the breaker has been closed.
-	done := func(other *Task) bool { return other.Stage == Done && !t.Stranger }
-	return o.Sense != Coil || t.takesBack() || t.Accepted || (sawItMove && (v.Standby || t.Stage == Sent)) || slices.ContainsFunc(o.sameEvent(t), done)
-}
-
 // inherit counts what was sent in an event for its other proposals too, where nothing would show a second command to be needed.
 func (o *Output) inherit(t *Task, v View) {
 	if t.Kind != Shed || t.Stage != Due || (o.Sense != Blind && !o.Once) {
@@ -281,6 +266,6 @@ func (o *Output) inherit(t *Task, v View) {
 }
 
 // Closes reports whether a task's command would put load back, and so needs the lockout to be clear.
-func (o *Output) Closes(t *Task, r Reading) bool {
-	return o.lowers(t, r) && (t.Kind != Shed || o.Unsigned)
+func (o *Output) Closes(t *Task, v View) bool {
+	return o.lowers(t, o.position(v)) && (t.Kind != Shed || o.Unsigned)
 }

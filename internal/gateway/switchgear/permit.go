@@ -6,12 +6,12 @@ import (
 )
 
 const (
-	// blindFor is how long a permit outlasts the last reading of its breaker.
-	blindFor = 10 * time.Second
+	// BlindFor is the longest that a breaker or its lockout may go unread, whatever the file says, before a crew may have been at it.
+	BlindFor = 10 * time.Second
 	// seenEvery is how often a permit's time of last sight moves on, which its keeper then stores.
 	seenEvery = 2 * time.Second
-	// usualAge is the most of a reading's age that counts against a permit. A file that allows more is for a device that reports each change.
-	usualAge = 2 * time.Second
+	// bounceFor is how long a contact may go on moving once it has read open. No recloser is as quick.
+	bounceFor = 250 * time.Millisecond
 	// mostCounted is how far one shed may move a count of operations: by its trip, and by a close just before that had not been counted yet.
 	mostCounted = 2
 )
@@ -23,16 +23,22 @@ type Permit struct {
 	Level float64   `json:"level"`
 	// Seen is a recent time, since the machine's boot, at which it read open.
 	Seen time.Duration `json:"seen"`
-	// Manual is set once a gateways' restore has been held back for good. Only an operator then restores.
-	Manual bool `json:"manual,omitempty"`
-	// Operations is the breaker's count of them, once it has had time to count the trip. Untripped is its count before that.
+	// Manual is set once a close has been held back for good, and HeldBack is the date of its order. It then takes a newer order by hand.
+	Manual   bool      `json:"manual,omitempty"`
+	HeldBack time.Time `json:"heldBack,omitzero"`
+	// Operations is the breaker's count of them, as far as it was watched while it counted the trip. Untripped is its count before that.
 	Operations *float64 `json:"operations,omitempty"`
 	Untripped  *float64 `json:"untripped,omitempty"`
 
 	// earned is when it was last proved, and sent when its last command left.
 	earned, sent time.Time
-	// carried is set once this process may let the count carry the permit over a gap.
-	carried bool
+	// watched is exactly when it last read open, since the machine's boot.
+	watched time.Duration
+	// unseen is the end of a gap in the watch for which the count has yet to vouch, or zero.
+	unseen time.Time
+	// vouched is when the count last did. pinned is set once that may move no more.
+	vouched time.Time
+	pinned  bool
 }
 
 // arm notes a trip that leaves while the output reads Rest. An older reading of a breaker may hide a crew's opening.
@@ -44,7 +50,7 @@ func (o *Output) arm(t *Task, v View) {
 		o.Permit.Level, o.Permit.sent = max(o.Permit.Level, t.To), v.Now
 	case atRest && o.Sense == Contact, o.Level && !r.Known && !o.lowers(&Task{Kind: Shed, To: o.Rest}, r):
 		o.armed = &Permit{Shed: t.Opened, Level: t.To, Seen: v.Up, sent: v.Now}
-		if r.Counted {
+		if !r.Counted.IsZero() {
 			o.armed.Untripped = &r.Operations
 		}
 	}
@@ -60,7 +66,7 @@ func (o *Output) followPermit(v View) {
 		// The time counts from when the trip left until now. A device's answer, or a reading, may have waited through a pause.
 		switch inTime := v.Up-p.Seen <= o.earnsWithin(); {
 		case o.Sense == Blind && o.command == nil, r.Known && r.Level > o.Rest && inTime:
-			o.Permit, o.armed, p.earned, p.Seen = p, nil, v.Now, v.Up
+			o.Permit, o.armed, p.earned, p.Seen, p.watched = p, nil, v.Now, v.Up, v.Up
 		case !inTime, r.Known && o.command == nil && r.Taken.Sub(p.sent) > o.Within+tryEvery:
 			o.armed = nil
 		}
@@ -73,9 +79,9 @@ func (o *Output) followPermit(v View) {
 // earnsWithin is how soon after its trip an output must be seen to have moved. A breaker that is seen open later may have stuck, and been opened by a crew.
 func (o *Output) earnsWithin() time.Duration {
 	if o.Level {
-		return blindFor
+		return BlindFor
 	}
-	return min(o.Within+tryEvery, blindFor)
+	return min(o.Within+tryEvery, BlindFor)
 }
 
 func (o *Output) keepsPermit(v View) bool {
@@ -89,37 +95,70 @@ func (o *Output) keepsPermit(v View) bool {
 	if o.Level {
 		return !r.Known || r.Taken.Sub(p.sent) < o.Within || (r.Level > o.Rest && r.Level <= p.Level)
 	}
-	if p.earned.IsZero() {
-		p.earned = v.Since
-	}
-	counted := r.Counted && p.Operations != nil
-	switch {
-	case r.Changed.After(p.earned), r.Known && r.Level != Open, counted && r.Operations != *p.Operations:
+	if p.earned.IsZero() && !p.inherit(v) {
 		return false
-	case r.Counted && p.Untripped != nil && r.Operations > *p.Untripped+mostCounted:
+	}
+	settled := p.earned.Add(bounceFor)
+	if v.Now.Before(settled) {
+		return p.followCount(r, o.Within)
+	}
+	if moved := r.Changed.After(settled) || (r.Known && r.Level != Open && !r.Taken.Before(settled)); moved {
 		return false
-	case v.Up < p.Seen, v.Up-p.Seen > blindFor && !p.carried:
-		return false
-	case !r.Known, v.Up-p.Seen > blindFor && !counted:
-		return true
 	}
-	if r.Counted && !p.carried && v.Now.Sub(p.earned) >= o.Within {
-		p.Operations, p.carried = &r.Operations, true
+	// A command may hold the line for as long as its breaker takes.
+	silent := v.Up-p.watched > min(r.MaxAge+o.Within, BlindFor)
+	if failed := r.Failed.After(settled) && r.Failed.After(p.vouched); failed || silent {
+		p.lostSight(v, silent)
 	}
-	if seen := v.Up - min(v.Now.Sub(r.Taken), usualAge); seen-p.Seen >= seenEvery {
-		p.Seen = seen
+	if r.Known {
+		p.watched = max(p.watched, v.Up-v.Now.Sub(r.Taken))
 	}
-	return true
+	if p.unseen.IsZero() && p.watched-p.Seen >= seenEvery {
+		p.Seen = p.watched
+	}
+	return (p.unseen.IsZero() || p.Operations != nil) && p.followCount(r, o.Within)
 }
 
-// permitted reports whether the permit can be used now. One that rests on the count of operations waits for that, and so does one from before the start.
-func (o *Output) permitted(v View) bool {
-	p := o.Permit
-	if p == nil || o.Level {
-		return p != nil
+// inherit takes up the permit of an earlier process, and reports false if that ended too long ago.
+func (p *Permit) inherit(v View) bool {
+	p.earned, p.watched, p.unseen, p.pinned = v.Since.Add(-bounceFor), v.Up, v.Since, true
+	return p.Seen <= v.Up && v.Up-p.Seen <= BlindFor
+}
+
+// lostSight notes a gap, in which a crew may have closed the breaker and opened it. Only its count can show that none has.
+func (p *Permit) lostSight(v View, lasts bool) {
+	if p.pinned = true; lasts {
+		p.unseen = v.Now
+	} else if v.Position.Failed.After(p.unseen) {
+		p.unseen = v.Position.Failed
 	}
-	hasCount, inherited := p.Operations != nil || p.Untripped != nil, !p.earned.After(v.Since) && !p.carried
-	return v.Up-p.Seen <= blindFor && (v.Position.Counted || !hasCount || !inherited)
+}
+
+// followCount reports false if the count of operations shows another hand. It may move only while the breaker is watched, and has just tripped:
+// nothing says whether a counter takes openings, closings or both.
+func (p *Permit) followCount(r Reading, within time.Duration) bool {
+	switch {
+	case r.Counted.IsZero():
+		return true
+	case p.pinned:
+		if !p.unseen.IsZero() && r.Known && !r.Taken.Before(p.unseen) && !r.Counted.Before(p.unseen) {
+			p.unseen, p.vouched = time.Time{}, p.unseen
+		}
+		return p.Operations != nil && r.Operations == *p.Operations
+	}
+	p.Operations, p.pinned = &r.Operations, r.Counted.Sub(p.earned) >= within
+	return p.Untripped == nil || (*p.Untripped <= r.Operations && r.Operations <= *p.Untripped+mostCounted)
+}
+
+// permitted reports whether the permit can be used now. After a gap it waits for the count of operations.
+func (o *Output) permitted() bool { return o.Permit != nil && o.Permit.unseen.IsZero() }
+
+// NoteForeignClose ends the permit of a gateway that stood by when an operator closed a breaker under another agent's name.
+// That may be the name of this breaker's closer.
+func (o *Output) NoteForeignClose(order *Order, stoodBy bool) {
+	if stoodBy && !o.Level && o.Permit != nil && order.Opened.After(o.Permit.Shed) {
+		o.Permit, o.Forfeited = nil, true
+	}
 }
 
 // spend uses the permit for a close. A level keeps it for what is still shed.

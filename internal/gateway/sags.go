@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
+)
+
+// shedsLoad reports whether a question opens a breaker here, or is an amount that may elsewhere. One for a transformer's fans is neither.
+func (q *question) shedsLoad() bool {
+	opens := func(row *switching) bool { return !row.output.Level && row.output.raise != nil }
+	return !q.restoring() && (q.ordered || len(q.restoredBy) > 0 || slices.ContainsFunc(q.switches, opens))
+}
+
+// asksToShed reports whether a reading passes a threshold for a shed. A question that votes the reading itself has one only in its propose table.
+func (q *question) asksToShed(value float64) bool {
+	option, err := q.vote(value)
+	passes := len(q.rows) > 0 || (q.propose != nil && q.propose.holds(value))
+	callsReserve := q.reserve && (q.ordered || q.depths[option] > 0)
+	return err == nil && passes && option != q.otherwise && (callsReserve || !q.takesBack(option))
+}
+
+// sagQuestions returns those whose readings show whether load should be shed.
+func (g *Gateway) sagQuestions() (metered []*question) {
+	for _, q := range g.questions {
+		if q.point != nil && q.shedsLoad() {
+			metered = append(metered, q)
+		}
+	}
+	return metered
+}
+
+// readSag reports whether the present reading of any of some questions asks for a shed, and why one is missing.
+func readSag(questions []*question) (sag bool, unread error) {
+	for _, q := range questions {
+		value, err := q.point.read()
+		sag, unread = sag || (err == nil && q.asksToShed(value)), errors.Join(unread, err)
+	}
+	return sag, unread
+}
+
+// sag reports whether gateways' shed is in force, or the gateway's own reading has asked for one of late.
+// It also returns why such a reading is missing. It needs the gateway's lock.
+func (g *Gateway) sag() (sag bool, unread error) {
+	now := g.clocks()
+	sag, unread = readSag(g.sagQuestions())
+	for _, q := range g.questions {
+		inForce := func(o *order) bool {
+			return o.Question == q.name && !o.ByHand && !o.Void && !q.takesBack(o.Winner) && now.Left(&o.Order) > 0
+		}
+		sag = sag || (q.shedsLoad() && (q.meter.InEvent() || slices.ContainsFunc(g.state.Orders, inForce)))
+	}
+	return sag, unread
+}
+
+// gridFor returns what the gateway's own meters say of a task that puts load back. It needs the gateway's lock.
+func (g *Gateway) gridFor(o *output, t *switchgear.Task, now switchgear.Clocks) switchgear.Grid {
+	grid := switchgear.Calm
+	for _, q := range g.sagQuestions() {
+		if o.Level && q.name != o.subject {
+			continue
+		}
+		s, _ := q.point.undisputed()
+		switch {
+		case s.Err != nil || !o.Fresh(s.Taken, now.Now):
+			grid = switchgear.Unread
+		case q.asksToShed(s.Value) && q.asksMoreOf(o, t, s.Value):
+			return switchgear.Sagging
+		case !t.InPerson() && q.meter.AskedSince(now.OpenedAt(t.Order)): // Its voters knew nothing of this sag.
+			return switchgear.Sagging
+		}
+	}
+	if sag, _ := g.sag(); sag && t.Step && grid != switchgear.Unread {
+		return switchgear.Sagging
+	}
+	return grid
+}
+
+// asksMoreOf reports whether a reading in a sag asks for more than a task leaves shed. An operator may bring a level down to that.
+func (q *question) asksMoreOf(o *output, t *switchgear.Task, value float64) bool {
+	option, _ := q.vote(value) // It asks for a shed.
+	row := q.rowFor(o, option)
+	return t.Kind != switchgear.Set || (row != nil && row.levels[option] > t.To)
+}
+
+// lookAtMeter gives a question's meter the present reading, and reports whether its condition holds. It needs the gateway's lock.
+func (q *question) lookAtMeter() (holds bool) {
+	if q.point == nil {
+		return false
+	}
+	now := time.Now() // A pause in the midst of a look must not count as calm.
+	value, err := q.point.read()
+	switch {
+	case err != nil:
+		return false
+	case q.propose != nil:
+		holds = q.propose.holds(value)
+	default:
+		holds = q.asksToShed(value)
+	}
+	q.meter.Look(now, holds)
+	return holds
+}

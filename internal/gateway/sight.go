@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
+)
+
+// sight is what a point's gaps may have hidden. The point's lock guards it.
+type sight struct {
+	// good is its last valid reading, and failed when it last could not be read.
+	good   field.Sample
+	failed time.Time
+	// blindUntil is the end of the last long gap, and setUntil that of the last gap which began at a value other than 0.
+	blindUntil, setUntil time.Time
+}
+
+// noteSight takes each sample that has become the point's latest. It needs the point's lock.
+func (p *point) noteSight(s field.Sample) {
+	last := p.sight.good
+	if s.Err != nil || !p.valid(s.Value) {
+		if !errors.Is(s.Err, errUnread) {
+			p.sight.failed = time.Now()
+		}
+		return
+	}
+	gap := s.Taken.Sub(last.Taken)
+	if gap > switchgear.BlindFor {
+		p.sight.blindUntil = s.Taken
+	}
+	if last.Value != 0 && (gap > defaultMaxAge || p.sight.failed.After(last.Taken)) {
+		p.sight.setUntil = s.Taken
+	}
+	p.sight.good = s
+}
+
+// lastFailure returns when the point last could not be read.
+func (p *point) lastFailure() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.sight.failed
+}
+
+// barsClose adds what a lockout says of a close whose order was opened at a moment.
+func (p *point) barsClose(lock *switchgear.Lock, o *output, opened time.Time) {
+	s, _ := p.undisputed()
+	p.mu.Lock()
+	seen := p.sight
+	p.mu.Unlock()
+	now := time.Now()
+	if now.Sub(seen.good.Taken) > switchgear.BlindFor {
+		seen.blindUntil = now
+	}
+	switch {
+	case seen.good.Value != 0, seen.setUntil.After(opened), p.setSince(opened):
+		lock.Set = p.name
+	case seen.blindUntil.Sub(opened) > justNow: // The first poll after a gap may be on its way.
+		lock.Unseen = p.name
+	case s.Err != nil || !o.Fresh(s.Taken, now):
+		lock.Unread = p.name
+	}
+}
+
+// barsTrip adds what a row's own lockout says of a trip whose order was opened at a moment.
+func (p *point) barsTrip(lock *switchgear.Lock, opened time.Time) {
+	if s, _ := p.undisputed(); (s.Err == nil && s.Value != 0) || p.setSince(opened) {
+		lock.Set = p.name
+	} else if s.Err != nil {
+		lock.Unread = p.name
+	}
+}
+
+// isSet reports whether the point's last valid reading was other than 0.
+func (p *point) isSet() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.sight.good.Value != 0 || p.nonZero.After(p.sight.good.Taken)
+}
+
+// lockOf returns what bars a task from outside. It needs the gateway's lock.
+func (g *Gateway) lockOf(o *output, t *switchgear.Task, v switchgear.View) switchgear.Lock {
+	lock, opened := switchgear.Lock{Unsigned: g.unsigned(o, t)}, v.OpenedAt(t.Order)
+	var ofRow *point
+	if q := g.questions[t.Question]; q != nil {
+		ofRow = cmp.Or(q.rowFor(o, t.Winner), new(switching)).lockout
+	}
+	switch {
+	case o.Closes(t, v):
+		for _, p := range []*point{ofRow, o.lockout} {
+			if p != nil {
+				p.barsClose(&lock, o, opened)
+			}
+		}
+	case ofRow != nil:
+		ofRow.barsTrip(&lock, opened)
+	case t.Step && o.lockout != nil && o.lockout.isSet(): // Its order could never close it.
+		lock.Set = o.lockout.name
+	}
+	return lock
+}

@@ -1,0 +1,93 @@
+package switchgear
+
+import "slices"
+
+// Why a close must wait, or can never go.
+const (
+	noPermit    = "no shed of the mesh was seen to open it, or it may have been switched since. Only an order by hand for this one breaker closes it"
+	noContact   = "it has no status contact to show that a shed opened it. Only an order by hand for this one breaker closes it"
+	onHold      = "an operator has shed, so only an operator restores"
+	manualOnly  = "an earlier close was held back, so it takes a new order by hand"
+	otherShed   = "another shed keeps it open"
+	mayLower    = "it may lower what is in effect, and a proposal lowers nothing. An operator's order sets it"
+	newerShed   = "a newer order sheds more"
+	closedSince = "a close has been sent since this order was opened, and it may have tripped again"
+	duringSag   = "shed load is not put back during a sag"
+	meterUnread = "this gateway's meter cannot be read, so there may be a sag"
+	oldPosition = "its position has not been reported of late"
+)
+
+// Grid is what a gateway's own meters say of putting load back.
+type Grid int
+
+const (
+	// Unread means that one of them has no fresh reading.
+	Unread Grid = iota
+	// Sagging means that one asks for a shed.
+	Sagging
+	// Calm means that none does. A gateway that has none relies on the voters, who pass no close in a sag.
+	Calm
+)
+
+// mayClose decides every command that puts load back. It is asked again before each packet that can cause one.
+func (o *Output) mayClose(t *Task, v View) bool {
+	r := o.position(v)
+	ours := !v.Standby && !old(t, v) && o.live(t, v)
+	// An operator sets a level that cannot be read.
+	needed := o.lowers(t, r) && (o.Sense != Contact || (r.Known && !o.shows(t, r)) || (!r.Known && o.Level && t.ByHand))
+	return ours && needed && v.Lock(t) == Lock{} && o.forbids(t, v) == "" && !o.awaitsExpiry(t, v)
+}
+
+// forbids says why a task may not lower the output now, if it may not.
+func (o *Output) forbids(t *Task, v View) string {
+	if why := o.lacksRight(t, v); why != "" {
+		return why
+	}
+	restsOnPosition := !o.Level && (t.Kind == Restore || o.Toggles)
+	switch {
+	case o.outbid(t):
+		return newerShed
+	case !o.Level && o.closed.After(v.OpenedAt(t.Order)):
+		return closedSince
+	case restsOnPosition && o.Sense == Contact && !o.Fresh(v.Position.Taken, v.Now), o.Toggles && !o.mayPulse(t, v):
+		return oldPosition
+	case t.Reserve:
+		return ""
+	}
+	return map[Grid]string{Sagging: duringSag, Unread: meterUnread}[v.Grid(t)]
+}
+
+// lacksRight says why the orders and the permit do not let a task lower the output, if they do not.
+func (o *Output) lacksRight(t *Task, v View) string {
+	switch {
+	case t.Kind == Shed, o.Unsigned && !t.ByHand:
+		return mayLower
+	case t.Kind == Close && !t.ByHand:
+		return o.reserveIsSpent(t, v)
+	case t.Kind != Restore, o.Level && t.ByHand:
+		return ""
+	case !o.Level && o.Sense != Contact:
+		return noContact
+	case !t.InPerson() && o.Hold() != nil:
+		return onHold
+	case o.keptOpen(t):
+		return otherShed
+	case !o.permitted() || !t.Opened.After(o.Permit.Shed) || o.Permit.Level <= t.To:
+		return noPermit
+	case o.Permit.Manual && !t.chosenAfter(o.Permit.HeldBack):
+		return manualOnly
+	}
+	return ""
+}
+
+// outbid reports whether a newer order sheds more of the output than a task leaves.
+func (o *Output) outbid(t *Task) bool {
+	return slices.ContainsFunc(o.after(t), func(later *Task) bool { return later.Kind == Shed && !later.Void && !later.Refused && later.To > t.To })
+}
+
+// awaitsExpiry reports whether a task is gateways' restore, while a standby that has not heard of it might still trip.
+func (o *Output) awaitsExpiry(t *Task, v View) bool {
+	return t.Kind == Restore && !t.ByHand && slices.ContainsFunc(o.Tasks, func(shed *Task) bool {
+		return shed.Kind == Shed && !shed.Void && !shed.ByHand && v.Left(shed.Order) > 0
+	})
+}

@@ -1,0 +1,45 @@
+package switchgear
+
+import "time"
+
+// Meter is what a gateway's own readings have shown of the condition that a question answers, such as a sag.
+type Meter struct {
+	// ClearFor is how long a calm must last to end an event, and Hides the longest gap in the readings that can hide none.
+	ClearFor, Hides time.Duration
+	// Unsettled is set if an event went on when the last process ended, until there is a reading.
+	Unsettled bool
+
+	// read is when it last had a reading, and asked when the condition last held. calmSince began the last unbroken calm.
+	read, asked, calmSince time.Time
+	// began is when the condition last came to hold after a whole calm.
+	began time.Time
+}
+
+// Look takes in a reading, by whether the condition holds for it. A missing reading says nothing, so the caller leaves that out.
+func (m *Meter) Look(now time.Time, holds bool) {
+	if holds && m.CalmSince(m.calmSince) {
+		m.began = m.read
+	}
+	if holds || now.Sub(m.read) > m.Hides {
+		m.calmSince = now
+	}
+	if m.read, m.Unsettled = now, false; holds {
+		m.asked = now
+	}
+}
+
+// CalmSince reports whether the readings up to the last show a whole calm that lies after a moment.
+func (m *Meter) CalmSince(moment time.Time) bool {
+	return min(m.read.Sub(m.calmSince), m.read.Sub(moment)) >= m.ClearFor
+}
+
+// InEvent reports whether the condition has held, and no reading since is late enough to end that event.
+func (m *Meter) InEvent() bool { return m.Unsettled || m.AskedSince(time.Time{}) }
+
+// AskedSince is InEvent for a condition that has held after a moment.
+func (m *Meter) AskedSince(moment time.Time) bool {
+	return m.asked.After(moment) && m.read.Sub(m.asked) < m.ClearFor
+}
+
+// NewEventSince reports whether the readings have shown a whole calm after a moment, and then another event.
+func (m *Meter) NewEventSince(moment time.Time) bool { return m.began.Sub(moment) >= m.ClearFor }

@@ -1,0 +1,97 @@
+package switchgear
+
+import (
+	"slices"
+	"time"
+)
+
+// usualAge is the oldest that a reading is on a sound line.
+const usualAge = 2 * time.Second
+
+// move is a command that may have been carried out, and that no reading has yet shown to have worked or failed.
+type move struct {
+	to     float64
+	lowers bool
+	// left is when its last packet did, and ended when it was answered or given up.
+	left, ended time.Time
+}
+
+// Fresh reports whether a reading is recent enough for a close to rest on it, however long the file lets it count otherwise.
+func (o *Output) Fresh(taken, now time.Time) bool {
+	return now.Sub(taken) <= min(max(usualAge, o.Within), BlindFor)
+}
+
+// followMove ends the wait for the last command once a reading shows it, or is late enough to show that it failed.
+func (o *Output) followMove(r Reading) {
+	m := o.moving
+	if m == nil || !r.Known || r.Taken.Before(m.left) {
+		return
+	}
+	if arrived := r.Level == m.to || (r.Level < m.to) == m.lowers; arrived || r.Taken.Sub(m.ended) >= o.Within {
+		o.moving = nil
+	}
+}
+
+// lowering reports whether the last command was a close, which the reading may be too old to show.
+func (o *Output) lowering() bool { return o.moving != nil && o.moving.lowers }
+
+// position hides a reading that a close may be about to change.
+func (o *Output) position(v View) Reading {
+	if o.Sense == Blind || (v.Position.Known && o.lowering() && (o.Level || v.Now.Sub(o.closed) < o.Within)) {
+		return Reading{}
+	}
+	return v.Position
+}
+
+// current reports whether a reading was taken after a task came, and after the last command.
+func (o *Output) current(t *Task, r Reading) bool {
+	return !r.Taken.Before(t.Seen) && o.moving == nil && (o.command == nil || o.command == t)
+}
+
+// presumed reports whether the newest reading is as a task wants it, and no command of this gateway has gone against that since.
+// A device that reports only changes gives no other.
+func (o *Output) presumed(t *Task, r Reading) bool {
+	return o.Sense == Contact && o.shows(t, r) && (o.moving == nil || o.moving.to == t.To)
+}
+
+// proves reports whether a reading that a task wants is of that task. Somebody may have switched since an older one.
+// A latched coil may hold the value of an earlier command, though a crew has switched the breaker since.
+func (o *Output) proves(t *Task, v View) bool {
+	if o.Sense == Contact {
+		return o.current(t, v.Position) || (t.Over && o.presumed(t, v.Position))
+	}
+	if t.closesByHand() && !v.Standby {
+		return t.raised
+	}
+	sawItMove := !o.low.IsZero() && t.Seen.Sub(o.low) < o.Within
+	// Only gateways say which event they propose for. Another agent may ask again because the breaker has been closed.
+	done := func(other *Task) bool { return other.Stage == Done && !t.Stranger }
+	return t.takesBack() || t.Accepted || (sawItMove && (v.Standby || t.Stage == Sent)) || slices.ContainsFunc(o.sameEvent(t), done)
+}
+
+// doubtsOpen reports whether a breaker is tripped though it last read open, since no newer reading comes and a trip can do no harm.
+func (o *Output) doubtsOpen(t *Task, v View) bool {
+	harmless := !o.Level && !o.Toggles && !o.Once
+	overdue := v.Now.Sub(t.Seen) >= min(o.Within, t.End.Sub(t.Seen)/2)
+	return harmless && !t.Accepted && (overdue || o.lowering())
+}
+
+// mayPulse reports whether the position is sure enough for a command that turns the breaker over, whichever way it stands.
+// Another gateway's pulse may be on its way: the closer's, or that of the process before this one.
+func (o *Output) mayPulse(t *Task, v View) bool {
+	r := o.position(v)
+	alone := !v.Standby && r.Taken.Sub(v.Since) >= o.Within
+	return o.Sense != Contact || (r.Known && alone && o.current(t, r) && o.Fresh(r.Taken, v.Now))
+}
+
+// reopenSheds has the sheds in force tried again if the gateway's own close took after they were seen to be done.
+func (o *Output) reopenSheds(v View) {
+	for _, t := range slices.Backward(o.Tasks) {
+		if t.Lowered {
+			return
+		}
+		if t.Kind == Shed && t.Stage == Done && v.InForce(t.Order) && !o.Once {
+			t.Stage = Due
+		}
+	}
+}
