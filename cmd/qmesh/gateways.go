@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +37,9 @@ The folder's gateway.toml holds what all gateways share, such as their questions
 			return errors.New("no signed manifest has a feeder table: put feeders.csv in the operator's folder, and draft and sign one")
 		}
 		gateways := feeders.Gateways(&chain.Latest().Body)
+		if err := checkOwnFiles(*folder, chain.Latest(), gateways); err != nil {
+			return err
+		}
 		for _, agent := range gateways {
 			if err := writeGatewayFile(*folder, chain.Latest(), agent); err != nil {
 				return fmt.Errorf("gateway %q: %w", chain.Latest().Agents[agent].Name, err)
@@ -46,10 +51,35 @@ The folder's gateway.toml holds what all gateways share, such as their questions
 	return command
 }
 
+func ownFile(agent string) string { return "gateway-" + setup.FileName(agent) + ".toml" }
+
+// checkOwnFiles refuses a file that is named much like a gateway's, and that none would read. It may be what keeps a pilot from switching.
+func checkOwnFiles(office config.Folder, m *manifest.Manifest, gateways []manifest.AgentID) error {
+	known, bare := []string{"gateway.toml"}, map[string]bool{}
+	for id, agent := range m.Agents {
+		if slices.Contains(gateways, manifest.AgentID(id)) || agent.Retired || !m.Active(agent.Host) {
+			known, bare[strings.ToLower(setup.FileName(agent.Name))+".toml"] = append(known, ownFile(agent.Name)), true
+		}
+	}
+	entries, err := os.ReadDir(office.Path("."))
+	var read []string
+	for _, entry := range entries { // They are sorted, so a file comes before its backups.
+		name, lower := entry.Name(), strings.ToLower(entry.Name())
+		isBackup := slices.ContainsFunc(read, func(file string) bool { return strings.HasPrefix(name, file) }) && !slices.Contains([]string{".txt", ".toml"}, filepath.Ext(lower))
+		looksOwn := strings.HasPrefix(lower, "gateway-") || strings.HasPrefix(lower, "gateway") && strings.Contains(lower, ".toml") || bare[lower]
+		if slices.Contains(known, name) {
+			read = append(read, name)
+		} else if looksOwn && !isBackup && !entry.IsDir() {
+			return fmt.Errorf("no gateway would read %s: name it gateway.toml or gateway-AGENT.toml, with the agent spelt as in the inventory, or move it away", office.Path(name))
+		}
+	}
+	return err
+}
+
 func writeGatewayFile(office config.Folder, m *manifest.Manifest, agent manifest.AgentID) error {
 	name, host := setup.FileName(m.Agents[agent].Name), setup.FileName(m.Hosts[m.Agents[agent].Host].Name)
 	own := make([]step.Keys, 2)
-	for i, file := range []string{"gateway.toml", "gateway-" + name + ".toml"} {
+	for i, file := range []string{"gateway.toml", ownFile(m.Agents[agent].Name)} {
 		if err := settings.Read(office.Path(file), &own[i]); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -66,16 +96,33 @@ func writeGatewayFile(office config.Folder, m *manifest.Manifest, agent manifest
 }
 
 // sheetFlags returns a function that gives the sheets for a draft. One that was not named need not exist.
-func sheetFlags(command *cobra.Command, office *config.Folder) func() feeders.Sheets {
-	path := func(flag, help string) func() string {
+func sheetFlags(command *cobra.Command, office *config.Folder) func() (feeders.Sheets, error) {
+	path := func(flag, help string) func() (string, error) {
 		name := command.Flags().String(flag, flag+".csv", help+", as CSV; relative to --dir; without the file, the last manifest's stay")
-		return func() string {
+		return func() (string, error) {
 			if _, err := os.Stat(office.Path(*name)); errors.Is(err, fs.ErrNotExist) && !command.Flags().Changed(flag) {
-				return ""
+				return "", checkMisnamed(*office, flag)
 			}
-			return office.Path(*name)
+			return office.Path(*name), nil
 		}
 	}
 	table, grants := path("feeders", "the breakers and their loads"), path("dispatchers", "who may order feeders off")
-	return func() feeders.Sheets { return feeders.Sheets{Feeders: table(), Dispatchers: grants()} }
+	return func() (sheets feeders.Sheets, err error) {
+		if sheets.Feeders, err = table(); err == nil {
+			sheets.Dispatchers, err = grants()
+		}
+		return sheets, err
+	}
+}
+
+// checkMisnamed refuses a file that has nearly the name of a sheet which is missing.
+func checkMisnamed(office config.Folder, sheet string) error {
+	entries, err := os.ReadDir(office.Path("."))
+	for _, entry := range entries {
+		rest, alike := strings.CutPrefix(strings.ToLower(entry.Name()), strings.TrimSuffix(sheet, "s"))
+		if alike && slices.Contains([]string{".csv", ".csv.csv", ".csv.txt"}, strings.TrimPrefix(rest, "s")) {
+			return fmt.Errorf("%s would not be read: name it %s.csv, or give it with --%[2]s", office.Path(entry.Name()), sheet)
+		}
+	}
+	return err
 }

@@ -71,7 +71,9 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 		if err != nil {
 			return err
 		}
-		wanted.Sheets = sheets()
+		if wanted.Sheets, err = sheets(); err != nil {
+			return err
+		}
 		wanted.Enrolments, wanted.Vouchers, err = enrol.ReadAll(folder.Path(enrolments))
 		if err != nil {
 			return err

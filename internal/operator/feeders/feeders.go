@@ -19,8 +19,10 @@ var feederSheet = layout{
 	required: []string{"feeder", "substation", "usual MW", "exempt"},
 	decimals: []string{"usual MW", "stage MW", "load_scale"},
 	guards:   []string{"exempt", "critical", "frequency", "ufls"},
-	dashed: slices.Concat([]string{"usual MW", "group", "priority", "stage MW", "longest off", "device", "reads_open", "reads_closed", "load_scale"},
+	dashed: slices.Concat([]string{"usual MW", "group", "priority", "stage MW", "longest off", "device", "LAN", "reads_open", "reads_closed", "load_scale"},
 		deviceKeys, slices.Collect(maps.Keys(usualKinds))),
+	measured: []string{"usual MW", "stage MW", "longest off", "load"},
+	named:    []string{"feeder", "substation", "authority", "gateway", "group", "device", "protocol", "address", "LAN"},
 	headings: map[string][]string{
 		"feeder":          {"feeder", "feedername", "breaker", "circuit"},
 		"substation":      {"substation", "station"},
@@ -36,6 +38,7 @@ var feederSheet = layout{
 		"device":          {"device", "rtu"},
 		"protocol":        {"protocol"},
 		"address":         {"address"},
+		"LAN":             {"lan"},
 		"unit":            {"unit", "unitid"},
 		"outstation":      {"outstation"},
 		"master":          {"master"},
@@ -45,11 +48,13 @@ var feederSheet = layout{
 		"reads_open":      {"readsopen"},
 		"reads_closed":    {"readsclosed"},
 		"lockout":         {"lockout", "lockoutpoint"},
-		"load":            {"loadpoint", "meter"},
+		"load":            {"loadpoint", "meter", "metermw", "meterkw"},
 		"load_scale":      {"loadscale", "meterscale"},
 		"operations":      {"operations", "operationspoint"},
 	},
 }
+
+const maxUsualKW = 2_000_000
 
 // Sheets names the files. With an empty name, the manifest keeps what it has.
 type Sheets struct{ Feeders, Dispatchers string }
@@ -115,7 +120,7 @@ func (t *tables) layFeeders(path string) ([]string, error) {
 			r.fail("feeder %q is listed twice: each needs a name of its own in the whole network, such as %q", f.Name, f.Substation+" "+f.Name)
 		}
 		listed[f.Name] = true
-		r.check(wired.add(&f))
+		r.check(wired.add(&f, r.text("LAN")))
 		if at, was := known.lookUp(f.Name); was {
 			f.Name = known.names[at]
 			t.body.Feeders[at] = f
@@ -158,6 +163,8 @@ func (t *tables) feeder(r *row) manifest.Feeder {
 		r.fail("feeder %q is exempt, which means from every shed, and is also marked for under-frequency: keep one mark", f.Name)
 	case !f.UnderFrequency && r.kilowatts("stage MW") > 0:
 		r.fail("feeder %q has a stage, and is not marked for under-frequency", f.Name)
+	case f.UsualKW > maxUsualKW:
+		r.refuse("usual MW", fmt.Errorf("is over %d MW, which no feeder carries: if it is in kW, say so in the cell or the heading", maxUsualKW/1000))
 	case f.Ordered && f.UsualKW == 0:
 		r.fail("feeder %q needs its usual load, which counts against a dispatcher's limit", f.Name)
 	case f.Ordered:

@@ -166,3 +166,82 @@ func TestStandbyGetsItsOwnMasterAddressAndClosesNothing(t *testing.T) {
 		t.Errorf("a closer that also stands by gives %v", err)
 	}
 }
+
+const wired = "Feeder,Substation,Protocol,Address,Outstation,Trip,Close,Position,Lockout,Usual MW,Group,Exempt,Notes\n" +
+	"Mill 1,mill,dnp3,192.0.2.7,10,0,0,0,8,5,A,no,\n" +
+	"Ferry 1,ferry,dnp3,192.0.2.8,10,0,0,0,8,4,,yes,\n"
+
+func layText(t *testing.T, edits ...string) (*manifest.Body, error) {
+	body, path := network(), filepath.Join(t.TempDir(), "feeders.csv")
+	tooltest.Must(0, os.WriteFile(path, []byte(strings.NewReplacer(edits...).Replace(wired)), 0o600))
+	_, err := feeders.Sheets{Feeders: path}.Lay(body)
+	return body, err
+}
+
+func TestCellThatCouldMeanSomethingElseIsRefused(t *testing.T) {
+	tooltest.Must(layText(t))
+	for want, edits := range map[string][]string{
+		`line 2: Usual kW "5.000" could have`:      {"Usual MW", "Usual kW", ",5,", ",5.000,"},
+		`line 2: Usual MW "1.500" could have`:      {",5,", ";1.500;", ",", ";"},
+		`line 2: column 11 holds "A", and has no`:  {"Group", ""},
+		"line 3: 14 cells under 13 headings":       {",4,", ",1,8,"},
+		"line 2: 14 cells under 13 headings":       {",4,", ",1,8,", ",5,A", ",5,5,"},
+		"line 3: Usual MW may be 1,8":              {",4,", ",1,8,", ",\n", "\n"},
+		`Reads closed "2" is never read`:           {"Notes", "Reads open,Reads closed", ",\n", ",1,2\n", ",0,8", ",double 0,8"},
+		`Reads closed "0" is also what an open`:    {"Notes", "Reads closed", ",\n", ",0\n"},
+		`Trip "coil 00002" looks counted from 1`:   {"dnp3", "modbus", "0,0,0,8", "coil 00002,coil 17,discrete 1,discrete 9"},
+		`"192.0.2.7:20000" is a point of feeder`:   {"192.0.2.8", "192.0.2.7"},
+		`"binary 0" of device "rtu" is a point of`: {",0,8,5", ",0,0,5"},
+		`the heading "Meter (A)" is not in MW`:     {"Notes", "Meter (A)", ",\n", ",3\n"},
+		`contradicts the heading "Meter (kW)"`:     {"Notes", "Meter (kW),Meter scale", ",\n", ",3,0.1\n"},
+		`heading "Trip (hex)" would not be heeded`: {"Trip", "Trip (hex)"},
+		`Usual MW "5\n7" holds more than one`:      {",5,", ",\"5\n7\","},
+		`Usual MW "5¹" holds more than one`:        {",5,", ",5¹,"},
+		`Longest off "1 5m" holds more than one`:   {"Notes", "Longest off", ",\n", ",1 5m\n"},
+		`line 2: "# 2 Mill" could begin a comment`: {"Mill 1", "# 2 Mill"},
+		`Address "192.0.2.7/24" is not a host`:     {"192.0.2.7", "192.0.2.7/24"},
+		`Address "192.0.2" is not a host`:          {"192.0.2.7", "192.0.2"},
+		`Group "#N/A" is what a spreadsheet shows`: {",A,", ",#N/A,"},
+		`Outstation "1.024" is not a whole number`: {",10,", ",1.024,"},
+		`Outstation "1.000" is not a whole number`: {",10,", ",1.000,"},
+		`Usual MW "6500" is over`:                  {",5,", ",6500,"},
+		`a shed would send "close 5"`:              {",10,0,", ",10,close 5,"},
+	} {
+		if _, err := layText(t, edits...); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
+func TestCellGivesWhatItsAuthorMeant(t *testing.T) {
+	for want, edits := range map[manifest.Point][]string{
+		{Key: "load_scale", Value: "0.001"}:        {"Notes", "Meter (kW)", ",\n", ",3\n"},
+		{Key: "load_scale", Value: "-0.001"}:       {"Notes", "Meter kW,Meter scale", ",\n", ",3,-0.001\n"},
+		{Key: "address", Value: "192.0.2.7:20001"}: {"192.0.2.7", "tcp://192.0.2.7:20001"},
+		{Key: "address", Value: "192.0.2.8:20000"}: {"192.0.2.7", "192.0.2.8", "Notes", "LAN", "no,\n", "no,mill\n", "yes,\n", "yes,ferry\n"},
+	} {
+		if body, err := layText(t, edits...); err != nil || body.Feeders[0].Point(want.Key) != want.Value {
+			t.Errorf("want %v, got %v, %+v", want, err, body.Feeders)
+		}
+	}
+}
+
+func TestRestoreThatWouldCloseNothingIsRefused(t *testing.T) {
+	body := network()
+	tooltest.Must(lay(t, body))
+	for rows, refused := range map[string]bool{"": true, "{ breaker = 'Mill 2' }": true, "{ breaker = 'Mill 2' }, { breaker = 'Mill 3' }": false} {
+		var shared step.Keys
+		tooltest.Must(0, toml.Unmarshal([]byte("question = { shed.amounts = [0, 100, 10], back = { restores = 'shed', close = ["+rows+"] } }"), &shared))
+		if _, err := feeders.GatewayFile(body, "id", 0, shared); (err != nil) != refused {
+			t.Errorf("with the rows %q: %v", rows, err)
+		}
+	}
+}
+
+func TestOwnKeyOverrulesTheSharedOneInAnyCase(t *testing.T) {
+	shared, own := step.Keys{"mesh": step.Keys{"watch_only": false}}, step.Keys{"Mesh": step.Keys{"Watch_only": true}}
+	file := strings.ToLower(string(tooltest.Must(feeders.GatewayFile(tooltest.Must(layText(t)), "id", 0, shared, own))))
+	if strings.Count(file, "watch_only") != 1 || !strings.Contains(file, "watch_only = true") {
+		t.Error(file)
+	}
+}

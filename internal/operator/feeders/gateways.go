@@ -3,8 +3,10 @@ package feeders
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -29,7 +31,9 @@ func GatewayFile(b *manifest.Body, network string, agent manifest.AgentID, own .
 		"api": "unix:/var/lib/qmesh/api.sock", "credential_file": "agent.credential", "viewer_credential_file": "viewer.credential", "state": "state",
 	}}
 	for _, settings := range own {
-		merge(file, settings)
+		for _, key := range slices.Sorted(maps.Keys(settings)) {
+			merge(file, step.Keys{strings.ToLower(key): settings[key]})
+		}
 	}
 	var feeders []int
 	var authorities []string
@@ -86,8 +90,37 @@ func addStage(file step.Keys, f *manifest.Feeder) error {
 		return fmt.Errorf("feeder %q has a stage of the automatic shed, so the office's gateway.toml needs [question.shed], with amounts in MW", f.Name)
 	}
 	appendRow(table(questions, "shed"), "open", step.Keys{"breaker": f.Name, "at_least": kw / 1000})
-	if questions["restore"] != nil && f.Point("close") != "" {
+	switch {
+	case f.Point("close") == "":
+	case questions["restore"] == nil:
+		return checkRestored(questions, f)
+	default:
 		appendRow(table(questions, "restore"), "close", step.Keys{"breaker": f.Name, "when": "restore"})
+	}
+	return nil
+}
+
+// checkRestored refuses restores with other names, if none of them closes a feeder. Only their author knows which one should.
+func checkRestored(questions step.Keys, f *manifest.Feeder) (err error) {
+	closesIt := func(row any) bool { return valueOf(row, "breaker") == f.Name }
+	for _, name := range slices.Sorted(maps.Keys(questions)) {
+		if rows, _ := valueOf(questions[name], "close").([]any); slices.ContainsFunc(rows, closesIt) {
+			return nil
+		}
+		if valueOf(questions[name], "restores") == "shed" || strings.EqualFold(name, "restore") {
+			err = fmt.Errorf("[question.%s] would not close feeder %q: call it [question.restore], which gets its rows from the table, or give it rows of its own", name, f.Name)
+		}
+	}
+	return err
+}
+
+// valueOf returns what a table has under a key in any case, or nil.
+func valueOf(table any, key string) any {
+	keys, _ := table.(step.Keys)
+	for other, value := range keys {
+		if strings.EqualFold(other, key) {
+			return value
+		}
 	}
 	return nil
 }
@@ -112,6 +145,8 @@ func merge(into, from step.Keys) {
 		if inner, is := value.(step.Keys); is {
 			merge(table(into, key), inner)
 		} else {
+			// A gateway reads keys in any case, so one that is spelt otherwise is overruled too.
+			maps.DeleteFunc(into, func(other string, _ any) bool { return strings.EqualFold(other, key) })
 			into[key] = value
 		}
 	}

@@ -16,6 +16,8 @@ var dispatcherSheet = layout{
 	required: []string{"dispatcher", "limit MW"},
 	decimals: []string{"limit MW", "alone MW"},
 	guards:   []string{"approv", "alone", "second", "group", "block"},
+	measured: []string{"limit MW", "alone MW", "shortest rotation"},
+	named:    []string{"dispatcher", "authority"},
 	headings: map[string][]string{
 		"dispatcher":        {"dispatcher", "agent"},
 		"authority":         {"authority"},

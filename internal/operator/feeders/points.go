@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/netip"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -37,7 +39,7 @@ func points(r *row) (list []manifest.Point) {
 	for _, key := range slices.Sorted(maps.Keys(usualKinds)) {
 		values[key], values[key+"_type"] = place(r, key, values["protocol"])
 	}
-	if strings.HasPrefix(values["trip"], "close ") && strings.HasPrefix(values["close"], "trip ") {
+	if strings.HasPrefix(values["trip"], "close ") || strings.HasPrefix(values["close"], "trip ") {
 		r.fail("a shed would send %q, and a restore %q: the columns look swapped", values["trip"], values["close"])
 	}
 	for _, key := range []string{"unit", "outstation", "master", "reads_open", "reads_closed"} {
@@ -45,11 +47,8 @@ func points(r *row) (list []manifest.Point) {
 			values[key] = strconv.FormatUint(r.whole(key), 10)
 		}
 	}
-	if scale := r.quantity("load_scale", ""); scale.Unit != "" {
-		r.refuse("load_scale", errors.New("is not a plain number, such as 0.001 for a meter that gives kW"))
-	} else if r.text("load_scale") != "" {
-		values["load_scale"] = strconv.FormatFloat(scale.Number, 'f', -1, 64)
-	}
+	checkReadings(r, values)
+	values["load_scale"] = meterScale(r)
 	if stage > 0 {
 		values["stage_kw"] = strconv.FormatUint(stage, 10)
 	}
@@ -62,21 +61,96 @@ func points(r *row) (list []manifest.Point) {
 }
 
 func deviceValues(r *row) map[string]string {
-	protocol, address := protocolNames[strings.TrimSuffix(sheet.ReadHeading(r.text("protocol")).Name, "tcp")], r.text("address")
+	protocol := protocolNames[strings.TrimSuffix(sheet.ReadHeading(r.text("protocol")).Name, "tcp")]
 	if usualPorts[protocol] == "" {
 		r.refuse("protocol", errors.New(`is not "dnp3" or "modbus"`))
 	} else if protocol == "dnp3" {
 		r.need("DNP3 needs that link address", "outstation")
 	}
-	if _, _, err := net.SplitHostPort(address); err != nil {
-		address = net.JoinHostPort(strings.Trim(address, "[]"), usualPorts[protocol])
-	}
-	return map[string]string{"protocol": protocol, "address": address}
+	return map[string]string{"protocol": protocol, "address": deviceAddress(r, usualPorts[protocol])}
 }
+
+// hostName has a letter at the start of its last part, so that a mistyped number does not pass for one.
+var hostName = regexp.MustCompile(`^([\w-]+\.)*[A-Za-z][\w-]*\.?$`)
+
+func deviceAddress(r *row, usualPort string) string {
+	address := strings.TrimPrefix(r.text("address"), "tcp://")
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		host, port = strings.Trim(address, "[]"), usualPort
+	}
+	_, notNumeric := netip.ParseAddr(host)
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || notNumeric != nil && !hostName.MatchString(host) {
+		r.refuse("address", errors.New(`is not a host, with or without a port, such as "192.0.2.7" or "rtu.example:20000"`))
+	}
+	return net.JoinHostPort(host, port)
+}
+
+// checkReadings refuses values that the position can never read, with which a breaker would never be seen closed, and so never be tripped.
+func checkReadings(r *row, values map[string]string) {
+	kind, _, _ := strings.Cut(values["position"], " ")
+	for _, key := range []string{"reads_open", "reads_closed"} {
+		switch {
+		case slices.Contains([]string{"", "0", "1"}, values[key]):
+		case slices.Contains([]string{"binary", "double", "coil", "discrete"}, kind):
+			r.refuse(key, fmt.Errorf("is never read from %q, which a gateway reads as 0 for off or open, and 1 for on or closed", values["position"]))
+		default:
+			r.need("the other position reads neither 0 nor 1", "reads_open", "reads_closed")
+		}
+	}
+	if kind == "double" && values["reads_open"] == "1" {
+		r.need("a gateway reads an open double point as 0, unless it is wired the other way round", "reads_closed")
+	}
+	if values["reads_closed"] == cmp.Or(values["reads_open"], "0") {
+		r.refuse("reads_closed", errors.New("is also what an open breaker reads"))
+	}
+}
+
+var meterUnits = map[string]float64{"": 1, "mw": 1, "kw": 1e-3, "w": 1e-6}
+
+// meterScale returns the factor that gives MW, from its own cell or from the unit in the meters' heading. It returns "" if there is none.
+func meterScale(r *row) string {
+	meter := r.columns["load"]
+	unit := strings.ToLower(meter.Unit)
+	if slices.Contains(idleRemarks, unit) {
+		unit = map[string]string{"meterkw": "kw"}[meter.Name]
+	}
+	byUnit, known := meterUnits[unit]
+	scale := byUnit
+	switch cell := r.text("load_scale"); {
+	case cell != "":
+		size, negative := strings.CutPrefix(strings.Replace(cell, "−", "-", 1), "-")
+		q, err := sheet.ReadQuantity(size, "")
+		r.refuse("load_scale", err)
+		if q.Unit != "" || q.Number == 0 {
+			r.refuse("load_scale", errors.New("is not a plain number, such as 0.001 for a meter that gives kW"))
+		} else if known && byUnit != 1 && q.Number != byUnit {
+			r.refuse("load_scale", fmt.Errorf("must give MW, and so contradicts the heading %q: take the unit out of that", meter.Text))
+		}
+		if scale = q.Number; negative {
+			scale = -scale
+		}
+	case r.text("load") == "" || byUnit == 1:
+		return ""
+	case !known:
+		r.fail(`the heading %q is not in MW, kW or W: give the factor that makes MW in a column "Meter scale"`, meter.Text)
+	}
+	return strconv.FormatFloat(scale, 'f', -1, 64)
+}
+
+// paddedNumber is how lists that count from 1 write a coil, such as 00001.
+var paddedNumber = regexp.MustCompile(`^0\d{3,}$`)
 
 // place reads a cell such as "binary 3", "3" or "input 40 float32".
 func place(r *row, key, protocol string) (at, registerType string) {
 	words := strings.Fields(strings.ToLower(r.text(key)))
+	if len(words) > 1 {
+		if protocol == "modbus" && paddedNumber.MatchString(words[1]) {
+			r.refuse(key, errors.New(`looks counted from 1: write the address from 0, with no zeros in front, so that 00001 is "coil 0"`))
+		} else if number, err := strconv.ParseUint(words[1], 10, 32); err == nil {
+			words[1] = strconv.FormatUint(number, 10) // One spelling, so that a point of two rows is noticed.
+		}
+	}
 	switch last := len(words) - 1; {
 	case last == 0 && protocol == "dnp3":
 		return fmt.Sprintf("%s %d", usualKinds[key], r.whole(key)), ""
@@ -86,41 +160,4 @@ func place(r *row, key, protocol string) (at, registerType string) {
 		return strings.Join(words[:last], " "), words[last]
 	}
 	return strings.Join(words, " "), ""
-}
-
-// wiring notices rows that contradict each other.
-type wiring struct {
-	// devices holds the first feeder on each device of each gateway, and owners the feeder of each command and contact.
-	devices map[string]*manifest.Feeder
-	owners  map[string]string
-}
-
-func newWiring() wiring { return wiring{map[string]*manifest.Feeder{}, map[string]string{}} }
-
-// add refuses a copied row whose points were not changed: shedding it would open another feeder, which may be exempt.
-func (w wiring) add(f *manifest.Feeder) error {
-	if f.Points == nil {
-		return nil
-	}
-	for _, gateway := range f.Gateways {
-		device := fmt.Sprint(gateway, " ", f.Device)
-		if w.devices[device] == nil {
-			w.devices[device] = f
-		}
-		for _, key := range deviceKeys {
-			if first := w.devices[device]; first.Point(key) != f.Point(key) {
-				return fmt.Errorf(`device %q has the %s %q here, and %q for feeder %q: give each device of a gateway its own name in the column "device"`, f.Device, key, f.Point(key), first.Point(key), first.Name)
-			}
-		}
-		// One device may go by two names.
-		station := fmt.Sprintln(gateway, f.Point("address"), f.Point("outstation"), cmp.Or(f.Point("unit"), "1"))
-		for _, key := range []string{"trip", "close", "position"} {
-			at, _, _ := strings.Cut(f.Point(key), " for ")
-			if owner := w.owners[station+at]; at != "" && owner != "" {
-				return fmt.Errorf("%q of device %q is a point of feeder %q already", at, f.Device, owner)
-			}
-			w.owners[station+at] = f.Name
-		}
-	}
-	return nil
 }

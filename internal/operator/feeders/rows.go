@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -31,6 +32,19 @@ type layout struct {
 	guards []string
 	// dashed are the columns in which a dash or "N/A" stands for an empty cell. It lifts no protection there.
 	dashed []string
+	// measured are the columns whose heading may give a unit, and named those that hold names, whose heading may remark on anything.
+	measured, named []string
+}
+
+// idleRemarks may stand in brackets after any heading. Others, such as "(hex)" or "(1 = last)", may change what the cells mean.
+var idleRemarks = []string{"", "optional", "required", "yes/no", "y/n", "yes/no/both", "index", "point", "dnp3", "modbus"}
+
+func (l *layout) checkBrackets(key string, column sheet.Column) error {
+	remark := strings.ToLower(strings.ReplaceAll(column.Unit, " ", ""))
+	if slices.Contains(l.measured, key) || slices.Contains(l.named, key) || slices.Contains(idleRemarks, remark) {
+		return nil
+	}
+	return fmt.Errorf("the %q of the heading %q would not be heeded: make the cells mean what the manual says, and take it out", column.Unit, column.Text)
 }
 
 // read visits a sheet's rows, and returns remarks on what had no effect.
@@ -72,6 +86,8 @@ func (l *layout) parse(text string, visit func(*row)) (notes []string, err error
 			return nil, err
 		} else if columns[key].At < 0 && slices.Contains(l.required, key) {
 			return nil, fmt.Errorf("no column is headed %q", key)
+		} else if err := l.checkBrackets(key, columns[key]); err != nil {
+			return nil, err
 		}
 	}
 	var decimals []sheet.Column
@@ -79,6 +95,15 @@ func (l *layout) parse(text string, visit func(*row)) (notes []string, err error
 		decimals = append(decimals, columns[key])
 	}
 	if err := table.CheckDecimalMarks(decimals...); err != nil {
+		return nil, err
+	}
+	refuseRow := func(cells sheet.Row) error {
+		if len(cells) < len(l.required) || !strings.ContainsAny(strings.Join(cells, ""), "0123456789") && len(cells) < len(table.Headings) {
+			return nil // It is a sentence with commas.
+		}
+		return sheet.RefuseComment(cells)
+	}
+	if err := table.CommentedOut(refuseRow, columns[l.required[0]], columns[l.required[1]]); err != nil {
 		return nil, err
 	}
 	others := table.Others(slices.Collect(maps.Values(columns))...)
@@ -107,10 +132,15 @@ func (r *row) check(err error)                 { r.err = cmp.Or(r.err, err) }
 
 var placeholders = []string{"-", "–", "—", "n/a"}
 
+var failedFormula = regexp.MustCompile(`^(#N/[AD]|#NV|#[\p{Lu}/0¡¿]+[!?]|###+|Err:\d+)$`)
+
 func (r *row) text(key string) string {
 	cell := r.cells.Cell(r.columns[key])
 	if slices.Contains(placeholders, strings.ToLower(cell)) && slices.Contains(r.dashed, key) {
 		return ""
+	}
+	if failedFormula.MatchString(cell) {
+		r.fail("%s %q is what a spreadsheet shows for a formula that failed", r.columns[key].Text, cell)
 	}
 	return cell
 }
@@ -144,7 +174,7 @@ func (r *row) quantity(key, unit string) sheet.Quantity {
 
 func (r *row) whole(key string) uint64 {
 	q := r.quantity(key, "")
-	if q.Unit != "" || q.Number != math.Trunc(q.Number) || q.Number > math.MaxUint32 {
+	if q.Unit != "" || q.Number != math.Trunc(q.Number) || q.Number > math.MaxUint32 || sheet.MayHaveThousandsPoint(r.text(key)) {
 		r.refuse(key, errors.New("is not a whole number"))
 	}
 	return uint64(q.Number)

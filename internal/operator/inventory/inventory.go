@@ -97,7 +97,8 @@ func parse(text string) (*Inventory, error) {
 		columns: found, agentNames: sheet.Spellings{}, authorityNames: sheet.Spellings{},
 		hostOf: map[string]string{}, authorities: map[string]*Authority{}, seen: map[[3]string]bool{},
 	}
-	if err := table.Each(r.addRow); err != nil {
+	leftOut, err := table.LeftOut(r.agent, r.host)
+	if err := cmp.Or(err, table.CheckDecimalMarks(r.settings...), table.Each(r.addRow)); err != nil {
 		return nil, err
 	}
 	if len(r.Agents) == 0 {
@@ -107,6 +108,7 @@ func parse(text string) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.Notes = append(r.Notes, leftOut...)
 	if r.hashed != "" {
 		r.Notes = append(r.Notes, fmt.Sprintf(`%.60q is read as a name, like any other cell that begins with "#" and no space; to leave a row out, begin it with "# "`, r.hashed))
 	}

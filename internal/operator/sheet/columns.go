@@ -3,11 +3,9 @@ package sheet
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
@@ -107,82 +105,4 @@ func ReadYes(text string) (bool, error) {
 		return true, nil
 	}
 	return false, errors.New(`is not "yes", "no" or empty`)
-}
-
-// Quantity is a number and the unit that follows it, which may be empty.
-type Quantity struct {
-	Number float64
-	Unit   string
-}
-
-// ReadQuantity reads a number with a decimal point or comma, and its unit. If text has no unit, it takes the given one.
-func ReadQuantity(text, unit string) (Quantity, error) {
-	compact := strings.Join(strings.Fields(norm.NFKC.String(text)), "")
-	rest := strings.TrimLeft(compact, "+0123456789.,")
-	if exponent := strings.TrimLeft(rest, "eE+-"); strings.IndexAny(rest, "eE") == 0 && strings.IndexAny(exponent, "0123456789") == 0 {
-		rest = strings.TrimLeft(exponent, "0123456789")
-	}
-	digits := compact[:len(compact)-len(rest)]
-	if whole, fraction, ok := strings.Cut(digits, ","); ok && len(fraction) == 3 && strings.Trim(whole, "+0") != "" {
-		return Quantity{}, errors.New("could have a decimal comma or a thousands separator: write it with a decimal point, or with neither")
-	}
-	number, err := strconv.ParseFloat(strings.Replace(digits, ",", ".", 1), 64)
-	if err != nil {
-		return Quantity{}, errors.New("is not a number")
-	}
-	if rest == "" {
-		rest = strings.ReplaceAll(unit, " ", "")
-	}
-	return Quantity{number, rest}, nil
-}
-
-var (
-	decimalComma   = regexp.MustCompile(`\d,\d`)
-	thousandsPoint = regexp.MustCompile(`^[1-9]\d{0,2}\.\d{3}(\D|$)`)
-)
-
-// CheckDecimalMarks refuses a number such as 1.500 in columns of which another has a decimal comma.
-func (t Table) CheckDecimalMarks(columns ...Column) error {
-	var comma, point string
-	return t.Each(func(row Row) error {
-		for _, column := range columns {
-			if cell := row.Cell(column); decimalComma.MatchString(cell) {
-				comma = cell
-			} else if thousandsPoint.MatchString(cell) {
-				point = cell
-			}
-		}
-		if comma != "" && point != "" {
-			return fmt.Errorf("%q has a decimal comma, so the point in %q could separate thousands: write it without", comma, point)
-		}
-		return nil
-	})
-}
-
-var timeUnits = map[string]time.Duration{
-	"ns": time.Nanosecond, "us": time.Microsecond, "μs": time.Microsecond,
-	"ms": time.Millisecond, "msec": time.Millisecond, "milliseconds": time.Millisecond,
-	"s": time.Second, "sec": time.Second, "secs": time.Second, "second": time.Second, "seconds": time.Second,
-	"m": time.Minute, "min": time.Minute, "mins": time.Minute, "minute": time.Minute, "minutes": time.Minute,
-	"h": time.Hour, "hr": time.Hour, "hrs": time.Hour, "hour": time.Hour, "hours": time.Hour, "d": 24 * time.Hour, "day": 24 * time.Hour, "days": 24 * time.Hour,
-}
-
-var clockTime = regexp.MustCompile(`^(\d+):([0-5]\d):([0-5]\d)$`)
-
-// ReadTime reads a time such as "2s", "1m30s", "0:45:00" or "0,5 seconds". A bare number needs the unit of its heading.
-func ReadTime(text, unit string) (time.Duration, error) {
-	text = clockTime.ReplaceAllString(text, "${1}h${2}m${3}s")
-	if d, err := time.ParseDuration(strings.ToLower(strings.ReplaceAll(text, " ", ""))); err == nil && d >= 0 {
-		return d, nil
-	}
-	q, err := ReadQuantity(text, unit)
-	if err != nil && strings.Contains(text, ",") {
-		return 0, err
-	}
-	scale, known := timeUnits[strings.ToLower(q.Unit)]
-	nanoseconds := q.Number * float64(scale)
-	if err != nil || !known || nanoseconds > 1e18 {
-		return 0, errors.New(`is not a time with a unit, such as "45m", "2s" or "2.5ms"`)
-	}
-	return time.Duration(nanoseconds + 0.5), nil
 }

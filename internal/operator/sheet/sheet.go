@@ -44,6 +44,8 @@ type Table struct {
 	Headings  []Heading
 	separator rune
 	body      string
+	// titled is set if there are lines above the header.
+	titled bool
 }
 
 // Find returns the table below the first row whose headings isHeader accepts.
@@ -58,7 +60,7 @@ func Find(text string, isHeader func(Table) bool) (Table, bool) {
 			if headings := readHeadings(row); isHeader(Table{Headings: headings}) {
 				// Blank lines stand in for the skipped ones, so that errors count lines as an editor does.
 				end := from + int(r.InputOffset())
-				return Table{headings, separator, strings.Repeat("\n", strings.Count(text[:end], "\n")) + text[end:]}, true
+				return Table{headings, separator, strings.Repeat("\n", strings.Count(text[:end], "\n")) + text[end:], from > 0}, true
 			}
 		}
 	}
@@ -102,6 +104,33 @@ func (t Table) Each(visit func(Row) error) error { return t.each(false, visit) }
 func (t Table) EachRepeat(visit func(Row) error) error { return t.each(true, visit) }
 
 func (t Table) each(repeats bool, visit func(Row) error) error {
+	shape, err := t.shape()
+	if err != nil {
+		return err
+	}
+	return t.records(func(r record) error {
+		if r.isComment() || t.isHeader(r.Row) != repeats {
+			return nil
+		}
+		if err := t.checkCells(r.Row, shape); err != nil {
+			return err
+		}
+		return visit(r.Row)
+	})
+}
+
+// record is a row and the line on which it begins.
+type record struct {
+	Row
+	line int
+}
+
+func (r record) isComment() bool {
+	return strings.HasPrefix(r.Row[0], "# ") || strings.HasPrefix(r.Row[0], "#") && strings.Join(r.Row[1:], "") == ""
+}
+
+// records visits all that are not blank, and adds the line to an error.
+func (t Table) records(visit func(record) error) error {
 	r, forms := newReader(t.body, t.separator), Forms{}
 	for {
 		cells, err := r.Read()
@@ -110,25 +139,17 @@ func (t Table) each(repeats bool, visit func(Row) error) error {
 		} else if err != nil {
 			return err
 		}
+		line, _ := r.FieldPos(0)
 		if slices.ContainsFunc(cells, t.joinsRows) {
-			line, _ := r.FieldPos(0)
 			return fmt.Errorf("line %d: a lone quotation mark joins this row to a later one: write out what it repeats", line)
 		}
 		for i, cell := range cells {
 			cells[i] = forms.First(strings.TrimSpace(cell))
 		}
-		first, rest := strings.TrimSpace(cells[0]), strings.TrimSpace(strings.Join(cells[1:], ""))
-		comment := strings.HasPrefix(first, "# ") || (strings.HasPrefix(first, "#") && rest == "")
-		if first+rest == "" || comment || t.isHeader(cells) != repeats {
+		if strings.Join(cells, "") == "" {
 			continue
 		}
-		if t.Headings != nil && strings.TrimSpace(strings.Join(cells[min(len(cells), len(t.Headings)):], "")) != "" {
-			err = fmt.Errorf("%d cells under %d headings: head every column, and put quotes round a cell that holds %q", len(cells), len(t.Headings), t.separator)
-		} else {
-			err = visit(cells)
-		}
-		if err != nil {
-			line, _ := r.FieldPos(0)
+		if err := visit(record{cells, line}); err != nil {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
 	}

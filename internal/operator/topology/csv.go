@@ -61,7 +61,11 @@ func readCSV(text string, d *draft) error {
 	if err := cmp.Or(errEnds, errDelay, errRate); err != nil {
 		return err
 	}
-	d.notes = sheet.Unread(table.Others(c.a, c.b, c.delay, c.rate))
+	leftOut, err := table.LeftOut(c.a, c.b)
+	if err != nil {
+		return err
+	}
+	d.notes = append(sheet.Unread(table.Others(c.a, c.b, c.delay, c.rate)), leftOut...)
 	if err := c.addRows(table, d); err != nil {
 		return err
 	}
@@ -69,7 +73,7 @@ func readCSV(text string, d *draft) error {
 		return err
 	}
 	// Under the header "a,b", the row "a,b" is a link if other rows show that a host has one of those names.
-	err := table.EachRepeat(func(row sheet.Row) error {
+	err = table.EachRepeat(func(row sheet.Row) error {
 		if d.hasNode(row.Cell(c.a)) || d.hasNode(row.Cell(c.b)) {
 			return c.addRow(row, d)
 		}

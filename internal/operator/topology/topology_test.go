@@ -67,7 +67,7 @@ func TestBadFilesAreRefusedByCauseAndPlace(t *testing.T) {
 		{"m.csv", "a,b,delay\n1,2,5\n", `line 2: delay "5"`},
 		{"m.csv", "a,b,rate\n1,2,100MB\n", `line 2: rate "100MB"`},
 		{"m.csv", "a,b\n1,Z\xfcrich\n", "line 2: node name \"Z\ufffdrich\" is not valid UTF-8"},
-		{"m.csv", "a;b;rate (kbit/s);delay (ms)\n1;2;2.048;3\n2;3;64;12,5\n", `line 3: "12,5" has a decimal comma, so the point in "2.048"`},
+		{"m.csv", "a;b;rate (kbit/s);delay (ms)\n1;2;2.048;3\n2;3;64;12,5\n", `line 2: "12,5" has a decimal comma, so the point in "2.048"`},
 		{"m.csv", "id,x,y\n1,2,3\n", "line 1: no header"},
 		{"m.csv", "a,b\n1,\"2\n", "line 2"},
 		{"m.csv", "a,b\n1,2\n2,3\n8,9\n", `piece 2 (size 2): "8" "9"`},

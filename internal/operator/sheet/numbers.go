@@ -1,0 +1,155 @@
+package sheet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+var (
+	onlyDigits     = regexp.MustCompile(`^\d+$`)
+	decimalComma   = regexp.MustCompile(`\d,\d`)
+	decimalPoint   = regexp.MustCompile(`\.\d`)
+	thousandsPoint = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}\.\d{3}([^\deE]|$)`)
+	thousandsSpace = regexp.MustCompile(`^\+?[1-9]\d{0,2}( \d{3})+([.,]\d+)?\D*$`)
+	twoNumbers     = regexp.MustCompile(`\d[.,]?\s+[.,]?\d`)
+	// raisedDigit is a footnote's mark or a fraction, which Unicode's plain form would join to the number.
+	raisedDigit = regexp.MustCompile(`\p{No}`)
+
+	errNoNumber = errors.New("is not a number")
+)
+
+// Quantity is a number and the unit that follows it, which may be empty.
+type Quantity struct {
+	Number float64
+	Unit   string
+}
+
+// ReadQuantity reads a number with a decimal point or comma, and its unit. If text has no unit, it takes the given one.
+func ReadQuantity(text, unit string) (Quantity, error) {
+	plain := strings.TrimSpace(norm.NFKC.String(text))
+	if raisedDigit.MatchString(text) || twoNumbers.MatchString(plain) && !thousandsSpace.MatchString(plain) {
+		return Quantity{}, errors.New("holds more than one number: keep one")
+	}
+	compact := strings.Join(strings.Fields(plain), "")
+	rest := strings.TrimLeft(compact, "+0123456789.,")
+	if exponent := strings.TrimLeft(rest, "eE+-"); strings.IndexAny(rest, "eE") == 0 && strings.IndexAny(exponent, "0123456789") == 0 {
+		rest = strings.TrimLeft(exponent, "0123456789")
+	}
+	digits := compact[:len(compact)-len(rest)]
+	if whole, fraction, ok := strings.Cut(digits, ","); ok && len(fraction) == 3 && strings.Trim(whole, "+0") != "" {
+		return Quantity{}, errors.New("could have a decimal comma or a thousands separator: write it with a decimal point, or with neither")
+	}
+	number, err := strconv.ParseFloat(strings.Replace(digits, ",", ".", 1), 64)
+	if err != nil {
+		return Quantity{}, errNoNumber
+	}
+	if rest == "" {
+		rest = strings.ReplaceAll(unit, " ", "")
+	}
+	return Quantity{number, rest}, nil
+}
+
+// MayHaveThousandsPoint reports whether a number is written as 1.500 is, which in much of the world is 1500.
+func MayHaveThousandsPoint(text string) bool {
+	return thousandsPoint.MatchString(norm.NFKC.String(text))
+}
+
+// CheckDecimalMarks refuses a number whose point or comma can be read in two ways, given all the numbers of some columns.
+func (t Table) CheckDecimalMarks(columns ...Column) error {
+	// A spreadsheet separates cells with commas only where its decimal mark is a point.
+	comma, pointsAreDecimal := "", t.separator == ','
+	err := t.Each(func(row Row) error {
+		for _, column := range columns {
+			if cell := row.Cell(column); decimalComma.MatchString(cell) {
+				comma = cmp.Or(comma, cell)
+			} else if decimalPoint.MatchString(cell) && !MayHaveThousandsPoint(cell) {
+				pointsAreDecimal = true
+			}
+		}
+		return nil
+	})
+	return cmp.Or(err, t.checkSplitNumbers(columns), t.Each(func(row Row) error {
+		for _, column := range columns {
+			switch cell := row.Cell(column); {
+			case !MayHaveThousandsPoint(cell):
+			case comma != "":
+				return fmt.Errorf("%q has a decimal comma, so the point in %q could separate thousands: write it without", comma, cell)
+			case !pointsAreDecimal || inKilos(cell, column):
+				return fmt.Errorf("%s %q could have a decimal point or a thousands separator: write it without the point, or with more or fewer than three decimals", column.Text, cell)
+			}
+		}
+		return nil
+	}))
+}
+
+// inKilos reports whether a cell counts kW or kbit, of which there are often thousands, and never thousandths.
+func inKilos(cell string, column Column) bool {
+	q, _ := ReadQuantity(cell, column.Unit) // Whoever reads the cell reports that.
+	return strings.HasPrefix(strings.ToLower(q.Unit), "k") || q.Unit == "" && strings.HasSuffix(column.Name, "kw")
+}
+
+// checkSplitNumbers finds a decimal comma without quotes in a file whose rows leave off their last empty cells, so that the header has room
+// for one more. Such a row is longer than the others, and has digits where none of them has any.
+func (t Table) checkSplitNumbers(columns []Column) error {
+	for _, column := range columns {
+		next := Column{At: column.At + 1}
+		if t.separator != ',' || column.At < 0 || slices.ContainsFunc(columns, func(c Column) bool { return c.At == next.At }) {
+			continue
+		}
+		widestPlain, narrowestSplit := 0, len(t.Headings)
+		var first record
+		_ = t.records(func(r record) error { // Each reports a file that cannot be read.
+			switch cell := r.Cell(column); {
+			case cell == "" || r.isComment() || t.isHeader(r.Row) || len(r.Row) <= next.At:
+			case !onlyDigits.MatchString(r.Cell(next)) || !onlyDigits.MatchString(cell):
+				widestPlain = max(widestPlain, len(r.Row))
+			default:
+				if narrowestSplit = min(narrowestSplit, len(r.Row)); first.Row == nil {
+					first = r
+				}
+			}
+			return nil
+		})
+		if first.Row != nil && widestPlain > 0 && narrowestSplit == widestPlain+1 {
+			return fmt.Errorf("line %d: %s may be %s,%s, since the row has one cell more than the others: write a decimal point, or give every row all its cells",
+				first.line, column.Text, first.Cell(column), first.Cell(next))
+		}
+	}
+	return nil
+}
+
+var timeUnits = map[string]time.Duration{
+	"ns": time.Nanosecond, "us": time.Microsecond, "μs": time.Microsecond,
+	"ms": time.Millisecond, "msec": time.Millisecond, "milliseconds": time.Millisecond,
+	"s": time.Second, "sec": time.Second, "secs": time.Second, "second": time.Second, "seconds": time.Second,
+	"m": time.Minute, "min": time.Minute, "mins": time.Minute, "minute": time.Minute, "minutes": time.Minute,
+	"h": time.Hour, "hr": time.Hour, "hrs": time.Hour, "hour": time.Hour, "hours": time.Hour, "d": 24 * time.Hour, "day": 24 * time.Hour, "days": 24 * time.Hour,
+}
+
+var clockTime = regexp.MustCompile(`^(\d+):([0-5]\d):([0-5]\d)$`)
+
+// ReadTime reads a time such as "2s", "1m30s", "0:45:00" or "0,5 seconds". A bare number needs the unit of its heading.
+func ReadTime(text, unit string) (time.Duration, error) {
+	text = clockTime.ReplaceAllString(text, "${1}h${2}m${3}s")
+	if d, err := time.ParseDuration(strings.ToLower(strings.ReplaceAll(text, " ", ""))); err == nil && d >= 0 && !twoNumbers.MatchString(text) {
+		return d, nil
+	}
+	q, err := ReadQuantity(text, unit)
+	if err != nil && !errors.Is(err, errNoNumber) {
+		return 0, err
+	}
+	scale, known := timeUnits[strings.ToLower(q.Unit)]
+	nanoseconds := q.Number * float64(scale)
+	if err != nil || !known || nanoseconds > 1e18 {
+		return 0, errors.New(`is not a time with a unit, such as "45m", "2s" or "2.5ms"`)
+	}
+	return time.Duration(nanoseconds + 0.5), nil
+}
