@@ -89,6 +89,8 @@ func TestNewMachineIsNotDraftedAsARotation(t *testing.T) {
 	wantFailure(t, refusalOf("manifest draft second --dir office"), `--readmit "c"`)
 	enrolHost("c", "new-machine", "--rotate")
 	wantFailure(t, refusalOf("manifest draft second --dir office"), `--readmit "c"`)
+	wantFailure(t, refusalOf("manifest draft second --dir office --readmit c --offline"), "in a new, empty folder")
+	enrolHost("c", "third-machine", "")
 	tooltest.Must(typed("manifest draft second --dir office --readmit c --offline"))
 }
 
@@ -140,4 +142,21 @@ func TestOfficeThatHasLeftABranchDraftsItsEnds(t *testing.T) {
 	}
 	tooltest.Must(typed("manifest sign ends --dir office --key op.key"))
 	tooltest.Must(typed("manifest install kept ends --dir a --leave-branch"))
+}
+
+func TestFileWithNearlyTheRightNameIsRefused(t *testing.T) {
+	draft := openOffice(t, "a", "b", "c", "d")
+	tooltest.Must(0, os.WriteFile("office/Feeders.csv", []byte("Feeder,Substation,Usual MW,Exempt\nHospital,A,2,yes\n"), 0o600))
+	wantFailure(t, refusalOf("%s", draft), "Feeders.csv would not be read")
+	tooltest.Must(0, os.Rename("office/Feeders.csv", "office/feeders.csv"))
+	for _, line := range []string{draft, "manifest sign first --dir office --key op.key", "manifest install first --dir office"} {
+		tooltest.Must(typed("%s", line))
+	}
+	last := "office/gateway-a1.toml"
+	tooltest.Must(0, os.WriteFile(last, []byte("mesh.watch_only = true\n"), 0o600))
+	tooltest.Must(typed("gateways --dir office"))
+	for _, name := range []string{"office/gateway-A1.toml", "office/gateway-a1.toml.txt", "office/Gateway.toml", "office/a1.toml", "office/gateway-b1.toml"} {
+		last = tooltest.Must(name, os.Rename(last, name))
+		wantFailure(t, refusalOf("gateways --dir office"), "no gateway would read "+name)
+	}
 }

@@ -105,7 +105,7 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 			draft.Authorities[id].ForcedFrom = draft.Authorities[id].SlotAt(wanted.ForceAt) + 1
 		}
 		draft.SetTerms(chain.Latest())
-		if err := readmit(&draft.Body, chain.Latest(), wanted.Readmit); err != nil {
+		if err := readmit(&draft.Body, chain.Latest(), wanted); err != nil {
 			return nil, err
 		}
 	}
@@ -134,15 +134,19 @@ func nameLeftEnds(kept *manifest.Chain, branches []*manifest.Chain, body *manife
 }
 
 // readmit also takes a host that was given its new key by an earlier manifest.
-func readmit(body *manifest.Body, last *manifest.Manifest, names []string) error {
+// readmit takes only a key that the intruder cannot have seen.
+func readmit(body *manifest.Body, last *manifest.Manifest, wanted Wanted) error {
 	var hosts []manifest.HostID
-	for _, name := range names {
+	for _, name := range wanted.Readmit {
 		id, ok := last.HostByName(name)
 		if !ok {
 			return fmt.Errorf("there is no host %q to readmit", name)
 		}
-		if !body.Active(id) || body.Hosts[id].Key == last.Hosts[id].Key && last.RotatedSince(id) == 0 {
-			return fmt.Errorf("host %q can be readmitted only with a new key: enrol it again", name)
+		if !body.Active(id) || body.Hosts[id].Key == last.Hosts[id].Key {
+			return fmt.Errorf("host %q can be readmitted only with a new key: enrol it again, in a new, empty folder", name)
+		}
+		if wanted.Vouchers[name] != (keys.Signature{}) {
+			return fmt.Errorf("host %q has enrolled a next key, which lay on one disk with the old one and keeps its credentials: to readmit it, enrol it in a new, empty folder", name)
 		}
 		hosts = append(hosts, id)
 	}

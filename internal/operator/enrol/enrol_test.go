@@ -97,9 +97,9 @@ func TestOnlyAHostThatTheOperatorNamesIsReadmitted(t *testing.T) {
 	if m := chain.Latest(); m.RotatedSince(1) != 0 || m.RotatedSince(2) != 1 {
 		t.Errorf("after y's readmission and two rotations of z: %v", m.Rotations)
 	}
-	wanted.Readmit = []string{"z"}
+	wanted.Enrolments["z"], wanted.Vouchers["z"], wanted.Readmit = entry("z", 7), keys.Signature{}, []string{"z"}
 	if m := extend(t, chain, wanted).Latest(); len(m.Rotations) != 0 {
-		t.Errorf("after z's readmission with the key that it has: %v", m.Rotations)
+		t.Errorf("after z's readmission: %v", m.Rotations)
 	}
 }
 

@@ -98,10 +98,25 @@ func TestConvictedKeyIsNotRotatedWhateverTheOfficesClock(t *testing.T) {
 	}
 	wanted.rotate("z", 3, 5)
 	wantRefusal(t, check(), "--readmit z")
+	wanted.Enrolments["z"], wanted.Vouchers["z"] = entry("z", 6), keys.Signature{}
 	for _, settled := range [][2][]string{{{"z"}, nil}, {nil, {"z"}}} {
 		wanted.Readmit, wanted.Revoke = settled[0], settled[1]
 		if err := check(); err != nil {
 			t.Errorf("readmitting %v and revoking %v: %v", wanted.Readmit, wanted.Revoke, err)
 		}
+	}
+}
+
+func TestReadmissionTakesNoKeyFromTheStolenDisk(t *testing.T) {
+	wanted := triangle(t)
+	chain := extend(t, nil, wanted)
+	wanted.rotate("z", 3, 5)
+	rotated := extend(t, chain, wanted)
+	wanted.Readmit = []string{"z"}
+	_, err := Draft(rotated, wanted, time.Now())
+	wantRefusal(t, err, "in a new, empty folder")
+	for _, wanted.Revoke = range [][]string{nil, {"z"}} {
+		_, err := Draft(chain, wanted, time.Now())
+		wantRefusal(t, err, "in a new, empty folder")
 	}
 }
