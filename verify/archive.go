@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/archiveindex"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -69,6 +70,7 @@ func (n *Network) cover(bundle *qmeshv1.Bundle, outcomes []*Outcome) (*Coverage,
 		last, err := tally.DecodeEvidence(bundle.GetOutcomes()[len(outcomes)-1])
 		c.indexed = err == nil && !last.Record.Motion.Legacy
 	}
+	c.indexed = c.indexed || m.Settings.Version >= indexedVersion && hasIndexedVersion(bundle)
 	held := map[uint64]bool{}
 	for _, o := range outcomes {
 		if o.Authority != a.Name || o.Slot < max(from, c.Last+1) || o.Slot >= below {
@@ -87,6 +89,15 @@ func (n *Network) cover(bundle *qmeshv1.Bundle, outcomes []*Outcome) (*Coverage,
 		held[o.Slot], c.Last = true, o.Slot
 	}
 	return c, nil
+}
+
+// indexedVersion is the first format of manifests that only releases which sign their indexes can read.
+const indexedVersion = 3
+
+// hasIndexedVersion goes by a file's own manifests, since it may be judged by much later ones.
+func hasIndexedVersion(bundle *qmeshv1.Bundle) bool {
+	own, err := manifest.NewChain(keys.Standard, bundle.GetManifests()...)
+	return err != nil || own.Latest().Settings.Version >= indexedVersion
 }
 
 // Join merges the coverage of an archive's files into one for each authority.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarantine-mesh/qmesh/internal/operator/incident"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
@@ -139,11 +138,8 @@ func (v *verifier) check(stdin io.Reader, path string) (*verify.Findings, error)
 			return nil, err
 		}
 	}
-	if files := incident.EvidenceIn(path); files != nil && v.through == "" {
-		return v.checkIncident(judge, files)
-	}
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		return judge.Folder(path, verify.Demand{Authority: v.authority, Through: v.throughTime})
+		return v.checkFolder(judge, path)
 	}
 	if v.through != "" {
 		return nil, fmt.Errorf("--through is for the folder of an archive, and %s is none", path)

@@ -1,8 +1,31 @@
 package main
 
 import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/quarantine-mesh/qmesh/internal/operator/incident"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
+
+// checkFolder takes a folder for an incident's only if it holds nothing else, so that no file's name can choose that check for an archive.
+func (v *verifier) checkFolder(judge *verify.Judge, dir string) (*verify.Findings, error) {
+	contents, err := incident.ContentsOf(dir)
+	if err != nil {
+		return nil, err
+	}
+	if contents.Evidence != nil && contents.Others == nil && v.through == "" {
+		return v.checkIncident(judge, contents.Evidence)
+	}
+	found, err := judge.Folder(dir, verify.Demand{Authority: v.authority, Through: v.throughTime})
+	for _, path := range slices.Concat(contents.Evidence, contents.Others) {
+		if err == nil && filepath.Dir(path) != filepath.Clean(dir) {
+			_, _, err = judge.File(path)
+		}
+	}
+	return found, err
+}
 
 // checkIncident checks the evidence of `qmesh incident`, of which the first file has the manifests and the proof.
 // It only counts the rounds, since there may be millions.
@@ -14,9 +37,12 @@ func (v *verifier) checkIncident(judge *verify.Judge, files []string) (*verify.F
 	}
 	var found *verify.Findings
 	for _, path := range files {
-		_, report, err := judge.File(path)
+		bundle, report, err := judge.File(path)
 		if err != nil {
 			return nil, err
+		}
+		if bundle.GetCovers() != nil || bundle.GetIndex() != nil {
+			return nil, fmt.Errorf("%s is a file of an archive, and lies among the evidence of an incident: move it back", path)
 		}
 		if v.incidentRounds += len(report.Outcomes); found == nil {
 			found = report.Findings()

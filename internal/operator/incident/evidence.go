@@ -2,7 +2,6 @@ package incident
 
 import (
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -17,22 +16,6 @@ const (
 	// evidenceBytes of outcomes end a file, which `qmesh verify` then checks in a few seconds.
 	evidenceBytes = 1 << 20
 )
-
-// EvidenceIn returns the files in a report's folder, or in the evidence folder of one, beginning with the host's. It returns nil for any other path.
-func EvidenceIn(dir string) (files []string) {
-	for _, root := range []string{dir, filepath.Join(dir, filepath.Dir(hostFile))} {
-		for _, pattern := range []string{filepath.Base(hostFile), filepath.Base(roundsDir) + "/*.json"} {
-			names, _ := fs.Glob(os.DirFS(root), pattern) // The patterns are sound.
-			for _, name := range names {
-				files = append(files, filepath.Join(root, name))
-			}
-			if files == nil {
-				break
-			}
-		}
-	}
-	return files
-}
 
 // evidence writes the rounds' own.
 type evidence struct {
