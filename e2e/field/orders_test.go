@@ -196,7 +196,7 @@ const clock = "15:04:05.000"
 
 func TestDevicesGetTheNewestOrderOnceAndInTimeOrAnAlarmSaysWhyNot(t *testing.T) {
 	tooltest.Alone(t)
-	mesh := twoAuthorities(t)
+	mesh, stalls := twoAuthorities(t), tooltest.WatchStalls(t)
 	var all []*site
 	for i := range sites {
 		all = append(all, newSite(t, mesh, i))
@@ -244,7 +244,7 @@ func TestDevicesGetTheNewestOrderOnceAndInTimeOrAnAlarmSaysWhyNot(t *testing.T) 
 	var sum score
 	for _, s := range all {
 		for device, history := range map[string][]rtu.Change{"rtu": s.rtu.History(), "broker": s.device.History()} {
-			wrongs := slices.Concat(judgeCommands(orders, history), s.judgeEffect(orders, device, history, &sum))
+			wrongs := slices.Concat(judgeCommands(orders, history, stalls), s.judgeEffect(orders, device, history, stalls, &sum))
 			if !slices.ContainsFunc(history, hasLast) {
 				wrongs = append(wrongs, "the order that was given after all faults had ended did not arrive")
 			}
@@ -271,7 +271,7 @@ func (s *site) log() (text string) {
 }
 
 // judgeCommands finds those that came late, after a newer one, or again after they had taken.
-func judgeCommands(orders []order, history []rtu.Change) (wrongs []string) {
+func judgeCommands(orders []order, history []rtu.Change, stalls *tooltest.Stalls) (wrongs []string) {
 	for i, c := range history {
 		if c.Reboot {
 			continue
@@ -279,7 +279,8 @@ func judgeCommands(orders []order, history []rtu.Change) (wrongs []string) {
 		wrong := func(format string, args ...any) {
 			wrongs = append(wrongs, fmt.Sprintf("%s: order %d arrived ", c.Arrived.Format(clock), c.Value)+fmt.Sprintf(format, args...))
 		}
-		if late := c.Arrived.Sub(orders[c.Value-1].expires); late > transit && tooltest.Idle() {
+		expires := orders[c.Value-1].expires
+		if late := c.Arrived.Sub(expires); late > transit && !stalls.Excuse(expires, c.Arrived) {
 			wrong("%v after its expiry", late)
 		}
 		if slices.ContainsFunc(history, func(other rtu.Change) bool { return other.Value > c.Value && other.Arrived.Before(c.Arrived) }) {
@@ -293,22 +294,21 @@ func judgeCommands(orders []order, history []rtu.Change) (wrongs []string) {
 }
 
 // judgeEffect finds the orders that were neither in effect nor alarmed when they expired, or as soon after as their gateway was running.
-func (s *site) judgeEffect(orders []order, device string, history []rtu.Change, sum *score) (wrongs []string) {
+func (s *site) judgeEffect(orders []order, device string, history []rtu.Change, stalls *tooltest.Stalls, sum *score) (wrongs []string) {
 	alarmed := map[string]time.Time{}
 	for _, line := range slices.Backward(alarmLine.FindAllStringSubmatch(s.log(), -1)) {
 		if line[3] == device {
 			alarmed[line[2]] = tooltest.Must(time.Parse(time.RFC3339, line[1]))
 		}
 	}
+	outages := slices.Concat(s.outages, stalls.Excused()) // A stall of the machine pauses the gateway too.
+	slices.SortFunc(outages, func(a, b [2]time.Time) int { return a[0].Compare(b[0]) })
 	for i, o := range orders {
 		owed := o.expires
-		for _, outage := range s.outages {
+		for _, outage := range outages {
 			if outage[0].Before(owed) && outage[1].After(o.saved.Add(-noticeWithin)) {
 				owed = slices.MaxFunc([]time.Time{owed, outage[1].Add(noticeWithin)}, time.Time.Compare)
 			}
-		}
-		if !tooltest.Idle() { // On a busy machine it must still come, or page, before the last order.
-			owed = slices.MaxFunc([]time.Time{owed, orders[len(orders)-1].saved}, time.Time.Compare)
 		}
 		when, raised := alarmed[o.id]
 		switch {

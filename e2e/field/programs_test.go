@@ -191,6 +191,8 @@ func TestMQTTWithMosquitto(t *testing.T) {
 	publish := func(topic, payload string, flags ...string) {
 		harness.Start(t, nil, "mosquitto_pub", append(flags, "-h", ip, "-p", port, "-q", "1", "-t", topic, "-m", payload)...).Want(0)
 	}
+	// A meter goes on publishing. A gateway that has lost its connection, as in a stall, trusts nothing from before.
+	measure := func(topic, payload string) { g.before = func() { publish(topic, payload) } }
 	dated := func(age time.Duration) string {
 		return fmt.Sprintf(`{"hz": 49.1, "t": %d}`, time.Now().Add(-age).UnixMilli())
 	}
@@ -216,15 +218,15 @@ func TestMQTTWithMosquitto(t *testing.T) {
 	g.answers("plain", "only a retained value", shed...)
 	listener.Await("out/plain 1")
 	g.answers("dated", "dated is stale", shed...)
-	publish("dated", dated(-time.Hour))
+	measure("dated", dated(-time.Hour))
 	g.answers("dated", "ahead", shed...)
-	publish("dated", dated(time.Second))
+	measure("dated", dated(time.Second))
 	g.answers("dated", "option=shed", shed...)
 	for payload, want := range map[string]string{"50.01\n": "option=hold", "NaN": "reads NaN", "49,2": "is no number", "49.2": "option=shed"} {
-		publish("plain", payload)
+		measure("plain", payload)
 		g.answers("plain", want, shed...)
 	}
-	publish("plain", "49.2")
+	measure("plain", "49.2")
 	g.answers("brief", "brief is stale", shed...)
 	// This subscriber ends at the first message that is not retained.
 	if retained := harness.Start(t, nil, "mosquitto_sub", "-h", ip, "-p", port, "--retained-only", "-t", "out/#").Want(0); retained != "" {
@@ -232,12 +234,13 @@ func TestMQTTWithMosquitto(t *testing.T) {
 	}
 
 	listener.Kill() // It would connect again, and might take the command before the next subscriber is there.
+	g.before = func() {}
 	broker.Kill()
 	g.answers("plain", "no connection to the broker", shed...)
 	printed := since(t, g.Process)
 	serve()
 	harness.Start(t, nil, "mosquitto_sub", "-h", ip, "-p", port, "-v", "-t", "out/#").Await("out/plain 1")
 	printed("output written")
-	g.before = func() { publish("plain", "50") }
+	measure("plain", "50")
 	g.answers("plain", "option=hold", shed...)
 }

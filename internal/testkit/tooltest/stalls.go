@@ -37,10 +37,18 @@ func (s *Stalls) runsAt(now time.Time) {
 	s.ran = now
 }
 
-// Excuse reports whether a stall has overlapped a stretch of time. On an idle machine none is an excuse.
-func (s *Stalls) Excuse(from, to time.Time) bool {
+// Excused returns the start and end of each stall so far. On an idle machine none is an excuse.
+func (s *Stalls) Excused() [][2]time.Time {
+	if Idle() {
+		return nil
+	}
 	s.runsAt(time.Now())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !Idle() && slices.ContainsFunc(s.spans, func(span [2]time.Time) bool { return span[0].Before(to) && span[1].After(from) })
+	return slices.Clone(s.spans)
+}
+
+// Excuse reports whether one of those has overlapped a stretch of time.
+func (s *Stalls) Excuse(from, to time.Time) bool {
+	return slices.ContainsFunc(s.Excused(), func(span [2]time.Time) bool { return span[0].Before(to) && span[1].After(from) })
 }
