@@ -112,7 +112,10 @@ func (p *point) report(s field.Sample) {
 		}
 		p.last = new(s.Value)
 	}
-	if s.Err == nil && s.Value != 0 && p.valid(s.Value) {
+	if s.Moved {
+		p.changed = time.Now()
+	}
+	if s.Set || (s.Err == nil && s.Value != 0 && p.valid(s.Value)) {
 		p.noteSet(s)
 	}
 	// A message that may be the newest does not count, and neither does a reading that it contradicts.

@@ -97,24 +97,32 @@ type Command struct {
 	Expires time.Time
 	// Left, if set, gives the time until then in place of the wall clock, which may have been set back.
 	Left func() time.Duration
-	// Sending, if set, is called when the first byte is about to leave for a numeric address. After an error nothing is sent.
+	// Sending, if set, is called just before each packet that can move the point, with the numeric address that it goes to:
+	// before a select and again before its operate, and before each new try. After an error that packet is not sent.
 	Sending func(peer string) error
 }
 
-// Begin is the last step before a command is sent. It returns the time that is left, or an ErrNotSent.
+// Begin is the last step before each such packet. It returns when the command ends, or an ErrNotSent.
 // It goes by the wall clock, which alone runs on while the machine is suspended.
-func (c Command) Begin(ctx context.Context, peer string) (left time.Duration, err error) {
+func (c Command) Begin(ctx context.Context, peer string) (deadline time.Time, err error) {
 	if c.Sending != nil && ctx.Err() == nil {
 		err = c.Sending(peer)
 	}
-	left = time.Until(c.Expires.Round(0))
+	now := time.Now() // It is read before Left, so that a pause in between gives the command no more time.
+	left := c.Expires.Round(0).Sub(now)
 	if c.Left != nil {
 		left = c.Left()
 	}
 	if left <= 0 {
 		err = context.DeadlineExceeded
 	}
-	return left, NotSent(cmp.Or(err, ctx.Err()))
+	return now.Add(left), NotSent(cmp.Or(err, ctx.Err()))
+}
+
+// BeginWithin is Begin for a packet that must also leave, and be answered, within a timeout.
+func (c Command) BeginWithin(ctx context.Context, peer string, timeout time.Duration) (deadline time.Time, err error) {
+	deadline, err = c.Begin(ctx, peer)
+	return slices.MinFunc([]time.Time{deadline, time.Now().Add(timeout)}, time.Time.Compare), err
 }
 
 // NotSent marks an error, if there is one, as having come before a command's first byte.
@@ -134,7 +142,14 @@ type Sample struct {
 	Dated time.Time
 	// Retained is set if a broker may have kept the value for any length of time.
 	Retained bool
-	Err      error
+	// Err is why this is no reading. Any but ErrNoNews is a gap, in which the point may have changed unseen.
+	Err error
+
+	// The hints count whether or not this is a reading. Moved says that the point has changed since the last sample, or may have:
+	// it is in travel, has had an event, or its device has restarted or lost events. A counter's earlier values then say nothing.
+	Moved bool
+	// Set says that it has shown a value other than 0, if only in an event, or with a flag against it.
+	Set bool
 }
 
 // ErrNoNews marks a message or an answer that says nothing of a point, so that its last reading stands.

@@ -48,7 +48,8 @@ func (d *device) write(ctx context.Context, t target, c field.Command) error {
 		return field.NotSent(err)
 	}
 	sent, err := d.session.Operate(ctx, master.Command{Control: control, Direct: d.settings.DirectOperate, Before: func(conn net.Conn) (time.Duration, error) {
-		left, err := c.Begin(ctx, field.Peer(conn))
+		deadline, err := c.Begin(ctx, field.Peer(conn))
+		left := time.Until(deadline)
 		if err != nil {
 			return 0, err
 		}

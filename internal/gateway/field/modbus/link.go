@@ -93,16 +93,14 @@ func (l *link) attempt(ctx context.Context, r request) (reply, error) {
 	if err != nil {
 		return reply{}, field.NotSent(err)
 	}
-	limit := r.timeout
+	deadline := time.Now().Add(r.timeout)
 	if r.command != nil {
 		l.rest(ctx) // The probe may just have been answered.
-		left, err := r.command.Begin(ctx, field.Peer(l.conn))
-		if err != nil {
+		if deadline, err = r.command.BeginWithin(ctx, field.Peer(l.conn), r.timeout); err != nil {
 			return reply{}, withheldError{err}
 		}
-		limit = min(limit, left)
 	}
-	answer, err := l.roundTrip(ctx, r, limit)
+	answer, err := l.roundTrip(ctx, r, deadline)
 	l.used = time.Now()
 	switch {
 	case err == nil:
@@ -149,7 +147,7 @@ func (l *link) hangUp() {
 func (l *link) hungUp(ctx context.Context, r request) bool {
 	if l.replies == 1 {
 		r.pdu = r.probe
-		_, err := l.roundTrip(ctx, r, r.timeout)
+		_, err := l.roundTrip(ctx, r, time.Now().Add(r.timeout))
 		return err != nil && !errors.Is(err, errSilent)
 	}
 	err := l.conn.SetReadDeadline(time.Now().Add(time.Millisecond))
@@ -159,9 +157,9 @@ func (l *link) hungUp(ctx context.Context, r request) bool {
 	return !errors.Is(err, os.ErrDeadlineExceeded)
 }
 
-func (l *link) roundTrip(ctx context.Context, r request, limit time.Duration) (reply, error) {
+func (l *link) roundTrip(ctx context.Context, r request, deadline time.Time) (reply, error) {
 	conn := l.conn
-	if err := errors.Join(conn.SetDeadline(time.Now().Add(limit)), field.GiveUpAfter(conn, limit)); err != nil {
+	if err := errors.Join(conn.SetDeadline(deadline), field.GiveUpAfter(conn, time.Until(deadline))); err != nil {
 		return reply{}, field.NotSent(err)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })

@@ -18,6 +18,10 @@ import (
 // expiryMargin is taken off a command's life, since a broker counts it in whole seconds of its own clock.
 const expiryMargin = time.Second
 
+// answerGrace is how long after it has left a withdrawn command may still be answered. Until then it has arrived, or is lost
+// and not yet sent again by TCP. So a reset would call nothing back, and would only blind the broker's meters.
+const answerGrace = 150 * time.Millisecond
+
 // publish retains nothing, so that a device which subscribes later gets no old command.
 func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJSON bool) error {
 	s := b.live.Load()
@@ -39,10 +43,12 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 	if err := cmp.Or(err, s.fits(message)); err != nil {
 		return field.NotSent(err)
 	}
-	left, err := c.Begin(ctx, field.Peer(s.socket))
+	expires, err := c.Begin(ctx, field.Peer(s.socket))
 	if err != nil {
 		return err
 	}
+	began := time.Now()
+	left := expires.Sub(began)
 	limit := min(s.timeout, left-expiryMargin-time.Second)
 	if limit <= 0 {
 		return field.NotSent(errors.New("it expires sooner than a broker can count"))
@@ -52,8 +58,12 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 	if err := field.GiveUpAfter(s.socket, limit); err != nil {
 		return field.NotSent(err)
 	}
-	attempt, cancel := context.WithTimeout(ctx, limit)
+	attempt, cancel := context.WithDeadline(context.WithoutCancel(ctx), began.Add(limit))
 	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		field.Sleep(attempt, time.Until(began.Add(answerGrace)))
+		cancel()
+	})()
 	defer context.AfterFunc(attempt, func() { s.end(errSilent) })()
 	if c.Order != "" {
 		// A broker that has stalled since the probe must answer this before it reads the command, and so finds the connection reset.
@@ -76,6 +86,9 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 
 // deliver returns once the broker has read a message. One that allows only QoS 0 says nothing of it, but answers in turn what follows.
 func (s *session) deliver(ctx context.Context, message *packets.Publish) (*packets.Puback, error) {
+	if deadline, _ := ctx.Deadline(); !time.Now().Before(deadline) { // After a pause its timer may not have fired yet.
+		return nil, field.NotSent(context.DeadlineExceeded)
+	}
 	if message.QoS == atLeastOnce {
 		return ask[*packets.Puback](ctx, s, message)
 	}

@@ -208,16 +208,9 @@ func ask[Answer packets.Packet](ctx context.Context, s *session, q question) (no
 	if err := s.send(q); err != nil {
 		return none, err
 	}
-	defer time.AfterFunc(s.timeout, func() { s.end(errSilent) }).Stop()
-	var packet packets.Packet
-	select {
-	case <-ctx.Done():
-		return none, ctx.Err()
-	case packet = <-answers:
-	case <-s.life.Done():
-		if len(answers) > 0 { // It came just before the end.
-			packet = <-answers
-		}
+	packet, err := s.await(ctx, answers)
+	if err != nil {
+		return none, err
 	}
 	answer, ok := packet.(Answer)
 	if !ok {
@@ -225,6 +218,27 @@ func ask[Answer packets.Packet](ctx context.Context, s *session, q question) (no
 		return none, context.Cause(s.life)
 	}
 	return answer, nil
+}
+
+// await ends the session if no answer comes in time. It counts that in ticks, since a pause of this process is no silence of the broker.
+func (s *session) await(ctx context.Context, answers <-chan packets.Packet) (packets.Packet, error) {
+	const ticks = 10
+	for range ticks {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case packet := <-answers:
+			return packet, nil
+		case <-s.life.Done():
+			if len(answers) > 0 { // It came just before the end.
+				return <-answers, nil
+			}
+			return nil, context.Cause(s.life)
+		case <-time.After(s.timeout / ticks):
+		}
+	}
+	s.end(errSilent)
+	return nil, context.Cause(s.life)
 }
 
 // probe has the broker answer something. One that has stalled would find a command in its socket
