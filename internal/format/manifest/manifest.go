@@ -247,13 +247,14 @@ func (m *Manifest) File() []byte { return (&Draft{m.Body, m.signatures}).Encode(
 // SignedBy names those of its operators, and of the last manifest's, whose signatures it has.
 func (m *Manifest) SignedBy(last *Manifest) (names []string) {
 	for _, a := range m.signatures {
-		for _, b := range []*Body{&m.Body, &last.Body} {
+		for _, b := range []*Body{&last.Body, &m.Body} {
 			at := slices.Index(b.Operators, a.Operator)
 			if at < 0 || !m.Suite.Verify(a.Operator, m.Hash, a.Signature) {
 				continue
 			}
 			name := a.Operator.String()
-			if at < len(b.OperatorNames) {
+			// A manifest may give any name to any key, so a name that the last one gave to another does not count.
+			if at < len(b.OperatorNames) && (b == &last.Body || !slices.Contains(last.OperatorNames, b.OperatorNames[at])) {
 				name = cmp.Or(b.OperatorNames[at], name)
 			}
 			names = append(names, name)

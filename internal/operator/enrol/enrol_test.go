@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/inventory"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/operator/topology"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var operator = keys.Standard.NewSigner(keys.Seed{99})
@@ -98,7 +99,7 @@ func TestOnlyAHostThatTheOperatorNamesIsReadmitted(t *testing.T) {
 		t.Errorf("after y's readmission and two rotations of z: %v", m.Rotations)
 	}
 	wanted.Enrolments["z"], wanted.Vouchers["z"], wanted.Readmit = entry("z", 7), keys.Signature{}, []string{"z"}
-	if m := extend(t, chain, wanted).Latest(); len(m.Rotations) != 0 {
+	if m := tooltest.Must(Draft(chain, wanted, time.Now())); len(m.Rotations) != 0 {
 		t.Errorf("after z's readmission: %v", m.Rotations)
 	}
 }

@@ -1,6 +1,8 @@
 package enrol
 
 import (
+	"crypto/ed25519"
+	"crypto/x509"
 	"encoding/base64"
 	"fmt"
 	"os"
@@ -118,5 +120,23 @@ func TestReadmissionTakesNoKeyFromTheStolenDisk(t *testing.T) {
 	for _, wanted.Revoke = range [][]string{nil, {"z"}} {
 		_, err := Draft(chain, wanted, time.Now())
 		wantRefusal(t, err, "in a new, empty folder")
+	}
+}
+
+func TestTokensPublicKeyIsReadInDER(t *testing.T) {
+	want, path := operator.Public(), filepath.Join(t.TempDir(), "key.der")
+	tooltest.Must(0, os.WriteFile(path, tooltest.Must(x509.MarshalPKIXPublicKey(ed25519.PublicKey(want[:]))), 0o600))
+	if got, err := ReadPublicKey(path); got != want {
+		t.Error(got, err)
+	}
+}
+
+func TestSignerIsNamedAsTheLastManifestNamesIt(t *testing.T) {
+	wanted := triangle(t)
+	wanted.OperatorNames = []string{"day"}
+	first := extend(t, nil, wanted)
+	wanted.OperatorNames = []string{"night"}
+	if got := extend(t, first, wanted).Latest().SignedBy(first.Latest()); fmt.Sprint(got) != "[day]" {
+		t.Error(got)
 	}
 }

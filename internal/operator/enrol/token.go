@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
@@ -16,8 +17,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/settings"
 )
 
-// ReadPublicKey reads the public half of a key that a token or an agent keeps: in PEM, or as OpenSSH writes it.
+// ReadPublicKey reads the public half of a key that a token or an agent keeps: in DER or PEM, or as OpenSSH writes it.
 func ReadPublicKey(path string) (keys.Public, error) {
+	if raw, err := os.ReadFile(path); err == nil {
+		key, _ := x509.ParsePKIXPublicKey(raw) // Anything else is read as text.
+		if public, ok := key.(ed25519.PublicKey); ok {
+			return keys.Public(public), nil
+		}
+	}
 	text, err := settings.ReadText(path)
 	if err != nil {
 		return keys.Public{}, err

@@ -54,6 +54,8 @@ type comparison struct {
 type findings struct {
 	headings []string
 	examples map[string][]string
+	// everyName is for lists in which any one name may be what the signer must see.
+	everyName bool
 }
 
 // note adds an example if it is so. A heading's place is that of its first mention, whether so or not.
@@ -72,7 +74,7 @@ func (f *findings) note(so bool, heading, format string, args ...any) {
 func (f *findings) lines() (lines []string) {
 	for _, heading := range f.headings {
 		switch examples := f.examples[heading]; {
-		case len(examples) > namesShown:
+		case len(examples) > namesShown && !f.everyName:
 			lines = append(lines, fmt.Sprintf("%s (%d): %s and %d more", heading, len(examples), strings.Join(examples[:namesShown], ", "), len(examples)-namesShown))
 		case len(examples) > 0:
 			lines = append(lines, heading+": "+strings.Join(examples, ", "))

@@ -2,6 +2,7 @@ package review
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -139,6 +140,28 @@ func TestAuthorityThatComesBackWithoutItsLastQuorumIsNamed(t *testing.T) {
 		text := strings.Join(Lines(chain, &draft(func(d *manifest.Draft) { d.Authorities[0] = main }).Body, false), "\n")
 		if strings.Contains(text, `or force the handover: "main"`) == rotated {
 			t.Errorf("with rotated keys: %v, got%s", rotated, text)
+		}
+	}
+}
+
+func TestEveryFeederAndDispatcherWhoseRightsChangeIsNamed(t *testing.T) {
+	table := func(ordered bool) *manifest.Body {
+		body := sim.Layout("a-b")
+		for i := range 30 {
+			body.Feeders = append(body.Feeders, manifest.Feeder{Name: fmt.Sprint("Town ", i), Group: "B", Ordered: ordered})
+		}
+		body.Grants = []manifest.Grant{{Groups: []string{"A"}}, {Agent: 1}}
+		return &body
+	}
+	moved := table(true)
+	for i := range moved.Feeders {
+		moved.Feeders[i].Group = "A"
+	}
+	moved.Grants, moved.Feeders[3].Retired, moved.Feeders[4].UsualKW = moved.Grants[:1], true, 1
+	text := strings.Join(append(comparison{was: table(false), now: table(true)}.feederRisks(), comparison{was: table(true), now: moved}.dispatchRisks()...), "\n")
+	for _, want := range []string{`NO LONGER EXEMPT.*"Town 29"`, `"a" COULD NOT ORDER.*"Town 29"`, `retired: "Town 3"`, `load: "Town 4"`, `no longer order: "b"`} {
+		if !regexp.MustCompile(want).MatchString(text) {
+			t.Errorf("want %s in\n%s", want, text)
 		}
 	}
 }

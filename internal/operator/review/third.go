@@ -2,9 +2,6 @@ package review
 
 import (
 	"fmt"
-	"slices"
-
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
 // releaseRisks tells of the build that hosts will run, and of the limits that a trial is free of.
@@ -24,32 +21,6 @@ func (c comparison) releaseRisks() (lines []string) {
 		lines = append(lines, fmt.Sprintf("voters keep archived rounds for %v, and not for %v; 0s leaves it to each host", now.ArchiveKeep, was.ArchiveKeep))
 	}
 	return lines
-}
-
-// dispatchRisks tells who may shed what.
-func (c comparison) dispatchRisks() []string {
-	var f findings
-	sheds := func(f manifest.Feeder) bool { return !f.Retired && (f.Ordered || f.UnderFrequency) }
-	for id, now := range c.now.Feeders {
-		if id >= len(c.was.Feeders) {
-			f.note(sheds(now), "new feeders that may be shed", "%q", now.Name)
-			continue
-		}
-		was := c.was.Feeders[id]
-		rewired := now.Device != was.Device || !slices.Equal(now.Points, was.Points) || !slices.Equal(now.Gateways, was.Gateways)
-		f.note(sheds(now) && !sheds(was), "FEEDERS NO LONGER EXEMPT", "%q", now.Name)
-		f.note(sheds(was) && (now.Use() != was.Use() || now.Authority != was.Authority), "feeders with another use", "%q (%s)", now.Name, now.Use())
-		f.note(rewired, "feeders on other gateways, devices or points", "%q", now.Name)
-	}
-	before := map[string]bool{}
-	for i := range c.was.Grants {
-		before[c.was.DescribeGrant(&c.was.Grants[i])] = true
-	}
-	for i := range c.now.Grants {
-		grant := c.now.DescribeGrant(&c.now.Grants[i])
-		f.note(!before[grant], "NEW RIGHTS TO ORDER", "%s", grant)
-	}
-	return f.lines()
 }
 
 // endRisks tells of the ends that the draft adds, and of its clearance.
