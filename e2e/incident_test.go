@@ -147,6 +147,12 @@ func TestIncidentAgreesWithACountOfTheBallotsFromAHostAndFromAnArchiveAlone(t *t
 	a.offline(t, "incident", "c", since, until, "--archive", a.folder, "--out", out+"/archive").Want(0)
 	a.offline(t, "incident", "c", since, "--archive", a.folder, "--out", out+"/open").Want(1, "UTC on: the archive ends earlier")
 	a.wantIncident(t, out+"/archive", want)
+	for _, folder := range []string{a.folder, out + "/archive"} {
+		a.wantTamperingNoticed(t, folder, func(dir string) []string { return []string{"verify", dir} })
+	}
+	a.wantTamperingNoticed(t, a.folder, func(dir string) []string {
+		return []string{"incident", "c", since, until, "--archive", dir, "--out", t.TempDir() + "/out"}
+	})
 	path := out + "/archive/evidence/rounds/000001.json"
 	altered := tooltest.Must(verify.ReadFile(path))
 	altered.Outcomes[1] = bytes.Replace(altered.GetOutcomes()[1], []byte("script"), []byte("scrupt"), 1)

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
 )
 
@@ -16,7 +17,12 @@ type Alarm struct {
 	Current     bool   `json:"current"`
 	Offence     string `json:"offence"`
 	Explanation string `json:"explanation"`
+
+	evidence keys.Hash
 }
+
+// Repeats reports whether two alarms rest on the same evidence.
+func (a *Alarm) Repeats(other *Alarm) bool { return a.evidence == other.evidence }
 
 // Proof checks the evidence of a proof. A proof never expires.
 func (n *Network) Proof(evidence []byte) (*Alarm, error) {
@@ -31,7 +37,7 @@ func (n *Network) Proof(evidence []byte) (*Alarm, error) {
 	host := n.chain.Latest().Hosts[finding.Host]
 	return &Alarm{
 		Host: host.Name, Key: finding.Key.String(), Guilty: true, Current: host.Key == finding.Key && !host.Retired,
-		Offence: proof.Name(p.Kind), Explanation: proof.Explain(n.chain, finding),
+		Offence: proof.Name(p.Kind), Explanation: proof.Explain(n.chain, finding), evidence: keys.Sum(evidence),
 	}, nil
 }
 
@@ -44,7 +50,7 @@ func (n *Network) Twin(evidence []byte) (*Alarm, error) {
 	host := n.chain.Latest().Hosts[twin.Host]
 	return &Alarm{
 		Host: host.Name, Key: twin.Key.String(), Current: host.Key == twin.Key && !host.Retired,
-		Offence: "twin", Explanation: twin.Explain(n.chain),
+		Offence: "twin", Explanation: twin.Explain(n.chain), evidence: keys.Sum(evidence),
 	}, nil
 }
 

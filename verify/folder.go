@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/archivedir"
@@ -77,7 +78,12 @@ func (r *Report) Findings() *Findings {
 }
 
 func (f *Findings) add(report *Report) {
-	f.Network, f.Manifest, f.Alarms = report.Network, max(f.Manifest, report.Manifest), append(f.Alarms, report.Alarms...)
+	f.Network, f.Manifest = report.Network, max(f.Manifest, report.Manifest)
+	for _, alarm := range report.Alarms {
+		if !slices.ContainsFunc(f.Alarms, alarm.Repeats) {
+			f.Alarms = append(f.Alarms, alarm)
+		}
+	}
 	for _, outcome := range report.Outcomes {
 		if outcome.Unconfirmed {
 			f.Unconfirmed++

@@ -77,18 +77,7 @@ func (a *Archive) Inventory(only string) (*Inventory, error) {
 			i.lack("the rounds of authority %q: no file covers any of its slots", name)
 		}
 	}
-	for _, index := range a.indexes {
-		for _, host := range index.GetProofs() {
-			if !a.hasAlarm(host, true) {
-				i.lack("the proof against host %.128q, which an index lists", host)
-			}
-		}
-		for _, host := range index.GetTwins() {
-			if !a.hasAlarm(host, false) {
-				i.lack("the twin alarm of host %.128q, which an index lists", host)
-			}
-		}
-	}
+	i.Lacks = append(i.Lacks, a.LostAlarms()...)
 	a.checkSigned(i, only)
 	a.noteReach(i)
 	return i, nil
@@ -100,8 +89,40 @@ func (i *Inventory) lack(format string, args ...any) {
 	}
 }
 
-func (a *Archive) hasAlarm(host string, guilty bool) bool {
-	return slices.ContainsFunc(a.alarms, func(alarm *Alarm) bool { return alarm.Host == host && alarm.Guilty == guilty })
+// LostAlarms names the proofs and twin alarms that an index lists, and that no file so far added holds.
+// An index names a host once for each of its keys that is proved guilty, and once for each twin alarm.
+func (a *Archive) LostAlarms() []string {
+	var lost Inventory
+	compare := func(hosts []string, guilty bool, what string) {
+		listed := map[string]int{}
+		for _, host := range hosts {
+			listed[host]++
+			if held := a.countAlarms(host, guilty); held == 0 {
+				lost.lack("the %s host %.128q, which an index lists", what, host)
+			} else if held < listed[host] {
+				lost.lack("a further %s host %.128q, which an index lists", what, host)
+			}
+		}
+	}
+	for _, index := range a.indexes {
+		compare(index.GetProofs(), true, "proof against")
+		compare(index.GetTwins(), false, "twin alarm of")
+	}
+	return lost.Lacks
+}
+
+func (a *Archive) countAlarms(host string, guilty bool) int {
+	distinct := map[string]bool{}
+	for _, alarm := range a.alarms {
+		switch {
+		case alarm.Host != host || alarm.Guilty != guilty:
+		case guilty:
+			distinct[alarm.Key] = true
+		default:
+			distinct[alarm.evidence.String()] = true
+		}
+	}
+	return len(distinct)
 }
 
 // compareWithIndexes adds a gap where an index says that the files once began earlier, or ended later.

@@ -78,12 +78,14 @@ func inquireAtHost(ctx context.Context, host *target, q *incident.Inquiry) error
 	if status.GetHost() == q.Host {
 		return fmt.Errorf("%s could leave out what it likes: ask another host, or give --archive", q.Host)
 	}
+	accusedAt := map[string]time.Time{}
 	for _, view := range status.GetTroubled() {
 		state := view.GetState()
-		if accused := state == qmeshv1.HostView_STATE_CONFINED || state == qmeshv1.HostView_STATE_REMOVED || state == qmeshv1.HostView_STATE_TWIN; accused && view.GetName() == q.Host {
-			q.Accused = view.GetSince().AsTime()
+		if accused := state == qmeshv1.HostView_STATE_CONFINED || state == qmeshv1.HostView_STATE_REMOVED || state == qmeshv1.HostView_STATE_TWIN; accused {
+			accusedAt[view.GetName()] = view.GetSince().AsTime()
 		}
 	}
+	q.Accused = accusedAt[q.Host]
 	conn, credential, err := host.connect("")
 	if err != nil {
 		return err
@@ -100,6 +102,16 @@ func inquireAtHost(ctx context.Context, host *target, q *incident.Inquiry) error
 	}
 	if q.Bundle = manifests.Msg; alarms != nil {
 		q.Bundle.Proofs, q.Bundle.Twins = alarms.Msg.GetProofs(), alarms.Msg.GetTwins()
+	}
+	all, err := agent.Poll(ctx, connect.NewRequest(&qmeshv1.FollowRequest{Alarms: true}))
+	if err != nil {
+		return err
+	}
+	q.Convicted = map[string]time.Time{}
+	for _, alarm := range all.Msg.GetAlarms() {
+		if alarm.GetKind() != qmeshv1.Alarm_KIND_TWIN && alarm.GetHost() != q.Host {
+			q.Convicted[alarm.GetKey()] = accusedAt[alarm.GetHost()]
+		}
 	}
 	q.Read = func() error { return q.Rounds.FromHost(ctx, io.Discard, agent) }
 	return nil

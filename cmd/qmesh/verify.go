@@ -227,7 +227,7 @@ func (f *findings) write(w io.Writer, asJSON bool) error {
 		parts = append(parts, alarm.Explain())
 	}
 	if f.IncidentRounds > 0 {
-		parts = append(parts, fmt.Sprintf("All %d rounds in the evidence are genuine. To read some, verify their file. The report's own page and tables are not checked.\n", f.IncidentRounds))
+		parts = append(parts, fmt.Sprintf("All %d rounds in the evidence are genuine. To read some, verify their file. The report's own page and tables are not checked, and no signature shows that nothing was taken out.\n", f.IncidentRounds))
 	}
 	for _, lack := range f.Lacks {
 		parts = append(parts, "MISSING: "+lack+".\n")

@@ -16,7 +16,7 @@ func (v *verifier) checkFolder(judge *verify.Judge, dir string) (*verify.Finding
 		return nil, err
 	}
 	if contents.Evidence != nil && contents.Others == nil && v.through == "" {
-		return v.checkIncident(judge, contents.Evidence)
+		return v.checkIncident(judge, contents)
 	}
 	found, err := judge.Folder(dir, verify.Demand{Authority: v.authority, Through: v.throughTime})
 	for _, path := range slices.Concat(contents.Evidence, contents.Others) {
@@ -29,7 +29,8 @@ func (v *verifier) checkFolder(judge *verify.Judge, dir string) (*verify.Finding
 
 // checkIncident checks the evidence of `qmesh incident`, of which the first file has the manifests and the proof.
 // It only counts the rounds, since there may be millions.
-func (v *verifier) checkIncident(judge *verify.Judge, files []string) (*verify.Findings, error) {
+func (v *verifier) checkIncident(judge *verify.Judge, contents incident.Contents) (*verify.Findings, error) {
+	files := contents.Evidence
 	if judge.Export() == nil {
 		if err := judge.Consult(files[0]); err != nil {
 			return nil, err
@@ -50,5 +51,7 @@ func (v *verifier) checkIncident(judge *verify.Judge, files []string) (*verify.F
 			found.Unconfirmed += report.Findings().Unconfirmed
 		}
 	}
-	return found, nil
+	lacks, err := contents.Lacks(len(found.Alarms), v.incidentRounds)
+	found.Lacks = lacks
+	return found, err
 }

@@ -18,11 +18,15 @@ type Dossier struct {
 	Bundle *qmeshv1.Bundle
 	// Accused, unless zero, is when the source had the first of those, by its own word. Taken is the date of all that it holds.
 	Accused, Taken time.Time
+	// Convicted holds the keys of other hosts that are proved guilty, in hex, each with a time before which the source did not know that.
+	Convicted map[string]time.Time
+	// Lacks names what the source should hold, and may not.
+	Lacks []string
 }
 
 // ReadDossier collects a host's from an archive.
 func ReadDossier(dir, host string, open func(manifests [][]byte) (*verify.Network, error)) (Dossier, error) {
-	d, judge := Dossier{Bundle: &qmeshv1.Bundle{}}, verify.Judge{Open: open}
+	d, judge := Dossier{Bundle: &qmeshv1.Bundle{}, Convicted: map[string]time.Time{}}, verify.Judge{Open: open}
 	judge.ConsultIndexes(dir)
 	d.Bundle.Boundaries = judge.Export().GetBoundaries()
 	paths, err := archivedir.Files(dir)
@@ -34,6 +38,7 @@ func ReadDossier(dir, host string, open func(manifests [][]byte) (*verify.Networ
 	}
 	var indexes verify.Archive
 	var fullest uint64
+	var alarms []*verify.Alarm
 	for _, path := range paths { // Alarms come first, then the indexes from the oldest, and then the rounds.
 		if strings.HasPrefix(filepath.Base(path), "rounds-") && d.Bundle.Manifests != nil {
 			continue
@@ -53,10 +58,9 @@ func ReadDossier(dir, host string, open func(manifests [][]byte) (*verify.Networ
 			d.Bundle.Manifests = bundle.GetManifests()
 		}
 		for at, evidence := range slices.Concat(bundle.GetProofs(), bundle.GetTwins()) {
-			if alarm := report.Alarms[at]; alarm.Host == host && alarm.Guilty {
-				d.Bundle.Proofs = append(d.Bundle.Proofs, evidence)
-			} else if alarm.Host == host {
-				d.Bundle.Twins = append(d.Bundle.Twins, evidence)
+			if alarm := report.Alarms[at]; !slices.ContainsFunc(alarms, alarm.Repeats) {
+				alarms = append(alarms, alarm)
+				d.add(host, alarm, evidence)
 			}
 		}
 		indexes.Add(report)
@@ -64,6 +68,28 @@ func ReadDossier(dir, host string, open func(manifests [][]byte) (*verify.Networ
 		if index := bundle.GetIndex(); d.Accused.IsZero() && slices.Contains(slices.Concat(index.GetProofs(), index.GetTwins()), host) {
 			d.Accused = d.Taken
 		}
+		d.noteUnlisted(alarms, bundle.GetIndex())
 	}
+	d.Lacks = indexes.LostAlarms()
 	return d, nil
+}
+
+func (d *Dossier) add(host string, alarm *verify.Alarm, evidence []byte) {
+	switch {
+	case alarm.Host == host && alarm.Guilty:
+		d.Bundle.Proofs = append(d.Bundle.Proofs, evidence)
+	case alarm.Host == host:
+		d.Bundle.Twins = append(d.Bundle.Twins, evidence)
+	case alarm.Guilty:
+		d.Convicted[alarm.Key] = time.Time{}
+	}
+}
+
+// noteUnlisted dates the convictions that came after an index.
+func (d *Dossier) noteUnlisted(alarms []*verify.Alarm, index *qmeshv1.ArchiveIndex) {
+	for _, alarm := range alarms {
+		if _, other := d.Convicted[alarm.Key]; other && index != nil && !slices.Contains(index.GetProofs(), alarm.Host) {
+			d.Convicted[alarm.Key] = d.Taken
+		}
+	}
 }

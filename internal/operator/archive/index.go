@@ -65,12 +65,13 @@ func (w *Writer) Finish(ctx context.Context) (int, error) {
 		return 0, err
 	}
 	for _, alarm := range events.Msg.GetAlarms() {
+		identity := []byte(alarm.GetKey()) // One proof against a key is enough, and hosts may hold different ones.
 		if alarm.GetKind() == qmeshv1.Alarm_KIND_TWIN {
-			w.index.Twins = append(w.index.Twins, alarm.GetHost())
+			w.index.Twins, identity = append(w.index.Twins, alarm.GetHost()), alarm.GetEvidence()
 		} else {
 			w.index.Proofs = append(w.index.Proofs, alarm.GetHost())
 		}
-		name := fmt.Sprintf("alarm-%.64s-%.16s", url.QueryEscape(alarm.GetHost()), keys.Sum([]byte(alarm.GetExplanation())).String())
+		name := fmt.Sprintf("alarm-%.64s-%.16s", url.QueryEscape(alarm.GetHost()), keys.Sum(identity).String())
 		if slices.Contains(paths, filepath.Join(w.dir, name+archivedir.Suffix)) {
 			continue
 		}

@@ -1,6 +1,8 @@
 package incident
 
 import (
+	"encoding/json"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -45,4 +47,52 @@ func ContentsOf(dir string) (c Contents, err error) {
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
+}
+
+// Lacks names what the report beside the evidence, or the files' own numbers, show to be gone. Nobody signs either.
+func (c Contents) Lacks(alarms, rounds int) (lacks []string, err error) {
+	for i, path := range c.Evidence[1:] {
+		if want := (&evidence{files: i + 1}).name(); filepath.Base(want) != filepath.Base(path) {
+			return []string{"the file " + want}, nil
+		}
+	}
+	path := filepath.Join(filepath.Dir(c.Evidence[0]), "..", reportFile)
+	if !exists(path) {
+		return nil, nil
+	}
+	listed, err := lengthsOfLists(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if listed["alarms"] != alarms || listed["decisions"] != rounds {
+		lacks = append(lacks, fmt.Sprintf("the evidence of the report, which lists %d alarms and %d decisions where the files hold %d and %d", listed["alarms"], listed["decisions"], alarms, rounds))
+	}
+	return lacks, nil
+}
+
+// lengthsOfLists counts the objects in each list of a JSON object, which may be too large to hold.
+func lengthsOfLists(path string) (map[string]int, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }() // It was only read.
+	decoder, lengths, key := json.NewDecoder(file), map[string]int{}, ""
+	for depth := 0; ; {
+		token, err := decoder.Token()
+		switch token {
+		case json.Delim('{'), json.Delim('['):
+			if depth++; depth == 3 {
+				lengths[key]++
+			}
+		case json.Delim('}'), json.Delim(']'):
+			depth--
+		}
+		if text, is := token.(string); is && depth == 1 {
+			key = text
+		}
+		if err != nil || depth == 0 {
+			return lengths, err
+		}
+	}
 }

@@ -118,7 +118,7 @@ func (f *folder) writeJSON(r *Report) error {
 	if err != nil {
 		return err
 	}
-	return f.create("report.json", func(out *output) error {
+	return f.create(reportFile, func(out *output) error {
 		fmt.Fprintf(out, "%s,\n  \"decisions\": [\n", bytes.TrimSuffix(head, []byte("\n}")))
 		defer fmt.Fprint(out, "  ]\n}\n")
 		return f.items.copyTo(out)

@@ -110,7 +110,7 @@ func (q *Inquiry) begin() (*Report, error) {
 	r := &Report{
 		Host: q.Host, Network: network.Identity(), Source: q.Source, Alarms: checked.Alarms,
 		Since: q.Rounds.From.UTC(), Until: slices.MinFunc([]time.Time{q.Rounds.To, q.Taken}, time.Time.Compare).UTC(),
-		Lacks: []string{}, Authorities: []*Authority{}, Neighbours: []string{}, Dependants: []string{}, Timeline: []Event{},
+		Lacks: append([]string{}, q.Lacks...), Authorities: []*Authority{}, Neighbours: []string{}, Dependants: []string{}, Timeline: []Event{},
 	}
 	r.dateOffences(chain, q.Bundle.GetProofs())
 	if !q.Accused.IsZero() {
@@ -119,7 +119,7 @@ func (q *Inquiry) begin() (*Report, error) {
 			r.Lacks = append(r.Lacks, "the evidence that "+q.Source+" once held against the host")
 		}
 	}
-	r.readManifests(chain, host, q.Rounds.To)
+	r.readManifests(chain, host, q.Rounds.To, q.Convicted)
 	q.Rounds.Skips = func(a *manifest.Authority) bool { return hadNoPart(chain, host, a) }
 	return r, nil
 }

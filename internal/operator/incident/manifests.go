@@ -22,7 +22,7 @@ func (r *Report) dateOffences(chain *manifest.Chain, proofs [][]byte) {
 }
 
 // readManifests goes back from the newest to the one that was in force at the first date.
-func (r *Report) readManifests(chain *manifest.Chain, host manifest.HostID, until time.Time) {
+func (r *Report) readManifests(chain *manifest.Chain, host manifest.HostID, until time.Time, convicted map[string]time.Time) {
 	var later *manifest.Manifest
 	for number := chain.Latest().Number; number > 0; number-- {
 		m, err := chain.At(number)
@@ -34,24 +34,57 @@ func (r *Report) readManifests(chain *manifest.Chain, host manifest.HostID, unti
 			r.noteChanges(m, later, host)
 		}
 		if later = m; m.Active(host) && m.Issued.Before(until) {
-			mesh := m.Graph()
 			for _, other := range m.Neighbours(host) {
 				r.Neighbours = append(r.Neighbours, m.Hosts[other].Name)
 			}
-			apart := mesh.CutOff()
-			for _, other := range mesh.CutOff(int(host)) {
-				if !slices.Contains(apart, other) {
-					r.Dependants = append(r.Dependants, m.Hosts[other].Name)
-				}
-			}
+			r.Dependants = append(r.Dependants, dependants(m, host, until, convicted)...)
 		}
 		if !m.Issued.After(r.Since) {
+			r.doubtDrafts(chain, m, func(earlier *manifest.Manifest) []string { return dependants(earlier, host, until, convicted) })
 			break
 		}
 	}
 	slices.Sort(r.Neighbours)
 	slices.Sort(r.Dependants)
 	r.Neighbours, r.Dependants = slices.Compact(r.Neighbours), slices.Compact(r.Dependants)
+}
+
+// dependants returns the hosts that have no way to the mesh but through one, before and after the others that were convicted by a time are out.
+func dependants(m *manifest.Manifest, host manifest.HostID, until time.Time, convicted map[string]time.Time) (names []string) {
+	var culprits []int
+	for id := range m.Hosts {
+		if since, guilty := convicted[m.Hosts[id].Key.String()]; guilty && since.Before(until) {
+			culprits = append(culprits, id)
+		}
+	}
+	mesh := m.Graph()
+	for _, out := range [][]int{nil, culprits} {
+		apart := mesh.CutOff(out...)
+		for _, other := range mesh.CutOff(append(out, int(host))...) {
+			if !slices.Contains(apart, other) {
+				names = append(names, m.Hosts[other].Name)
+			}
+		}
+	}
+	return names
+}
+
+// longestSigning is how long a draft is taken to wait for its signatures, at most.
+const longestSigning = 30 * 24 * time.Hour
+
+// doubtDrafts names the hosts that depended on this one if a manifest, drafted shortly before the first date, was not yet in force. Nothing dates that.
+func (r *Report) doubtDrafts(chain *manifest.Chain, m *manifest.Manifest, dependantsUnder func(*manifest.Manifest) []string) {
+	for m.Number > 1 && r.Since.Sub(m.Issued) < longestSigning {
+		earlier, err := chain.At(m.Number - 1)
+		if err != nil {
+			return
+		}
+		more := slices.DeleteFunc(dependantsUnder(earlier), func(name string) bool { return slices.Contains(r.Dependants, name) })
+		if slices.Sort(more); len(more) > 0 {
+			r.Lacks = append(r.Lacks, fmt.Sprintf("the dependants %q, if manifest %d, drafted at %s UTC, was published only after the first date", slices.Compact(more), m.Number, date(m.Issued)))
+		}
+		m = earlier
+	}
 }
 
 func (r *Report) noteChanges(was, now *manifest.Manifest, host manifest.HostID) {
