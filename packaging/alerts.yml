@@ -115,7 +115,7 @@ groups:
 
       - alert: QmeshTwin
         # The alarm stays on record, so only a new one fires.
-        expr: max(qmesh_hosts{state="twin"}) > max(min_over_time(qmesh_hosts{state="twin"}[1h]))
+        expr: min(qmesh_twin_alarm_age_seconds) < 3600 or max(qmesh_hosts{state="twin"}) > max(min_over_time(qmesh_hosts{state="twin"}[1h]))
         labels: {severity: page}
         annotations:
           summary: "Two processes have used one host's key"

@@ -126,3 +126,16 @@ tests:
             exp_annotations:
               summary: The tally in slot 899704512 of authority north is void, or its id was saved twice
               runbook: docs/runbook.md#a-tally-is-in-conflict
+
+  - name: a twin alarm from before the first sample pages for an hour
+    interval: 1m
+    input_series:
+      - {series: 'qmesh_hosts{instance="a",state="twin"}', values: 1x70}
+      - {series: 'qmesh_twin_alarm_age_seconds{instance="a"}', values: 30+60x70}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QmeshTwin"})
+        eval_time: 2m
+        exp_samples: [{labels: '{}', value: 1}]
+      - expr: count(ALERTS{alertname="QmeshTwin"})
+        eval_time: 65m
+        exp_samples: []

@@ -34,8 +34,11 @@ const searchedRounds = 256
 func findRound(n *node.Node, name string, slot uint64) (manifest.AuthorityID, uint64, error) {
 	m := n.Env.Manifest()
 	id, err := findAuthority(m, name)
-	if err == nil || slot != 0 {
-		return id, slot, err
+	if err == nil {
+		return id, slot, nil
+	}
+	if slot != 0 { // What looked like a slot is the end of an id.
+		name = fmt.Sprintf("%s/%d", name, slot)
 	}
 	for i, a := range m.Authorities {
 		motion, named := strings.CutPrefix(name, a.Name+"/")

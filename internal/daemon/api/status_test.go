@@ -66,6 +66,10 @@ func TestWhyFindsARoundByTheIDOfItsMotion(t *testing.T) {
 		if found := checked(why("main/storm/41"))(t).Msg.GetResult(); found.GetSlot() != slot {
 			t.Errorf("it explains slot %d, not %d", found.GetSlot(), slot)
 		}
+		asTheCommandSplitsIt := connect.NewRequest(&qmeshv1.WhyRequest{Authority: "main/storm", Slot: 41})
+		if found := checked(operatorOn(t, mesh, "a").Why(ctx, asTheCommandSplitsIt))(t).Msg.GetResult(); found.GetSlot() != slot {
+			t.Errorf("it explains slot %d, not %d", found.GetSlot(), slot)
+		}
 		if _, err := why("main/storm-42"); err == nil || !strings.Contains(err.Error(), `no round of "main" with the id "storm-42"`) {
 			t.Errorf("of an unknown id it says %v", err)
 		}

@@ -101,6 +101,15 @@ func TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive(t *
 	mesh.Stop("a")
 	page.Await("#trouble", "No update")
 	page.Await("#age", "s old")
+	hidden := page.MustEval(`() => {
+		const top = (selector) => document.querySelector(selector).getBoundingClientRect().top;
+		const cells = document.querySelector("tbody tr").cells;
+		const cut = (cell, text) => ((cell.textContent = text), (cell.className = "bad"), cell.scrollWidth > cell.clientWidth && text);
+		return [top("#trouble") < top("aside") + 100 && "the first panel", cut(cells[2], "no quorum"), cut(cells[4], "19 min")].filter(Boolean).join();
+	}`).Str()
+	if hidden != "" {
+		t.Errorf("these cannot be read: %s", hidden)
+	}
 	mesh.Start("a")
 	page.Await("#age", "updated")
 }

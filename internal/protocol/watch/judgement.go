@@ -226,6 +226,7 @@ func (j *judge) voters() {
 	last, _ := j.Last()
 	lastWon := last.State == round.Saved && !last.Undecided
 	if j.Spare >= 0 && (!j.electorate.Wins(present) || !j.electorate.Wins(voting) && !lastWon) {
+		j.Spare = 0
 		j.note(Stop, TooFewAgents, voting)
 	}
 	if len(unexplained) > 0 {
@@ -262,6 +263,22 @@ func (j *judge) margin() {
 	case used && last.State != round.Saved && (j.own.Overdue > 0 || !j.Followed()):
 		j.Spare, j.SpareUnknown = 0, true
 	}
+	if j.Spare >= 0 && j.countsOnUnwitnessed() {
+		j.Spare, j.SpareUnknown = 0, true
+	}
+}
+
+// countsOnUnwitnessed reports whether a voter that seems well lies behind a quarantined host, and has not just been in a tally.
+func (j *judge) countsOnUnwitnessed() bool {
+	last, _ := j.Last()
+	fresh := last.term == j.spec().Term && j.w.env.Wall().Sub(last.Opened) < lostAfterSilence*tick
+	for at, member := range j.electorate.Members {
+		seen := j.w.reach.witnessed.Has(int(member.Host)) || fresh && last.counted.Has(at)
+		if !seen && !slices.Contains(j.Missing, member.Host) {
+			return true
+		}
+	}
+	return false
 }
 
 // lastQuorumStands reports whether the hosts in the last tally all still run, and gave their ballots in spite of any fault that they report.

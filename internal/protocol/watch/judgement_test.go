@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -61,6 +63,9 @@ func TestVotingHasStoppedOnceTooFewAgentsVoteThoughTheirHostsRunOn(t *testing.T)
 	w.rounds(5)
 	w.wantGrave(4, watch.Stop, watch.TooFewAgents)
 	w.wantGrave(7, watch.Stop, watch.TooFewAgents)
+	if spare := w.watches[4].Judge(0).Spare; spare > 0 {
+		t.Errorf("with no agent left, %d hosts are to spare", spare)
+	}
 	clear(w.thinks)
 	w.rounds(1)
 	w.wantGrave(7, watch.Doubt)
@@ -150,5 +155,47 @@ func TestOrdersByHandAreNoHabit(t *testing.T) {
 		w.Run(5 * time.Minute)
 		w.wantGrave(4, watch.Concern)
 		w.wantGrave(7, watch.Concern)
+	}
+}
+
+func TestProposerThatDiesAgainAfterTwoRoundsIsQuiet(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, outsider(8, 3))
+	for _, count := range []int{14, 2} {
+		w.rounds(count)
+		w.Run(time.Minute)
+		w.wantGrave(4, watch.Stop, watch.GoneQuiet)
+		w.wantGrave(7, watch.Stop, watch.GoneQuiet)
+	}
+}
+
+func TestDeadVoterStaysDownWhileItsNeighbourRestarts(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, sim.Layout(ring(5, 2)))
+	w.Hosts[4].Crash()
+	w.Run(12 * time.Second)
+	w.Hosts[3].Crash()
+	w.Hosts[3].Start()
+	for range 150 {
+		w.Run(100 * time.Millisecond)
+		if w.watches[0].Refresh(); w.watches[0].Reach(4) == watch.Reached {
+			t.Fatalf("at %v the dead voter is within reach", w.Now())
+		}
+	}
+}
+
+func TestNoSpareIsCountedOnVotersBehindAConfinedHost(t *testing.T) {
+	tooltest.Slow(t)
+	body := sim.Layout("a-b b-c c-a d-f e-f f-b f-c")
+	relay := slices.IndexFunc(body.Hosts, func(h manifest.Host) bool { return h.Name == "f" })
+	body.Authorities[0].Voters = slices.Delete(slices.Clone(body.Authorities[0].Voters), relay, relay+1)
+	w := newWorld(t, body)
+	w.Hosts[0].Do(func(n *node.Node) { n.Quarantine.Report(prooftest.Guilt(w.Hosts[relay])) })
+	w.Run(5 * time.Second)
+	w.Host("d").Crash()
+	w.Host("e").Crash()
+	w.Run(45 * time.Second)
+	if j := w.watches[0].Judge(0); j.Spare >= 0 && !j.SpareUnknown {
+		t.Errorf("with no quorum the spare is %d", j.Spare)
 	}
 }

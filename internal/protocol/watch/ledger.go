@@ -222,15 +222,21 @@ func (l *Ledger) gaps(motions int) (gaps []time.Duration) {
 	return gaps
 }
 
-// evenPace reports whether motions have lately come as a program's do, and a person's do not. Trouble may have upset the very last.
-func (l *Ledger) evenPace() bool {
+// evenPace returns the slot up to which motions have lately come as a program's do, and a person's do not, or 0. Trouble may have upset the very last.
+func (l *Ledger) evenPace() (slot uint64) {
+	for _, mark := range l.Marks {
+		if !mark.Retry {
+			slot = mark.Slot
+		}
+	}
 	for gaps := l.gaps(habitSample); len(gaps) >= evenGaps; gaps = gaps[1:] {
 		shortest, longest := slices.Min(gaps[:evenGaps]), slices.Max(gaps[:evenGaps])
 		if longest-shortest <= max(l.spec().Period, longest/3) {
-			return true
+			return slot
 		}
+		slot -= uint64(gaps[0] / l.spec().Period)
 	}
-	return false
+	return 0
 }
 
 // Quiet reports whether rounds came regularly, and have stopped.
@@ -246,15 +252,18 @@ func (l *Ledger) quietAt(now time.Time) bool {
 // steady reports whether the last rounds had gone on for minHabit, at an even pace. Orders by hand are no habit.
 func (l *Ledger) steady() bool {
 	last, _ := l.Last()
-	before := last.Opened.Add(-minHabit)
-	slots := interval.Span{From: l.spec().SlotAt(before.Add(-max(minQuiet, 2*l.UsualGap()))), Below: l.spec().SlotAt(before) + 1}
-	if l.evenPace() && slices.ContainsFunc(l.Marks, func(m Mark) bool { return slots.Has(m.Slot) }) {
+	if even := l.evenPace(); even != 0 && (l.wasHabitAt(last.Opened) || l.wasHabitAt(l.spec().SlotStart(even))) {
 		return true
 	}
-	if l.Followed() {
-		return l.evenPace() && slots.Has(l.w.rounds.History.Log(l.id).LastUsed(slots.Below))
-	}
-	return l.saidSteady
+	return !l.Followed() && l.saidSteady
+}
+
+// wasHabitAt reports whether there was a round a little over minHabit before a time.
+func (l *Ledger) wasHabitAt(at time.Time) bool {
+	before := at.Add(-minHabit)
+	slots := interval.Span{From: l.spec().SlotAt(before.Add(-max(minQuiet, 2*l.UsualGap()))), Below: l.spec().SlotAt(before) + 1}
+	return slices.ContainsFunc(l.Marks, func(m Mark) bool { return slots.Has(m.Slot) }) ||
+		l.Followed() && slots.Has(l.w.rounds.History.Log(l.id).LastUsed(slots.Below))
 }
 
 // UndecidedRun counts the newest tallies in a row that have no winner.

@@ -39,6 +39,8 @@ type reach struct {
 	// lost holds the links from which the rest was worked out. It is nil once the manifest or a host's standing has changed.
 	lost    map[manifest.Link]bool
 	outages map[core.HostID]Outage
+	// witnessed holds the hosts whose loss this one would hear of, since no quarantined host lies between.
+	witnessed wire.Bits
 	// links holds the lost links whose ends are both within reach.
 	links []manifest.Link
 	// lossy says that lost links have put some host out of reach. One that the manifest leaves with no link loses no packets.
@@ -63,10 +65,11 @@ func (w *Watch) Refresh() {
 	w.reach.lost = lost
 	w.reach.outages, w.reach.links = map[core.HostID]Outage{}, nil
 	w.env.Outages = core.Outages{Links: lost}
-	m, reached := w.env.Manifest(), w.flood(lost, false)
+	m, reached := w.env.Manifest(), w.flood(lost, func(host core.HostID) bool { return w.env.Standing.Carriage(host) == core.Removed })
+	w.reach.witnessed = w.flood(lost, w.env.Standing.Quarantined)
 	joined := reached
 	if len(lost) > 0 {
-		joined = w.flood(lost, true)
+		joined = w.flood(lost, func(core.HostID) bool { return false }) // Votes may cross a removed host.
 	}
 	for i := range m.Hosts {
 		host := core.HostID(i)
@@ -108,6 +111,10 @@ func (w *Watch) lostLinks() map[manifest.Link]bool {
 			lost[linkOf(self, host)] = true
 		}
 	}
+	maps.DeleteFunc(w.lostUntil, func(_ [2]core.HostID, until time.Duration) bool { return until <= w.env.Now() })
+	for link := range w.lostUntil {
+		lost[linkOf(link[0], link[1])] = true
+	}
 	for host, held := range w.reports {
 		if host != self && w.env.Now()-held.heardAt > repeatsKept*w.repeatGap() {
 			delete(w.reports, host)
@@ -122,13 +129,13 @@ func (w *Watch) lostLinks() map[manifest.Link]bool {
 	return lost
 }
 
-// flood returns the hosts that the other links join to this one. With lastResort it crosses removed hosts, as votes may.
-func (w *Watch) flood(lost map[manifest.Link]bool, lastResort bool) (reached wire.Bits) {
+// flood returns the hosts that the other links join to this one. It goes no further than a host that bars the way.
+func (w *Watch) flood(lost map[manifest.Link]bool, bars func(core.HostID) bool) (reached wire.Bits) {
 	m := w.env.Manifest()
 	reached.Add(int(w.env.Self))
 	for queue := []core.HostID{w.env.Self}; len(queue) > 0; queue = queue[1:] {
 		from := queue[0]
-		if !lastResort && from != w.env.Self && w.env.Standing.Carriage(from) == core.Removed {
+		if from != w.env.Self && bars(from) {
 			continue
 		}
 		for _, to := range m.Neighbours(from) {

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -161,6 +162,7 @@ func (w *Watch) hostRestarted(host core.HostID) {
 	if host == w.env.Self {
 		return
 	}
+	w.keepLostLinks(host)
 	delete(w.reports, host)
 	for _, neighbour := range w.env.Manifest().Neighbours(host) {
 		if held := w.reports[neighbour]; held != nil {
@@ -169,6 +171,18 @@ func (w *Watch) hostRestarted(host core.HostID) {
 	}
 	w.troubledAt[host] = w.env.Wall()
 	w.repeatSoon()
+}
+
+// keepLostLinks keeps the links that a restarted host had lost, until it has had the time to say so again. Its own restart may mend any other.
+func (w *Watch) keepLostLinks(restarted core.HostID) {
+	maps.DeleteFunc(w.lostUntil, func(link [2]core.HostID, _ time.Duration) bool { return link[1] == restarted })
+	if held := w.reports[restarted]; held != nil && !w.env.Standing.Quarantined(restarted) {
+		for _, other := range held.Lost {
+			if w.Reach(other) != Reached {
+				w.lostUntil[[2]core.HostID{restarted, other}] = w.env.Now() + startupGrace + w.reportGap() + lostAfterUnconnected*tick
+			}
+		}
+	}
 }
 
 // Report returns a host's last report. It is empty for one that is out of reach or quarantined.

@@ -44,3 +44,25 @@ func TestHostWhoseKeySignedTheLastNumberHaltsUntilItHasANewKey(t *testing.T) {
 		}
 	}
 }
+
+func TestAlarmOfEachKeyOutlastsARestart(t *testing.T) {
+	mesh := start()
+	a, b := mesh.Host("a"), mesh.Host("b")
+	for range 2 {
+		older := b.Node.Env.Incarnation
+		b.Crash()
+		b.Start()
+		mesh.Run(time.Second)
+		at := sim.Epoch.Add(mesh.Now() + 4*time.Second)
+		a.Do(func(n *node.Node) { n.Presence.Compare(ballot(b, older, at), ballot(b, b.Node.Env.Incarnation, at)) })
+		mesh.Rekey(b, a, false)
+		b.Start()
+		mesh.Run(10 * time.Second)
+	}
+	a.Crash()
+	a.Start()
+	mesh.Run(time.Second)
+	if held := len(a.Node.Presence.Twins()); held != 2 {
+		t.Errorf("it holds %d of 2 alarms", held)
+	}
+}

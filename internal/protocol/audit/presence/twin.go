@@ -13,6 +13,7 @@ import (
 )
 
 // alarmTable maps a host to its latest twin alarm, and the same key with one more byte to its first.
+// Followed by a key that the host has replaced, it maps to the latest about that key.
 const alarmTable core.Table = "twins"
 
 const (
@@ -68,7 +69,7 @@ func repeats(firstNewer, latestOlder core.Incarnation) bool {
 	return latestOlder.Compare(firstNewer) > 0
 }
 
-// Twins returns the latest alarm about each host that has one, oldest first.
+// Twins returns the latest alarm about each key that has one, oldest first.
 func (p *Presence) Twins() []*Twin { return slices.Clone(p.twins) }
 
 // Twin returns the latest alarm about a host, or nil.
@@ -91,13 +92,16 @@ func (p *Presence) loadAlarms() {
 	slices.SortStableFunc(p.twins, func(a, b *Twin) int { return a.Received.Compare(b.Received) })
 }
 
-// hold keeps an alarm if it is its host's first or latest. A conclusive one replaces any other.
+// hold keeps an alarm if it is its host's first or latest, or the only one about its key. A conclusive one replaces any other.
 func (p *Presence) hold(twin *Twin) {
 	e, present := p.entry(twin.Host), twin.Key == p.env.Manifest().Hosts[twin.Host].Key
 	conclusive := twin.Kind.Conclusive() && present
+	sameKey := func(t *Twin) bool { return t.Key == twin.Key }
 	if e.twin == nil || present && (e.first == nil || conclusive && twin.Newer.Compare(e.twin.Newer) > 0) {
-		p.twins = append(slices.DeleteFunc(p.twins, func(t *Twin) bool { return t == e.twin }), twin)
+		p.twins = append(slices.DeleteFunc(p.twins, sameKey), twin)
 		e.twin = twin
+	} else if !slices.ContainsFunc(p.twins, sameKey) {
+		p.twins = append(p.twins, twin)
 	}
 	if conclusive && (e.first == nil || twin.Newer.Compare(e.first.Newer) < 0) {
 		e.first = twin
@@ -134,10 +138,12 @@ func (p *Presence) raise(evidence []byte) {
 	}
 	twin := &Twin{*verified, p.env.Wall()}
 	e := p.entry(twin.Host)
+	key := binary.BigEndian.AppendUint64(nil, uint64(twin.Host))
+	if e.twin != nil && e.twin.Key != twin.Key {
+		p.storeAlarm(slices.Concat(key, e.twin.Key[:]), e.twin)
+	}
 	p.hold(twin)
 	e.nextAlarm = p.env.Now() + alarmGap
-
-	key := binary.BigEndian.AppendUint64(nil, uint64(twin.Host))
 	p.storeAlarm(key, e.twin)
 	if e.first != nil {
 		p.storeAlarm(append(slices.Clip(key), 0), e.first)
