@@ -1,6 +1,8 @@
 # FO3: plan said "decides" where voting would stop
 
-State: fixed
+State: partly fixed
+
+Known issue (Changing the network): `qmesh plan` sizes links and hosts as if revoked hosts were still in the mesh.
 
 Found by a model-run test of the operator's tools. Five of seven voters are a quorum, but cannot give 75%. And a revoked host stays in the office's files, where `plan` counted it.
 

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Dealing with an intruder): A replaced credential works again if an image, a snapshot or a moved folder is put back, until a neighbour that knows of the replacement answers.
+
 **Found** in the manual's own table of restores, and shown on real hosts by a model-run test of access.
 
 **Cause.** Replacements were recorded only in the key file.

@@ -1,6 +1,8 @@
 # KW19: the status hid suspects, and passed claims on as facts
 
-State: fixed
+State: partly fixed
+
+Known issue (Watching): `status` hides suspects for up to four minutes after a start or an outage, and a lasting outage can make a healthy relay look suspect.
 
 Found by a model's reading of the journal. While any host was down, no suspect was shown. An opener could make others say that voting had stopped. "Ready" did not mean a path to a quorum.
 

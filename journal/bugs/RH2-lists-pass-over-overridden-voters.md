@@ -1,6 +1,8 @@
 # RH2: `decisions` and `archive` exited with 0 without the rounds of overridden voters
 
-State: fixed
+State: partly fixed
+
+Known issue (Reading history): A `decisions` list that covers the time of overridden voters exits with 1 for good, even if nothing was saved then.
 
 Found by a model-run test of moves, on real hosts. A forced handover revoked the old voters before any other host had their last rounds, or any of them.
 

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Changing the network): A signed manifest that `publish` refuses holds up a later revocation, until both are withdrawn and the revocation is signed again.
+
 Found by a model-run test of the fixes to manifests, on real hosts. The check of [FH1](FH1-moved-authority-leaves-its-history.md) caused it: version 3 published both, and lost the tallies.
 
 **Cause.** Manifests go in order. The manual said that a revocation is never refused, and the refusal said only to wait.
