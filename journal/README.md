@@ -107,7 +107,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | When is a host ready? | [readiness](readiness.md) | |
 | What may `plan` claim? | [planning](planning.md), [sizing](sizing.md), [sizing-background](sizing-background.md) | |
 | How does a dispatcher's order run, and what bounds a stolen one? | [dispatch](dispatch.md) | |
-| What may a restore close? | [switching](switching.md) | |
+| What may a restore close? | [switching](switching.md), [closes](closes.md) | |
 | How does one breaker serve a rotation and the automatic shed? | [gateway-steps](gateway-steps.md) | |
 | How does the gateway live with slow and faulty devices? | [devices](devices.md) | |
 | Why our own DNP3, and what is a fresh reading in it? | [dnp3](dnp3.md) | |

@@ -114,12 +114,16 @@ func (s *substation) trouble() {
 }
 
 func (s *substation) playSag() {
+	lineIsDown := s.random.IntN(3) == 0
+	s.with(func() { s.answer = map[bool]error{true: field.ErrNotSent}[lineIsDown] })
 	for range 1 + s.random.IntN(3) {
 		depth := s.random.IntN(2)
 		s.hertz([]float64{49.3, 48.8}[depth])
 		s.put("shed", []string{"30", "60"}[depth])
 		s.trouble()
 	}
+	s.with(func() { s.answer = nil })
+	s.pause(10 * second)
 	s.hertz(50)
 	s.pause(validFor + 10*second)
 	if s.random.IntN(4) > 0 {

@@ -94,3 +94,16 @@ func TestStepsTripThatABusyDeviceRefusesIsNotMissedWhileItHasTime(t *testing.T) 
 		b.want(second, "", missed)
 	})
 }
+
+func TestLaterStepClosesNothingThatWasLockedOutSinceItsOrderWasGiven(t *testing.T) {
+	for lockout, want := range map[float64][2]string{0: {"shut=1", ""}, 1: {"", heldBack}} {
+		onTable(t, tabled, func(b *bench) {
+			b.turnOff()
+			unheard := b.stepOf(2, nil, nil)
+			b.set("lockout", lockout)
+			b.set("lockout", 0)
+			b.give(b.stepAfter(unheard, nil, nil))
+			b.want(5*second, want[0], want[1])
+		})
+	}
+}

@@ -44,18 +44,18 @@ func (p *point) lastFailure() time.Time {
 	return p.sight.failed
 }
 
-// barsClose adds what a lockout says of a close whose order was opened at a moment.
-func (p *point) barsClose(lock *switchgear.Lock, o *output, opened time.Time) {
+// barsClose adds what a lockout says of a close.
+func (p *point) barsClose(lock *switchgear.Lock, o *output, t *switchgear.Task, v switchgear.View) {
 	s, _ := p.undisputed()
 	p.mu.Lock()
 	seen := p.sight
 	p.mu.Unlock()
-	now := time.Now()
+	now, opened, chosen := v.Now, v.OpenedAt(t.Order), o.ChosenAt(t, v.Clocks)
 	if now.Sub(seen.good.Taken) > switchgear.BlindFor {
 		seen.blindUntil = now
 	}
 	switch {
-	case seen.good.Value != 0, seen.setUntil.After(opened), p.setSince(opened):
+	case seen.good.Value != 0, seen.setUntil.After(chosen), p.setSince(chosen):
 		lock.Set = p.name
 	case seen.blindUntil.Sub(opened) > justNow: // The first poll after a gap may be on its way.
 		lock.Unseen = p.name
@@ -82,7 +82,7 @@ func (p *point) isSet() bool {
 
 // lockOf returns what bars a task from outside. It needs the gateway's lock.
 func (g *Gateway) lockOf(o *output, t *switchgear.Task, v switchgear.View) switchgear.Lock {
-	lock, opened := switchgear.Lock{Unsigned: g.unsigned(o, t)}, v.OpenedAt(t.Order)
+	lock := switchgear.Lock{Unsigned: g.unsigned(o, t)}
 	var ofRow *point
 	if q := g.questions[t.Question]; q != nil {
 		ofRow = cmp.Or(q.rowFor(o, t.Winner), new(switching)).lockout
@@ -91,11 +91,11 @@ func (g *Gateway) lockOf(o *output, t *switchgear.Task, v switchgear.View) switc
 	case o.Closes(t, v):
 		for _, p := range []*point{ofRow, o.lockout} {
 			if p != nil {
-				p.barsClose(&lock, o, opened)
+				p.barsClose(&lock, o, t, v)
 			}
 		}
 	case ofRow != nil:
-		ofRow.barsTrip(&lock, opened)
+		ofRow.barsTrip(&lock, v.OpenedAt(t.Order))
 	case t.Step && o.lockout != nil && o.lockout.isSet(): // Its order could never close it.
 		lock.Set = o.lockout.name
 	}

@@ -8,5 +8,5 @@ Found by seed 1652 of `TestRotationClosesOnlyWhatAShedOpenedAndShedsNoExemptFeed
 - **Cause.** Such a state looked like the last one before a brief restart, which a permit outlasts.
 - **Fix.** Stored permits hold under a stamp: a small file's content and change date. It is rewritten when a permit ends unused, which changes it even on a full disk. A copy of the folder has another date.
 - **Cost.** A kill between that and the next save ends the gateway's other permits too.
-- **The limit stays.** What a crew does in a gap of under 10 s is unseen. A disk that hangs or is read-only takes no stamp, so after a kill that gap begins at its last write.
+- **What that left.** A disk that hangs or is read-only takes no stamp. That ended with [GW6](GW6-restart-ignores-the-counter.md)'s second fix: a permit outlasts a restart only if its count has not moved.
 - **Tests.** Two cases of `TestPermitEndsWithAnySignOfAnotherHand`.

@@ -8,4 +8,4 @@ State: fixed
 - **Fix.** A gap shorter than `for` breaks no calm. A proposer that has not watched the condition since the last order asks again once that has expired, unless its own outputs show it in effect.
 - **Test.** `TestMeterThatDropsAPollNowAndThenStillShowsTheCalm`, `TestProposerWhoseMeterWasDeadThroughTheCalmAsksInTheNextSag`.
 - **Cost.** One more round after a long gap. While an event lasts, every gateway with a `propose` table saves its state every 2.5 s.
-- **What is left.** A proposer that was blind for the whole calm, and whose own breakers are still open, does not ask for those of others. Any other proposer does.
+- **What that left.** A proposer whose own breakers were still open did not ask for those of others. That exception is deleted: `TestGatewayThatCouldNotSeeTheCalmAsksAgainThoughItsOwnBreakerShowsTheShed`.

@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+func openStuckBreakerByHand(t *testing.T, afterTheTrip time.Duration) {
+	onBench(t, declared, func(b *bench) {
+		b.with(func() { b.stuck = true })
+		o := b.outcome("dispatcher", "shed", "30")
+		o.Expires = o.Opened.Add(second)
+		b.give(o)
+		time.Sleep(afterTheTrip)
+		b.set("position", 1)
+		b.want(5*second, "trip=1", "")
+		b.order("restore", "restore")
+		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestRestoreLeavesAStuckBreakerThatACrewOpenedSecondsAfterTheTrip(t *testing.T) {
+	openStuckBreakerByHand(t, 3*second)
+}
+
+func TestRestoreLeavesAStuckBreakerThatACrewOpenedJustAfterTheTrip(t *testing.T) {
+	tooltest.ExpectFailure(t, "K1", `commands "shut=1"`)
+	openStuckBreakerByHand(t, second)
+}
+
+func closeFromTwoMachines(t *testing.T, addSecond func(*bench)) {
+	onBench(t, declared, func(b *bench) {
+		addSecond(b)
+		b.set("position", 1)
+		b.with(func() { b.stuck = true })
+		b.closeByHand("feeder")
+		b.want(5*second, "shut=1", missed)
+	})
+}
+
+func TestStandbyOnAnotherMachineSendsNoSecondClose(t *testing.T) {
+	closeFromTwoMachines(t, func(b *bench) { b.addRemote(declared) })
+}
+
+func TestGatewayOnAnotherMachineSendsNoSecondCloseThoughItIsNotCalledAStandby(t *testing.T) {
+	tooltest.ExpectFailure(t, "K5", `commands "shut=1 shut=1"`)
+	closeFromTwoMachines(t, func(b *bench) {
+		other := b.addSite(stationTables + declared)
+		other.g.locked(func() { other.g.machine = &site{bench: &bench{locks: map[string]*site{}}, booted: other.booted} })
+		time.Sleep(second)
+	})
+}
+
+func shedBesideACrewsReserve(t *testing.T, lockout float64) {
+	onBench(t, reserve, func(b *bench) {
+		b.set("position", 1)
+		b.set("lockout", lockout)
+		b.automatic("shed", "30")
+		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestReserveThatACrewHasLockedOutStaysOpen(t *testing.T) { shedBesideACrewsReserve(t, 1) }
+
+func TestReserveThatACrewWorksOnWithNoLockoutStaysOpen(t *testing.T) {
+	tooltest.ExpectFailure(t, "K8", `commands "shut=1"`)
+	shedBesideACrewsReserve(t, 0)
+}
+
+func switchBetweenTwoPolls(t *testing.T, tables string) {
+	onBench(t, tables, func(b *bench) {
+		b.shed("trip=1")
+		b.with(func() { b.move("position", 0); b.move("position", 1) })
+		time.Sleep(second)
+		b.order("restore", "restore")
+		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestCounterShowsACloseAndAnOpeningBetweenTwoPolls(t *testing.T) {
+	switchBetweenTwoPolls(t, counted)
+}
+
+func TestCloseAndOpeningBetweenTwoPollsEndAPermitThatHasNoCounter(t *testing.T) {
+	tooltest.ExpectFailure(t, "GW6", `commands "shut=1"`)
+	switchBetweenTwoPolls(t, declared)
+}
