@@ -333,3 +333,33 @@ func TestAStoreOfALaterReleaseIsRefusedAndLeftAsItIs(t *testing.T) {
 	b.overwrite(dbName, ours)
 	b.open()
 }
+
+func TestWhatWaitsForAHungWriteIsBounded(t *testing.T) {
+	for _, size := range []int{0, 8 << 10} {
+		b, mended := newBench(t), make(chan struct{})
+		var log bytes.Buffer
+		b.log, b.fail = slog.New(slog.NewTextHandler(&log, nil)), func() error { <-mended; return nil }
+		b.Sync(func(error) {})
+		b.Flush()
+		b.began = b.began.Add(-2 * stuckAfter)
+		for i := 0; i <= maxUnwritten/max(size, waiterBytes) && !b.restarted; i++ {
+			b.Put("t", numbered(i), make([]byte, size))
+			b.Sync(func(error) {})
+			b.Flush()
+		}
+		if close(mended); !b.restarted || strings.Count(log.String(), errStuck.Error()) != 1 {
+			t.Errorf("rows of %d bytes: restarted is %v, and the log has %q", size, b.restarted, log.String())
+		}
+	}
+}
+
+func TestAStartThatWritesMuchToAFullDiskIsNotRepeatedForIt(t *testing.T) {
+	b := newBench(t)
+	b.fail = func() error { return syscall.ENOSPC }
+	for _, atStart := range []bool{true, false} {
+		b.Put("t", []byte("converted"), make([]byte, maxUnwritten+1))
+		if b.Delete("t", []byte("converted")); b.sync() == nil || b.restarted == atStart {
+			t.Fatalf("at the start %v: restarted is %v", atStart, b.restarted)
+		}
+	}
+}

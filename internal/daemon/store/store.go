@@ -36,6 +36,8 @@ const (
 	readStuckAfter = 5 * time.Second
 	// maxUnwritten bounds what piles up in memory on a failing disk. Past it, the host starts again from what was synced.
 	maxUnwritten = 4 * checkpointBytes
+	// waiterBytes is what a sync that waits counts towards that.
+	waiterBytes = 1 << 10
 	// deletedBytes is what a deletion counts towards the next checkpoint, which frees its space.
 	deletedBytes = 512
 	// manyDeleted rows may be pruning, which a full disk must not hold up.
@@ -80,6 +82,9 @@ type Store struct {
 	taken     wire.Writer        // The last job's, whose buffer is used again once that has finished.
 	logged    int                // Bytes given to the log since the last checkpoint.
 	deleted   int                // Checkpointed rows deleted since then, as far as is known.
+	atStart   int                // Bytes that the host wrote as it started, until a checkpoint has them.
+	running   bool               // The first batch of events has ended.
+	saidStuck bool               // The log has a line on the job in hand.
 	waiters   []func(error)
 	lazy      core.Timer
 	due, busy bool
@@ -428,6 +433,16 @@ func (s *Store) flushAfter(d time.Duration) {
 
 // Flush starts writing if anyone waits for it. The loop calls it after each batch of events.
 func (s *Store) Flush() {
+	if !s.running {
+		s.running, s.atStart = true, len(s.unlogged)
+	}
+	if s.stuck() {
+		if !s.saidStuck {
+			s.saidStuck = true
+			s.sayFailing()
+		}
+		s.boundBacklog()
+	}
 	if s.busy || (len(s.waiters) == 0 && !s.due && len(s.unlogged) < checkpointBytes) {
 		return
 	}
@@ -459,28 +474,40 @@ func (s *Store) Flush() {
 	}
 }
 
+// boundBacklog starts the host again if too much waits for a disk that fails or hangs.
+// What it wrote as it started does not count, since the next start would write that again.
+func (s *Store) boundBacklog() {
+	if s.logged+len(s.unlogged)+len(s.waiters)*waiterBytes-s.atStart > maxUnwritten {
+		s.loop.Restart("too much waits for a disk that takes no writes")
+	}
+}
+
+func (s *Store) sayFailing() {
+	s.log.Error("the disk is failing; this host promises only what it can sync", "error", s.Err())
+}
+
 func (s *Store) halfFull() bool { return s.logged > checkpointBytes/2 }
 
 func (s *Store) finish(waiters []func(error), err, short error) {
 	was := s.Err()
-	s.busy, s.failure, s.short = false, err, short
+	s.busy, s.saidStuck, s.failure, s.short = false, false, err, short
 	_, unread := errors.AsType[*readError](err)
 	if s.files.absent == nil && (unread || errors.Is(err, errDamaged) || errors.Is(err, errGone) || errors.Is(err, errAdrift)) {
 		s.checkRead(err)
 	}
-	if err != nil && s.logged > maxUnwritten {
-		s.loop.Restart("too much waits for a disk that takes no writes")
+	if err != nil {
+		s.boundBacklog()
 	}
 	if s.Err() != nil {
 		if was == nil {
-			s.log.Error("the disk is failing; this host promises only what it can sync", "error", s.Err())
+			s.sayFailing()
 		}
 		s.flushAfter(retryEvery)
 	} else if was != nil {
 		s.log.Info("the disk works again")
 	}
 	if err == nil && s.newer != nil {
-		s.recent, s.logged, s.deleted = s.newer, 0, 0
+		s.recent, s.logged, s.deleted, s.atStart = s.newer, 0, 0, 0
 	}
 	if s.newer = nil; s.Err() == nil && s.halfFull() {
 		s.flushAfter(lull)
