@@ -27,6 +27,7 @@ const (
 	PortCredentials
 	PortLives
 	PortUpgrade
+	PortAnswer
 	NumPorts
 )
 

@@ -38,6 +38,7 @@ const (
 	PortCredentials = wire.PortCredentials
 	PortLives       = wire.PortLives
 	PortUpgrade     = wire.PortUpgrade
+	PortAnswer      = wire.PortAnswer
 	NumPorts        = wire.NumPorts
 	ClassProof      = wire.ClassProof
 	ClassRound      = wire.ClassRound

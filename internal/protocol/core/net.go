@@ -35,6 +35,9 @@ type Inlet struct{ Origin, Neighbour HostID }
 // Inlet returns the way by which the packet came.
 func (p Packet) Inlet() Inlet { return Inlet{p.Origin, p.Path[max(0, len(p.Path)-2)]} }
 
+// Floods for PortAnswer have one allowance of their own, whatever their class. Each takes this much of it, or this much for each KiB.
+const AnswerPrice, AnswerPricePerKiB = time.Second / 4, time.Second / 8
+
 // Net carries packets across the mesh, at most once and with no promise of
 // arrival. It copies payloads. Its
 // methods return false, having sent nothing, if the link is down or the queue full.

@@ -95,8 +95,7 @@ func scarcePrice(p *block.Packet) time.Duration {
 
 // source is what is known of one origin's floods in one class.
 type source struct {
-	// opens says that the origin may open rounds.
-	opens       bool
+	allowance
 	incarnation core.Incarnation
 	window      pace.Window
 	// tree is that of its last flood with one, and place is where this host is in it.
@@ -105,6 +104,12 @@ type source struct {
 	// trail is that of its last flood, with this host at its end, and path is the same.
 	trail block.Route
 	path  core.Path
+}
+
+// allowance is what one origin may flood in a class, or in answer to searches.
+type allowance struct {
+	// opens says that the origin may open rounds.
+	opens bool
 	// perFlood and perKiB are the prices, or 0 if the manifest has changed since.
 	perFlood, perKiB time.Duration
 	// spent is by incoming link, so that old floods which one neighbour replays
@@ -119,7 +124,7 @@ type spending struct {
 	pace.Allowance
 }
 
-func (s *source) spentBy(from core.HostID) *pace.Allowance {
+func (s *allowance) spentBy(from core.HostID) *pace.Allowance {
 	at := slices.IndexFunc(s.spent, func(s spending) bool { return s.from == from })
 	if at < 0 {
 		at, s.spent = len(s.spent), append(s.spent, spending{from: from})
@@ -146,12 +151,24 @@ func (r *Relay) source(origin core.HostID, class core.Class) *source {
 	return s
 }
 
-func (s *source) overRate(from core.HostID, now time.Duration) bool {
+// allowanceFor returns the one that pays for an origin's flood. Others cause its answers, so those must not spend what its own floods need.
+func (r *Relay) allowanceFor(origin core.HostID, port core.Port, class core.Class) *allowance {
+	if port != core.PortAnswer {
+		return &r.source(origin, class).allowance
+	}
+	o := r.floods.grownTo(origin)
+	if o.answers == nil {
+		o.answers = &allowance{perFlood: core.AnswerPrice, perKiB: core.AnswerPricePerKiB}
+	}
+	return o.answers
+}
+
+func (s *allowance) overRate(from core.HostID, now time.Duration) bool {
 	return s.spentBy(from).Debt(now) >= floodBurst
 }
 
 // charge spends a flood's share of the allowance, and says how soon the flood should go on.
-func (s *source) charge(from core.HostID, now time.Duration, p *block.Packet) haste {
+func (s *allowance) charge(from core.HostID, now time.Duration, p *block.Packet) haste {
 	spent, price := s.spentBy(from), max(s.perFlood, s.perKiB*time.Duration(len(p.Raw))/1024)
 	spent.Spend(now, price)
 	excessive := spent.Debt(now) > floodBurst/2 || !s.opens && overdraws(&s.spentInAll, now, price, floodBurst/2)

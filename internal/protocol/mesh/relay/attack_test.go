@@ -362,3 +362,32 @@ func TestAConnectionsLastFrameIsServed(t *testing.T) {
 	})
 	m.wantPayloads("d", "last words")
 }
+
+func TestNoBurstMakesARelayWriteAFrameOverTheLimit(t *testing.T) {
+	for class := range core.NumClasses {
+		m := newMesh(t, "a-b b-c")
+		r, largest := m.relay("b"), 0
+		r.Build = func(draft *block.Draft) block.Built {
+			built := r.Builder.Build(draft)
+			for _, frame := range built.Frames {
+				largest = max(largest, len(frame))
+			}
+			return built
+		}
+		m.send("a b c", core.ClassMessage, "hello")
+		m.Run(time.Second)
+		// Each packet that can go on is alone in its group, so it brings many times its size in entries.
+		m.Host("a").Do(func(n *node.Node) {
+			for range 9 {
+				packets := make([]block.Packet, block.MaxSlice)
+				for i := range packets {
+					packets[i] = block.NewPacket(m.path("a b c c")[:3+min(1, i%block.MaxGroup)], core.PortBundles, class, n.Env.Rand.Uint32(), nil)
+				}
+				n.Relay.WriteBulkInTurn(m.id("b"), n.Relay.Builder.Build(&block.Draft{Slices: []block.Slice{{To: m.id("b"), Packets: packets}}}).Frames[0])
+			}
+		})
+		if m.Run(time.Second); largest > core.MaxFrame/4 {
+			t.Errorf("class %d: b wrote a frame of %d bytes", class, largest)
+		}
+	}
+}

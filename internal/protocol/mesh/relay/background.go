@@ -32,7 +32,7 @@ type background struct {
 
 func isBackground(p *block.Packet) bool {
 	port := p.Entry.Port()
-	return hasteOf(p.Entry.Class()) >= withBulk && (port == core.PortHistory || port == core.PortRoute)
+	return hasteOf(p.Entry.Class()) >= withBulk && (port == core.PortHistory || ofSearch(port))
 }
 
 func timeFor(bytes, rate int) time.Duration {

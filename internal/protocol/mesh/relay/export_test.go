@@ -9,3 +9,8 @@ func (r *Relay) Unsettled(neighbour core.HostID) int { return len(r.link(neighbo
 func (r *Relay) WriteInTurn(neighbour core.HostID, frame []byte) {
 	r.env.Links.Write(neighbour, r.link(neighbour).appendTrailer(frame, true), false)
 }
+
+// WriteBulkInTurn is WriteInTurn for a frame that the neighbour may read together with the next.
+func (r *Relay) WriteBulkInTurn(neighbour core.HostID, frame []byte) {
+	r.env.Links.Write(neighbour, r.link(neighbour).appendTrailer(frame, false), true)
+}

@@ -31,6 +31,7 @@ type floods struct {
 
 type origin struct {
 	sources [core.NumClasses]*source
+	answers *allowance
 	// hold says until when answers to its last flood wait here for those from farther away.
 	hold hold
 }
@@ -83,12 +84,12 @@ func (r *Relay) Flood(scope wire.Bits, port core.Port, class core.Class, payload
 // Cast implements core.Net.
 func (r *Relay) Cast(course block.Course, port core.Port, class core.Class, payload []byte) bool {
 	self, now := r.env.Self, r.env.Now()
-	s := r.source(self, class)
-	if len(payload) > core.MaxPayload || !course.Scope.Within(manifest.MaxHosts) || s.overRate(self, now) {
+	s, allowed := r.source(self, class), r.allowanceFor(self, port, class)
+	if len(payload) > core.MaxPayload || !course.Scope.Within(manifest.MaxHosts) || allowed.overRate(self, now) {
 		return false
 	}
 	packet := r.SignFlood(course, port, class, payload)
-	return r.spread(&packet, &course, r.placeIn(s, self, &course), self, s.charge(self, now, &packet), now)
+	return r.spread(&packet, &course, r.placeIn(s, self, &course), self, allowed.charge(self, now, &packet), now)
 }
 
 // SignFlood makes the host's next flood, without sending it.
@@ -110,6 +111,8 @@ func (r *Relay) placeIn(s *source, origin core.HostID, course *block.Course) blo
 	return s.place
 }
 
+func ofSearch(port core.Port) bool { return port == core.PortRoute || port == core.PortAnswer }
+
 func inScope(scope wire.Bits, host core.HostID) bool { return len(scope) == 0 || scope.Has(int(host)) }
 
 // carriesFloods reports whether a flood crosses the link to a neighbour. A removed one carries proofs, and a round's last resort.
@@ -120,7 +123,7 @@ func (r *Relay) carriesFloods(neighbour core.HostID, class core.Class, scope wir
 // spread queues a flood on every link of its course but the one that it came by. The trail has no say: a relay could have forged it.
 func (r *Relay) spread(p *block.Packet, course *block.Course, place block.Place, from core.HostID, haste haste, now time.Duration) (sent bool) {
 	origin := p.Entry.Origin()
-	if p.Entry.Port() == core.PortRoute && r.holds() { // No round that is on time waits for a search.
+	if ofSearch(p.Entry.Port()) && r.holds() { // No round that is on time waits for a search.
 		haste = max(haste, withBulk)
 	}
 	for _, l := range r.links {
@@ -192,7 +195,7 @@ func (r *Relay) screen(in *incoming, p *block.Packet, flood *block.Flood, now ti
 			r.stats.Replayed++
 			return
 		}
-		if s.overRate(l.peer, now) {
+		if r.allowanceFor(a.Origin, p.Entry.Port(), p.Entry.Class()).overRate(l.peer, now) {
 			r.stats.Limited++
 			return
 		}
@@ -223,8 +226,8 @@ func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
 		r.stats.Contained++
 		return
 	}
-	s := r.source(a.Origin, p.Entry.Class())
-	if s.overRate(from, now) {
+	s, allowed := r.source(a.Origin, p.Entry.Class()), r.allowanceFor(a.Origin, p.Entry.Port(), p.Entry.Class())
+	if allowed.overRate(from, now) {
 		r.stats.Limited++
 		return
 	}
@@ -253,7 +256,7 @@ func (r *Relay) admit(from core.HostID, a *arrival, now time.Duration) {
 		wait := a.Hold * time.Duration(max(0, a.Depth-(len(place.Up)-1))) / time.Duration(a.Depth+1)
 		r.floods.grownTo(a.Origin).hold = hold{p.Entry.Port(), now + wait}
 	}
-	sent := r.spread(p, &a.Course, place, from, s.charge(from, now, p), now)
+	sent := r.spread(p, &a.Course, place, from, allowed.charge(from, now, p), now)
 	packet := r.describe(p, core.Packet{Path: s.path, Payload: a.Payload, Up: place.Up, Tree: a.Tree})
 	if packet.Class == core.ClassRound && (sent || len(r.floods.undelivered) > 0) {
 		r.floods.undelivered = append(r.floods.undelivered, packet)

@@ -156,7 +156,7 @@ type link struct {
 // New makes env's Net. It comes before the other cores, so that a link is ready when they hear of it.
 func New(env *core.Env) *Relay {
 	r := &Relay{env: env, manifest: env.Manifest(), urgentPrice: urgentPrice(env.Manifest()), groupMACs: block.NewGroupMACs(env.Author), nonce: env.Rand.Uint32()}
-	r.included, r.neighbours = map[*block.Group]bool{}, core.PerKey[*neighbour](env)
+	r.included, r.neighbours = map[run]bool{}, core.PerKey[*neighbour](env)
 	r.Builder = block.NewBuilder(env.Author, r.groupMACs)
 	r.Build = r.Builder.Build
 	env.Net, env.ReceiveFrame = r, r.receive

@@ -49,6 +49,7 @@ type Router struct {
 	searchedAt time.Duration
 	luck       float64
 	floods     uint64
+	answers    answers
 }
 
 type destination struct {
@@ -61,7 +62,8 @@ type destination struct {
 	// answeredAt is path's last answer, or 0 if it has yet to give one.
 	answeredAt time.Duration
 	found      bool // Whether path came from a search.
-	answers    pace.Allowance
+	// answers paces those flooded for it, and answered is what they have cost of late.
+	answers, answered pace.Allowance
 	// searchedAgain says that its last search for this host came before the searchingUntil of an earlier one.
 	searchedAgain  bool
 	searchingUntil time.Duration
@@ -87,7 +89,7 @@ type trouble struct {
 func New(env *core.Env) *Router {
 	r := &Router{env: env, atlases: NewAtlases(env), destinations: map[core.HostID]*destination{}, luck: 2 * env.Rand.Float64()}
 	r.crowd.counted = pace.Allowances[core.HostID]{}
-	env.Routes, env.Ports[core.PortRoute] = r, r.receive
+	env.Routes, env.Ports[core.PortRoute], env.Ports[core.PortAnswer] = r, r.receive, r.receive
 	env.LinkUp.Watch(func(peer core.HostID) { r.down.Remove(int(peer)); r.met.Add(int(peer)); r.bestFor = nil })
 	env.LinkDown.Watch(func(peer core.HostID) { r.down.Add(int(peer)); r.bestFor = nil })
 	return r

@@ -16,7 +16,7 @@ const MaxSearchPayload = core.MaxPayload - 32
 // out for each destination, for each host, and with the number that others make.
 const (
 	searchGap, lastSearchGap = 500 * time.Millisecond, 8 * time.Second
-	// searchRate, in bytes a second, leaves for answers a quarter of what relays allow one origin.
+	// searchRate, in bytes a second, is three quarters of what relays allow one origin.
 	searchRate = 3 << 10
 	// crowdGap is the wait that each other search adds, for about 20 a second in the whole mesh.
 	crowdGap = 50 * time.Millisecond
@@ -25,10 +25,6 @@ const (
 	// An overloaded host waits searchOverloads times its overload after a first loss, and after each search. Most likely its packets are only late.
 	// So are those of one that holds messages for its rounds. It waits heldGap at least. Both heed a crowd the more the larger it is, up to mostHeed times as much.
 	searchOverloads, heldGap, mostHeed = 4, 2 * time.Second, 16
-	// Answers have a budget for each asker, so that one cannot spend another's.
-	answerBurst = 4
-	// A busy host that has seen more than smallCrowd searches takes them for lateness too. It floods an answer only to one that is repeated within repeatWithin.
-	smallCrowd, repeatWithin = 4, time.Minute
 )
 
 // Search is a flooded packet for one host. It carries a core's own packet where
@@ -44,7 +40,7 @@ type Search struct {
 	Payload []byte
 }
 
-// Encode returns the payload of a PortRoute packet.
+// Encode returns the payload of a packet for PortRoute, or for PortAnswer.
 func (s Search) Encode() []byte {
 	var w wire.Writer
 	wire.PutID(&w, s.To)
@@ -109,31 +105,15 @@ func (r *Router) flood(s Search, class core.Class) bool {
 	r.env.Log.Debug("flooding a search", "to", s.To, "answer", s.Answer, "bytes", len(s.Payload))
 	s.Serial = r.env.Rand.Uint64()
 	// A search goes to dead ends too. The hosts there would otherwise see no crowd, and search at full speed.
-	var scope wire.Bits
-	if s.Answer {
-		scope = r.atlas().Scope(SetOf([]core.HostID{r.env.Self, s.To}), nil)
+	if !s.Answer {
+		return r.env.Net.Flood(nil, core.PortRoute, class, s.Encode())
 	}
-	return r.env.Net.Flood(scope, core.PortRoute, class, s.Encode())
-}
-
-// Reply implements core.Routes.
-func (r *Router) Reply(to core.Packet, port core.Port, class core.Class, payload []byte) bool {
-	sent := len(to.Path) > 1 && r.env.Net.Send(to.Path.Reversed(), port, class, payload)
-	if d := r.destination(to.Origin); to.Flooded && d != nil && len(payload) <= MaxSearchPayload && r.floodsAnswer(d) {
-		return r.flood(Search{To: to.Origin, Answer: true, Port: port, Payload: payload}, class) || sent
-	}
-	return sent
-}
-
-func (r *Router) floodsAnswer(d *destination) bool {
-	now := r.env.Now()
-	trailWillDo := !d.searchedAgain && r.env.MailHold() > 0 && r.crowd.sizeAt(now) > smallCrowd
-	return !trailWillDo && d.answers.Take(now, searchGap, answerBurst)
+	return r.env.Net.Flood(r.atlas().Scope(SetOf([]core.HostID{r.env.Self, s.To}), nil), core.PortAnswer, class, s.Encode())
 }
 
 func (r *Router) receive(p core.Packet) {
 	s, err := DecodeSearch(p.Payload)
-	if err != nil || !p.Flooded || s.Port == core.PortRoute {
+	if err != nil || !p.Flooded || s.Port == core.PortRoute || s.Port == core.PortAnswer || s.Answer != (p.Port == core.PortAnswer) {
 		return
 	}
 	if !s.Answer {

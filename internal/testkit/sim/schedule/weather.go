@@ -33,7 +33,7 @@ func (w *world) changeWeather() {
 // interfere puts the scheduler before the ports whose packets cross relays. Packets
 // between neighbours are lost only with their connection.
 func (w *world) interfere(env *core.Env) {
-	for _, port := range []core.Port{core.PortGather, core.PortBundles, core.PortRound, core.PortHistory, core.PortMail, core.PortRoute, core.PortWitness} {
+	for _, port := range []core.Port{core.PortGather, core.PortBundles, core.PortRound, core.PortHistory, core.PortMail, core.PortRoute, core.PortAnswer, core.PortWitness} {
 		receive := env.Ports[port]
 		deliver := func(p core.Packet) {
 			w.ledger.arrives(env, p)
