@@ -19,7 +19,7 @@ func (o *Outcome) Step() (*Step, bool) {
 	if !o.Saved || o.Winner != step.Switch {
 		return nil, false
 	}
-	round := step.Round{Slot: o.Slot, Opener: o.Opener, Proposer: o.Proposer, Opened: o.Opened, Deadline: o.Deadline, Expires: o.Expires}
+	round := step.Round{Slot: o.Slot, ID: o.ID, Opener: o.Opener, Proposer: o.Proposer, Opened: o.Opened, Deadline: o.Deadline, Expires: o.Expires}
 	m, err := step.Read(round, o.Body, o.Options, o.Ordered)
 	return m, err == nil
 }

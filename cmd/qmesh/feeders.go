@@ -47,7 +47,11 @@ func showShedding(out *output, answer *qmeshv1.SheddingResponse) error {
 	}
 	return out.show(answer, statusIf(concerns > 0), func(p *page) {
 		for _, v := range answer.GetAuthorities() {
-			p.line("%s: %s%s", v.GetAuthority(), totalsOf(v), rotationOf(v.GetRotateS()))
+			rotation := rotationOf(v.GetRotateS())
+			if v.GetLapsed() || v.GetStalled() {
+				rotation = ""
+			}
+			p.line("%s: %s%s", v.GetAuthority(), totalsOf(v), rotation)
 			for _, f := range v.GetFeeders() {
 				p.row("", f.GetNumber(), f.GetName(), f.GetGroup(), loadOf(f), stateOf(f))
 			}
@@ -65,6 +69,8 @@ func totalsOf(v *qmeshv1.SheddingView) string {
 	}
 	if v.GetUnsure() {
 		format = "NOT KNOWN, and last seen as " + format
+	} else if v.GetUnseenMw() > 0 {
+		format += fmt.Sprintf(", of which %v MW are NOT KNOWN and only last seen so", v.GetUnseenMw())
 	}
 	return fmt.Sprintf(format, v.GetOrderedMw(), v.GetOffMw())
 }
@@ -85,6 +91,9 @@ func loadOf(f *qmeshv1.FeederView) string {
 
 func stateOf(f *qmeshv1.FeederView) string {
 	text := word(f.GetState(), "STATE_")
+	if f.GetWatchOnly() && f.GetState() != qmeshv1.FeederView_STATE_ON {
+		text = "WATCH ONLY, would be " + text
+	}
 	if f.GetOffSince() != nil {
 		text += ", opened at " + f.GetOffSince().AsTime().Local().Format(time.DateTime)
 	}

@@ -206,7 +206,7 @@ func (o *ordering) awaitResult(desk dispatchCalls, given *qmeshv1.OrderResponse)
 		}
 		for _, v := range answer.Msg.GetAuthorities() {
 			known := v.GetSlot() >= given.GetSlot()
-			if known && (v.GetOrderedMw() != given.GetOrderedMw() || v.GetRotateS() != given.GetRotateS()) {
+			if known && v.GetOrderId() != given.GetOrderId() {
 				o.tell("ANOTHER ORDER HAS REPLACED THIS ONE.\n")
 				return cmp.Or(showShedding(o.output, answer.Msg), error(needsAttention))
 			}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	confirmEvery, unsureAfter = 4 * time.Second, 10 * time.Second
+	confirmEvery, unsureAfter = desk.TouchEvery, 10 * time.Second
 
 	unconfirmed = "the voters have not confirmed that this host knows the newest order, so its figures may be wrong. See `qmesh status`, and ask another dispatcher's host"
 )
@@ -20,11 +20,13 @@ func (p *post) confirm(ctx context.Context) {
 	case <-p.caughtUp:
 	}
 	for ; ctx.Err() == nil; pause(ctx, lookEvery) {
+		asked := time.Now()
 		brief, cancel := context.WithTimeout(ctx, confirmEvery)
 		err := p.orders.Load().Current(brief, p.Now().Add(-desk.TakeOverAfter-confirmEvery))
 		if cancel(); err == nil {
 			p.confirmed.Store(new(time.Now()))
-			pause(ctx, confirmEvery)
+			p.at((*desk.Desk).InTouch)
+			pause(ctx, confirmEvery-lookEvery-time.Since(asked))
 		}
 	}
 }

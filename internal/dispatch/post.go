@@ -2,24 +2,22 @@ package dispatch
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/client/actuator"
 	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
-	"github.com/quarantine-mesh/qmesh/internal/siem"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -31,21 +29,6 @@ const (
 	decideWithin = step.ValidFor
 )
 
-var (
-	errAbstained = errors.New("gateways abstain while they start, and other programs know no steps")
-	errHeld      = errors.New("gateways hold any close during a sag or with a dead meter")
-)
-
-// notAgreed explains a tally that Switch has not won.
-func notAgreed(r *client.Result) error {
-	votes := r.GetVotes()
-	why := errAbstained
-	if votes[1] > 0 {
-		why = errHeld
-	}
-	return fmt.Errorf("only %d of %d voters agreed to the step, and %d voted to hold: %w. Each logs its reason", votes[0], r.GetElectorate(), votes[1], why)
-}
-
 // post joins one desk to its host.
 type post struct {
 	Config
@@ -55,6 +38,8 @@ type post struct {
 	proposing, caughtUp chan struct{}
 	catchUp             func()
 	orders              atomic.Pointer[actuator.Actuator]
+	// rollCalled is when the gateways were last asked for reports. It needs proposing.
+	rollCalled time.Time
 	// confirmed is when the desk was last known to have every recent step.
 	confirmed atomic.Pointer[time.Time]
 	// files is held while outages move from the desk to their file.
@@ -136,9 +121,14 @@ func (p *post) takeTurn(ctx context.Context) (done func(), err error) {
 func (p *post) lead(ctx context.Context) {
 	for ; ctx.Err() == nil; pause(ctx, lookEvery) {
 		err := p.advance(ctx)
+		for errors.Is(err, errOutdated) {
+			err = p.advance(ctx)
+		}
 		p.at(func(*desk.Desk, time.Time) { p.stepTrouble = err })
 		if err != nil && ctx.Err() == nil {
 			p.Log.Warn("a step of the order was not saved", "error", err)
+		}
+		if err != nil && !errors.Is(err, errRoundFailed) {
 			pause(ctx, retryAfter)
 		}
 	}
@@ -160,45 +150,14 @@ func (p *post) advance(ctx context.Context) error {
 	if next == nil || p.orders.Load().Ageless(renewed) { // All clocks may have stood still in a blackout.
 		return nil
 	}
-	_, err = p.propose(ctx, dispatcher, next)
+	_, err = p.propose(ctx, dispatcher, next, func(d *desk.Desk, now time.Time) bool {
+		again, _ := d.Next(now)
+		return reflect.DeepEqual(again, next)
+	})
 	return err
 }
 
-// propose returns once the desk has the saved step.
-func (p *post) propose(ctx context.Context, dispatcher string, s *step.Step) (slot uint64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, decideWithin)
-	defer cancel()
-	agent := p.Dispatchers[dispatcher]
-	id, err := agent.Dated(ctx, p.authority, desk.IDPrefix+rand.Text()[:10])
-	if err != nil {
-		return 0, err
-	}
-	result, err := agent.Decide(ctx, &client.Proposal{
-		Authority: p.authority, Id: id, Body: s.Body(), Options: step.Options(), ValidForMs: uint32(step.ValidFor.Milliseconds()), Urgent: len(s.Open) > 0,
-	})
-	switch {
-	case errors.Is(err, client.ErrUncertain):
-		return 0, fmt.Errorf("the step's round has no outcome yet, and may still be saved: %w", err)
-	case err != nil:
-		return 0, err
-	case result.GetWinner() != step.Switch:
-		p.at(func(d *desk.Desk, _ time.Time) { d.Held() })
-		return 0, notAgreed(result)
-	}
-	p.Log.Info("step saved", siem.Dispatch.By(dispatcher), "slot", result.GetSlot(), "ordered_mw", step.MW(s.Order.KW), "opens", len(s.Open), "keeps", len(s.Keep))
-	var known, replaced bool
-	for ; ctx.Err() == nil; pause(ctx, 5*time.Millisecond) {
-		if p.at(func(d *desk.Desk, _ time.Time) { known, replaced = d.Fate(s, result.GetSlot()) }); known {
-			break
-		}
-	}
-	if replaced && s.Ask != nil {
-		return 0, errors.New("another dispatcher has just given an order, which ends the asking")
-	}
-	return result.GetSlot(), nil
-}
-
-// order plans again if another host's step has overtaken its first, or the voters are only starting.
+// order plans again if its first step has not been saved, unless the voters have held it with the same knowledge.
 func (p *post) order(ctx context.Context, dispatcher string, request *qmeshv1.OrderRequest) (plan *qmeshv1.OrderResponse, err error) {
 	waiting, cancel := context.WithTimeout(ctx, decideWithin)
 	defer cancel()
@@ -207,12 +166,14 @@ func (p *post) order(ctx context.Context, dispatcher string, request *qmeshv1.Or
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	defer done()
+	p.callRoll(waiting, dispatcher)
 	var first, overtaken *step.Step
 	for failure := error(nil); ; overtaken = first {
 		if p.at(func(d *desk.Desk, now time.Time) { first, plan, err = d.Plan(dispatcher, request, now) }); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
-		if failure != nil && (waiting.Err() != nil || first.After == overtaken.After && !errors.Is(failure, errAbstained)) {
+		passing := errors.Is(failure, errAbstained) || errors.Is(failure, errOutdated) || errors.Is(failure, errRoundFailed)
+		if failure != nil && (waiting.Err() != nil || first.After == overtaken.After && !passing) {
 			return nil, connect.NewError(connect.CodeAborted, failure)
 		}
 		if p.unsure() {
@@ -221,7 +182,11 @@ func (p *post) order(ctx context.Context, dispatcher string, request *qmeshv1.Or
 		if !request.GetUnseen() && request.GetConfirm() != plan.GetDigest() {
 			return plan, nil
 		}
-		if plan.Slot, failure = p.propose(ctx, dispatcher, first); failure == nil {
+		stands := func(d *desk.Desk, now time.Time) bool {
+			again, shown, err := d.Plan(dispatcher, request, now)
+			return err == nil && again.After == first.After && shown.GetDigest() == plan.GetDigest()
+		}
+		if plan.Slot, failure = p.propose(ctx, dispatcher, first, stands); failure == nil {
 			return plan, nil
 		}
 	}
@@ -231,6 +196,7 @@ func (p *post) view(all bool) (v *qmeshv1.SheddingView) {
 	p.at(func(d *desk.Desk, now time.Time) {
 		v = d.View(now, all)
 		if p.stepTrouble != nil {
+			v.Unsure = v.GetUnsure() || errors.Is(p.stepTrouble, errAbstained) || errors.Is(p.stepTrouble, errRoundFailed)
 			v.Concerns = append(v.Concerns, "the next step is not saved: "+p.stepTrouble.Error())
 		}
 		if p.diskTrouble != nil {

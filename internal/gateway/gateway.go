@@ -71,7 +71,9 @@ type Gateway struct {
 	differs []string
 	// newSteps have been verified, and not entered yet.
 	newSteps []savedStep
-	answers  map[string]answer
+	// rollCalled is set while a dispatcher's host waits for a report.
+	rollCalled bool
+	answers    map[string]answer
 
 	// started is when Run began, and stateIsNew is set if it found none to take up.
 	started    time.Time

@@ -48,7 +48,7 @@ func (g *Gateway) look() {
 	}
 	for _, o := range g.outputs {
 		v := g.view(o)
-		o.noteBefore()
+		g.noteCourse(o)
 		o.Observe(v)
 		if o.Forfeited {
 			g.disk.ask()

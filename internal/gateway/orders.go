@@ -39,6 +39,9 @@ type order struct {
 	Trips    []string `json:"trips,omitempty"`
 	Keeps    []string `json:"keeps,omitempty"`
 	Releases []string `json:"releases,omitempty"`
+	// After is the newest slot that a step's proposer knew, and Courses what has been seen of each breaker that the step switches.
+	After   uint64             `json:"after,omitempty"`
+	Courses map[string]*course `json:"courses,omitempty"`
 	// Crossed is set if it is a step whose order had been replaced in an earlier slot. It then names only what it had switched before that was known.
 	Crossed bool `json:"crossed,omitempty"`
 	// Cleared is set if the condition has been false for long enough while this was its subject's newest order.

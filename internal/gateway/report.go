@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -51,18 +52,63 @@ func (g *Gateway) reportEvery() time.Duration {
 	return report.Every
 }
 
-// before is what a breaker read when its newest order came.
-type before struct {
-	task     *switchgear.Task
-	position report.Position
-	mw       *float64
+// course is what has been seen of a breaker since an order for it came. See report.Order.
+type course struct {
+	Before report.Position `json:"before"`
+	MW     *float64        `json:"mw,omitempty"`
+	Took   time.Time       `json:"took,omitzero"`
+	Undone bool            `json:"undone,omitempty"`
 }
 
-// noteBefore comes ahead of any command for a new order. It needs the gateway's lock.
-func (o *output) noteBefore() {
-	if t := o.Newest(); t != o.before.task {
-		position, _ := o.stands()
-		o.before = before{t, position, o.megawatts()}
+// before is a breaker's newest task, with its course.
+type before struct {
+	task *switchgear.Task
+	*course
+}
+
+// courseOf returns a task's course so far. That of a step outlasts a restart, after which the breaker no longer shows its load.
+func (g *Gateway) courseOf(o *output, t *switchgear.Task) *course {
+	c := &course{Before: report.Unknown}
+	if t.Opened.After(g.clock.Began()) {
+		c.Before, _ = o.stands()
+		c.MW = o.megawatts()
+	}
+	at, found := g.placeOf(&order{Order: *t.Order})
+	if !found || !t.Step {
+		return c
+	}
+	given := g.state.Orders[at]
+	if given.Courses == nil {
+		given.Courses = map[string]*course{}
+	}
+	given.Courses[o.name] = cmp.Or(given.Courses[o.name], c)
+	return given.Courses[o.name]
+}
+
+// noteCourse comes ahead of any command for a new order. It needs the gateway's lock.
+func (g *Gateway) noteCourse(o *output) {
+	t := o.Newest()
+	if t == nil {
+		o.before = before{}
+		return
+	}
+	if t != o.before.task {
+		o.before = before{t, g.courseOf(o, t)}
+	}
+	c, wants := o.before.course, positionAt(t.To)
+	switch position, moved := o.stands(); {
+	case position == report.Unknown:
+	case t.Stage == switchgear.Due && c.Before == report.Unknown && position != wants:
+		c.Before, c.MW = position, o.megawatts()
+	case t.Stage != switchgear.Done:
+		c.Took, c.Undone = time.Time{}, false
+	case position != wants:
+		c.Undone = true
+	case !c.Took.IsZero() || c.Undone:
+	case !moved.IsZero():
+		c.Took = g.clock.Own().Add(-time.Since(moved))
+	case c.Before == wants:
+		c.Took = g.clock.Own()
 	}
 }
 
@@ -130,6 +176,9 @@ func (g *Gateway) keepReporting(ctx context.Context, send func(to string, payloa
 		var readers []string
 		var every time.Duration
 		g.locked(func() {
+			if g.rollCalled {
+				told, g.rollCalled = nil, false
+			}
 			if readers = g.readers(); len(readers) > 0 {
 				next, every = g.report(), g.reportEvery()
 			}
@@ -178,9 +227,10 @@ func (g *Gateway) report() *report.Report {
 			r.Steps[authority] = slot
 		}
 		if f.refusal != nil && f.refusedSlot == r.Steps[authority] {
-			r.Refused = f.refusal.Error()
+			r.Refused, r.RefusedIn = max(r.Refused, f.refusal.Error()), append(r.RefusedIn, authority)
 		}
 	}
+	slices.Sort(r.RefusedIn)
 	for authority, a := range g.answers {
 		if g.disk.holds(a.seen) {
 			r.Orders[authority] = a.slot
@@ -199,7 +249,7 @@ func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
 	position, moved := o.stands()
 	b := report.Breaker{
 		Name: o.name, Position: position, MW: o.megawatts(), Permit: o.Permit != nil, Hold: stored(o.Hold()) || stored(o.StepHold()),
-		Standby: o.standby, Alarm: o.logged.alarm.Kind, Why: o.logged.alarm.Why,
+		OtherShed: o.OtherShed(), Standby: o.standby, Alarm: o.logged.alarm.Kind, Why: o.logged.alarm.Why,
 	}
 	if !moved.IsZero() {
 		b.Moved = now.Add(-time.Since(moved))
@@ -208,9 +258,12 @@ func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
 		s, _ := o.lockout.undisputed()
 		b.LockedOut = s.Err != nil || s.Value != 0
 	}
-	if t := o.before.task; t != nil {
+	if t, c := o.before.task, o.before.course; t != nil {
 		stages := map[switchgear.Stage]report.Stage{switchgear.Due: report.Due, switchgear.Sent: report.Sent, switchgear.Done: report.Done, switchgear.Barred: report.Barred}
-		b.Order = &report.Order{Authority: t.Authority, Slot: t.Slot, ID: t.ID, Wants: positionAt(t.To), Stage: stages[t.Stage], Before: o.before.position, MWBefore: o.before.mw}
+		b.Order = &report.Order{
+			Authority: t.Authority, Slot: t.Slot, ID: t.ID, Wants: positionAt(t.To), Stage: stages[t.Stage],
+			Before: c.Before, MWBefore: c.MW, Took: c.Took, Undone: c.Undone, Waits: t.Kind == switchgear.Shed && o.InLine(t, g.clocks()),
+		}
 	}
 	return b
 }

@@ -16,8 +16,12 @@ const stepQuestion = "step {}"
 
 // chooseOnStep returns the gateway's vote on a dispatcher's step, or why it abstains.
 func (g *Gateway) chooseOnStep(m *client.Motion) (string, error) {
+	if string(m.GetBody()) == step.RollCall {
+		g.locked(func() { g.rollCalled = true })
+		return step.Hold, nil
+	}
 	round := step.Round{
-		Slot: m.GetSlot(), Opener: m.GetOpener(), Proposer: m.GetProposer(),
+		Slot: m.GetSlot(), ID: m.GetId(), Opener: m.GetOpener(), Proposer: m.GetProposer(),
 		Opened: m.GetOpened().AsTime(), Deadline: m.GetDeadline().AsTime(), Expires: m.GetExpires().AsTime(),
 	}
 	motion, err := step.Read(round, m.GetBody(), m.GetOptions(), m.GetOrdered())
@@ -66,6 +70,7 @@ type savedStep struct {
 func (g *Gateway) enterStep(s savedStep) {
 	f, given := g.feeders[s.outcome.Authority], orderOf(s.outcome, stepQuestion)
 	given.ByHand, given.Step, given.Plan, given.Began = true, true, s.Order.Given, s.Began()
+	given.After = s.After
 	if _, known := g.placeOf(given); known {
 		return
 	}
@@ -117,26 +122,31 @@ func (g *Gateway) endCrossed(given *order) {
 	given.Trips, given.Releases = slices.DeleteFunc(given.Trips, withdrawn), slices.DeleteFunc(given.Releases, withdrawn)
 }
 
-// release gives an output its part in the steps that do not name it: the first after one that did, and the newest if that is still undone.
+// release gives an output its part in the steps that do not name it. Only the first after one that did releases it, so no close
+// comes later than the voters and the stages have allowed. If that one is missed, the dispatcher's host names the feeder again.
 func (g *Gateway) release(o *output) {
-	last, named := map[string]*order{}, map[string]bool{}
+	naming := map[string]*order{}
 	for _, given := range g.state.Orders {
 		switch authority := given.Authority; {
 		case !given.Step || given.Void:
+		case given.names(o):
+			naming[authority] = given
 		case given.Crossed:
-			named[authority] = named[authority] || given.names(o)
-		default:
-			if named[authority] {
+		case naming[authority] != nil:
+			if given.knew(naming[authority]) && o.feeder.of == g.feeders[authority] {
 				given.release(o)
 			}
-			last[authority], named[authority] = given, given.names(o)
+			delete(naming, authority)
+		case slices.Contains(given.Releases, o.name) && g.clocks().Left(&given.Order) > 0 && o.Withdraw(&given.Order):
+			// It had only seemed to be the first, while earlier steps were unread.
+			given.Releases = slices.DeleteFunc(given.Releases, func(name string) bool { return name == o.name })
 		}
 	}
-	for authority, given := range last {
-		if o.feeder.of == g.feeders[authority] && o.AwaitsRelease(&given.Order) && g.clocks().Left(&given.Order) > 0 {
-			given.release(o)
-		}
-	}
+}
+
+// knew reports whether a step's proposer knew an earlier one, or has crossed it. A host with a new disk may know nothing of a lapsed order.
+func (given *order) knew(earlier *order) bool {
+	return given.After >= earlier.Slot || given.Opened.Before(earlier.Expires)
 }
 
 func (given *order) names(o *output) bool {
@@ -144,7 +154,7 @@ func (given *order) names(o *output) bool {
 }
 
 func (given *order) release(o *output) {
-	if !given.names(o) && !slices.Contains(given.Releases, o.name) {
+	if !slices.Contains(given.Releases, o.name) {
 		given.Releases = append(given.Releases, o.name)
 		given.giveStep(o)
 	}
@@ -156,6 +166,8 @@ func (given *order) giveStep(o *output) {
 	case o.Level:
 	case slices.Contains(given.Trips, o.name):
 		o.Take(&switchgear.Task{Order: &given.Order, Kind: switchgear.Shed, To: switchgear.Open})
+	case slices.Contains(given.Releases, o.name) && step.NotesIn(given.ID).Withdraws:
+		o.Take(&switchgear.Task{Order: &given.Order, Kind: switchgear.Restore, Stage: switchgear.Barred, Trouble: "its step only took the trip back, so a later one closes it"})
 	case slices.Contains(given.Releases, o.name):
 		o.Take(&switchgear.Task{Order: &given.Order, Kind: switchgear.Restore})
 	}

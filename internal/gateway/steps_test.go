@@ -93,6 +93,12 @@ func (b *bench) stepAfter(first *verify.Outcome, open, keep []int) *verify.Outco
 func (b *bench) rotate(open ...int) { b.give(b.stepOf(1, open, nil)) }
 func (b *bench) renew(keep ...int)  { b.give(b.stepOf(1, nil, keep)) }
 
+// releaseAnew tries a close again, as a dispatcher's host does.
+func (b *bench) releaseAnew(plan int64) {
+	b.give(b.stepOf(plan, nil, []int{ours, theirs}))
+	b.give(b.stepOf(plan, nil, []int{theirs}))
+}
+
 // turnOff has a step open the breaker, and lets it expire.
 func (b *bench) turnOff() {
 	b.t.Helper()
@@ -262,7 +268,7 @@ func TestRotationClosesNothingDuringASagAndForgetsNoFeeder(t *testing.T) {
 				b.turnOff()
 				for range 3 {
 					sag(b)
-					b.renew(theirs)
+					b.releaseAnew(1)
 					b.want(20*second, "", "")
 				}
 				sag(b)
@@ -270,6 +276,8 @@ func TestRotationClosesNothingDuringASagAndForgetsNoFeeder(t *testing.T) {
 				b.set("frequency", 50)
 				time.Sleep(time.Minute)
 				b.renew(theirs)
+				b.want(5*second, "", missed)
+				b.releaseAnew(1)
 				b.want(5*second, "shut=1", "")
 			})
 		})
@@ -295,6 +303,8 @@ func TestClearingALockoutClosesNothingUntilADispatcherOrdersAgain(t *testing.T) 
 		b.renew(theirs)
 		b.want(time.Minute, "", heldBack)
 		b.give(b.stepOf(2, nil, nil))
+		b.want(time.Minute, "", heldBack)
+		b.releaseAnew(2)
 		b.want(5*second, "shut=1", "")
 	})
 }

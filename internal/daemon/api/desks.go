@@ -139,7 +139,10 @@ func (r *readings) addShedding(views []*qmeshv1.SheddingView) {
 		if !v.GetUnsure() {
 			add("ordered_megawatts", "The load that a dispatcher has ordered off.", v.GetOrderedMw())
 			add("off_megawatts", "The load that gateways report off by that order.", v.GetOffMw())
+			add("unseen_megawatts", "The part of that on which no gateway reports any more.", v.GetUnseenMw())
+			add("excess_megawatts", "The part that the order does not need, and that no step is bringing back.", v.GetExcessMw())
 		}
+		add("stalled", "1 if the order has not lapsed, but no host is carrying it on.", oneIf(v.GetStalled()))
 		add("unsure", "1 if this host may not know the newest order. The megawatts are then absent.", oneIf(v.GetUnsure()))
 		add("lapsed", "1 if the order has lapsed, so that nothing more is switched.", oneIf(v.GetLapsed()))
 		add("watch_only", "1 if no gateway sends commands, so that the figures are what would have happened.", oneIf(v.GetWatchOnly()))

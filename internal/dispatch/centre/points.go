@@ -55,10 +55,16 @@ func show(o *outstation.Outstation, v *qmeshv1.SheddingView, status *qmeshv1.Sta
 		totals[silentFeeders] += oneIf(silent)
 		totals[overdueFeeders] += oneIf(f.GetTooLong())
 		if at := indexOf(f); at < lastIndex {
-			o.Set(binary(at), ifSure(v, closed(state, v.GetWatchOnly())))
+			position, code, mw := closed(state, f.GetWatchOnly()), float64(state), f.GetMw()
+			if f.GetWatchOnly() && !v.GetWatchOnly() && state != qmeshv1.FeederView_STATE_ON { // No point says that these are pretended.
+				code, mw = math.NaN(), math.NaN()
+			} else if silent {
+				mw = math.NaN()
+			}
+			o.Set(binary(at), ifSure(v, position))
 			o.Set(binary(at+1), oneIf(failed || silent || f.GetTooLong()))
-			o.Set(analog(at), ifSure(v, float64(state)))
-			o.Set(analog(at+1), f.GetMw())
+			o.Set(analog(at), ifSure(v, code))
+			o.Set(analog(at+1), ifSure(v, mw))
 		}
 	}
 	for _, host := range status.GetTroubled() {

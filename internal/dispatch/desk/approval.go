@@ -13,8 +13,8 @@ import (
 
 // asked returns the order that waits for an approval, or nil.
 func (d *Desk) asked(now time.Time) *step.Order {
-	if ask := d.Standing.Ask; ask != nil && d.live(now) && now.Sub(time.UnixMilli(ask.Given)).Abs() < step.Lapse {
-		return ask
+	if d.live(now) && d.Standing.Asks(now) {
+		return d.Standing.Ask
 	}
 	return nil
 }
@@ -30,14 +30,14 @@ func (d *Desk) approve(r *qmeshv1.OrderRequest, dispatcher string, now time.Time
 	default:
 		o = *ask
 	}
-	o.Approver, o.ApprovedKW = dispatcher, manifest.MaxKW
+	o.Approver, o.ApprovedKW = dispatcher, d.Table.AskedKW(&d.Standing.Step)
 	return o, nil
 }
 
 // narrow cuts an approval down to what its order needs: what will be held, as much again in a rotation, and one more feeder.
 func (p *planner) narrow(open, keep, waiting []*feeder) {
 	planned := max(int64(p.order.KW), usualKW(open...)+usualKW(keep...))
-	needed := max(planned, int64(p.limitKW())-p.roomKW()+usualKW(open...))
+	needed := max(planned, int64(p.rights.LimitKW)-p.roomKW()+usualKW(open...))
 	if p.order.RotateSeconds > 0 {
 		needed = max(needed, 2*planned)
 	}
@@ -45,29 +45,31 @@ func (p *planner) narrow(open, keep, waiting []*feeder) {
 	for _, f := range waiting {
 		largest = max(largest, usualKW(f))
 	}
-	p.order.ApprovedKW = uint64(needed + largest)
+	p.rights.LimitKW = min(p.rights.LimitKW, uint64(needed+largest))
+	p.order.ApprovedKW = p.rights.LimitKW
 }
 
 // ask returns a step that only asks for the planner's order, with the plan that an approval would have now.
-func (p *planner) ask(dispatcher string) (*step.Step, *qmeshv1.OrderResponse, error) {
+func (p *planner) ask(dispatcher string, grant *manifest.Grant) (*step.Step, *qmeshv1.OrderResponse, error) {
 	wanted, approvers := p.order, p.Table.Approvers(dispatcher)
 	if len(approvers) == 0 {
-		return nil, nil, fmt.Errorf("%w, and the manifest has nobody who could give it", step.Covers(p.grant, &wanted))
+		return nil, nil, fmt.Errorf("%w, and the manifest has nobody who could give it", step.Covers(grant, &wanted))
 	}
-	wanted.Asker, p.order.Approver, p.order.ApprovedKW = dispatcher, approvers[0], manifest.MaxKW
+	wanted.ApprovedKW, p.order.Approver, p.order.ApprovedKW = 0, approvers[0], grant.LimitKW
+	p.rights = p.Table.Rights(grant, &p.order)
 	_, plan := p.begin()
-	plan.Approvers = approvers
+	plan.Approvers, plan.Asker = approvers, ""
 
-	since := p.Standing.Began().UnixMilli()
-	if p.order = p.Standing.Order; !p.unfinished() { // The empty order is dated back, so that it replaces none that it crosses.
-		p.order, since = step.Order{Given: p.now.UnixMilli(), Groups: p.grant.Groups}, max(since, p.now.Add(-step.Lapse).UnixMilli())
-	} else if !p.live(p.now) {
+	last, _ := p.standing(p.now)
+	since := last.began.UnixMilli()
+	switch {
+	case !last.unfinished(): // The empty order is dated back, so that it replaces none that it crosses.
+		last.order = step.Order{Given: p.now.UnixMilli(), Groups: grant.Groups}
+		since = max(since, p.now.Add(-step.Lapse).UnixMilli())
+	case !p.live(p.now) || !last.mayLend(dispatcher):
 		return nil, nil, errors.New("the last order has lapsed, and asking would take it up again: first restore, or order what needs no approval")
 	}
-	if err := step.Covers(p.grant, &p.order); err != nil {
-		return nil, nil, fmt.Errorf("the dispatcher could not carry on the standing order while it waits: %w", err)
-	}
-	asking := p.step(nil, nil)
-	asking.Since, asking.Ask = since, &wanted
+	asking := last.step(moves{})
+	asking.Since, asking.Ask, asking.AskKW = since, &wanted, p.order.ApprovedKW
 	return asking, plan, nil
 }

@@ -4,6 +4,7 @@ package desk
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 	"time"
 
@@ -19,8 +20,10 @@ const (
 	TakeOverAfter = RenewEvery + 10*time.Second
 	// leadFor ends the attempts at a step so early that none is still waiting, or in force, when the order is seen to lapse.
 	leadFor = step.Lapse - 3*step.ValidFor
-	// sameEmergency is how long a turn puts a feeder behind those of every priority that have had none.
-	sameEmergency = 12 * time.Hour
+	// stalledAfter is the pause from which no host can be about to go on.
+	stalledAfter = TakeOverAfter + 15*time.Second
+	// TouchEvery is how often the caller should ask the voters for their word. After touchLost without it, the host may be cut off.
+	TouchEvery, touchLost = 4 * time.Second, 6 * time.Second
 	// farAhead is how far ahead of the clock a step must be dated to be passed over.
 	farAhead = time.Minute
 )
@@ -29,45 +32,16 @@ const (
 type Memory struct {
 	// Standing outranks all other steps that the table allows.
 	Standing step.Motion `json:"standing"`
+	// Covered is the highest step whose proposer might have given its order.
+	Covered step.Motion `json:"covered,omitzero"`
+	// Leader has proposed the standing step, or the one before if that only brought an ask.
+	Leader string `json:"leader,omitempty"`
+	// Yielded is when the last order began that has given way to people.
+	Yielded time.Time `json:"yielded,omitzero"`
+	// Watches says of each gateway whether it only watched when it was last heard.
+	Watches map[string]bool `json:"watches,omitempty"`
 	// Turns holds each feeder's latest, by its position in the table.
 	Turns map[int]*Turn `json:"turns"`
-}
-
-// Turn is one feeder's time off, from the step that opens it until it is seen closed.
-type Turn struct {
-	// Slot and Tripped are of the step that opened it. Changed is the slot of that step, or of the one that has released it since.
-	Slot     uint64    `json:"slot"`
-	Changed  uint64    `json:"changed"`
-	Tripped  time.Time `json:"tripped"`
-	Released time.Time `json:"released,omitzero"`
-	// Earlier is how long its earlier turns of the same emergency have lasted.
-	Earlier time.Duration `json:"earlier,omitempty"`
-	// Held is set for as long as it may be off.
-	Held bool `json:"held,omitempty"`
-	// Off is when it was seen to open, and On when it was seen to close again.
-	Off time.Time `json:"off,omitzero"`
-	On  time.Time `json:"on,omitzero"`
-	Load
-	WatchOnly bool `json:"watchOnly,omitempty"`
-	// Failed is why it did not open, or did not stay open.
-	Failed string `json:"failed,omitempty"`
-
-	// learned is when the desk learned of the step in Changed, and ended when it recorded the outage.
-	learned, ended time.Time
-}
-
-func (t *Turn) wanted() bool { return t.Held && t.Released.IsZero() }
-func (t *Turn) isOff() bool  { return !t.Off.IsZero() && t.On.IsZero() }
-
-// spent is the feeder's share of the emergency so far. A turn that failed counts as a whole one, or it would be tried again and again.
-func (t *Turn) spent(now time.Time, whole time.Duration) time.Duration {
-	switch {
-	case now.Sub(t.Tripped) >= sameEmergency:
-		return 0
-	case t.Failed != "":
-		return t.Earlier + max(whole, t.Released.Sub(t.Tripped))
-	}
-	return t.Earlier + max(0, t.Released.Sub(t.Tripped))
 }
 
 // Desk is one host's view of one authority's order. It is for one goroutine at a time.
@@ -79,13 +53,19 @@ type Desk struct {
 	// Ended gains each outage when it ends. The caller stores them, and takes them off.
 	Ended []Outage
 
-	ledger  step.Ledger
+	ledger step.Ledger
+	// recent holds the newest steps that the table allows, by rising slot.
+	recent  []*step.Motion
 	reports map[string]*heard
 	// newest is the slot of the last step that the table allows.
 	newest uint64
 	// polls are the latest steps, which every gateway should answer.
 	polls   []poll
 	started time.Time
+	// resumed is the first step after the last stall.
+	resumed poll
+	// The host has had the voters' word without a gap from touchSince to touched.
+	touchSince, touched time.Time
 	// held is set if the voters have held a step since the standing one, and lapsed if that came too late.
 	held, lapsed bool
 	// aheadSince is when the standing step was first seen to be dated ahead, and passedOver when a new one last was.
@@ -102,11 +82,28 @@ func New(table *step.Table, dispatchers []string, memory Memory, now time.Time) 
 	if memory.Turns == nil {
 		memory.Turns = map[int]*Turn{}
 	}
+	if memory.Watches == nil {
+		memory.Watches = map[string]bool{}
+	}
+	if memory.Leader == "" { // Version 5 names none, and let only covered steps stand.
+		memory.Leader, memory.Covered = memory.Standing.Proposer, memory.Standing
+	}
+	memory.Standing.Notes = step.NotesIn(memory.Standing.ID)
 	return &Desk{Memory: memory, Table: table, Dispatchers: dispatchers, reports: map[string]*heard{}, started: now}
 }
 
-// turn returns a feeder's latest, or an empty one.
-func (d *Desk) turn(at int) *Turn { return cmp.Or(d.Turns[at], &Turn{}) }
+// InTouch notes that the voters have just answered this host.
+func (d *Desk) InTouch(now time.Time) {
+	if now.Sub(d.touched).Abs() > touchLost {
+		d.touchSince = now
+	}
+	d.touched = now
+}
+
+// couldHear reports whether the host has been in touch for so long that a gateway's silence is the gateway's own.
+func (d *Desk) couldHear(now time.Time) bool {
+	return now.Sub(d.touched) <= touchLost && now.Sub(d.touchSince) >= confirmWithin
+}
 
 // Saved takes the steps of saved tallies, in any order and any number of times.
 func (d *Desk) Saved(now time.Time, steps ...*step.Motion) {
@@ -129,7 +126,18 @@ func (d *Desk) Saved(now time.Time, steps ...*step.Motion) {
 func (d *Desk) take(m *step.Motion, now time.Time) {
 	// A step that was overdue, or that a cut has kept from this host, does not show that the order has gone on.
 	stillLapsed := m.Order.Given == d.Standing.Order.Given && !d.live(now) && m.Opened.After(d.started) && now.After(m.Expires)
+	d.remember(m)
+	if g, _ := d.Table.Grant(m.Proposer); step.Covers(g, &m.Order) == nil && m.Outranks(&d.Covered) { // Check has found the grant.
+		d.Covered = step.Motion{Round: m.Round, Step: step.Step{Order: m.Order, Since: m.Since}}
+	}
 	if m.Outranks(&d.Standing) {
+		goesOn := d.Table.Continues(m, &d.Standing)
+		if onlyAsks := goesOn && m.Ask != nil && m.Ask.Asker == m.Proposer && !reflect.DeepEqual(m.Ask, d.Standing.Ask); !onlyAsks {
+			d.Leader = m.Proposer
+		}
+		if goesOn && m.Opened.Sub(d.Standing.Opened) >= stalledAfter {
+			d.resumed = poll{m.Slot, now}
+		}
 		d.Standing, d.lapsed, d.held, d.passedOver = *m, stillLapsed, false, time.Time{}
 		answered := d.answered(now)
 		d.polls = slices.DeleteFunc(d.polls, func(p poll) bool { return p.slot < answered.slot })
@@ -138,42 +146,17 @@ func (d *Desk) take(m *step.Motion, now time.Time) {
 		}
 	}
 	for _, at := range m.Open {
-		if last := d.turn(at); m.Slot > last.Slot && last.isOff() {
-			last.Slot, last.Changed, last.Tripped, last.Released = m.Slot, m.Slot, m.Opened, time.Time{}
-		} else if m.Slot > last.Slot {
-			d.Turns[at] = &Turn{Slot: m.Slot, Changed: m.Slot, Tripped: m.Opened, Earlier: last.spent(m.Opened, m.Order.Rotation()), Held: true, learned: now}
-		}
+		d.beginTurn(at, m, now)
 	}
 	d.newest = max(d.newest, m.Slot)
 	d.followStanding(now)
-}
-
-// followStanding makes the turns agree with the standing step.
-func (d *Desk) followStanding(now time.Time) {
-	for _, at := range d.Standing.Keep {
-		last := d.turn(at)
-		releasedUnawares := !last.Released.IsZero() && last.Changed > d.Standing.After
-		switch {
-		case last.wanted():
-		case releasedUnawares && (last.Changed < d.Standing.Slot || !last.isOff()): // To keep a feeder takes back no release.
-		case last.isOff():
-			last.Released = time.Time{}
-		case d.Table.MayOpen(&step.Order{}, at) == nil: // The step that opened it is not known here.
-			d.Turns[at] = &Turn{Slot: last.Slot, Changed: d.Standing.Slot, Tripped: d.Standing.Began(), Held: true, learned: now}
-		}
-	}
-	for at, t := range d.Turns {
-		if t.wanted() && d.Standing.Action(at) == step.Release && t.Changed != d.Standing.Slot {
-			t.Changed, t.Released, t.learned = max(t.Changed, d.Standing.Slot), d.Standing.Opened, now
-		}
-	}
 }
 
 // crossed reports whether a step of a replaced order has come after the standing one. A gateway may have obeyed it before
 // the standing one was saved, and only a later step undoes that.
 func (d *Desk) crossed() bool { return d.newest > d.Standing.Slot }
 
-// Held notes that the voters did not agree to a step.
+// Held notes that a step was refused, by the voters or for its size.
 func (d *Desk) Held() { d.held = true }
 
 // ahead reports whether the standing step is dated well ahead of the clock.
@@ -194,8 +177,9 @@ func (d *Desk) heedClock(now time.Time) {
 // forgetFuture drops what was saved while all clocks ran ahead, and would outrank every true step. Its order lapses.
 func (d *Desk) forgetFuture(now time.Time) {
 	d.ledger, d.polls, d.Standing.Round, d.Standing.Since, d.newest = step.Ledger{}, nil, step.Round{}, 0, 0
+	d.recent, d.resumed, d.Covered = nil, poll{}, step.Motion{}
 	for at, t := range d.Turns {
-		if t.Slot, t.Changed, t.Tripped, t.Released = 0, 0, now, (time.Time{}); !t.Held {
+		if t.Slot, t.Changed, t.Tripped, t.Released, t.Expires = 0, 0, now, (time.Time{}), (time.Time{}); !t.Held {
 			delete(d.Turns, at)
 		}
 	}

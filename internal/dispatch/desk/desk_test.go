@@ -144,6 +144,7 @@ func TestOrderLapsesWithoutAQuorumAndABlankDeskStillRestoresItInStages(t *testin
 	w.run(time.Minute)
 	w.wantView(1, 0, 20, "the order has lapsed")
 	w.order(1, 0, 0)
+	w.run(time.Second) // Its first step names the feeders, so that the second can release one.
 	w.wantOff("f1")
 	w.run(time.Minute)
 	w.wantOff("")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -22,6 +23,9 @@ const (
 	out           = qmeshv1.FeederView_STATE_OUT
 )
 
+// closeTakes is how long after a step's end its close may still be on its way to the desk.
+const closeTakes = 3 * time.Second
+
 // feeder is all that is known of one at one moment.
 type feeder struct {
 	*manifest.Feeder
@@ -35,9 +39,21 @@ type feeder struct {
 	fit, unheard bool
 	// counts is set if its load is off towards the order.
 	counts, permit bool
+	// seen is set if a gateway says where it stands, closer if that is the one that can close it, and watchOnly if it only pretends.
+	seen, closer, watchOnly bool
+	// mayClose is set if it is off, and a step in force may still close it.
+	mayClose bool
+	// Once a release has left it open, unbarred is set if another could close it. again is set if the next step is to keep it for that.
+	unbarred, again bool
 	// shedAside is set if it is out by a question of the gateways, or that question's restore has left it open.
 	shedAside bool
 }
+
+// kept reports whether the next step names the feeder, unless it lets it go.
+func (f *feeder) kept() bool { return f.turn.wanted() || f.again }
+
+// closable reports whether it counts towards the order, and a release would reach it. Otherwise releases would pile up at its gateway.
+func (f *feeder) closable() bool { return f.counts && f.closer }
 
 // switched reports whether the mesh may shed the feeder, or has.
 func (f *feeder) switched() bool { return f.Ordered || f.UnderFrequency || f.turn.Held }
@@ -52,32 +68,54 @@ func (f *feeder) expected() bool { return f.missed() && f.unheard }
 func (d *Desk) survey(now time.Time) []*feeder {
 	d.heedClock(now)
 	d.observe(d.Table.Feeders, now)
-	all, drill := make([]*feeder, len(d.Table.Feeders)), d.drill(now)
+	all, drill := make([]*feeder, len(d.Table.Feeders)), d.drill()
 	for i, at := range d.Table.Feeders {
-		f := &feeder{Feeder: d.Table.Feeder(at), at: at, turn: d.turn(at), load: d.load(at, nil)}
-		if s, seen := d.sight(at, now); seen {
-			f.load, f.permit = d.load(at, s.MW), s.Permit
-			f.judge(s, drill)
-		} else {
-			f.state, f.why, f.unheard = silent, d.whySilent(at, now), d.listening(now) && d.reports[d.Table.Gateways(at)[0]] == nil
-		}
-		t := f.turn
-		if t.isOff() {
-			f.load = t.Load
-		}
-		awaited := f.unheard || now.Sub(t.learned) < confirmWithin
-		switch {
-		case awaited && t.wanted() && t.Off.IsZero() && t.Failed == "":
-			f.state, f.why = opening, ""
-		case awaited && t.Held && !t.wanted() && (t.isOff() || f.unheard):
-			f.state, f.why = closing, ""
-		case t.Held && f.state == silent:
-			f.why += ", and it may be off"
-		}
-		f.counts = t.isOff() && (t.wanted() || f.state == failedToClose) && t.WatchOnly == drill
-		all[i] = f
+		all[i] = d.look(at, drill, now)
 	}
 	return all
+}
+
+func (d *Desk) look(at int, drill bool, now time.Time) *feeder {
+	t := d.turn(at)
+	f := &feeder{Feeder: d.Table.Feeder(at), at: at, turn: t, load: d.load(at, nil), watchOnly: t.isOff() && t.WatchOnly}
+	f.mayClose = t.isOff() && !t.wanted() && !t.Withdrawn && now.Before(t.Expires.Add(closeTakes))
+	s, seen := d.sight(at, now)
+	if seen {
+		f.load, f.permit, f.seen, f.closer, f.watchOnly = d.load(at, s.MW), s.Permit, true, s.closer, s.watchOnly
+		f.judge(s, drill)
+		f.judgeRelease(s, d.stepOrder(s))
+	} else {
+		f.state, f.why, f.unheard = silent, d.whySilent(at, now), d.unheard(at, now)
+	}
+	inLine := seen && d.stepOrder(s).Waits && now.Sub(t.learned) < step.ValidFor+confirmWithin
+	awaited := f.unheard || inLine || now.Sub(t.learned) < confirmWithin
+	switch {
+	case t.wanted() && t.Off.IsZero() && t.Failed == "" && (awaited || d.live(now) && !d.couldHear(now)):
+		f.state, f.why = opening, ""
+	case awaited && t.Held && !t.wanted() && (t.isOff() || f.unheard):
+		f.state, f.why = closing, ""
+	case t.Held && f.state == silent:
+		f.why += ", and it may be off"
+	}
+	if t.isOff() || f.state == opening {
+		f.load = cmp.Or(t.Load, d.load(at, nil))
+	}
+	f.counts = t.isOff() && (t.wanted() || seen && s.knows(t.Changed, t) && !f.mayClose) && (drill || !t.WatchOnly)
+	return f
+}
+
+// judgeRelease says what has become of the release of a feeder that still reads open.
+// One that was only missed is tried again. One that was barred, as by a lockout, waits for a person's new order.
+func (f *feeder) judgeRelease(s sight, o *report.Order) {
+	t := f.turn
+	if f.state != failedToClose || !s.knows(t.Changed, t) {
+		return
+	}
+	barred := o.Wants == report.Closed && o.Stage == report.Barred && (o.Slot >= t.Changed || t.Owed.IsZero())
+	// Only a report from after the step's end shows that it was not carried out at the last moment.
+	f.mayClose = !barred && (f.mayClose || s.Permit && s.sent.Before(t.Expires))
+	f.unbarred = !f.mayClose && s.closer && s.Permit && !s.LockedOut
+	f.again = f.unbarred && (!barred || step.NotesIn(o.ID).Withdraws)
 }
 
 func (f *feeder) judge(s sight, drill bool) {
@@ -88,9 +126,11 @@ func (f *feeder) judge(s sight, drill bool) {
 		f.state, f.why = failedToClose, cmp.Or(s.Why, "it still reads open")
 	case s.Position == report.Open:
 		f.state = out
-		if byQuestion := s.Order != nil && !strings.HasPrefix(s.Order.ID, IDPrefix); byQuestion && (s.Order.Wants == report.Open || s.Alarm != "") {
+		if byQuestion := s.Order != nil && !strings.HasPrefix(s.Order.ID, step.IDPrefix); byQuestion && (s.Order.Wants == report.Open || s.Alarm != "") {
 			f.shedAside, f.why = true, s.Why
 		}
+	case t.Held && t.Failed == "" && t.On.IsZero():
+		f.state, f.why = silent, "no report says whether its trip has taken"
 	case t.Held:
 		f.state, f.why = failedToOpen, cmp.Or(t.Failed, "it reads closed")
 	default:
@@ -105,6 +145,8 @@ func (f *feeder) unfit(s sight, drill bool) string {
 		return "it is " + f.Use()
 	case s.LockedOut:
 		return "its lockout would keep it from closing again"
+	case s.OtherShed:
+		return "an operator's shed would keep it from closing again"
 	case !s.closer:
 		return "only its standby gateway answers, which could not close it again"
 	case s.differs != "":
@@ -125,13 +167,16 @@ func (d *Desk) whySilent(at int, now time.Time) string {
 	return fmt.Sprintf("gateway %s cannot read its position", gateway)
 }
 
-// drill reports whether every gateway that is heard only watches.
-func (d *Desk) drill(now time.Time) (all bool) {
-	for _, h := range d.reports {
-		if !d.silent(h, now) {
-			if all = h.watchOnly; !all {
-				break
+// drill reports whether every gateway only watched when it was last heard, and no feeder may be truly off.
+func (d *Desk) drill() (all bool) {
+	for _, at := range d.Table.Feeders {
+		t := d.turn(at)
+		for _, gateway := range d.Table.Gateways(at) {
+			watches, known := d.Watches[gateway]
+			if !watches && (known || t.Held) || t.isOff() && !t.WatchOnly {
+				return false
 			}
+			all = all || watches
 		}
 	}
 	return all

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -33,6 +34,7 @@ func (d *Desk) readOrder(r *qmeshv1.OrderRequest, dispatcher string, g *manifest
 	o := step.Order{
 		Given: now.UnixMilli(), KW: kw, RotateSeconds: r.GetRotateS(), Groups: r.GetGroups(),
 		StageKW: cmp.Or(stageKW, defaultStageKW), StageSeconds: cmp.Or(r.GetStageS(), defaultStageSeconds),
+		Asker: dispatcher, ApprovedKW: g.AloneKW,
 	}
 	groups := map[string]bool{}
 	for _, at := range d.Table.Feeders {
@@ -45,7 +47,7 @@ func (d *Desk) readOrder(r *qmeshv1.OrderRequest, dispatcher string, g *manifest
 			return o, fmt.Errorf("%q has no feeder to shed in the group %.60q. Its groups are %.500s", d.Table.Authority, group, fmt.Sprintf("%q", slices.Sorted(maps.Keys(groups))))
 		}
 	}
-	if len(o.Groups) == 0 {
+	if len(o.Groups) == 0 || kw == 0 {
 		o.Groups = g.Groups
 	}
 	if kw == 0 {
@@ -63,47 +65,75 @@ func (d *Desk) Plan(dispatcher string, r *qmeshv1.OrderRequest, now time.Time) (
 	if err != nil {
 		return nil, nil, err
 	}
-	p := &planner{Desk: d, grant: grant, now: now, began: now, feeders: d.survey(now)}
+	p := &planner{Desk: d, now: now, began: now, feeders: d.survey(now)}
 	if p.order, err = d.readOrder(r, dispatcher, grant, now); err != nil {
 		return nil, nil, err
 	}
 	if err = step.Covers(grant, &p.order); errors.Is(err, step.ErrNeedsApproval) {
-		return p.ask(dispatcher)
+		return p.ask(dispatcher, grant)
 	} else if err != nil {
 		return nil, nil, err
 	}
+	p.rights = d.Table.Rights(grant, &p.order)
 	first, plan := p.begin()
 	return first, plan, nil
 }
 
-func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
-	// A shed waits for no report, so as a last resort the first step tries feeders of which nothing is known.
-	line := append(p.line(func(f *feeder) bool { return f.fit || f.unheard }), p.line(func(f *feeder) bool { return f.state == silent && !f.unheard })...)
-	open, restore := p.pick(line, p.shortKW(), p.roomKW()), p.unneeded()
-	var release []*feeder
-	if len(open) == 0 {
-		release = append(p.stage(), p.failed()...)
+// worthATry reports whether nothing is known against a feeder on which no gateway reports.
+func (p *planner) worthATry(f *feeder) bool {
+	gateway := p.Table.Gateways(f.at)[0]
+	if h := p.reports[gateway]; h != nil && h.breakers[f.at] != nil {
+		last := h.breakers[f.at]
+		return f.state == silent && last.Position != report.Open && f.unfit(sight{h, last, true}, false) == ""
 	}
-	keep := where(p.feeders, func(f *feeder) bool {
-		return (f.counts || f.state == opening) && !slices.Contains(restore, f) && !slices.Contains(release, f)
-	})
+	return f.state == silent && !p.Watches[gateway]
+}
+
+func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
+	for _, f := range p.feeders { // A person's order takes up the closes that were barred.
+		f.again = f.unbarred
+	}
+	line := p.line(func(f *feeder) bool { return f.fit })
+	if !p.drill() { // A shed waits for no report, so the first step has a last resort.
+		line = append(line, p.line(p.worthATry)...)
+	}
+	open := p.makeUp(line)
+	willBeOff := func(f *feeder) bool { return f.counts || f.state == opening }
+	surplusKW := loadKW(open...) - p.shortKW()
+	restore := p.dispensable(p.longestOff((*feeder).closable), surplusKW)
+	m := moves{open: open}
+	if len(open) == 0 {
+		if m.withdraw = p.failed(); m.none() {
+			m.release = p.stage(spare(restore, p.surplusKW()))
+		}
+	}
+	later := p.longestOff(func(f *feeder) bool { return willBeOff(f) && !f.closable() })
+	restore = append(restore, p.dispensable(later, surplusKW-loadKW(restore...))...)
+	keep := where(p.feeders, func(f *feeder) bool { return willBeOff(f) && !slices.Contains(restore, f) })
+	restore = append(where(p.feeders, func(f *feeder) bool { return f.mayClose }), restore...)
 	waiting := slices.DeleteFunc(line, func(f *feeder) bool { return slices.Contains(open, f) })
+	var asker string
 	if p.order.Approver != "" {
+		asker = p.order.Asker
 		p.narrow(open, keep, waiting)
 	}
-	first := p.step(open, release)
+	first := p.step(m)
 	return first, &qmeshv1.OrderResponse{
 		Open: p.views(open), Keep: p.views(keep), Restore: p.views(restore), Waiting: p.views(waiting),
-		ExpectedMw: megawatts(loadKW(open...) + loadKW(keep...)), Warnings: p.warnings(open, keep, waiting), Digest: p.digest(*first),
-		OrderedMw: megawatts(int64(p.order.KW)), RotateS: p.order.RotateSeconds, Asker: p.order.Asker,
+		ExpectedMw: megawatts(loadKW(open...) + loadKW(keep...)), Warnings: p.warnings(open, keep, waiting), Digest: p.digest(*first, keep),
+		OrderedMw: megawatts(int64(p.order.KW)), RotateS: p.order.RotateSeconds, Asker: asker, OrderId: p.order.Given,
 		StageMw: megawatts(int64(p.order.StageKW)), StageS: p.order.StageSeconds,
 	}
 }
 
 // digest stays the same while the standing order is merely renewed.
-func (d *Desk) digest(first step.Step) string {
+func (d *Desk) digest(first step.Step, keep []*feeder) string {
 	first.After, first.Order.Given = 0, d.Standing.Order.Given
-	return fmt.Sprintf("%.8x", sha256.Sum256(first.Body()))
+	shown := first.Body()
+	for _, f := range keep {
+		shown = fmt.Append(shown, " ", f.at)
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256(shown))
 }
 
 func (p *planner) warnings(open, keep, waiting []*feeder) (lines []string) {
@@ -117,14 +147,15 @@ func (p *planner) warnings(open, keep, waiting []*feeder) (lines []string) {
 	fits := slices.ContainsFunc(waiting, func(f *feeder) bool { return usualKW(f) <= room })
 	unfit := where(p.feeders, func(f *feeder) bool { return f.state == on && !f.fit && p.Table.MayOpen(&p.order, f.at) == nil })
 	blind := where(open, func(f *feeder) bool { return f.state == silent })
-	warn(p.order.Approver != "", "an approval lets up to %s MW be off at once, to rotate and to make up for failures", step.MW(p.limitKW()))
-	warn(p.drill(p.now), "every gateway only watches, so nothing will be switched")
+	warn(p.order.Approver != "", "an approval lets up to %s MW be off at once, to rotate and to make up for failures", step.MW(p.rights.LimitKW))
+	warn(p.drill(), "every gateway only watches, so nothing will be switched")
 	warn(short > 0 && len(waiting) == 0, "it falls %v MW short: no other feeder can be shed", megawatts(short))
-	warn(short > 0 && len(waiting) > 0 && !fits, "it falls %v MW short: no other feeder fits within the limit of %s MW", megawatts(short), step.MW(p.limitKW()))
-	warn(short > 0 && fits, "it falls %v MW short for up to %v, since so much has been tripped of late", megawatts(short), p.grant.Rotation)
+	warn(short > 0 && len(waiting) > 0 && !fits, "it falls %v MW short: no other feeder fits within the limit of %s MW", megawatts(short), step.MW(p.rights.LimitKW))
+	warn(short > 0 && fits, "it falls %v MW short for up to %v, since so much has been tripped of late", megawatts(short), p.rights.Rotation)
 	warn(rotates && loadKW(waiting...) < int64(p.order.KW), "only %v MW wait for a turn, so some feeders will stay off for longer than %v", megawatts(loadKW(waiting...)), p.order.Rotation())
-	warn(rotates && slices.ContainsFunc(waiting, func(f *feeder) bool { return usualKW(f) > room }),
-		"the limit of %s MW leaves little room, so a rotation may close a feeder some seconds before it opens the next", step.MW(p.limitKW()))
+	relief := pick(waiting, int64(p.order.KW), math.MaxInt64)
+	warn(rotates && (usualKW(relief...) > room || slices.ContainsFunc(waiting, func(f *feeder) bool { return usualKW(f) > room })),
+		"the limit of %s MW leaves little room, so a rotation may close a feeder some seconds before it opens the next", step.MW(p.rights.LimitKW))
 	due := where(keep, p.due)
 	warn(len(due) > 0, "these stay off only until the next in line can take their place, after any stages: %s", names(due))
 	warn(len(blind) > 0, "no gateway has reported on %d of the feeders to open", len(blind))

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// IDPrefix begins the motion id of each step.
-	IDPrefix = "step/"
 	// credible is how many times its usual load a feeder is believed to carry. So a liar cannot claim the whole order for its own.
 	credible = 2
 	// longestText bounds each of a gateway's reasons.
@@ -22,7 +20,8 @@ const (
 
 // heard is what a gateway has last said of the feeders that are its own.
 type heard struct {
-	at               time.Time
+	// at is when the report came, and sent when it left by the gateway's clock.
+	at, sent         time.Time
 	step             uint64
 	watchOnly        bool
 	refused, differs string
@@ -43,6 +42,14 @@ func (d *Desk) load(at int, mw *float64) Load {
 	return Load{uint64(min(max(0, math.Round(*mw*1000)), float64(credible*usual))), true}
 }
 
+// loadBefore returns a feeder's load as it was last reported before a step. A meter may show the trip sooner than the contact.
+func (d *Desk) loadBefore(at int, slot uint64, now time.Time) Load {
+	if s, seen := d.sight(at, now); seen && s.step < slot && s.Position == report.Closed {
+		return d.load(at, s.MW)
+	}
+	return d.load(at, nil)
+}
+
 func clip(text string) string {
 	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), longestText)], ""))
 }
@@ -50,20 +57,59 @@ func clip(text string) string {
 // Reported takes a gateway's report.
 func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 	own := d.Table.Of(from)
+	for _, at := range d.unlisted() {
+		if slices.Contains(d.Table.Gateways(at), from) {
+			own = append(own, at)
+		}
+	}
 	if len(own) == 0 {
 		return
 	}
 	h := &heard{
-		at: now, step: r.Steps[d.Table.Authority], watchOnly: r.WatchOnly,
-		refused: clip(r.Refused), differs: clip(strings.Join(r.Differs, "; ")), breakers: map[int]*report.Breaker{},
+		at: now, sent: r.Sent, step: r.Steps[d.Table.Authority], watchOnly: r.WatchOnly,
+		differs: clip(strings.Join(r.Differs, "; ")), breakers: map[int]*report.Breaker{},
 	}
-	for _, b := range r.Breakers {
-		if at, listed := d.Table.Find(b.Name); listed && slices.Contains(own, at) {
+	if len(r.RefusedIn) == 0 || slices.Contains(r.RefusedIn, d.Table.Authority) {
+		h.refused = clip(r.Refused)
+	}
+	for _, at := range own {
+		if i := slices.IndexFunc(r.Breakers, func(b report.Breaker) bool { return b.Name == d.Table.Feeder(at).Name }); i >= 0 {
+			b := r.Breakers[i]
 			b.Why, h.breakers[at] = clip(b.Why), &b
 		}
 	}
-	d.reports[from] = h
+	d.reports[from], d.Watches[from] = h, r.WatchOnly
 	d.observe(own, now)
+}
+
+// unlisted returns the feeders that have left the table while they were off, and have not been seen to close.
+func (d *Desk) unlisted() (feeders []int) {
+	for at, t := range d.Turns {
+		if t.isOff() && !d.Table.Lists(at) && d.Table.Feeder(at) != nil && d.Standing.Began().Sub(t.Tripped) <= sameEmergency {
+			feeders = append(feeders, at)
+		}
+	}
+	slices.Sort(feeders)
+	return feeders
+}
+
+// Unheard reports whether a gateway's first report may be on its way.
+func (d *Desk) Unheard(now time.Time) bool {
+	return slices.ContainsFunc(d.Table.Feeders, func(at int) bool { return d.unheard(at, now) })
+}
+
+func (d *Desk) unheard(at int, now time.Time) bool {
+	return d.listening(now) && d.reports[d.Table.Gateways(at)[0]] == nil
+}
+
+// resuming reports whether gateways have yet to answer the first step after a stall.
+func (d *Desk) resuming(now time.Time) bool {
+	for _, h := range d.reports {
+		if h.step < d.resumed.slot && now.Sub(d.resumed.at).Abs() < confirmWithin {
+			return true
+		}
+	}
+	return false
 }
 
 // silent reports whether a gateway has missed its regular reports, or has not answered a step.
@@ -132,62 +178,133 @@ func (d *Desk) observe(feeders []int, now time.Time) {
 	}
 }
 
-func (d *Desk) seenOpen(at int, s sight, now time.Time) {
-	o, t := cmp.Or(s.Order, &report.Order{}), d.turn(at)
-	if now.Sub(t.ended) < report.Every { // Or a liar could fill the record.
-		return
+// stepOrder returns a breaker's newest order if that is a step of this authority, and otherwise an empty one.
+func (d *Desk) stepOrder(s sight) *report.Order {
+	if o := s.Order; o != nil && o.Authority == d.Table.Authority && strings.HasPrefix(o.ID, step.IDPrefix) {
+		return o
 	}
-	byStep := o.Authority == d.Table.Authority && strings.HasPrefix(o.ID, IDPrefix)
-	// A host with a new disk hears of older steps only so.
-	unknownStep := byStep && o.Slot > t.Changed && o.Slot <= s.step && (o.Wants == report.Open || o.Stage != report.Done)
-	if !t.Held && unknownStep && (!d.live(now) || o.Slot <= d.Standing.Slot) {
-		t = &Turn{Slot: t.Slot, Changed: t.Changed, Tripped: s.moved(time.Unix(0, 0)), Held: true}
-		if d.Turns[at] = t; o.Wants == report.Closed {
-			t.Released = t.Tripped
-		}
-	}
-	// It has closed unseen, and somebody else has opened it since.
-	if closedSince := byStep && o.Slot > t.Slot && o.Wants == report.Closed && o.Stage == report.Done; closedSince && t.Held && !t.Off.After(t.Released) && !t.wanted() {
-		d.end(at, t.Released, now)
-		t.Held = false
-	}
-	slow := t.Failed != "" && t.Off.IsZero() && now.Sub(t.Tripped) < 2*step.ValidFor
-	if t.isOff() || !t.Held && !slow || !s.knows(t.Slot, t) {
-		return
-	}
-	t.Held, t.Off, t.On, t.Failed, t.WatchOnly = true, s.moved(t.Tripped), time.Time{}, "", s.watchOnly
-	switch ours := byStep && o.Wants == report.Open; {
-	case ours && o.Before == report.Open:
-		t.Load = Load{Measured: true}
-	case ours:
+	return &report.Order{}
+}
+
+// noteLoad takes the load that the gateway read when the trip came. A standby may have had that after the breaker.
+func (d *Desk) noteLoad(at int, s sight) {
+	if o, t := d.stepOrder(s), d.turn(at); o.Wants == report.Open && o.Slot >= t.Slot && o.Before == report.Closed && o.MWBefore != nil && s.closer {
 		t.Load = d.load(at, o.MWBefore)
-	default:
-		t.Load = d.load(at, nil)
 	}
 }
 
-// end records a feeder's outage, if it has had one.
-func (d *Desk) end(at int, on, now time.Time) {
-	if t := d.turn(at); t.isOff() {
-		t.On, t.ended = on, now
-		d.Ended = append(d.Ended, d.outage(at))
+// adopt begins a turn for a feeder that an unknown step has opened. A host with a new disk hears of older steps only so.
+func (d *Desk) adopt(at int, s sight, now time.Time) {
+	o, t := d.stepOrder(s), d.turn(at)
+	stillShed := o.Wants == report.Open && !o.Undone || o.Stage != report.Done && !s.OtherShed
+	if t.Held || !stillShed || o.Slot <= t.Changed || o.Slot > s.step || d.live(now) && o.Slot > d.Standing.Slot {
+		return
 	}
+	t = &Turn{Slot: t.Slot, Changed: t.Changed, Tripped: s.moved(time.Unix(0, 0)), Held: true, Load: d.load(at, nil)}
+	if d.Turns[at] = t; o.Wants == report.Closed && d.Standing.Action(at) == step.Release {
+		t.Released, t.Expires = t.Tripped, now.Add(step.ValidFor)
+	}
+}
+
+func (d *Desk) seenOpen(at int, s sight, now time.Time) {
+	justEnded := now.Sub(d.turn(at).ended) < report.Every // No outage begins then, or a liar could fill the record.
+	if !justEnded {
+		d.adopt(at, s, now)
+	}
+	o, t := d.stepOrder(s), d.turn(at)
+	if t.isOff() {
+		d.stillOpen(at, s, now)
+	}
+	slow := t.Failed != "" && t.Off.IsZero() && now.Sub(t.Tripped) < 2*step.ValidFor
+	// A gateway of version 5 also calls a breaker open before its trip if it has found it so at a later start. It then gives no date.
+	foundOpen := o.Before == report.Open && s.closer && !cmp.Or(o.Took, s.Moved).IsZero()
+	byOthers := !s.Permit && (!t.On.IsZero() || t.Failed == openedByOthers || o.Wants == report.Open && (o.Undone || foundOpen))
+	switch {
+	case t.isOff(), !t.Held && !slow, !s.knows(t.Slot, t):
+	case byOthers, !t.On.IsZero() && (o.Wants != report.Open || o.Undone):
+		t.Failed = cmp.Or(t.Failed, openedByOthers)
+		t.Held = t.wanted() || t.Held && !s.knows(t.Changed, t)
+	case !justEnded:
+		t.Held, t.Off, t.On, t.Failed, t.WatchOnly = true, s.moved(t.Tripped), time.Time{}, "", s.watchOnly
+		d.noteLoad(at, s)
+	}
+}
+
+// stillOpen ends the outage of a feeder that reads open, if it is no longer the trip of that outage which keeps it so.
+func (d *Desk) stillOpen(at int, s sight, now time.Time) {
+	o, t := d.stepOrder(s), d.turn(at)
+	closedSince := o.Slot > t.Slot && o.Wants == report.Closed && o.Stage == report.Done && !t.Off.After(t.Released)
+	switch tripped := o.Slot == t.Slot && o.Wants == report.Open; {
+	case !t.wanted() && (closedSince || s.OtherShed && s.knows(t.Changed, t)):
+		d.end(at, o.Took, now)
+		t.Held = false
+	case tripped && t.OffBy != 0 && o.Before == report.Closed && t.Off.Before(t.Tripped):
+		d.end(at, time.Time{}, now)
+		t.Earlier, t.Off, t.On = t.Earlier+t.On.Sub(t.Off), time.Time{}, time.Time{}
+	case tripped && o.Undone && t.OffBy == 0 && !s.Permit:
+		d.end(at, time.Time{}, now)
+		t.Failed = closedByOthers
+	}
+}
+
+// end records a feeder's outage. If it is not known when it closed, the step that released it stands in for that.
+func (d *Desk) end(at int, on, now time.Time) {
+	t, outage := d.turn(at), d.outage(at)
+	if outage.EndUnseen = on.Before(t.Off); outage.EndUnseen {
+		on = time.Time{}
+		if release := d.releaseOf(at, outage.GetSlot()); release != nil && release.Opened.After(t.Off) {
+			on = release.Opened
+		}
+	}
+	outage.On = stamp(on)
+	t.On, t.OffBy, t.ended = cmp.Or(on, latest(now, t.Off)), 0, now
+	d.Ended = append(d.Ended, outage)
+}
+
+// closedAt returns when a feeder that was off has closed, or zero. Its last move may be another's, long after that.
+func (d *Desk) closedAt(t *Turn, s sight) time.Time {
+	switch o := d.stepOrder(s); {
+	case t.OffBy != 0 && t.Off.Before(t.Tripped):
+		return time.Time{}
+	case o.Wants == report.Closed && o.Undone:
+		return o.Took
+	case s.Moved.IsZero() && o.Wants == report.Closed:
+		return o.Took
+	case s.Moved.IsZero():
+		return time.Time{}
+	}
+	return s.moved(t.Off)
 }
 
 func (d *Desk) seenClosed(at int, s sight, now time.Time) {
-	t := d.turn(at)
-	if !t.Held {
+	o, t := d.stepOrder(s), d.turn(at)
+	if !t.Held || t.isOff() && !s.knows(t.Slot, t) && t.OffBy == 0 { // The second is a report from before the trip.
 		return
 	}
-	d.end(at, s.moved(t.Off), now)
-	alarmed := s.Alarm != "" && s.Order != nil && s.Order.Slot == t.Slot
+	if reopening := t.OffBy != 0 && (o.Slot < t.Slot || o.Slot == t.Slot && o.Stage != report.Done); t.isOff() {
+		if d.end(at, d.closedAt(t, s), now); reopening {
+			t.Off, t.On, t.ended, t.learned = time.Time{}, time.Time{}, time.Time{}, now
+		}
+	}
 	switch {
 	case !s.knows(t.Changed, t):
 	case !t.wanted():
 		t.Held = false
 	case !t.On.IsZero() && s.step <= d.Standing.Slot:
-		t.Failed = "it had opened, and somebody has closed it"
-	case t.On.IsZero() && (alarmed || s.refused != "" || now.Sub(t.learned) >= confirmWithin):
+		t.Failed = closedByOthers
+	case t.On.IsZero() && d.missedTrip(t, s):
 		t.Failed = cmp.Or(s.refused, s.Why, "it still reads closed")
+	case t.On.IsZero():
+		d.noteLoad(at, s)
 	}
+}
+
+// missedTrip reports whether a report of a closed breaker shows that its trip has failed. An old one shows nothing, however long ago it came.
+// A trip that waits for the voters has not failed: that of any other feeder would wait as well.
+func (d *Desk) missedTrip(t *Turn, s sight) bool {
+	o := d.stepOrder(s)
+	alarmed := s.Alarm != "" && o.Slot == t.Slot
+	overdue := s.at.Sub(t.learned) >= confirmWithin && s.sent.Sub(t.Tripped) >= confirmWithin
+	onlyKept := t.Changed != t.Slot && o.Wants != report.Open
+	return s.refused != "" || onlyKept || !o.Waits && (alarmed || overdue)
 }

@@ -1,15 +1,13 @@
 package desk
 
 import (
-	"fmt"
+	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -29,7 +27,7 @@ func (d *Desk) outage(at int) Outage {
 	f, t := d.Table.Feeder(at), d.Turns[at]
 	return &qmeshv1.Outage{
 		Feeder: f.Name, Substation: f.Substation, Group: f.Group, Off: stamp(t.Off), On: stamp(t.On),
-		Mw: megawatts(int64(t.KW)), Measured: t.Measured, Slot: t.Slot, WatchOnly: t.WatchOnly,
+		Mw: megawatts(int64(t.KW)), Measured: t.Measured, Slot: cmp.Or(t.OffBy, t.Slot), WatchOnly: t.WatchOnly,
 	}
 }
 
@@ -54,7 +52,7 @@ func (p *planner) views(feeders []*feeder) (views []*qmeshv1.FeederView) {
 	for _, f := range feeders {
 		v := &qmeshv1.FeederView{
 			Name: f.Name, Substation: f.Substation, Group: f.Group, State: f.state, Why: f.why,
-			Mw: megawatts(loadKW(f)), Measured: f.load.Measured, TooLong: p.tooLong(f), Number: uint32(f.at),
+			Mw: megawatts(loadKW(f)), Measured: f.load.Measured, TooLong: p.tooLong(f), Number: uint32(f.at), WatchOnly: f.watchOnly,
 		}
 		if f.turn.isOff() {
 			v.OffSince = stamp(f.turn.Off)
@@ -67,15 +65,26 @@ func (p *planner) views(feeders []*feeder) (views []*qmeshv1.FeederView) {
 // View says what is ordered and what is off. Unless all is set, it leaves out the feeders that orders have no trouble with.
 func (d *Desk) View(now time.Time, all bool) *qmeshv1.SheddingView {
 	p, _ := d.standing(now)
+	if leaders, granted := p.rightsOf(d.Leader); granted { // So every host shows the same.
+		p.rights = leaders
+	}
 	v := &qmeshv1.SheddingView{
-		Authority: d.Table.Authority, OrderedMw: megawatts(int64(p.order.KW)), OffMw: megawatts(p.surplusKW() + int64(p.order.KW)),
+		Authority: d.Table.Authority, OrderedMw: megawatts(int64(p.order.KW)), OrderId: p.order.Given,
 		RotateS: p.order.RotateSeconds, Given: stamp(p.began), Slot: d.Standing.Slot, Dispatcher: d.Standing.Proposer,
 		Settled: p.settled() && !slices.ContainsFunc(p.feeders, (*feeder).expected),
-		Lapsed:  p.unfinished() && !d.live(now) && !d.ahead(now) && !p.moving(), WatchOnly: d.drill(now),
-		Unsure: d.ahead(now) || now.Sub(d.passedOver).Abs() < TakeOverAfter,
+		Lapsed:  p.unfinished() && !d.live(now) && !d.ahead(now) && !p.moving(), WatchOnly: d.drill(),
+		Stalled: p.stalled(), ExcessMw: megawatts(loadKW(p.excess()...)), Unsure: p.clockIsSlow() || p.blind(),
 	}
+	v.Concerns = p.orderConcerns(v)
+	for _, at := range d.unlisted() {
+		if f := d.look(at, v.GetWatchOnly(), now); f.seen {
+			p.feeders = append(p.feeders, f)
+		}
+	}
+	shed := where(p.feeders, func(f *feeder) bool { return f.turn.isOff() && (v.GetWatchOnly() || !f.turn.WatchOnly) })
+	v.OffMw, v.UnseenMw = megawatts(loadKW(shed...)), megawatts(loadKW(where(shed, func(f *feeder) bool { return !f.seen })...))
 	for _, f := range p.feeders { // A failure stays in view for as long as its order stands.
-		if f.state == on && f.turn.Failed != "" && !f.turn.Tripped.Before(p.began) {
+		if f.state == on && f.turn.Failed != "" && f.turn.Failed != openedByOthers && !f.turn.Tripped.Before(p.began) {
 			f.state, f.why = failedToOpen, f.turn.Failed
 		}
 	}
@@ -83,61 +92,15 @@ func (d *Desk) View(now time.Time, all bool) *qmeshv1.SheddingView {
 	v.Differing = slices.DeleteFunc(slices.Sorted(maps.Keys(d.reports)), func(gateway string) bool {
 		return d.reports[gateway].differs == "" || d.silent(d.reports[gateway], now)
 	})
-	v.Concerns = p.concerns(v)
+	v.Concerns = append(v.Concerns, p.feederConcerns(v)...)
 	return v
 }
 
 func (p *planner) settled() bool {
-	if p.grant == nil || !p.live(p.now) || p.moving() {
+	if !p.live(p.now) || p.moving() {
 		return !p.moving()
 	}
-	open, release := p.next()
-	return len(open)+len(release)+len(p.unneeded()) == 0 && !slices.ContainsFunc(p.feeders, func(f *feeder) bool { return f.turn.Held && f.state == failedToOpen })
-}
-
-func names(feeders []*feeder) string {
-	const most = 10
-	var list []string
-	for _, f := range feeders[:min(len(feeders), most)] {
-		list = append(list, f.Name)
-	}
-	if len(feeders) > most {
-		list = append(list, fmt.Sprintf("and %d more", len(feeders)-most))
-	}
-	return strings.Join(list, ", ")
-}
-
-func (p *planner) concerns(v *qmeshv1.SheddingView) (lines []string) {
-	if v.GetUnsure() {
-		lines = append(lines, "the newest step is dated ahead of this host's clock, so the host carries out no order")
-	}
-	if v.GetLapsed() {
-		lines = append(lines, fmt.Sprintf("the order has lapsed, since no step was saved for %v. Nothing more is switched until a dispatcher orders or restores", step.Lapse))
-	}
-	if ask := p.asked(p.now); ask != nil {
-		lines = append(lines, fmt.Sprintf("%s asks for %s MW off, which one of %q must approve", ask.Asker, step.MW(ask.KW), p.Table.Approvers(ask.Asker)))
-	}
-	if short := -p.surplusKW(); short > 0 && v.GetSettled() {
-		lines = append(lines, fmt.Sprintf("%v MW of the order are not off, and no feeder can make up for that now", megawatts(short)))
-	}
-	name := func(trouble string, has func(*feeder) bool) {
-		if some := where(p.feeders, has); len(some) > 0 {
-			lines = append(lines, trouble+": "+names(some))
-		}
-	}
-	name("failed to open", func(f *feeder) bool { return f.state == failedToOpen })
-	name("failed to close", func(f *feeder) bool { return f.state == failedToClose })
-	name("silent", func(f *feeder) bool { return f.missed() && !f.unheard })
-	name("not heard yet, since this host has just started", (*feeder).expected)
-	name("off by an automatic shed or one by hand, which `qmesh restore` does not end", func(f *feeder) bool { return f.shedAside })
-	name("off for too long", p.tooLong)
-	for _, gateway := range v.GetDiffering() {
-		lines = append(lines, fmt.Sprintf("the file of gateway %s differs from the table: %s", gateway, p.reports[gateway].differs))
-	}
-	for _, at := range slices.Sorted(maps.Keys(p.Turns)) {
-		if f, t := p.Table.Feeder(at), p.Turns[at]; f != nil && t.isOff() && !slices.Contains(p.Table.Feeders, at) && !t.Tripped.Before(p.began.Add(-sameEmergency)) {
-			lines = append(lines, fmt.Sprintf("%s has left the table while it was off, so no step will close it", f.Name))
-		}
-	}
-	return lines
+	return p.next().none() && len(p.unneeded()) == 0 && !slices.ContainsFunc(p.feeders, func(f *feeder) bool {
+		return f.turn.Held && !f.turn.wanted() && f.state == failedToOpen
+	})
 }

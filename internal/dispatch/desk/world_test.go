@@ -102,7 +102,7 @@ func (w *world) order(i int, mw float64, rotate time.Duration) *qmeshv1.OrderRes
 
 func (w *world) motion(i int, s *step.Step) *step.Motion {
 	name := fmt.Sprint("d", i)
-	round := step.Round{Slot: uint64(w.now.Unix()), Opener: name, Proposer: name, Opened: w.now, Deadline: w.now, Expires: w.now.Add(step.ValidFor)}
+	round := step.Round{Slot: uint64(w.now.Unix()), ID: s.MotionID("x"), Opener: name, Proposer: name, Opened: w.now, Deadline: w.now, Expires: w.now.Add(step.ValidFor)}
 	return tooltest.Must(step.Read(round, s.Body(), step.Options(), false))
 }
 
@@ -161,7 +161,7 @@ func (w *world) save(m *step.Motion, obeyed bool) {
 }
 
 func (w *world) obey(b *breaker, m *step.Motion, action step.Action) {
-	order := &report.Order{Authority: "north", Slot: m.Slot, ID: desk.IDPrefix, Before: b.Position, MWBefore: &b.mw, Stage: report.Done}
+	order := &report.Order{Authority: "north", Slot: m.Slot, ID: m.ID, Before: b.Position, MWBefore: &b.mw, Stage: report.Done}
 	move := func() { b.Position, b.Moved, b.moves = order.Wants, w.now, append(b.moves, w.now) }
 	switch {
 	case action == step.Trip:
@@ -189,7 +189,7 @@ func (w *world) running() []*desk.Desk {
 
 func (w *world) report() {
 	for i, g := range w.gateways {
-		r := &report.Report{Steps: map[string]uint64{"north": g.step}, WatchOnly: g.watchOnly}
+		r := &report.Report{Sent: w.now, Steps: map[string]uint64{"north": g.step}, WatchOnly: g.watchOnly}
 		for _, b := range w.breakers[i*perGateway : min(len(w.breakers), (i+1)*perGateway)] {
 			if b.MW = new(b.mw); b.Position == report.Open {
 				b.MW = new(0.0)
@@ -213,6 +213,11 @@ func (w *world) run(length time.Duration, checks ...func()) {
 	for range length / time.Second {
 		if w.now = w.now.Add(time.Second); w.now.Second() == 0 {
 			w.report()
+		}
+		for _, d := range w.running() {
+			if !w.stopped {
+				d.InTouch(w.now)
+			}
 		}
 		for i, d := range w.desks {
 			if d == nil {

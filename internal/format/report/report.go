@@ -55,6 +55,8 @@ type Report struct {
 	// Steps holds the slot of each authority's newest step that the gateway has seen, and Refused why it does not obey one of those.
 	Steps   map[string]uint64 `json:"steps,omitempty"`
 	Refused string            `json:"refused,omitempty"`
+	// RefusedIn names the authorities whose newest step it does not obey.
+	RefusedIn []string `json:"refusedIn,omitempty"`
 	// Orders holds the slot of each authority's newest order by hand that the gateway has on its disk, other than steps.
 	Orders   map[string]uint64 `json:"orders,omitempty"`
 	Breakers []Breaker         `json:"breakers"`
@@ -74,6 +76,8 @@ type Breaker struct {
 	Hold      bool `json:"hold,omitempty"`
 	LockedOut bool `json:"lockedOut,omitempty"`
 	Standby   bool `json:"standby,omitempty"`
+	// OtherShed is set while an operator's or an automatic shed would keep it open though a step released it.
+	OtherShed bool `json:"otherShed,omitempty"`
 	// Alarm is empty, or its worst: missed, mismatched, held_back or unconfirmed.
 	Alarm string `json:"alarm,omitempty"`
 	Why   string `json:"why,omitempty"`
@@ -88,9 +92,14 @@ type Order struct {
 	ID        string   `json:"id"`
 	Wants     Position `json:"wants"`
 	Stage     Stage    `json:"stage"`
-	// Before and MWBefore are the readings when the order reached the gateway.
+	// Before and MWBefore are the readings when the order reached the gateway, if it still knows them.
 	Before   Position `json:"before"`
 	MWBefore *float64 `json:"mwBefore,omitempty"`
+	// Took is when the breaker was first seen as the order wants it. Undone is set if it has read otherwise since.
+	Took   time.Time `json:"took,omitzero"`
+	Undone bool      `json:"undone,omitempty"`
+	// Waits is set while a step is in force, and its command waits for the voters' word or behind other commands.
+	Waits bool `json:"waits,omitempty"`
 }
 
 type message struct {

@@ -16,9 +16,6 @@ const turnover = 2
 // ErrSag is why a voter holds a step that would put load back while its own reading asks for a shed.
 var ErrSag = errors.New("the step would close feeders during a sag")
 
-// ErrNeedsApproval marks an order that a grant allows, but only with a second person.
-var ErrNeedsApproval = errors.New("the dispatcher needs another's approval")
-
 // Ledger holds an authority's recent saved steps. The zero value is empty. It is for one goroutine at a time.
 type Ledger struct{ steps []*Motion }
 
@@ -58,39 +55,15 @@ func (l *Ledger) DropFrom(slot uint64) {
 	l.steps = slices.DeleteFunc(l.steps, func(m *Motion) bool { return m.Slot >= slot })
 }
 
-// LimitKW returns the most that a grant may have off under an order.
-func LimitKW(g *manifest.Grant, o *Order) uint64 {
-	if o.Approver == "" {
-		return g.AloneKW
-	}
-	return min(g.LimitKW, max(g.AloneKW, o.ApprovedKW))
-}
-
-// TripsLeft returns how many kW a grant may still trip at a time. Every dispatcher's trips count.
-func (t *Table) TripsLeft(g *manifest.Grant, o *Order, l *Ledger, now time.Time) uint64 {
-	left := turnover * LimitKW(g, o)
+// TripsLeft returns how many kW may still be tripped at a time. Every dispatcher's trips count.
+func (t *Table) TripsLeft(r Rights, l *Ledger, now time.Time) uint64 {
+	left := turnover * r.LimitKW
 	for _, m := range l.steps {
-		if m.Opened.Before(now) && now.Sub(m.Opened) < g.Rotation {
+		if m.Opened.Before(now) && now.Sub(m.Opened) < r.Rotation {
 			left -= min(left, t.UsualKW(m.Open))
 		}
 	}
 	return left
-}
-
-// Covers returns nil if a grant allows an order.
-func Covers(g *manifest.Grant, o *Order) error {
-	foreign := func(group string) bool { return !Among(g.Groups, group) }
-	switch {
-	case o.KW > g.LimitKW:
-		return fmt.Errorf("%s MW are over the dispatcher's limit of %s MW", MW(o.KW), MW(g.LimitKW))
-	case len(o.Groups) == 0 && len(g.Groups) > 0, slices.ContainsFunc(o.Groups, foreign):
-		return fmt.Errorf("the dispatcher may order only the groups %q", g.Groups)
-	case o.RotateSeconds > 0 && o.Rotation() < g.Rotation:
-		return fmt.Errorf("the dispatcher's shortest rotation is %v, and not %v", g.Rotation, o.Rotation())
-	case o.KW > LimitKW(g, o):
-		return fmt.Errorf("over %s MW, %w", MW(g.AloneKW), ErrNeedsApproval)
-	}
-	return nil
 }
 
 // Check returns nil if the table allows a step. A gateway asks before it obeys one, since other voters may not have.
@@ -103,21 +76,29 @@ func (t *Table) Check(m *Motion, l *Ledger) error {
 	if host := t.body.Hosts[t.body.Agents[g.Agent].Host].Name; host != m.Opener {
 		return fmt.Errorf("host %q speaks for %q, which is on %q", m.Opener, m.Proposer, host)
 	}
-	if err := Covers(g, &m.Order); err != nil || len(m.Open) == 0 {
+	// Any dispatcher may go on with an order, within its own rights.
+	if err := Covers(g, &m.Order); err != nil && m.Since == 0 {
 		return err
 	}
+	if len(m.Open) == 0 {
+		return nil
+	}
+	rights := t.Rights(g, &m.Order)
 	for _, at := range m.Open {
 		if err := t.MayOpen(&m.Order, at); err != nil {
 			return err
 		}
+		if f := t.Feeder(at); !rights.MaySwitch(f.Group) {
+			return fmt.Errorf("the dispatcher may not shed feeder %q", f.Name)
+		}
 	}
-	switch off, limit := t.UsualKW(m.Off()), LimitKW(g, &m.Order); {
+	switch off, limit := t.UsualKW(t.listed(m.Off())), rights.LimitKW; {
 	case m.Order.KW == 0:
 		return errors.New("a restore opens nothing")
 	case off > limit:
 		return fmt.Errorf("%s MW would be off, and the dispatcher's limit is %s MW", MW(off), MW(limit))
-	case t.UsualKW(m.Open) > t.TripsLeft(g, &m.Order, l, m.Opened):
-		return fmt.Errorf("over %s MW would be tripped within %v", MW(turnover*limit), g.Rotation)
+	case t.UsualKW(m.Open) > t.TripsLeft(rights, l, m.Opened):
+		return fmt.Errorf("over %s MW would be tripped within %v", MW(turnover*limit), rights.Rotation)
 	}
 	return nil
 }
@@ -142,18 +123,30 @@ func (t *Table) Vote(m *Motion, l *Ledger, sag bool) error {
 	if last.Slot > 0 && m.Order.Given == last.Order.Given && m.Opened.Sub(last.Opened) >= Lapse {
 		return errors.New("its order has lapsed")
 	}
-	if err := t.checkApproval(m, last); err != nil {
+	g, _ := t.Grant(m.Proposer) // Check has found it.
+	if err := t.checkClaims(m, last, g); err != nil {
 		return err
 	}
-	g, _ := t.Grant(m.Proposer) // Check has found it.
-	for _, at := range last.Off() {
+	rights := t.Rights(g, &m.Order)
+	for _, at := range t.listed(last.Off()) {
 		switch f := t.Feeder(at); {
 		case m.Action(at) != Release:
-		case sag:
+		case sag && !m.Withdraws:
 			return ErrSag
-		case f != nil && !Among(g.Groups, f.Group):
+		case !rights.MaySwitch(f.Group):
 			return fmt.Errorf("the dispatcher may not restore feeder %q", f.Name)
 		}
 	}
 	return nil
+}
+
+// checkClaims lets a step claim only what the last one did, or what its own proposer adds: an order, an ask or an approval.
+func (t *Table) checkClaims(m, last *Motion, g *manifest.Grant) error {
+	if m.Opened.Sub(last.Opened) >= Lapse {
+		last = &Motion{}
+	}
+	if err := checkAsk(m, last); err != nil || t.Continues(m, last) {
+		return err
+	}
+	return t.checkNewOrder(m, last, g)
 }

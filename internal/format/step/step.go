@@ -43,10 +43,10 @@ type Order struct {
 	// A restore puts back StageKW at a time, with StageSeconds between.
 	StageKW      uint64 `json:"stage_kw,omitempty"`
 	StageSeconds uint32 `json:"stage_s,omitempty"`
-	// An order that takes two people names the dispatcher that has asked for it, and then the one that has approved it.
+	// Asker is the dispatcher that has given it, or has asked for it if it takes two people. Approver is then the second.
 	Asker    string `json:"asker,omitempty"`
 	Approver string `json:"approver,omitempty"`
-	// ApprovedKW is the most that the approver lets it have off at once, with room for a rotation.
+	// ApprovedKW is the most that it may have off at once: what the approval covers, or else what its dispatcher might order alone.
 	ApprovedKW uint64 `json:"approved_kw,omitempty"`
 }
 
@@ -64,14 +64,15 @@ type Step struct {
 	Open  []int  `json:"open,omitempty"`
 	Keep  []int  `json:"keep,omitempty"`
 	// Ask, unless nil, is an order that waits for its approval. It switches nothing.
-	Ask *Order `json:"ask,omitempty"`
+	Ask   *Order `json:"ask,omitempty"`
+	Notes `json:"-"`
 }
 
 // Action is a step's part in one feeder.
 type Action int
 
 const (
-	// Release ends an earlier step's hold on the feeder, and closes it if it has a permit. It does nothing to a feeder that no step has asked to open.
+	// Release ends an earlier step's hold on the feeder, and closes it if it has a permit. It does nothing to a feeder that the step before did not name.
 	Release Action = iota
 	// Trip opens and holds it.
 	Trip
@@ -110,6 +111,7 @@ func Is(body []byte) bool { return bytes.HasPrefix(body, []byte(prefix+"{")) }
 // Round is where a step was put, as its opener has signed it.
 type Round struct {
 	Slot uint64
+	ID   string
 	// Opener is a host, and Proposer an agent by that host's word.
 	Opener, Proposer          string
 	Opened, Deadline, Expires time.Time
@@ -138,7 +140,7 @@ func (m *Motion) Outranks(other *Motion) bool {
 
 // Read decodes a motion. A step has one spelling, so that no two readers can take it differently.
 func Read(round Round, body []byte, options []string, ordered bool) (*Motion, error) {
-	m := &Motion{Round: round}
+	m := &Motion{Round: round, Step: Step{Notes: NotesIn(round.ID)}}
 	if ordered || !slices.Equal(options, Options()) {
 		return nil, fmt.Errorf("a step has the options %q", Options())
 	}

@@ -47,6 +47,16 @@ func (t *Table) Feeder(at int) *manifest.Feeder {
 	return &t.body.Feeders[at]
 }
 
+// Lists reports whether a position is one of Feeders. No step switches any other.
+func (t *Table) Lists(at int) bool {
+	_, found := slices.BinarySearch(t.Feeders, at)
+	return found
+}
+
+func (t *Table) listed(feeders []int) []int {
+	return slices.DeleteFunc(feeders, func(at int) bool { return !t.Lists(at) })
+}
+
 // Find returns the position of one of Feeders. A gateway's breaker has its feeder's name.
 func (t *Table) Find(name string) (at int, found bool) {
 	at, found = t.byName[name]

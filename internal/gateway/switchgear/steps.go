@@ -1,9 +1,9 @@
 package switchgear
 
-// AwaitsRelease reports whether a step that does not name the output must try again what an earlier one has left undone.
-// Steps renew themselves, so after a lockout that takes a person's new order.
-func (o *Output) AwaitsRelease(step *Order) bool {
-	last := o.newest(func(t *Task) bool { return t.Step })
-	undone := last != nil && last.Kind == Restore && last.Compare(step) < 0 && (last.Stage == Due || last.Stage == Barred)
-	return undone && o.Permit != nil && (!o.Permit.Manual || step.Plan != last.Plan)
+// OtherShed reports whether an operator's or an automatic shed would keep the output open though a step released it.
+func (o *Output) OtherShed() bool {
+	return o.Hold() != nil || o.keptOpen(&Task{Order: &Order{Step: true}, Kind: Restore})
 }
+
+// InLine reports whether a step in force has sent nothing yet, and waits only for the voters' word or behind other commands.
+func (o *Output) InLine(t *Task, c Clocks) bool { return o.inLine(t) && c.InForce(t.Order) }

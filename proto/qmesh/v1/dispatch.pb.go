@@ -265,8 +265,10 @@ type OrderResponse struct {
 	// The dispatcher that has asked for the order that is being approved.
 	Asker string `protobuf:"bytes,12,opt,name=asker,proto3" json:"asker,omitempty"`
 	// Load comes back stage_mw at a time, with stage_s between.
-	StageMw       float64 `protobuf:"fixed64,13,opt,name=stage_mw,json=stageMw,proto3" json:"stage_mw,omitempty"`
-	StageS        uint32  `protobuf:"varint,14,opt,name=stage_s,json=stageS,proto3" json:"stage_s,omitempty"`
+	StageMw float64 `protobuf:"fixed64,13,opt,name=stage_mw,json=stageMw,proto3" json:"stage_mw,omitempty"`
+	StageS  uint32  `protobuf:"varint,14,opt,name=stage_s,json=stageS,proto3" json:"stage_s,omitempty"`
+	// Tells this order from all others. SheddingView has it for as long as the order stands.
+	OrderId       int64 `protobuf:"varint,15,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +401,13 @@ func (x *OrderResponse) GetStageS() uint32 {
 	return 0
 }
 
+func (x *OrderResponse) GetOrderId() int64 {
+	if x != nil {
+		return x.OrderId
+	}
+	return 0
+}
+
 type FeederView struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -412,7 +421,9 @@ type FeederView struct {
 	TooLong  bool                   `protobuf:"varint,8,opt,name=too_long,json=tooLong,proto3" json:"too_long,omitempty"`
 	Why      string                 `protobuf:"bytes,9,opt,name=why,proto3" json:"why,omitempty"`
 	// Its position in the manifest's table, which never changes.
-	Number        uint32 `protobuf:"varint,10,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint32 `protobuf:"varint,10,opt,name=number,proto3" json:"number,omitempty"`
+	// Its gateway only watches, so its state and load are what they would have been.
+	WatchOnly     bool `protobuf:"varint,11,opt,name=watch_only,json=watchOnly,proto3" json:"watch_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +528,13 @@ func (x *FeederView) GetNumber() uint32 {
 	return 0
 }
 
+func (x *FeederView) GetWatchOnly() bool {
+	if x != nil {
+		return x.WatchOnly
+	}
+	return false
+}
+
 type SheddingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The default is all in which this host has a dispatcher.
@@ -619,7 +637,7 @@ type SheddingView struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
 	OrderedMw float64                `protobuf:"fixed64,2,opt,name=ordered_mw,json=orderedMw,proto3" json:"ordered_mw,omitempty"`
-	// The load of the feeders that were last seen open by order.
+	// The load of the feeders that were last seen open by order. One that is closing counts until it is seen closed.
 	OffMw   float64                `protobuf:"fixed64,3,opt,name=off_mw,json=offMw,proto3" json:"off_mw,omitempty"`
 	RotateS uint32                 `protobuf:"varint,4,opt,name=rotate_s,json=rotateS,proto3" json:"rotate_s,omitempty"`
 	Given   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=given,proto3" json:"given,omitempty"`
@@ -635,10 +653,17 @@ type SheddingView struct {
 	Feeders   []*FeederView `protobuf:"bytes,11,rep,name=feeders,proto3" json:"feeders,omitempty"`
 	// What needs a person.
 	Concerns []string `protobuf:"bytes,12,rep,name=concerns,proto3" json:"concerns,omitempty"`
-	// This host is cut off, has only just started or has a slow clock, so there may be a newer order.
+	// This host is cut off, has only just started or has a slow clock, so there may be a newer order. Or the gateways have stopped, so feeders may have moved.
 	Unsure bool `protobuf:"varint,13,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// The gateways whose files differ from the signed table.
-	Differing     []string `protobuf:"bytes,14,rep,name=differing,proto3" json:"differing,omitempty"`
+	Differing []string `protobuf:"bytes,14,rep,name=differing,proto3" json:"differing,omitempty"`
+	OrderId   int64    `protobuf:"varint,15,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	// The part of off_mw on which no gateway reports any more.
+	UnseenMw float64 `protobuf:"fixed64,16,opt,name=unseen_mw,json=unseenMw,proto3" json:"unseen_mw,omitempty"`
+	// The part of off_mw that the order does not need, and that no step is bringing back.
+	ExcessMw float64 `protobuf:"fixed64,17,opt,name=excess_mw,json=excessMw,proto3" json:"excess_mw,omitempty"`
+	// The order has not lapsed, but its next step is overdue, so nothing rotates.
+	Stalled       bool `protobuf:"varint,18,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +796,34 @@ func (x *SheddingView) GetDiffering() []string {
 	return nil
 }
 
+func (x *SheddingView) GetOrderId() int64 {
+	if x != nil {
+		return x.OrderId
+	}
+	return 0
+}
+
+func (x *SheddingView) GetUnseenMw() float64 {
+	if x != nil {
+		return x.UnseenMw
+	}
+	return 0
+}
+
+func (x *SheddingView) GetExcessMw() float64 {
+	if x != nil {
+		return x.ExcessMw
+	}
+	return 0
+}
+
+func (x *SheddingView) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
 type OutagesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
@@ -874,14 +927,16 @@ type Outage struct {
 	Substation string                 `protobuf:"bytes,2,opt,name=substation,proto3" json:"substation,omitempty"`
 	Group      string                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	Off        *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=off,proto3" json:"off,omitempty"`
-	// Absent while it is still off.
+	// Absent while it is still off, or if end_unseen is set and nothing dates its end.
 	On       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=on,proto3" json:"on,omitempty"`
 	Mw       float64                `protobuf:"fixed64,6,opt,name=mw,proto3" json:"mw,omitempty"`
 	Measured bool                   `protobuf:"varint,7,opt,name=measured,proto3" json:"measured,omitempty"`
 	// The step that opened it.
 	Slot uint64 `protobuf:"varint,8,opt,name=slot,proto3" json:"slot,omitempty"`
 	// Its gateway only watched, so nobody lost power.
-	WatchOnly     bool `protobuf:"varint,9,opt,name=watch_only,json=watchOnly,proto3" json:"watch_only,omitempty"`
+	WatchOnly bool `protobuf:"varint,9,opt,name=watch_only,json=watchOnly,proto3" json:"watch_only,omitempty"`
+	// It has ended, and this host does not know just when. If on is set, it is the time of the step that released the feeder.
+	EndUnseen     bool `protobuf:"varint,10,opt,name=end_unseen,json=endUnseen,proto3" json:"end_unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +1034,13 @@ func (x *Outage) GetWatchOnly() bool {
 	return false
 }
 
+func (x *Outage) GetEndUnseen() bool {
+	if x != nil {
+		return x.EndUnseen
+	}
+	return false
+}
+
 var File_qmesh_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_qmesh_v1_dispatch_proto_rawDesc = "" +
@@ -995,7 +1057,7 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\x06unseen\x18\b \x01(\bH\x00R\x06unseen\x12\x18\n" +
 	"\aapprove\x18\t \x01(\bR\aapproveB\x06\n" +
 	"\x04giveB\x05\n" +
-	"\x03_mw\"\xce\x03\n" +
+	"\x03_mw\"\xe9\x03\n" +
 	"\rOrderResponse\x12(\n" +
 	"\x04open\x18\x01 \x03(\v2\x14.qmesh.v1.FeederViewR\x04open\x12(\n" +
 	"\x04keep\x18\x02 \x03(\v2\x14.qmesh.v1.FeederViewR\x04keep\x12.\n" +
@@ -1013,7 +1075,8 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\tapprovers\x18\v \x03(\tR\tapprovers\x12\x14\n" +
 	"\x05asker\x18\f \x01(\tR\x05asker\x12\x19\n" +
 	"\bstage_mw\x18\r \x01(\x01R\astageMw\x12\x17\n" +
-	"\astage_s\x18\x0e \x01(\rR\x06stageS\"\xec\x03\n" +
+	"\astage_s\x18\x0e \x01(\rR\x06stageS\x12\x19\n" +
+	"\border_id\x18\x0f \x01(\x03R\aorderId\"\x8b\x04\n" +
 	"\n" +
 	"FeederView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
@@ -1028,7 +1091,9 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\btoo_long\x18\b \x01(\bR\atooLong\x12\x10\n" +
 	"\x03why\x18\t \x01(\tR\x03why\x12\x16\n" +
 	"\x06number\x18\n" +
-	" \x01(\rR\x06number\"\xb7\x01\n" +
+	" \x01(\rR\x06number\x12\x1d\n" +
+	"\n" +
+	"watch_only\x18\v \x01(\bR\twatchOnly\"\xb7\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSTATE_ON\x10\x01\x12\x11\n" +
@@ -1043,7 +1108,7 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\"L\n" +
 	"\x10SheddingResponse\x128\n" +
-	"\vauthorities\x18\x01 \x03(\v2\x16.qmesh.v1.SheddingViewR\vauthorities\"\xb6\x03\n" +
+	"\vauthorities\x18\x01 \x03(\v2\x16.qmesh.v1.SheddingViewR\vauthorities\"\xa5\x04\n" +
 	"\fSheddingView\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1d\n" +
 	"\n" +
@@ -1063,12 +1128,16 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\afeeders\x18\v \x03(\v2\x14.qmesh.v1.FeederViewR\afeeders\x12\x1a\n" +
 	"\bconcerns\x18\f \x03(\tR\bconcerns\x12\x16\n" +
 	"\x06unsure\x18\r \x01(\bR\x06unsure\x12\x1c\n" +
-	"\tdiffering\x18\x0e \x03(\tR\tdiffering\"`\n" +
+	"\tdiffering\x18\x0e \x03(\tR\tdiffering\x12\x19\n" +
+	"\border_id\x18\x0f \x01(\x03R\aorderId\x12\x1b\n" +
+	"\tunseen_mw\x18\x10 \x01(\x01R\bunseenMw\x12\x1b\n" +
+	"\texcess_mw\x18\x11 \x01(\x01R\bexcessMw\x12\x18\n" +
+	"\astalled\x18\x12 \x01(\bR\astalled\"`\n" +
 	"\x0eOutagesRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"=\n" +
 	"\x0fOutagesResponse\x12*\n" +
-	"\aoutages\x18\x01 \x03(\v2\x10.qmesh.v1.OutageR\aoutages\"\x8f\x02\n" +
+	"\aoutages\x18\x01 \x03(\v2\x10.qmesh.v1.OutageR\aoutages\"\xae\x02\n" +
 	"\x06Outage\x12\x16\n" +
 	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
@@ -1081,7 +1150,10 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\bmeasured\x18\a \x01(\bR\bmeasured\x12\x12\n" +
 	"\x04slot\x18\b \x01(\x04R\x04slot\x12\x1d\n" +
 	"\n" +
-	"watch_only\x18\t \x01(\bR\twatchOnly2\xce\x01\n" +
+	"watch_only\x18\t \x01(\bR\twatchOnly\x12\x1d\n" +
+	"\n" +
+	"end_unseen\x18\n" +
+	" \x01(\bR\tendUnseen2\xce\x01\n" +
 	"\x0fDispatchService\x128\n" +
 	"\x05Order\x12\x16.qmesh.v1.OrderRequest\x1a\x17.qmesh.v1.OrderResponse\x12A\n" +
 	"\bShedding\x12\x19.qmesh.v1.SheddingRequest\x1a\x1a.qmesh.v1.SheddingResponse\x12>\n" +

@@ -1,0 +1,108 @@
+package desk
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+func (p *planner) clockIsSlow() bool {
+	return p.ahead(p.now) || p.now.Sub(p.passedOver).Abs() < TakeOverAfter
+}
+
+// blind reports whether nothing says what is off: the host knows no step and has not heard every gateway, or all have fallen silent in an order.
+func (p *planner) blind() bool {
+	if p.Standing.Slot == 0 && slices.ContainsFunc(p.feeders, (*feeder).expected) {
+		return true
+	}
+	return p.unfinished() && p.live(p.now) && !slices.ContainsFunc(p.feeders, func(f *feeder) bool { return f.seen })
+}
+
+func (p *planner) stalled() bool {
+	return p.unfinished() && p.live(p.now) && p.now.Sub(p.Standing.Opened) >= stalledAfter
+}
+
+// excess returns the feeders that are off though the order does not need them, and that no stage is about to bring back.
+func (p *planner) excess() []*feeder {
+	if !p.live(p.now) {
+		return nil
+	}
+	coming := p.unneeded()
+	stuck := where(p.feeders, func(f *feeder) bool { return f.counts && f.turn.wanted() && (!f.closable() || !p.mayRelease(f)) })
+	return spare(stuck, p.surplusKW()-loadKW(coming...))
+}
+
+// narrowed says why the order cannot be carried out as it was given, if it cannot.
+func (p *planner) narrowed() (agent string, why error) {
+	for _, agent := range []string{p.Leader, p.order.Asker} {
+		if g, err := p.Table.Grant(agent); err == nil && p.unfinished() && p.live(p.now) && step.Covers(g, &p.order) != nil {
+			return agent, step.Covers(g, &p.order)
+		}
+	}
+	return "", nil
+}
+
+func names(feeders []*feeder) string {
+	const most = 10
+	var list []string
+	for _, f := range feeders[:min(len(feeders), most)] {
+		list = append(list, f.Name)
+	}
+	if len(feeders) > most {
+		list = append(list, fmt.Sprintf("and %d more", len(feeders)-most))
+	}
+	return strings.Join(list, ", ")
+}
+
+func (p *planner) orderConcerns(v *qmeshv1.SheddingView) (lines []string) {
+	if p.clockIsSlow() {
+		lines = append(lines, "the newest step is dated ahead of this host's clock, so the host carries out no order")
+	}
+	if v.GetLapsed() {
+		lines = append(lines, fmt.Sprintf("the order has lapsed, since no step was saved for %v. Nothing more is switched until a dispatcher orders or restores", step.Lapse))
+	}
+	if v.GetStalled() {
+		lines = append(lines, fmt.Sprintf("no host is carrying the order on, so nothing is switched. It lapses %v after its last step", step.Lapse))
+	}
+	if agent, why := p.narrowed(); why != nil {
+		lines = append(lines, fmt.Sprintf("the order goes on only within the rights of %s: %v", agent, why))
+	}
+	if p.yielded() && p.live(p.now) {
+		lines = append(lines, "somebody has closed a shed feeder while the order stood still, so it opens no more until a dispatcher orders again")
+	}
+	if excess := p.excess(); len(excess) > 0 {
+		lines = append(lines, "more is off than is ordered, and this order may not close these or cannot reach them: "+names(excess))
+	}
+	if ask := p.asked(p.now); ask != nil {
+		lines = append(lines, fmt.Sprintf("%s asks for %s MW off, which one of %q must approve", ask.Asker, step.MW(ask.KW), p.Table.Approvers(ask.Asker)))
+	}
+	if short := -p.surplusKW(); short > 0 && v.GetSettled() {
+		lines = append(lines, fmt.Sprintf("%v MW of the order are not off, and no feeder can make up for that now", megawatts(short)))
+	}
+	return lines
+}
+
+func (p *planner) feederConcerns(v *qmeshv1.SheddingView) (lines []string) {
+	name := func(trouble string, has func(*feeder) bool) {
+		if some := where(p.feeders, has); len(some) > 0 {
+			lines = append(lines, trouble+": "+names(some))
+		}
+	}
+	name("failed to open", func(f *feeder) bool { return f.state == failedToOpen })
+	name("failed to close", func(f *feeder) bool { return f.state == failedToClose })
+	name("silent", func(f *feeder) bool { return f.missed() && !f.unheard })
+	name("not heard yet, since this host has just started", (*feeder).expected)
+	name("off by an automatic shed or one by hand, which `qmesh restore` does not end", func(f *feeder) bool { return f.shedAside })
+	name("off for too long", p.tooLong)
+	name("off, though the table no longer lets orders shed it", func(f *feeder) bool { return f.turn.isOff() && !f.Ordered })
+	for _, gateway := range v.GetDiffering() {
+		lines = append(lines, fmt.Sprintf("the file of gateway %s differs from the table: %s", gateway, p.reports[gateway].differs))
+	}
+	for _, at := range p.unlisted() {
+		lines = append(lines, p.Table.Feeder(at).Name+" has left the table while it was off, so no step will close it")
+	}
+	return lines
+}

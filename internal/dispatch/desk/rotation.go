@@ -1,0 +1,38 @@
+package desk
+
+// relieve returns the next moves of a rotation. It opens feeders only if that lets one of those that are due come back.
+func (p *planner) relieve(due []*feeder) moves {
+	line := p.rested(max(p.order.Rotation(), p.rights.Rotation) / 2)
+	needKW, roomKW := p.shortKW(), min(p.roomKW(), p.tripsLeftKW())
+	var open []*feeder
+	for _, f := range due {
+		if relief := pick(line, needKW+loadKW(f), roomKW); loadKW(relief...) >= needKW+loadKW(f) {
+			open, needKW = relief, needKW+loadKW(f)
+		}
+	}
+	if len(open) > 0 || p.moving() {
+		return moves{open: open}
+	}
+	release, relief := p.makeRoom(where(due, p.named), line)
+	if open = pick(relief, loadKW(relief...), roomKW); len(open) > 0 { // What fits goes first, so that less is missing meanwhile.
+		return moves{open: open}
+	}
+	return moves{release: release}
+}
+
+// makeRoom returns the fewest feeders that must close before others can relieve them, when the limit allows no overlap.
+func (p *planner) makeRoom(due, line []*feeder) (release, relief []*feeder) {
+	needKW, roomKW, tripsKW := -p.surplusKW(), p.roomKW(), p.tripsLeftKW()
+	short := needKW > 0
+	for n, f := range due {
+		needKW, roomKW = needKW+loadKW(f), roomKW+usualKW(f)
+		release, relief = due[:n+1], pick(line, needKW, min(roomKW, tripsKW))
+		enough := min(needKW, loadKW(release...))
+		// An order that the limit keeps short must rotate too, though the next feeders be smaller.
+		fitting := where(line, func(f *feeder) bool { return usualKW(f) <= roomKW })
+		if loadKW(relief...) >= enough || short && roomKW <= tripsKW && loadKW(fitting...) >= enough {
+			return release, relief
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,113 @@
+package desk
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+)
+
+// sameEmergency is how long a turn puts a feeder behind those of every priority that have had none.
+const sameEmergency = 12 * time.Hour
+
+// Turn is one feeder's time off, from the step that opens it until it is seen closed.
+type Turn struct {
+	// Slot and Tripped are of the step that opened it. Changed is the slot of that step, or of the one that has released it since.
+	Slot     uint64    `json:"slot"`
+	Changed  uint64    `json:"changed"`
+	Tripped  time.Time `json:"tripped"`
+	Released time.Time `json:"released,omitzero"`
+	// Expires is when the step that has released it can no longer close it. Withdrawn is set if that step closes nothing.
+	Expires   time.Time `json:"expires,omitzero"`
+	Withdrawn bool      `json:"withdrawn,omitempty"`
+	// Owed is the date of its last release that did not close it, if a step has kept it again since.
+	Owed time.Time `json:"owed,omitzero"`
+	// Earlier is how long its earlier turns of the same emergency have lasted.
+	Earlier time.Duration `json:"earlier,omitempty"`
+	// Held is set for as long as it may be off.
+	Held bool `json:"held,omitempty"`
+	// Off is when it was seen to open, and On when it was seen to close again.
+	Off time.Time `json:"off,omitzero"`
+	On  time.Time `json:"on,omitzero"`
+	// OffBy is the slot that Off belongs to, while it is not known whether a later step has found the feeder closed.
+	OffBy uint64 `json:"offBy,omitempty"`
+	// Load is from before the trip.
+	Load
+	WatchOnly bool `json:"watchOnly,omitempty"`
+	// Failed is why it did not open, or did not stay open.
+	Failed string `json:"failed,omitempty"`
+
+	// learned is when the desk learned of the step in Changed, and ended when it recorded the outage.
+	learned, ended time.Time
+}
+
+const (
+	closedByOthers = "it had opened, and somebody has closed it"
+	openedByOthers = "somebody else had opened it"
+)
+
+func (t *Turn) wanted() bool { return t.Held && t.Released.IsZero() }
+func (t *Turn) isOff() bool  { return !t.Off.IsZero() && t.On.IsZero() }
+
+// overruled reports whether a person has closed the feeder against the order, since some time.
+func (t *Turn) overruled(since time.Time) bool {
+	return t.Failed == closedByOthers && !t.WatchOnly && t.On.After(since)
+}
+
+// over returns when the turn ended: with its release, or with its close if that came later.
+func (t *Turn) over() time.Time { return latest(t.Released, t.On) }
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+// spent is the feeder's share of the emergency so far. A turn that failed counts as a whole one, or it would be tried again and again.
+func (t *Turn) spent(now time.Time, whole time.Duration) time.Duration {
+	switch {
+	case now.Sub(latest(t.Tripped, t.over())) >= sameEmergency:
+		return 0
+	case t.Failed != "":
+		return t.Earlier + max(whole, t.over().Sub(t.Tripped))
+	}
+	return t.Earlier + max(0, t.over().Sub(t.Tripped))
+}
+
+// turn returns a feeder's latest, or an empty one.
+func (d *Desk) turn(at int) *Turn { return cmp.Or(d.Turns[at], &Turn{}) }
+
+// beginTurn takes a step's trip of a feeder.
+func (d *Desk) beginTurn(at int, m *step.Motion, now time.Time) {
+	switch last := d.turn(at); {
+	case m.Slot <= last.Slot:
+	case last.isOff():
+		last.OffBy, last.Slot, last.Changed = cmp.Or(last.OffBy, last.Slot), m.Slot, m.Slot
+		last.Tripped, last.Released, last.Owed = m.Opened, time.Time{}, time.Time{}
+	default:
+		d.Turns[at] = &Turn{
+			Slot: m.Slot, Changed: m.Slot, Tripped: m.Opened, Earlier: last.spent(m.Opened, m.Order.Rotation()),
+			Held: true, Load: d.loadBefore(at, m.Slot, now), learned: now,
+		}
+	}
+}
+
+// followStanding makes the turns agree with the standing step.
+func (d *Desk) followStanding(now time.Time) {
+	m := &d.Standing
+	for _, at := range m.Keep {
+		last := d.turn(at)
+		releasedUnawares := !last.Released.IsZero() && last.Changed > m.After
+		switch {
+		case last.wanted():
+		case releasedUnawares && (last.Changed < m.Slot || !last.isOff()): // To keep a feeder takes back no release.
+		case last.isOff():
+			last.Owed, last.Released = last.Released, time.Time{}
+		case d.Table.MayOpen(&step.Order{}, at) == nil: // The step that opened it is not known here.
+			d.Turns[at] = &Turn{Slot: last.Slot, Changed: m.Slot, Tripped: m.Began(), Held: true, Load: d.load(at, nil), learned: now}
+		}
+	}
+	for at, t := range d.Turns {
+		if t.wanted() && m.Action(at) == step.Release && t.Changed != m.Slot {
+			t.Changed, t.Released, t.learned = max(t.Changed, m.Slot), m.Opened, now
+			t.Expires, t.Withdrawn = m.Expires, m.Withdraws && d.releaseOf(at, t.Slot) == d.step(m.Slot)
+		}
+	}
+}
