@@ -13,9 +13,10 @@ func (p *planner) clockIsSlow() bool {
 	return p.ahead(p.now) || p.now.Sub(p.passedOver).Abs() < TakeOverAfter
 }
 
-// blind reports whether nothing says what is off: the host knows no step and has not heard every gateway, or all have fallen silent in an order.
+// blind reports whether nothing says what is off: the host has yet to hear of a feeder that may be, or all gateways have fallen silent in an order.
 func (p *planner) blind() bool {
-	if p.Standing.Slot == 0 && slices.ContainsFunc(p.feeders, (*feeder).expected) {
+	mayBeOff := func(f *feeder) bool { return p.Standing.Slot == 0 || f.turn.Held && !f.turn.isOff() }
+	if slices.ContainsFunc(p.feeders, func(f *feeder) bool { return f.expected() && mayBeOff(f) }) {
 		return true
 	}
 	return p.unfinished() && p.live(p.now) && !slices.ContainsFunc(p.feeders, func(f *feeder) bool { return f.seen })

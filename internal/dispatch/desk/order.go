@@ -129,7 +129,7 @@ func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
 // digest stays the same while the standing order is merely renewed.
 func (d *Desk) digest(first step.Step, keep []*feeder) string {
 	first.After, first.Order.Given = 0, d.Standing.Order.Given
-	shown := first.Body()
+	shown := fmt.Append(first.Body(), d.drill())
 	for _, f := range keep {
 		shown = fmt.Append(shown, " ", f.at)
 	}

@@ -136,7 +136,7 @@ func (d *Desk) listening(now time.Time) bool {
 	return d.answered(now).slot == 0 && now.Sub(d.started) < report.Every+confirmWithin
 }
 
-// sight is where a feeder stands, by the first of its gateways that says.
+// sight is where a feeder stands, by the first of its gateways that says, unless another has seen it move since.
 type sight struct {
 	*heard
 	*report.Breaker
@@ -148,11 +148,14 @@ func (d *Desk) sight(at int, now time.Time) (s sight, seen bool) {
 	for i, gateway := range d.Table.Gateways(at) {
 		if h := d.reports[gateway]; !d.silent(h, now) {
 			if b := h.breakers[at]; b != nil && (b.Position == report.Open || b.Position == report.Closed) {
-				return sight{h, b, i == 0}, true
+				// The first may have died since it spoke.
+				if !seen || b.Position != s.Position && h.watchOnly == s.watchOnly && h.at.After(s.at) && b.Moved.After(s.sent) {
+					s, seen = sight{h, b, i == 0}, true
+				}
 			}
 		}
 	}
-	return sight{}, false
+	return s, seen
 }
 
 // knows reports whether a gateway had taken a step of a turn when it spoke. It may forget one that is long over.
@@ -188,7 +191,7 @@ func (d *Desk) stepOrder(s sight) *report.Order {
 
 // noteLoad takes the load that the gateway read when the trip came. A standby may have had that after the breaker.
 func (d *Desk) noteLoad(at int, s sight) {
-	if o, t := d.stepOrder(s), d.turn(at); o.Wants == report.Open && o.Slot >= t.Slot && o.Before == report.Closed && o.MWBefore != nil && s.closer {
+	if o, t := d.stepOrder(s), d.turn(at); o.Wants == report.Open && o.Before != report.Open && o.MWBefore != nil && s.closer {
 		t.Load = d.load(at, o.MWBefore)
 	}
 }
@@ -214,6 +217,9 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 	o, t := d.stepOrder(s), d.turn(at)
 	if t.isOff() {
 		d.stillOpen(at, s, now)
+	}
+	if t.isOff() && t.OffBy == 0 && o.Slot == t.Slot { // A standby may have told of the trip first.
+		d.noteLoad(at, s)
 	}
 	slow := t.Failed != "" && t.Off.IsZero() && now.Sub(t.Tripped) < 2*step.ValidFor
 	// A gateway of version 5 also calls a breaker open before its trip if it has found it so at a later start. It then gives no date.
@@ -294,7 +300,7 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 		t.Failed = closedByOthers
 	case t.On.IsZero() && d.missedTrip(t, s):
 		t.Failed = cmp.Or(s.refused, s.Why, "it still reads closed")
-	case t.On.IsZero():
+	case t.On.IsZero() && o.Slot == t.Slot:
 		d.noteLoad(at, s)
 	}
 }
@@ -303,7 +309,7 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 // A trip that waits for the voters has not failed: that of any other feeder would wait as well.
 func (d *Desk) missedTrip(t *Turn, s sight) bool {
 	o := d.stepOrder(s)
-	alarmed := s.Alarm != "" && o.Slot == t.Slot
+	alarmed := s.Alarm != "" && o.Slot == t.Slot && (s.Alarm != "mismatched" || o.Stage == report.Done) // Until then it is an older shed's.
 	overdue := s.at.Sub(t.learned) >= confirmWithin && s.sent.Sub(t.Tripped) >= confirmWithin
 	onlyKept := t.Changed != t.Slot && o.Wants != report.Open
 	return s.refused != "" || onlyKept || !o.Waits && (alarmed || overdue)

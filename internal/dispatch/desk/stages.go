@@ -53,7 +53,7 @@ func (p *planner) delaysStage(f *feeder) bool {
 		back = t.Expires
 	}
 	released := !t.Off.IsZero() && !t.Released.IsZero() && !t.Withdrawn
-	return f.mayClose || released && !back.Before(p.began) && p.now.Sub(back) < time.Duration(p.order.StageSeconds)*time.Second
+	return f.mayClose || released && p.now.Sub(back).Abs() < time.Duration(p.order.StageSeconds)*time.Second
 }
 
 // stage returns the next part of what is to come back, if it is time for one.
