@@ -39,10 +39,11 @@ const (
 // refusals are the statuses after which nothing has moved.
 var refusals = map[Status]string{
 	SelectExpired: "the select has run out", NotSelected: "not selected", BadFormat: "bad format", NotSupported: "not supported",
-	7: "under local control", 8: "too many operations", 9: "not authorized", 10: "inhibited", 12: "out of range",
+	7: "under local control", 8: "too many operations", 9: "not authorized", 10: "inhibited", 11: "too busy", 12: "out of range",
+	13: "a device behind it is under local control", 15: "blocked", 16: "cancelled", 17: "blocked by another master",
 }
 
-var failures = map[Status]string{5: "already active", 6: "hardware error", 11: "too busy"}
+var failures = map[Status]string{5: "already active", 6: "hardware error", 14: "already complete", 18: "a device behind it has failed"}
 
 // Refused reports whether the status says that nothing was done. After any other the output may have moved.
 func (s Status) Refused() bool { return refusals[s] != "" }

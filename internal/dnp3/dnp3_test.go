@@ -63,7 +63,6 @@ var badObjects = map[string]string{
 	"01 02 5b 01":                "unknown qualifier 0x5b",
 	"01 02 06":                   "cannot have its qualifier",
 	"01 01 17 01 00 01":          "cannot have its qualifier",
-	"1e 07 00 00 00 01":          "unknown object: group 30 variation 7",
 }
 
 func TestABadObjectSpoilsItsWholeFragment(t *testing.T) {
@@ -71,6 +70,16 @@ func TestABadObjectSpoilsItsWholeFragment(t *testing.T) {
 		readings, err := ParseReadings(unhex("01 02 00 00 00 81" + objects))
 		if len(readings) > 0 || !errors.Is(err, ErrMalformed) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v and %v, want %q", objects, readings, err, want)
+		}
+	}
+}
+
+func TestAnUnknownObjectHidesOnlyWhatFollowsIt(t *testing.T) {
+	for rest, hides := range map[string]bool{"": false, "01 02 00 01 01 81": false, "02 01 17 01 00 81": true} {
+		readings, err := ParseReadings(unhex("01 02 00 00 00 81 1e 07 00 00 00 01" + rest))
+		unknown, is := errors.AsType[UnknownObjectError](err)
+		if len(readings) != 1 || !is || unknown.MayHideChanges() != hides || !strings.Contains(err.Error(), "unknown object: group 30 variation 7") {
+			t.Errorf("before %q: got %v and %v", rest, readings, err)
 		}
 	}
 }
@@ -98,7 +107,7 @@ func TestEveryAnswerKeepsValueAndFlags(t *testing.T) {
 		}
 		for variation := range byte(len(f.layouts) + 1) {
 			answer, _ := Type{group, variation}.Answer()
-			want := Reading{Point: Point{f.kind, 3}, Value: 1, Flags: Lost, Event: f.event}
+			want := Reading{Point: Point{f.kind, 3}, Value: 1, Flags: Lost, Event: f.event, Delta: answer.isDelta()}
 			if got, err := ParseReadings(want.Append(AppendRange(nil, answer, 3, 3), answer)); err != nil || got[0] != want {
 				t.Errorf("%v: %v, %v", answer, got, err)
 			}

@@ -11,7 +11,7 @@ import (
 // MaxObjectBytes is the room for objects in a response of 2,048 bytes, which is the most that is sent.
 const MaxObjectBytes = 2044
 
-// ErrMalformed marks a fragment that cannot be understood. No part of it may be acted on.
+// ErrMalformed marks a fragment that cannot be understood.
 var ErrMalformed = errors.New("malformed DNP3 message")
 
 // Function says what a fragment asks or answers.

@@ -3,6 +3,7 @@ package dnp3
 import (
 	"encoding/binary"
 	"math"
+	"strconv"
 )
 
 // Number is an encoding of a value. The zero value is that of a state, which takes no bytes beside its flags.
@@ -52,7 +53,10 @@ func (n Number) read(b []byte) float64 {
 	case Int16:
 		return float64(int16(binary.LittleEndian.Uint16(b)))
 	case Float32:
-		return float64(math.Float32frombits(binary.LittleEndian.Uint32(b)))
+		// Widened bit by bit, 59.3 would be below 59.3.
+		single := math.Float32frombits(binary.LittleEndian.Uint32(b))
+		meant, _ := strconv.ParseFloat(strconv.FormatFloat(float64(single), 'g', -1, 32), 64) // It reads all that it writes.
+		return meant
 	case Float64:
 		return math.Float64frombits(binary.LittleEndian.Uint64(b))
 	case uint32Number:

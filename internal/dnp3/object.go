@@ -12,14 +12,35 @@ const MaxIndex = math.MaxUint16
 // ErrUnknownObject is an ErrMalformed for an object whose size is not known, so that nothing after it can be found.
 var ErrUnknownObject = fmt.Errorf("%w: unknown object", ErrMalformed)
 
+// UnknownObjectError is an ErrUnknownObject, with the bytes from that object on.
+type UnknownObjectError struct {
+	object Type
+	rest   []byte
+}
+
+func (e UnknownObjectError) Error() string { return fmt.Sprintf("%v: %v", ErrUnknownObject, e.object) }
+func (e UnknownObjectError) Unwrap() error { return ErrUnknownObject }
+
+// MayHideChanges reports whether any of the unread bytes look like the header of a state's events.
+func (e UnknownObjectError) MayHideChanges() bool {
+	for i := range e.rest {
+		b, err := (&cursor{rest: e.rest[i:]}).header()
+		if kind, events, _ := b.Holds(); err == nil && events && kind.IsState() && b.Scope == Indexed {
+			return true
+		}
+	}
+	return false
+}
+
 // ClassGroup asks for a class of data. Variation 1 is class 0, the present values, and 2 to 4 are the events of classes 1 to 3.
 const ClassGroup = 60
 
 // Objects that are always the same.
 const (
-	// EventClasses names classes 1, 2 and 3, and AllClasses then class 0.
-	EventClasses = "\x3c\x02\x06\x3c\x03\x06\x3c\x04\x06"
-	AllClasses   = EventClasses + "\x3c\x01\x06"
+	// EventClasses names classes 1, 2 and 3, PresentValues class 0, and AllClasses both.
+	EventClasses  = "\x3c\x02\x06\x3c\x03\x06\x3c\x04\x06"
+	PresentValues = "\x3c\x01\x06"
+	AllClasses    = EventClasses + PresentValues
 	// ClearRestart is written to clear the indication Restarted.
 	ClearRestart = "\x50\x01\x00\x07\x07\x00"
 )
@@ -103,19 +124,20 @@ func unsigned(b []byte) int {
 // ParseHeaders reads the objects of a read, which names points and gives no values.
 func ParseHeaders(objects []byte) ([]Block, error) { return parseBlocks(objects, false) }
 
-// ParseBlocks reads objects that have values.
+// ParseBlocks reads objects that have values. With an UnknownObjectError it returns the blocks before that object.
 func ParseBlocks(objects []byte) ([]Block, error) { return parseBlocks(objects, true) }
 
 func parseBlocks(objects []byte, withValues bool) (blocks []Block, err error) {
 	for c := (cursor{rest: objects}); len(c.rest) > 0; {
+		rest := c.rest
 		b, err := c.header()
-		if err != nil {
+		if withValues && b.bits() == 0 && !c.overrun {
+			return blocks, UnknownObjectError{b.Type, rest}
+		} else if err != nil {
 			return nil, err
 		}
 		if withValues {
-			if b.objectBits = b.bits(); b.objectBits == 0 {
-				return nil, fmt.Errorf("%w: %v", ErrUnknownObject, b.Type)
-			} else if b.Scope == All || (b.Scope == Indexed && b.objectBits < 8) {
+			if b.objectBits = b.bits(); b.Scope == All || (b.Scope == Indexed && b.objectBits < 8) {
 				return nil, fmt.Errorf("%w: %v cannot have its qualifier", ErrMalformed, b.Type)
 			}
 		}

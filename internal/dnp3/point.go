@@ -70,6 +70,8 @@ type Reading struct {
 	Flags Flags
 	// Event is set if the point had the value at some time, which may be long ago.
 	Event bool
+	// Delta is set if a counter gives only what it has counted since it was last read.
+	Delta bool
 	// Time is sent with an event. It is not read, since nothing shows whether the other end's clock is right.
 	Time time.Time
 }
@@ -94,6 +96,8 @@ func (r Reading) Doubt() error {
 		why = "inaccurate"
 	case r.Kind == Counter && r.Flags&Discontinued != 0:
 		why = "discontinuous"
+	case r.Delta:
+		why = "a difference, and not a total"
 	case r.Kind == Double && r.Value == InTravel:
 		why = "in travel"
 	case r.Kind == Double && r.Value == Indeterminate:

@@ -11,6 +11,11 @@ type layout struct {
 	bare   bool
 }
 
+// isDelta reports whether the objects count since they were last read, and are no totals.
+func (t Type) isDelta() bool {
+	return families[t.Group].kind == Counter && slices.Contains([]byte{3, 4, 7, 8}, t.Variation)
+}
+
 // family is a group of objects with readings.
 type family struct {
 	kind  Kind
@@ -95,14 +100,16 @@ func (r Reading) Append(objects []byte, t Type) []byte {
 	return binary.LittleEndian.AppendUint64(objects, uint64(r.Time.UnixMilli()))[:end] // The type has room for six bytes of it, or none.
 }
 
-// ParseReadings returns the readings among a response's objects, in their order.
+// ParseReadings returns the readings among a response's objects, in their order. With an UnknownObjectError it returns those before that object.
 func ParseReadings(objects []byte) (readings []Reading, err error) {
 	blocks, err := ParseBlocks(objects)
 	for _, b := range blocks {
 		if f, ok := families[b.Group]; ok {
 			readings = slices.Grow(readings, b.Count)
 			for i := range b.Count {
-				readings = append(readings, f.read(f.layouts[b.Variation-1], b.Index(i), b.object(i)))
+				r := f.read(f.layouts[b.Variation-1], b.Index(i), b.object(i))
+				r.Delta = b.isDelta()
+				readings = append(readings, r)
 			}
 		}
 	}

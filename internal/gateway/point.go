@@ -37,7 +37,7 @@ type point struct {
 	latest field.Sample
 	// ignored is why the last message did not replace latest, if it did not.
 	ignored error
-	// disputed is set if one whose date does not count has given another value since.
+	// disputed is set if one whose date does not count has given another value since, or there has been a hint of a move.
 	disputed bool
 	// nonZero is when it may last have had a valid value other than 0, though the message did not count.
 	nonZero time.Time
@@ -113,7 +113,7 @@ func (p *point) report(s field.Sample) {
 		p.last = new(s.Value)
 	}
 	if s.Moved {
-		p.changed = time.Now()
+		p.changed, p.disputed = time.Now(), true
 	}
 	if s.Set || (s.Err == nil && s.Value != 0 && p.valid(s.Value)) {
 		p.noteSet(s)

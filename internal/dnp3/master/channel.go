@@ -24,8 +24,9 @@ type Channel struct {
 	sessions []*Session
 	// A request holds line. A poll holds polls first, so a command waits for at most one.
 	// A command holds commands first, so a poll does too: a breaker that is not seen to open earns no permit.
-	// A poll of a silent outstation holds doubtful before that, so that many of them cost the rest no more than one.
-	line, polls, commands, doubtful turn
+	// A request to a silent outstation holds doubtful before all those, so that many of them cost the rest no more than one.
+	// If it is a poll it holds doubtfulPolls even earlier, so that a command waits for at most one there too.
+	line, polls, commands, doubtful, doubtfulPolls turn
 
 	// conn belongs to whoever holds line.
 	conn *connection
@@ -45,9 +46,17 @@ func (t turn) take(ctx context.Context) error {
 
 func (t turn) release() { <-t }
 
+func (t turn) hold(ctx context.Context, job func() error) error {
+	if err := t.take(ctx); err != nil {
+		return err
+	}
+	defer t.release()
+	return job()
+}
+
 // NewChannel returns a channel that connects with dial.
 func NewChannel(dial func(ctx context.Context, timeout time.Duration) (net.Conn, error)) *Channel {
-	return &Channel{dial: dial, line: make(turn, 1), polls: make(turn, 1), commands: make(turn, 1), doubtful: make(turn, 1)}
+	return &Channel{dial: dial, line: make(turn, 1), polls: make(turn, 1), commands: make(turn, 1), doubtful: make(turn, 1), doubtfulPolls: make(turn, 1)}
 }
 
 // Config describes the conversation with one outstation.
@@ -58,8 +67,8 @@ type Config struct {
 	Timeout time.Duration
 	// Events, if set, is given events before they are confirmed. It must not block. They say what was, and never what is.
 	Events func(events []dnp3.Reading, unsolicited bool)
-	// ReadSoon, if set, is called when the outstation says by itself that it has restarted or lost events. It must not block.
-	ReadSoon func()
+	// Restarted and LostEvents, if set, are called when that has happened to the outstation, or may have. Neither may block.
+	Restarted, LostEvents func(unsolicited bool)
 }
 
 // Session is the master's side of that conversation. It is safe for concurrent use.
@@ -68,13 +77,22 @@ type Session struct {
 	channel *Channel
 	// misses counts the unanswered requests in a row.
 	misses atomic.Int64
-	// sequence runs on across connections, since a terminal server may pass on a late answer. It belongs to whoever holds the line.
+	// indicated holds the last answer's indications, so that one which sticks is news only once.
+	indicated atomic.Uint32
+	// retries is held by a command while the outstation is silent, so that silent ones take turns.
+	retries turn
+
+	// The rest belongs to whoever holds the line.
+	// sequence runs on across connections, since a terminal server may pass on a late answer.
 	sequence dnp3.Sequence
+	// hailing is set while the last request is an unanswered hail.
+	hailing bool
+	reading reading
 }
 
 // Session adds an outstation, whose pair of addresses must be new. Add all before the first request.
 func (c *Channel) Session(config Config) *Session {
-	s := &Session{config: config, channel: c}
+	s := &Session{config: config, channel: c, retries: make(turn, 1), reading: reading{absent: map[dnp3.Point]time.Time{}}}
 	c.sessions = append(c.sessions, s)
 	return s
 }
@@ -96,26 +114,57 @@ func (c *Channel) hangUp() {
 // Misses returns how many requests in a row have found no connection or no answer.
 func (s *Session) Misses() int { return int(s.misses.Load()) }
 
-// afterCommands is onLine for a job that can wait.
-func (s *Session) afterCommands(ctx context.Context, job func(*peer) error) (err error) {
+// doubted reports whether a request is likely to hold up other outstations for a whole timeout.
+func (s *Session) doubted() bool { return s.Misses() > 0 && len(s.channel.sessions) > 1 }
+
+// asPoll is onLine for a job that can wait.
+func (s *Session) asPoll(ctx context.Context, job func(*peer) error) error {
 	c := s.channel
-	if s.Misses() > 0 && len(c.sessions) > 1 {
-		if err := c.doubtful.take(ctx); err != nil {
-			return err
-		}
-		defer func() {
-			if errors.Is(err, ErrSilent) {
-				time.AfterFunc(min(s.config.Timeout, longestRest), c.doubtful.release)
-			} else {
-				c.doubtful.release()
-			}
-		}()
+	if s.doubted() {
+		return c.doubtfulPolls.hold(ctx, func() error { return s.asDoubtful(ctx, job) })
 	}
-	if err := c.polls.take(ctx); err != nil {
+	return c.polls.hold(ctx, func() error { return s.onLine(ctx, job) })
+}
+
+// asCommand is onLine for a job that cannot.
+func (s *Session) asCommand(ctx context.Context, job func(*peer) error) error {
+	// The outstation may fall silent, or answer again, while the command waits for a turn.
+	unlessDoubted := func(otherwise func() error) error {
+		doubted := false
+		err := s.channel.commands.hold(ctx, func() error {
+			if doubted = s.doubted(); doubted {
+				return nil
+			}
+			return s.onLine(ctx, job)
+		})
+		if doubted {
+			return otherwise()
+		}
 		return err
 	}
-	defer c.polls.release()
-	return s.onLine(ctx, job)
+	return unlessDoubted(func() error {
+		return s.retries.hold(ctx, func() error {
+			return unlessDoubted(func() error { return s.asDoubtful(ctx, job) })
+		})
+	})
+}
+
+// asDoubtful is onLine for a silent outstation. It goes behind the commands that wait, and leaves the others a rest if it fails again.
+func (s *Session) asDoubtful(ctx context.Context, job func(*peer) error) error {
+	c := s.channel
+	if err := c.doubtful.take(ctx); err != nil {
+		return err
+	}
+	err := c.commands.hold(ctx, func() error { return nil })
+	if err == nil {
+		err = c.polls.hold(ctx, func() error { return s.onLine(ctx, job) })
+	}
+	if errors.Is(err, ErrSilent) {
+		time.AfterFunc(min(s.config.Timeout, longestRest), c.doubtful.release)
+	} else {
+		c.doubtful.release()
+	}
+	return err
 }
 
 // onLine runs a job once, with the connection to itself.

@@ -23,9 +23,9 @@ type Command struct {
 	dnp3.Control
 	// Direct leaves out the select.
 	Direct bool
-	// Before, if set, is called just before the select and just before the operate. It returns how long that may take.
-	// After an error nothing more is sent.
-	Before func(net.Conn) (limit time.Duration, err error)
+	// Before, if set, is called just before the select and just before the operate. It returns when that must have been answered.
+	// After an error nothing more is sent. Unless the control is a trip, all events that have arrived have been passed on by then.
+	Before func(net.Conn) (deadline time.Time, err error)
 }
 
 // Operate sends a command once, on one connection. It reports whether any byte of the operate may have left: if none has, nothing has moved.
@@ -35,22 +35,15 @@ func (s *Session) Operate(ctx context.Context, c Command) (sent bool, err error)
 	if c.Direct {
 		steps = []dnp3.Function{dnp3.DirectOperate}
 	}
-	if err := s.channel.commands.take(ctx); err != nil {
-		return false, err
-	}
-	defer s.channel.commands.release()
 	objects := c.Objects()
-	err = s.onLine(ctx, func(p *peer) error {
+	err = s.asCommand(ctx, func(p *peer) error {
 		for _, function := range steps {
-			limit := s.config.Timeout
-			if c.Before != nil {
-				left, err := c.Before(p.conn.socket)
-				if limit = min(limit, left); err != nil {
-					return err
-				}
+			deadline, err := c.clear(p)
+			if err != nil {
+				return err
 			}
 			sent = function != dnp3.Select
-			a, err := p.ask(ctx, limit, function, objects)
+			a, err := p.askUntil(ctx, deadline, function, objects)
 			if err != nil {
 				s.channel.hangUp()
 				return err
@@ -62,6 +55,19 @@ func (s *Session) Operate(ctx context.Context, c Command) (sent bool, err error)
 		return nil
 	})
 	return sent, err
+}
+
+// clear is the last step before each of a command's requests.
+func (c Command) clear(p *peer) (deadline time.Time, err error) {
+	if c.Before == nil {
+		return p.deadline(), nil
+	}
+	if c.Code != dnp3.Trip {
+		if err := p.conn.catchUp(p.config.Timeout); err != nil {
+			return deadline, err
+		}
+	}
+	return c.Before(p.conn.socket)
 }
 
 // judge returns nil if the answer accepts a request with one control.

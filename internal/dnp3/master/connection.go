@@ -13,18 +13,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/dnp3/link"
 )
 
-const (
-	// A connection is given up after maxSilences requests in a row, to whichever outstations, have had no answer: a firewall may have forgotten it.
-	maxSilences = 2
-	// It is also given up before one outstation's sequence numbers come round, when a very late answer would pass for a new one.
-	maxUnanswered = dnp3.Sequences - 2
-	// lostTrack has the indications after which all classes are read again.
-	lostTrack = dnp3.Restarted | dnp3.Overflowed
-)
+// A connection is given up after maxSilences requests in a row, to whichever outstations, have had no answer: a firewall may have forgotten it.
+const maxSilences = 2
 
 // connection is a socket, and the goroutine that reads it.
 type connection struct {
 	socket net.Conn
+	intake intake
 	peers  map[*Session]*peer
 	// ended is closed when the reader has, and why is then its error.
 	ended chan struct{}
@@ -45,16 +40,20 @@ type peer struct {
 	// responses and statuses bring what the reader has got. It drops what finds no room.
 	responses chan dnp3.Fragment
 	statuses  chan struct{}
-	// restarted is set while the outstation's restart flag is still to be cleared, and current once all classes have been read since it or an overflow.
-	restarted, current atomic.Bool
+	// restarted is set until a restart has been answered by settle.
+	restarted atomic.Bool
+	// lastReport is the last unsolicited fragment. It belongs to the reader.
+	lastReport string
 
-	// The rest belongs to whoever holds the line. enabled is set once it has been invited to report by itself.
-	unanswered           int
-	enabled, classesOnly bool
+	// The rest belongs to whoever holds the line. inStep is set if the last request has had its whole answer.
+	inStep bool
+	// enabled is set once it has been invited to report by itself, and cleared is when it was last told to clear its restart flag.
+	enabled bool
+	cleared time.Time
 }
 
 func open(socket net.Conn, sessions []*Session) *connection {
-	c := &connection{socket: socket, peers: map[*Session]*peer{}, ended: make(chan struct{})}
+	c := &connection{socket: socket, intake: intake{socket: socket}, peers: map[*Session]*peer{}, ended: make(chan struct{})}
 	for _, s := range sessions {
 		c.peers[s] = &peer{
 			Session: s, conn: c, station: link.Station{Local: s.config.Master, Remote: s.config.Outstation, IsMaster: true},
@@ -63,7 +62,7 @@ func open(socket net.Conn, sessions []*Session) *connection {
 	}
 	go func() {
 		defer close(c.ended)
-		for wire := bufio.NewReader(socket); c.why == nil; {
+		for wire := bufio.NewReader(&c.intake); c.why == nil; {
 			c.why = c.readFrame(wire)
 		}
 		_ = socket.Close() // It may be closed already.
@@ -78,11 +77,6 @@ func (c *connection) close() {
 
 // worn reports whether the connection should carry no further request.
 func (c *connection) worn() bool {
-	for _, p := range c.peers {
-		if p.unanswered >= maxUnanswered {
-			return true
-		}
-	}
 	select {
 	case <-c.ended:
 		return true
@@ -122,7 +116,7 @@ func (p *peer) receive(frame link.Frame) error {
 	}
 	whole, reply, err := p.station.Receive(frame)
 	if reply != nil {
-		if err := p.write(p.config.Timeout, func() []byte { return reply }); err != nil {
+		if err := p.write(p.deadline(), func() []byte { return reply }); err != nil {
 			return err
 		}
 	}
@@ -138,52 +132,25 @@ func (p *peer) receive(frame link.Frame) error {
 		offer(p.responses, f)
 		return nil
 	case dnp3.Unsolicited:
-		_, err := p.accept(f)
-		if f.Indications&lostTrack != 0 && p.config.ReadSoon != nil {
-			p.config.ReadSoon()
+		if string(whole) == p.lastReport && f.Indications&dnp3.Restarted == 0 { // Its confirmation was lost.
+			return p.confirm(f)
 		}
+		p.lastReport = string(whole)
+		_, err := p.accept(f)
 		return err
 	}
 	return fmt.Errorf("%w: function %d is not supported", dnp3.ErrMalformed, f.Function)
 }
 
-// accept takes a fragment's indications and events, confirms it, and returns its present values.
-func (p *peer) accept(f dnp3.Fragment) ([]dnp3.Reading, error) {
-	readings, err := dnp3.ParseReadings(f.Objects)
-	if err != nil {
-		return nil, err
-	}
-	if f.Indications&dnp3.Restarted != 0 {
-		p.restarted.Store(true)
-	}
-	if f.Indications&lostTrack != 0 {
-		p.current.Store(false)
-	}
-	var events []dnp3.Reading
-	values := readings[:0]
-	for _, r := range readings {
-		if r.Event {
-			events = append(events, r)
-		} else {
-			values = append(values, r)
-		}
-	}
-	if len(events) > 0 && p.config.Events != nil {
-		p.config.Events(events, f.Function == dnp3.Unsolicited)
-	}
-	if f.Marks&dnp3.WantsConfirm != 0 {
-		err = p.send(p.config.Timeout, f.Confirmation())
-	}
-	return values, err
-}
+func (p *peer) deadline() time.Time { return time.Now().Add(p.config.Timeout) }
 
-func (p *peer) send(limit time.Duration, f dnp3.Fragment) error {
-	return p.write(limit, func() []byte { return p.station.Send(f.Bytes()) })
+func (p *peer) send(deadline time.Time, f dnp3.Fragment) error {
+	return p.write(deadline, func() []byte { return p.station.Send(f.Bytes()) })
 }
 
 // write ends the connection if it fails, since part of a frame may have left.
-func (p *peer) write(limit time.Duration, frames func() []byte) error {
-	c, deadline := p.conn, time.Now().Add(limit)
+func (p *peer) write(deadline time.Time, frames func() []byte) error {
+	c := p.conn
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	err := c.socket.SetWriteDeadline(deadline)

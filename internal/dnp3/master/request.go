@@ -2,6 +2,7 @@ package master
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,17 +20,40 @@ type answer struct {
 	values      []dnp3.Reading
 	// objects are those of the last fragment.
 	objects []byte
+	// unread names an object that has hidden the rest of its fragment.
+	unread error
 }
 
-// ask sends a request once, and waits up to limit for each fragment of the response.
-func (p *peer) ask(ctx context.Context, limit time.Duration, function dnp3.Function, objects []byte) (answer, error) {
+// hail gets in step with an outstation that may have missed requests, or whose answers may be on their way.
+// One that takes a request for a retry of the last that it heard sends its old answer again, and numbers come round.
+// So a hail asks for no present value, and keeps its number until it is answered. The next answer is then a new one.
+func (p *peer) hail(ctx context.Context) error {
+	if p.hailing {
+		p.sequence += dnp3.Sequences - 1
+	}
+	_, err := p.ask(ctx, dnp3.Read, []byte(dnp3.EventClasses))
+	p.hailing = p.Misses() > 0
+	if errors.Is(err, dnp3.ErrMalformed) && p.inStep { // Events that cannot be read must not hide the present values.
+		return nil
+	}
+	return err
+}
+
+// ask sends a request once, and waits a timeout for each fragment of the response.
+func (p *peer) ask(ctx context.Context, function dnp3.Function, objects []byte) (answer, error) {
+	return p.askUntil(ctx, p.deadline(), function, objects)
+}
+
+// askUntil is ask for a request that must have left, and had its first fragment, by a deadline.
+func (p *peer) askUntil(ctx context.Context, deadline time.Time, function dnp3.Function, objects []byte) (answer, error) {
 	begin(p, p.responses)
-	p.sequence = p.sequence.Next()
+	number := p.sequence.Next()
+	p.sequence, p.inStep, p.hailing = number, false, false
 	a := answer{asked: time.Now()}
-	if err := p.send(limit, dnp3.Fragment{Marks: dnp3.Whole, Sequence: p.sequence, Function: function, Objects: objects}); err != nil {
+	if err := p.send(deadline, dnp3.Fragment{Marks: dnp3.Whole, Sequence: number, Function: function, Objects: objects}); err != nil {
 		return a, p.missed(err)
 	}
-	for count, deadline := 0, a.asked.Add(limit); count < maxFragments; {
+	for count := 0; count < maxFragments; {
 		f, err := await(ctx, p, p.responses, deadline)
 		if err != nil {
 			return a, err
@@ -43,10 +67,16 @@ func (p *peer) ask(ctx context.Context, limit time.Duration, function dnp3.Funct
 			continue
 		}
 		p.heard()
-		p.sequence, count, deadline = due, count+1, time.Now().Add(limit)
+		p.sequence, count, deadline = due, count+1, p.deadline()
 		values, err := p.accept(f)
 		a.indications, a.values, a.objects = a.indications|f.Indications, append(a.values, values...), f.Objects
-		if err != nil || f.Marks&dnp3.Final != 0 {
+		if errors.Is(err, dnp3.ErrUnknownObject) {
+			a.unread, err = err, nil
+		}
+		if p.inStep = f.Marks&dnp3.Final != 0; p.inStep && p.sequence.Next() == number {
+			p.sequence = number // The fragments have brought the numbers round, and the next request would pass for a retry.
+		}
+		if err != nil || p.inStep {
 			return a, err
 		}
 	}
@@ -56,12 +86,12 @@ func (p *peer) ask(ctx context.Context, limit time.Duration, function dnp3.Funct
 
 // Ping asks for the link's status, which keeps a connection alive and shows whether the outstation is.
 func (s *Session) Ping(ctx context.Context) error {
-	return s.afterCommands(ctx, func(p *peer) error {
+	return s.asPoll(ctx, func(p *peer) error {
 		begin(p, p.statuses)
-		if err := p.write(s.config.Timeout, p.station.AskStatus); err != nil {
+		if err := p.write(p.deadline(), p.station.AskStatus); err != nil {
 			return p.missed(err)
 		}
-		_, err := await(ctx, p, p.statuses, time.Now().Add(s.config.Timeout))
+		_, err := await(ctx, p, p.statuses, p.deadline())
 		if err == nil {
 			p.heard()
 		}
@@ -72,7 +102,6 @@ func (s *Session) Ping(ctx context.Context) error {
 // begin forgets what came before a request, which cannot answer it.
 func begin[T any](p *peer, answers chan T) {
 	p.conn.oddity.Store(nil)
-	p.unanswered++
 	for range len(answers) {
 		<-answers
 	}
@@ -98,7 +127,7 @@ func await[T any](ctx context.Context, p *peer, answers chan T, deadline time.Ti
 }
 
 func (p *peer) heard() {
-	p.unanswered, p.conn.silences = 0, 0
+	p.conn.silences = 0
 	p.misses.Store(0)
 }
 

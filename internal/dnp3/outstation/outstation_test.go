@@ -385,3 +385,20 @@ func FuzzDNP3Requests(f *testing.F) {
 		})
 	})
 }
+
+func TestRetriedPollLosesNoEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		unit := rtu.NewDNP3(1)
+		conn := tooltest.Must(unit.Dial(t.Context(), "", 0))
+		defer func() { _ = conn.Close() }()
+		c := &caller{Conn: conn, t: t, wire: bufio.NewReader(conn), station: link.Station{Local: 1, Remote: rtu.DNP3Outstation, IsMaster: true}}
+		c.confirm(c.ask(dnp3.Read, dnp3.EventClasses))
+		unit.Set(position, 0)
+		late := c.reads(dnp3.EventClasses, "0/1*")
+		unit.Set(position, 1)
+		c.sequence--
+		c.reads(dnp3.EventClasses, "0/1*")
+		c.confirm(late)
+		c.reads(dnp3.EventClasses, "1/1*")
+	})
+}

@@ -86,7 +86,8 @@ func TestOverTLSOnlyAMasterWithACertificateReads(t *testing.T) {
 				conn := tls.Client(d.knock(rtu.Pipe()), &tls.Config{Certificates: shown, RootCAs: pool, ServerName: "outstation"})
 				return conn, conn.HandshakeContext(ctx)
 			})
-			values, err := channel.Session(master.Config{Master: 1, Outstation: 10, Timeout: time.Second}).Read(t.Context(), []dnp3.Point{megawatts})
+			var values []master.Value
+			err := channel.Session(master.Config{Master: 1, Outstation: 10, Timeout: time.Second}).Read(t.Context(), []dnp3.Point{megawatts}, func(read []master.Value) { values = read })
 			if read := err == nil && values[0].Value == 26.5; read != (shown != nil) {
 				t.Errorf("with %d certificates: %v, %v", len(shown), values, err)
 			}

@@ -27,6 +27,8 @@ type session struct {
 	sent     time.Time
 	// overflows has each queue's count when that fragment left.
 	overflows [dnp3.Kinds]uint64
+	// asked is the last request, and unconfirmed the first fragment of its response, until that is confirmed.
+	asked, unconfirmed []byte
 }
 
 // answer returns the fragment to send for one that came, or nil.
@@ -34,6 +36,12 @@ func (s *session) answer(request dnp3.Fragment) []byte {
 	if request.Function == dnp3.Confirm {
 		return s.confirmed(request)
 	}
+	// A confirmation names only a number. So a retry gets the same events, or that of the first answer would delete newer ones.
+	asked := request.Bytes()
+	if s.unconfirmed != nil && slices.Equal(asked, s.asked) && time.Since(s.sent) <= confirmTimeout {
+		return s.unconfirmed
+	}
+	s.asked, s.unconfirmed = asked, nil
 	s.parts, s.faults, s.sequence = nil, 0, request.Sequence
 	earlier := s.controls
 	s.controls = controls{} // Any other request ends a selection.
@@ -55,7 +63,11 @@ func (s *session) answer(request dnp3.Fragment) []byte {
 	if s.parts == nil {
 		s.parts = []part{{}}
 	}
-	return s.send(dnp3.First)
+	first := s.send(dnp3.First)
+	if len(s.parts) > 0 {
+		s.unconfirmed = first
+	}
+	return first
 }
 
 func (s *session) send(marks dnp3.Marks) []byte {
@@ -90,6 +102,7 @@ func (s *session) confirmed(c dnp3.Fragment) []byte {
 	if !awaited || time.Since(s.sent) > confirmTimeout {
 		return nil
 	}
+	s.unconfirmed = nil
 	s.mu.Lock()
 	for kind, gone := range s.parts[0].carried {
 		q := &s.master.events[kind]

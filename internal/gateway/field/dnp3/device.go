@@ -42,17 +42,16 @@ type device struct {
 	settings field.Settings
 	line     *line
 	session  *master.Session
-	// reports has a function for each of points.
-	points  []dnp3.Point
-	reports []func(field.Sample)
+	// inputs has an entry for each of points.
+	points []dnp3.Point
+	inputs map[dnp3.Point]*input
 	// commanded is set if it has an output.
 	commanded bool
 	// news asks for a poll before its time.
 	news chan struct{}
 
+	// mu guards the rest, and each input.
 	mu sync.Mutex
-	// passed has an entry for each of points. For a state, it says whether an event since the last poll has had it off, and on.
-	passed map[dnp3.Point][2]bool
 	// heard is when the outstation last answered, and why is the error of the last request.
 	heard time.Time
 	why   error
@@ -79,8 +78,11 @@ func (all *Masters) New(s field.Settings) (field.Device, error) {
 		return nil, fmt.Errorf("outstation: another device is %d at %s already", *s.Outstation, l.name)
 	}
 	l.taken[*s.Outstation] = true
-	d := &device{settings: s, line: l, news: make(chan struct{}, 1), passed: map[dnp3.Point][2]bool{}}
-	d.session = l.Session(master.Config{Master: *s.Master, Outstation: *s.Outstation, Timeout: s.Timeout.Or(defaultTimeout), Events: d.noteEvents, ReadSoon: d.wake})
+	d := &device{settings: s, line: l, news: make(chan struct{}, 1), inputs: map[dnp3.Point]*input{}}
+	d.session = l.Session(master.Config{
+		Master: *s.Master, Outstation: *s.Outstation, Timeout: s.Timeout.Or(defaultTimeout),
+		Events: d.noteEvents, Restarted: d.noteRestart, LostEvents: d.noteLoss,
+	})
 	return d, nil
 }
 

@@ -32,14 +32,15 @@ func (d *device) Output(at field.Address) (field.Output, error) {
 }
 
 func (d *device) readBack(ctx context.Context, point dnp3.Point) (float64, error) {
-	values, err := d.session.Read(ctx, []dnp3.Point{point})
+	var v master.Value
+	err := d.session.Read(ctx, []dnp3.Point{point}, func(values []master.Value) { v = values[0] })
 	switch {
 	case err != nil:
 		return 0, err
-	case errors.Is(values[0].Err, master.ErrNoPoint):
-		return 0, fmt.Errorf("%w: %w", field.ErrWriteOnly, values[0].Err)
+	case errors.Is(v.Err, master.ErrNoPoint):
+		return 0, fmt.Errorf("%w: %w", field.ErrWriteOnly, v.Err)
 	}
-	return values[0].Value, values[0].Err
+	return v.Value, v.Err
 }
 
 func (d *device) write(ctx context.Context, t target, c field.Command) error {
@@ -47,14 +48,12 @@ func (d *device) write(ctx context.Context, t target, c field.Command) error {
 	if err != nil {
 		return field.NotSent(err)
 	}
-	sent, err := d.session.Operate(ctx, master.Command{Control: control, Direct: d.settings.DirectOperate, Before: func(conn net.Conn) (time.Duration, error) {
-		deadline, err := c.Begin(ctx, field.Peer(conn))
-		left := time.Until(deadline)
+	sent, err := d.session.Operate(ctx, master.Command{Control: control, Direct: d.settings.DirectOperate, Before: func(conn net.Conn) (time.Time, error) {
+		deadline, err := c.BeginWithin(ctx, field.Peer(conn), d.settings.Timeout.Or(defaultTimeout))
 		if err != nil {
-			return 0, err
+			return deadline, err
 		}
-		c.Sending = nil // The command leaves once, but must still be alive at its operate.
-		return left, field.GiveUpAfter(conn, min(left, d.settings.Timeout.Or(defaultTimeout)))
+		return deadline, field.GiveUpAfter(conn, time.Until(deadline))
 	}})
 	switch {
 	case !sent && !errors.Is(err, field.ErrNotSent):

@@ -33,7 +33,7 @@ func TestControlsArriveAsDeclared(t *testing.T) {
 				out, command, left := tooltest.Must(d.Output(field.Address{At: row.at, Type: row.kind})), order(row.value), 0
 				command.Sending = func(string) error { left++; return nil }
 				r.asked()
-				if err := out.Write(t.Context(), command); err != nil || left != 1 || len(r.Controls()) != i+1 || r.Controls()[i].Control != row.want {
+				if err := out.Write(t.Context(), command); err != nil || left != len(strings.Fields(requests)) || len(r.Controls()) != i+1 || r.Controls()[i].Control != row.want {
 					t.Fatalf("%s: %v, it left %d times, and the RTU did %+v", row.at, err, left, r.Controls())
 				}
 				if r.wantAsked(requests); (out.Read == nil) != (row.want.On > 0) || (out.Read != nil && tooltest.Must(out.Read(t.Context())) != row.value) {
@@ -68,6 +68,8 @@ func TestAFailedCommandSaysWhatItMayHaveDoneAndIsNeverSentAgain(t *testing.T) {
 		{dnp3.Operate, lose, nil, "does not answer"},
 		{dnp3.Operate, hangUp, nil, "connection has ended"},
 		{dnp3.Operate, status(1), field.ErrRefused, "the select has run out"},
+		{dnp3.Operate, status(11), field.ErrRefused, "too busy"},
+		{dnp3.Operate, status(17), field.ErrRefused, "another master"},
 		{dnp3.Operate, status(6), field.ErrFailed, "hardware error"},
 		{dnp3.Operate, status(99), field.ErrFailed, "status 99"},
 		{dnp3.Operate, otherPoint, field.ErrOddAnswer, "no echo"},
@@ -203,4 +205,46 @@ func TestATripAndItsCloseAreApartAndALatchOverlapsBoth(t *testing.T) {
 	if both := slices.Concat(trip, closing); slices.Equal(trip, closing) || !slices.Equal(cells("latch 3"), both) || !slices.Equal(cells("pulse 3"), both) {
 		t.Error(trip, closing, cells("latch 3"))
 	}
+}
+
+func TestALockoutThatComesWithTheSelectsAnswerStopsTheOperate(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		closing := tooltest.Must(r.device(10, "poll = '1h'", "binary 7").Output(field.Address{At: "close 0"}))
+		r.run()
+		r.take("10 binary 7")
+		r.tamper(func(p *passage) {
+			if p.answers(dnp3.Select) {
+				_, _ = p.conn.Write(p.Append(nil))
+				p.lost = true
+				r.inject("\xf3\x82\x00\x00\x02\x01\x17\x01\x07\x81")
+			}
+		})
+		command := order(1)
+		command.Sending = func(string) error {
+			if strings.Contains(r.hints("10 binary 7"), "set") {
+				return errors.New("locked out")
+			}
+			return nil
+		}
+		if err := closing.Write(t.Context(), command); !errors.Is(err, field.ErrNotSent) || len(r.Controls()) > 0 {
+			t.Error(err, r.Controls())
+		}
+	})
+}
+
+func TestTripsToADeadOutstationHoldUpItsNeighboursForOneTimeoutAtMost(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		dead, sound := r.device(11, "", "binary 0"), r.device(10, "", "binary 0")
+		lost, trip := tooltest.Must(dead.Output(field.Address{At: "trip 0"})), tooltest.Must(sound.Output(field.Address{At: "trip 0"}))
+		r.run()
+		time.Sleep(10 * time.Second)
+		for range 8 {
+			go func() { _ = lost.Write(t.Context(), order(1)) }()
+		}
+		r.asked()
+		began := time.Now()
+		if err := trip.Write(t.Context(), order(1)); err != nil || time.Since(began) > defaultTimeout {
+			t.Error(err, time.Since(began))
+		}
+	})
 }

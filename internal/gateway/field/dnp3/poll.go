@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/dnp3"
+	"github.com/quarantine-mesh/qmesh/internal/dnp3/master"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
 
@@ -18,10 +19,14 @@ const (
 
 func (d *device) Input(at field.Address, report func(field.Sample)) error {
 	point, err := parseInput(at)
-	if err == nil {
-		d.points, d.reports, d.passed[point] = append(d.points, point), append(d.reports, report), [2]bool{}
+	if err != nil {
+		return err
 	}
-	return err
+	if d.inputs[point] == nil {
+		d.points, d.inputs[point] = append(d.points, point), &input{}
+	}
+	d.inputs[point].reports = append(d.inputs[point].reports, report)
+	return nil
 }
 
 func (d *device) Run(ctx context.Context) error {
@@ -57,64 +62,60 @@ func (d *device) rest(ctx context.Context, until time.Time) {
 }
 
 func (d *device) poll(ctx context.Context) (answered bool) {
-	values, err := d.session.Read(ctx, d.points)
-	if !d.note(err) {
-		for _, report := range d.reports {
-			report(field.Sample{Err: err})
+	err := d.session.Read(ctx, d.points, func(values []master.Value) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		for i, v := range values {
+			d.inputs[d.points[i]].takeValue(v)
 		}
-		return false
+	})
+	if err != nil {
+		d.tell(field.Sample{Err: err}, func(dnp3.Kind) bool { return true })
 	}
-	for i, passed := range d.takePassed() {
-		v, report := values[i], d.reports[i]
-		for state, was := range passed {
-			// The gateway must learn that a breaker has moved and come back. With no time, the sample counts as a change and never as a reading.
-			if was && (v.Err != nil || v.Value != float64(state)) {
-				report(field.Sample{Value: float64(state)})
-			}
-		}
-		if v.Err != nil {
-			report(field.Sample{Err: v.Err})
-		} else {
-			report(field.Sample{Value: v.Value, Taken: v.Asked})
+	return d.note(err)
+}
+
+// tell gives a sample to the inputs of some kinds.
+func (d *device) tell(s field.Sample, concerns func(dnp3.Kind) bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for point, in := range d.inputs {
+		if concerns(point.Kind) {
+			in.report(s)
 		}
 	}
-	return true
 }
 
 func (d *device) noteEvents(events []dnp3.Reading, unsolicited bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, e := range events {
-		passed, watched := d.passed[e.Point]
-		if watched && e.Kind.IsState() && e.Doubt() == nil {
-			passed[int(e.Value)] = true
-			d.passed[e.Point] = passed
-		}
-		if watched && unsolicited {
-			d.wake()
+		if in := d.inputs[e.Point]; in != nil {
+			in.takeEvent(e)
+			d.wakeIf(unsolicited)
 		}
 	}
 }
 
-func (d *device) wake() {
-	select {
-	case d.news <- struct{}{}:
-	default:
-	}
+func (d *device) noteRestart(unsolicited bool) {
+	d.tell(field.Sample{Err: errRestarted, Moved: true}, func(dnp3.Kind) bool { return true })
+	d.wakeIf(unsolicited)
 }
 
-// takePassed returns the states that each point's events have had, and forgets them.
-func (d *device) takePassed() [][2]bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	passed := make([][2]bool, len(d.points))
-	for i, point := range d.points {
-		passed[i] = d.passed[point]
+// noteLoss reports a gap, and no move: a count of operations still shows whether a breaker has stood still.
+func (d *device) noteLoss(unsolicited bool) {
+	d.tell(field.Sample{Err: errLostEvents}, dnp3.Kind.IsState)
+	d.wakeIf(unsolicited)
+}
+
+// wakeIf asks for a poll after news that has not come with one.
+func (d *device) wakeIf(unsolicited bool) {
+	if unsolicited {
+		select {
+		case d.news <- struct{}{}:
+		default:
+		}
 	}
-	for point := range d.passed {
-		d.passed[point] = [2]bool{}
-	}
-	return passed
 }
 
 // note keeps the result of a request, and reports whether it went well.

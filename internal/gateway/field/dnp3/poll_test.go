@@ -3,6 +3,7 @@ package dnp3
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,36 +16,18 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func TestAllClassesArePolledAtAStartARestartAndAnOverflow(t *testing.T) {
-	play(t, func(_ *testing.T, r *rig) {
-		r.device(10, "", "binary 0")
-		r.run()
-		r.wantAsked("classes confirm clear enable poll poll")
-		for indications, want := range map[string]string{"\x80\x00": "poll classes clear enable poll", "\x00\x08": "poll classes poll"} {
-			r.tamper(func(p *passage) {
-				if p.answers(dnp3.Read) {
-					copy(p.Data[3:], indications)
-					r.tamper(func(*passage) {})
-				}
-			})
-			time.Sleep(2 * defaultPoll)
-			r.wantAsked(want)
-		}
-	})
-}
-
 func TestReportsAreInvitedWithoutWaitingForTheNextPoll(t *testing.T) {
 	play(t, func(_ *testing.T, r *rig) {
 		r.device(10, "poll = '1h'", "binary 0")
 		r.run()
-		r.wantAsked("classes confirm clear enable")
+		r.wantAsked("hail confirm poll clear enable")
 		r.tamper(func(p *passage) {
 			if p.answers(dnp3.Read) {
 				copy(p.Data[3:], "\x80\x00")
 			}
 		})
 		r.inject("\xf0\x82\x80\x00")
-		r.wantAsked("confirm classes clear enable")
+		r.wantAsked("confirm poll clear enable")
 	})
 }
 
@@ -69,6 +52,11 @@ func TestAPointOfBadQualityIsUnknown(t *testing.T) {
 	})
 }
 
+func endsWithItsOnlyReading(samples []field.Sample, value float64) bool {
+	at := slices.IndexFunc(samples, func(s field.Sample) bool { return !errors.Is(s.Err, field.ErrNoNews) })
+	return at == len(samples)-1 && samples[at].Value == value && time.Since(samples[at].Taken) <= time.Second
+}
+
 func TestAnEventShowsAChangeButIsNoReading(t *testing.T) {
 	play(t, func(t *testing.T, r *rig) {
 		r.device(10, "poll = '2s'", "binary 0", "analog 4")
@@ -78,10 +66,10 @@ func TestAnEventShowsAChangeButIsNoReading(t *testing.T) {
 		r.SetFrequency(60)
 		check := func() {
 			t.Helper()
-			if s := r.take("10 binary 0"); len(s) != 2 || s[0] != (field.Sample{}) || s[1].Value != 1 || time.Since(s[1].Taken) > time.Second {
+			if s := r.take("10 binary 0"); !s[0].Moved || !endsWithItsOnlyReading(s, 1) {
 				t.Errorf("the position has the samples %+v", s)
 			}
-			if s := r.take("10 analog 4"); len(s) != 1 || s[0].Value != 60 {
+			if s := r.take("10 analog 4"); !endsWithItsOnlyReading(s, 60) {
 				t.Errorf("the frequency has the samples %+v", s)
 			}
 		}

@@ -3,6 +3,7 @@ package dnp3
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -110,6 +111,21 @@ func (r *rig) take(name string) (samples []field.Sample) {
 	return samples
 }
 
+// hints says whether any of those has shown a gap, a move or a value other than 0 that was no reading.
+func (r *rig) hints(name string) string {
+	synctest.Wait()
+	var words []string
+	for _, s := range r.take(name) {
+		for word, shown := range map[string]bool{"gap": s.Err != nil && !errors.Is(s.Err, field.ErrNoNews), "moved": s.Moved, "set": s.Set} {
+			if shown {
+				words = append(words, word)
+			}
+		}
+	}
+	slices.Sort(words)
+	return strings.Join(slices.Compact(words), " ")
+}
+
 // wantLast checks a point's latest value, or a part of its error.
 func (r *rig) wantLast(name, want string) {
 	r.t.Helper()
@@ -138,6 +154,8 @@ func nameOf(f link.Frame) string {
 		return "link"
 	} else if string(f.Data[3:]) == dnp3.AllClasses {
 		return "classes"
+	} else if string(f.Data[2:]) == "\x01"+dnp3.EventClasses {
+		return "hail"
 	}
 	return map[dnp3.Function]string{
 		dnp3.Confirm: "confirm", dnp3.Read: "poll", dnp3.Write: "clear", dnp3.EnableUnsolicited: "enable",
