@@ -1,6 +1,8 @@
 # GW7: a gateway that is frozen just before an operate still sends it
 
-State: open
+State: partly fixed
+
+Known issue (Switching): A gateway that freezes in the instant after its last check of a close can still send it when it wakes, until the order expires.
 
 Found by the [model-run outside check](../outside-check-5.md#on-the-release), in one of three runs of the case that aims at this moment.
 
@@ -8,3 +10,5 @@ Found by the [model-run outside check](../outside-check-5.md#on-the-release), in
 - **Cause, by reading.** `master.Session.Operate` asks whether the order still stands, and then writes. A pause between those two is not seen.
 - **What would help.** No check in the process can end that gap, though it could be narrowed. The RTU can end it, by a short select timeout, or by a lockout that blocks the close there.
 - **Tests.** None.
+
+The main cause was that of [ZS2](ZS2-operate-follows-a-lockout.md): the operate was not checked at all. It is, and its write has a deadline. A freeze between the check and the setting of that deadline is not covered.

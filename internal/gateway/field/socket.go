@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 )
 
 // Dialer makes connections, as Dial does.
@@ -63,6 +64,10 @@ func OneSpelling(address string) (spelling string, ok bool) {
 		host = ip.Unmap().String()
 	} else if host == "localhost" {
 		host = "127.0.0.1"
+	} else if strings.ContainsFunc(host, func(r rune) bool {
+		return !unicode.In(r, unicode.Letter, unicode.Digit) && !strings.ContainsRune(".-_", r)
+	}) {
+		return address, false
 	}
 	return net.JoinHostPort(host, strconv.FormatUint(number, 10)), true
 }

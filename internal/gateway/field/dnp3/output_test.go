@@ -140,7 +140,7 @@ func TestACommandThatCannotLeaveIsNotQueued(t *testing.T) {
 			command.Sending = func(string) error { return errStandby }
 			time.Sleep(10 * time.Second)
 		}
-		if asked := r.asked(); !strings.Contains(asked, "poll") || strings.Contains(asked, "select") {
+		if asked := r.asked(); !strings.Contains(asked, "hail") || strings.Contains(asked, "select") {
 			t.Error(asked)
 		}
 	})

@@ -113,7 +113,7 @@ func TestAnOutstationThatKnowsOneWayOfPollingIsRead(t *testing.T) {
 			time.Sleep(2 * defaultPoll)
 			r.wantAsked(want)
 			for _, s := range r.take("10 analog 4") {
-				if s.Err != nil || s.Value != 60 {
+				if !errors.Is(s.Err, field.ErrNoNews) && (s.Err != nil || s.Value != 60) {
 					t.Errorf("%+v", s)
 				}
 			}

@@ -154,7 +154,8 @@ func nameOf(f link.Frame) string {
 		return "link"
 	} else if string(f.Data[3:]) == dnp3.AllClasses {
 		return "classes"
-	} else if string(f.Data[2:]) == "\x01"+dnp3.EventClasses {
+	}
+	if string(f.Data[2:]) == "\x01"+dnp3.EventClasses {
 		return "hail"
 	}
 	return map[dnp3.Function]string{

@@ -396,3 +396,31 @@ func FuzzDeviceAnswers(f *testing.F) {
 		})
 	})
 }
+
+func TestTripsToADeadUnitHoldUpItsNeighboursForOneTimeoutAtMost(t *testing.T) {
+	onBus(t, field.Settings{}, func(b *bus) {
+		const dead, sound = 1, 2
+		b.habit = func(request, reply frame) []byte { return map[byte][]byte{sound: reply.bytes()}[request.unit] }
+		all, coils, units := &Clients{Dial: b.dial}, map[byte][]field.Output{}, []field.Device{}
+		for _, unit := range []byte{dead, sound} {
+			b.device = tooltest.Must(all.New(field.Settings{Address: "rtu:502", Unit: &unit}))
+			for i := range 8 {
+				coils[unit] = append(coils[unit], b.coil(i))
+			}
+			units = append(units, b.device)
+		}
+		for _, unit := range units {
+			go func() { tooltest.Must(0, unit.Run(b.t.Context())) }()
+		}
+		time.Sleep(20 * time.Second)
+		for _, coil := range coils[dead] {
+			go func() { _ = b.trip(coil) }()
+		}
+		began := time.Now()
+		for _, coil := range coils[sound] {
+			if err := b.trip(coil); err != nil || time.Since(began) > defaultTimeout+500*time.Millisecond {
+				b.t.Error(err, time.Since(began))
+			}
+		}
+	})
+}

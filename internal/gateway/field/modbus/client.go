@@ -2,6 +2,7 @@ package modbus
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,7 +70,7 @@ func (all *Clients) New(s field.Settings) (field.Device, error) {
 	if c.link == nil {
 		c.link = &link{
 			name: address, address: strings.TrimPrefix(s.Address, "tcp://"), number: uint16(rand.Uint32()),
-			aliases: field.Aliases(address, c.timeout), dial: all.Dial, doubtful: make(chan struct{}, 1),
+			aliases: field.Aliases(address, c.timeout), dial: all.Dial, doubtful: make(chan struct{}, 1), doubtfulPolls: make(chan struct{}, 1),
 		}
 		if c.link.dial == nil {
 			c.link.dial = field.Dial
@@ -88,7 +89,7 @@ func (c *client) Input(at field.Address, report func(field.Sample)) error {
 	if err == nil {
 		c.points = append(c.points, point{r, at.Votes, report})
 	}
-	return err
+	return cmp.Or(err, doubtPadding(at))
 }
 
 func (c *client) Output(at field.Address) (field.Output, error) {
@@ -128,7 +129,7 @@ func (c *client) Output(at field.Address) (field.Output, error) {
 			}
 			return err
 		},
-	}, err
+	}, cmp.Or(err, doubtPadding(at))
 }
 
 func (c *client) Run(ctx context.Context) error {

@@ -27,7 +27,8 @@ type link struct {
 	units         []*client
 	queues        [lanes]chan func()
 	// doubtful admits one at a time of the requests that went unanswered last time, so that many cost the rest no more than one.
-	doubtful chan struct{}
+	// Polls pass doubtfulPolls before it, so that a command waits there for one at most.
+	doubtful, doubtfulPolls chan struct{}
 
 	// The rest belongs to run.
 	conn   net.Conn

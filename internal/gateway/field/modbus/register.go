@@ -66,6 +66,14 @@ func parseRegister(at field.Address, lowWordFirst bool) (register, error) {
 	return r, field.Only(at, "at", "type")
 }
 
+// doubtPadding finds an address in the form of manuals that count from 1.
+func doubtPadding(at field.Address) error {
+	if words := strings.Fields(at.At); len(words) == 2 && len(words[1]) >= 5 && words[1][0] == '0' {
+		return fmt.Errorf(`at: %w: %q looks like a number that counts from 1. Give the address without leading zeros: coil 00001 is "coil 0"`, field.ErrUnsound, at.At)
+	}
+	return nil
+}
+
 func (r register) String() string { return fmt.Sprint(r.table, " ", r.address) }
 
 func (r register) isBit() bool { return r.table == coil || r.table == discrete }

@@ -89,7 +89,17 @@ func (a *asker) inTurn(ctx context.Context, lane lane, job func() error) (err er
 		case <-ctx.Done():
 			return field.NotSent(ctx.Err())
 		}
-	} else if a.silent {
+	}
+	// Any request to a dead unit would hold up its neighbours for a whole timeout.
+	doubted := (len(l.units) > 1 && a.signs.fault() != nil) || (a.silent && lane != commands)
+	if doubted && lane != commands {
+		select {
+		case l.doubtfulPolls <- struct{}{}:
+			defer func() { <-l.doubtfulPolls }()
+		case <-ctx.Done():
+		}
+	}
+	if doubted {
 		select {
 		case l.doubtful <- struct{}{}:
 			began := time.Now()
