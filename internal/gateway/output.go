@@ -119,7 +119,8 @@ func (o *output) reading() (r switchgear.Reading) {
 		r.Level, r.Known = o.levelOf(s.Value)
 	}
 	if o.operations != nil {
-		if count, _ := o.operations.undisputed(); count.Err == nil && finite(count.Value) { // The state could hold no other.
+		var count field.Sample
+		if count, r.CountChanged = o.operations.undisputed(); count.Err == nil && finite(count.Value) { // The state could hold no other.
 			r.Operations, r.Counted = count.Value, count.Taken
 		}
 	}

@@ -159,3 +159,13 @@ func TestCoilThatTripsAndClosesGetsNoPulseWhileAnotherMayBeOnItsWay(t *testing.T
 		standby.want(5*second, times(3, "trip=1"), missed)
 	})
 }
+
+func TestCounterThatIsResetAndCountsBackEndsThePermit(t *testing.T) {
+	onBench(t, counted, func(b *bench) {
+		b.shed("trip=1")
+		b.set("count", 0)
+		b.set("count", 1)
+		b.order("restore", "restore")
+		b.want(5*second, "", heldBack)
+	})
+}

@@ -51,6 +51,8 @@ type Reading struct {
 	// Operations is the breaker's count of them, and Counted when that was asked for. That is zero if there is none to go by.
 	Operations float64
 	Counted    time.Time
+	// CountChanged is when that last moved, or its device restarted and so may have counted back to the same.
+	CountChanged time.Time
 }
 
 // Lock is what bars a task from outside. The zero value bars nothing.

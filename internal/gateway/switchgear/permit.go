@@ -36,9 +36,9 @@ type Permit struct {
 	watched time.Duration
 	// unseen is the end of a gap in the watch for which the count has yet to vouch, or zero.
 	unseen time.Time
-	// vouched is when the count last did. pinned is set once that may move no more.
-	vouched time.Time
-	pinned  bool
+	// vouched is when the count last did, and countChanged when it took its value. pinned is set once it may move no more.
+	vouched, countChanged time.Time
+	pinned                bool
 }
 
 // arm notes a trip that leaves while the output reads Rest. An older reading of a breaker may hide a crew's opening.
@@ -144,9 +144,9 @@ func (p *Permit) followCount(r Reading, within time.Duration) bool {
 		if !p.unseen.IsZero() && r.Known && !r.Taken.Before(p.unseen) && !r.Counted.Before(p.unseen) {
 			p.unseen, p.vouched = time.Time{}, p.unseen
 		}
-		return p.Operations != nil && r.Operations == *p.Operations
+		return p.Operations != nil && r.Operations == *p.Operations && !r.CountChanged.After(p.countChanged)
 	}
-	p.Operations, p.pinned = &r.Operations, r.Counted.Sub(p.earned) >= within
+	p.Operations, p.countChanged, p.pinned = &r.Operations, r.CountChanged, r.Counted.Sub(p.earned) >= within
 	return p.Untripped == nil || (*p.Untripped <= r.Operations && r.Operations <= *p.Untripped+mostCounted)
 }
 

@@ -18,10 +18,6 @@ import (
 // expiryMargin is taken off a command's life, since a broker counts it in whole seconds of its own clock.
 const expiryMargin = time.Second
 
-// answerGrace is how long after it has left a withdrawn command may still be answered. Until then it has arrived, or is lost
-// and not yet sent again by TCP. So a reset would call nothing back, and would only blind the broker's meters.
-const answerGrace = 150 * time.Millisecond
-
 // publish retains nothing, so that a device which subscribes later gets no old command.
 func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJSON bool) error {
 	s := b.live.Load()
@@ -58,12 +54,8 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 	if err := field.GiveUpAfter(s.socket, limit); err != nil {
 		return field.NotSent(err)
 	}
-	attempt, cancel := context.WithDeadline(context.WithoutCancel(ctx), began.Add(limit))
+	attempt, cancel := context.WithDeadline(ctx, began.Add(limit))
 	defer cancel()
-	defer context.AfterFunc(ctx, func() {
-		field.Sleep(attempt, time.Until(began.Add(answerGrace)))
-		cancel()
-	})()
 	defer context.AfterFunc(attempt, func() { s.end(errSilent) })()
 	if c.Order != "" {
 		// A broker that has stalled since the probe must answer this before it reads the command, and so finds the connection reset.

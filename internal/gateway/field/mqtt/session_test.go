@@ -189,35 +189,6 @@ func TestRefusedSubscriptionIsAskedForAgainAndHoldsUpNoCommand(t *testing.T) {
 	})
 }
 
-func TestWithdrawnCommandCostsTheConnectionOnlyIfItGoesUnanswered(t *testing.T) {
-	for answered, logins := range map[bool]int{true: 1, false: 2} {
-		onStage(t, field.Settings{}, func(*stage) {}, func(s *stage) {
-			ctx, withdraw := context.WithCancel(s.t.Context())
-			s.locked(func() {
-				conn := s.conn
-				s.habit = func(heard packets.Packet, answer []byte) []byte {
-					if _, isCommand := heard.(*packets.Publish); !isCommand {
-						return answer
-					}
-					if withdraw(); answered {
-						time.AfterFunc(answerGrace/2, func() { _, _ = conn.Write(answer) })
-					}
-					return nil
-				}
-			})
-			began := time.Now()
-			err := s.trip.Write(ctx, field.Command{Value: 1, Order: "x", Expires: began.Add(time.Minute)})
-			if (err == nil) != answered || time.Since(began) > answerGrace {
-				t.Errorf("it gives %v after %v", err, time.Since(began))
-			}
-			time.Sleep(time.Second)
-			if got := len(heardOf[*packets.Connect](s)); got != logins {
-				t.Errorf("it logged in %d times, want %d", got, logins)
-			}
-		})
-	}
-}
-
 type zeros struct{}
 
 func (zeros) Read(p []byte) (int, error) {
