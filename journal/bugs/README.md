@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says who found a bug, how it showed, its cause, its fix and its test. Of these 498, 447 are fixed, 30 partly fixed, 7 open, and 14 are limits that have no fix.
+Each file says who found a bug, how it showed, its cause, its fix and its test.
 The manual's [known issues](../../docs/known-issues.md) say what those that are left mean for an operator, and their tests are [expected to fail](../../docs/dev/testing.md#open-bugs).
 
 ## Saved tallies that were lost, denied or saved twice
@@ -570,3 +570,224 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [ZM4](ZM4-old-wait-ends-a-new-one.md) | A repeated message became a gap, after damage and a lost disk | fixed |
 | [ZM5](ZM5-gap-loses-its-mark.md) | A gap lost its `may_repeat` when it was handed over again | fixed |
 | [ZM6](ZM6-power-cut-renews-the-wait-for-proofs.md) | A power cut made a host wait again for witnesses that it had heard | fixed |
+
+## Found in version 5
+
+| | What happened | State |
+| --- | --- | --- |
+| [AC1](AC1-waiting-restore-closes-in-a-sag.md) | A restore that had waited closed a feeder at 48.8 Hz | fixed |
+| [AC2](AC2-lockout-during-a-cut-is-forgotten.md) | A lockout that was set and cleared during a cut was forgotten | fixed |
+| [AC3](AC3-lockout-cleared-unseen.md) | A lockout that was cleared while its broker was down let a restore close | fixed |
+| [AC4](AC4-repeated-restore-skips-the-stages.md) | Repeated restore skips the stages | open |
+| [AC5](AC5-confirm-of-a-watch-only-plan-trips-for-real.md) | Confirm of a watch only plan trips for real | open |
+| [AC6](AC6-retired-feeder-blocks-a-shed-in-a-sag.md) | Retired feeder blocks a shed in a sag | open |
+| [AC7](AC7-backlog-from-the-broker-passes-for-fresh.md) | Backlog from the broker passes for fresh | open |
+| [AC8](AC8-lost-state-recloses-a-reserve.md) | A gateway with a new state closed a reserve again | fixed |
+| [AC9](AC9-restore-before-the-report.md) | A restore was never written if it came before the shed had been reported | fixed |
+| [AC10](AC10-dead-gateways-report-outranks-its-standbys.md) | Dead gateways report outranks its standbys | open |
+| [AC11](AC11-order-trips-a-feeder-that-a-hold-keeps-open.md) | Order trips a feeder that a hold keeps open | open |
+| [AC12](AC12-lowered-limit-stops-the-order-unsaid.md) | Lowered limit stops the order unsaid | open |
+| [AC13](AC13-replaced-order-with-other-groups-exits-0.md) | Replaced order with other groups exits 0 | open |
+| [AC14](AC14-lost-dispatch-folder-says-0-mw-off.md) | Lost dispatch folder says 0 mw off | open |
+| [AC15](AC15-standby-trip-strands-a-feeder.md) | Standby trip strands a feeder | open |
+| [AC16](AC16-old-alarm-makes-a-sound-trip-a-failure.md) | Old alarm makes a sound trip a failure | open |
+| [K1](K1-opening-just-after-a-trip.md) | A crew's opening just after a trip earns a permit | limit |
+| [K4](K4-old-answer-passes-for-fresh.md) | An RTU's old answer passed for fresh, and hid a lockout | fixed |
+| [K5](K5-two-closers-on-two-machines.md) | Two gateways on two machines both close a breaker | open |
+| [K8](K8-closes-with-no-permit.md) | A reserve is closed whoever opened it | limit |
+| [K45](K45-report-judges-one-host.md) | A report judges one host alone | open |
+| [XD1](XD1-meter-ahead-of-the-contact-doubles-the-shed.md) | Meter ahead of the contact doubles the shed | open |
+| [XD2](XD2-short-cut-of-the-leader-closes-all-that-it-shed.md) | Short cut of the leader closes all that it shed | open |
+| [XD3](XD3-short-cut-of-the-leader-replaces-sound-feeders.md) | Short cut of the leader replaces sound feeders | open |
+| [XD4](XD4-takeover-closes-feeders-outside-the-groups.md) | Takeover closes feeders outside the groups | open |
+| [XD5](XD5-takeover-sheds-beyond-the-orderers-limit.md) | Takeover sheds beyond the orderers limit | open |
+| [XD6](XD6-order-after-a-restart-trips-a-locked-out-feeder.md) | Order after a restart trips a locked out feeder | open |
+| [XD7](XD7-screens-say-watch-only-while-feeders-are-off.md) | Screens say watch only while feeders are off | open |
+| [XD8](XD8-renewal-closes-in-a-sag.md) | A renewal closed a feeder in a sag | fixed |
+| [XD9](XD9-plan-says-keep-off-and-the-order-closes-it.md) | Plan says keep off and the order closes it | open |
+| [XD10](XD10-restore-leaves-feeders-off-and-says-all-is-well.md) | Restore leaves feeders off and says all is well | open |
+| [XD11](XD11-stages-pile-up-behind-a-host-that-is-down.md) | Stages pile up behind a host that is down | open |
+| [XD12](XD12-asking-for-approval-stops-the-rotation.md) | Asking for approval stops the rotation | open |
+| [XD13](XD13-restarted-gateway-makes-the-standby-shed-twice.md) | Restarted gateway makes the standby shed twice | open |
+| [XD14](XD14-feeder-off-longest-is-tripped-again-at-once.md) | Feeder off longest is tripped again at once | open |
+| [XD15](XD15-approved-order-passes-the-askers-limit.md) | Approved order passes the askers limit | open |
+| [XD16](XD16-approver-turns-a-small-ask-into-its-whole-limit.md) | Approver turns a small ask into its whole limit | open |
+| [XD17](XD17-ask-is-approved-after-its-five-minutes.md) | Ask is approved after its five minutes | open |
+| [XD18](XD18-dispatcher-closes-outside-its-groups.md) | A dispatcher closed by hand outside its groups | fixed |
+| [XD19](XD19-feeder-that-no-step-will-close-is-closed.md) | Feeder that no step will close is closed | open |
+| [XD20](XD20-feeder-made-exempt-stays-off-unsaid.md) | Feeder made exempt stays off unsaid | open |
+| [XD21](XD21-rotation-trips-feeders-that-relieve-nobody.md) | Rotation trips feeders that relieve nobody | open |
+| [XD22](XD22-pretended-trip-is-shown-as-a-true-one.md) | Pretended trip is shown as a true one | open |
+| [XD23](XD23-sag-stops-making-up-for-a-stuck-breaker.md) | Sag stops making up for a stuck breaker | open |
+| [XD24](XD24-standby-within-its-limit-does-not-take-over.md) | Standby within its limit does not take over | open |
+| [XD25](XD25-close-by-hand-that-fails-exits-0.md) | Close by hand that fails exits 0 | open |
+| [XD26](XD26-feeder-that-scada-opened-counts-as-shed.md) | Feeder that scada opened counts as shed | open |
+| [XD27](XD27-outages-join-two-turns-into-one.md) | Outages join two turns into one | open |
+| [XD28](XD28-outstation-gives-made-up-megawatts-as-good.md) | Outstation gives made up megawatts as good | open |
+| [XD29](XD29-order-at-the-limit-sticks-on-its-largest-feeder.md) | Order at the limit sticks on its largest feeder | open |
+| [XD30](XD30-rotation-closes-first-though-the-plan-does-not-say-so.md) | Rotation closes first though the plan does not say so | open |
+| [XD31](XD31-feeder-closed-as-the-manual-says-is-tripped-again.md) | Feeder closed as the manual says is tripped again | open |
+| [XE1](XE1-follower-loses-the-last-term-of-its-agent.md) | Follower loses the last term of its agent | open |
+| [XE2](XE2-follower-skips-a-term-between-two-polls.md) | Follower skips a term between two polls | open |
+| [XE3](XE3-dead-voter-reads-well-after-a-restart.md) | A dead voter read well after its neighbour's restart | fixed |
+| [XE4](XE4-repeat-of-a-pruned-id-is-called-another-question.md) | Repeat of a pruned id is called another question | open |
+| [XE5](XE5-abandoned-receive-ends-the-later-one.md) | Abandoned receive ends the later one | open |
+| [XE6](XE6-stream-never-gets-its-backlog-beside-pollers.md) | Stream never gets its backlog beside pollers | open |
+| [XE7](XE7-stream-on-an-archiver-skips-tallies.md) | Stream on an archiver skips tallies | open |
+| [XE8](XE8-poll-gets-no-backlog-beside-a-stream.md) | Poll gets no backlog beside a stream | open |
+| [XE9](XE9-earlier-message-arrives-after-a-later-one.md) | Earlier message arrives after a later one | open |
+| [XE10](XE10-host-that-misses-a-rotation-never-returns.md) | Host that misses a rotation never returns | open |
+| [XG1](XG1-fast-proposer-recloses-a-reserve.md) | One fast clock closed a reserve onto a fault 11 times | fixed |
+| [XG2](XG2-blind-proposer-recloses-a-reserve.md) | A proposer that had lost its meter had a reserve closed again | fixed |
+| [XG3](XG3-shed-by-hand-recloses-a-reserve.md) | A shed by hand let gateways close a reserve again | fixed |
+| [XG4](XG4-takeover-recloses-a-reserve.md) | A second gateway closed a reserve again after a takeover | fixed |
+| [XG5](XG5-older-order-lowers-a-level.md) | An older order by hand lowered a level after a newer shed | fixed |
+| [XG6](XG6-stale-read-back-lowers-a-level.md) | A read-back from before a write let a proposal lower a level | fixed |
+| [XG7](XG7-close-by-hand-wins-in-a-sag.md) | A close by hand won at 48.8 Hz | fixed |
+| [XG8](XG8-any-agent-closes-a-reserve.md) | An id that began with auto/ let any agent close a reserve | fixed |
+| [XG9](XG9-older-close-follows-a-restore.md) | Two orders that had waited together each sent a close | fixed |
+| [XG10](XG10-standby-keeps-a-spent-permit.md) | A standby kept its permit over its closer's close by hand | fixed |
+| [XG11](XG11-restore-follows-a-locked-out-close.md) | Gateways restored a feeder whose close by hand a lockout had barred | fixed |
+| [XG12](XG12-cleared-lockout-closes-a-reserve.md) | A reserve closed in the same sag after its lockout was cleared | fixed |
+| [XG13](XG13-permit-outlasts-silence.md) | A permit outlasted 25 s of silence | fixed |
+| [XG14](XG14-counter-misses-a-crew.md) | A counter of openings missed a crew just after the trip | fixed |
+| [XG15](XG15-edited-unit-keeps-a-permit.md) | A permit outlasted an edit of its contact's device | fixed |
+| [XG16](XG16-second-pulse-closes.md) | A second shed's pulse closed a breaker in the sag | fixed |
+| [XG17](XG17-downward-level-is-never-written.md) | A level that sheds downwards was never written | fixed |
+| [XG18](XG18-neighbours-shed-silences-a-proposer.md) | A neighbouring authority's shed silenced a proposer | fixed |
+| [XG19](XG19-inconclusive-shed-leaves-a-level.md) | A tally of "at least 30" left a level at 0 | fixed |
+| [XG20](XG20-shed-during-own-close.md) | A shed that came during the gateway's own close was not tripped | fixed |
+| [XG21](XG21-shed-just-after-a-levels-restore.md) | A shed just after a restore left a level at 0 | fixed |
+| [XG22](XG22-reserve-waits-in-a-second-sag.md) | A reserve closed 28 s late in a second sag | fixed |
+| [XG23](XG23-each-trip-holds-the-line.md) | 32 trips took 13 s beside a frozen host | fixed |
+| [XG24](XG24-staged-restore-stops.md) | A staged restore stopped after a dip | fixed |
+| [XG25](XG25-shed-by-hand-strands-feeders.md) | A smaller shed by hand left the gateways' feeders off | fixed |
+| [XG26](XG26-new-state-never-restores.md) | A proposer with a new state never proposed the restore | fixed |
+| [XG27](XG27-level-above-zero-is-never-restored.md) | A level that rests at 22 was never restored | fixed |
+| [XG28](XG28-hot-oil-outvotes-a-close.md) | Hot oil outvoted a close by hand | fixed |
+| [XG29](XG29-standbys-answer-hides-a-stuck-breaker.md) | Standbys answer hides a stuck breaker | open |
+| [XG30](XG30-shed-by-hand-at-a-stuck-breaker-exits-0.md) | Shed by hand at a stuck breaker exits 0 | open |
+| [XG31](XG31-blind-spell-ends-a-mismatch-in-mid-sag.md) | Blind spell ends a mismatch in mid sag | open |
+| [XG32](XG32-other-propose-threshold-ignores-a-shed-in-silence.md) | Other propose threshold ignores a shed in silence | open |
+| [XH1](XH1-id-is-saved-on-both-sides-of-a-handover.md) | Id is saved on both sides of a handover | open |
+| [XH2](XH2-archiver-ends-its-refill-on-the-word-of-one-with-no-store.md) | Archiver ends its refill on the word of one with no store | open |
+| [XH3](XH3-voters-drop-a-locked-id-at-a-mark-and-save-it-again.md) | Voters drop a locked id at a mark and save it again | open |
+| [XH4](XH4-follower-silently-misses-pruned-tallies-once-its-agent-has-left.md) | Follower silently misses pruned tallies once its agent has left | open |
+| [XH5](XH5-cleared-retirement-before-the-new-term-begins-bars-undated-ids.md) | Cleared retirement before the new term begins bars undated ids | open |
+| [XH6](XH6-disks-that-come-back-one-by-one-pass-for-lost-history.md) | Disks that come back one by one pass for lost history | open |
+| [XH7](XH7-decisions-omits-the-tallies-of-a-waiting-move.md) | Decisions omits the tallies of a waiting move | open |
+| [XH8](XH8-repeat-of-a-pruned-id-is-called-another-question.md) | Repeat of a pruned id is called another question | open |
+| [XH9](XH9-follower-gets-data-loss-for-empty-slots-after-a-partition.md) | Follower gets data loss for empty slots after a partition | open |
+| [XH10](XH10-short-overload-lasts-for-periods-of-the-slowest-authority.md) | Short overload lasts for periods of the slowest authority | open |
+| [XM1](XM1-consumed-message-comes-again-after-a-clean-restart.md) | Consumed message comes again after a clean restart | open |
+| [XM2](XM2-unanswered-proposal-opens-after-its-last-slot.md) | Unanswered proposal opens after its last slot | open |
+| [XM3](XM3-acknowledged-message-expires-early-after-a-pause.md) | Acknowledged message expires early after a pause | open |
+| [XM4](XM4-acknowledged-order-is-dropped-behind-expired-ones.md) | Acknowledged order is dropped behind expired ones | open |
+| [XM5](XM5-acknowledged-messages-are-dropped-after-many-restarts.md) | Acknowledged messages are dropped after many restarts | open |
+| [XM6](XM6-receive-returns-an-expired-command-unmarked.md) | Receive returns an expired command unmarked | open |
+| [XM7](XM7-stalled-line-delivers-an-expired-command-unmarked.md) | Stalled line delivers an expired command unmarked | open |
+| [XM8](XM8-restart-with-a-backlog-stops-an-agents-messages.md) | Restart with a backlog stops an agents messages | open |
+| [XM9](XM9-stopping-host-ends-its-agents-calls.md) | Stopping host ends its agents calls | open |
+| [XM10](XM10-host-refuses-the-cursor-that-it-gave.md) | Host refuses the cursor that it gave | open |
+| [XM11](XM11-dead-authorities-stop-a-sound-ones-closes.md) | Dead authorities stop a sound ones closes | open |
+| [XM12](XM12-actuator-resumes-an-amount-with-other-steps.md) | Actuator resumes an amount with other steps | open |
+| [XM13](XM13-abandoned-receive-ends-its-successor.md) | Abandoned receive ends its successor | open |
+| [XM14](XM14-undeliverable-message-is-never-erased.md) | Undeliverable message is never erased | open |
+| [XM15](XM15-close-in-a-receipt-never-returns.md) | Close in a receipt never returns | open |
+| [XM16](XM16-closed-conn-does-not-end-a-read.md) | Closed conn does not end a read | open |
+| [XM17](XM17-vote-refuses-a-step-by-its-name.md) | Vote refuses a step by its name | open |
+| [XO1](XO1-proof-filed-in-an-archive-blinds-verify.md) | A stray file hid an archive from `verify` | fixed |
+| [XO2](XO2-spare-counts-dead-voters-behind-a-confined-host.md) | Dead voters behind a confined host counted | fixed |
+| [XO3](XO3-proof-of-a-second-intrusion-vanishes-unseen.md) | One proof stood in for another | fixed |
+| [XO4](XO4-report-forgets-dependants-while-a-draft-waits.md) | A report took a draft to be in force | partly fixed |
+| [XO5](XO5-report-omits-hosts-behind-a-second-culprit.md) | A report counted on a way through another culprit | fixed |
+| [XO6](XO6-emptied-archive-passes-for-a-quiet-time.md) | An emptied archive passed for a quiet time | partly fixed |
+| [XO7](XO7-readmission-keeps-the-stolen-key-and-credentials.md) | A readmission kept a stolen key | fixed |
+| [XO8](XO8-refused-proposal-leaves-no-event.md) | Refused proposal leaves no event | open |
+| [XO9](XO9-one-proof-is-reported-as-two.md) | One proof was reported as two | fixed |
+| [XO10](XO10-review-does-not-name-the-hospital.md) | The review did not name a feeder that lost its exemption | fixed |
+| [XO11](XO11-review-calls-wider-rights-no-risk.md) | The review missed a wider right | fixed |
+| [XO12](XO12-one-round-hides-a-dead-proposer-for-good.md) | Two rounds hid a dead proposer | fixed |
+| [XO13](XO13-second-twin-alarm-erases-the-first.md) | A twin alarm erased that of an earlier key | fixed |
+| [XO14](XO14-twin-after-a-blackout-never-pages.md) | A twin from before the first sample never paged | fixed |
+| [XO15](XO15-manifest-event-names-an-operator-who-did-not-sign.md) | An event named an operator who did not sign | fixed |
+| [XO16](XO16-why-refuses-an-id-that-ends-in-digits.md) | `why` refused an id that ends in digits | fixed |
+| [XQ1](XQ1-searches-silence-an-opener.md) | Searches silence an opener | open |
+| [XQ2](XQ2-one-member-cuts-honest-links.md) | One member cuts honest links | open |
+| [XQ3](XQ3-one-voter-keeps-a-slot-open.md) | One voter keeps a slot open | open |
+| [XQ4](XQ4-one-fast-clock-and-a-liar-stop-voting.md) | One fast clock and a liar stop voting | open |
+| [XQ5](XQ5-fifty-members-fill-a-hosts-memory.md) | Fifty members fill a hosts memory | open |
+| [XQ6](XQ6-culprit-is-counted-long-after-its-proof.md) | Culprit is counted long after its proof | open |
+| [XQ7](XQ7-parcels-stall-a-junction.md) | Parcels stall a junction | open |
+| [XQ8](XQ8-replaced-key-excuses-a-forger.md) | Replaced key excuses a forger | open |
+| [XQ9](XQ9-changed-votes-leave-no-proof.md) | Changed votes leave no proof | open |
+| [XS1](XS1-reading-history-on-a-slow-disk-stops-relaying.md) | Reading history on a slow disk stops relaying | open |
+| [XS2](XS2-disk-filled-by-messages-never-votes-again.md) | Disk filled by messages never votes again | open |
+| [XS3](XS3-hung-disk-fills-the-memory.md) | Hung disk fills the memory | open |
+| [XS4](XS4-renewed-certificate-is-never-used.md) | Renewed certificate is never used | open |
+| [XS5](XS5-read-only-disk-leaves-no-status.md) | Read only disk leaves no status | open |
+| [XU1](XU1-converted-file-closes-a-crews-breaker.md) | Converted file closes a crews breaker | open |
+| [XU2](XU2-mended-release-cannot-be-installed.md) | Mended release cannot be installed | open |
+| [XU3](XU3-passing-fault-strands-a-host-on-the-old-release.md) | Passing fault strands a host on the old release | open |
+| [XU4](XU4-check-passes-a-file-whose-generator-is-held-back.md) | Check passes a file whose generator is held back | open |
+| [XU5](XU5-converted-set-point-runs-the-wrong-way.md) | Converted set point runs the wrong way | open |
+| [XU6](XU6-signed-way-back-is-undone.md) | Signed way back is undone | open |
+| [XU7](XU7-recovered-host-takes-the-fleet-back.md) | Recovered host takes the fleet back | open |
+| [XU8](XU8-returning-host-runs-the-next-release-hours-early.md) | Returning host runs the next release hours early | open |
+| [XU9](XU9-host-behind-a-confined-one-never-switches.md) | Host behind a confined one never switches | open |
+| [XU10](XU10-second-try-skips-the-checks-of-publish.md) | Second try skips the checks of publish | open |
+| [XU11](XU11-switch-beside-dead-voters-stops-undated-ids.md) | Switch beside dead voters stops undated ids | open |
+| [XU12](XU12-playbook-reports-a-build-that-does-not-run.md) | Playbook reports a build that does not run | open |
+| [XU13](XU13-changelogs-steps-start-version-4-again.md) | Changelogs steps start version 4 again | open |
+| [XU14](XU14-staged-package-kills-the-old-gateway-every-30-s.md) | Staged package kills the old gateway every 30 s | open |
+| [XU15](XU15-backup-lacks-the-hosts-settings.md) | Backup lacks the hosts settings | open |
+| [XU16](XU16-restart-playbook-succeeds-with-every-host-down.md) | Restart playbook succeeds with every host down | open |
+| [XU17](XU17-upgrade-on-a-full-disk-stops-relaying.md) | Upgrade on a full disk stops relaying | open |
+| [XU18](XU18-pruned-id-is-called-another-question.md) | Pruned id is called another question | open |
+| [XU19](XU19-recovered-desk-invents-an-outage.md) | Recovered desk invents an outage | open |
+| [XU20](XU20-backup-from-before-a-renumbering-never-connects.md) | Backup from before a renumbering never connects | open |
+| [XV2](XV2-frozen-agents-look-well.md) | Frozen agents look well while no round is held | open |
+| [XV6](XV6-outage-reads-as-ended.md) | A lasting outage reads as ended | open |
+| [XV7](XV7-spare-beside-no-agents.md) | A host was to spare with no agent left | partly fixed |
+| [XV9](XV9-banner-covers-the-megawatts.md) | The warning covered the last known MW | fixed |
+| [XV10](XV10-practice-host-does-not-rejoin.md) | A host of the practice grid does not rejoin | open |
+| [XV11](XV11-cells-are-cut-off.md) | "19 min" and "no quorum" were cut off | fixed |
+| [ZF1](ZF1-thousands-point-sheds-the-whole-grid.md) | 5.000 kW was read as 5 kW | fixed |
+| [ZF2](ZF2-merged-heading-is-dropped-in-silence.md) | A column with no heading was dropped | fixed |
+| [ZF3](ZF3-decimal-comma-sheds-the-hospital.md) | A decimal comma slid an exemption into the notes | fixed |
+| [ZF4](ZF4-double-point-with-dnp3-values-never-trips.md) | Double point with dnp3 values never trips | open |
+| [ZF5](ZF5-coil-00002-trips-the-next-breaker.md) | Coil 00002 trips the next breaker | open |
+| [ZF6](ZF6-copied-row-opens-another-substations-hospital.md) | A copied row switched another substation's breaker | fixed |
+| [ZF7](ZF7-meter-headed-kw-is-read-as-mw.md) | The unit in a meter's heading was ignored | fixed |
+| [ZF8](ZF8-misnamed-pilot-file-switches-for-real.md) | A gateway's misnamed file was passed over | fixed |
+| [ZF9](ZF9-restore-with-another-name-closes-nothing.md) | A restore with another name got no rows | fixed |
+| [ZF10](ZF10-two-numbers-in-a-cell-become-one.md) | Two numbers in a cell were joined | fixed |
+| [ZF11](ZF11-feeder-named-with-a-hash-vanishes.md) | A feeder was taken for a comment | fixed |
+| [ZF12](ZF12-address-is-garbled-and-signed.md) | A garbled address was signed | fixed |
+| [ZF13](ZF13-negative-meter-scale-is-called-no-number.md) | A negative scale was called no number | fixed |
+| [ZF14](ZF14-operate-follows-a-lockout.md) | An operate left after the lockout had been read | fixed |
+| [ZF15](ZF15-forced-lockout.md) | Clearing a forced lockout closed a breaker | fixed |
+| [ZF16](ZF16-contact-in-travel.md) | A contact that travelled kept its permit | fixed |
+| [ZF17](ZF17-busy-rtu-sheds-more-than-the-order.md) | Busy rtu sheds more than the order | open |
+| [ZF18](ZF18-close-by-hand-of-a-misspelt-breaker-succeeds.md) | Close by hand of a misspelt breaker succeeds | open |
+| [ZF19](ZF19-float-at-the-threshold.md) | A DNP3 float at the threshold shed load | fixed |
+| [ZF20](ZF20-unknown-object-blinds.md) | One unknown object blinded the gateway | fixed |
+| [ZF21](ZF21-whole-rtu-read-again.md) | A stuck flag or a damaged frame had the whole RTU read again | fixed |
+| [ZF22](ZF22-publish-counts-a-binary-that-cannot-run.md) | Publish counts a binary that cannot run | open |
+| [ZF23](ZF23-outstation-keeps-a-dead-feeders-mw.md) | Outstation keeps a dead feeders mw | open |
+| [ZS1](ZS1-old-answer-passes-for-fresh.md) | An RTU's old answer passed for fresh, and hid a lockout | fixed |
+| [ZS2](ZS2-operate-follows-a-lockout.md) | An operate left after the lockout had been read | fixed |
+| [ZS3](ZS3-forced-lockout.md) | Clearing a forced lockout closed a breaker | fixed |
+| [ZS4](ZS4-contact-in-travel.md) | A contact that travelled kept its permit | fixed |
+| [ZS5](ZS5-restarted-rtu-counts-back.md) | A restarted RTU counted back to a permit | fixed |
+| [ZS6](ZS6-outstation-drops-events.md) | The outstation dropped events at a retry | fixed |
+| [ZS7](ZS7-dead-relay-delays-trips.md) | A dead outstation held up its neighbour's trips | fixed |
+| [ZS8](ZS8-dead-unit-delays-trips.md) | A dead Modbus unit held up its neighbour's trips | fixed |
+| [ZS9](ZS9-whole-rtu-read-again.md) | A stuck flag or a damaged frame had the whole RTU read again | fixed |
+| [ZS10](ZS10-busy-rtu-loses-closes.md) | A close that a busy RTU refused spent its permit | fixed |
+| [ZS11](ZS11-unknown-object-blinds.md) | One unknown object blinded the gateway | fixed |
+| [ZS12](ZS12-slow-start-is-killed-by-the-watchdog.md) | Slow start is killed by the watchdog | open |
+| [ZS13](ZS13-build-that-runs-out-of-memory-never-goes-back.md) | Build that runs out of memory never goes back | open |
+| [ZS14](ZS14-arm-host-cannot-keep-a-large-store.md) | Arm host cannot keep a large store | open |
+| [ZS15](ZS15-outstation-shows-feeder-mw-without-a-quorum.md) | Outstation shows feeder mw without a quorum | open |
+| [ZS16](ZS16-token-key-from-new-opensc-is-refused.md) | A token's key in DER was refused | fixed |

@@ -36,7 +36,10 @@ type Inlet struct{ Origin, Neighbour HostID }
 func (p Packet) Inlet() Inlet { return Inlet{p.Origin, p.Path[max(0, len(p.Path)-2)]} }
 
 // Floods for PortAnswer have one allowance of their own, whatever their class. Each takes this much of it, or this much for each KiB.
-const AnswerPrice, AnswerPricePerKiB = time.Second / 4, time.Second / 8
+const (
+	AnswerPrice       = time.Second / 4
+	AnswerPricePerKiB = time.Second / 8
+)
 
 // Net carries packets across the mesh, at most once and with no promise of
 // arrival. It copies payloads. Its

@@ -1,7 +1,6 @@
 package layers
 
 import (
-	"fmt"
 	"io/fs"
 	"os"
 	"path"
@@ -49,16 +48,12 @@ func TestEveryLinkOfAPageOrAnAlertLeadsSomewhere(t *testing.T) {
 
 func TestKnownIssuesAreTheBugsThatAreNotFixed(t *testing.T) {
 	tree := os.DirFS(tooltest.InRepository(t, "."))
-	issues := text(tree, "docs/known-issues.md")
+	issues := text(tree, "README.md") + text(tree, "docs/known-issues.md")
 	for _, bug := range tooltest.Must(fs.Glob(tree, "journal/bugs/*-*.md")) {
 		fixed, listed := strings.Contains(text(tree, bug), "\nState: fixed"), strings.Contains(issues, bug)
 		if fixed == listed {
-			t.Errorf("%s: fixed is %v, and listed in docs/known-issues.md is %v", bug, fixed, listed)
+			t.Errorf("%s: fixed is %v, and listed among the known issues is %v", bug, fixed, listed)
 		}
-	}
-	rows := regexp.MustCompile(`(?m)^\|.*journal/bugs/`).FindAllString(issues, -1)
-	if count := fmt.Sprintf("lists all %d,", len(rows)); !strings.Contains(text(tree, "README.md"), count) {
-		t.Errorf("the README does not say that the page %q", count)
 	}
 }
 

@@ -1,0 +1,13 @@
+# XM7: stalled line delivers an expired command unmarked
+
+State: open
+
+Known issue (Sending messages): Stalled line delivers an expired command unmarked.
+
+Found by a model-run test of version 5, on real hosts.
+
+- **Steps.** An idle `qmesh listen` reaches its host over TLS. The line drops packets for 3 s.
+- **How it shows.** "close" is printed 2.8 s after its expiry, unmarked. No agent was slow.
+- **What is right.** A gap or a mark.
+- **Cause, by reading.** As XM6. The update's `clock_ms` would show the delay.
+- **Tests.** None yet.
