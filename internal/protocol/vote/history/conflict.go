@@ -77,7 +77,7 @@ func (l *Log) findSecondTally(record *tally.Record) {
 	if !indexed || other == slot || l.spec().SlotStart(slot).Sub(l.spec().SlotStart(other)).Abs() >= l.RememberFor {
 		return
 	}
-	if first, taken := l.indexedRoundOf(id); taken && (first.State == Saved || first.State == Archived) {
+	if first, taken := l.indexedRoundOf(id); taken && (first.State == Saved || (first.State == Archived && !l.onlyLocked().Has(other))) {
 		l.env.Log.Error("an id was saved twice", "authority", l.spec().Name, "id", id, "slot", other, "again", slot)
 		l.noteConflict(Conflict{Slot: min(slot, other), ID: id, Again: max(slot, other)})
 	}

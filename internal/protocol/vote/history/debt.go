@@ -239,6 +239,9 @@ func (l *Log) seal() uint64 {
 	return start
 }
 
+// Listed reports whether this host may have told a later term which round it holds in a slot.
+func (l *Log) Listed(slot uint64) bool { return slot < l.debt.sealedBelow }
+
 func (d *debt) sealed(slot uint64) bool {
 	return slot < d.sealedBelow && !slices.Contains(d.openWhenSealed, slot)
 }

@@ -69,6 +69,9 @@ func (l *Log) forgetArchived() (oldest uint64) {
 	for _, span := range slices.Backward(l.archived()) {
 		if open := l.openSlots(span); len(open) > 0 {
 			oldest = open[len(open)-1]
+			for _, slot := range open {
+				l.keepLockedID(slot)
+			}
 			l.rounds.Forget(span)
 		}
 	}

@@ -3,6 +3,7 @@ package history
 import (
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -66,7 +67,7 @@ func (l *Log) indexedRoundOf(id string) (Result, bool) {
 	return l.archivedResult(slot), string(l.env.Disk.Get(prunedIDTable, l.key(slot))) == id
 }
 
-// Repeats returns another slot with a round of the motion's id that was saved, or has a tally and may yet be.
+// Repeats returns another slot with a round of the motion's id that was saved, or has a tally and may yet be, or is open among other voters.
 // A left branch's round has no slot on this one, and gives 0.
 func (l *Log) Repeats(m *tally.Motion) (uint64, bool) {
 	if _, saved := l.leftRoundOf(m.ID); saved {
@@ -77,7 +78,17 @@ func (l *Log) Repeats(m *tally.Motion) (uint64, bool) {
 		return 0, false
 	}
 	open, _ := l.rounds.Open(first.Slot)
-	return first.Slot, open == nil || open.Saved()
+	return first.Slot, open == nil || open.Saved() || l.AmongOthers(open.Slot, m.Slot)
+}
+
+// AmongOthers reports whether a slot is in an earlier term than another, whose hosts differ. The two quorums may then share no honest voter.
+func (l *Log) AmongOthers(earlier, later tally.Slot) bool {
+	if earlier.Term >= later.Term {
+		return false
+	}
+	old, errOld := l.term(earlier.Term)
+	next, errNext := l.term(later.Term)
+	return errOld != nil || errNext != nil || !sameHosts(old, next)
 }
 
 // pruneID forgets the id of a round that is being deleted, or else notes that it is to be forgotten later.
@@ -88,6 +99,27 @@ func (l *Log) pruneID(record *tally.Record) {
 		return
 	}
 	l.unindex(id, slot)
+}
+
+// keepLockedID remembers the id of an open slot's locked tally, as a mark takes the slot away. A saved tally may be
+// on a quorum only as a lock, so this host must go on as if it were saved.
+func (l *Log) keepLockedID(slot uint64) {
+	if slot < l.rememberedFrom() || l.Decided(slot) || !l.mayBeSaved(slot) {
+		return
+	}
+	id := l.rounds.Share(slot).Motion.ID
+	if other, taken := l.RoundOf(id); taken && (other.State == Saved || other.State == Archived) {
+		return
+	}
+	l.keepPrunedID(usedID{slot: slot, id: id})
+	slots := l.onlyLocked().Within(Span{From: l.rememberedFrom(), Below: endOfTime}).Overstated(Span{From: slot, Below: slot + 1})
+	l.env.Disk.Put(stateTable, l.key(rowOnlyLocked), tally.Encode(slots))
+}
+
+// onlyLocked returns the slots whose ids were kept so. Their rounds may have failed.
+func (l *Log) onlyLocked() Spans {
+	slots, _ := tally.Decode(l.env.Disk.Get(stateTable, l.key(rowOnlyLocked)), interval.ReadSet)
+	return slots
 }
 
 // forgetIDs forgets a batch of the ids of pruned rounds whose time is up, and reports whether there may be more.

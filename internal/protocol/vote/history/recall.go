@@ -28,7 +28,7 @@ func (l *Log) Recall(id string, term uint64) (r Recall) {
 	r.Kept = !l.outdated(id) && first >= l.keptFrom() && (l.indexed() || first > l.doubtedIn())
 	start, _ := l.judge.Start(l.id, term)
 	switch {
-	case first < l.unvouchedBelow():
+	case first < l.unvouchedBelow(), l.ids != nil && first < l.archivedBelow():
 		r.Doubts = l.judge.TermAt(l.id, first)
 	case first < start && d.idsIn < term:
 		r.Doubts = max(d.idsIn, l.judge.TermAt(l.id, first))

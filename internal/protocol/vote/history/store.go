@@ -49,6 +49,8 @@ const (
 	rowConflict  uint64 = 35
 	rowLate      uint64 = 40
 	rowAwaited   uint64 = 47
+
+	rowOnlyLocked uint64 = 60
 )
 
 // endOfTime is above every slot.

@@ -1,6 +1,8 @@
 package round
 
 import (
+	"slices"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
@@ -29,7 +31,10 @@ func (o openSlots) Open(number uint64) (*tally.Value, Result) {
 func (o openSlots) Share(number uint64) *history.OpenRound {
 	state := o.state(number)
 	switch sl := o.a.slots[number]; {
-	case state == nil || (sl != nil && sl.opening.unannounced()):
+	case state == nil:
+		return nil
+	case sl != nil && sl.opening.unannounced():
+		sl.unlisted = o.a.history.Listed(number)
 		return nil
 	case state.Lock == nil:
 		return &history.OpenRound{Value: &state.cause}
@@ -38,6 +43,9 @@ func (o openSlots) Share(number uint64) *history.OpenRound {
 }
 
 func (o openSlots) Wants(round *history.OpenRound) bool {
+	if o.a.terms.Next(round.Slot.Term) != 0 && !slices.Contains(o.a.idsIn(round.Slot.Number), round.Motion.ID) {
+		return true
+	}
 	if sl := o.a.slots[round.Slot.Number]; sl != nil {
 		return sl.Wants(round.Lock)
 	}

@@ -4,11 +4,13 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // A voter endorses a tally only if every other tally of that id which it has endorsed has failed.
 // Two quorums share an honest voter, so no id is saved twice, whatever the openers know of each other.
+// Quorums of different hosts may share none, so a later term leaves an id to any round that is still open in an earlier one.
 
 const refusedForID = "the motion's id is that of an earlier round, which has not failed"
 
@@ -26,7 +28,52 @@ func (a *authority) forgetPending(cause *tally.Value) {
 	if number, _ := a.env.GetNumber(endorsedTable, key); number == cause.Slot.Number {
 		a.env.Disk.Delete(endorsedTable, key)
 	}
-	a.env.Disk.Delete(pendingTable, core.RowKey(a.id, cause.Slot.Number))
+	row := core.RowKey(a.id, cause.Slot.Number)
+	a.env.Disk.Delete(pendingTable, row)
+	if a.rivalIDs[cause.Slot.Number] != nil {
+		delete(a.rivalIDs, cause.Slot.Number)
+		a.env.Disk.Delete(rivalTable, row)
+	}
+}
+
+func (a *authority) loadRivalIDs() {
+	a.rivalIDs = map[uint64][]string{}
+	a.env.ScanRows(rivalTable, a.id, 0, func(number uint64, row []byte) bool {
+		a.rivalIDs[number] = wire.List(wire.NewReader(row), maxSeen, func(r *wire.Reader) string { return string(r.Bytes(len(row))) })
+		return true
+	})
+}
+
+// idsIn returns those of the rounds that this host has heard of in an open slot.
+func (a *authority) idsIn(number uint64) []string {
+	state := openSlots{a}.state(number)
+	if state == nil {
+		return nil
+	}
+	ids := a.rivalIDs[number]
+	if !slices.Contains(ids, state.cause.Motion.ID) {
+		ids = append(slices.Clip(ids), state.cause.Motion.ID)
+	}
+	return ids
+}
+
+// noteRival stores the id of another round in the slot.
+func (sl *slot) noteRival(id string) {
+	ids := sl.auth.idsIn(sl.Slot.Number)
+	if slices.Contains(ids, id) || len(ids) >= maxSeen {
+		return
+	}
+	ids = append(ids, id)
+	sl.auth.rivalIDs[sl.Slot.Number] = ids
+	var w wire.Writer
+	wire.PutList(&w, ids, func(w *wire.Writer, id string) { w.Bytes([]byte(id)) })
+	sl.env.Disk.Put(rivalTable, core.RowKey(sl.auth.id, sl.Slot.Number), w)
+}
+
+// openAmongOthers reports whether an earlier term's voters may yet save a motion's id in a slot.
+func (a *authority) openAmongOthers(number uint64, m *tally.Motion) bool {
+	state := openSlots{a}.state(number)
+	return state != nil && a.history.AmongOthers(state.cause.Slot, m.Slot) && slices.Contains(a.idsIn(number), m.ID)
 }
 
 // passIDOn gives the ids of rounds that have ended to any that are still open with them, such as a retry.
@@ -57,7 +104,15 @@ func (a *authority) repeats(m *tally.Motion) bool {
 	if number, noted := a.env.GetNumber(endorsedTable, a.endorsedKey(m.ID)); noted && rival(openSlots{a}.state(number)) {
 		return true
 	}
-	for _, sl := range a.slots {
+	for number := range a.rivalIDs {
+		if a.openAmongOthers(number, m) {
+			return true
+		}
+	}
+	for number, sl := range a.slots {
+		if a.openAmongOthers(number, m) {
+			return true
+		}
 		// The note may be lost with a disk. And an earlier term's endorsers may share no host with this term's.
 		if rival(&sl.pending) && (sl.Lock != nil || sl.recovering() || sl.reloaded || sl.Slot.Term < m.Slot.Term) {
 			return true

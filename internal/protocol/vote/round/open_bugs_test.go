@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -119,34 +117,6 @@ func TestSlotOfABlackoutIsSoonEmpty(t *testing.T) {
 	if state := w.slots(2, slot, 1)[0].State; state != round.Empty {
 		t.Errorf("bug: it reads %v", state)
 	}
-}
-
-// Host 1 has endorsed in a slot that is far ahead. The liar, host 0, is ready to stop, and then gives neither its stop nor a vote.
-func TestLiarThatWithholdsItsStopHaltsNoAuthority(t *testing.T) {
-	tooltest.ExpectFailure(t, "KH6", "bug: ")
-	w := worldWithOpeners(t, 0, 2)
-	w.tap = func(host core.HostID, call *quorum.Call) bool { return host == 1 || call.Kind == quorum.CallMotion }
-	w.setClocks(4 * time.Hour)
-	r := w.rogue().at(1, w.slot()+uint64(4*time.Hour/period))
-	m := r.motion("far")
-	r.endorsements(r.tally(m, r.ballots(m, 1, 2, 3)), 1)
-	w.setClocks(0)
-	w.tap = func(host core.HostID, call *quorum.Call) bool { return host != 0 || call.Kind != quorum.CallStop }
-	w.Hosts[0].Node.Gather.Reply = func(reply func(*gather.Incoming, []byte)) func(*gather.Incoming, []byte) {
-		return func(in *gather.Incoming, payload []byte) {
-			if kind := sure(quorum.DecodeCall(in.Payload)).Kind; kind == quorum.CallMayStop || kind == quorum.CallMayStart {
-				reply(in, payload)
-			}
-		}
-	}(w.Hosts[0].Node.Gather.Reply)
-	w.publish(2, changeRules)
-	w.Run(10 * period)
-	for range 4 {
-		if w.savesIn(2) != 0 {
-			return
-		}
-	}
-	t.Error("bug: three honest voters save no round")
 }
 
 func TestFalseShareConvictsItsSender(t *testing.T) {

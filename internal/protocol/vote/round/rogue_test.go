@@ -34,7 +34,7 @@ func (w *world) rogue() *rogue {
 }
 
 func (r *rogue) motion(id string) *tally.Motion {
-	m := &tally.Motion{Slot: r.Slot, Question: question(id), Opened: r.env.Wall(), VoteWithin: period / 2}
+	m := &tally.Motion{Slot: r.Slot, Question: question(id), Opened: r.env.Wall(), VoteWithin: r.Deadline / 2}
 	m.Sign(r.env.Sign)
 	return m
 }
@@ -128,7 +128,9 @@ func TestNothingIsEndorsedAfterTheDeadline(t *testing.T) {
 
 // Voters check no sum before they commit, so the false ones must come out later.
 func TestInventedVotesAreNeverSaved(t *testing.T) {
-	r := newWorld(t, 4).rogue()
+	w := newWorld(t, 4)
+	w.want(round.Saved, w.propose(0), period) // So soon after a record, voters endorse unchecked.
+	r := w.rogue()
 	m := r.motion("open")
 	ballots := r.ballots(m, 1, 2, 3)
 	ballots[0].Sums[0].Choice = no

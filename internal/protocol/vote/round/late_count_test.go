@@ -1,0 +1,45 @@
+package round_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// ballotOf returns a voter's signed yes, whatever its host would say.
+func (w *world) ballotOf(host int, a tally.Agreement, motion keys.Hash) *tally.Ballot {
+	env := w.Hosts[host].Node.Env
+	b := a.NewBallot(env.Signer, host, &tally.Motion{Hash: motion}, []int{yes})
+	b.Sign(env.Sign)
+	return b
+}
+
+// convict has a voter of the first term sign two ballots, and waits until all hold the proof.
+func (w *world) convict(host int) {
+	w.guilty[w.Hosts[host].ID] = true
+	a := sure(tally.Of(w.Chain, tally.Slot{Term: 1, Number: w.slot()}))
+	proof, _ := tally.Conflict(&w.ballotOf(host, a, keys.Hash{1}).Statement, &w.ballotOf(host, a, keys.Hash{2}).Statement)
+	w.Hosts[1].Do(func(n *node.Node) { n.Env.Standing.Report(proof) })
+	w.wantQuarantined(w.Hosts[host].ID)
+}
+
+// The opener dates its motion before the proof, and shows it only afterwards.
+func TestVoterThatHasHeldAProofForTwoSecondsEndorsesNoTallyThatCountsTheCulprit(t *testing.T) {
+	for counted, want := range map[int]int{3: 0, 5: 5} {
+		body := sim.Layout(complete(7))
+		body.Authorities[0].Deadline = time.Minute
+		r := worldOf(t, sim.Options{Body: body}).rogue()
+		m := r.motion("hidden")
+		r.Run(10 * time.Millisecond)
+		r.convict(3)
+		r.Run(2 * time.Second)
+		value := r.tally(m, append(r.ballots(m, 0, 1, 2, 4), r.ballotOf(counted, r.Agreement, m.Hash)))
+		if got := len(r.endorsements(value, 1, 2, 4, 5, 6)); got != want {
+			t.Errorf("a tally that counts host %d has %d endorsements, want %d", counted, got, want)
+		}
+	}
+}
