@@ -173,14 +173,19 @@ func TestARoundCostsLittleForEachVoter(t *testing.T) {
 func TestAMessageCostsLittle(t *testing.T) {
 	tooltest.Slow(t)
 	for name, c := range map[string]struct {
-		every  time.Duration
-		spell  time.Duration
+		every time.Duration
+		spell time.Duration
+		// heard says that the sender listens for receipts. It hears that a written message is consumed only after a second sync.
+		heard  bool
 		bounds costs
 	}{
-		"by itself": {time.Second, costSpell, costs{
+		"by itself": {time.Second, costSpell, false, costs{
 			"frames": 47, "bytes sent": 45_000, "signatures": 39, "signatures checked": 89, "syncs": 1.25, "bytes stored": 450,
 		}},
-		"among others": {time.Millisecond, 5 * time.Second, costs{
+		"by itself, with receipts": {time.Second, costSpell, true, costs{
+			"frames": 47, "bytes sent": 45_000, "signatures": 39, "signatures checked": 89, "syncs": 2.25, "bytes stored": 450,
+		}},
+		"among others": {time.Millisecond, 5 * time.Second, true, costs{
 			"frames": 0.23, "bytes sent": 770, "signatures": 0.18, "signatures checked": 0.27, "syncs": 0.085, "bytes stored": 235,
 		}},
 	} {
@@ -188,14 +193,14 @@ func TestAMessageCostsLittle(t *testing.T) {
 			t.Parallel()
 			m := newMeter()
 			messages := int(c.spell / c.every)
-			m.exchange(t, messages, c.every)
+			m.exchange(t, messages, c.every, c.heard)
 			m.wantAtMost(t, messages, c.bounds)
 		})
 	}
 }
 
 // exchange sends messages of 100 bytes over four links, to an agent that confirms each.
-func (m meter) exchange(t *testing.T, messages int, every time.Duration) {
+func (m meter) exchange(t *testing.T, messages int, every time.Duration, heard bool) {
 	const from, to manifest.AgentID = 0, costHosts / 2
 	received := 0
 	m.Hosts[to].Do(func(n *node.Node) {
@@ -209,10 +214,17 @@ func (m meter) exchange(t *testing.T, messages int, every time.Duration) {
 			return true
 		}, func(err error) { t.Error(err) }).Receive()
 	})
+	var sender *mailbox.Port
+	m.Hosts[from].Do(func(n *node.Node) {
+		sender = n.Mailbox.Attach(from, func(mailbox.Update) bool { return true }, func(err error) { t.Error(err) })
+	})
 	for range messages {
 		m.Hosts[from].Do(func(n *node.Node) {
 			payloads := tooltest.Must(mailbox.Pack([][]byte{make([]byte, 100)}))
-			if _, _, err := n.Mailbox.Send(mailbox.Batch{Stream: mailbox.Stream{From: from, To: to}, Payloads: payloads, Expiry: time.Minute, FirstTry: true}); err != nil {
+			batch := mailbox.Batch{Stream: mailbox.Stream{From: from, To: to}, Payloads: payloads, Expiry: time.Minute, FirstTry: true}
+			if heard {
+				sender.Send(batch)
+			} else if _, _, err := n.Mailbox.Send(batch); err != nil {
 				t.Fatal(err)
 			}
 		})

@@ -12,6 +12,8 @@ const (
 	MaxTransit = time.Second
 	// echoFresh is how long an echo is beyond that doubt. A packet that seems late meanwhile is late.
 	echoFresh = 10 * time.Second
+	// maxProbes is how many fresh echoes may leave the bounds far apart before that is put down to a slow path, and not to a pause.
+	maxProbes = 2
 )
 
 // clock bounds the other host's Loop.Now from above, so that no deadline is put off by a relay that holds a packet.
@@ -28,6 +30,10 @@ type clock struct {
 	asking  bool
 	askedAt uint64
 	waiting [][]byte // at most maxFlight
+	// While probing, the End waits for the echo of a packet above probedAt. probes counts those that have come since the bounds were last close.
+	probing  bool
+	probedAt uint64
+	probes   int
 }
 
 // Local converts a reading of the other host's Loop.Now to ours. The result is never late, and depends on
@@ -56,6 +62,7 @@ func (c *Channel) readClock(p *packet, now time.Duration) {
 	if p.echoTime > 0 && p.echoSerial > k.echo {
 		k.echo, k.echoedAt, k.usual = p.echoSerial, now, late
 	}
+	c.followProbe()
 	doubted := (k.echo == 0 || now-k.echoedAt > echoFresh) && late > k.usual+MaxTransit || k.echo == 0 && c.replaced
 	switch {
 	case k.asking && k.echo > k.askedAt:
@@ -70,6 +77,37 @@ func (c *Channel) readClock(p *packet, now time.Duration) {
 		k.asking, k.askedAt = true, c.set.serial
 		c.Wake()
 		c.Hurry()
+	}
+}
+
+// SettleClock reports whether Local is about as good as the path allows. If not, it asks for a fresh echo.
+func (c *Channel) SettleClock() bool {
+	k := &c.in.clock
+	if k.most-k.least <= MaxTransit || k.probes >= maxProbes {
+		return true
+	}
+	if !k.probing {
+		k.probing, k.probedAt = true, c.set.serial
+		c.Wake()
+	}
+	return false
+}
+
+func (c *Channel) followProbe() {
+	k := &c.in.clock
+	answered := k.echo > k.probedAt
+	if k.most-k.least <= MaxTransit {
+		k.probes, answered = 0, true
+	} else if k.probing && answered {
+		k.probes++
+	}
+	if !k.probing {
+		return
+	}
+	if k.probing = !answered; k.probing {
+		c.Wake()
+	} else if c.SettleClock() {
+		c.end.ClockSettled()
 	}
 }
 

@@ -54,7 +54,7 @@ func (s *sender) full() bool {
 
 // transmit sends what the windows allow, and then any acknowledgement that is still owed.
 func (c *Channel) transmit(now time.Duration) {
-	c.out.prod = c.out.prod || c.in.clock.asking && len(c.out.flight) == 0
+	c.out.prod = c.out.prod || (c.in.clock.asking || c.in.clock.probing) && len(c.out.flight) == 0
 	c.fillWindows(now)
 	if d := c.out.outage; d != nil && (!d.trying || d.idling && c.end.Leads()) {
 		c.try(now)
@@ -186,7 +186,7 @@ func (c *Channel) sendOn(w *way, first int, now time.Duration) {
 	p := packet{ask: askLater, first: out.base + uint64(first), segments: out.flight[first:end]}
 	patience := MaxAckDelay
 	switch {
-	case c.urgent() || c.in.clock.asking:
+	case c.urgent() || c.in.clock.asking || c.in.clock.probing:
 		p.ask, patience = askNow, 0
 	case 2*len(out.flight) > maxFlight, 2*(w.flying+size) > w.limit(now) && (w.flying+size > maxSegment || c.end.Pending()):
 		p.ask = askNow

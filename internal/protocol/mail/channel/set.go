@@ -46,6 +46,8 @@ type End interface {
 	// OwesAck asks for a call of Channel.Wake within MaxAckDelay. The wait lets the acknowledgement
 	// ride with records, and share a wake-up with those of other channels.
 	OwesAck()
+	// ClockSettled follows a call of Channel.SettleClock that returned false.
+	ClockSettled()
 	// Lifetime is how long the most urgent of the recent messages had to live, whichever way it went.
 	Lifetime() time.Duration
 	// Leads reports whether this host has something at stake. It then picks the path, and tries

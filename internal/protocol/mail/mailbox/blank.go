@@ -3,8 +3,6 @@ package mailbox
 import (
 	"slices"
 	"time"
-
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/expiry"
 )
 
 // A run that the inbox lets go keeps its place in its pair's queue, as a blank. Either it is a gap, or it is
@@ -151,12 +149,8 @@ func (m *Mailbox) takeAgain(from *peer, s *inStream, again *inRun) bool {
 
 // hearAgain takes what the sender's host says of a run that is held.
 func (m *Mailbox) hearAgain(r, again *inRun) {
-	if guess := again.blank > 0 && again.byWall; r.restored && r.last() <= again.last() && !guess {
-		r.Deadline, r.sent = min(r.Deadline, again.Deadline), sentFor{}
-		m.expiry.By(r.Deadline)
-		if again.blank == 0 { // Its sender's host knows better than this one's clocks.
-			r.Expiry, r.restored, r.byWall = expiry.At(r.Deadline), false, again.byWall
-		}
+	if r.last() <= again.last() {
+		m.redateByCopy(r, again)
 	}
 	if r.named = false; again.blank == 0 && again.first <= r.first && r.last() <= again.last() {
 		if waiting := r.stream.lane.waiting; r.noteOrigins(again) && len(waiting) > 0 && waiting[0].missing && waiting[0].askedIn > 0 { // It may have been put off for this one's sake.
@@ -197,6 +191,7 @@ func (m *Mailbox) refill(missing, r *inRun, last bool) {
 		r.place, r.placed, r.askedIn, r.waitUntil = missing.place, missing.placed, missing.askedIn, missing.waitUntil
 		r.unplaced, r.doubtful = missing.unplaced, missing.unplaced || r.askedIn > 0
 	}
+	m.extendLine(r)
 	r.stream.noteLife(r.life)
 	m.keep(r)
 	r.stream.lane.changed = true

@@ -23,6 +23,7 @@ func (m *Mailbox) Confirm(cursor []Position) (err error) {
 		if s.placeKnown = s.placeKnown || !s.given; !s.listed {
 			m.listUnlessOver(s, position.Sequence)
 		}
+		position.Life = s.named(position)
 		m.confirm(s, position.Through(min(position.Sequence, MaxSequence+MaxMessages)), position.Life == 0)
 		if position.Life > s.passed {
 			m.passUnseen(s, position.Life)
@@ -71,7 +72,8 @@ func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 	}
 	// gaps are those that this host knows of, and fresh the messages in whose place no other life of it can have given one.
 	var gaps, fresh []mark.Range
-	next, finished := s.consumed.Sequence+1, 0
+	before := s.consumed.Sequence
+	next, finished := before+1, 0
 	pass := func(through uint64) {
 		if next <= through {
 			gaps, next = append(gaps, mark.Range{First: next, Last: through}), through+1
@@ -96,10 +98,13 @@ func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 			last, missed := to.Stretch(r.first)
 			if r.handed || r.handedBefore {
 				s.pass(r.given, r.place)
-			} else if lifeless && (!missed || last < through) && m.follows(&r.origin, s.From, s.lane.head) {
+			} else if lifeless && (!missed || last < through) && m.follows(&r.origin, s.lane, s.lane.head) {
 				m.passUnseen(s, mark.LifeAfter(s.lane.head, r.life))
 			}
 			m.noteConfirmed(r, int(through-r.first+1))
+		}
+		if r.placed && !r.isGap() {
+			m.withholdStatus(r, through)
 		}
 		next = through + 1
 		if r.last() > to.Sequence {
@@ -116,7 +121,9 @@ func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 	m.setConsumed(s, s.consumed.Extend(mark.Reconcile(s.consumed, mark.New(to.Sequence, gaps), to, fresh)))
 	s.have, s.handed = max(s.have, to.Sequence), s.handed.Extend(to).After(to.Sequence)
 	m.saveIn(s)
-	s.statusDue(m.peerOf(s.From))
+	if !s.withheld.any() || s.withheld.first > before+1 {
+		s.statusDue(m.peerOf(s.From))
+	}
 	if s.former != nil && s.finished() {
 		s.former.tellFormer(s, 0)
 	}
@@ -136,11 +143,12 @@ func gapsCost(m Mark) int { return max(len(m.Gaps)-mark.FewGaps, 0) * room.GapBy
 
 // nextPage returns the mark for the next status, and whether that is all.
 func (s *inStream) nextPage() (page Mark, last bool) {
-	page = s.consumed.Settle(s.told)
+	safe := s.withheld.limit(s.consumed.Sequence)
+	page = s.consumed.Through(safe).Settle(s.told)
 	if len(page.Gaps) > mark.FewGaps+pageGaps {
 		page = page.Through(page.Gaps[mark.FewGaps+pageGaps].First - 1)
 	}
-	if s.told, last = page.Sequence, page.Sequence == s.consumed.Sequence; last {
+	if s.told, last = page.Sequence, page.Sequence == safe; last {
 		// The sender's host takes no word of messages that it lacks, and its agent may be about to repeat them.
 		v := s.voucher
 		s.told = min(s.told, bit(v.peer == s.statusTo && v.epoch == s.statusTo.epoch, v.through))

@@ -220,7 +220,10 @@ func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	p.deliverGap(r, r.first-1)
 	d := Delivery{Stream: s.Stream, First: r.first, Payloads: r.payloads, MayRepeat: r.mayRepeat || r.handedBefore, MayBeLate: r.byWall}
 	r.given, d.AfterStart = lane.moveHead(life, p.resumed)
-	d.Life, d.AfterStart = mark.LifeShown(r.given, lane.passed), d.AfterStart || r.afterLoss
+	d.Life, d.AfterStart = r.given, d.AfterStart || r.afterLoss
+	if p.box.ticketShown && !p.namesHeld { // It may connect again, and keep this without a word.
+		d.Life = mark.LifeShown(r.given, lane.passed)
+	}
 	p.update.Deliveries = append(p.update.Deliveries, d)
 	r.handed, r.cleared, s.handed.Sequence, s.handedLife = true, true, r.last(), r.given
 	s.placeKnown, s.given = s.placeKnown || !d.MayRepeat, true

@@ -37,11 +37,12 @@ func (m *Mailbox) passUnseen(s *inStream, life uint64) {
 
 // Hold takes the places after what a reader has from an earlier connection, and has yet to confirm. Nothing older may follow that.
 func (p *Port) Hold(held []Position) {
-	if p.resumed = false; p.box == nil {
+	if p.resumed, p.namesHeld = false, true; p.box == nil {
 		return
 	}
 	for _, at := range held {
 		if s := p.m.adopt(at.Stream); s != nil {
+			at.Life = s.named(at)
 			s.heldThrough, s.handedLife = at.Sequence, at.Life
 			p.m.raiseHead(s.lane, at.Life)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/lives"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
@@ -56,6 +57,7 @@ type inLane struct {
 	// recent has the tags of the last lives whose runs have come. newest is the last to come in order, and era the sender's highest.
 	recent      []uint32
 	newest, era uint64
+	line        lives.Line
 	// last is the run that was given the last place.
 	last *inRun
 	// aheadFrom is the place of the first tentative run, or 0, and aheadOn the channel that brought it.
@@ -91,6 +93,7 @@ type inStream struct {
 	handed     Mark // to the present reader, with only the gaps beyond consumed
 	handedLife uint64
 	dropped    dropped
+	withheld   withheld
 	// heldThrough is how far the present reader has it from an earlier connection.
 	heldThrough uint64
 	// lasting is how far a sweep has made sure that the disk has it as consumed.
@@ -203,10 +206,11 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 			s.askForMissing(p)
 			m.hurryAnswer(s)
 		}
-	case !s.hasRoom(p, r.size):
+	case !s.hasRoom(p, r.size) || !lane.hasRoomFor(r.life):
 		return false
 	default:
 		p.noteLifetime(h.lifetime, now)
+		m.extendLine(r)
 		r.doubtful = m.doubtsOrder(r)
 		// If this run's mark reached the disk before the runs of an earlier life, a restart would find those overtaken.
 		if s.noteLife(r.life) && lane.held.Runs > 0 || r.prompt {

@@ -13,10 +13,47 @@ import (
 // worthAsking is the least time that a run may have left for its sender to be asked for it again.
 const worthAsking = 100 * time.Millisecond
 
-// sentFor is a deadline as it came, and the channel whose clock it is on.
+// sentFor is a deadline as it came, and the channel whose clock it is on. By this host's it is no later than latest.
 type sentFor struct {
 	spell
-	deadline time.Duration
+	deadline, latest time.Duration
+}
+
+// current reports whether the channel that brought a run is still the same.
+func (s spell) current() bool { return s.peer != nil && s.peer.epoch == s.epoch }
+
+// tighten dates a run by what its channel has learnt of the other clock since.
+func (r *inRun) tighten() {
+	if r.sent.current() {
+		c := r.sent.peer.channel
+		r.Deadline = max(r.Deadline, min(c.Local(r.sent.deadline), r.takenAt+MaxExpiry))
+		r.sent.latest = min(c.Latest(r.sent.deadline), r.takenAt+MaxExpiry)
+	}
+}
+
+// wellDated reports whether a run's deadline is fit for the disk, which keeps no doubt. Until it is, the run is not acknowledged.
+func (r *inRun) wellDated() bool {
+	r.tighten()
+	return r.sent.latest-r.Deadline <= channel.MaxTransit || r.sent.current() && r.sent.peer.channel.SettleClock()
+}
+
+// ClockSettled implements channel.End.
+func (p *peer) ClockSettled() { p.m.savePromptly() }
+
+// redateByCopy takes the deadline of a copy that covers the end of a run which is held.
+func (m *Mailbox) redateByCopy(r, again *inRun) {
+	latest := max(again.Deadline, again.sent.latest)
+	switch guess := again.blank > 0 && again.byWall; {
+	case guess:
+	case r.restored && again.blank == 0 && min(r.Deadline, latest)-again.Deadline <= channel.MaxTransit: // Its sender's host knows better than this one's clocks.
+		r.Expiry, r.restored, r.byWall = expiry.At(min(r.Deadline, again.Deadline)), false, again.byWall
+	case r.restored:
+		r.Deadline = min(r.Deadline, latest)
+	case again.blank == 0 && !r.stored && r.sent.peer != nil && again.Deadline <= r.sent.latest:
+		r.sent = again.sent
+		m.saveLater()
+	}
+	m.expiry.By(r.Deadline)
 }
 
 // lapsed reports whether a run that has payloads cannot be handed over. If so, until is how long it may be alive all the same, or 0.
@@ -28,26 +65,26 @@ func (m *Mailbox) lapsed(r *inRun, now time.Duration) (lapsed bool, until time.D
 	if r.Deadline <= now && r.disputed > now+channel.MaxTransit {
 		return true, r.disputed
 	}
-	p := r.sent.peer
-	if r.Deadline > now || p == nil || p.epoch != r.sent.epoch {
+	if r.Deadline > now || r.sent.peer == nil {
 		return r.Deadline <= now, 0
 	}
-	earliest, latest := p.channel.Local(r.sent.deadline), p.channel.Latest(r.sent.deadline)
-	if r.Deadline = max(r.Deadline, min(earliest, r.takenAt+MaxExpiry)); r.Deadline > now {
+	if r.tighten(); r.Deadline > now {
 		return false, 0
 	}
+	earliest, latest := r.Deadline, r.sent.latest
 	// A run that has waited for longer than the doubt has had time for a better bound, and its agent time to take it.
 	// Its sender's host waits out MaxTransit before it calls it undeliverable, but no more.
 	if latest-now > channel.MaxTransit || latest-now > worthAsking && now-r.takenAt < latest-earliest {
-		return true, min(latest, r.takenAt+MaxExpiry)
+		return true, latest
 	}
 	return true, 0
 }
 
 // doubtedUntil returns how long a run that seems to have expired is kept, in case a reader comes. Only that is worth asking for it again.
 func (r *inRun) doubtedUntil(now time.Duration) time.Duration {
-	if p := r.sent.peer; r.Deadline <= now && p != nil && p.epoch == r.sent.epoch {
-		return min(p.channel.Latest(r.sent.deadline)-channel.MaxTransit, r.takenAt+MaxExpiry)
+	if r.Deadline <= now && r.sent.peer != nil {
+		r.tighten()
+		return r.sent.latest - channel.MaxTransit
 	}
 	return 0
 }

@@ -165,6 +165,10 @@ func (m *Mailbox) expire() {
 			m.expiry.By(max(at, now+expiryStep))
 		}
 	}
+	m.tellWithheld(func(w *withheld) uint64 {
+		lookBy(w.expires)
+		return bit(w.expires <= now, w.last)
+	})
 	m.expireOut(func(r *outRun) bool {
 		m.calendar.Redate(&r.Expiry, now)
 		ends := r.Deadline

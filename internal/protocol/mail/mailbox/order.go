@@ -70,7 +70,7 @@ func (p *peer) originOf(s *inStream, said origin, present, latest bool) origin {
 	if passed, passedTagged := mark.LifeTag(lane.passed); !tagged || passedTagged && passed == tag {
 		return o
 	}
-	known, earlier := slices.Concat(lane.recent, mark.LifeTags(lane.passed, lane.head)), p.lives[:max(slices.Index(p.lives, tag), 0)]
+	known, earlier := slices.Concat(lane.recent, lane.line.Last(), mark.LifeTags(lane.passed, lane.head)), p.lives[:max(slices.Index(p.lives, tag), 0)]
 	if !o.present {
 		known = slices.DeleteFunc(append(known, mark.LifeTags(s.headElsewhere())...), func(other uint32) bool { return !slices.Contains(earlier, other) })
 	}
@@ -93,19 +93,19 @@ func (s *inStream) noteLife(life uint64) (changed bool) {
 }
 
 // follows reports whether a life is known to be a cursor's, or later. An era that the sender has not reached here says nothing.
-func (m *Mailbox) follows(o *origin, sender AgentID, head uint64) bool {
+func (m *Mailbox) follows(o *origin, l *inLane, head uint64) bool {
 	era, headEra := mark.LifeEra(o.life), mark.LifeEra(head)
 	tag, tagged := mark.LifeTag(o.life)
 	headTag, headTagged := mark.LifeTag(head)
 	switch {
 	case head == 0:
 		return true
-	case era != headEra && headEra <= m.eraOf(sender):
+	case era != headEra && headEra <= m.eraOf(l.From):
 		return era > headEra
 	case tagged != headTagged:
 		return tagged
 	case tagged:
-		return tag == headTag || slices.Contains(o.follows, headTag)
+		return tag == headTag || slices.Contains(o.follows, headTag) || l.line.Follows(tag, headTag)
 	}
 	return head <= o.life && (head <= o.leap[0] || o.leap[1] <= head)
 }
@@ -127,7 +127,7 @@ func (s *inStream) headElsewhere() (head uint64) {
 }
 
 func (m *Mailbox) inOrder(s *inStream, o *origin) bool {
-	return m.follows(o, s.From, s.lane.head) || m.follows(o, s.From, s.headElsewhere())
+	return m.follows(o, s.lane, s.lane.head) || m.follows(o, s.lane, s.headElsewhere())
 }
 
 // origins yields the life in which the run got its place, and then the others in which it has been taken.
@@ -181,7 +181,7 @@ func (m *Mailbox) lifeToHand(lane *inLane) uint64 {
 	}
 	head := lane.head // As it will be by each run's turn.
 	for _, r := range lane.waiting {
-		isGood := func(o *origin) bool { return m.inOrder(r.stream, o) || m.follows(o, lane.From, head) }
+		isGood := func(o *origin) bool { return m.inOrder(r.stream, o) || m.follows(o, lane, head) }
 		if r == first || r.blank == 0 && !r.done && !r.wasInOrder() && !r.hasOrigin(isGood) {
 			m.putOff(r)
 		} else if r.blank == 0 && isGood(&r.origin) {
@@ -197,7 +197,7 @@ func (r *inRun) wasInOrder() bool { return r.cleared || r.last() <= r.stream.hel
 func (m *Mailbox) judge(r *inRun) (life uint64, good bool, before *inRun) {
 	s, lane := r.stream, r.stream.lane
 	// A later run of its life may have come with more word of that.
-	vouches := func(later *inRun) bool { return later.life == r.life && m.follows(&later.origin, s.From, lane.head) }
+	vouches := func(later *inRun) bool { return later.life == r.life && m.follows(&later.origin, s.lane, lane.head) }
 	switch {
 	case !r.unplaced && m.inOrder(s, &r.origin):
 		return r.life, true, nil
@@ -214,7 +214,7 @@ func (m *Mailbox) judge(r *inRun) (life uint64, good bool, before *inRun) {
 				return o.life, true, nil
 			case sentBefore:
 				before = other
-			case r.hasOrigin(func(o *origin) bool { return o.life != 0 && m.follows(&other.origin, s.From, o.life) }):
+			case r.hasOrigin(func(o *origin) bool { return o.life != 0 && m.follows(&other.origin, s.lane, o.life) }):
 				other.afterLoss = true // The run was taken before the other too, so the head need go no further than that.
 				return other.life, true, nil
 			}
@@ -230,7 +230,7 @@ func (m *Mailbox) stranded(first *inRun, head *origin) (found *inRun, sentBefore
 		case r.isGap() || r.done || r.stream == first.stream:
 		case r.hasOrigin(head.mayBeAfter):
 			return r, true
-		case found == nil && !r.missing && m.inOrder(r.stream, &r.origin) && !r.hasOrigin(func(o *origin) bool { return m.follows(o, r.stream.From, head.life) }):
+		case found == nil && !r.missing && m.inOrder(r.stream, &r.origin) && !r.hasOrigin(func(o *origin) bool { return m.follows(o, r.stream.lane, head.life) }):
 			found = r
 		}
 	}
@@ -273,7 +273,7 @@ func (m *Mailbox) giveWay(lane *inLane) {
 func (m *Mailbox) takenAfter(r, other *inRun) bool {
 	return r.hasOrigin(func(late *origin) bool {
 		return other.hasOrigin(func(early *origin) bool {
-			return late.heardBy == early.heardBy && late.mayBeAfter(early) || late.life != early.life && m.follows(late, r.stream.From, early.life)
+			return late.heardBy == early.heardBy && late.mayBeAfter(early) || late.life != early.life && m.follows(late, r.stream.lane, early.life)
 		})
 	})
 }
@@ -281,7 +281,7 @@ func (m *Mailbox) takenAfter(r, other *inRun) bool {
 // doubtsOrder reports whether a run that joins the queue may turn out to be too late. Such a one is not acknowledged.
 func (m *Mailbox) doubtsOrder(r *inRun) bool {
 	l := r.stream.lane
-	if !r.hasOrigin(func(o *origin) bool { return m.follows(o, l.From, l.head) && m.follows(o, l.From, l.newest) }) {
+	if !r.hasOrigin(func(o *origin) bool { return m.follows(o, l, l.head) && m.follows(o, l, l.newest) }) {
 		return true
 	}
 	l.newest = r.life

@@ -85,6 +85,7 @@ type outStream struct {
 	runs     []*outRun // the unfinished, in order
 	outcomes []outcome // the finished, in order
 	consumed Mark
+	withheld withheld
 	// settled is how far the disk has that mark.
 	settled uint64
 	// acknowledged is how far the unfinished were at this start, and held how far the receiver's host needs none again.
@@ -479,6 +480,9 @@ func (m *Mailbox) finishRun(r *outRun) bool {
 			if madeUp || now < r.Deadline && r.Deadline <= now+channel.MaxTransit {
 				return false
 			}
+		}
+		if state == Consumed && r.stored {
+			m.withholdReceipt(r, min(last, r.last()))
 		}
 		s.finish(r, min(last, r.last()), state)
 		if last >= r.last() {

@@ -73,6 +73,7 @@ func (p *peer) spell() spell { return spell{p, p.epoch} }
 type block struct {
 	stream Stream // of the first run dropped
 	size   int
+	life   uint64
 	// owed is the record still to send, or 0.
 	owed recordKind
 }
@@ -398,14 +399,15 @@ func (p *peer) maySend(agents pair) bool {
 
 func (p *peer) receiveRun(h *runHeader, r run) error {
 	agents := h.stream.pair()
-	sent := sentFor{p.spell(), r.Deadline}
+	sent := sentFor{p.spell(), r.Deadline, min(p.channel.Latest(r.Deadline), p.m.env.Now()+MaxExpiry)}
 	r.Deadline = min(p.channel.Local(r.Deadline), p.m.env.Now()+MaxExpiry)
 	allowed := p.maySend(agents)
 	waits := allowed && p.m.awaitsFormer(agents, r.Deadline)
 	if p.blocked[agents] != nil {
 		return nil
 	}
-	if allowed && !waits && p.m.takeRun(p, h, &inRun{run: r, sent: sent}) {
+	come := &inRun{run: r, sent: sent}
+	if allowed && !waits && p.m.takeRun(p, h, come) {
 		return nil
 	}
 	if !allowed && h.left && p.wasLeft(agents) && p.m.takeLeft(p, h, &inRun{run: r}) {
@@ -415,7 +417,7 @@ func (p *peer) receiveRun(h *runHeader, r run) error {
 	if !allowed && len(p.blocked) >= maxStrangers {
 		return errStrangers
 	}
-	p.block(&block{stream: h.stream, size: r.size})
+	p.block(&block{stream: h.stream, size: r.size, life: come.life})
 	return nil
 }
 
@@ -481,5 +483,5 @@ func (p *peer) hasRoomAgain(b *block) bool {
 		return false
 	}
 	s := m.admit(p, b.stream, MaxSequence)
-	return s != nil && (s.hasRoom(p, b.size+m.Limits.ReadyBytes()) || s.lane.box.held.Runs == 0 && s.lane.box.reader != nil && s.hasRoom(p, b.size))
+	return s != nil && s.lane.hasRoomFor(b.life) && (s.hasRoom(p, b.size+m.Limits.ReadyBytes()) || s.lane.box.held.Runs == 0 && s.lane.box.reader != nil && s.hasRoom(p, b.size))
 }

@@ -21,10 +21,11 @@ type Port struct {
 	untold []*outStream
 
 	// While it is the agent's reader.
-	box     *box
-	resumed bool      // It may hold deliveries from an earlier connection, and has not said which.
-	turns   []*inLane // those with something to deliver, next first
-	offered []offered
+	box       *box
+	resumed   bool      // It may hold deliveries from an earlier connection, and has not said which.
+	namesHeld bool      // It says so whenever it connects.
+	turns     []*inLane // those with something to deliver, next first
+	offered   []offered
 }
 
 // Attach connects an agent of this host. offer must not block: if it returns false, its receipts are

@@ -40,7 +40,11 @@ func (m *Mailbox) answerOnDisk(stream Stream, done func([]Receipt, error), descr
 
 func (s *outStream) describe(first, last uint64) []Receipt {
 	var all []Receipt
-	for _, o := range s.outcomes {
+	from, _ := slices.BinarySearchFunc(s.outcomes, first, func(o outcome, first uint64) int { return cmp.Compare(o.last, first) })
+	for _, o := range s.outcomes[from:] {
+		if o.first > last {
+			break
+		}
 		all = append(all, s.receipt(o.first, o.last, o.state))
 	}
 	for _, r := range s.overlapping(first, last) {
@@ -116,7 +120,7 @@ func (s *outStream) receipt(first, last uint64, state State) Receipt {
 func (s *outStream) finish(r *outRun, last uint64, state State) {
 	first := r.first
 	s.life = cmp.Or(r.life, s.life)
-	s.port.report(s.receipt(first, last, state))
+	s.reportFinal(s.receipt(first, last, state))
 	o, before := outcome{first, last, state, s.keepUntil, r.place}, len(s.outcomes)
 	from, _ := slices.BinarySearchFunc(s.outcomes, first, func(o outcome, first uint64) int { return cmp.Compare(o.first, first) })
 	to := from
@@ -149,7 +153,7 @@ func (s *outStream) repeat(first, last uint64) {
 	s.tell()
 	for _, known := range s.describeAll(first, last) {
 		if known.State >= Consumed {
-			s.port.report(known)
+			s.reportFinal(known)
 		}
 	}
 }

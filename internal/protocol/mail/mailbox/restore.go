@@ -27,6 +27,7 @@ func (m *Mailbox) restore() {
 	rows.Scan(m.env.Disk, rows.Out.Streams, m.restoreOutStream)
 	m.restoreEntries(rows.Out, m.restoreOutRun)
 	rows.Scan(m.env.Disk, rows.In.Streams, m.restoreInStream)
+	rows.Scan(m.env.Disk, rows.Lines, m.restoreLine)
 	m.listMended = m.restoreEntries(rows.In, m.restoreInRun)
 	m.calendar.ForgetStarts()
 	for _, lane := range m.out.list {
@@ -41,6 +42,9 @@ func (m *Mailbox) restore() {
 			m.arrange(s)
 		}
 		m.joinLost(lane)
+		for _, r := range lane.queue() { // The line's row may be lost, or from before some of them.
+			m.extendLine(r)
+		}
 	}
 	if damaged {
 		m.cutInbox()

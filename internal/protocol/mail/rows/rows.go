@@ -22,9 +22,10 @@ var (
 	In  = Box{"mail-inbox", "mail-inbox-list", "mail-inbox-streams"}
 )
 
-// Starts has a Start for each that an entry names, and Ages has the host's Age under AgeKey.
+// Starts has a Start for each that an entry names, Lines the order of the lives of each pair of the inbox, and Ages has the host's Age under AgeKey.
 const (
 	Starts core.Table = "mail-starts"
+	Lines  core.Table = "mail-inbox-lives"
 	Ages   core.Table = "mail-age"
 	AgeKey            = "\x00"
 )

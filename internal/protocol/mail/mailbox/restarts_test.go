@@ -1,0 +1,150 @@
+package mailbox_test
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// postUntil sends the first message of a stream, and returns at the moment when its sender is told of a state.
+func postUntil(t *testing.T, mesh *sim.Mesh, h *sim.Host, stream mailbox.Stream, text string, expiry time.Duration, state mailbox.State) {
+	t.Helper()
+	told := false
+	h.Do(func(n *node.Node) {
+		n.Mailbox.Attach(stream.From, func(u mailbox.Update) bool {
+			told = told || slices.ContainsFunc(u.Receipts, func(r mailbox.Receipt) bool { return r.State == state })
+			return true
+		}, func(error) {}).Send(mailbox.Batch{Stream: stream, First: 1, Payloads: tooltest.Must(mailbox.Pack([][]byte{[]byte(text)})), Expiry: expiry, Prompt: true, FirstTry: true})
+	})
+	if !mesh.RunUntil(20*time.Second, func() bool { return told }) {
+		t.Fatalf("%q did not reach state %d", text, state)
+	}
+}
+
+func TestConsumedMessageStaysAwayAfterABlackout(t *testing.T) {
+	for name, sender := range map[string]mailbox.AgentID{"a": 0, "c": 2} {
+		mesh := newCrowd()
+		from, h := mesh.Host(name), &holder{host: mesh.Host("c")}
+		h.connect()
+		mesh.After(2*time.Second, h.confirm)
+		postUntil(t, mesh, from, mailbox.Stream{From: sender, To: here, Session: 1}, "close", long, mailbox.Consumed)
+		restart(from, nil)
+		restart(h.host, nil)
+		cursorless := read(mesh, h.host, here)
+		mesh.Run(10 * time.Second)
+		cursorless.want(t)
+	}
+}
+
+func TestConfirmThatNoDiskTakesIsReportedAtTheExpiry(t *testing.T) {
+	for _, full := range []string{"a", "c"} {
+		mesh := newCrowd()
+		h, expires := &holder{host: mesh.Host("c")}, mesh.Now()+10*time.Second
+		h.connect()
+		mesh.After(2*time.Second, func() {
+			mesh.Host(full).Disk.Full = true
+			h.confirm()
+		})
+		postUntil(t, mesh, mesh.Host("a"), toHere(1), "close", 10*time.Second, mailbox.Consumed)
+		if early := expires - mesh.Now(); early > time.Second {
+			t.Errorf("the receipt came while the disk of %s could bring the message back for %v", full, early)
+		}
+	}
+}
+
+// The only packets that the paused host can echo have waited for it, so the other reads its clock 45 s early.
+func TestMessageThatIsAcknowledgedAfterAPauseKeepsItsExpiry(t *testing.T) {
+	for _, senderStays := range []bool{false, true} {
+		for _, answersIn := range []time.Duration{0, 100 * time.Millisecond, time.Second} {
+			mesh := newCrowd()
+			b, c := mesh.Host("b"), mesh.Host("c")
+			b.Pause()
+			mustPost(t, c, mailbox.Stream{From: here, To: there, Session: 1}, 1, "load?")
+			mesh.Run(3 * time.Second)
+			mesh.Partition(b.ID) // Its links time out.
+			mesh.Run(42 * time.Second)
+			b.Resume()
+			mesh.Heal()
+			mesh.Run(answersIn)
+			postUntil(t, mesh, b, fromThere(1), "12 MW", time.Minute, mailbox.Acknowledged)
+			if restart(c, nil); !senderStays {
+				b.Crash()
+			}
+			mesh.Run(50 * time.Second)
+			r := read(mesh, c, here)
+			mesh.Run(time.Second)
+			r.wantTexts(t, "12 MW")
+		}
+	}
+}
+
+func TestAcknowledgedMessageFollowsAnEarlierOneAcrossManyLivesThatExpired(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		mesh := newCrowd()
+		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+		postUntil(t, mesh, a, toHere(1), "open", time.Hour, mailbox.Acknowledged)
+		for life := range uint64(40) {
+			restart(a, nil)
+			postUntil(t, mesh, a, toHere(10+life), "started", 8*time.Second, mailbox.Acknowledged)
+		}
+		postUntil(t, mesh, a, toHere(2), "close", time.Hour, mailbox.Acknowledged)
+		mesh.Run(10 * time.Second)
+		if a.Crash(); restarted {
+			restart(k.host, nil)
+		}
+		k.pollFor(mesh, 20*time.Second)
+		k.wantTexts(t, "open", "close")
+	}
+}
+
+func TestCursorManyLivesAheadOfItsConfirmsGetsTheRest(t *testing.T) {
+	for _, c := range []struct{ names, losesDisk bool }{{false, false}, {true, false}, {true, true}} {
+		mesh := newCrowd()
+		a, h := mesh.Host("a"), &holder{host: mesh.Host("c"), names: c.names}
+		for life := range uint64(20) {
+			postUntil(t, mesh, a, toHere(life+1), fmt.Sprint(life+1), time.Hour, mailbox.Acknowledged)
+			restart(a, nil)
+		}
+		h.connect()
+		mesh.Run(5 * time.Second)
+		if restart(h.host, nil); c.losesDisk {
+			restart(h.host, sim.NewDisk())
+		}
+		next := &holder{host: h.host, names: c.names, cursor: h.latest[:17]}
+		next.connect()
+		mesh.Run(30 * time.Second)
+		next.wantTexts(t, "18", "19", "20")
+	}
+}
+
+// The Go library repeats its whole backlog when its host restarts, ahead of anything new.
+func TestRepeatCostsNoMoreBesideThousandsOfOutcomes(t *testing.T) {
+	mesh := newCrowd()
+	a, batch := mesh.Host("a"), mailbox.Batch{Stream: toHere(1), Payloads: tooltest.Must(mailbox.Pack([][]byte{nil})), Again: true, NoLateRepeats: true}
+	var port *mailbox.Port
+	a.Do(func(n *node.Node) {
+		port = n.Mailbox.Attach(batch.From, func(mailbox.Update) bool { return true }, func(err error) { t.Error(err) })
+		for batch.First = 1; batch.First < 4000; batch.First++ {
+			batch.Expiry = time.Second + time.Duration(batch.First%2)*time.Hour
+			port.Send(batch)
+		}
+	})
+	mesh.Run(3 * time.Second)
+	a.Do(func(*node.Node) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for batch.First = 1; batch.First < 4000; batch.First += 2 {
+			port.Send(batch)
+		}
+		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 2000*4096 {
+			t.Errorf("a repeat took %d bytes", (after.TotalAlloc-before.TotalAlloc)/2000)
+		}
+	})
+}
