@@ -1,13 +1,12 @@
 # XE9: earlier message arrives after a later one
 
-State: open
-
-Known issue (Sending messages): Earlier message arrives after a later one.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
 - **Steps.** One program serves two agents over one connection. While the host is paused for 0.3 s it sends "open", and ends. Its successor sends "close"
 - **How it shows.** The receiver, which keeps its cursor, gets "close" and then "open"
 - **What is right.** "open", "close", or "close" alone
-- **Cause, by reading.** `internal/daemon/api/mail_order.go`: `departed` looks only at connections with the same `payer`, the credential of their first call. One agent alone gets the same if the call that it gave up was on a new connection and the next on an older one (29 of 30 tries)
-- **Tests.** None yet.
+- **Cause.** The host made a call wait only for closed connections that the same credential had opened. A call that was given up on any other could be read later.
+- **Fix.** A `Send` is taken only if its caller is still there when the loop comes to it. What a program has left on an exchange is taken ahead of its agent's next call, or not at all. See [abandoned-calls](../abandoned-calls.md).
+- **Tests.** `TestSendOrReceiveThatWasGivenUpInAStallTakesNoEffect`, and `TestProgramsThatGiveUpTheirSendsOnSharedConnectionsKeepTheirOrder`, which draws connections, credentials and sizes.

@@ -20,6 +20,9 @@ type agentService struct{ *Server }
 func (s agentService) Describe(ctx context.Context, r *connect.Request[qmeshv1.DescribeRequest]) (*connect.Response[qmeshv1.DescribeResponse], error) {
 	return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.DescribeResponse, error) {
 		who, m := callerOf(ctx), n.Env.Manifest()
+		if who.role == agentRole { // No proposal that it has given up may open after the slots of this answer.
+			s.described.note(callOf(ctx), n.Env.Now())
+		}
 		answer := &qmeshv1.DescribeResponse{
 			Agent: who.name, Host: m.Hosts[n.Env.Self].Name, Network: m.NetworkID().String(), PresentSlots: map[string]uint64{},
 			Now: timestamppb.New(n.Env.Wall()), Manifest: m.Number, ClockBehindMs: uint64(s.watch.SlowFromStart().Milliseconds()),

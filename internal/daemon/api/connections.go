@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/socket"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
@@ -33,17 +33,16 @@ type door struct {
 	strangers *share
 	accepted  pace.Allowance
 
-	moment atomic.Uint64
-
 	mu            sync.Mutex
 	open, unowned []*connection // Oldest first.
-	senders       map[mailbox.AgentID]sending
 }
 
 type connection struct {
 	net.Conn
-	departure
-	serial uint64
+	// remote says that it is under TLS, and so may cross a network, which can hide that the caller has hung up.
+	remote bool
+	// polled is the socket, once the loop has taken it over. The door's lock guards it.
+	polled socket.Polled
 	door   *door
 	life   context.Context
 	end    context.CancelFunc
@@ -54,7 +53,7 @@ type connection struct {
 }
 
 func newDoor(listener net.Listener) *door {
-	return &door{Listener: listener, strangers: newShares().add(), senders: map[mailbox.AgentID]sending{}}
+	return &door{Listener: listener, strangers: newShares().add()}
 }
 
 func (d *door) Accept() (net.Conn, error) {
@@ -64,7 +63,7 @@ func (d *door) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	d.accepted.Spend(time.Since(d.strangers.began), acceptGap)
-	c := &connection{Conn: inner, door: d, serial: d.moment.Add(1)}
+	c := &connection{Conn: inner, door: d}
 	c.life, c.end = context.WithCancel(context.Background())
 	c.payer.Store(d.strangers)
 	expiry := time.AfterFunc(probation, c.closeIfUnowned)
@@ -129,7 +128,6 @@ func (c *connection) Read(p []byte) (int, error) {
 }
 
 func (c *connection) Close() error {
-	c.noteEnd()
 	c.end()
 	c.door.mu.Lock()
 	c.door.open = slices.DeleteFunc(c.door.open, func(other *connection) bool { return other == c })
@@ -138,11 +136,33 @@ func (c *connection) Close() error {
 	return c.Conn.Close()
 }
 
+func (c *connection) hungUp() bool {
+	c.door.mu.Lock()
+	defer c.door.mu.Unlock()
+	switch {
+	case c.life.Err() != nil:
+		return true
+	case c.polled != nil:
+		return c.polled.HungUp()
+	}
+	return socket.HungUp(c.Conn)
+}
+
+// poll takes the socket over for the loop.
+func (c *connection) poll() (socket.Polled, error) {
+	c.door.mu.Lock() // In between, nobody could ask whether it has hung up.
+	defer c.door.mu.Unlock()
+	polled, err := socket.Poll(c.Conn)
+	c.polled = polled
+	return polled, err
+}
+
 type connectionKey struct{}
 
 func withConnection(ctx context.Context, conn net.Conn) context.Context {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
+		conn.(*connection).remote = true
 	}
 	return context.WithValue(ctx, connectionKey{}, conn)
 }

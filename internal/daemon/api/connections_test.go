@@ -1,11 +1,13 @@
 package api
 
 import (
+	"context"
 	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/memnet"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -29,15 +31,21 @@ func TestConnectionThatHasHungUpAndIsNeverDealtWithIsOvertakenOnce(t *testing.T)
 		tooltest.Must(0, listener.far.Close())
 		successor, began := tooltest.Must(d.Accept()).(*connection), time.Now()
 		defer func() { _, _ = ended.Close(), successor.Close() }()
-		begin := successor.awaitDeparted(1)
-		if ended.overtaken(1) {
-			t.Error("it was overtaken before its successor had sent anything")
+		all := exchanges{open: map[manifest.AgentID][]*openExchange{}}
+		old, others := all.add(call{conn: ended, agent: 1}), all.add(call{conn: ended, agent: 2})
+		if old.over() {
+			t.Error("it was overtaken before its successor had come")
 		}
-		if begin(); !ended.overtaken(1) || ended.overtaken(2) || successor.overtaken(1) {
+		if next := all.add(call{conn: successor, agent: 1}); !old.over() || others.over() || next.over() {
 			t.Error("only that agent's messages on the old connection must be refused")
 		}
-		if successor.awaitDeparted(1); time.Since(began) != departureWait {
+		if all.awaitDeparted(1); time.Since(began) != departureWait {
 			t.Errorf("two sends waited for %v", time.Since(began))
 		}
 	})
+}
+
+// waitingCall returns a call whose caller stays.
+func waitingCall() call {
+	return call{conn: &connection{door: newDoor(nil), life: context.Background()}}
 }

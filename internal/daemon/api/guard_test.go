@@ -160,15 +160,18 @@ func TestListenRefusesWhatWouldBeUnsafe(t *testing.T) {
 	}
 }
 
-func TestPortUnderTLSServesAgentsAndTheConsolesPortDoesNot(t *testing.T) {
-	tooltest.Slow(t)
-	t.Parallel()
-	// httptest has a ready-made certificate for example.com.
+// certified returns a stopped server with a ready-made certificate for example.com.
+func certified() *httptest.Server {
 	source := httptest.NewTLSServer(http.NotFoundHandler())
 	source.Close()
+	return source
+}
+
+// putUnderTLS has host a serve its API on port 7381 of the address that it returns, and its console on 7382.
+func putUnderTLS(t *testing.T, mesh *hosttest.Mesh, source *httptest.Server) (string, *tls.Config) {
+	t.Helper()
 	key := checked(x509.MarshalPKCS8PrivateKey(source.TLS.Certificates[0].PrivateKey))(t)
 	ip := fmt.Sprintf("127.%d.%d.2", 1+rand.N(250), rand.N(250))
-	mesh := hosttest.New(t, squareBody())
 	for name, content := range map[string][]byte{
 		"cert.pem":    pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: source.Certificate().Raw}),
 		"key.pem":     pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
@@ -178,9 +181,17 @@ func TestPortUnderTLSServesAgentsAndTheConsolesPortDoesNot(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	mesh.Start("a")
 	trust := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "example.com"}
 	trust.RootCAs.AddCert(source.Certificate())
+	return ip, trust
+}
+
+func TestPortUnderTLSServesAgentsAndTheConsolesPortDoesNot(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	mesh := hosttest.New(t, squareBody())
+	ip, trust := putUnderTLS(t, mesh, certified())
+	mesh.Start("a")
 	agents, watchers := client.DialTLS(ip+":7381", trust), client.DialTLS(ip+":7382", trust)
 	defer agents.Close()
 	defer watchers.Close()

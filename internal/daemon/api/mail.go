@@ -26,14 +26,9 @@ func (s mailService) Send(ctx context.Context, request *connect.Request[qmeshv1.
 	if err != nil {
 		return nil, mailError(err)
 	}
-	conn := connectionOf(ctx)
-	begin := conn.awaitDeparted(batch.From)
-	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.Receipts, error)) {
-		if conn.overtaken(batch.From) {
-			done(nil, errOvertaken)
-			return
-		}
-		begin()
+	s.exchanges.awaitDeparted(batch.From)
+	return respond(awaitWanted(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.Receipts, error)) {
+		s.sent.note(callOf(ctx), n.Env.Now())
 		var err error
 		batch.Prompt = true
 		batch.To, err = findAgent(n.Env.Manifest(), request.Msg.GetTo())
@@ -102,7 +97,8 @@ func (s mailService) Receive(ctx context.Context, request *connect.Request[qmesh
 	}
 	stop := func() {} // set and called on the loop
 	defer s.loop.Do(func(*node.Node) { stop() })
-	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ReceiveResponse, error)) {
+	s.exchanges.awaitDeparted(callerOf(ctx).agent)
+	return respond(awaitWanted(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ReceiveResponse, error)) {
 		stop = poll(n, callerOf(ctx).agent, request.Msg.GetCursor(), wait, done)
 	}))
 }

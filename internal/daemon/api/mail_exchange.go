@@ -26,7 +26,7 @@ type exchangeStream interface {
 // exchange is one Exchange call. Encoding and decoding happen on its two goroutines, off the loop.
 type exchange struct {
 	*Server
-	agent mailbox.AgentID
+	*openExchange
 	// Only the loop touches these two.
 	port     *mailbox.Port
 	finished bool
@@ -42,10 +42,15 @@ type exchange struct {
 }
 
 func (s mailService) Exchange(ctx context.Context, stream *connect.BidiStream[qmeshv1.ExchangeRequest, qmeshv1.ExchangeResponse]) error {
-	return s.exchange(ctx, stream)
+	open := s.exchanges.add(callOf(ctx))
+	defer s.exchanges.remove(open)
+	if !open.conn.catchUp(ctx, catchUpLimit) {
+		return errGone
+	}
+	return s.exchange(ctx, open, stream)
 }
 
-func (s mailService) exchange(ctx context.Context, stream exchangeStream) error {
+func (s mailService) exchange(ctx context.Context, open *openExchange, stream exchangeStream) error {
 	first, err := stream.Receive()
 	if err != nil {
 		return err
@@ -56,18 +61,21 @@ func (s mailService) exchange(ctx context.Context, stream exchangeStream) error 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	e := &exchange{
-		Server:    s.Server,
-		agent:     callerOf(ctx).agent,
-		updates:   make(chan *qmeshv1.ExchangeResponse, 2),
-		refusals:  make(chan *qmeshv1.ExchangeResponse),
-		ended:     make(chan error, 1),
-		receivers: map[string]mailbox.AgentID{},
+		Server:       s.Server,
+		openExchange: open,
+		updates:      make(chan *qmeshv1.ExchangeResponse, 2),
+		refusals:     make(chan *qmeshv1.ExchangeResponse),
+		ended:        make(chan error, 1),
+		receivers:    map[string]mailbox.AgentID{},
 	}
 	defer s.loop.Do(func(*node.Node) { e.port.Close() })
-	begin := connectionOf(ctx).awaitDeparted(e.agent)
 	e.post(ctx, func(n *node.Node) {
-		begin()
 		e.port = n.Mailbox.Attach(e.agent, func(update mailbox.Update) bool { return e.offer(n, &update) }, e.fail)
+		if e.over() {
+			e.end(errOvertaken)
+			return
+		}
+		e.sent.note(e.call, n.Env.Now())
 		reader := &mailReader{node: n, agent: e.agent, port: e.port, fail: e.fail, pending: first.GetConfirm(), ticket: first.GetTicket(), holds: first.GetHeld()}
 		if first.GetReceive() {
 			reader.begin()
@@ -196,10 +204,10 @@ func (e *exchange) handle(ctx context.Context, request *qmeshv1.ExchangeRequest)
 		if _, err := confirm(n, e.agent, request.GetConfirm()); err != nil {
 			return mailError(err)
 		}
-		if len(batches) > 0 && connectionOf(ctx).overtaken(e.agent) {
-			return errOvertaken
-		}
 		for _, batch := range batches {
+			if e.over() || e.sent.overtook(e.call, madeBy(batch.Written, n.Env.Now())) {
+				return errOvertaken
+			}
 			e.port.Send(batch)
 		}
 		return nil

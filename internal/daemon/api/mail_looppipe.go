@@ -70,7 +70,7 @@ type loopPipe struct {
 	mailReader
 	encoder
 	all    *loopPipes
-	conn   *connection
+	open   *openExchange
 	socket socket.Polled
 	share  *share
 	again  *core.Alarm
@@ -105,7 +105,8 @@ type loopPipe struct {
 }
 
 // serveOnLoop returns when the pipe is closed. Meanwhile its goroutine only wakes the loop for it.
-func (s mailService) serveOnLoop(ctx context.Context, conn *connection, early []byte) {
+func (s mailService) serveOnLoop(ctx context.Context, open *openExchange, early []byte) {
+	conn := open.conn
 	polled, err := conn.poll()
 	if err != nil {
 		_, _ = conn.Write(pipe.AppendEnd(nil, connect.NewError(connect.CodeUnavailable, err)))
@@ -114,11 +115,10 @@ func (s mailService) serveOnLoop(ctx context.Context, conn *connection, early []
 	defer polled.Close()
 	defer context.AfterFunc(conn.life, polled.Close)()
 	who := callerOf(ctx)
-	p := &loopPipe{all: &s.pipes, conn: conn, socket: polled, share: who.share, agents: map[string]mailbox.AgentID{}}
+	p := &loopPipe{all: &s.pipes, open: open, socket: polled, share: who.share, agents: map[string]mailbox.AgentID{}}
 	p.unread, p.buffer = slices.Clone(early), make([]byte, pipe.KeptBytes)
-	begin := conn.awaitDeparted(who.agent)
 	s.loop.Do(func(n *node.Node) {
-		begin()
+		s.sent.note(open.call, n.Env.Now())
 		p.mailReader = mailReader{node: n, agent: who.agent, fail: func(err error) { p.sayLast(mailError(err)) }}
 		p.port, p.again = n.Mailbox.Attach(p.agent, p.offer, p.fail), core.NewAlarm(n.Env, p.wakeLater)
 		p.wake()
@@ -341,7 +341,7 @@ func (p *loopPipe) takeHeld(data []byte) error {
 }
 
 func (p *loopPipe) takeBatch(data []byte) error {
-	if p.conn.overtaken(p.agent) {
+	if p.open.passed.Load() {
 		return errOvertaken
 	}
 	b := &p.batch
@@ -387,6 +387,8 @@ func (p *loopPipe) endRequest() {
 	}
 	if err := p.node.Mailbox.Confirm(p.cursor); err != nil {
 		p.fail(err)
+	} else if first && p.open.passed.Load() {
+		p.sayLast(errOvertaken)
 	} else if first && p.receive {
 		p.mailReader.begin()
 	}

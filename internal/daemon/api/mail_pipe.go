@@ -46,6 +46,13 @@ func (s mailService) servePipe(w http.ResponseWriter, r *http.Request) {
 		_ = connect.NewErrorWriter().Write(w, r, refuse(connect.CodeInvalidArgument, "this needs HTTP/1.1 and \"Upgrade: %s\"", pipe.Protocol))
 		return
 	}
+	open := s.exchanges.add(callOf(r.Context()))
+	defer s.exchanges.remove(open)
+	// Only a Unix socket tells a caller that has gone from one that has just shut its side: there the first write fails.
+	if open.conn.LocalAddr().Network() == "tcp" && open.abandoned() {
+		_ = connect.NewErrorWriter().Write(w, r, errGone)
+		return
+	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return
@@ -57,8 +64,8 @@ func (s mailService) servePipe(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered()) // Those bytes are there.
-	if plain, ok := conn.(*connection); ok {
-		s.serveOnLoop(r.Context(), plain, early)
+	if !open.conn.remote {
+		s.serveOnLoop(r.Context(), open, early)
 		return
 	}
 	frames := &meteredBody{
@@ -67,7 +74,7 @@ func (s mailService) servePipe(w http.ResponseWriter, r *http.Request) {
 	}
 	defer frames.finish()
 	stream := &mailPipe{Pipe: pipe.New(frames, conn, maxRequest)}
-	reason := s.exchange(r.Context(), stream)
+	reason := s.exchange(r.Context(), open, stream)
 	if conn.SetDeadline(time.Now().Add(pipeLinger)) != nil || stream.End(reason) != nil {
 		return
 	}

@@ -28,7 +28,10 @@ const startGrace = 10 * time.Second
 
 // proposal is a motion on its way to being opened. It belongs to the loop.
 type proposal struct {
-	who     caller
+	call
+	who caller
+	// made is when its caller made it, at the latest.
+	made    time.Duration
 	request *qmeshv1.ProposeRequest
 	// done is called once, unless the proposal is cancelled first.
 	done  func(*qmeshv1.ProposeResponse, error)
@@ -43,6 +46,8 @@ type proposal struct {
 	until time.Duration
 	// notBefore is how long it only keeps its place.
 	notBefore time.Duration
+	// sentBack says that its caller has been told to propose again, in case it is still there.
+	sentBack bool
 }
 
 var errNeverTried = errors.New("this host had not come to the proposal")
@@ -54,6 +59,7 @@ const stallGap = 100 * time.Millisecond
 type proposalQueue struct {
 	node      *node.Node
 	authority manifest.AuthorityID
+	described comebacks
 	waiting   []*proposal
 	timer     core.Timer
 	// moved is when the queue last opened a round, or began to fill.
@@ -66,20 +72,14 @@ type proposalQueue struct {
 }
 
 func (s agentService) Propose(ctx context.Context, r *connect.Request[qmeshv1.ProposeRequest]) (*connect.Response[qmeshv1.ProposeResponse], error) {
-	p := &proposal{who: callerOf(ctx), request: r.Msg}
-	// A motion whose proposer has left must not open later. If this host has been paused, the word of that waits behind the call.
-	if !connectionOf(ctx).catchUp(ctx, catchUpLimit) {
-		return nil, errGone
-	}
+	p := &proposal{call: callOf(ctx), who: callerOf(ctx), request: r.Msg}
 	defer s.loop.Do(func(*node.Node) { p.cancel() })
-	return respond(await(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ProposeResponse, error)) {
-		p.done = done
+	return respond(awaitWanted(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.ProposeResponse, error)) {
+		p.done, p.made = done, n.Env.Now()
 		if deadline, set := ctx.Deadline(); set {
 			p.until = n.Env.Now() + time.Until(deadline)
 		}
-		if ctx.Err() == nil {
-			s.submit(n, p)
-		}
+		s.submit(n, p)
 	}))
 }
 
@@ -104,7 +104,7 @@ func (s *Server) submit(n *node.Node, p *proposal) {
 		return
 	}
 	if s.proposals[id] == nil {
-		s.proposals[id] = &proposalQueue{node: n, authority: id}
+		s.proposals[id] = &proposalQueue{node: n, authority: id, described: s.described}
 	}
 	s.proposals[id].add(p)
 }
@@ -137,7 +137,7 @@ func (p *proposal) answer(opened round.Opened, err error) {
 
 func (p *proposal) cancel() {
 	q := p.queue
-	if q == nil || !slices.Contains(q.waiting, p) {
+	if q == nil || p.sentBack || !slices.Contains(q.waiting, p) {
 		return
 	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(other *proposal) bool { return other == p })
@@ -147,6 +147,10 @@ func (p *proposal) cancel() {
 }
 
 func (q *proposalQueue) add(p *proposal) {
+	if q.resume(p) {
+		q.run()
+		return
+	}
 	at, held := 0, 0
 	for i, other := range q.waiting {
 		if other.request.GetUrgent() || !p.request.GetUrgent() {
@@ -183,6 +187,7 @@ func (q *proposalQueue) run() {
 		return
 	}
 	wait, blocked := q.node.Env.Manifest().Authorities[q.authority].Period, false
+	unclaimed := false
 	q.waiting = slices.DeleteFunc(q.waiting, func(p *proposal) (answered bool) {
 		anySlot := p.request.GetSlot() == 0
 		if anySlot && blocked && !q.givesUpOn(p) {
@@ -196,6 +201,11 @@ func (q *proposalQueue) run() {
 			wait, blocked = min(wait, outcomePoll), true
 			return false
 		}
+		if p.sentBack || p.abandoned() {
+			p.done(nil, errGone)
+			unclaimed = true
+			return true
+		}
 		busy := q.try(p)
 		if busy != nil {
 			wait, blocked = min(wait, busy.RetryAfter), blocked || (anySlot && !busy.OnlyThis)
@@ -204,6 +214,8 @@ func (q *proposalQueue) run() {
 	})
 	if len(q.waiting) > 0 {
 		q.timer, q.due = q.node.Env.After(wait, q.run), now+wait
+	} else if unclaimed {
+		q.node.Rounds.Release(q.authority)
 	}
 }
 
@@ -225,6 +237,9 @@ func (q *proposalQueue) try(p *proposal) *round.BusyError {
 		why := cmp.Or(p.waitsFor, q.node.Rounds.Hindrance(q.authority, p.request.GetId()), errNeverTried)
 		p.done(nil, refuse(connect.CodeUnavailable, "nothing was opened in time: %w", why))
 		return nil
+	}
+	if q.described.overtook(p.call, p.made) {
+		return q.sendBack(p)
 	}
 	a := &env.Manifest().Authorities[q.authority]
 	opened, err := q.node.Rounds.Submit(&round.Proposal{Authority: q.authority, Slot: slot, Question: p.question(), Urgent: p.request.GetUrgent()})

@@ -31,7 +31,7 @@ func TestPatientProposalsKeepTheirOrderWhileTheHostGetsNoSlot(t *testing.T) {
 		q := &proposalQueue{node: n}
 		for _, id := range []string{"first", "impatient", "second", "third"} {
 			n.Env.After(time.Second, func() {
-				q.add(&proposal{
+				q.add(&proposal{call: waitingCall(),
 					who: caller{role: agentRole, share: &share{life: t.Context()}}, patient: id != "impatient",
 					request: &qmeshv1.ProposeRequest{Id: id, Options: []string{"yes", "no"}},
 					done: func(_ *qmeshv1.ProposeResponse, err error) {
@@ -61,7 +61,7 @@ func TestProposalWhoseCallerLeftDuringAPauseNeverOpens(t *testing.T) {
 	host.Do(func(n *node.Node) {
 		q := &proposalQueue{node: n}
 		for _, id := range []string{"takes the slot", "timed out", "abandoned"} {
-			last = &proposal{
+			last = &proposal{call: waitingCall(),
 				who: caller{role: agentRole, share: &share{life: t.Context()}}, request: &qmeshv1.ProposeRequest{Id: id, Options: []string{"yes", "no"}},
 				done: func(_ *qmeshv1.ProposeResponse, err error) {
 					if err == nil {
@@ -104,7 +104,7 @@ func TestProposalWhoseTimeRunsOutIsToldWhatItWaitedFor(t *testing.T) {
 	} {
 		var refusal error
 		host.Do(func(n *node.Node) {
-			(&proposalQueue{node: n}).add(&proposal{
+			(&proposalQueue{node: n}).add(&proposal{call: waitingCall(),
 				who: caller{role: agentRole, share: &share{life: t.Context()}}, request: &qmeshv1.ProposeRequest{Id: c.id, Options: []string{"yes", "no"}},
 				until: n.Env.Now() + c.patience, done: func(_ *qmeshv1.ProposeResponse, err error) { refusal = err },
 			})
@@ -126,7 +126,7 @@ func TestProposalAtANewHostWaitsForRefereesThatAreStillStarting(t *testing.T) {
 		mesh.Run(4 * time.Second)
 		answer := errNeverTried
 		mesh.Hosts[0].Do(func(n *node.Node) {
-			(&proposalQueue{node: n}).add(&proposal{
+			(&proposalQueue{node: n}).add(&proposal{call: waitingCall(),
 				who: caller{role: agentRole, share: &share{life: t.Context()}}, request: &qmeshv1.ProposeRequest{Id: "undated", Options: []string{"yes", "no"}},
 				done: func(_ *qmeshv1.ProposeResponse, err error) { answer = err },
 			})
@@ -146,7 +146,7 @@ func TestProposalAtANewHostWaitsForRefereesThatAreStillStarting(t *testing.T) {
 // newBareSession returns a session with no stream, and a way to propose in it.
 func newBareSession() (*session, func(n *node.Node, id uint64, giveUpMs uint32, writtenMs uint64)) {
 	who := caller{role: agentRole, share: newShares().add()}
-	s := &session{server: &Server{proposals: map[manifest.AuthorityID]*proposalQueue{}}, share: who.share, running: map[uint64]func(){}}
+	s := &session{call: waitingCall(), server: &Server{proposals: map[manifest.AuthorityID]*proposalQueue{}}, share: who.share, running: map[uint64]func(){}}
 	return s, func(n *node.Node, id uint64, giveUpMs uint32, writtenMs uint64) {
 		request := &qmeshv1.ProposeRequest{Authority: "main", Id: fmt.Sprint(id), Options: []string{"yes", "no"}}
 		s.propose(n, id, who, &qmeshv1.Call{Request: &qmeshv1.Call_Propose{Propose: request}, GiveUpMs: giveUpMs, WrittenMs: writtenMs})

@@ -21,7 +21,7 @@ func TestProposersAreToldThatNothingWasOpenedBeforeTheHostLeavesForAnotherReleas
 			if id == "comes late" {
 				s.turnProposalsAway()
 			}
-			s.submit(n, &proposal{
+			s.submit(n, &proposal{call: waitingCall(),
 				who: caller{role: agentRole, share: &share{life: t.Context()}}, patient: true,
 				request: &qmeshv1.ProposeRequest{Authority: "main", Id: id, Options: []string{"yes", "no"}},
 				done:    func(_ *qmeshv1.ProposeResponse, err error) { told[id] = append(told[id], err) },

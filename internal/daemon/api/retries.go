@@ -7,11 +7,14 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 const (
 	// retryWait is how long after a round's deadline its proposer has to try again, before its later proposals go ahead.
 	retryWait = 250 * time.Millisecond
+	// placeKept is how long a proposal that was sent back keeps its place. The library calls again within 200 ms.
+	placeKept = 500 * time.Millisecond
 	// outcomePoll is how often a proposal that waits for that looks at the round.
 	outcomePoll = 10 * time.Millisecond
 	// maxOpened is how many proposals a queue remembers for their retries.
@@ -69,4 +72,23 @@ func (q *proposalQueue) awaitsRetry(p *proposal) bool {
 	}
 	result, _ := q.node.Rounds.History.Log(q.authority).Held(last.slot)
 	return result.State != round.Saved
+}
+
+// sendBack is for a proposal whose caller may have gone unseen. One that is still there shows that by proposing again.
+func (q *proposalQueue) sendBack(p *proposal) *round.BusyError {
+	p.sentBack, p.notBefore = true, q.node.Env.Now()+placeKept
+	p.done(nil, errOvertaken)
+	p.done = func(*qmeshv1.ProposeResponse, error) {}
+	return &round.BusyError{Reason: errOvertaken, RetryAfter: placeKept}
+}
+
+// resume puts a proposal in the place that it had when it was sent back, and reports whether there is one.
+func (q *proposalQueue) resume(p *proposal) bool {
+	at := slices.IndexFunc(q.waiting, func(old *proposal) bool {
+		return old.sentBack && old.line() == p.line() && old.request.GetId() == p.request.GetId()
+	})
+	if at >= 0 {
+		p.queue, p.arrival, q.waiting[at] = q, q.waiting[at].arrival, p
+	}
+	return at >= 0
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func queued(t *testing.T, agent manifest.AgentID, id string) *proposal {
-	return &proposal{
+	return &proposal{call: waitingCall(),
 		who: caller{role: agentRole, agent: agent, share: &share{life: t.Context()}}, patient: true,
 		request: &qmeshv1.ProposeRequest{Id: id, Options: []string{"yes", "no"}},
 		done:    func(*qmeshv1.ProposeResponse, error) {},

@@ -35,8 +35,8 @@ var errManyCalls = refuse(connect.CodeInvalidArgument, "a batch holds at most %d
 // session is one stream that carries the calls of many agents. It is charged to the credential that opened it.
 type session struct {
 	server *Server
-	conn   *connection
-	share  *share
+	call
+	share *share
 	// running holds the function that cancels each follow and each waiting proposal. It belongs to the loop.
 	running map[uint64]func()
 
@@ -59,7 +59,7 @@ func (s agentService) Session(ctx context.Context, stream *sessionStream) error 
 	if err := share.take(sessions, 1); err != nil {
 		return err
 	}
-	session := &session{conn: connectionOf(ctx), server: s.Server, share: share, running: map[uint64]func(){}, wake: make(chan struct{}, 1), written: make(chan struct{}, 1)}
+	session := &session{call: callOf(ctx), server: s.Server, share: share, running: map[uint64]func(){}, wake: make(chan struct{}, 1), written: make(chan struct{}, 1)}
 	defer s.loop.Do(func(*node.Node) { session.end() })
 	ctx, cancel := context.WithCancel(ctx)
 	var writer sync.WaitGroup
@@ -249,7 +249,7 @@ func (s *session) follow(id uint64, who caller, interest *qmeshv1.FollowRequest)
 }
 
 func (s *session) propose(n *node.Node, id uint64, who caller, call *qmeshv1.Call) {
-	p := &proposal{who: who, request: call.GetPropose(), patient: call.GetKeepWaiting(), done: func(opened *qmeshv1.ProposeResponse, err error) {
+	p := &proposal{call: s.call, who: who, request: call.GetPropose(), patient: call.GetKeepWaiting(), done: func(opened *qmeshv1.ProposeResponse, err error) {
 		delete(s.running, id)
 		if err != nil {
 			s.fail(id, err)
@@ -258,6 +258,7 @@ func (s *session) propose(n *node.Node, id uint64, who caller, call *qmeshv1.Cal
 		s.reply(&qmeshv1.Reply{Id: id, Response: &qmeshv1.Reply_Propose{Propose: opened}})
 	}}
 	now := n.Env.Now()
+	p.agent, p.made = who.agent, madeBy(call.GetWrittenMs(), now)
 	age := mailbox.Since(call.GetWrittenMs(), now)
 	if wait := call.GetGiveUpMs(); wait > 0 {
 		p.until = max(now-age+time.Duration(wait)*time.Millisecond, 1)
