@@ -1,13 +1,14 @@
-# XH2: archiver ends its refill on the word of one with no store
+# XH2: an archiver ends its refill on the word of one with no store
 
-State: open
-
-Known issue (Voting): Archiver ends its refill on the word of one with no store.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** One of two archivers gets a new disk while the other's disk is read-only for 10 s. That one's files stay whole. The operator waits until no status speaks of copying, and then replaces the second disk
-- **How it shows.** The first says that it has refilled, with 0 of 150 pruned tallies. After the second replacement all 150 are gone, and read `archived`
-- **What is right.** The refill goes on until the other archiver has its store again
-- **Cause, by reading.** A host with no store answers requests for pages with empty ones (`history/page.go`, `onPage`; `onHolds` and `onHoldings` do wait for a sync). `history/refill.go`, `refillFrom`, ignores the page's standing, and `resumeRefill` ends the refill for good. Only the routine check, a page or two in 60 to 90 s, brings any back. `manifest clear` goes by the same flag
-- **Tests.** None yet.
+- **How it showed.** One of two archivers got a new disk while the other's was read-only for 10 s. The first said that it had refilled, with 0 of 150 pruned tallies. The operator then replaced the second disk, and all were gone.
+- **Cause.** A host whose store cannot be opened runs on an empty stand-in, and answered from that. No core could tell it from a new disk that is full.
+- **Fix.** `Env.NoStore`. Such a host counts as down: it answers no request about history, not even its own, posts no listing, and ends no refill. Silence needs no new rule in any asker, and gives a liar nothing new.
+- **The same mistake elsewhere.** It counted towards "no archiver holds this slot", signed "no other proof" for a host with a new disk, and told a neighbour that no credential had been replaced. All three have ended.
+  It still gives the last answer to a neighbour that has no store either, whose gateway must trip and which stores nothing of it.
+- **A keeper that is itself copying** says so in each page, and is asked once more when all others have been heard. Waiting for it to finish was rejected: two new disks would wait for each other.
+- **Cost.** One flag in a page. Whatever waits for a host that is down now waits for one with no store too.
+- **Tests.** `TestArchiverWithNoStoreEndsNoRefillAndProvesNoLoss`, `TestRefillAsksAgainOfAKeeperThatWasCopying`, `TestHostsWithNoStoreDoNotSayThatThereIsNoProof`, `TestNeighbourWithNoStoreDoesNotSayThatNothingWasReplaced`.

@@ -1,13 +1,10 @@
 # XH6: disks that come back one by one pass for lost history
 
-State: open
-
-Known issue (Voting): Disks that come back one by one pass for lost history.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** After a blackout four of five voters start with read-only data volumes, which are made writable one by one
-- **How it shows.** All five hold all tallies, and refuse ids with no date as "history is lost", which lasts 24 h. If those hosts are simply off meanwhile, all is well
-- **What is right.** Such ids are saved
-- **Cause, by reading.** A host with no store answers as a lost disk does. The sound voter makes do with all who have answered (`history/enough.go`, `accountFor`), and stores `keptFrom` (`conclude.go`, `concludeIDs`). Its word then no longer counts for the next that returns, and so on. `keptFrom` never goes down
-- **Tests.** None yet.
+- **How it showed.** After a blackout four of five voters started with read-only data volumes, which were made writable one by one. All five held all tallies, and refused ids with no date for 24 h, as "history is lost".
+- **Cause.** A host with no store answered as one with a lost disk does. The sound voter had then heard everybody, stored that there was a loss, and passed that on to each that returned.
+- **Fix and cost.** Those of [XH2](XH2-archiver-ends-its-refill-on-the-word-of-one-with-no-store.md).
+- **Tests.** `TestStoresThatComeBackOneByOneAreNoLostHistory`.

@@ -243,12 +243,12 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 }
 
 // connect makes the Env and its links, and returns the function that closes those.
-func (h *incarnation) connect(kept core.Disk) (closeLinks func() error, err error) {
+func (h *incarnation) connect(kept *store.Store) (closeLinks func() error, err error) {
 	self, secret := h.identity.Host, h.identity.Secret
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	h.env = &core.Env{
-		Self: self, Signer: keys.Standard.NewSigner(secret.Signing), Chain: h.Chain(), Loop: h.loop, Boot: h.loop.Boot(), Disk: kept,
+		Self: self, Signer: keys.Standard.NewSigner(secret.Signing), Chain: h.Chain(), Loop: h.loop, Boot: h.loop.Boot(), Disk: kept, NoStore: kept.Absent(),
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: h.Log.With("host", h.Chain().Latest().Hosts[self].Name), LastStart: h.lastStart, Replaces: h.replaces,
 	}
 	listener, err := h.listenForNeighbours()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
@@ -17,7 +18,7 @@ const askFor = time.Minute
 // askNeighbours is the life of a host whose key none of its manifests has ever named, as when they are restored from before
 // its rotation. Its store says which host it is. It runs only its links, whose greetings bring newer manifests.
 // It returns the refusal of any other key, and of this one if a neighbour has nothing newer.
-func (h *incarnation) askNeighbours(ctx context.Context, kept core.Disk, refusal error) (err error) {
+func (h *incarnation) askNeighbours(ctx context.Context, kept *store.Store, refusal error) (err error) {
 	if !errors.Is(refusal, config.ErrNotEnrolled) {
 		return refusal
 	}

@@ -177,6 +177,9 @@ func reach(dir string) error {
 	return fmt.Errorf("%w: %w", errUnreachable, err)
 }
 
+// Absent reports whether the store only stands in for one that could not be opened.
+func (s *Store) Absent() bool { return s.files.absent != nil }
+
 // Unreachable reports whether the store does without its folder, which nothing else should touch either.
 func (s *Store) Unreachable() bool { return errors.Is(s.files.absent, errUnreachable) }
 

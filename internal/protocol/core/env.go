@@ -30,6 +30,9 @@ type Env struct {
 	FirstStart bool
 	// BeganBlank is presence's to set: the store held no earlier start. Cores ask a Blank.
 	BeganBlank bool
+	// NoStore says that the store could not be opened. Disk is an empty stand-in that never syncs, until a Restart.
+	// The files may be whole, so this host must tell nobody that it lacks a thing: it keeps silent, and counts as down.
+	NoStore bool
 	// Replaces is the number of the incarnation that a Restart ended, or 0. An old disk would name another.
 	Replaces uint64
 	Boot     Boot

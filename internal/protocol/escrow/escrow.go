@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
@@ -154,7 +155,9 @@ func (e *Escrow) tell(neighbour core.HostID) bool {
 		e.send(neighbour, receiversCopy, kept)
 	}
 	if e.own != nil && !e.Sure() {
-		e.sendAs(core.ClassProof, neighbour, askForCopy, nil)
+		var question wire.Writer
+		question.Bool(e.env.NoStore)
+		e.sendAs(core.ClassProof, neighbour, askForCopy, question)
 	}
 	return len(e.own) > Header && e.send(neighbour, sendersCopy, e.own)
 }
@@ -177,9 +180,14 @@ func (e *Escrow) receive(p core.Packet) {
 		e.keep(p.Origin, copied)
 	case kind == receiversCopy && e.own != nil:
 		e.takeBack(p.Origin, copied)
-	case kind == askForCopy && e.chores.Take(p.Origin, e.env.Now(), time.Second, keepBurst):
+	case kind == askForCopy && e.mayAnswer(copied) && e.chores.Take(p.Origin, e.env.Now(), time.Second, keepBurst):
 		e.sendAs(core.ClassProof, p.Origin, receiversCopy, e.keptFor(p.Origin))
 	}
+}
+
+// mayAnswer lets a host with no store answer only another such. That one has no sign of a loss, keeps nothing of the answer, and must serve its gateway.
+func (e *Escrow) mayAnswer(question []byte) bool {
+	return !e.env.NoStore || wire.NewReader(question).Bool()
 }
 
 func (e *Escrow) takeBack(from core.HostID, copied []byte) {

@@ -78,3 +78,26 @@ func TestRestoredFolderHearsTheNeighbourThatAnswersSecond(t *testing.T) {
 		t.Errorf("when the wait ended, the neighbours had handed back %q", returned)
 	}
 }
+
+func TestNeighbourWithNoStoreDoesNotSayThatNothingWasReplaced(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b")})
+	a, b := mesh.Host("a"), mesh.Host("b")
+	a.Do(func(n *node.Node) { n.Escrow.Share(replaced) })
+	mesh.Run(5 * time.Second)
+	a.Crash()
+	b.StartWithoutStore()
+	a.Disk = sim.NewDisk()
+	a.Start()
+	var returned []byte
+	a.Do(func(n *node.Node) {
+		n.Escrow.Returned.Watch(func(copied []byte) { returned = copied })
+		n.Escrow.Share(nothing)
+	})
+	if mesh.RunUntil(10*time.Second, a.Node.Escrow.Sure) {
+		t.Fatal("it is sure that nothing was replaced")
+	}
+	b.RegainStore()
+	if !mesh.RunUntil(5*time.Second, a.Node.Escrow.Sure) || !bytes.Equal(returned, replaced) {
+		t.Errorf("when the wait ended, the neighbour had handed back %q", returned)
+	}
+}

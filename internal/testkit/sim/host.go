@@ -51,6 +51,8 @@ type Host struct {
 	mesh   *Mesh
 	life   *life
 	hasRun bool
+	// lockedOut is set while its incarnations cannot open Disk.
+	lockedOut bool
 }
 
 // life is one incarnation's view of the world: its core.Loop, core.Disk and core.Links.
@@ -86,6 +88,10 @@ func (h *Host) start(lastStart []byte, replaces uint64, proofs [][]byte) {
 		Rand: rand.New(rand.NewPCG(h.mesh.Rand.Uint64(), 1)),
 		Log:  slog.New(h.mesh.options.Log).With("host", h.Name, "at", clock{h.mesh}),
 	}
+	if h.lockedOut {
+		l.Disk, l.env.NoStore = NewDisk(), true
+		l.Full = true
+	}
 	if h.Boot != 0 {
 		l.env.Boot = core.Boot{ID: h.Boot, Uptime: h.mesh.now}
 	}
@@ -104,6 +110,21 @@ func (h *Host) start(lastStart []byte, replaces uint64, proofs [][]byte) {
 		h.launch(l)
 	}
 	l.dialAll()
+}
+
+// StartWithoutStore restarts the host with a store that cannot be opened, as on a read-only disk. Disk stays as it is.
+func (h *Host) StartWithoutStore() {
+	h.Crash()
+	h.lockedOut = true
+	h.Start()
+}
+
+// RegainStore ends that. A host that runs without its store restarts by itself.
+func (h *Host) RegainStore() {
+	h.lockedOut = false
+	if l := h.life; l != nil && l.env.NoStore {
+		l.Restart("the disk works again")
+	}
 }
 
 type clock struct{ mesh *Mesh }

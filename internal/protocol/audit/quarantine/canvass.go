@@ -274,6 +274,7 @@ func (c *canvass) answer(p core.Packet) {
 		return
 	}
 	switch at := slices.IndexFunc(c.keeper.records, func(record *Record) bool { return !held[shortKey(record.Finding.Key)] }); {
+	case at < 0 && c.env.NoStore:
 	case at < 0:
 		hash := keys.Sum(p.Payload)
 		word := c.env.Sign(purposeNoOtherProof, hash[:])

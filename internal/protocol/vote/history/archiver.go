@@ -23,7 +23,7 @@ const (
 type archiver struct {
 	running bool
 	// refills holds what is left to copy from each host that may hold pruned outcomes.
-	refills map[core.HostID]*Span
+	refills map[core.HostID]*draw
 }
 
 // archivedHere returns the slot below which this host, as an archiver, holds every outcome that no mark covered when it got there.

@@ -34,6 +34,10 @@ type asking struct {
 
 // ask sends a request as soon as this host's share on the peer allows.
 func (h *History) ask(a asking) {
+	if a.to == h.env.Self && !h.answers(a.kind) {
+		h.env.After(0, func() { a.done(nil) })
+		return
+	}
 	if a.to == h.env.Self {
 		h.env.After(0, func() { h.serve(a.to, a.query, func(_ []*Mark, body []byte) { a.done(wire.NewReader(body)) }) })
 		return

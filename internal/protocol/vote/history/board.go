@@ -110,7 +110,7 @@ func (h *History) tendBulletin() {
 	h.noteOwnGroup(next.starts[groupOf(h.env.Self)])
 	var intact []*Log
 	h.each(func(l *Log) {
-		if l.debt.intact {
+		if l.debt.intact && !h.env.NoStore {
 			intact = append(intact, l)
 		}
 	})

@@ -163,7 +163,9 @@ func (l *Log) newHearing(from uint64) hearing {
 		own.intactIn = 0
 	}
 	h := hearing{Log: l, from: from, disk: disk, words: make([]*standing, len(l.env.Manifest().Hosts))}
-	h.words[l.env.Self] = &own
+	if !l.env.NoStore {
+		h.words[l.env.Self] = &own
+	}
 	return h
 }
 

@@ -38,7 +38,7 @@ func (l *Log) holdsAll() bool {
 	if l.archives() {
 		return l.debt.comparison == nil && !l.refilling()
 	}
-	return l.rounds != nil && l.debt.comparison == nil
+	return l.rounds != nil && l.debt.comparison == nil && !l.env.NoStore
 }
 
 // startsHistory reports whether the round in a slot says that it was the authority's first.

@@ -70,6 +70,8 @@ type page struct {
 	// open holds rounds that have no outcome on the peer.
 	open     []*OpenRound
 	standing standing
+	// refilling says that the peer may yet get pruned outcomes from other keepers.
+	refilling bool
 	// full says that the page ended for want of room. unjudged is set if this host had to leave a record out. Neither is sent.
 	full, unjudged bool
 }
@@ -115,11 +117,13 @@ func (p *page) Put(w *wire.Writer) {
 	wire.PutList(w, p.records, func(w *wire.Writer, record *tally.Record) { record.Put(w) })
 	wire.PutList(w, p.open, func(w *wire.Writer, o *OpenRound) { o.Put(w) })
 	p.standing.Put(w)
+	w.Bool(p.refilling)
 }
 
 func readPage(r *wire.Reader) *page {
 	p := &page{reached: r.Uint(), boundaries: r.Bytes(core.MaxPayload)}
 	p.records, p.open, p.standing = wire.List(r, pageEntries/2<<maxDoublings, tally.ReadRecord), wire.List(r, pageEntries, readOpenRound), readStanding(r)
+	p.refilling = r.Bool()
 	return p
 }
 
@@ -129,7 +133,7 @@ func (l *Log) onPage(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	if r.Finish() != nil {
 		return
 	}
-	p := &page{reached: q.Below, standing: l.standing(q.seal), boundaries: l.judge.Boundaries(l.id)}
+	p := &page{reached: q.Below, standing: l.standing(q.seal), refilling: l.refilling(), boundaries: l.judge.Boundaries(l.id)}
 	if digestOf(p.boundaries) == q.boundaries {
 		p.boundaries = nil
 	}

@@ -85,46 +85,63 @@ func (l *Log) refill(from uint64) {
 
 func (l *Log) refilling() bool { return l.env.Disk.Get(stateTable, l.key(rowRefill)) != nil }
 
+// draw is one pass of a refill over one keeper. Span is what is left of it.
+type draw struct {
+	Span
+	// unfinished is set if the keeper was refilling too, and last in the pass that follows such a one.
+	unfinished, last bool
+}
+
+func (d *draw) ended() bool { return d.Below <= d.From }
+
 // resumeRefill takes up the keepers that are new, and ends the refill once each has shown all that it holds.
+// Those that were refilling are asked once more at the end, since they may have taken over what a later one no longer had.
+// To wait for them to finish would let two new disks, or one liar, hold it up for good.
 func (l *Log) resumeRefill() {
 	from, begun := l.state(rowRefill)
-	if !begun {
+	if !begun || l.env.NoStore {
 		return
 	}
 	if l.archiver.refills == nil {
-		l.archiver.refills = map[core.HostID]*Span{}
+		l.archiver.refills = map[core.HostID]*draw{}
 	}
-	keepers, done := l.keepers()
+	draws := l.archiver.refills
+	begin := func(keeper core.HostID) {
+		d := &draw{Span: Span{From: from, Below: endOfTime}, last: draws[keeper] != nil}
+		draws[keeper] = d
+		l.env.After(0, func() { l.refillFrom(keeper, d, 0) })
+	}
+	keepers, all := l.keepers()
+	done := func() bool {
+		return all && !slices.ContainsFunc(keepers, func(keeper core.HostID) bool { return draws[keeper] == nil || !draws[keeper].ended() })
+	}
+	heardAll := done()
 	for _, keeper := range keepers {
-		r := l.archiver.refills[keeper]
-		if r == nil {
-			r = &Span{From: from, Below: endOfTime}
-			l.archiver.refills[keeper] = r
-			l.env.After(0, func() { l.refillFrom(keeper, r, 0) })
+		if d := draws[keeper]; d == nil || (heardAll && d.unfinished && !d.last && len(keepers) > 1) {
+			begin(keeper)
 		}
-		done = done && r.Below <= r.From
 	}
-	if done {
+	if done() {
 		l.archiver.refills = nil
 		l.env.Disk.Delete(stateTable, l.key(rowRefill))
 	}
 }
 
-func (l *Log) refillFrom(keeper core.HostID, r *Span, misses int) {
+func (l *Log) refillFrom(keeper core.HostID, r *draw, misses int) {
 	switch {
 	case l.archiver.refills[keeper] != r:
 	case !l.archives():
 		l.archiver.refills = nil
-	case r.Below <= r.From:
+	case r.ended():
 		l.resumeRefill()
 	default:
 		blame := misses >= blameAfter || (misses > 0 && l.peer(keeper).answered)
-		l.copyPage(asking{to: keeper, blame: blame, bulk: true}, *r, pageStyle{}, func(p *page) {
+		l.copyPage(asking{to: keeper, blame: blame, bulk: true}, r.Span, pageStyle{}, func(p *page) {
 			if p == nil || p.unjudged {
 				l.env.After(backoff(misses), func() { l.refillFrom(keeper, r, misses+1) })
 				return
 			}
-			r.Below = p.reached
+			r.Below, r.unfinished = p.reached, r.unfinished || p.refilling
 			l.env.After(l.env.UntilSpare(), func() { l.refillFrom(keeper, r, 0) })
 		})
 	}
