@@ -122,6 +122,21 @@ func TestAValueThatDoesNotFitIsOverRange(t *testing.T) {
 	}
 }
 
+// readingsBeforeUnknown counts those of the whole objects before an unknown one. Any other error leaves none.
+func readingsBeforeUnknown(objects []byte, cause error) (count int) {
+	if !errors.As(cause, new(UnknownObjectError)) {
+		return 0
+	}
+	for end := range objects {
+		if readings, err := ParseReadings(objects[:end]); err == nil {
+			count = len(readings)
+		} else if errors.As(err, new(UnknownObjectError)) {
+			break
+		}
+	}
+	return count
+}
+
 func FuzzDNP3Objects(f *testing.F) {
 	for _, table := range []map[string]string{soundObjects, badObjects} {
 		for objects := range table {
@@ -139,7 +154,7 @@ func FuzzDNP3Objects(f *testing.F) {
 			t.Fatalf("it is written again as % x", fragment.Bytes())
 		}
 		readings, err := ParseReadings(fragment.Objects)
-		if len(readings) > 8*len(b) || (err != nil && len(readings) > 0) {
+		if len(readings) > 8*len(b) || (err != nil && len(readings) != readingsBeforeUnknown(fragment.Objects, err)) {
 			t.Fatalf("%d readings, with %v", len(readings), err)
 		}
 		for _, r := range readings {

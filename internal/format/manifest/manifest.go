@@ -247,22 +247,27 @@ func (m *Manifest) File() []byte { return (&Draft{m.Body, m.signatures}).Encode(
 // SignedBy names those of its operators, and of the last manifest's, whose signatures it has.
 func (m *Manifest) SignedBy(last *Manifest) (names []string) {
 	for _, a := range m.signatures {
-		for _, b := range []*Body{&last.Body, &m.Body} {
-			at := slices.Index(b.Operators, a.Operator)
-			if at < 0 || !m.Suite.Verify(a.Operator, m.Hash, a.Signature) {
-				continue
-			}
-			name := a.Operator.String()
-			// A manifest may give any name to any key, so a name that the last one gave to another does not count.
-			if at < len(b.OperatorNames) && (b == &last.Body || !slices.Contains(last.OperatorNames, b.OperatorNames[at])) {
-				name = cmp.Or(b.OperatorNames[at], name)
-			}
-			names = append(names, name)
-			break
+		before, was := last.operatorName(a.Operator)
+		now, is := m.operatorName(a.Operator)
+		// A manifest may give any name to any key, so a name that the last one gave to another does not count.
+		if slices.Contains(last.OperatorNames, now) {
+			now = ""
+		}
+		if (was || is) && m.Suite.Verify(a.Operator, m.Hash, a.Signature) {
+			names = append(names, cmp.Or(before, now, a.Operator.String()))
 		}
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// operatorName returns the name of a key, if it has one, and whether it is an operator's.
+func (b *Body) operatorName(key keys.Public) (string, bool) {
+	at := slices.Index(b.Operators, key)
+	if at >= 0 && at < len(b.OperatorNames) {
+		return b.OperatorNames[at], true
+	}
+	return "", at >= 0
 }
 
 // Digest binds body to this manifest, the format version in force and a purpose, for signing.

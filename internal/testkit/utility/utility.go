@@ -96,7 +96,7 @@ func (u Utility) Body(office string, rtus []string) (manifest.Body, error) {
 		}
 		return manifest.AgentID(id)
 	}
-	table := []byte("Feeder,Substation,Usual MW,Group,Priority,Exempt,Under-frequency,Stage MW,Protocol,Address,Outstation,Trip,Close,Position,Lockout,Meter\n")
+	table := []byte("Feeder,Substation,Usual MW,Group,Priority,Exempt,Under-frequency,Stage MW,Protocol,Address,Outstation,Trip,Close,Position,Lockout,Meter,Operations,LAN\n")
 	for i := range u.Substations {
 		north.Voters = append(north.Voters, add(u.Substation(i), u.Substation(i), i+1, i+max(2, u.Substations/10)))
 		if i < u.Proposing {
@@ -104,8 +104,8 @@ func (u Utility) Body(office string, rtus []string) (manifest.Body, error) {
 		}
 		for b := range u.Breakers {
 			use := []string{"yes,no,", "no,both,30", "no,no,"}[min(b, 2)]
-			table = fmt.Appendf(table, "%s,%s,%v,block %d,%d,%s,dnp3,%s,%d,%d,%d,%d,%d,%d\n",
-				u.Feeder(i, b), u.Substation(i), u.MW(i, b), b, b, use, rtus[i], rtu.DNP3Outstation, b, b, b, u.Breakers+b, b)
+			table = fmt.Appendf(table, "%s,%s,%v,block %d,%d,%s,dnp3,%s,%d,%d,%d,%d,%d,%d,%d,%s\n",
+				u.Feeder(i, b), u.Substation(i), u.MW(i, b), b, b, use, rtus[i], rtu.DNP3Outstation, b, b, b, u.Breakers+b, b, b, u.Substation(i))
 		}
 	}
 	grants := []byte("Dispatcher,Limit MW,Shortest rotation\n")

@@ -77,6 +77,8 @@ func (d *demo) startGateway(ctx context.Context, i int, ip string) error {
 				return uint16(math.Round((d.power.frequency() + d.meterError(i)) * 1000))
 			case address == 1 && i == lockedOut, address == 2 && d.power.breakersNow()[i].open:
 				return 1
+			case address == 3:
+				return uint16(d.power.breakersNow()[i].opens)
 			}
 			return 0
 		},
