@@ -36,7 +36,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | Where does a round's CPU go? | [vote-path-costs](vote-path-costs.md), [fixed-costs](fixed-costs.md) | |
 | How do trees get round a fixed set of droppers? | [inquests](inquests.md) | |
 | What fills a slow hub, and why did it miss rounds? | [hub-time](hub-time.md), [slow-hosts-at-full-size](slow-hosts-at-full-size.md) | |
-| How can a junction check only some bundles? | [waybills](waybills.md) | |
+| Why does a junction check every bundle? | [waybills](waybills.md) | |
 | Where do the time and the CPU go at full size? | [where-the-time-goes](where-the-time-goes.md) | |
 
 ## Relaying and load

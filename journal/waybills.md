@@ -1,5 +1,7 @@
 # How can a junction check only some bundles, and stay safe?
 
+**Waybills are deleted.** They let one host [stall a junction](bugs/XQ7-parcels-stall-a-junction.md), and two [spread forgeries](bugs/K18-colluding-junctions-forge-bundles.md). Only the check of old proofs still reads them. The code is in commit e7738002.
+
 **Problem.** Under attack each junction checked every voter's bundles, about 9,000 signatures a period at 800 hosts. That was a quarter of a [slow hub's](hub-time.md) two cores, on its loop.
 The prototype gains 150 ms a round by checking one in 16. As it stands that is unsafe: a forgery spreads, and can shut out the true bundle.
 

@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/big"
 	"net"
@@ -203,12 +204,15 @@ func (l *Links) catchUp(c *connection, timeout *time.Timer, claimed edition) err
 	return l.compare(claimed)
 }
 
-// catchUpFromNewcomer takes all of a peer's manifests or none, since the first may make it a member.
+// catchUpFromNewcomer takes all the manifests that a peer sends or none, since the first may make it a member.
+// It sends fewer than it claims if one of them ends this host's key.
 func (l *Links) catchUpFromNewcomer(c *connection, timeout *time.Timer, held *manifest.Chain, claimed edition) error {
 	longer := held
 	for longer.Latest().Number < claimed.number {
 		file, err := l.readManifest(c, timeout)
-		if err != nil {
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
 			return err
 		}
 		if err := c.noteManifest(file); err != nil {
@@ -225,7 +229,7 @@ func (l *Links) catchUpFromNewcomer(c *connection, timeout *time.Timer, held *ma
 		return nil
 	}
 	err := l.Vet(c.ctx, longer, held.Latest().Number)
-	for number := held.Latest().Number + 1; err == nil && number <= claimed.number; number++ {
+	for number := held.Latest().Number + 1; err == nil && number <= longer.Latest().Number; number++ {
 		var file []byte
 		if file, err = longer.Kept(number); err == nil {
 			err = l.Manifests.Install(file)

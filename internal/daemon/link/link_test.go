@@ -145,11 +145,15 @@ func (m mesh) start(t *testing.T, id core.HostID, seed keys.Seed, chain *manifes
 }
 
 func (m mesh) withNewKeyForA(t *testing.T, seed keys.Seed) *manifest.Chain {
-	draft := m.Chain.Latest().Next(time.Now(), "a has a new key")
-	draft.Hosts[0] = setup.Enrol("a", draft.Hosts[0].Address, keys.Standard.NewSigner(seed), 1)
-	draft.SetTerms(m.Chain.Latest())
+	return m.withNewKey(t, m.Chain, 0, seed)
+}
+
+func (m mesh) withNewKey(t *testing.T, chain *manifest.Chain, id core.HostID, seed keys.Seed) *manifest.Chain {
+	draft := chain.Latest().Next(time.Now(), "a new key")
+	draft.Hosts[id] = setup.Enrol(draft.Hosts[id].Name, draft.Hosts[id].Address, keys.Standard.NewSigner(seed), 1)
+	draft.SetTerms(chain.Latest())
 	draft.Sign(keys.Standard.NewSigner(m.Operator.Signing))
-	longer, err := m.Chain.Extend(draft.Encode())
+	longer, err := chain.Extend(draft.Encode())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -221,5 +225,18 @@ func TestOnlyNeighboursWhoKeepToTheFormatAreHeard(t *testing.T) {
 		}
 		m.start(t, 1, m.Secrets[1].Signing, m.Chain)
 		a.await(t, "from b")
+	})
+}
+
+func TestAHostThatMissedItsOwnRotationAndThenItsNeighboursLearnsOfItsOwn(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		m := newMesh(t, "a-b")
+		m.watch = func(l *Links) { l.Vet = func(context.Context, *manifest.Chain, uint64) error { return nil } }
+		own := m.withNewKeyForA(t, keys.Seed{7})
+		m.start(t, 1, keys.Seed{8}, m.withNewKey(t, own, 1, keys.Seed{8}))
+		a := m.start(t, 0, m.Secrets[0].Signing, m.Chain)
+		if time.Sleep(time.Minute); a.Chain().Latest().Hash != own.Latest().Hash {
+			t.Errorf("a holds manifest %d", a.Chain().Latest().Number)
+		}
 	})
 }

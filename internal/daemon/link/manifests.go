@@ -1,6 +1,7 @@
 package link
 
 import (
+	"crypto/tls"
 	"fmt"
 	"io"
 	"time"
@@ -65,6 +66,9 @@ func (l *Links) tellWhy(c *connection, timeout *time.Timer) {
 	})
 	if err == nil && c.offered > c.peerHolds.Load() {
 		timeout.Reset(greetingTimeout)
+		if secure, ok := c.Conn.(*tls.Conn); ok {
+			_ = secure.CloseWrite() // Or it would wait for the rest. If this fails, so does the read.
+		}
 		_, _ = io.Copy(io.Discard, c) // Closing with bytes unread could lose those just written.
 	}
 }

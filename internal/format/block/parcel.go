@@ -85,7 +85,7 @@ func NewParcel(author signing.Author, cited []*Waybill, bundles ...[]byte) []byt
 }
 
 // Parcel is the start of a packet's payload on wire.PortBundles. Its sender answers for the signature of
-// each bundle that follows, unless it is Excused. A host's own bundles need no such start.
+// each bundle that follows, unless a waybill excuses it. A host's own bundles need no such start.
 type Parcel struct {
 	// Signed says that there is one. Own then has the sender's statement, and lists the bundles after Complete.
 	Signed bool
@@ -116,21 +116,27 @@ func (p *Parcel) Complete(sums []keys.Hash) bool {
 	return len(sums) <= MaxMarks && p.Own.IsSealed()
 }
 
-// Excused reports whether a cited waybill shows that the sender had a bundle from the junction before it.
-func (p *Parcel) Excused(chain *manifest.Chain, mark Mark) (bool, error) {
-	for _, cited := range p.Cited {
-		if !cited.Lists(mark) || !cited.IsSealed() || !p.mayHaveChecked(chain, &cited.Statement) {
-			continue
-		}
-		m, err := chain.At(cited.Manifest)
-		if err != nil {
-			return false, err
-		}
-		if slices.Contains(m.Graph().Chained(int(cited.Host)), int(p.Own.Host)) {
-			return true, nil
-		}
+// Pleads reports whether a cited waybill might excuse a bundle. It checks no signature, and looks up no manifest.
+func (p *Parcel) Pleads(b *Bundle) bool { return len(p.pleas(b)) > 0 }
+
+// pleas returns the cited waybills that list a bundle. No junction ever took one on trust under another manifest's waybill.
+func (p *Parcel) pleas(b *Bundle) []*Waybill {
+	sum := keys.Sum(b.Raw)
+	return slices.DeleteFunc(slices.Clone(p.Cited), func(w *Waybill) bool { return w.Manifest != b.Manifest || !w.Lists(Mark(sum[:])) })
+}
+
+// excused reports whether a cited waybill shows that the sender had a bundle from the junction before it.
+func (p *Parcel) excused(chain *manifest.Chain, b *Bundle) (bool, error) {
+	genuine := slices.DeleteFunc(p.pleas(b), func(w *Waybill) bool { return !w.IsSealed() || !p.mayHaveChecked(chain, &w.Statement) })
+	if len(genuine) == 0 {
+		return false, nil
 	}
-	return false, nil
+	m, err := chain.At(b.Manifest)
+	if err != nil {
+		return false, err
+	}
+	mesh := m.Graph()
+	return slices.ContainsFunc(genuine, func(w *Waybill) bool { return slices.Contains(mesh.Chained(int(w.Host)), int(p.Own.Host)) }), nil
 }
 
 func (p *Parcel) mayHaveChecked(chain *manifest.Chain, s *signing.Statement) bool {
@@ -164,8 +170,7 @@ func CheckForgedParcel(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	if statement := forged.Statement(); p.mayHaveChecked(chain, &statement) {
 		return blame.Refuted(ErrNoOffence)
 	}
-	sum := keys.Sum(forged.Raw)
-	switch excused, err := p.Excused(chain, Mark(sum[:])); {
+	switch excused, err := p.excused(chain, forged); {
 	case err != nil:
 		return blame.Failed(err)
 	case excused:

@@ -24,8 +24,8 @@ const (
 // Mark stands for a bundle in a waybill: it is the start of the bundle's hash. A collision can excuse a forger, but blames nobody.
 type Mark [markSize]byte
 
-// Waybill shows a third host which bundles a junction has put in a parcel. The next junction may pass those on
-// unchecked if it cites the waybill, since it has then changed and invented none.
+// Waybill shows a third host which bundles a junction has put in a parcel. A junction of version 5 passed those on
+// unchecked if it cited the waybill, and what it signed then must not convict it.
 type Waybill struct {
 	signing.Statement
 	// signed is the statement's bytes, and contents the hash of all that the parcel held, and then the marks.

@@ -6,7 +6,7 @@ import "time"
 type Work struct {
 	// Blocks are signed and logged. Frames and KiB are sent or received.
 	Blocks, Frames, KiB float64
-	// Signatures are those of frames and calls, which are checked singly. Bundles, or waybills in their place, are checked in batches by junctions.
+	// Signatures are those of frames and calls, which are checked singly. Bundles are checked in batches by junctions.
 	Signatures, Bundles float64
 	// Packets are those of rounds that are addressed to the host. Votes are the rounds that it votes in, without their jobs.
 	Packets, Votes float64

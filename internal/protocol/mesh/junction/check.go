@@ -33,11 +33,11 @@ func (s *sorter) doubts(w *way) bool {
 	return w.forgeries != 0 || len(w.path) > 0 && s.quarantined.Has(int(w.end()))
 }
 
-// screen returns the bundles that are worth a check, and those checks. One that is trusted is no news by any other way, so it is never skipped.
+// screen returns the bundles that are worth a check, and those checks.
 func (s *sorter) screen(batch []*bundle) ([]*bundle, []keys.Signed) {
 	checks := make([]keys.Signed, 0, len(batch))
 	batch = slices.DeleteFunc(batch, func(b *bundle) bool {
-		if !b.trusted && b.parcel.by.isMuted(s.now) {
+		if b.parcel.by.isMuted(s.now) {
 			s.skipped = true
 			b.release()
 			return true
@@ -76,14 +76,11 @@ func (s *sorter) judge(batch []*bundle, verdicts []bool) {
 }
 
 // blame charges a forgery to the way that it came by, and has its sender convicted. That fails
-// only if the sender has spoilt its own seal, and so has sent nothing but noise.
+// only if the sender has spoilt its own seal or has a true waybill, and so has sent nothing but noise.
 func (s *sorter) blame(b *bundle) {
 	s.stats.Forged++
-	excused, likely := s.excuses(b)
-	if likely {
-		return
-	}
-	if !excused && !b.parcel.by.isMuted(s.now) {
+	dear := b.Manifest != s.mesh.manifest.Number && b.parcel.Pleads(&b.Bundle) // Its check would rebuild a manifest of the sender's choice.
+	if !dear && !b.parcel.by.isMuted(s.now) {
 		s.forgeries = append(s.forgeries, b)
 	}
 	b.parcel.by.forgeries.Spend(s.now, forgeryCost)
@@ -93,7 +90,7 @@ func (s *sorter) blame(b *bundle) {
 func (s *sorter) meet(b *bundle, live bool) {
 	if o := b.origin; b.Incarnation.Compare(o.incarnation) > 0 {
 		if o.newest > 0 {
-			*o = origin{spent: o.spent, trusted: o.trusted}
+			*o = origin{spent: o.spent}
 		}
 		o.incarnation, o.ended = b.Incarnation, !live
 	}
@@ -113,7 +110,7 @@ func (s *sorter) admit(b *bundle) {
 	}
 	switch {
 	// A host that is no junction is sent others' bundles only by one that has another manifest, and then stands in.
-	case b.trusted || b.mine && !s.mesh.isJunction:
+	case b.mine && !s.mesh.isJunction:
 	case o.spent.Debt(s.now) < allowanceDepth:
 		o.spent.Spend(s.now, s.mesh.price(len(b.Raw)))
 		s.spread(b)

@@ -4,13 +4,10 @@
 package junction
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
-	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -21,8 +18,8 @@ const (
 	slowCores = 0.5
 	// A batch of largeBatch bytes is sorted beside the loop, so that calls and replies pass it. A smaller one is not worth the wake-ups.
 	largeBatch = 2 << 10
-	// maxWaiting bounds the bytes that wait for a batch, from each way.
-	maxWaiting = 512 << 10
+	// maxWaiting bounds the bytes that wait for a batch, from each way. A small parcel counts as leastBytes.
+	maxWaiting, leastBytes = 512 << 10, 512
 	// A link's room is for one batchGap. A host whose batches take longer fills it for that time, up to maxStride gaps, or its links would idle.
 	maxStride = 6
 )
@@ -41,8 +38,6 @@ type Reader interface {
 type Stats struct {
 	// Checked had their signatures checked, and the Forged ones failed. Limited were over an allowance.
 	Checked, Forged, Limited uint64
-	// Trusted were passed on unchecked, for the checks of so many Waybills.
-	Trusted, Waybills uint64
 }
 
 // Flooder is one host's part in the flood.
@@ -108,7 +103,8 @@ func (f *Flooder) receive(p core.Packet) {
 	}
 	if by := f.fit().wayOf(p.Path); by.waiting < maxWaiting {
 		by.waiting += max(len(p.Payload), leastBytes)
-		f.parcels = append(f.parcels, &parcel{sender: p.Origin, payload: p.Payload, by: by, at: f.env.Now()})
+		// The copy lets go of the frame, which may be far larger.
+		f.parcels = append(f.parcels, &parcel{sender: p.Origin, payload: slices.Clone(p.Payload), by: by, at: f.env.Now()})
 	}
 }
 
@@ -146,12 +142,6 @@ func (f *Flooder) run() {
 func (f *Flooder) brief() {
 	env, s := f.env, &f.sorter
 	s.now, s.mesh, s.chain, s.author = env.Now(), f.fit(), env.Chain, env.Author()
-	if s.random == nil {
-		var seed wire.Writer
-		seed.Fixed64(env.Rand.Uint64())
-		seed.Fixed64(env.Rand.Uint64())
-		s.random = rand.New(rand.NewChaCha8(keys.Sum(seed)))
-	}
 	s.origins = append(s.origins, make([]*origin, max(0, len(s.mesh.manifest.Hosts)-len(s.origins)))...)
 	for _, host := range f.rekeyed {
 		if int(host) < len(s.origins) {

@@ -18,7 +18,7 @@ func (s *sorter) spread(b *bundle) {
 		}
 	}
 	if b.queued > 0 {
-		b.recent().held = b
+		b.origin.held[b.Sequence%maxHeld] = b
 	}
 }
 

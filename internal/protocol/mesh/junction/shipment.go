@@ -29,21 +29,12 @@ type ready struct {
 
 // add puts a bundle in a parcel of about limit bytes at most. It returns the bytes that this has added.
 func (s *shipment) add(author signing.Author, w *way, b *bundle, limit int) int {
-	var cited *block.Waybill
 	size := len(b.Raw)
-	if b.cited != nil && (b.trusted || w.toJunction) {
-		cited, size = b.cited, size+b.cited.Size()
-	}
 	last := len(s.loads) - 1
-	if last < 0 || s.ways[last] != w || s.size+size > limit || len(s.loads[last].Cited) == block.MaxCited || len(s.loads[last].Bundles) == block.MaxMarks {
+	if last < 0 || s.ways[last] != w || s.size+size > limit || len(s.loads[last].Bundles) == block.MaxMarks {
 		s.begin(author, w)
 	}
 	load := &s.loads[len(s.loads)-1]
-	if cited == nil || slices.Contains(load.Cited, cited) {
-		size = len(b.Raw)
-	} else {
-		load.Cited = append(load.Cited, cited)
-	}
 	load.Bundles, load.Sums = append(load.Bundles, b.Raw), append(load.Sums, b.sum)
 	s.size, s.others = s.size+size, s.others || b.Host != author.Host
 	return size
@@ -71,9 +62,8 @@ func (s *shipment) seal(author signing.Author) {
 		}
 		s.sent++
 		s.ready = append(s.ready, ready{path, block.NewPacket(path, core.PortBundles, core.ClassRound, s.sent, s.payload)})
-		clear(load.Cited)
 		clear(load.Bundles)
-		*load = block.Load{Cited: load.Cited[:0], Bundles: load.Bundles[:0], Sums: load.Sums[:0]}
+		*load = block.Load{Bundles: load.Bundles[:0], Sums: load.Sums[:0]}
 	}
 	s.loads, s.ways, s.others = s.loads[:0], s.ways[:0], false
 }

@@ -2,7 +2,6 @@ package junction
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 // sorter turns the parcels that have come into those that are to leave. It has no Env, so that it can run beside the loop.
 type sorter struct {
 	reader Reader
-	random *rand.Rand
 	stats  Stats
 
 	// The host, as it was when the batch began. rooms has what the link to each of the mesh's neighbours will take.
@@ -32,8 +30,7 @@ type sorter struct {
 	stride int
 	sent   []int
 
-	origins   []*origin
-	waryUntil time.Duration
+	origins []*origin
 	// backlog has the ways with bundles that wait.
 	backlog []*way
 
@@ -45,7 +42,6 @@ type sorter struct {
 	news    []*bundle
 	skipped bool
 	hosts   []core.HostID
-	sums    []keys.Hash
 }
 
 // origin is what is known of one host's bundles.
@@ -55,20 +51,13 @@ type origin struct {
 	ended       bool
 	newest      uint64
 	// spent is its allowance on all ways together, which is as much as the next junction takes from this one.
-	// Bundles that are taken on trust may be forged, so they have one of their own.
-	spent, trusted pace.Allowance
-	seen           pace.Window
-	recent         [maxUnchecked]recent
+	spent pace.Allowance
+	seen  pace.Window
+	// held has the latest bundles that wait for a check or a link, by the remainders of their sequence numbers.
+	held [maxHeld]*bundle
 }
 
-// recent is about the latest bundles with some remainder of their sequence numbers.
-type recent struct {
-	// held waits for its check or for a link.
-	held *bundle
-	// These are of the last that was taken on trust.
-	sequence uint64
-	mark     block.Mark
-}
+const maxHeld = 32
 
 // parcel is a packet of bundles.
 type parcel struct {
@@ -79,9 +68,9 @@ type parcel struct {
 	at      time.Duration
 	// repeats says that it held a copy of a bundle that waits for its check.
 	repeats bool
-	// lastCited is where the search for an earlier waybill begins.
-	lastCited int
 }
+
+func (p *parcel) isSigned() bool { return p.Signed && p.Own.Host == p.sender }
 
 type bundle struct {
 	block.Bundle
@@ -93,10 +82,6 @@ type bundle struct {
 	// mine says that this host wanted it then, and near holds the hosts on the ways from here that did.
 	mine bool
 	near []core.HostID
-	// It may be listed in the cited waybill of its sender, and in an earlier one of the junction before that.
-	cited, earlier *block.Waybill
-	// trusted says that it was spread unchecked, and so never leaves without the cited waybill.
-	trusted bool
 	// came has the bits of the chains whose far ends have sent it, and queued counts the ways that it waits for.
 	came   uint64
 	queued int
@@ -109,13 +94,10 @@ type checked struct {
 	key   keys.Public
 }
 
-func (b *bundle) mark() block.Mark { return block.Mark(b.sum[:]) }
-func (b *bundle) recent() *recent  { return &b.origin.recent[b.Sequence%maxUnchecked] }
-
 // release forgets a bundle, unless a way still waits to carry it.
 func (b *bundle) release() {
-	if r := b.recent(); b.queued == 0 && r.held == b {
-		r.held = nil
+	if held := &b.origin.held[b.Sequence%maxHeld]; b.queued == 0 && *held == b {
+		*held = nil
 	}
 }
 
@@ -140,7 +122,7 @@ func (s *sorter) sort(parcels []*parcel, own [][]byte) {
 		for _, p := range parcels {
 			s.read(p)
 		}
-		s.check(s.takeOnTrust(s.news))
+		s.check(s.news)
 		clear(s.news)
 		s.news, parcels = s.news[:0], repeatsOf(parcels)
 	}
@@ -162,35 +144,31 @@ func (s *sorter) read(p *parcel) {
 		return
 	}
 	var next block.Bundle
-	known := len(s.news)
-	s.sums = s.sums[:0]
 	for r := p.Read(p.payload); r.Left() > 0; {
 		offset := r.Offset()
 		if next.Read(r); r.Err() != nil || next.Host != p.sender && !p.isSigned() {
 			break
 		}
 		if int(next.Host) >= len(s.origins) {
-			s.blame(&bundle{sum: keys.Sum(next.Raw), parcel: p, offset: offset})
+			s.blame(&bundle{Bundle: next, parcel: p, offset: offset})
 			break
 		}
 		o := s.origin(next.Host)
-		held := o.recent[next.Sequence%maxUnchecked].held
+		held := o.held[next.Sequence%maxHeld]
 		if held != nil && bytes.Equal(held.Raw, next.Raw) {
-			s.sums, held.came, p.repeats = append(s.sums, held.sum), held.came|p.by.bit, p.repeats || held.queued == 0
+			held.came, p.repeats = held.came|p.by.bit, p.repeats || held.queued == 0
 			continue
 		}
-		sum := keys.Sum(next.Raw)
-		if s.sums = append(s.sums, sum); s.isNews(&next, o, block.Mark(sum[:]), p.by) {
-			b := &bundle{Bundle: next, sum: sum, origin: o, parcel: p, offset: offset, came: p.by.bit}
+		if s.isNews(&next, o, p.by) {
+			b := &bundle{Bundle: next, sum: keys.Sum(next.Raw), origin: o, parcel: p, offset: offset, came: p.by.bit}
 			s.address(b)
-			b.recent().held, s.news = b, append(s.news, b)
+			o.held[b.Sequence%maxHeld], s.news = b, append(s.news, b)
 		}
 	}
-	p.cite(s.news[known:], s.sums)
 }
 
-func (s *sorter) isNews(b *block.Bundle, o *origin, mark block.Mark, by *way) bool {
-	if o.recent[b.Sequence%maxUnchecked].mark == mark || s.mesh.isSpent(b, o) || b.Host == s.author.Host || s.quarantined.Has(int(b.Host)) {
+func (s *sorter) isNews(b *block.Bundle, o *origin, by *way) bool {
+	if s.mesh.isSpent(b, o) || b.Host == s.author.Host || s.quarantined.Has(int(b.Host)) {
 		return false
 	}
 	if s.now <= by.limitsUntil && by.spent[b.Host].Debt(s.now) >= allowanceDepth {

@@ -2,6 +2,7 @@ package junction_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,8 +10,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/proof"
+	"github.com/quarantine-mesh/qmesh/internal/format/signing"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 const rowVoters = 20
@@ -36,12 +40,12 @@ func (m *mesh) vote() {
 	m.Run(time.Second)
 }
 
-// forgeries returns a bundle in each voter's name, for a host.
-func (m *mesh) forgeries(to string, sequence uint64) (bundles [][]byte) {
+// forgeries returns a bundle in each voter's name, for a.
+func (m *mesh) forgeries(sequence uint64) (bundles [][]byte) {
 	for i := range rowVoters {
 		author := m.Host(fmt.Sprint("v", i)).Node.Env.Author()
 		author.Signer = m.Host("j3").Signer
-		bundles = append(bundles, block.NewBundle(author, sequence, nil, []byte{byte(m.id(to))}))
+		bundles = append(bundles, block.NewBundle(author, sequence, nil, []byte{byte(m.id("a"))}))
 	}
 	return bundles
 }
@@ -50,6 +54,10 @@ func (m *mesh) forgeries(to string, sequence uint64) (bundles [][]byte) {
 func (m *mesh) passOff(bundles, listed [][]byte, name, signer string) {
 	author := m.Host(name).Node.Env.Author()
 	author.Signer = m.Host(signer).Signer
+	m.cite(author, bundles, listed)
+}
+
+func (m *mesh) cite(author signing.Author, bundles, listed [][]byte) {
 	var earlier block.Parcel
 	earlier.Read(block.NewParcel(author, nil, listed...))
 	var sums []keys.Hash
@@ -62,79 +70,82 @@ func (m *mesh) passOff(bundles, listed [][]byte, name, signer string) {
 	})
 }
 
-func TestBusyJunctionChecksFewBundlesAndTheCallerAll(t *testing.T) {
-	const waves = 3 * 32
+func TestEveryJunctionChecksEachBundleOnce(t *testing.T) {
+	const waves = 8
 	m := newRow()
 	for range waves - 1 {
 		m.vote()
 	}
-	relay := m.flooders[m.id("j5")].Stats()
-	if got := len(m.got[m.id("a")]); got != waves*rowVoters || m.checked("a") != waves*rowVoters || relay.Checked+relay.Waybills > waves*rowVoters/5 {
-		t.Errorf("a heard %d bundles for %d checks, and j5 has %+v", got, m.checked("a"), relay)
+	if got := len(m.got[m.id("a")]); got != waves*rowVoters || m.checked("a") != waves*rowVoters || m.checked("j5") != waves*rowVoters {
+		t.Errorf("a heard %d bundles for %d checks, and j5 made %d", got, m.checked("a"), m.checked("j5"))
 	}
 }
 
-func TestLoneForgerIsStoppedAndConvictedByTheNextJunctionWhateverItCites(t *testing.T) {
-	for _, cites := range []string{"j3 j3", "j2 j3", "j1 j1", "j2 j2 for other bundles"} {
+func TestAForgeryUnderAWaybillGoesNoFurtherAndAFalseWaybillConvicts(t *testing.T) {
+	for i, cites := range []string{"j2 j2", "j3 j3", "j2 j3", "j1 j1"} {
 		m, by := newRow(), strings.Fields(cites)
-		forged := m.forgeries("z", 2)
-		listed := forged
-		if len(by) > 2 {
-			listed = m.forgeries("z", 3)
+		next := m.checked("j5")
+		m.passOff(m.forgeries(2), m.forgeries(2), by[0], by[1])
+		if m.Run(time.Second); m.checked("j5") != next || m.convicts("j3") != (i > 0) {
+			t.Errorf("%s: j5 made %d checks, and convicted is %v", cites, m.checked("j5")-next, m.convicts("j3"))
 		}
-		before := m.flooders[m.id("j4")].Stats().Trusted
-		m.passOff(forged, listed, by[0], by[1])
-		m.Run(time.Second)
-		if passed := m.flooders[m.id("j4")].Stats().Trusted - before; passed > 0 || len(m.Proofs) == 0 {
-			t.Fatalf("%s: j4 passed on %d forgeries, and there are %d proofs", cites, passed, len(m.Proofs))
-		}
-		if finding, err := proof.Verify(m.Chain, m.Proofs[0]); err != nil || finding.Host != m.id("j3") {
-			t.Errorf("%s: the proof shows %+v, %v", cites, finding, err)
+		if m.vote(); len(m.got[m.id("a")]) != 2*rowVoters {
+			t.Errorf("%s: a heard %d bundles", cites, len(m.got[m.id("a")]))
 		}
 	}
 }
 
-// The forgeries have the numbers of the voters' next bundles, and are more than their allowances.
-func TestTwoForgersInARowShutNothingOutAndFrameNobody(t *testing.T) {
-	const waves = 100
-	for _, to := range []string{"a", "z"} {
-		m := newRow()
-		for i := range uint64(waves) {
-			forged := m.forgeries(to, 2+i)
-			m.passOff(forged, forged, "j2", "j2")
-			m.Run(10 * time.Millisecond)
-		}
-		for range 40 {
-			m.vote()
-		}
-		next := m.flooders[m.id("j4")].Stats()
-		if got := len(m.got[m.id("a")]); got != 41*rowVoters || len(m.Proofs) > 0 || next.Trusted == 0 || next.Trusted > 400 {
-			t.Errorf("for %s: a heard %d bundles, there are %d proofs, and j4 has %+v", to, got, len(m.Proofs), next)
-		}
+func (m *mesh) convicts(name string) bool {
+	return slices.ContainsFunc(m.Proofs, func(p core.Proof) bool {
+		finding, err := proof.Verify(m.Host(name).Node.Env.Chain, p)
+		return err == nil && finding.Host == m.id(name)
+	})
+}
+
+func (m *mesh) changeManifest() {
+	draft := m.Chain.Latest().Next(sim.Epoch.Add(time.Hour), "later")
+	draft.Sign(m.Chain.Latest().Suite.NewSigner(m.Operator.Signing))
+	longer := tooltest.Must(m.Chain.Extend(draft.Encode()))
+	for _, h := range m.Hosts {
+		h.Install(longer)
+	}
+	m.Run(time.Second)
+}
+
+func TestAWaybillOfAnOlderManifestExcusesNothing(t *testing.T) {
+	m := newRow()
+	then := m.Host("j2").Node.Env.Author()
+	m.changeManifest()
+	m.cite(then, m.forgeries(2), m.forgeries(2))
+	if m.Run(time.Second); !m.convicts("j3") {
+		t.Error("j3 is not convicted")
 	}
 }
 
-func TestJunctionThatPassesOnAForgeryUncheckedCannotBeConvicted(t *testing.T) {
-	var parcels [][]byte
-	var m *mesh
-	for earlier := range uint64(5) { // A sample may stop them.
-		m = newRow()
-		for range earlier {
-			m.vote()
-		}
-		m.Host("a").Node.Env.Ports[core.PortBundles] = func(p core.Packet) { parcels = append(parcels, p.Payload) }
-		forged := m.forgeries("a", 2+earlier)[:6]
-		m.passOff(forged, forged, "j2", "j2")
+func TestNoParcelHasAJunctionLookUpAnOldManifest(t *testing.T) {
+	m := newRow()
+	then, forged := m.Host("j3").Node.Env.Author(), m.forgeries(2)
+	m.changeManifest()
+	m.cite(then, forged, forged)
+	if m.Run(time.Second); len(m.Proofs) > 0 || m.flooders[m.id("j4")].Stats().Forged == 0 {
+		t.Errorf("j4 had %d proofs checked, after %+v", len(m.Proofs), m.flooders[m.id("j4")].Stats())
+	}
+}
+
+// Honest junctions of version 5 have signed parcels like the first.
+func TestOnlyATrueWaybillOfTheJunctionBeforeExcusesAForgery(t *testing.T) {
+	for i, cites := range []string{"j2 j2", "j3 j3", "j2 j3", "j1 j1", "j2 j2 for other bundles"} {
+		m, by, convicted := newRow(), strings.Fields(cites), false
+		var parcel []byte
+		m.Host("j4").Node.Env.Ports[core.PortBundles] = func(p core.Packet) { parcel = p.Payload }
+		m.passOff(m.forgeries(2)[:2], m.forgeries(uint64(len(by)))[:2], by[0], by[1])
 		m.Run(time.Second)
-	}
-	if len(parcels) == 0 {
-		t.Fatal("no forgery came through")
-	}
-	for _, parcel := range parcels {
 		for offset := range parcel {
-			if finding, err := proof.Verify(m.Chain, block.ForgedParcel(parcel, offset)); err == nil {
-				t.Fatalf("offset %d shows %+v", offset, finding)
-			}
+			finding, err := proof.Verify(m.Chain, block.ForgedParcel(parcel, offset))
+			convicted = convicted || err == nil && finding.Host == m.id("j3")
+		}
+		if parcel == nil || convicted != (i > 0) {
+			t.Errorf("%s: convicted is %v, by a parcel of %d bytes", cites, convicted, len(parcel))
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
-	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -17,7 +16,6 @@ const allowedKiBPerPeriod, allowedKiBPerSlot = 16, 0.5
 
 // way is a path from this host that crosses no junction. Bundles come and go by it.
 type way struct {
-	manifest   *manifest.Manifest
 	path       core.Path
 	toJunction bool
 	// bit is its own, if it is one of the first chains. From any other way, a liar could have rushed a bundle past the far end.
@@ -27,15 +25,13 @@ type way struct {
 
 	queue []*bundle
 	// spent is each origin's allowance on this way alone, so that no liar elsewhere can use it up. None is used up after limitsUntil.
-	spent              pace.Allowances[core.HostID]
-	limitsUntil        time.Duration
-	forgeries, excused pace.Allowance
-	// beyond holds the hosts whose waybills the junction at its end may cite, once that has been needed.
-	beyond wire.Bits
+	spent       pace.Allowances[core.HostID]
+	limitsUntil time.Duration
+	forgeries   pace.Allowance
 }
 
 func (m *mesh) newWay(path core.Path, toJunction bool) *way {
-	return &way{manifest: m.manifest, path: path, toJunction: toJunction, spent: pace.Allowances[core.HostID]{}}
+	return &way{path: path, toJunction: toJunction, spent: pace.Allowances[core.HostID]{}}
 }
 
 func (w *way) end() core.HostID { return w.path[len(w.path)-1] }
@@ -45,7 +41,6 @@ func (w *way) isMuted(now time.Duration) bool { return w.forgeries.Debt(now) > f
 // mesh is what one manifest means for this host.
 type mesh struct {
 	manifest   *manifest.Manifest
-	graph      *graph.Graph
 	isJunction bool
 	neighbours []core.HostID
 	// ways holds those to each host, and chains those that end at another junction. near holds the ends of the others.
@@ -63,7 +58,7 @@ func newMesh(m *manifest.Manifest, self core.HostID) *mesh {
 	kiB := allowedKiBPerPeriod/core.ShortestPeriod(m).Seconds() + allowedKiBPerSlot*slots
 	fit := &mesh{
 		neighbours: m.Neighbours(self), period: core.ShortestPeriod(m),
-		manifest: m, graph: g, isJunction: junctions.Has(int(self)), ways: map[core.HostID][]*way{}, strays: map[core.HostID]*way{},
+		manifest: m, isJunction: junctions.Has(int(self)), ways: map[core.HostID][]*way{}, strays: map[core.HostID]*way{},
 		perBundle: core.BundleGap(m) / 2, perKiB: time.Duration(float64(time.Second) / kiB),
 	}
 	// Without its junctions the mesh has no cycle, so this visits each path once.
@@ -99,15 +94,6 @@ func (m *mesh) wayOf(came core.Path) *way {
 		m.strays[back[1]] = m.newWay(nil, false)
 	}
 	return m.strays[back[1]]
-}
-
-func (m *mesh) beyond(w *way) wire.Bits {
-	if w.beyond == nil {
-		for _, host := range m.graph.Chained(int(w.end())) {
-			w.beyond.Add(host)
-		}
-	}
-	return w.beyond
 }
 
 func (m *mesh) price(bytes int) time.Duration {

@@ -365,8 +365,8 @@ func TestAConnectionsLastFrameIsServed(t *testing.T) {
 
 func TestNoBurstMakesARelayWriteAFrameOverTheLimit(t *testing.T) {
 	for class := range core.NumClasses {
-		m := newMesh(t, "a-b b-c")
-		r, largest := m.relay("b"), 0
+		m := newMesh(t, "a-b b-c a-y y-z") // Host y is no junction.
+		r, largest := m.relay("y"), 0
 		r.Build = func(draft *block.Draft) block.Built {
 			built := r.Builder.Build(draft)
 			for _, frame := range built.Frames {
@@ -374,20 +374,25 @@ func TestNoBurstMakesARelayWriteAFrameOverTheLimit(t *testing.T) {
 			}
 			return built
 		}
-		m.send("a b c", core.ClassMessage, "hello")
+		m.send("a y z", core.ClassMessage, "hello")
 		m.Run(time.Second)
 		// Each packet that can go on is alone in its group, so it brings many times its size in entries.
-		m.Host("a").Do(func(n *node.Node) {
-			for range 9 {
-				packets := make([]block.Packet, block.MaxSlice)
+		a := m.relay("a")
+		m.Host("y").Do(func(n *node.Node) {
+			for frame := range 9 {
+				packets := make([]block.Packet, 896)
 				for i := range packets {
-					packets[i] = block.NewPacket(m.path("a b c c")[:3+min(1, i%block.MaxGroup)], core.PortBundles, class, n.Env.Rand.Uint32(), nil)
+					packets[i] = block.NewPacket(m.path("a y z z")[:3+min(1, i%block.MaxGroup)], core.PortBundles, class, n.Env.Rand.Uint32(), nil)
 				}
-				n.Relay.WriteBulkInTurn(m.id("b"), n.Relay.Builder.Build(&block.Draft{Slices: []block.Slice{{To: m.id("b"), Packets: packets}}}).Frames[0])
+				if frame == 8 { // This uses up what a flush has for packets that do not press.
+					packets = append(packets, block.NewPacket(m.path("a y a"), core.PortRelay, core.ClassMessage, 0, make([]byte, core.MaxPayload)))
+				}
+				built := a.Builder.Build(&block.Draft{Slices: []block.Slice{{To: m.id("y"), Packets: packets}}})
+				n.Env.ReceiveFrame(m.id("a"), a.InTurn(m.id("y"), slices.Clone(built.Frames[0])), false)
 			}
 		})
 		if m.Run(time.Second); largest > core.MaxFrame/4 {
-			t.Errorf("class %d: b wrote a frame of %d bytes", class, largest)
+			t.Errorf("class %d: y wrote a frame of %d bytes", class, largest)
 		}
 	}
 }

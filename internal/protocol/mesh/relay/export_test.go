@@ -10,7 +10,7 @@ func (r *Relay) WriteInTurn(neighbour core.HostID, frame []byte) {
 	r.env.Links.Write(neighbour, r.link(neighbour).appendTrailer(frame, true), false)
 }
 
-// WriteBulkInTurn is WriteInTurn for a frame that the neighbour may read together with the next.
-func (r *Relay) WriteBulkInTurn(neighbour core.HostID, frame []byte) {
-	r.env.Links.Write(neighbour, r.link(neighbour).appendTrailer(frame, false), true)
+// InTurn returns a frame as WriteInTurn would write it.
+func (r *Relay) InTurn(neighbour core.HostID, frame []byte) []byte {
+	return r.link(neighbour).appendTrailer(frame, true)
 }

@@ -6,7 +6,9 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route/routetest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // pester has all the dead ends but the first search for d, as often as d answers one asker.
@@ -21,14 +23,16 @@ func (e *echoes) pester() {
 }
 
 func TestAnswersToSearchesSpendNothingThatAHostsOwnFloodsNeed(t *testing.T) {
-	e, heard := crowdOf(13), 0
+	e, heard := withEchoes(routetest.NewRelayed(sim.Layout(spurs(13)), 1, func(n *node.Node) { n.Routes = route.New(n.Env) })), 0
 	e.Host("y").Node.Env.Ports[core.PortClaim] = func(core.Packet) { heard++ }
 	for range 12 {
 		e.pester()
-		e.Host("d").Do(func(n *node.Node) { n.Env.Net.Flood(nil, core.PortClaim, core.ClassMessage, nil) })
+		for range 2 {
+			e.Host("d").Do(func(n *node.Node) { n.Env.Net.Flood(nil, core.PortClaim, core.ClassMessage, nil) })
+		}
 	}
-	if e.Run(time.Second); heard != 12 {
-		t.Errorf("%d of 12 floods came", heard)
+	if e.Run(time.Second); heard != 24 {
+		t.Errorf("%d of 24 floods came", heard)
 	}
 }
 

@@ -6,16 +6,21 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/route"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 )
 
-// crowdOf returns a mesh in which no routed packet reaches host d from so many dead ends, which see none of each other's traffic.
-func crowdOf(spurs int) *echoes {
+func spurs(n int) string {
 	edges := "d-x x-y y-d"
-	for i := range spurs {
+	for i := range n {
 		edges += fmt.Sprintf(" x-s%d", i)
 	}
-	e := layout(edges)
+	return edges
+}
+
+// crowdOf returns a mesh in which no routed packet reaches host d from so many dead ends, which see none of each other's traffic.
+func crowdOf(n int) *echoes {
+	e := layout(spurs(n))
 	e.Conduct[e.Host("x").ID] = conducts["pass floods and probes"]
 	return e
 }
@@ -67,4 +72,28 @@ func TestBusyHostsInACrowdFloodFewSearchesAndFewerAnswers(t *testing.T) {
 		}
 	}
 	t.Logf("%d searches and %d flooded answers", searches, answers)
+}
+
+func TestFiftyColludersDoNotSilenceABusyHostsSearches(t *testing.T) {
+	e := crowdOf(51)
+	honest, d := e.Hosts[3], e.Host("d").ID
+	honest.Overload = 100 * time.Millisecond
+	for range 4 {
+		before := honest.Node.Routes.Floods()
+		for range 30 {
+			for _, h := range e.Hosts[4:] {
+				h.Do(func(n *node.Node) {
+					n.Env.Net.Flood(nil, core.PortRoute, core.ClassMessage, route.Search{To: h.ID, Serial: n.Env.Rand.Uint64()}.Encode())
+				})
+			}
+			e.Run(time.Second)
+			honest.Do(func(n *node.Node) {
+				n.Routes.Lost(n.Routes.Path(d))
+				n.Routes.Send(d, core.PortMail, core.ClassMessage, []byte{question})
+			})
+		}
+		if honest.Node.Routes.Floods() == before {
+			t.Fatalf("no search in the 30 s before %v", e.Now())
+		}
+	}
 }

@@ -23,8 +23,10 @@ const (
 	// spreadPerHost spreads first searches out, so that in a large mesh the crowd is seen before it is complete. Holds slow that news.
 	spreadPerHost = 500 * time.Microsecond
 	// An overloaded host waits searchOverloads times its overload after a first loss, and after each search. Most likely its packets are only late.
-	// So are those of one that holds messages for its rounds. It waits heldGap at least. Both heed a crowd the more the larger it is, up to mostHeed times as much.
-	searchOverloads, heldGap, mostHeed = 4, 2 * time.Second, 16
+	// So are those of one that holds messages for its rounds. It waits heldGap at least. Both heed a crowd the more the larger it is.
+	searchOverloads, heldGap = 4, 2 * time.Second
+	// mostHeeded bounds that, near the crowd that fifty colluders can make, so that it adds little to their power.
+	mostHeeded = 280
 )
 
 // Search is a flooded packet for one host. It carries a core's own packet where
@@ -90,7 +92,7 @@ func (r *Router) Searches(to core.HostID) bool {
 	}
 	others := int(r.crowd.sizeAt(now))
 	if hold > 0 {
-		others *= min(others, mostHeed)
+		others = max(others, min(others*others, mostHeeded))
 	}
 	since, gap := r.searchedAt, time.Duration(others)*crowdGap-searchGap
 	if d.searchGap == 0 {

@@ -13,6 +13,8 @@ import (
 const (
 	// maxHeldCalls bounds the calls kept for each caller. The oldest makes room.
 	maxHeldCalls = 256
+	// maxHeldBytes bounds their payloads. An opener has heldBytesEach more for each of its authorities.
+	maxHeldBytes, heldBytesEach = 256 << 10, 64 << 10
 	// holdFor is how long a call is remembered after its replies have ceased to be of use.
 	holdFor = 5 * time.Second
 )
@@ -85,7 +87,7 @@ type Incoming struct {
 }
 
 func (g *Gatherer) hear(p core.Packet) {
-	m, err := DecodeCall(p.Payload)
+	m, err := DecodeCall(slices.Clone(p.Payload)) // Or a small call that is held would keep its whole frame in memory.
 	if err != nil {
 		return
 	}
@@ -94,6 +96,7 @@ func (g *Gatherer) hear(p core.Packet) {
 		return
 	}
 	g.reader.changed[p.Origin] = c
+	defer g.trim(p.Origin, c)
 	if ended := c.find(tagOf(m.Incarnation, m.Ends)); ended != nil {
 		ended.until = min(ended.until, now)
 	}
@@ -134,10 +137,40 @@ func (in *Incoming) noteTrail(came core.Path) {
 	}
 }
 
+// makeRoom forgets the call that ends first. The oldest may be that of a slow round among quick ones.
+func (c *caller) makeRoom() {
+	first := slices.MinFunc(c.held, func(a, b heardCall) int { return cmp.Compare(a.until, b.until) })
+	c.forget(func(held heardCall) bool { return held.tag == first.tag })
+}
+
+func (c *caller) heldBytes() (size int) {
+	for _, heard := range c.held {
+		if heard.in != nil {
+			size += len(heard.in.Payload) + len(heard.in.latest.Payload)
+		}
+	}
+	return size
+}
+
+// trim holds a caller to its share of memory.
+func (g *Gatherer) trim(host core.HostID, c *caller) {
+	if c.heldBytes() <= maxHeldBytes {
+		return
+	}
+	share := maxHeldBytes
+	for id := range g.env.Manifest().Authorities {
+		if g.opens(host, manifest.AuthorityID(id)) {
+			share += heldBytesEach
+		}
+	}
+	for c.heldBytes() > share {
+		c.makeRoom()
+	}
+}
+
 func (g *Gatherer) remember(c *caller, heard heardCall) *heardCall {
-	if len(c.held) == maxHeldCalls { // Not the oldest, which may be that of a slow round among quick ones.
-		first := slices.MinFunc(c.held, func(a, b heardCall) int { return cmp.Compare(a.until, b.until) })
-		c.forget(func(held heardCall) bool { return held.tag == first.tag })
+	if len(c.held) == maxHeldCalls {
+		c.makeRoom()
 	}
 	if g.sweeper == nil {
 		g.sweeper = g.env.After(holdFor, g.sweep)

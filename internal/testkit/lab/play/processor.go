@@ -48,7 +48,7 @@ func (c *processor) work() sizing.Work {
 	s, junction := c.node.Relay.Stats(), c.node.Gather.Stats().Junction
 	return sizing.Work{
 		Blocks: float64(s.Blocks), Frames: float64(s.FramesSent + s.FramesReceived), KiB: float64(s.BytesSent+s.BytesReceived) / 1024,
-		Signatures: float64(s.Signatures), Bundles: float64(junction.Checked + junction.Waybills),
+		Signatures: float64(s.Signatures), Bundles: float64(junction.Checked),
 		Packets: float64(s.Delivered[core.ClassRound].Packets), Votes: float64(c.votes),
 	}
 }
