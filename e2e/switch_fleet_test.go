@@ -18,7 +18,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-// build is a release with one binary.
+// build is a release with one binary. It can keep to the format before the newest that it reads.
 type build struct {
 	name, binary string
 	reads        int
@@ -62,7 +62,7 @@ func script(t testing.TB, name, commands string) build {
 // file is what packaging/release writes.
 func (b build) file(t testing.TB) string {
 	path := filepath.Join(t.TempDir(), b.name+".release")
-	text := fmt.Appendf(nil, "name = %q\noldest_format = 5\nnewest_format = %d\n[sha256]\n%s = \"%x\"\n", b.name, b.reads, runtime.GOARCH, sha256.Sum256(tooltest.Must(os.ReadFile(b.binary))))
+	text := fmt.Appendf(nil, "name = %q\noldest_format = %d\nnewest_format = %d\n[sha256]\n%s = \"%x\"\n", b.name, max(5, b.reads-1), b.reads, runtime.GOARCH, sha256.Sum256(tooltest.Must(os.ReadFile(b.binary))))
 	tooltest.Must(0, os.WriteFile(path, text, 0o600))
 	return path
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/launch"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
@@ -29,6 +30,7 @@ func newManifestInstallCommand() *cobra.Command {
 	}
 	folder := folderFlag(command)
 	leave := command.Flags().Bool("leave-branch", false, "if the folder holds other manifests under the same numbers, set those aside")
+	down := command.Flags().Bool("mesh-is-down", false, "give the host a switch of releases unchecked, since no host runs at which to publish it")
 	var consent leavingConsent
 	command.Flags().BoolVar(&consent.dropMessages, "drop-messages", false, "with --leave-branch, let the host drop its messages if the left branch had other agents or keys")
 	command.Flags().StringArrayVar(&consent.trustAgain, "trust-again", nil, "with --leave-branch, a host, agent or operator that the left branch shut out by mistake")
@@ -48,7 +50,7 @@ func newManifestInstallCommand() *cobra.Command {
 		if common != held {
 			err = leaveBranch(command, *folder, enrol.Fork{Common: common.Latest(), Left: held, Kept: chain}, consent)
 		} else if err = checkLater(*folder, held, chain); err == nil {
-			chain, err = installable(*folder, held, chain, remarker(command))
+			chain, err = installable(*folder, held, chain, *down, remarker(command))
 		}
 		if err != nil {
 			return err
@@ -63,7 +65,7 @@ func newManifestInstallCommand() *cobra.Command {
 }
 
 // installable returns as much of a longer chain as a folder may be given. Only a member of the mesh could spread a change that nobody has judged.
-func installable(folder config.Folder, held, chain *manifest.Chain, remark func(string)) (*manifest.Chain, error) {
+func installable(folder config.Folder, held, chain *manifest.Chain, meshIsDown bool, remark func(string)) (*manifest.Chain, error) {
 	if held == nil || held == chain {
 		return chain, nil
 	}
@@ -73,11 +75,18 @@ func installable(folder config.Folder, held, chain *manifest.Chain, remark func(
 	} else if err != nil {
 		return nil, err
 	}
-	through, err := change.Installable(chain, held.Latest().Number, member.Host)
+	door := change.Installable
+	if record := launch.LastRecord(folder); meshIsDown || record.Stranded() {
+		door = change.Rescuable
+	}
+	through, err := door(chain, held.Latest().Number, member.Host)
 	if err != nil || through == chain.Latest().Number {
 		return chain, err
 	}
 	remark(fmt.Sprintf("manifest %d is left out, since only the running mesh can judge it. Start this host: it gets that from its neighbours, or by `qmesh manifest publish`", through+1))
+	if chain.Latest().Switch.ID() != held.Latest().Switch.ID() {
+		remark("if no host can run its release, add --mesh-is-down")
+	}
 	return chain.UpTo(through)
 }
 

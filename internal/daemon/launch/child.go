@@ -22,6 +22,8 @@ const (
 	trialLimits = 10
 	// stopWait is how long a child has to close its store, and exitWait how long to be gone once it has closed its pipe.
 	stopWait, exitWait = 30 * time.Second, 5 * time.Second
+	// longestStart is the unit's TimeoutStartSec.
+	longestStart = 30 * time.Minute
 	// programFile is the child's descriptor of its own binary.
 	programFile = reportsFile + 1
 )
@@ -73,7 +75,7 @@ func (l *launcher) follow(reports *os.File, record upgrade.Record) (overdue stri
 	limit, overdue := l.StartLimit, fmt.Sprintf("it had not started after %v", l.StartLimit)
 	starting, started := context.WithCancel(context.Background())
 	defer started()
-	go feedWatchdog(starting, l.StartLimit)
+	go feedWatchdog(starting)
 	for onTrial := record.Switch.ID(); ; {
 		var deadline time.Time
 		switch {
@@ -109,9 +111,9 @@ func (l *launcher) canGoOn(record upgrade.Record) bool {
 	return stock.Has(&record.Switch.To)
 }
 
-// feedWatchdog stands in for a child that is starting, since systemd has heard that the service is ready.
-func feedWatchdog(ctx context.Context, limit time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+// feedWatchdog stands in for a child that is starting, since systemd may have heard that the service is ready.
+func feedWatchdog(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, longestStart)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(time.Second) {
 		_, _ = daemon.SdNotify(false, daemon.SdNotifyWatchdog) // The host reports it if that fails.
@@ -130,9 +132,15 @@ func (l *launcher) judge(ended error, overdue string) (again bool, err error) {
 	}
 	// A build may halt or quit for no good reason. If it had one, the other build will too.
 	mayGoOn := !errors.Is(ended, leaves) && time.Now().After(record.Switch.At) && l.canGoOn(record)
-	meant := record.Stage != upgrade.Trying && (ended == nil || errors.Is(ended, Halted))
+	meant := record.Stage != upgrade.Trying && (ended == nil || errors.Is(ended, Halted) || errors.Is(ended, hindered))
 	if again = mayGoOn || record.CanGoBack() && !meant; again && !errors.Is(ended, leaves) {
 		l.log.Error("a release has ended", "release", record.Wanted().Name, "cause", fmt.Sprint(ended))
 	}
 	return again, ended
+}
+
+// died reports whether a child that was told to stop had been ended otherwise. systemd may stop a service because the kernel has killed its child.
+func died(ended error) bool {
+	exit, ok := errors.AsType[*exec.ExitError](ended)
+	return ok && exit.Sys().(syscall.WaitStatus).Signal() != syscall.SIGTERM
 }

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/upgrade"
@@ -53,14 +55,14 @@ func (d *depot) places() (all []place) {
 	return append(all, d.launcher)
 }
 
-// openProgram returns nil for anything but a plain file that may be executed.
+// openProgram returns nil for anything but a plain file that this user may execute where it lies.
 func openProgram(path string) (*os.File, version) {
 	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, version{}
 	}
 	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() || info.Mode()&0o111 == 0 {
+	if err != nil || !info.Mode().IsRegular() || unix.Access(path, unix.X_OK) != nil {
 		_ = file.Close() // It was only read.
 		return nil, version{}
 	}

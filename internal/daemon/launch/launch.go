@@ -26,6 +26,8 @@ const (
 	DefaultReleases = "/usr/lib/qmesh/releases"
 	// DefaultStartLimit allows for a small machine with a full store.
 	DefaultStartLimit = time.Minute
+	// retryPause paces a host that cannot start, since version 5's launcher starts the next at once.
+	retryPause = time.Second
 
 	// briefVariable holds a child's brief, and reportsFile is the descriptor to which it writes each record as a line.
 	briefVariable = "QMESH_LAUNCH"
@@ -36,9 +38,11 @@ const (
 type ExitStatus int
 
 // Halted is the status of a host that must stay down. With leaves, it asks for the release that its last record wants.
+// With hindered, a fault of the machine has kept it from starting.
 const (
-	Halted ExitStatus = 3
-	leaves ExitStatus = 75
+	Halted   ExitStatus = 3
+	leaves   ExitStatus = 75
+	hindered ExitStatus = 78
 )
 
 func (s ExitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }
@@ -81,9 +85,11 @@ func Run(ctx context.Context, options Options) error {
 	l.logbook = openLogbook(options.Folder, l.log)
 	for {
 		again, err := l.runOnce(ctx)
-		if ctx.Err() != nil || errors.Is(err, leaves) {
+		if errors.Is(err, leaves) {
 			l.change(func(r *upgrade.Record) { r.Starts = 0 })
 			again = true
+		} else if ctx.Err() != nil && !died(err) {
+			l.change((*upgrade.Record).Excuse)
 		}
 		if ctx.Err() != nil {
 			again, err = false, nil
@@ -142,9 +148,23 @@ func runBriefed(ctx context.Context, folder config.Folder, text string) error {
 	pipe := os.NewFile(reportsFile, "reports")
 	defer func() { _ = pipe.Close() }() // A hung disk may keep the process from ending.
 	reports := json.NewEncoder(pipe)
-	return serve(ctx, host.Options{Folder: folder, Record: b.Record, Succeeds: true}, &depot{dir: b.Releases, launcher: b.Launcher}, func(record upgrade.Record) {
+	starting, started := context.WithCancel(ctx)
+	defer started()
+	go feedWatchdog(starting) // Version 5's launcher does so only for a minute.
+	keep := func(record upgrade.Record) {
+		started()
 		_ = reports.Encode(record) // The kernel ends a child whose launcher has gone.
-	})
+	}
+	err := serve(ctx, host.Options{Folder: folder, Record: b.Record, Succeeds: true}, &depot{dir: b.Releases, launcher: b.Launcher}, keep)
+	// A build that has worked here, and now says why it cannot start, has met a fault of the machine.
+	if err == nil || errors.Is(err, Halted) || starting.Err() != nil || b.Record.Stage != upgrade.Settled {
+		return err
+	}
+	fmt.Fprintln(os.Stderr, "qmesh:", err)
+	b.Record.Excuse()
+	keep(b.Record)
+	time.Sleep(retryPause)
+	return hindered
 }
 
 // serve runs the host in this process.

@@ -2,12 +2,16 @@ package launch
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -50,4 +54,35 @@ func TestPowerCutsAreNotHeldAgainstABuild(t *testing.T) {
 	if r := openLogbook(folder, log).current(); r.Starts != 0 || r.Tries != 1 {
 		t.Errorf("a boot leaves %+v", r)
 	}
+}
+
+func TestFileThatOnlyOthersMayExecuteIsNotStaged(t *testing.T) {
+	dir := t.TempDir()
+	tooltest.Must(0, os.Chmod(filepath.Dir(dir), 0o755))
+	tooltest.Must(0, os.Chmod(dir, 0o755))
+	othersOnly := os.FileMode(0o645)
+	if os.Getuid() == 0 {
+		othersOnly = 0o744
+		runtime.LockOSThread() // The thread ends with the test.
+		_, _, _ = syscall.RawSyscall(syscall.SYS_SETRESUID, 65534, 0, 0)
+	}
+	for mode, want := range map[os.FileMode]bool{othersOnly: false, 0o755: true} {
+		path := filepath.Join(dir, mode.String())
+		tooltest.Must(0, os.WriteFile(path, nil, mode))
+		tooltest.Must(0, os.Chmod(path, mode))
+		if _, staged := new(depot).identify(place{"6", path}); staged != want {
+			t.Errorf("with mode %v, staged is %v", mode, staged)
+		}
+	}
+}
+
+func TestWatchdogIsFedForAsLongAsTheUnitLetsAHostStart(t *testing.T) {
+	unit := tooltest.Must(os.ReadFile(tooltest.InRepository(t, "packaging/qmesh.service")))
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		feedWatchdog(t.Context())
+		if fed := time.Since(began); !bytes.Contains(unit, fmt.Appendf(nil, "TimeoutStartSec=%dmin", fed/time.Minute)) {
+			t.Errorf("it is fed for %v", fed)
+		}
+	})
 }

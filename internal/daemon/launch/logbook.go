@@ -26,6 +26,17 @@ type page struct {
 	Boot string
 }
 
+// readPage returns the zero value if the file is lost or damaged.
+func readPage(folder config.Folder) (last page) {
+	if file, err := os.ReadFile(folder.ReleaseFile()); err != nil || json.Unmarshal(file, &last) != nil {
+		return page{}
+	}
+	return last
+}
+
+// LastRecord returns what a host's launcher has last noted, if anything.
+func LastRecord(folder config.Folder) upgrade.Record { return readPage(folder).Record }
+
 // logbook holds the record in memory, and its file follows.
 type logbook struct {
 	folder config.Folder
@@ -43,10 +54,7 @@ type logbook struct {
 func openLogbook(folder config.Folder, log *slog.Logger) *logbook {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, a power cut counts as a death.
 	record, _ := disk.Within(openWait, func() (upgrade.Record, error) {
-		var last page
-		if file, err := os.ReadFile(folder.ReleaseFile()); err != nil || json.Unmarshal(file, &last) != nil {
-			last = page{}
-		}
+		last := readPage(folder)
 		record := last.Record
 		if last.Boot != string(boot) {
 			record.Starts = 0

@@ -30,7 +30,7 @@ type Switch struct {
 // Release is one version of the host's program.
 type Release struct {
 	Name string
-	// Reads is the newest stored format that it can read.
+	// Reads is the newest stored format that it can read. A way back has 0 for the release that it leaves.
 	Reads uint64
 	// Builds are in the order of their architectures.
 	Builds []Build
@@ -62,10 +62,21 @@ func (s *Switch) Moves() bool { return !s.From.Same(&s.To) }
 // CanGoBack reports whether the release that hosts leave can read all that they store afterwards.
 func (s *Switch) CanGoBack() bool { return s.Moves() && s.From.Reads >= s.Format }
 
-// Undoes reports whether the switch takes hosts back from the last one.
-func (s *Switch) Undoes(last *Switch) bool {
-	return last.CanGoBack() && s.From.Same(&last.To) && s.To.Same(&last.From)
+// Reverses reports whether the switch is the opposite of another.
+func (s *Switch) Reverses(last *Switch) bool {
+	return s.Moves() && s.From.Same(&last.To) && s.To.Same(&last.From)
 }
+
+// Undoes reports whether the switch takes hosts back from the last one. Version 5 marked no way back.
+func (s *Switch) Undoes(last *Switch) bool {
+	return s.Reverses(last) && (s.IsWayBack() || last.CanGoBack())
+}
+
+// MarkWayBack bars hosts from falling back to the release that the switch leaves, in terms that version 5 obeys too.
+func (s *Switch) MarkWayBack() { s.From.Reads = 0 }
+
+// IsWayBack reports whether the switch is so marked.
+func (s *Switch) IsWayBack() bool { return s.Moves() && s.From.Name != "" && s.From.Reads == 0 }
 
 // ID tells switches apart. It covers nothing that a later format adds, so every release works out the same.
 func (s *Switch) ID() keys.Hash { return keys.Sum(s.encode()) }
@@ -150,7 +161,9 @@ func (s Switch) String() string {
 		return fmt.Sprintf("stay on release %q, and store formats up to %d", s.To.Name, s.Format)
 	}
 	way := "the next manifest can go back"
-	if !s.CanGoBack() {
+	if s.IsWayBack() {
+		way = "which undoes the last switch, and no host returns by itself"
+	} else if !s.CanGoBack() {
 		way = "FINAL, with no way back, even if the build fails"
 	}
 	return fmt.Sprintf("switch from release %q to %q at %s, %s", s.From.Name, s.To.Name, s.At.UTC().Format(time.RFC3339), way)

@@ -72,6 +72,9 @@ func Draft(chain *manifest.Chain, wanted Wanted, now time.Time) (*manifest.Draft
 		if err := wanted.Switch(&draft.Switch); err != nil {
 			return nil, err
 		}
+		if err := markWayBack(chain, &draft.Switch, draft.Issued); err != nil {
+			return nil, err
+		}
 	}
 	draft.Settings = manifest.Settings{
 		Version:    manifest.Version,

@@ -62,3 +62,33 @@ func MakeFinal(s *manifest.Switch, now time.Time) error {
 	s.From, s.Format = s.To, s.To.Reads
 	return nil
 }
+
+// markWayBack marks a new switch that undoes the last one. The opposite of a way back whose time has come is another try, and is left alone.
+func markWayBack(chain *manifest.Chain, s *manifest.Switch, now time.Time) error {
+	if chain == nil || !s.Reverses(&chain.Latest().Switch) {
+		return nil
+	}
+	lastWentBack, err := endsOnWayBack(chain)
+	if !lastWentBack || now.Before(chain.Latest().Switch.At) {
+		s.MarkWayBack()
+	}
+	return err
+}
+
+// endsOnWayBack counts the opposite switches in a row that version 5 has left unmarked.
+func endsOnWayBack(chain *manifest.Chain) (back bool, err error) {
+	m := chain.Latest()
+	for m.Number > 1 && !m.Switch.IsWayBack() {
+		before, err := chain.At(m.Number - 1)
+		switch {
+		case err != nil:
+			return false, err
+		case m.Switch.Reverses(&before.Switch):
+			back = !back
+		case m.Switch.ID() != before.Switch.ID():
+			return back, nil
+		}
+		m = before
+	}
+	return back != m.Switch.IsWayBack(), nil
+}

@@ -11,8 +11,15 @@ import (
 // It stops before one that only the running mesh can judge, which the host would spread unjudged; its neighbours bring that
 // once it is published. But a host gets what it needs to find its true neighbours, and a forced handover.
 func Installable(longer *manifest.Chain, held uint64, self core.HostID) (uint64, error) {
-	return unjudged(longer, held, func(s *step) bool { return s.forces() || s.changesLinksOf(self) })
+	return unjudged(longer, held, func(s *step) bool { return s.neededBy(self) })
 }
+
+// Rescuable is Installable for a host whose release does not run, so that there may be no mesh to publish at. It is given switches too.
+func Rescuable(longer *manifest.Chain, held uint64, self core.HostID) (uint64, error) {
+	return unjudged(longer, held, func(s *step) bool { return s.neededBy(self) || s.switches() })
+}
+
+func (s *step) neededBy(self core.HostID) bool { return s.forces() || s.changesLinksOf(self) }
 
 // Offer is the manifests that a host has brought in its greeting, whose key the held ones do not name.
 type Offer struct {

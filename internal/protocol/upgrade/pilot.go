@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
@@ -20,6 +21,8 @@ const (
 	linger = 150 * time.Millisecond
 	// lagAfter is longer than neighbours differ in an orderly switch.
 	lagAfter = 3 * time.Second
+	// A host that hears no neighbour's word asks the mesh instead: every stockEvery once its clock has passed the time, and before that every askEvery.
+	askEvery = 10 * time.Minute
 )
 
 // The kinds of packet.
@@ -38,7 +41,10 @@ type Pilot struct {
 	record, kept Record
 	timer        core.Timer
 	leaving      bool
-	learnedAt    time.Duration
+	// waitedAt is when the host's clock was last short of the time, and askedAt when it last asked the mesh.
+	learnedAt, waitedAt, askedAt time.Duration
+	// outrun is the last switch that it found most of the mesh to have made.
+	outrun keys.Hash
 
 	// stock is nil until the machine has first been looked at. takers wait for the look after the one under way.
 	stock     *Stock
@@ -106,6 +112,7 @@ func (p *Pilot) tick() {
 			wait = min(wait, left)
 		}
 		p.examine()
+		p.askTheMesh()
 	}
 	p.timer = p.env.After(wait, p.tick)
 	if !p.stocking && p.env.Now() >= p.stockedAt+stockEvery {
@@ -183,14 +190,18 @@ func (p *Pilot) switching() bool {
 }
 
 // awaitMoment lets no single clock decide. A host switches when most clocks around it have passed the time, or when a neighbour has switched.
-// One that went back follows only a neighbour that has seen the mesh work.
+// One that went back follows only a neighbour that has seen the mesh work, unless no try counts against the build yet.
 func (p *Pilot) awaitMoment() {
 	r, s := &p.record, p.street()
-	called := len(s.at[Settled]) > 0
-	if r.Stage != WentBack {
+	called := len(s.at[Settled]) > 0 || p.outrun == r.Switch.ID()
+	if r.Stage == WentBack {
+		called = called || r.Tries == 0
+	} else {
 		due := len(s.at[Due])
 		if r.Stage = Waiting; !p.env.Wall().Before(r.Switch.At) {
 			r.Stage, due = Due, due+1
+		} else {
+			p.waitedAt = p.env.Now()
 		}
 		unheard := s.heard == 0 && len(p.env.Manifest().Neighbours(p.env.Self)) > 0
 		mostAreDue := 2*due > s.heard+1 && !unheard
@@ -200,6 +211,23 @@ func (p *Pilot) awaitMoment() {
 		r.try()
 		p.trial.since = p.env.Now()
 	}
+}
+
+// askTheMesh is for a host whose only links are to culprits, which relay but have no say.
+func (p *Pilot) askTheMesh() {
+	s, pause := p.record.Switch, stockEvery
+	if p.record.Stage == Waiting {
+		pause = askEvery
+	}
+	if !p.record.mayTry() || p.env.Now() < p.askedAt+pause || p.street().heard > 0 || p.watch.Isolated() || p.stock == nil || !p.stock.Has(&s.To) {
+		return
+	}
+	p.askedAt = p.env.Now()
+	p.Glance(func(census Census) {
+		if 2*p.countHosts(func(host core.HostID) bool { return census[host] != nil && census[host].Runs(&s.To) }) > len(census) {
+			p.outrun = s.ID()
+		}
+	})
 }
 
 // Trouble says what needs the operator's attention, or returns "".
@@ -213,6 +241,8 @@ func (p *Pilot) Trouble() string {
 		return fmt.Sprintf("it lacks the binary of release %q for %s that manifest %d names: stage it", s.To.Name, p.stock.Architecture, r.Number)
 	case r.Stage == WentBack:
 		return fmt.Sprintf("it has gone back from release %q, because %s", s.To.Name, r.Why)
+	case r.Stage == Due && !r.Stays && p.env.Now() >= max(p.learnedAt, p.waitedAt)+patience:
+		return fmt.Sprintf("its clock has passed the time for release %q, and no neighbour says that it has switched: check its clock and its links", s.To.Name)
 	case r.Stage.OnNew() && len(lagging) > 0:
 		return fmt.Sprintf("its neighbour %s lacks release %q, or has gone back from it", p.env.Manifest().Hosts[lagging[0]].Name, s.To.Name)
 	}

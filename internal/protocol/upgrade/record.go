@@ -40,7 +40,8 @@ func (s Stage) OnNew() bool { return s == Trying || s == Settled }
 type Record struct {
 	manifest.Notice
 	Stage Stage
-	// Tries counts the times that it has taken up the new release, and Starts the processes since one that ended in good order or ran steadily.
+	// Tries counts the times that it has taken up the new release, until that is proven.
+	// Starts counts the processes since one that left in good order or ran steadily, but for those that were told to stop.
 	Tries, Starts int
 	// Why is the reason for which it went back.
 	Why string
@@ -74,6 +75,14 @@ func (r *Record) CanGoBack() bool { return r.Stage.OnNew() && r.Switch.CanGoBack
 // Awaits reports whether the host has yet to make its first try at the new release.
 func (r *Record) Awaits() bool { return r.Stage <= Due && r.Switch.Moves() && r.mayTry() && !r.Stays }
 
+// Stranded reports whether the host is held to a release that keeps ending, or that it has never seen work.
+func (r *Record) Stranded() bool {
+	return r.Starts >= maxStarts || (r.Stage == Trying && !r.Switch.CanGoBack() && !r.Stays)
+}
+
+// Excuse takes back the count of a process that has ended through no fault of its build.
+func (r *Record) Excuse() { r.Starts = max(0, r.Starts-1) }
+
 // Hung notes that the last process never started, which counts as all the deaths that a build is allowed.
 func (r *Record) Hung(why string) {
 	r.Starts = maxStarts
@@ -89,6 +98,9 @@ func (r *Record) GoBack(why string) {
 
 func (r *Record) mayTry() bool { return !r.Stage.OnNew() && r.Tries < maxTries }
 
+// proven reports whether the host has run the new release for so long that no other host's trouble speaks against it.
+func (r *Record) proven() bool { return r.Stage == Settled && r.Tries == 0 }
+
 func (r *Record) try() { r.Stage, r.Tries, r.Starts = Trying, r.Tries+1, 0 }
 
 // Launch returns the release to start now, or nil if the machine has none that it may. has says whether it holds a release's true binary.
@@ -100,8 +112,9 @@ func (r *Record) Launch(now time.Time, has func(*manifest.Release) bool) *manife
 	switch keepsDying := r.Starts >= maxStarts; {
 	case keepsDying && r.Stage.OnNew():
 		r.GoBack(fmt.Sprintf("it ended %d times in a row, soon after its start", maxStarts))
-	case keepsDying && r.mayTry() && !now.Before(s.At) && has(&s.To): // A build that does not run hears no neighbour.
+	case keepsDying && (r.Stage == WentBack || !now.Before(s.At)) && has(&s.To): // A build that does not run hears no neighbour.
 		r.try()
+		r.Tries = 0 // What ends the old build too was no fault of the new one.
 	}
 	r.Starts++
 	if r.Stage.OnNew() && s.Moves() && !has(&s.To) {

@@ -37,10 +37,10 @@ type heard struct {
 	first, last time.Duration
 }
 
-// Word returns this host's. It says Settled only while the mesh works, since that calls back the hosts which gave up.
+// Word returns this host's. It says Settled only while it vouches for the release, since that calls back the hosts which gave up.
 func (p *Pilot) Word() Word {
 	word := Word{p.record.Switch.ID(), p.record.Stage}
-	if word.Stage == Settled && p.trial.ailment != "" {
+	if word.Stage == Settled && !p.vouches() {
 		word.Stage = Trying
 	}
 	return word

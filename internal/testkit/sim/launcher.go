@@ -41,6 +41,8 @@ type Launcher struct {
 	Flaws   map[string]Flaw
 	Record  upgrade.Record
 	Running string
+	// OneProtocol links the host to those of other releases too.
+	OneProtocol bool
 	// next starts the next process, unless the machine stops first.
 	next core.Timer
 }
@@ -94,7 +96,7 @@ func (m machine) relaunch() {
 
 // sharesProtocol reports whether two hosts can have a link. If not, they exchange the frozen greeting.
 func sharesProtocol(a, b *Host) bool {
-	if a.Launcher == nil || b.Launcher == nil {
+	if a.Launcher == nil || b.Launcher == nil || a.Launcher.OneProtocol {
 		return true
 	}
 	if release := a.Launcher.Running; release == b.Launcher.Running && !a.Launcher.Flaws[release].Unlinked && !b.Launcher.Flaws[release].Unlinked {
