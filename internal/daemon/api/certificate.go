@@ -13,7 +13,7 @@ type renewable struct {
 
 	mu      sync.Mutex
 	current *tls.Certificate
-	changed [2]time.Time // When the files did, as of the last attempt to load them.
+	changed [2]time.Time // When the files did, as of the last load that worked.
 }
 
 func (r *renewable) refresh() error {
@@ -28,10 +28,9 @@ func (r *renewable) refresh() error {
 	if changed == r.changed {
 		return nil
 	}
-	r.changed = changed
 	loaded, err := tls.LoadX509KeyPair(r.certFile, r.keyFile)
 	if err == nil {
-		r.current = &loaded
+		r.current, r.changed = &loaded, changed
 	}
 	return err
 }

@@ -14,6 +14,7 @@ const lookEvery = 2 * time.Second
 // keptUnix is a Unix socket that is made again if its file is deleted or replaced. Its connections stay.
 type keptUnix struct {
 	path string
+	held *heldSocket // Nil unless the socket outlasts this listener.
 
 	mu       sync.Mutex
 	listener *net.UnixListener // Only Accept changes it.
@@ -43,6 +44,9 @@ func (k *keptUnix) mend() error {
 	}
 	k.listener = listener
 	k.file, _ = os.Lstat(k.path) // If it has gone already, the next look makes it again.
+	if k.held != nil {
+		k.held.keep(listener, k.file)
+	}
 	return nil
 }
 

@@ -67,9 +67,6 @@ func (o *Options) fillDefaults() {
 	if o.Listen == nil {
 		o.Listen = link.Listen
 	}
-	if o.ListenAPI == nil {
-		o.ListenAPI = api.Listen
-	}
 	if o.Machine == nil {
 		o.Machine = &loop.Linux
 	}
@@ -97,6 +94,11 @@ func Run(ctx context.Context, options Options) error {
 		options.Configure(&settings)
 	}
 	options.fillDefaults()
+	sockets := api.NewSockets(options.Folder.Endpoint(settings.API), options.Folder.Endpoint(settings.Console))
+	defer sockets.Release()
+	if options.ListenAPI == nil {
+		options.ListenAPI = sockets.Listen
+	}
 	if options.Log == nil {
 		lines := logqueue.New(os.Stderr)
 		defer lines.End()
@@ -113,7 +115,7 @@ func Run(ctx context.Context, options Options) error {
 	keeper.Succeeds = options.Succeeds
 	defer keeper.Close()
 	for last := (legacy{newestManifest: newest, proofs: options.copiedProofs()}); ; {
-		life := &incarnation{Options: options, settings: settings, loop: options.Machine.NewLoop(options.Wall), legacy: last}
+		life := &incarnation{Options: options, settings: settings, sockets: sockets, loop: options.Machine.NewLoop(options.Wall), legacy: last}
 		life.chain.Store(chain)
 		err := life.run(ctx, keeper)
 		switch {
@@ -157,6 +159,7 @@ type incarnation struct {
 	manifests
 	troubles
 	settings config.Config
+	sockets  *api.Sockets
 	loop     *loop.Loop
 	env      *core.Env
 	node     *node.Node
@@ -189,6 +192,7 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 	h.restoreManifests(kept)
 
 	if err := h.identify(); err != nil {
+		h.sockets.Release()
 		return h.askNeighbours(ctx, kept, err)
 	}
 	if err := claimStore(kept, h.Chain(), h.identity.Host); err != nil {
@@ -201,7 +205,7 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 	defer func() { err = errors.Join(err, closeLinks()) }()
 	defer h.keepOldKeys(ctx, min(fileWait, kept.Patience()))()
 
-	h.env.FirstStart, _ = disk.Within(fileWait, func() (bool, error) { return h.Folder.TakeUnstarted(), nil }) // On a hung disk it is false.
+	h.env.FirstStart, _ = disk.Within(min(fileWait, kept.Patience()), func() (bool, error) { return h.Folder.TakeUnstarted(), nil }) // On a hung disk it is false.
 	h.node = h.Build(h.env, h.loop.Post)
 	h.node.Quarantine.Recall(h.proofs)
 	h.node.Rounds.History.KeepFor = time.Duration(h.settings.ArchiveKeepS) * time.Second
@@ -231,6 +235,9 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 			kept.Flush()
 		}
 	})
+	if errors.Is(err, loop.ErrRestart) {
+		kept.Hurry()
+	}
 	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) && h.damage.Load() == nil {
 		kept.Mend()
 	} else if h.keyEnded {

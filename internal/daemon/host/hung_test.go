@@ -13,7 +13,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // hanging is a disk on which no write ends once it is frozen. When the test has ended, they fail.
@@ -67,12 +66,10 @@ func rotateOnAHungDisk(t *testing.T) time.Duration {
 	return time.Since(began)
 }
 
-// The limit is 10 s. One such wait and the short ones take 15 s, and two take 24 s.
-func TestRotationWaitsOutTheLimitForAHungDiskOnlyOnce(t *testing.T) {
-	tooltest.Slow(t)
+func TestHostOnAHungDiskRelaysAgainSoonAfterARotation(t *testing.T) {
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
-		if cutOff := rotateOnAHungDisk(t); cutOff > 23*time.Second {
+		if cutOff := rotateOnAHungDisk(t); cutOff > 7*time.Second {
 			t.Errorf("it had no link for %v", cutOff)
 		}
 	})

@@ -34,13 +34,3 @@ func TestHostWithNoStoreAndAKeyNewerThanItsManifestsAsksItsNeighbours(t *testing
 		}
 	})
 }
-
-func TestHostOnAHungDiskRelaysAgainSoonAfterARotation(t *testing.T) {
-	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "RC9", "bug: ")
-	hosttest.Test(t, func(t *testing.T) {
-		if cutOff := rotateOnAHungDisk(t); cutOff > 10*time.Second {
-			t.Errorf("bug: it had no link for %v", cutOff)
-		}
-	})
-}

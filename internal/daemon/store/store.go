@@ -32,6 +32,8 @@ const (
 	retryEvery = 250 * time.Millisecond
 	// stuckAfter is how long a write may take before the disk counts as failing.
 	stuckAfter = 10 * time.Second
+	// Between two incarnations the host has no links. So it waits only restartPatience for a disk, and hungPatience for one that is known to hang.
+	restartPatience, hungPatience = 3 * time.Second, 100 * time.Millisecond
 	// readStuckAfter is how long the loop waits for a read. Then the host starts again, and relays without the store.
 	readStuckAfter = 5 * time.Second
 	// maxUnwritten bounds what piles up in memory on a failing disk. Past it, the host starts again from what was synced.
@@ -89,6 +91,7 @@ type Store struct {
 	lazy      core.Timer
 	due, busy bool
 	hung      bool      // AwaitEnd has waited in vain.
+	succeeded bool      // Another incarnation follows.
 	began     time.Time // The last job.
 	failure   error     // Of the last job; only a checkpoint can mend it.
 	short     error     // Set while the reserve is spent.
@@ -265,10 +268,16 @@ func (s *Store) AwaitEnd(done <-chan struct{}) bool {
 // Patience returns how long it is worth waiting for the store's disk: hardly at all, if that is known to hang.
 func (s *Store) Patience() time.Duration {
 	if s.hung || errors.Is(s.unread, disk.ErrNoAnswer) || errors.Is(s.failure, disk.ErrNoAnswer) || s.stuck() {
-		return stuckAfter / 10
+		return hungPatience
+	}
+	if s.succeeded {
+		return restartPatience
 	}
 	return stuckAfter
 }
+
+// Hurry shortens the store's Patience, since the next incarnation waits to relay. On a slow disk that one begins without the store.
+func (s *Store) Hurry() { s.succeeded = true }
 
 func (s *Store) stuck() bool { return s.busy && time.Since(s.began) > stuckAfter }
 
