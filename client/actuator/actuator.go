@@ -70,7 +70,7 @@ type Config struct {
 	Steps func(body []byte) []string
 	// AtLeast makes an order of an inconclusive amount too, if it certifies a lower bound. Its Winner is empty, and the bound is Amount.AtLeast.
 	AtLeast bool
-	// Lapsed is given an order that was begun and has expired unfinished, as after a long crash. It is
+	// Lapsed is given an order that was begun and has expired unfinished, as after a long crash, or that this Config no longer takes. It is
 	// no ground for acting any more, but the equipment may be half way. The order is logged in any case.
 	Lapsed func(Order)
 	// Missed, if set, is given each order that has expired before it could be handed over, as far back as the manifest's
@@ -229,8 +229,9 @@ func Open(config Config) (*Actuator, error) {
 	for _, r := range s.Orders {
 		if r.Begun != nil {
 			subject, _ := config.Subject(r.Begun)
+			_, isOrder := a.subject(r.Begun)
 			r.end = a.clock.End(r.Begun.Opened, r.Begun.Expires)
-			a.waiting[r.Slot] = &waiting{Outcome: r.Begun, record: r, subject: subject, found: time.Now(), resumed: true, reported: r.Lapsed}
+			a.waiting[r.Slot] = &waiting{Outcome: r.Begun, record: r, subject: subject, found: time.Now(), resumed: true, disowned: !isOrder, reported: r.Lapsed}
 		}
 	}
 	return a, nil

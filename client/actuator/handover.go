@@ -21,6 +21,8 @@ type waiting struct {
 	found, tried time.Time
 	// resumed is set if it was begun before this start, and has not been handed back yet.
 	resumed bool
+	// disowned is set if it was begun under a Config by which it was an order, and is none now. It lapses.
+	disowned bool
 	// booked is set while it is recorded as begun, and has not been handed over. It is Run's own.
 	booked bool
 	// reported is set while it seems to have expired, and the program has been told.
@@ -55,7 +57,7 @@ func (a *Actuator) first() (next *waiting) {
 }
 
 func (a *Actuator) left(w *waiting) time.Duration {
-	if a.Ageless(w.Opened) {
+	if w.disowned || a.Ageless(w.Opened) {
 		return -time.Nanosecond
 	}
 	return a.clock.Left(a.Expires(w.Outcome), w.record.end)
