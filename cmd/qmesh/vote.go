@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -76,7 +77,7 @@ func cast(ctx context.Context, agent *client.Agent, motion *client.Motion, given
 	if !asAmount {
 		return agent.Vote(ctx, motion, given)
 	}
-	if amount, err := strconv.ParseFloat(given, 64); err == nil {
+	if amount, err := strconv.ParseFloat(given, 64); err == nil && !slices.Contains(motion.GetOptions(), given) {
 		return agent.VoteAmount(ctx, motion, amount)
 	}
 	return agent.VoteStep(ctx, motion, given)
