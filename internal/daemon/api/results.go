@@ -19,7 +19,9 @@ import (
 const defaultSlots = 20
 
 // awaitRead is await for a read that may ask the mesh. A caller's reads take turns, even those that it has given up.
-func awaitRead[T any](ctx context.Context, s *Server, turns chan struct{}, start func(*node.Node, func(T, error))) (T, error) {
+func awaitRead[T any](ctx context.Context, s *Server, authority string, kind readKind, start func(*node.Node, func(T, error))) (T, error) {
+	kind.authority, _ = findAuthority(s.loop.Chain().Latest(), authority) // An unknown one is refused on the loop.
+	turns := callerOf(ctx).share.turnsFor(kind)
 	select {
 	case turns <- struct{}{}:
 	case <-ctx.Done():
@@ -45,7 +47,7 @@ func awaitRead[T any](ctx context.Context, s *Server, turns chan struct{}, start
 // it on the loop. Slot 0 is the latest of which this host holds a result, or has been told if it takes no part.
 func readRound[T any](ctx context.Context, s *Server, authority string, slot uint64, answer func(*node.Node, *round.Result) (T, error)) (T, error) {
 	var none T
-	return awaitRead(ctx, s, callerOf(ctx).share.reading, func(n *node.Node, done func(T, error)) {
+	return awaitRead(ctx, s, authority, readKind{}, func(n *node.Node, done func(T, error)) {
 		id, slot, err := findRound(n, authority, slot)
 		if err != nil {
 			done(none, err)
@@ -121,7 +123,7 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 	if r.Msg.GetHeld() && !r.Msg.GetExtent() { // It does not wait for a turn behind the listings that ask the mesh.
 		return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.ListSlotsResponse, error) { return heldSlots(n, r.Msg, int(count)) }))
 	}
-	return respond(awaitRead(ctx, s.Server, callerOf(ctx).share.listing, func(n *node.Node, done func(*qmeshv1.ListSlotsResponse, error)) {
+	return respond(awaitRead(ctx, s.Server, r.Msg.GetAuthority(), readKind{listing: true}, func(n *node.Node, done func(*qmeshv1.ListSlotsResponse, error)) {
 		id, err := findAuthority(n.Env.Manifest(), r.Msg.GetAuthority())
 		if err != nil {
 			done(nil, err)

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
@@ -25,7 +26,7 @@ const (
 	smallMessage, smallWeight = 4 << 10, 16 << 10
 	// maxPosted is how many of its calls wait on the loop.
 	maxPosted = 4
-	// maxReading is how many of its reads of results are under way, and as many listings. They may have to ask the mesh, and a listing often waits for seconds.
+	// maxReading is how many of its reads of one authority's results are under way, and as many listings. They may have to ask the mesh, and a listing often waits for seconds.
 	maxReading = 2
 	// The agents divide allConnections among them, within these bounds. The operator and the viewer each get the most.
 	allConnections                     = 2048
@@ -94,19 +95,34 @@ func (all *shares) refusals() uint64 {
 type share struct {
 	*shares
 	// life ends when the credential does, and with it the credential's connections and calls.
-	life             context.Context
-	end              context.CancelFunc
-	posted           chan struct{}
-	reading, listing chan struct{}
+	life   context.Context
+	end    context.CancelFunc
+	posted chan struct{}
 
 	// The rest is guarded by shares.mu.
 	spent        pace.Allowance
 	held, limits [numResources]int
 	agent        bool
+	reads        map[readKind]chan struct{}
+}
+
+// readKind is reads that take turns. Those of an authority whose voters are down take long, and must hold up no other's.
+type readKind struct {
+	authority manifest.AuthorityID
+	listing   bool
+}
+
+func (s *share) turnsFor(kind readKind) chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reads[kind] == nil {
+		s.reads[kind] = make(chan struct{}, maxReading)
+	}
+	return s.reads[kind]
 }
 
 func (all *shares) add() *share {
-	s := &share{shares: all, posted: make(chan struct{}, maxPosted), reading: make(chan struct{}, maxReading), listing: make(chan struct{}, maxReading)}
+	s := &share{shares: all, posted: make(chan struct{}, maxPosted), reads: map[readKind]chan struct{}{}}
 	s.limits = [numResources]int{requests: maxRequests, sessions: maxSessions, connections: mostConnections, heldBytes: maxHeldBytes, decodedBytes: maxDecodedBytes}
 	s.life, s.end = context.WithCancel(context.Background())
 	all.mu.Lock()
