@@ -93,6 +93,7 @@ func DialTLS(address string, config *tls.Config) *Conn {
 
 func newConn(url string, transport *http.Transport) *Conn {
 	life, end := context.WithCancel(context.Background())
+	transport.DialContext = dialWithin(life, transport.DialContext)
 	upgrades := &http.Transport{DialContext: transport.DialContext, TLSClientConfig: transport.TLSClientConfig.Clone(), Protocols: new(http.Protocols)}
 	upgrades.Protocols.SetHTTP1(true)
 	if upgrades.TLSClientConfig != nil {
