@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -48,17 +49,19 @@ type Mail struct {
 	end        context.CancelCauseFunc
 	closing    chan struct{}
 	close      func()
-	stopped    sync.WaitGroup
+	stopped    chan struct{}
 	arrived    chan struct{}
 
 	// reporting keeps calls of OnReceipt in order. It is taken before mu.
 	reporting sync.Mutex
+	// muted says that Close has returned, so that no further call may begin.
+	muted atomic.Bool
 
 	mu       sync.Mutex
 	out      outbox
 	in       inbox
 	clock    hostClock
-	greeting hostClock // the host's first reading, as of when it was asked for
+	greeting hostClock // a reading of the host's, as of when it was asked for
 	write    *time.Timer
 	writeDue time.Time // zero while write is not running
 	rested   time.Time // before this, new work waits for company
@@ -82,6 +85,7 @@ func (a *Agent) Mail(options MailOptions) (*Mail, error) {
 		credential: a.credential,
 		options:    options,
 		closing:    make(chan struct{}),
+		stopped:    make(chan struct{}),
 		arrived:    make(chan struct{}, 1),
 		out:        outbox{session: binary.BigEndian.Uint64(session[:]) | 1, prompt: options.Prompt, streams: map[string]*outStream{}},
 		in:         in,
@@ -91,8 +95,13 @@ func (a *Agent) Mail(options MailOptions) (*Mail, error) {
 	}
 	m.close = sync.OnceFunc(func() { close(m.closing) })
 	m.life, m.end = context.WithCancelCause(a.conn.life)
-	m.stopped.Go(m.stayConnected)
-	m.stopped.Go(m.watchExpiry)
+	go func() {
+		var watcher sync.WaitGroup
+		watcher.Go(m.watchExpiry)
+		m.stayConnected()
+		watcher.Wait()
+		close(m.stopped)
+	}()
 	return m, nil
 }
 
@@ -120,12 +129,16 @@ func (m *Mail) Flush() {
 }
 
 // Close hands the last sends and confirms to the host, if it can be reached, and ends the Mail.
-// Messages that are queued stay on their way, though nobody gets their receipts.
+// Messages that are queued stay on their way, though nobody gets their receipts. From within OnReceipt it takes about 2 s.
 func (m *Mail) Close() {
 	m.close()
 	giveUp := time.AfterFunc(closeWait, func() { m.end(ErrClosed) })
 	defer giveUp.Stop()
-	m.stopped.Wait()
+	select {
+	case <-m.stopped:
+	case <-time.After(closeWait + retryPause): // OnReceipt has not returned, and may be the caller.
+		m.muted.Store(true)
+	}
 }
 
 // writeBy makes sure that the next write starts no later than due, unless the host has asked for a pause. The caller holds mu.
@@ -185,10 +198,11 @@ func (m *Mail) exchange() error {
 			m.clock, m.greeting = hostClock{update.GetClockMs(), steadyNow()}, hostClock{update.GetClockMs(), asked}
 			m.writeBy(steadyNow())
 			m.mu.Unlock()
-			writer.Go(func() {
-				m.mendClock(ctx, steadyNow().Sub(asked))
-				m.writeAll(ctx, stream)
-			})
+			m.mendClock(ctx, steadyNow().Sub(asked))
+			writer.Go(func() { m.writeAll(ctx, stream) })
+			if m.options.Receive {
+				writer.Go(func() { m.followClock(ctx) })
+			}
 		}
 		m.update(func() {
 			m.clock.hear(update.GetClockMs(), steadyNow())
@@ -197,7 +211,7 @@ func (m *Mail) exchange() error {
 			if !m.out.retryAt.IsZero() {
 				m.writeBy(m.out.retryAt)
 			}
-			if m.in.accept(update) {
+			if m.in.accept(update, m.expiryOf) {
 				signal(m.arrived)
 			}
 		})
@@ -284,8 +298,8 @@ func (m *Mail) update(change func()) {
 	receipts := m.out.receipts
 	m.out.receipts = receipts[:0] // Only update adds to them, so the space is free again by then.
 	m.mu.Unlock()
-	if m.options.OnReceipt != nil {
-		for _, r := range receipts {
+	for _, r := range receipts {
+		if m.options.OnReceipt != nil && !m.muted.Load() {
 			m.options.OnReceipt(r)
 		}
 	}

@@ -14,8 +14,8 @@ func deliver(in *inbox, deliveries ...*qmeshv1.Delivery) []Message {
 			d.Payloads = [][]byte{nil}
 		}
 	}
-	in.accept(&qmeshv1.ExchangeResponse{Deliveries: deliveries})
-	return in.take()
+	in.accept(&qmeshv1.ExchangeResponse{Deliveries: deliveries}, new(Mail).expiryOf)
+	return in.take(steadyNow())
 }
 
 // Both hosts have restarted, so the first message comes again, and now bears the mark of the new life.

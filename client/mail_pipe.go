@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 
@@ -35,5 +36,8 @@ func (c *Conn) openMailPipe(ctx context.Context, credential string) (*pipe.Pipe,
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
-	return nil, pipe.Refusal(text)
+	if err = pipe.Refusal(text); connect.CodeOf(err) == connect.CodeResourceExhausted { // The agent's other calls or connections hold the room.
+		err = connect.NewError(connect.CodeUnavailable, errors.New(err.Error()))
+	}
+	return nil, err
 }

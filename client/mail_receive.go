@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -32,11 +33,13 @@ type Message struct {
 	// Earlier ones of that sender may have been lost with a disk, and have left no gap. Without it, none has.
 	AfterStart bool
 	// MayBeLate says that the message waited over a restart of a machine, so only wall clocks show that it has not expired.
+	// It is also set close to the expiry, if a slow path leaves in doubt whether that has passed.
 	MayBeLate bool
 }
 
 // Receive waits for messages. Each comes once, in the order in which its sender sent it. Senders take turns: a call
 // returns up to 256 of each one's. Confirm them once they are dealt with, or the host slows their sender's down.
+// A message that has expired by the time of the call is a gap.
 func (m *Mail) Receive(ctx context.Context) ([]Message, error) {
 	if !m.options.Receive {
 		return nil, errors.New("this Mail was started without MailOptions.Receive")
@@ -46,7 +49,7 @@ func (m *Mail) Receive(ctx context.Context) ([]Message, error) {
 			return nil, err
 		}
 		m.mu.Lock()
-		messages := m.in.take()
+		messages := m.in.take(steadyNow())
 		if len(m.in.turns) > 0 {
 			signal(m.arrived) // For another goroutine that waits here.
 		}
@@ -107,9 +110,34 @@ type inbox struct {
 }
 
 type inSender struct {
-	unread []Message
-	// afterStart is for the next message that is new to this Mail.
-	afterStart bool
+	unread []unread
+	// afterStart is for the next message that is new to this Mail, and owesStart for the next that is read.
+	afterStart, owesStart bool
+}
+
+// unread is a message that the program has yet to be given.
+type unread struct {
+	Message
+	stream *inStream
+	expiry *expiry // or nil
+}
+
+// read returns the message as it stands now.
+func (u *unread) read(now time.Time) Message {
+	message, s := u.Message, u.stream
+	if message.Gap > 0 {
+		return message
+	}
+	message.AfterStart, s.sender.owesStart = message.AfterStart || s.sender.owesStart, false
+	switch {
+	case u.expiry == nil:
+	case now.After(u.expiry.by):
+		s.sender.owesStart, s.received = message.AfterStart, s.received.Lose(message.Sequence)
+		return Message{From: s.from, Session: s.session, Sequence: message.Sequence, Gap: 1, MayRepeat: message.MayRepeat}
+	case now.After(u.expiry.unmarkedUntil):
+		message.MayBeLate = true
+	}
+	return message
 }
 
 type inKey struct {
@@ -177,20 +205,17 @@ func (in *inbox) cursor(after ...Message) []*qmeshv1.Position {
 		key := inKey{message.From, message.Session}
 		through[key] = max(through[key], message.Sequence)
 	}
-	streams, long := make([]inStream, 0, len(in.streams)), 0
+	streams, gaps := make([]inStream, 0, len(in.streams)), make([]int, 0, len(in.streams))
 	for key, s := range in.streams {
 		moved := *s
 		moved.advance(through[key])
 		if moved.confirmed.Sequence > 0 {
-			streams = append(streams, moved)
-		}
-		if len(moved.confirmed.Gaps) > mark.FewGaps {
-			long++
+			streams, gaps = append(streams, moved), append(gaps, len(moved.confirmed.Gaps))
 		}
 	}
-	cursor := make([]*qmeshv1.Position, 0, len(streams))
+	cursor, most := make([]*qmeshv1.Position, 0, len(streams)), mark.CursorKeeps(gaps)
 	for _, s := range streams {
-		cursor = append(cursor, s.confirmed.Keep(mark.CursorRoom(long)).Position(s.from, s.session, s.life))
+		cursor = append(cursor, s.confirmed.Keep(most).Position(s.from, s.session, s.life))
 	}
 	if len(cursor) > 0 {
 		cursor[0].To = in.agent
@@ -211,7 +236,7 @@ func (in *inbox) held() *qmeshv1.Held {
 
 // accept takes deliveries, less what the agent has had from an earlier stream to the host, and
 // reports whether there is anything to read.
-func (in *inbox) accept(update *qmeshv1.ExchangeResponse) bool {
+func (in *inbox) accept(update *qmeshv1.ExchangeResponse, expiryOf func(*qmeshv1.Delivery) *expiry) bool {
 	for _, p := range update.GetForget() {
 		delete(in.streams, inKey{p.GetFrom(), p.GetSession()})
 	}
@@ -221,14 +246,15 @@ func (in *inbox) accept(update *qmeshv1.ExchangeResponse) bool {
 		if last := d.GetFirst() + d.GetGap() - 1; d.GetGap() > 0 && last > s.received.Sequence {
 			gap := min(d.GetGap(), last-s.received.Sequence)
 			s.received = s.received.Miss(last)
-			in.add(s.sender, Message{From: s.from, Session: s.session, Sequence: last, Gap: gap, MayRepeat: d.GetMayRepeat()})
+			in.add(s, nil, Message{From: s.from, Session: s.session, Sequence: last, Gap: gap, MayRepeat: d.GetMayRepeat()})
 		}
 		s.sure = s.sure || d.GetGap() == 0 && !d.GetMayRepeat()
+		expiry := expiryOf(d)
 		for i, payload := range d.GetPayloads() {
 			if sequence := d.GetFirst() + uint64(i); sequence > s.received.Sequence {
 				s.received.Sequence = sequence
 				s.noteLife(d.GetLife(), sequence)
-				in.add(s.sender, Message{
+				in.add(s, expiry, Message{
 					From: s.from, Session: s.session, Sequence: sequence, Payload: payload,
 					MayRepeat: !s.sure, AfterStart: s.sender.afterStart, MayBeLate: d.GetMayBeLate(),
 				})
@@ -239,15 +265,15 @@ func (in *inbox) accept(update *qmeshv1.ExchangeResponse) bool {
 	return len(in.turns) > 0
 }
 
-func (in *inbox) add(sender *inSender, message Message) {
-	if len(sender.unread) == 0 {
-		in.turns = append(in.turns, sender)
+func (in *inbox) add(s *inStream, expiry *expiry, message Message) {
+	if len(s.sender.unread) == 0 {
+		in.turns = append(in.turns, s.sender)
 	}
-	sender.unread = append(sender.unread, message)
+	s.sender.unread = append(s.sender.unread, unread{message, s, expiry})
 }
 
 // take returns the next messages of every sender.
-func (in *inbox) take() []Message {
+func (in *inbox) take(now time.Time) []Message {
 	count := 0
 	for _, sender := range in.turns {
 		count += min(len(sender.unread), fairBatch)
@@ -255,7 +281,9 @@ func (in *inbox) take() []Message {
 	messages := make([]Message, 0, count)
 	in.turns = slices.DeleteFunc(in.turns, func(sender *inSender) bool {
 		next := sender.unread[:min(len(sender.unread), fairBatch)]
-		messages = append(messages, next...)
+		for i := range next {
+			messages = append(messages, next[i].read(now))
+		}
 		clear(next)
 		if len(next) == len(sender.unread) {
 			sender.unread = next[:0]

@@ -35,7 +35,7 @@ is quoted, with escapes. Three marks are told on standard error, or are fields i
 
   may_repeat   it may have been printed before, if the cursor was lost or the last run was killed
   after_start  it is the first since its sender's host started: a lost disk may have taken earlier ones
-  may_be_late  it waited over a reboot, and only wall clocks show that it has not expired`,
+  may_be_late  it may have expired: a reboot or a slow path has left that in doubt`,
 		Args: cobra.NoArgs,
 	}
 	host, flags := targetFlags(command), command.Flags()
@@ -142,7 +142,7 @@ func (l *listener) tellMarks(m client.Message) {
 	tell(m.MayRepeat && m.Gap == 0, "may be a repeat")
 	tell(m.MayRepeat && m.Gap > 0, "may have come earlier")
 	tell(m.AfterStart, "is the first since its host started; a lost disk may have taken earlier ones")
-	tell(m.MayBeLate, "waited over a reboot, and may have expired if clocks are wrong")
+	tell(m.MayBeLate, "waited over a reboot or came by a slow path, and may have expired")
 }
 
 func (l *listener) loadCursor() ([]byte, error) {

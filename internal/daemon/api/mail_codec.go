@@ -176,6 +176,8 @@ func (e *encoder) update(names *manifest.Manifest, u *mailbox.Update, clock uint
 		e.number(7, protowire.EncodeBool(d.MayRepeat))
 		e.number(8, protowire.EncodeBool(d.AfterStart))
 		e.number(9, protowire.EncodeBool(d.MayBeLate))
+		e.number(10, d.ExpiresAfter)
+		e.number(11, d.ExpiresBy)
 		e.end(start)
 	}
 	for _, stream := range u.Forget {

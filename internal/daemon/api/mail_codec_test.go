@@ -79,7 +79,7 @@ func TestPipeWritesAsTheGeneratedCodeDoes(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		update.Deliveries = append(update.Deliveries, mailbox.Delivery{Stream: stream, First: 5, Payloads: payloads, Gap: 6, Life: 7, MayRepeat: true, AfterStart: true, MayBeLate: true})
+		update.Deliveries = append(update.Deliveries, mailbox.Delivery{Stream: stream, First: 5, Payloads: payloads, Gap: 6, Life: 7, MayRepeat: true, AfterStart: true, MayBeLate: true, ExpiresAfter: 8, ExpiresBy: 9})
 	}
 	want := writeUpdate(names, &update, 8)
 	greeted := proto.CloneOf(want) // The generated code writes the greeting.

@@ -143,6 +143,9 @@ func writeUpdate(names *manifest.Manifest, u *mailbox.Update, clock uint64) *qme
 		ClockMs:    clock,
 		PauseMs:    uint32(u.Pause.Milliseconds()),
 	}
+	for i, d := range response.GetDeliveries() {
+		d.ExpiresAfterMs, d.ExpiresByMs = u.Deliveries[i].ExpiresAfter, u.Deliveries[i].ExpiresBy
+	}
 	for _, stream := range u.Forget {
 		response.Forget = append(response.Forget, &qmeshv1.Position{From: agentName(names, stream.From), Session: stream.Session})
 	}

@@ -23,7 +23,7 @@ const (
 	turnFields = 48
 	// readCost is what reading a pipe takes, and fieldCost one of those.
 	readCost, fieldCost = 20 * time.Microsecond, 3 * time.Microsecond
-	// maxPositions is three times the longest cursor that a host gives. One of two bytes takes a hundred in memory.
+	// maxPositions is well above the longest cursor that a host gives. One of two bytes takes a hundred in memory.
 	maxPositions = 1 << 16
 )
 
@@ -219,7 +219,7 @@ func (p *loopPipe) frameSize() (int, error) {
 	if len(p.unread) < pipe.HeaderSize {
 		return pipe.HeaderSize, nil
 	}
-	size, err := pipe.Size(p.unread, maxRequest)
+	size, err := pipe.Size(p.unread, maxCursorRequest)
 	return pipe.HeaderSize + size, err
 }
 

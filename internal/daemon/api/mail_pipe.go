@@ -70,10 +70,10 @@ func (s mailService) servePipe(w http.ResponseWriter, r *http.Request) {
 	}
 	frames := &meteredBody{
 		ReadCloser: io.NopCloser(bufio.NewReader(io.MultiReader(bytes.NewReader(early), conn))),
-		ctx:        r.Context(), share: callerOf(r.Context()).share, method: methodAt(pipe.MailPath), limit: maxRequest, enveloped: true,
+		ctx:        r.Context(), share: callerOf(r.Context()).share, method: methodAt(pipe.MailPath), limit: maxCursorRequest, enveloped: true,
 	}
 	defer frames.finish()
-	stream := &mailPipe{Pipe: pipe.New(frames, conn, maxRequest)}
+	stream := &mailPipe{Pipe: pipe.New(frames, conn, maxCursorRequest)}
 	reason := s.exchange(r.Context(), open, stream)
 	if conn.SetDeadline(time.Now().Add(pipeLinger)) != nil || stream.End(reason) != nil {
 		return

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,8 @@ import (
 const (
 	// maxRequest holds the largest batch of messages, as JSON.
 	maxRequest = 4 << 20
+	// maxCursorRequest holds the longest cursor of messages, as JSON.
+	maxCursorRequest = 20 << 20
 	// maxBatch holds the library's largest batch of proposals, and maxAgentRequest the longest cursor.
 	maxBatch        = 2 << 20
 	maxAgentRequest = 256 << 10
@@ -46,6 +49,8 @@ func requestLimit(path string) int {
 	switch service, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/"); {
 	case path == qmeshv1connect.AgentServiceSessionProcedure:
 		return maxBatch
+	case path == qmeshv1connect.MailServiceReceiveProcedure, path == qmeshv1connect.MailServiceConfirmProcedure, path == qmeshv1connect.MailServiceExchangeProcedure:
+		return maxCursorRequest
 	case service == qmeshv1connect.AdminServiceName:
 		return maxAdminRequest
 	case service == qmeshv1connect.AgentServiceName, service == qmeshv1connect.OperatorServiceName, service == qmeshv1connect.DispatchServiceName:
@@ -128,7 +133,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := s.watchRoutes()
 	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions)))
 	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewDispatchServiceHandler(dispatchService{s}, handlerOptions)))
-	mux.Handle(s.guard(agentRole)(qmeshv1connect.NewMailServiceHandler(mailService{s}, handlerOptions)))
+	mux.Handle(s.guard(agentRole)(qmeshv1connect.NewMailServiceHandler(mailService{s}, handlerOptions, connect.WithReadMaxBytes(maxCursorRequest))))
 	mux.Handle(s.guard(agentRole)("GET "+pipe.MailPath, http.HandlerFunc(mailService{s}.servePipe)))
 	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAdminServiceHandler(adminService{s}, handlerOptions, connect.WithReadMaxBytes(maxAdminRequest))))
 	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAuditServiceHandler(auditService{s}, handlerOptions)))
@@ -175,9 +180,15 @@ func (s *Server) serve(ctx context.Context, listener net.Listener, handler http.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.followKeyFile(ctx)
+	return serveHTTP(ctx, listener, handler)
+}
+
+func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	// Requests end only once their connections are closed. Their callers would otherwise be told "canceled", which is a refusal.
+	requests, endRequests := context.WithCancel(context.WithoutCancel(ctx))
 	server := &http.Server{
 		Handler:           handler,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
+		BaseContext:       func(net.Listener) context.Context { return requests },
 		ConnContext:       withConnection,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
@@ -188,7 +199,12 @@ func (s *Server) serve(ctx context.Context, listener net.Listener, handler http.
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	stop := sync.OnceFunc(func() {
+		_ = server.Close()
+		endRequests()
+	})
+	defer stop()
+	defer context.AfterFunc(ctx, stop)()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

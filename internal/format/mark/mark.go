@@ -17,6 +17,10 @@ const (
 	MaxGaps = 1 << 14
 	// cursorGaps is how many one entry of a cursor has at most. It is well above what a reader is given ahead of its confirms.
 	cursorGaps = 1 << 11
+	// MaxCursor is how many entries a cursor has at most.
+	MaxCursor = 3 << 14
+	// maxCursorGaps is how many gaps they have in all.
+	maxCursorGaps = 2 * MaxCursor
 )
 
 // Range is the numbers First to Last.
@@ -95,6 +99,9 @@ func (m Mark) Extend(other Mark) Mark {
 // Miss returns m moved on to through, over messages that the receiver did not get.
 func (m Mark) Miss(through uint64) Mark { return m.Extend(Mark{through, []Range{{1, through}}}) }
 
+// Lose returns m with a gap at a number that it has passed.
+func (m Mark) Lose(number uint64) Mark { return m.Through(number - 1).Miss(number).Extend(m) }
+
 // Through returns m as it stood at an earlier number.
 func (m Mark) Through(sequence uint64) Mark {
 	n := m.endingBy(sequence)
@@ -118,6 +125,21 @@ func (m Mark) Stretch(number uint64) (last uint64, missed bool) {
 
 // CursorRoom is how many gaps each entry of a cursor may have, if so many have more than a few.
 func CursorRoom(long int) int { return min(FewGaps+MaxGaps/max(long, 1), cursorGaps) }
+
+// CursorKeeps returns how many gaps each entry of a cursor may keep, given how many each has.
+func CursorKeeps(gaps []int) int {
+	kept := func(most int) (all int) {
+		for _, each := range gaps {
+			all += min(each, most)
+		}
+		return all
+	}
+	most := CursorRoom(kept(FewGaps+1) - kept(FewGaps))
+	if kept(most) <= maxCursorGaps {
+		return most
+	}
+	return sort.Search(most, func(n int) bool { return kept(n+1) > maxCursorGaps })
+}
 
 // Equal reports whether two marks say the same.
 func (m Mark) Equal(other Mark) bool {

@@ -456,9 +456,13 @@ type Delivery struct {
 	// sender may have been lost with a disk, and have left no gap. Without this mark, none has.
 	AfterStart bool `protobuf:"varint,8,opt,name=after_start,json=afterStart,proto3" json:"after_start,omitempty"`
 	// These messages waited over a restart of a machine, so only wall clocks show that they have not expired.
-	MayBeLate     bool `protobuf:"varint,9,opt,name=may_be_late,json=mayBeLate,proto3" json:"may_be_late,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayBeLate bool `protobuf:"varint,9,opt,name=may_be_late,json=mayBeLate,proto3" json:"may_be_late,omitempty"`
+	// On an exchange: they expire between these two readings of `clock_ms`, or 0 if that is not known. A client that keeps
+	// deliveries for its program, or reads them over a network, should make a gap of those that pass the second.
+	ExpiresAfterMs uint64 `protobuf:"varint,10,opt,name=expires_after_ms,json=expiresAfterMs,proto3" json:"expires_after_ms,omitempty"`
+	ExpiresByMs    uint64 `protobuf:"varint,11,opt,name=expires_by_ms,json=expiresByMs,proto3" json:"expires_by_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
@@ -552,6 +556,20 @@ func (x *Delivery) GetMayBeLate() bool {
 		return x.MayBeLate
 	}
 	return false
+}
+
+func (x *Delivery) GetExpiresAfterMs() uint64 {
+	if x != nil {
+		return x.ExpiresAfterMs
+	}
+	return 0
+}
+
+func (x *Delivery) GetExpiresByMs() uint64 {
+	if x != nil {
+		return x.ExpiresByMs
+	}
+	return 0
 }
 
 // Position is a receiver's place in one stream. A cursor is a list of them.
@@ -1143,7 +1161,7 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"\breceipts\x18\x01 \x03(\v2\x11.qmesh.v1.ReceiptR\breceipts\">\n" +
 	"\x12GetReceiptsRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x04R\asession\"\xf0\x01\n" +
+	"\asession\x18\x02 \x01(\x04R\asession\"\xbe\x02\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -1155,7 +1173,10 @@ const file_qmesh_v1_mail_proto_rawDesc = "" +
 	"may_repeat\x18\a \x01(\bR\tmayRepeat\x12\x1f\n" +
 	"\vafter_start\x18\b \x01(\bR\n" +
 	"afterStart\x12\x1e\n" +
-	"\vmay_be_late\x18\t \x01(\bR\tmayBeLate\"\x9b\x01\n" +
+	"\vmay_be_late\x18\t \x01(\bR\tmayBeLate\x12(\n" +
+	"\x10expires_after_ms\x18\n" +
+	" \x01(\x04R\x0eexpiresAfterMs\x12\"\n" +
+	"\rexpires_by_ms\x18\v \x01(\x04R\vexpiresByMs\"\x9b\x01\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1a\n" +

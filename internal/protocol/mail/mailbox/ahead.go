@@ -47,13 +47,17 @@ func (p *peer) takeWritten(lane *inLane) {
 	p.m.saveLater()
 }
 
-// retract forgets the tentative runs that no reader has, once a lane goes on by another channel.
+// retract forgets the tentative runs that no reader has had, once a lane goes on by another channel.
 func (p *peer) retract(lane *inLane) {
 	if lane.aheadFrom == 0 || lane.aheadOn == p.spell() {
 		return
 	}
 	for _, s := range lane.streams {
-		at := slices.IndexFunc(s.runs, func(r *inRun) bool { return r.tentative() && r.first > s.handed.Sequence })
+		had := s.handed.Sequence
+		for _, r := range s.runs {
+			had = max(had, bit(r.handedBefore, r.last()))
+		}
+		at := slices.IndexFunc(s.runs, func(r *inRun) bool { return r.tentative() && r.first > had })
 		if at < 0 {
 			continue
 		}

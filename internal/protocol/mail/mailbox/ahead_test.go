@@ -181,3 +181,21 @@ func TestGapsOfAFlowThatIsNeverWrittenAreJoinedAllTheSame(t *testing.T) {
 		t.Errorf("the receiver's host keeps %d of 750 gaps apart", gaps)
 	}
 }
+
+func TestUnwrittenMessageThatAReaderHasHadIsMarkedAfterItsChannelRestarts(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	disk := leaveUnwritten(t, mesh, a, toHere(1))
+	c.Do(func(n *node.Node) {
+		port := n.Mailbox.Attach(here, func(mailbox.Update) bool { return true }, func(error) {})
+		port.Receive()
+		port.Tell()
+		port.Close()
+	})
+	restart(a, disk)
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(3 * time.Second)
+	r := read(mesh, c, here)
+	mesh.Run(time.Second)
+	r.want(t, "open?")
+}

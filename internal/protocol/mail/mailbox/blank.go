@@ -221,7 +221,7 @@ func (m *Mailbox) joinLost(lane *inLane) {
 	}
 }
 
-// expireIn makes gaps of what no reader has taken in time, and joins gaps that follow each other.
+// expireIn makes gaps of what no reader has confirmed in time, and joins gaps that follow each other.
 func (m *Mailbox) expireIn(expire func(*inRun)) {
 	for _, lane := range m.in.list {
 		if lane.missing > 0 {
@@ -230,7 +230,7 @@ func (m *Mailbox) expireIn(expire func(*inRun)) {
 		for _, s := range lane.streams {
 			var before *inRun
 			s.runs = slices.DeleteFunc(s.runs, func(r *inRun) bool {
-				if !r.isGap() && !r.handed {
+				if !r.isGap() {
 					expire(r)
 				}
 				if before == nil || !before.isGap() || !r.isGap() {

@@ -70,7 +70,7 @@ func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 	if to.Sequence <= s.consumed.Sequence {
 		return
 	}
-	// gaps are those that this host knows of, and fresh the messages in whose place no other life of it can have given one.
+	// gaps are those that this host knows of, and fresh the messages in whose place neither another life of it nor a client can have given one.
 	var gaps, fresh []mark.Range
 	before := s.consumed.Sequence
 	next, finished := before+1, 0
@@ -91,7 +91,7 @@ func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 		case r.missing:
 			s.lane.offer()
 		default:
-			if !r.mayRepeat && (r.handed || r.handedBefore) {
+			if !r.mayRepeat && (r.handed || r.handedBefore) && m.env.Now() < r.Deadline {
 				fresh = append(fresh, mark.Range{First: r.first, Last: through})
 			}
 			// A gap has no life, and the agent that got it has had nothing of this run's.
@@ -116,6 +116,7 @@ func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 		finished++
 	}
 	s.runs = slices.Delete(s.runs, 0, finished)
+	s.confirmOverdue(to.Sequence)
 	// Beyond what this host has had, it knows of no gaps but the agent's.
 	pass(min(to.Sequence, s.have))
 	m.setConsumed(s, s.consumed.Extend(mark.Reconcile(s.consumed, mark.New(to.Sequence, gaps), to, fresh)))

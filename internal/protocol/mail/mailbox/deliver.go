@@ -69,6 +69,28 @@ func (m *Mailbox) noteConfirmed(r *inRun, count int) {
 	}
 }
 
+// overdue is a run that a reader has had, and that was let go before its confirm. It keeps its part of the window, since the reader still holds it.
+type overdue struct {
+	last            uint64
+	bytes, messages int
+}
+
+func (m *Mailbox) giveUpHanded(r *inRun) {
+	r.stream.overdue = append(r.stream.overdue, overdue{r.last(), r.size, r.payloads.count})
+	r.handed, r.handedBefore = false, true
+	m.giveUp(r)
+}
+
+func (s *inStream) confirmOverdue(through uint64) {
+	s.overdue = slices.DeleteFunc(s.overdue, func(o overdue) bool {
+		if w := &s.lane.window; o.last <= through {
+			w.bytes, w.messages = w.bytes-o.bytes, w.messages-o.messages
+			s.lane.offer()
+		}
+		return o.last <= through
+	})
+}
+
 // Receive makes the port the agent's reader, in place of any other. It is given everything that has
 // not been confirmed, so a cursor goes to Mailbox.Confirm first.
 func (p *Port) Receive() { p.Resume(0) }
@@ -121,7 +143,7 @@ func (p *Port) stopReading() {
 	for _, lane := range p.box.lanes {
 		lane.waiting, lane.queued, lane.window, lane.head, lane.leapt = nil, false, window{}, lane.passed, 0
 		for _, s := range lane.streams {
-			s.handed, s.handedLife, s.heldThrough = Mark{Sequence: s.consumed.Sequence}, 0, 0
+			s.handed, s.handedLife, s.heldThrough, s.overdue = Mark{Sequence: s.consumed.Sequence}, 0, 0, nil
 			for _, r := range s.runs {
 				if r.handed {
 					r.handed, r.handedBefore = false, true
@@ -136,17 +158,18 @@ func (p *Port) stopReading() {
 // Cursor returns the reader's place after the deliveries so far, that of an update on offer included.
 func (p *Port) Cursor() []Position {
 	var cursor []Position
-	long := 0
+	var gaps []int
 	for _, lane := range p.m.box(p.agent).lanes {
 		for _, s := range lane.streams {
 			if s.listed && s.handed.Sequence > 0 {
 				at := s.consumed.Extend(s.handed)
-				cursor, long = append(cursor, Position{s.Stream, at, max(s.handedLife, s.passed)}), long+change(false, len(at.Gaps) > mark.FewGaps)
+				cursor, gaps = append(cursor, Position{s.Stream, at, max(s.handedLife, s.passed)}), append(gaps, len(at.Gaps))
 			}
 		}
 	}
+	most := mark.CursorKeeps(gaps)
 	for i := range cursor {
-		cursor[i].Mark = cursor[i].Keep(mark.CursorRoom(long))
+		cursor[i].Mark = cursor[i].Keep(most)
 	}
 	return cursor
 }
@@ -219,6 +242,10 @@ func (p *Port) deliverRun(lane *inLane, now time.Duration) (bytes int) {
 	}
 	p.deliverGap(r, r.first-1)
 	d := Delivery{Stream: s.Stream, First: r.first, Payloads: r.payloads, MayRepeat: r.mayRepeat || r.handedBefore, MayBeLate: r.byWall}
+	if !r.byWall {
+		r.tighten()
+		d.ExpiresAfter, d.ExpiresBy = Clock(r.Deadline), Clock(r.expiresBy())
+	}
 	r.given, d.AfterStart = lane.moveHead(life, p.resumed)
 	d.Life, d.AfterStart = r.given, d.AfterStart || r.afterLoss
 	if p.box.ticketShown && !p.namesHeld { // It may connect again, and keep this without a word.

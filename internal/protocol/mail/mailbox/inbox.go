@@ -92,6 +92,7 @@ type inStream struct {
 	consumed   Mark
 	handed     Mark // to the present reader, with only the gaps beyond consumed
 	handedLife uint64
+	overdue    []overdue
 	dropped    dropped
 	withheld   withheld
 	// heldThrough is how far the present reader has it from an earlier connection.

@@ -31,6 +31,9 @@ func (r *inRun) tighten() {
 	}
 }
 
+// expiresBy is the latest that a run's deadline can be.
+func (r *inRun) expiresBy() time.Duration { return max(r.Deadline, r.sent.latest, r.disputed) }
+
 // wellDated reports whether a run's deadline is fit for the disk, which keeps no doubt. Until it is, the run is not acknowledged.
 func (r *inRun) wellDated() bool {
 	r.tighten()

@@ -26,6 +26,8 @@ const (
 	// confirmGrace is how long after its expiry a run that has left waits for a confirm that was given in time. That may have to
 	// get past a relay that has just failed. The sender is told within half a second, and the Go library waits a whole one.
 	confirmGrace = 495 * time.Millisecond
+	// handedGrace is how long after its expiry a run that a reader has is kept for its confirm. Its sender has been told by then.
+	handedGrace = 2 * time.Second
 	// retryPause is the wait before trying again a disk that failed or an agent that was not reading.
 	retryPause = 100 * time.Millisecond
 )
@@ -179,6 +181,14 @@ func (m *Mailbox) expire() {
 		return ends <= now
 	})
 	m.expireIn(func(r *inRun) {
+		if r.handed {
+			if ends := r.expiresBy() + handedGrace; ends > now {
+				lookBy(ends)
+			} else {
+				m.giveUpHanded(r)
+			}
+			return
+		}
 		if r.waitUntil > now {
 			m.expiry.By(r.waitUntil)
 		} else if r.missing && r.waitUntil > 0 {

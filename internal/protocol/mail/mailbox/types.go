@@ -180,6 +180,8 @@ type Delivery struct {
 	AfterStart bool
 	// MayBeLate says that only wall clocks show these messages not to have expired.
 	MayBeLate bool
+	// They expire between these readings of Clock. Both are 0 with MayBeLate.
+	ExpiresAfter, ExpiresBy uint64
 }
 
 // Mark is how far a receiver has come in a stream.

@@ -1,6 +1,8 @@
 // Package room shares out a mailbox's tables among pairs, agents and hosts, so that none can take the last of one.
 package room
 
+import "github.com/quarantine-mesh/qmesh/internal/format/mark"
+
 // Limits sizes a mailbox's tables. Simulations make them small, so that they overflow.
 type Limits struct {
 	// BoxBytes is the budget of the outbox, of the inbox, and of what each remembers about sessions.
@@ -35,8 +37,12 @@ func (l Limits) PairSessions() int { return 16*l.Kept + l.MoreSessions }
 // CursorEntries is the budget of one agent's cursor, in which a session is listed for as long as it is remembered.
 func (l Limits) CursorEntries() int { return 64*l.Kept + l.MoreSessions }
 
-// ListRoom is how many sessions a pair may have listed: as many as the budget has left, and a few in any case.
-func (l Limits) ListRoom(inCursor int) int { return max(4+l.Kept/8, l.CursorEntries()-inCursor) }
+// ListRoom is how many sessions a pair may have listed: as many as the budget has left, or else a few.
+// Those get fewer as the cursor nears the longest that a host takes back, so that the last places go to pairs with none.
+func (l Limits) ListRoom(inCursor int) int {
+	few := min(4+l.Kept/8, (mark.MaxCursor-inCursor+lastPairs-1)/lastPairs)
+	return max(few, l.CursorEntries()-inCursor)
+}
 
 // Crowded leaves half of that, or mostUnheard, for the sessions that the sender's host has taken before it hears.
 func (l Limits) Crowded(ofPair, inCursor int) bool {
@@ -48,6 +54,7 @@ const (
 	ownerShare, smallShare = 3, 7
 
 	mostUnheard = 1 << 10
+	lastPairs   = 1 << 8
 )
 
 // What a run, a session, a range of final receipts and a gap count for, besides payloads.
