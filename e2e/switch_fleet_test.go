@@ -73,6 +73,8 @@ type fleet struct {
 	t        testing.TB
 	names    []string
 	launcher build
+	// tool enrols and drafts.
+	tool build
 	// runFlags go to `qmesh run`.
 	runFlags []string
 }
@@ -87,7 +89,7 @@ type electorate struct {
 // newFleet enrols hosts as the manual does, and starts none. links is like "a-b b-c".
 func newFleet(t testing.TB, launcher build, links string, authorities ...electorate) *fleet {
 	t.Helper()
-	f := &fleet{Mesh: harness.Empty(t), t: t, launcher: launcher}
+	f := &fleet{Mesh: harness.Empty(t), t: t, launcher: launcher, tool: launcher}
 	tooltest.Must(0, os.MkdirAll(f.office()+"/enrolments", 0o700))
 	inventory := "agent,host,authority,role,period,deadline\n"
 	for _, a := range authorities {
@@ -100,7 +102,7 @@ func newFleet(t testing.TB, launcher build, links string, authorities ...elector
 		}
 	}
 	for i, name := range f.names {
-		f.Host(name).Qmesh("enrol", name, "--seats", "1", "--address", fmt.Sprint(f.IP, ":", 7400+i), "--out", f.office()+"/enrolments/"+name+".enrolment").Want(0)
+		f.run("enrol", name, "--dir", f.Host(name).Dir, "--seats", "1", "--address", fmt.Sprint(f.IP, ":", 7400+i), "--out", f.office()+"/enrolments/"+name+".enrolment").Want(0)
 	}
 	tooltest.Must(0, os.WriteFile(f.office()+"/inventory.csv", []byte(inventory), 0o600))
 	tooltest.Must(0, os.WriteFile(f.office()+"/topology.csv", []byte("a,b\n"+strings.NewReplacer("-", ",", " ", "\n").Replace(links)), 0o600))
@@ -111,6 +113,10 @@ func newFleet(t testing.TB, launcher build, links string, authorities ...elector
 		f.Host(name).Qmesh("manifest", "install", first).Want(0)
 	}
 	return f
+}
+
+func (f *fleet) run(args ...string) *harness.Process {
+	return harness.Start(f.t, nil, f.tool.binary, args...)
 }
 
 func (f *fleet) releases(host string) string { return filepath.Join(f.Dir, "releases", host) }
@@ -142,7 +148,7 @@ func (f *fleet) stage(b build, hosts ...string) {
 func (f *fleet) sign(flags ...string) (file, review string) {
 	f.t.Helper()
 	file = filepath.Join(f.t.TempDir(), "next.manifest")
-	review = harness.Qmesh(f.t, append([]string{"manifest", "draft", file, "--dir", f.office()}, flags...)...).Want(0)
+	review = f.run(append([]string{"manifest", "draft", file, "--dir", f.office()}, flags...)...).Want(0)
 	harness.Qmesh(f.t, "manifest", "sign", file, "--dir", f.office(), "--key", filepath.Join(f.office(), "operator.key")).Want(0)
 	return file, review
 }

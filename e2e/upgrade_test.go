@@ -78,7 +78,7 @@ var honestReleasedHosts = strings.Fields("a b c d e f")
 // eachRelease runs a test for each folder of testdata that holds a network.
 func eachRelease(t *testing.T, test func(t *testing.T, name string)) {
 	t.Parallel()
-	for _, name := range []string{"first-release", "second-release", "third-release", "fourth-release"} {
+	for _, name := range []string{"first-release", "second-release", "third-release", "fourth-release", "fifth-release"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, name)
@@ -280,11 +280,15 @@ func (u *upgraded) wantArchiveToGoOn() {
 	})
 }
 
-// The third release also left a listener's cursor, and the state of an actuator and of a gateway on host f, which obey "side".
-func TestClientsOfTheThirdReleaseGoOnWhereTheyWere(t *testing.T) {
+// Since the third, each release also left a listener's cursor, and the state of an actuator and of a gateway on host f, which obey "side".
+func TestClientsOfTheThirdReleaseGoOnWhereTheyWere(t *testing.T) { resumeClients(t, "third-release") }
+
+func TestClientsOfTheFifthReleaseGoOnWhereTheyWere(t *testing.T) { resumeClients(t, "fifth-release") }
+
+func resumeClients(t *testing.T, release string) {
 	t.Parallel()
-	stopped := unpackRelease(t, "third-release").Stopped
-	u := upgrade(t, "third-release", time.Since(stopped)) // The gateway is a process, with the machine's clock.
+	stopped := unpackRelease(t, release).Stopped
+	u := upgrade(t, release, time.Since(stopped)) // The gateway is a process, with the machine's clock.
 	if time.Now().Before(stopped) {
 		t.Skip("this machine's clock is behind the release")
 	}

@@ -35,10 +35,10 @@ const (
 // protocol names what hosts speak to each other. Hosts that differ in it refuse each other's links, and blame nobody.
 // Raise it whenever a host sends something that the last release takes for malformed.
 // It is a variable so that a test can link a build which speaks another.
-var protocol = "qmesh/6"
+var protocol = "qmesh/7"
 
 // dialledProtocols also names the earlier ones, only so that a dialler can say which its neighbour speaks.
-var dialledProtocols = []string{protocol, frozenGreeting, "qmesh/5", "qmesh/4", "qmesh/3", "qmesh/2", "qmesh/1"}
+var dialledProtocols = []string{protocol, frozenGreeting, "qmesh/6", "qmesh/5", "qmesh/4", "qmesh/3", "qmesh/2", "qmesh/1"}
 
 var (
 	errOtherProtocol = errors.New("the neighbour runs another release; upgrade all hosts to the same one")
