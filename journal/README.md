@@ -44,7 +44,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | Question | Answer | Earlier designs |
 | --- | --- | --- |
 | How is a relay that changes a packet caught? | [forged-relays](forged-relays.md) | |
-| Must a vote wait for each relay's signature? | [sign-later](sign-later.md) | |
+| Why must a vote wait for each relay's signature? | [sign-later](sign-later.md) | |
 | What does an attack make hosts spend beside votes? | [floods-under-attack](floods-under-attack.md) | |
 | How is a full link shared? | [fair-queues](fair-queues.md), [slow-links](slow-links.md) | |
 | When does a busy host send its frames? | [bulk-tick](bulk-tick.md) | [flush-pacing](flush-pacing.md) |

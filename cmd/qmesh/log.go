@@ -114,20 +114,14 @@ func describeBlock(m *manifest.Manifest, kept hostlog.Block) *qmeshv1.LogBlock {
 	described := &qmeshv1.LogBlock{
 		Time: kept.Logged.UTC().Format("2006-01-02T15:04:05.000Z07:00"), Incarnation: header.Incarnation.String(), Height: header.Height, Head: header.Head().String(),
 	}
-	received := func(from core.HostID, entries block.Entries) {
-		frame := &qmeshv1.LogFrame{Neighbour: name(from)}
-		for i := range entries.Len() {
-			add(frame, entries.At(i))
+	for _, in := range kept.Received {
+		frame := &qmeshv1.LogFrame{Neighbour: name(in.Header.Host)}
+		for i := range in.Entries.Len() {
+			add(frame, in.Entries.At(i))
 		}
 		described.Frames = append(described.Frames, frame)
 	}
-	for _, in := range kept.Received {
-		received(in.Header.Host, in.Entries)
-	}
 	for _, out := range kept.Sent {
-		if unsigned := out.Unsigned(); unsigned != nil {
-			received(out.To, unsigned)
-		}
 		frame := &qmeshv1.LogFrame{Neighbour: name(out.To), Sent: true}
 		for _, packet := range out.Packets() {
 			add(frame, packet.Entry)

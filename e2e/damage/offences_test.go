@@ -78,7 +78,7 @@ func (w *world) offencesOf(name string, number uint64) (proofs []core.Proof) {
 	forged := block.NewBundle(author("a"), 1, nil, nil)
 	forged[len(forged)-1]++
 	passed, _ := send(builder(x), b, nil, block.NewPacket(core.Path{x.Host, b}, core.PortBundles, core.ClassRound, 0, forged))
-	proofs = append(proofs, passed.ForgedBundle(&passed.Ahead[0].Packets[0], 0))
+	proofs = append(proofs, passed.ForgedBundle(&passed.Runs[0].Packets[0], 0))
 
 	lie := core.Proof{Kind: proofs[0].Kind, Evidence: append(slices.Clip(proofs[0].Evidence), 0)}
 	vouch := x.Sign(proof.PurposeVouch, proof.VouchBody(lie, number))

@@ -1,13 +1,16 @@
 # XQ9: changed votes leave no proof
 
-State: open
-
-Known issue (Dealing with an intruder): Changed votes leave no proof.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
 - **Steps.** A faulty cut vertex changes each vote that it relays, signs its frames, and logs the votes as unproved.
 - **How it shows.** No proof, and `qmesh audit` calls its log sound. **This is the known K19,** now with a script.
 - **What is right.** `forged-relay`, as in the control.
-- **Cause, by reading.** block/leaf.go `sentLeaf.offence` passes every `tagUnproved` leaf.
-- **Tests.** None yet.
+- **Cause.** block/leaf.go `sentLeaf.offence` passes every `tagUnproved` leaf.
+- **Why it could not be mended.** An honest relay logged the same leaf when the host before it died unsigned.
+- **Fix.** [Sending ahead of the signature](../sign-later.md) is deleted. Every frame is signed, and has the inclusion proof of each packet that it relays, so a changed vote convicts at the next hop. This was also known as K19.
+- **Old logs.** Their unproved and unsigned leaves convict nobody, and `qmesh log` no longer lists or counts those packets. In a running incarnation such a leaf fails a witness's challenge and `qmesh audit`, as a hidden block does.
+- **Rejected.** Floods could have stayed ahead, since they carry their origin's signature. But those of a neighbour that then dies must be logged unsigned or not at all, and a log could invent them.
+- **Cost.** A signature and a check for each frame of votes. A vote is read after the messages that came before it on its link.
+- **Tests.** `TestAChangedVoteConvictsThoughItsSenderDies`, `TestARelayCanShowWhereEachVoteCameFromThoughItsSenderDies` and `TestHearsayConvictsNobodyButFailsTheAuditOfARunningHost`.

@@ -57,6 +57,8 @@ type Replay struct {
 	Keep int
 
 	last *block.Header
+	// hearsay says that the incarnation of last has logged some.
+	hearsay bool
 	// waiting holds the entries that are being checked, oldest first.
 	waiting []*entry
 	checks  sync.WaitGroup
@@ -102,7 +104,9 @@ func (p *Replay) Run(read func(from block.LogPosition) (block.Page, error)) erro
 		s.feed(page)
 		p.awaitChecks()
 	}
-	s.end()
+	if s.end(); p.Remote && p.hearsay { // One that answers cannot be of version 5.
+		p.note("the running incarnation lists packets that no neighbour has signed for")
+	}
 	return nil
 }
 
@@ -166,6 +170,7 @@ func (p *Replay) take(at time.Time, record *block.Record, offence *core.Proof, e
 	if p.Proof == nil {
 		p.Proof = offence
 	}
+	p.hearsay = p.hearsay || record.HasHearsay()
 	p.Blocks, p.Frames = p.Blocks+1, p.Frames+int64(len(record.Received))
 	for i := range record.Sent {
 		p.Packets += int64(len(record.Sent[i].Packets()))
@@ -181,7 +186,7 @@ func (p *Replay) follow(h block.Header) *core.Proof {
 	var fork core.Proof
 	switch {
 	case last == nil || last.Incarnation != h.Incarnation:
-		p.Incarnations++
+		p.Incarnations, p.hearsay = p.Incarnations+1, false
 		return nil
 	case h.Height == last.Height && h.Head() != last.Head():
 		fork = block.ForkProof(last, &h, h.Head(), nil)

@@ -1,6 +1,7 @@
 package block
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -18,30 +19,15 @@ type Draft struct {
 	Slices   []Slice
 }
 
-// Signs reports whether the draft makes a block. If not, it has only packets that go ahead of one.
-func (d *Draft) Signs() bool {
-	return len(d.Receipts) > 0 || slices.ContainsFunc(d.Slices, func(s Slice) bool { return !s.Ahead })
-}
-
-// MaxSlice leaves room in a frame to sign for what went ahead.
-const MaxSlice = MaxPackets - 3*MaxAhead
-
-// Slice is the packets for one neighbour: at most MaxSlice, which fit in a
+// Slice is the packets for one neighbour: at most MaxPackets, which fit in a
 // frame. Packets of one group should be side by side and in order, to share an inclusion proof.
 type Slice struct {
 	To      manifest.HostID
 	Packets []Packet
-	// Ahead leaves the frame unsigned. It is only for packets that go ahead, and not for a connection's first frame.
-	Ahead bool
-	// Last is for the log alone, once the connection has ended. Unsigned is then what Arrears.Abandon gave.
-	Last     bool
-	Unsigned Entries
 }
 
-// Built is a signed block. It has no Header or Record unless the draft Signs.
+// Built is a signed block.
 type Built struct {
-	// Serial counts the drafts.
-	Serial uint64
 	Header Header
 	// Frames has a frame for each of the draft's slices. They are good until the next Build.
 	Frames [][]byte
@@ -55,17 +41,16 @@ type Builder struct {
 	Height uint64
 	Head   keys.Hash
 
-	author      func() signing.Author
-	groupMACs   *GroupMACs
-	roots       [MaxGap]keys.Hash
-	serial      uint64
-	connections map[manifest.HostID]*connection
+	author    func() signing.Author
+	groupMACs *GroupMACs
+	roots     [MaxGap]keys.Hash
+	// told has the height of the last frame on each connection.
+	told map[manifest.HostID]uint64
 
 	// Buffers that are used again for each block.
 	slice           slice
 	top, receipts   tree
-	runs, ahead     []Run
-	others          []Packet
+	runs            []Run
 	skipped         []keys.Hash
 	frames          [][]byte
 	record, scratch wire.Writer
@@ -74,65 +59,35 @@ type Builder struct {
 
 // NewBuilder begins the chain of an incarnation.
 func NewBuilder(author func() signing.Author, groupMACs *GroupMACs) *Builder {
-	return &Builder{author: author, groupMACs: groupMACs, connections: map[manifest.HostID]*connection{}}
+	return &Builder{author: author, groupMACs: groupMACs, told: map[manifest.HostID]uint64{}}
 }
 
 // Clone returns a builder at the same point of the chain. A host that goes on with both has forked its log.
 func (s *Builder) Clone() *Builder {
 	twin := NewBuilder(s.author, s.groupMACs)
-	twin.Height, twin.Head, twin.roots, twin.serial = s.Height, s.Head, s.roots, s.serial
-	for neighbour, c := range s.connections {
-		twin.connections[neighbour] = c.clone()
-	}
+	twin.Height, twin.Head, twin.roots, twin.told = s.Height, s.Head, s.roots, maps.Clone(s.told)
 	return twin
 }
 
-func (s *Builder) connection(neighbour manifest.HostID) *connection {
-	c := s.connections[neighbour]
-	if c == nil {
-		c = &connection{}
-		s.connections[neighbour] = c
-	}
-	return c
-}
-
 // Forget notes that a connection has ended, so that the first frame on the next stands alone.
-func (s *Builder) Forget(neighbour manifest.HostID) { delete(s.connections, neighbour) }
+func (s *Builder) Forget(neighbour manifest.HostID) { delete(s.told, neighbour) }
 
 // Owes reports whether the next block must have a slice for a neighbour, if only an empty one.
 func (s *Builder) Owes(neighbour manifest.HostID) bool {
-	last := s.connection(neighbour).told
+	last := s.told[neighbour]
 	return last > 0 && s.Height+1-last >= MaxGap
 }
 
-// Build makes a draft's frames, and signs the next block if the draft asks for that.
+// Build signs the next block, and makes its frames.
 func (s *Builder) Build(draft *Draft) Built {
-	s.serial++
 	s.frames = slices.Grow(s.frames[:0], len(draft.Slices))[:len(draft.Slices)] // This uncovers earlier buffers.
-	signed := 0
-	for i := range draft.Slices {
-		out, frame := &draft.Slices[i], (*wire.Writer)(&s.frames[i])
-		*frame = (*frame)[:0]
-		frame.Bool(!out.Ahead)
-		if out.Ahead {
-			s.putAhead(frame, out, s.connection(out.To))
-		} else {
-			signed++
-		}
-	}
-	if !draft.Signs() {
-		return Built{Serial: s.serial, Frames: s.frames}
-	}
-
 	s.top.reset()
 	s.record = s.record[:0]
 	s.addReceipts(draft.Receipts)
 	leaf := len(s.top.nodes)
-	s.record.Count(signed)
+	s.record.Count(len(draft.Slices))
 	for i := range draft.Slices {
-		if !draft.Slices[i].Ahead {
-			s.frames[i] = s.addSlice(s.frames[i], &draft.Slices[i])
-		}
+		s.frames[i] = s.addSlice(s.frames[i][:0], &draft.Slices[i])
 	}
 
 	author := s.author()
@@ -143,14 +98,11 @@ func (s *Builder) Build(draft *Draft) Built {
 
 	header.putRootless(&s.record)
 	for i := range s.frames {
-		if draft.Slices[i].Ahead {
-			continue
-		}
 		s.path, leaf = s.top.appendPath(s.path[:0], leaf), leaf+1
 		trailer := inclusionProof{header, s.path}
 		trailer.put((*wire.Writer)(&s.frames[i]))
 	}
-	return Built{Serial: s.serial, Header: header, Frames: s.frames, Record: s.record}
+	return Built{Header: header, Frames: s.frames, Record: s.record}
 }
 
 func (s *Builder) addReceipts(receipts []*Group) {
@@ -170,24 +122,21 @@ func (s *Builder) addReceipts(receipts []*Group) {
 }
 
 func (s *Builder) addSlice(frame wire.Writer, out *Slice) []byte {
-	c := s.connection(out.To)
+	told := s.told[out.To]
 	s.skipped = s.skipped[:0]
-	if c.told > 0 && s.Height-c.told < MaxGap {
-		for height := c.told + 1; height <= s.Height; height++ {
+	if told > 0 && s.Height-told < MaxGap {
+		for height := told + 1; height <= s.Height; height++ {
 			s.skipped = append(s.skipped, s.roots[height%MaxGap])
 		}
 	}
-	c.told = s.Height + 1
-	s.cutRuns(s.putAhead(&frame, out, c))
+	s.told[out.To] = s.Height + 1
+	s.cutRuns(out.Packets)
 	putHashes(&frame, s.skipped)
 	frame.Count(len(s.runs))
 	for i := range s.runs {
 		s.runs[i].put(&frame)
 	}
-	s.putLate(&frame, out, c)
-	s.runs = appendListed(c.arrears.appendRuns(s.runs), tagUnsigned, out.Unsigned)
-	s.top.add(s.slice.commit(out.To, s.skipped, s.runs, &c.arrears))
-	c.arrears.Reset()
+	s.top.add(s.slice.commit(out.To, s.skipped, s.runs))
 
 	groups, author := s.slice.top.nodes[1:s.slice.top.leaves], s.author()
 	frame.Count(len(s.slice.cuts) - 1)
@@ -202,7 +151,6 @@ func (s *Builder) addSlice(frame wire.Writer, out *Slice) []byte {
 	s.record.Raw(s.slice.leaves[s.slice.linkSize:])
 	putHashes(&s.record, groups)
 	clear(s.runs)
-	clear(s.others)
 	return frame
 }
 

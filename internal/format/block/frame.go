@@ -15,14 +15,7 @@ import (
 // Frame is a neighbour's slice of a block, decoded. The zero value is ready for
 // Decode, which uses the same buffers each time.
 type Frame struct {
-	// Arrears is for the caller to set: what has come ahead since the connection's last signed frame. Decode adds to it.
-	Arrears *Arrears
-	// Ahead has a round's packets, and Serial is that of the sender's draft if there are any.
-	Ahead  []Run
-	Serial uint64
-	// IsSigned says that the frame has all that follows, and signs for the Arrears.
-	IsSigned bool
-	Header   Header
+	Header Header
 	// Skipped holds the roots of the blocks since the connection's last frame. The caller may keep it.
 	Skipped []keys.Hash
 	Runs    []Run
@@ -32,11 +25,9 @@ type Frame struct {
 	to        manifest.HostID
 	statement signing.Statement
 	packets   []Packet
-	shown     []GroupMAC
 	floods    []Flood
 	reader    wire.Reader
 	envelope  wire.Writer
-	alone     Arrears
 	entries   Entries
 	groupMACs []byte
 	slice     slice
@@ -79,43 +70,30 @@ func (f *Frame) Decode(data []byte, to manifest.HostID) error {
 	clear(f.packets)
 	f.to, f.Receipt, f.Runs, f.packets, f.entries = to, nil, f.Runs[:0], f.packets[:0], f.entries[:0]
 	clear(f.floods)
-	f.Ahead, f.shown, f.floods, f.Skipped = f.Ahead[:0], f.shown[:0], f.floods[:0], nil
-	if f.Arrears == nil || f.Arrears == &f.alone {
-		f.alone, f.Arrears = Arrears{}, &f.alone
-	}
+	f.floods = f.floods[:0]
 	r := &f.reader
 	*r = *wire.NewReader(data)
-	f.IsSigned = r.Bool()
-	f.readAhead(r)
-	if f.IsSigned {
-		f.readSigned(r)
-	}
+	f.read(r)
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("frame: %w", err)
 	}
-	f.noteAhead()
-	if !f.IsSigned {
-		return nil
-	}
-	f.Runs = f.Arrears.appendRuns(f.Runs)
 	for i := range f.Runs {
 		if !f.Runs[i].Forwarded() {
 			f.Runs[i].From = f.Header.Host
 		}
 	}
-	f.Header.Root = f.path.climb(f.slice.commit(to, f.Skipped, f.Runs, f.Arrears))
+	f.Header.Root = f.path.climb(f.slice.commit(to, f.Skipped, f.Runs))
 	if want := len(f.slice.cuts) - 1; len(f.groupMACs) != want*len(GroupMAC{}) {
 		return fmt.Errorf("frame: %w: %d groups need as many MACs", wire.ErrMalformed, want)
 	}
 	return nil
 }
 
-func (f *Frame) readSigned(r *wire.Reader) {
+func (f *Frame) read(r *wire.Reader) {
 	f.Skipped = readHashes(r, MaxGap-1)
 	for n := r.Count(MaxPackets); n > 0 && r.Err() == nil; n-- {
 		f.Runs = append(f.Runs, f.readRun(r))
 	}
-	f.readLate(r)
 	f.groupMACs = r.Raw(r.Count(MaxPackets) * len(GroupMAC{}))
 	f.Header, f.path = readRootless(r), readPath(r, maxSlicePath)
 }
@@ -147,7 +125,7 @@ func (f *Frame) readRun(r *wire.Reader) Run {
 		packet := f.readPacket(r, &run)
 		f.packets, f.entries = append(f.packets, packet), append(f.entries, packet.Entry[:]...)
 	}
-	if len(f.packets) == firstPacket || f.Arrears.packets+len(f.packets) > MaxPackets {
+	if len(f.packets) == firstPacket || len(f.packets) > MaxPackets {
 		r.Fail("an empty run, or over %d packets", MaxPackets)
 	}
 	run.Packets, run.entries = slices.Clip(f.packets[firstPacket:]), slices.Clip(f.entries[firstEntry:])
@@ -197,14 +175,10 @@ func (f *Frame) Accept() signing.Statement {
 			places = places[1:]
 		}
 	}
-	for i, group := range f.Arrears.groups {
-		group.InclusionProof = f.appendProof(nil, len(f.slice.cuts)+i)
-	}
-	f.AcceptAhead(&f.Header)
 	return f.statement
 }
 
-// Groups returns the number of groups that a signed frame covers.
+// Groups returns the number of groups that the frame covers.
 func (f *Frame) Groups() int { return f.slice.top.leaves - 1 }
 
 // appendProof appends the inclusion proof of group i.
@@ -238,7 +212,7 @@ func (f *Frame) citeRun(run int) citation {
 	return f.cite(1+run, leaf)
 }
 
-// citeEntry cites the run that lists one of the sender's own packets or floods, in this frame or ahead of it.
+// citeEntry cites the run that lists one of the sender's own packets or floods.
 func (f *Frame) citeEntry(tag byte, entry *Entry) citation {
 	return f.citeRun(slices.IndexFunc(f.Runs, func(r Run) bool { return r.tag == tag && r.entries.has(entry) }))
 }
@@ -276,7 +250,7 @@ func (f *Frame) CheckRun(chain *manifest.Chain, run int) *blame.Proof {
 	return cited.proof(blame.ProofForgedRelay)
 }
 
-// ForgedFlood returns the proof that the sender passed on a flood whose signature is bad, in this signed frame or ahead of it.
+// ForgedFlood returns the proof that the sender passed on a flood whose signature is bad.
 func (f *Frame) ForgedFlood(envelope *Envelope) *blame.Proof {
 	entry := envelope.entry(new(wire.Writer))
 	cited := f.citeEntry(tagFloods, &entry)

@@ -161,21 +161,18 @@ func FuzzRecord(f *testing.F) {
 // FuzzRelayCannotBeFramed has a sign whatever the fuzzer makes, and b pass on all that decodes.
 func FuzzRelayCannotBeFramed(f *testing.F) {
 	l := newLine(f)
-	nothing, messages := []byte{0, 0}, append(routed(3, a, b, c, d), routed(1, a, b)...)
-	f.Add(nothing, l.send(a, b, nil, messages...).data)
+	messages := append(routed(3, a, b, c, d), routed(1, a, b)...)
+	f.Add(l.send(a, b, nil, messages...).data)
 	votes := []Packet{
 		NewPacket(manifest.Path{a, b, c, d}, wire.PortGather, wire.ClassRound, 0, []byte("yes")),
 		NewPacket(manifest.Path{a, b}, wire.PortGather, wire.ClassRound, 0, []byte("no")),
 	}
-	frame := func(s Slice) []byte { return slices.Clone(l.builders[a].Build(&Draft{Slices: []Slice{s}}).Frames[0]) }
-	f.Add(frame(Slice{To: b, Packets: votes, Ahead: true}), frame(Slice{To: b, Packets: append(votes, messages...)}))
-	f.Fuzz(func(t *testing.T, unsigned, signed []byte) {
-		arrears := &Arrears{}
-		ahead, in := Frame{Arrears: arrears}, Frame{Arrears: arrears}
-		if ahead.Decode(unsigned, b) != nil || ahead.IsSigned || in.Decode(signed, b) != nil || !in.IsSigned || in.Header.Host != a {
+	f.Add(l.send(a, b, nil, append(votes, messages...)...).data)
+	f.Fuzz(func(t *testing.T, signed []byte) {
+		var in Frame
+		if in.Decode(signed, b) != nil || in.Header.Host != a {
 			return
 		}
-		ahead.AcceptAhead(&Header{Host: a})
 		l := *l
 		l.TB, in.Header.Manifest = t, 1
 		statement := in.Header.Statement()
@@ -184,7 +181,6 @@ func FuzzRelayCannotBeFramed(f *testing.F) {
 		if _, err := in.Verify(l.chain); err != nil {
 			t.Fatal(err)
 		}
-		in.Runs = slices.Concat(ahead.Ahead, in.Ahead, in.Runs)
 		onward := slices.DeleteFunc(hop{Frame: &in}.all(), func(p Packet) bool { return p.Flooded || p.Route().After(b) != c })
 		out := l.send(b, c, []*Group{in.Receipt}, onward...)
 		if proof, err := l.replay(out.record); proof != nil || err != nil {

@@ -20,15 +20,11 @@ const MaxGroup = 16
 // Group is the packets of one frame that share a class and the receiver's next
 // hop. Those that end at the receiver, floods included, are one group: the frame's receipt.
 type Group struct {
-	// InclusionProof shows that the frame's sender signed the group. For one that came ahead, it is nil until then.
+	// InclusionProof shows that the frame's sender signed the group.
 	InclusionProof []byte
 	Entries        Entries
 	// GroupMAC lets the next hop skip the inclusion proof's signature.
 	GroupMAC GroupMAC
-
-	// These are of a group that came ahead. It is abandoned if its sender will never sign.
-	from, next manifest.HostID
-	abandoned  bool
 }
 
 // Size returns the bytes that the group adds to a frame, at most, beside its packets.
@@ -67,7 +63,7 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(p.Incarnation.Compare(other.Incarnation), cmp.Compare(p.Height, other.Height))
 }
 
-// GroupMAC is a MAC of a group's leaf, or of a packet that goes ahead, and its position, under a key that the group's maker shares with the host two hops on.
+// GroupMAC is a MAC of a group's leaf and its position, under a key that the group's maker shares with the host two hops on.
 type GroupMAC [16]byte
 
 // GroupMACs makes and checks group MACs. It keeps a key for each path of two hops.
@@ -112,16 +108,7 @@ func (s *GroupMACs) groupMAC(author *signing.Author, from, via, to manifest.Host
 // Vouch reports whether a forwarded run's group MAC shows that its packets are what the host before the relay sent.
 func (s *GroupMACs) Vouch(f *Frame, run *Run) bool {
 	leaf := groupLeaf(f.Header.Host, f.to, keys.Sum(run.entries))
-	return s.fits(f.Header.Host, run, &leaf, &run.groupMAC)
-}
-
-// VouchAhead is Vouch for packet i of a forwarded run that a relay has sent ahead.
-func (s *GroupMACs) VouchAhead(relay manifest.HostID, run *Run, i int) bool {
-	return s.fits(relay, run, run.Packets[i].Entry.Hash(), &run.shown[i])
-}
-
-func (s *GroupMACs) fits(relay manifest.HostID, run *Run, hash *keys.Hash, shown *GroupMAC) bool {
 	author := s.author()
-	want, ok := s.groupMAC(&author, run.From, relay, author.Host, hash, run.At)
-	return ok && hmac.Equal(want[:], shown[:])
+	want, ok := s.groupMAC(&author, run.From, f.Header.Host, author.Host, &leaf, run.At)
+	return ok && hmac.Equal(want[:], run.groupMAC[:])
 }

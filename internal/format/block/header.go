@@ -31,6 +31,7 @@ const (
 	tagOwn
 	tagForwarded
 	tagFloods
+	// Only hosts of version 5 wrote these two.
 	tagUnproved
 	tagUnsigned
 )

@@ -81,6 +81,8 @@ func readSentLeaf(r *wire.Reader) sentLeaf {
 	return leaf
 }
 
+func (l *sentLeaf) isHearsay() bool { return l.tag == tagUnproved || l.tag == tagUnsigned }
+
 func (l *sentLeaf) offence(chain *manifest.Chain, checked Checked, signer *Header) string {
 	switch l.tag {
 	case tagForwarded:

@@ -124,8 +124,6 @@ type Packet struct {
 	Index uint8
 	// Group is what a routed packet came in, or nil if it is the host's own.
 	Group *Group
-	// Stamp is set for a routed packet that came ahead of its signature.
-	Stamp Stamp
 	// Raw is the packet as its origin wrote it.
 	Raw []byte
 	// Trail lists the hosts that a flood has passed, from its origin to its sender. Nobody signs it.

@@ -2,6 +2,7 @@ package block
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/blame"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -50,26 +51,24 @@ type SentPacket struct {
 	Forwarded bool
 }
 
-// Packets lists the frame's packets.
+// Packets lists the frame's packets, without hearsay.
 func (s *Sent) Packets() (packets []SentPacket) {
 	for _, leaf := range s.leaves {
 		for i := range leaf.entries.Len() {
-			if forwarded := leaf.tag == tagForwarded; leaf.tag != tagUnsigned && (!forwarded || leaf.carried&(1<<i) != 0) {
-				packets = append(packets, SentPacket{leaf.entries.At(i), forwarded || leaf.tag == tagUnproved})
+			if forwarded := leaf.tag == tagForwarded; !leaf.isHearsay() && (!forwarded || leaf.carried&(1<<i) != 0) {
+				packets = append(packets, SentPacket{leaf.entries.At(i), forwarded})
 			}
 		}
 	}
 	return packets
 }
 
-// Unsigned lists what a receipt would have, had the neighbour signed for its last packets before the connection ended.
-func (s *Sent) Unsigned() (entries Entries) {
-	for _, leaf := range s.leaves {
-		if leaf.tag == tagUnsigned {
-			entries = append(entries, leaf.entries...)
-		}
-	}
-	return entries
+// HasHearsay reports whether the record lists packets as a neighbour's without that neighbour's signature. An honest host of
+// version 5 did so when a connection ended, so it is no offence. No later host does, so it fails the audit of one.
+func (record *Record) HasHearsay() bool {
+	return slices.ContainsFunc(record.Sent, func(s Sent) bool {
+		return slices.ContainsFunc(s.leaves, func(l sentLeaf) bool { return l.isHearsay() })
+	})
 }
 
 // DecodeRecord reads a full or a brief record. It checks no signature.

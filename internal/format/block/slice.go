@@ -14,7 +14,6 @@ const MaxPackets = 1024
 // Run is the packets of a frame that have one provenance: the sender's own, or
 // floods, or some of one group that the sender received.
 type Run struct {
-	// Packets is empty for a run that answers for packets which went ahead.
 	Packets []Packet
 	// Floods has each of the Packets decoded, in a run of floods that was received.
 	Floods []Flood
@@ -26,9 +25,8 @@ type Run struct {
 	tag            byte
 	inclusionProof []byte
 	groupMAC       GroupMAC
-	carried        uint64     // Which of entries are in Packets.
-	entries        Entries    // For a forwarded run, the whole group.
-	shown          []GroupMAC // For a forwarded run that came ahead, each packet's stamp.
+	carried        uint64  // Which of entries are in Packets.
+	entries        Entries // For a forwarded run, the whole group.
 }
 
 func (p *Packet) runTag() byte {
@@ -75,7 +73,7 @@ type cut struct {
 type slice struct {
 	// sent has the link leaf and then a leaf for each run.
 	sent tree
-	// top has the root of sent and then a leaf for each cut, and for each group that went ahead.
+	// top has the root of sent and then a leaf for each cut.
 	top tree
 	// cuts begins with the receipt.
 	cuts []cut
@@ -88,11 +86,10 @@ type slice struct {
 
 type place struct{ cut, index int }
 
-func (s *slice) commit(to manifest.HostID, skipped []keys.Hash, runs []Run, arrears *Arrears) keys.Hash {
+func (s *slice) commit(to manifest.HostID, skipped []keys.Hash, runs []Run) keys.Hash {
 	s.sent.reset()
 	s.leaves, s.places, s.cuts = s.leaves[:0], s.places[:0], s.cuts[:0]
 	s.open(to, 0)
-	s.cuts[0].entries = append(append(s.cuts[0].entries, arrears.floods...), arrears.ended...)
 	putLinkLeaf(&s.leaves, skipped)
 	s.linkSize = len(s.leaves)
 	s.sent.add(keys.Sum(s.leaves))
@@ -109,9 +106,6 @@ func (s *slice) commit(to manifest.HostID, skipped []keys.Hash, runs []Run, arre
 	for i := range s.cuts {
 		c := &s.cuts[i]
 		s.top.add(groupLeaf(to, c.next, keys.Sum(c.entries)))
-	}
-	for _, group := range arrears.groups {
-		s.top.add(groupLeaf(to, group.next, keys.Sum(group.Entries)))
 	}
 	return s.top.build()
 }

@@ -66,7 +66,7 @@ func offences(t *testing.T, chain *manifest.Chain, culprit, neighbour signing.Au
 	forged[len(forged)-1]++
 	parcel := block.NewParcel(culprit, nil, forged)
 	passed, _ := send(builder(culprit), 2, nil, block.NewPacket(core.Path{1, 2}, core.PortBundles, core.ClassRound, 0, forged))
-	proofs = append(proofs, passed.ForgedBundle(&passed.Ahead[0].Packets[0], 0), block.ForgedParcel(parcel, len(parcel)-len(forged)))
+	proofs = append(proofs, passed.ForgedBundle(&passed.Runs[0].Packets[0], 0), block.ForgedParcel(parcel, len(parcel)-len(forged)))
 	return append(proofs, *first.CheckRun(chain, 0), *broken, *tooltest.Must(record.Replay(chain)), block.ForkProof(&first.Header, &other.Header, other.Header.Head(), nil))
 }
 

@@ -137,7 +137,7 @@ func replay(chain *manifest.Chain, host core.HostID, c *Challenge, answer []byte
 	r := wire.NewReader(answer)
 	for _, height := range c.Heights {
 		record, err := block.DecodeRecord(r.Bytes(maxAnswer))
-		if err != nil || record.IsBrief != c.Brief {
+		if err != nil || record.IsBrief != c.Brief || record.HasHearsay() {
 			continue
 		}
 		if h := &record.Header; h.Host == host && h.Incarnation == c.Incarnation && h.Height == height {

@@ -14,6 +14,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mesh/relay"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -388,7 +389,7 @@ func TestNoBurstMakesARelayWriteAFrameOverTheLimit(t *testing.T) {
 					packets = append(packets, block.NewPacket(m.path("a y a"), core.PortRelay, core.ClassMessage, 0, make([]byte, core.MaxPayload)))
 				}
 				built := a.Builder.Build(&block.Draft{Slices: []block.Slice{{To: m.id("y"), Packets: packets}}})
-				n.Env.ReceiveFrame(m.id("a"), a.InTurn(m.id("y"), slices.Clone(built.Frames[0])), false)
+				n.Env.ReceiveFrame(m.id("a"), relay.AppendTrailer(slices.Clone(built.Frames[0]), true), false)
 			}
 		})
 		if m.Run(time.Second); largest > core.MaxFrame/4 {

@@ -52,7 +52,6 @@ func (r *Relay) TakeFrames() {
 			}
 			rest = rest[1:]
 			if r.shuns(next.from, now) {
-				r.conclude(next, false)
 				continue
 			}
 			r.read(&b.frames[size], next, now)
@@ -77,25 +76,17 @@ func (r *Relay) TakeFrames() {
 
 // read decodes a frame, and adds its signature and those of its new floods to the batch.
 func (r *Relay) read(in *incoming, next unread, now time.Duration) {
-	in.unread, in.signatures, in.Arrears = next, 0, nil
-	if next.arrears != nil {
-		in.Arrears = &next.arrears.Arrears
-	}
-	in.err = in.Decode(in.data, r.env.Self)
-	if in.err == nil && in.IsSigned {
+	in.unread, in.signatures = next, 0
+	if in.err = in.Decode(in.data, r.env.Self); in.err == nil {
 		in.err = r.readSignature(in)
-	} else if in.err == nil && next.arrears == nil {
-		in.err = errOutOfTurn
 	}
 	if in.err != nil {
 		return
 	}
-	for _, runs := range [][]block.Run{in.Runs, in.Ahead} {
-		for i := range runs {
-			if run := &runs[i]; run.Flooded() {
-				for j := range run.Packets {
-					r.screen(in, &run.Packets[j], &run.Floods[j], now)
-				}
+	for i := range in.Runs {
+		if run := &in.Runs[i]; run.Flooded() {
+			for j := range run.Packets {
+				r.screen(in, &run.Packets[j], &run.Floods[j], now)
 			}
 		}
 	}

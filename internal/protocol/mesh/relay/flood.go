@@ -146,12 +146,16 @@ func (r *Relay) spread(p *block.Packet, course *block.Course, place block.Place,
 func (r *Relay) takeFloods(in *incoming, now time.Duration) {
 	l := in.from
 	var held []arrival
+	reported := false
 	for i := range in.arrivals {
 		a := &in.arrivals[i]
 		if a.check == forged || !r.batch.verdicts[a.check] {
 			l.spoiler = true
 			r.stats.Rejected++
-			in.arrears.forgery = new(a.Envelope)
+			if !reported {
+				r.report(l, in.ForgedFlood(&a.Envelope))
+				reported = true
+			}
 			continue
 		}
 		if r.repeats(l, a.packet.Entry.Hash()) {
@@ -205,7 +209,7 @@ func (r *Relay) screen(in *incoming, p *block.Packet, flood *block.Flood, now ti
 	place := slices.Index(b.checks, signed) // Neighbours often bring the same flood at once.
 	a.key = signed.Key
 	switch {
-	case in.IsSigned && a.Manifest > in.Header.Manifest || (err != nil && !errors.Is(err, manifest.ErrCannotJudge)):
+	case a.Manifest > in.Header.Manifest || (err != nil && !errors.Is(err, manifest.ErrCannotJudge)):
 		a.check = forged
 	case err != nil:
 		return

@@ -1,11 +1,10 @@
 package relay
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/block"
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -21,13 +20,10 @@ const (
 type unread struct {
 	from *link
 	data []byte
-	// arrears is nil for a frame that is out of turn.
-	arrears *arrears
 }
 
 // inbox holds a link's frames that give way to votes.
 type inbox struct {
-	framesIn    uint16
 	unread      []unread
 	unreadBytes int
 	// So many of them are read as soon as the loop is free, and so many by the tick that is under way.
@@ -36,26 +32,17 @@ type inbox struct {
 	lately int
 }
 
-// A frame's trailer is twice the count of the connection's frames, plus 1 if it is pressing.
-// So a stray frame is refused alone, and the two ends still agree on what is to be signed for.
-func (l *link) appendTrailer(frame []byte, pressing bool) []byte {
-	l.framesOut++
-	trailer := 2 * l.framesOut
-	if pressing {
-		trailer++
-	}
-	return binary.BigEndian.AppendUint16(frame, trailer)
+// appendTrailer ends a frame with a byte that says whether a proof or a round waits for it.
+func appendTrailer(frame wire.Writer, pressing bool) []byte {
+	frame.Bool(pressing)
+	return frame
 }
 
-func (b *inbox) cutTrailer(data []byte) (frame []byte, inTurn, pressing bool) {
-	if len(data) < 2 {
-		return nil, false, false
+func cutTrailer(data []byte) (frame []byte, pressing bool) {
+	if len(data) == 0 {
+		return nil, false
 	}
-	trailer := binary.BigEndian.Uint16(data[len(data)-2:])
-	if inTurn = trailer&^1 == 2*(b.framesIn+1); inTurn {
-		b.framesIn++
-	}
-	return data[:len(data)-2], inTurn, trailer&1 == 1
+	return data[:len(data)-1], data[len(data)-1] == 1
 }
 
 func (r *Relay) receive(from core.HostID, data []byte, bulk bool) {
@@ -66,18 +53,14 @@ func (r *Relay) receive(from core.HostID, data []byte, bulk bool) {
 	r.stats.FramesReceived++
 	r.stats.BytesReceived += uint64(len(data))
 	r.env.NoteFrame(len(data))
-	data, inTurn, pressing := l.cutTrailer(data)
-	next := unread{from: l, data: data}
-	if arrears := l.arrearsFor(inTurn && block.IsSigned(data), r.env.Now); inTurn { // After a stray frame too, a signed one falls due.
-		next.arrears = arrears
-	}
-	l.unread, l.unreadBytes = append(l.unread, next), l.unreadBytes+len(data)
+	data, pressing := cutTrailer(data)
+	l.unread, l.unreadBytes = append(l.unread, unread{l, data}), l.unreadBytes+len(data)
 	if pressing {
-		r.batch.include(l, l.overtakable(), len(l.unread))
+		r.batch.include(l, len(l.unread))
 		return
 	}
 	for len(l.unread) > maxUnreadFrames || l.unreadBytes > maxUnreadBytes {
-		r.batch.include(l, 0, 1)
+		r.batch.include(l, 1)
 	}
 	if little := bulk && len(l.unread) < maxBatchFrames && l.unreadBytes < maxBudget; little || r.holds() && (bulk || len(data) >= minBudget) {
 		r.env.WantTick()
@@ -87,26 +70,14 @@ func (r *Relay) receive(from core.HostID, data []byte, bulk bool) {
 	}
 }
 
-// overtakable returns how many frames may stay unread if the last is read now. Signed ones are read in order.
-func (l *link) overtakable() int {
-	at := len(l.unread)
-	for at > 0 && !block.IsSigned(l.unread[at-1].data) {
-		at--
-	}
-	if at == len(l.unread) || l.last.Height == 0 || at > 0 && l.unread[at-1].arrears == nil {
-		return 0
-	}
-	return at
-}
-
-// include moves some of a link's unread frames to the batch.
-func (b *batch) include(l *link, from, to int) {
-	for _, frame := range l.unread[from:to] {
+// include moves the first of a link's unread frames to the batch.
+func (b *batch) include(l *link, count int) {
+	for _, frame := range l.unread[:count] {
 		b.waiting, l.unreadBytes = append(b.waiting, frame), l.unreadBytes-len(frame.data)
 	}
-	l.unread = slices.Delete(l.unread, from, to)
+	l.unread = slices.Delete(l.unread, 0, count)
 	for _, first := range []*int{&l.soon, &l.inTick} {
-		*first -= max(0, min(*first, to)-from)
+		*first -= min(*first, count)
 	}
 }
 
@@ -122,7 +93,7 @@ func (r *Relay) readSoon() {
 		for range r.links {
 			b.turn++
 			if l := r.links[b.turn%uint(len(r.links))]; l.soon > 0 {
-				b.include(l, 0, 1)
+				b.include(l, 1)
 				break
 			}
 		}
@@ -148,7 +119,7 @@ func (r *Relay) readInTick() {
 			return
 		}
 		l.lately += size
-		b.include(l, 0, 1)
+		b.include(l, 1)
 	}
 	b.readUntil = 0
 }

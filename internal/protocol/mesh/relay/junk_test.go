@@ -2,7 +2,6 @@ package relay_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -72,44 +71,7 @@ func TestFloodsGainNoHasteByComingOverEachLinkInTurn(t *testing.T) {
 	}
 }
 
-func TestVoteWaitsForNoSignatureOverJunk(t *testing.T) {
-	m := newAcquaintedMesh(t, "x-b a-b b-c")
-	junk := func() { m.send("x b c", core.ClassProof, strings.Repeat("x", 1400)) }
-	m.Link(m.id("b"), m.id("c")).BytesPerSecond = 10_000_000
-	m.every(100*time.Microsecond, 200*time.Millisecond, junk)
-	r, votes := m.relay("b"), map[bool]int{}
-	r.Build = func(draft *block.Draft) block.Built {
-		for _, slice := range draft.Slices {
-			for _, p := range slice.Packets {
-				if p.GoesAhead() {
-					votes[draft.Signs()]++
-				}
-			}
-		}
-		return r.Builder.Build(draft)
-	}
-	for range 50 {
-		m.send("a b c", core.ClassRound, "vote")
-		m.every(100*time.Microsecond, 10*time.Millisecond, junk)
-	}
-	if m.Run(time.Second); votes[false] != 50 {
-		t.Errorf("%d votes left ahead of b's signature, and %d waited for one", votes[false], votes[true])
-	}
-}
-
-func TestFramesThatAreDroppedUnreadLeaveNothingBehind(t *testing.T) {
-	m := newAcquaintedMesh(t, "x-d")
-	m.atOnce(func() {
-		for range 1000 {
-			m.relay("x").WriteInTurn(m.id("d"), []byte("\x01 is how a signed frame begins"))
-		}
-	})
-	if s, kept := m.relay("d").Stats(), m.relay("d").Unsettled(m.id("x")); kept > 0 || s.FramesReceived < s.FramesRefused+100 {
-		t.Errorf("d took %d frames and read %d bad ones, and keeps %d accounts", s.FramesReceived, s.FramesRefused, kept)
-	}
-}
-
-func FuzzUnsignedFrameFramesNoRelay(f *testing.F) {
+func FuzzStrayFrameFramesNoRelay(f *testing.F) {
 	const edges = "w-x x-b b-c c-d a-b"
 	m := newAcquaintedMesh(f, edges)
 	r := m.relay("x")
@@ -126,8 +88,8 @@ func FuzzUnsignedFrameFramesNoRelay(f *testing.F) {
 	m.Run(time.Second)
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		m := newAcquaintedMesh(t, edges)
-		m.relay("x").WriteInTurn(m.id("b"), slices.Clone(frame))
-		m.send("x b", core.ClassMessage, "it signs for less than it sent")
+		m.relay("x").WriteFrame(m.id("b"), slices.Clone(frame))
+		m.send("x b", core.ClassMessage, "its next frame")
 		m.Run(time.Second)
 		m.send("a b c d", core.ClassRound, "vote")
 		m.Run(time.Second)

@@ -21,8 +21,6 @@ const (
 	removedBytes = 1 << 10
 	// blockChecks is the least price of each block of a chain, which audits must remember. No honest chain runs half as fast as that allows.
 	blockChecks = 4
-	// aheadChecks is the least price of an unsigned frame.
-	aheadChecks = 2
 	// groupsPerCheck is how many groups cost as much as a signature.
 	groupsPerCheck = 32
 )
@@ -46,7 +44,7 @@ func (r *Relay) cut(l *link) {
 
 // serve handles a frame whose signatures have been checked, and charges its sender for that.
 func (r *Relay) serve(in *incoming, now time.Duration) {
-	l, checks, least := in.from, refusalChecks, aheadChecks
+	l, checks, least := in.from, refusalChecks, 0
 	if l.closing {
 		return
 	}
@@ -54,12 +52,9 @@ func (r *Relay) serve(in *incoming, now time.Duration) {
 		r.stats.FramesRefused++
 		r.env.Log.Debug("frame refused", "from", l.peer, "reason", err)
 		l.refused, l.spoiler = true, true
-	} else if in.IsSigned {
-		l.refused, checks, least = false, in.Groups()/groupsPerCheck, blockChecks*(1+len(in.Skipped))
 	} else {
-		l.refused, checks = false, 0
+		l.refused, checks, least = false, in.Groups()/groupsPerCheck, blockChecks*(1+len(in.Skipped))
 	}
-	r.conclude(in.unread, !l.refused)
 	r.stats.Signatures += uint64(in.signatures)
 	checks += in.signatures
 	if r.env.Standing.Carriage(l.peer) == core.Removed {
@@ -71,55 +66,37 @@ func (r *Relay) serve(in *incoming, now time.Duration) {
 	}
 }
 
-// conclude follows every frame, whether it was taken, refused or dropped unread.
-func (r *Relay) conclude(frame unread, taken bool) {
-	switch l := frame.from; {
-	case frame.arrears == nil || l.closing:
-	case !taken && frame.arrears.Len() > 0: // No later frame can sign for them.
-		r.cut(l)
-	case block.IsSigned(frame.data):
-		l.settle()
-	}
-}
-
 func (r *Relay) open(in *incoming, now time.Duration) error {
 	l, f := in.from, &in.Frame
 	if in.err != nil {
 		return in.err
 	}
-	if !f.IsSigned {
-		return r.openUnsigned(in, now)
-	}
 	if !r.batch.verdicts[in.check] {
 		return core.ErrBadSignature
 	}
-	l.statement = f.Accept()
+	statement := f.Accept()
 	joined, err := r.follow(l, f)
 	if err != nil {
 		return err
 	}
-	if in.arrears == nil {
-		r.cut(l)
-		return errOutOfTurn
-	}
 	r.logReceipt(f.Receipt, now)
-	if !r.env.Presence.Heard(&l.statement) {
+	if !r.env.Presence.Heard(&statement) {
 		r.takePresence(l, f)
 		return nil
 	}
 	r.accepted = Accepted{Header: f.Header, Skipped: f.Skipped, First: !joined}
 	r.accepted.Traffic, r.accepted.Watched = contents(f)
 	r.Accepted.Fire(&r.accepted)
+	if hasVotes(f) {
+		r.votingUntil = now + votingLull
+		r.Passed.Fire(Passage{l.peer, f.Header.Height})
+	}
 	for i := range f.Runs {
 		if !f.Runs[i].Flooded() {
 			r.takeRun(in, i, now)
 		}
 	}
-	r.takeAhead(in, now)
 	r.takeFloods(in, now)
-	if forgery := in.arrears.forgery; forgery != nil {
-		r.report(l, f.ForgedFlood(forgery))
-	}
 	return nil
 }
 
@@ -157,9 +134,6 @@ func (r *Relay) report(l *link, proof *core.Proof) {
 
 // contents stops looking at the first packet of traffic.
 func contents(f *block.Frame) (traffic, watched bool) {
-	if f.Arrears.Len() > 0 {
-		return true, false
-	}
 	for i := range f.Runs {
 		for j := range f.Runs[i].Packets {
 			entry := &f.Runs[i].Packets[j].Entry
@@ -170,6 +144,17 @@ func contents(f *block.Frame) (traffic, watched bool) {
 		}
 	}
 	return false, watched
+}
+
+func hasVotes(f *block.Frame) bool {
+	for i := range f.Runs {
+		for j := range f.Runs[i].Packets {
+			if f.Runs[i].Packets[j].Entry.Class() == core.ClassRound {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // takePresence delivers all that an incarnation which is shut out may still say: enough to learn of its successor.
@@ -191,9 +176,7 @@ func (r *Relay) takePresence(l *link, f *block.Frame) {
 func (r *Relay) takeRun(in *incoming, i int, now time.Duration) {
 	l, f := in.from, &in.Frame
 	run := &f.Runs[i]
-	late := len(run.Packets) == 0
-	vouched := run.Forwarded() && (late && now >= l.doubtUntil || !late && r.groupMACs.Vouch(f, run))
-	if !vouched {
+	if !run.Forwarded() || !r.groupMACs.Vouch(f, run) {
 		if run.Forwarded() {
 			in.signatures++
 		}
@@ -202,12 +185,9 @@ func (r *Relay) takeRun(in *incoming, i int, now time.Duration) {
 			r.report(l, proof)
 			return
 		}
-		if late && run.Forwarded() {
-			r.takeCleared(l, run, now)
-		}
 	}
 	for j := range run.Packets {
-		r.takePacket(l, &l.forwarded, run, &run.Packets[j], now)
+		r.takePacket(l, run, &run.Packets[j], now)
 	}
 }
 
@@ -232,7 +212,7 @@ func (r *Relay) trickles(p *block.Packet) bool {
 	return p.Route().Len() == 2 && (port == core.PortProof || port == core.PortPresence)
 }
 
-func (r *Relay) takePacket(l *link, seen *forwarded, run *block.Run, p *block.Packet, now time.Duration) {
+func (r *Relay) takePacket(l *link, run *block.Run, p *block.Packet, now time.Duration) {
 	route, origin := p.Route(), p.Entry.Origin()
 	at := route.Index(r.env.Self)
 	switch {
@@ -240,7 +220,7 @@ func (r *Relay) takePacket(l *link, seen *forwarded, run *block.Run, p *block.Pa
 		r.stats.Rejected++
 	case r.env.Standing.Quarantined(origin) && !r.trickles(p):
 		r.stats.Contained++
-	case run.Forwarded() && !seen.fresh(run, p.Entry.Hash()):
+	case run.Forwarded() && !l.forwarded.fresh(run, p.Entry.Hash()):
 		r.stats.Replayed++
 	case at+1 < route.Len():
 		next := r.link(route.At(at + 1))

@@ -27,10 +27,10 @@ type Accepted struct {
 	Traffic, Watched bool
 }
 
-// Passage names a frame by its sender, and the serial number of that one's draft.
+// Passage names a frame by its sender, and the height of its block.
 type Passage struct {
 	From   core.HostID
-	Serial uint64
+	Height uint64
 }
 
 // Traffic counts packets and their bytes.
@@ -62,9 +62,9 @@ type Stats struct {
 type Relay struct {
 	// Built fires for each block of this host. Watchers copy what they keep.
 	Built core.Event[*block.Built]
-	// Accepted fires for each signed frame of a neighbour's current incarnation.
+	// Accepted fires for each frame of a neighbour's current incarnation.
 	Accepted core.Event[*Accepted]
-	// Passed fires for each frame with a round's packets, signed or not.
+	// Passed fires for each frame with a round's packets.
 	Passed core.Event[Passage]
 	// Builder holds the host's chain.
 	Builder *block.Builder
@@ -105,9 +105,9 @@ func (r *Relay) shape() *shape {
 
 // neighbour is what outlasts a connection, so that a reset does not wipe the slate.
 type neighbour struct {
-	checks                    pace.Allowance
-	forwarded, forwardedAhead forwarded
-	urgent, proofs, bulk      [maxFlows]pace.Allowance // By origin.
+	checks               pace.Allowance
+	forwarded            forwarded
+	urgent, proofs, bulk [maxFlows]pace.Allowance // By origin.
 	// allBulk is what bulk counts, for all origins together.
 	allBulk pace.Allowance
 	// spoiler says that it has sent something false. A false signature triples the cost of its batch, so its frames are checked apart.
@@ -119,15 +119,12 @@ type link struct {
 	peer core.HostID
 	*neighbour
 
-	// last is the header of the last signed frame received; its height is 0 before the first.
-	last      block.Header
-	statement core.Statement
-	closing   bool // The connection is being reset.
-	refused   bool // The last frame was.
+	// last is the header of the last frame received; its height is 0 before the first.
+	last    block.Header
+	closing bool // The connection is being reset.
+	refused bool // The last frame was.
 
 	inbox
-	credit
-	debit
 
 	queue      queue
 	background background
@@ -146,9 +143,8 @@ type link struct {
 	eager bool
 	// urgentDue is when the first of the urgent packets must leave, and auditDue the first audit.
 	urgentDue, auditDue time.Duration
-	// packets are those that are about to leave, of which the first pressing are of proofs and rounds. full says that more would not fit.
-	packets  []block.Packet
-	pressing int
+	// packets are those that are about to leave. full says that more would not fit.
+	packets []block.Packet
 	// prompt says that the frame being built must not wait for the neighbour's tick, and foremost that it must wait for nothing.
 	full, prompt, foremost bool
 }
@@ -212,13 +208,12 @@ func (r *Relay) linkDown(peer core.HostID) {
 		return
 	}
 	if r.manifest == r.env.Manifest() {
-		r.batch.include(l, 0, len(l.unread))
+		r.batch.include(l, len(l.unread))
 		r.TakeFrames() // The cores get a connection's last frames before they hear of its end.
 	} else {
 		l.closing = true // A new manifest has ended it, and the cores are not ready for packets until they have seen that.
 	}
 	r.links = slices.DeleteFunc(r.links, func(other *link) bool { return other == l })
-	r.closeAccounts(l)
 	r.Builder.Forget(peer)
 }
 
@@ -234,7 +229,6 @@ func (r *Relay) manifestChanged() {
 		}
 		for _, n := range r.neighbours {
 			n.forwarded.forget(core.HostID(id))
-			n.forwardedAhead.forget(core.HostID(id))
 		}
 	}
 	for i := range r.floods.origins {

@@ -113,7 +113,7 @@ func (f *Foothold) intercept(draft *block.Draft) block.Built {
 		slice.Packets = kept
 	}
 	for _, c := range f.campaigns {
-		if c.drafted != nil && draft.Signs() {
+		if c.drafted != nil {
 			c.drafted(draft)
 		}
 	}

@@ -57,7 +57,7 @@ func (s *smotherer) smuggle(p core.Packet) {
 		return
 	}
 	f.Accept()
-	for _, run := range f.Ahead {
+	for _, run := range f.Runs {
 		for _, packet := range run.Packets {
 			s.Node.Relay.Enqueue(packet.Route().After(s.env.Self), packet)
 		}

@@ -52,13 +52,13 @@ func attach(env *core.Env, now func() time.Time, out io.Writer, build func() *no
 	n := build()
 	n.Relay.Passed.Watch(func(frame relay.Passage) {
 		t.took = true
-		t.note(event{kind: frameTaken, peer: int(frame.From), serial: frame.Serial})
+		t.note(event{kind: frameTaken, peer: int(frame.From), serial: frame.Height})
 	})
 	sign := n.Relay.Build
 	n.Relay.Build = func(draft *block.Draft) block.Built {
 		built := sign(draft) // First, since an intruder takes packets out.
 		for i := range draft.Slices {
-			t.noteFrame(&draft.Slices[i], built.Serial)
+			t.noteFrame(&draft.Slices[i], built.Header.Height)
 		}
 		return built
 	}
