@@ -1,13 +1,11 @@
-# XE2: follower skips a term between two polls
+# XE2: a follower skips a term between two polls
 
-State: open
-
-Known issue (Reading history): Follower skips a term between two polls.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** No fault. The same follower is away while its agent joins an electorate, votes, and leaves it
-- **How it shows.** 0 of 3 tallies, and no error, though its host holds them
-- **What is right.** Its outcomes from that manifest's date (spec/api.md#cursors)
-- **Cause, by reading.** `follow/position.go`: `authorities` looks only at the newest manifest, and `position` then moves `byDefault` past the others
-- **Tests.** None yet.
+- **How it showed.** A follower was away while its agent joined an electorate, voted three times, and left. It got none of the three tallies, and no error.
+- **Cause.** Its authorities came from the newest manifest alone, and the cursor then counted as having followed all before that.
+- **Fix.** `departures.go` compares each manifest with the next. A cursor gets a place with each authority that its agent has left since, and moves past those manifests only then. That covers proposers, whose change begins no term.
+- **Cost.** A host with such a follower reads all manifests once after each start, beside the loop.
+- **Tests.** `TestAgentThatHasLeftGetsThePrunedRoundsOfItsTerms`, `TestAgentThatWasAProposerBetweenTwoPollsGetsThoseRounds`.

@@ -1,13 +1,11 @@
-# XE7: stream on an archiver skips tallies
+# XE7: a stream on an archiver skips tallies
 
-State: open
-
-Known issue (Reading history): Stream on an archiver skips tallies.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** An archiver that does not vote is recovered from a backup. A stream there resumes from an old cursor before it has refilled
-- **How it shows.** 0 of 5 pruned tallies in 120 s, and no error, though the host has copied them. In a random run a Go follower there also skipped two live tallies
-- **What is right.** All five
-- **Cause, by reading.** `history/pruned.go`: `Pruned` is false while the host copies and once it holds the slot, so nothing is recalled. But an archiver's copies reach no `Feed.onResult`, and the store is read only in `Attach`
-- **Tests.** None yet.
+- **How it showed.** An archiver with no vote got a new disk. A stream there resumed before it had refilled, and got none of five pruned tallies, though the host then copied them.
+- **Cause.** A stream reads the store only when it attaches, and then hears of results from the rounds. What a host keeps only as an archiver passes no round.
+- **Fix.** `History.Copied` tells the feed of those. An archiver whose disk fails is not taken to be about to copy. The feed also looks at each stream every 10 s, since no result need follow the end of a refill.
+- **Cost.** None was measured.
+- **Tests.** `TestStreamOnAnArchiverGetsWhatThatRefills`.

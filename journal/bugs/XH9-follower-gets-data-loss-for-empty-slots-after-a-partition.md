@@ -1,13 +1,11 @@
-# XH9: follower gets data loss for empty slots after a partition
+# XH9: a follower gets `data_loss` for empty slots after a partition
 
-State: open
-
-Known issue (Voting): Follower gets data loss for empty slots after a partition.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** A standby is cut off for 45 s, and both it and the acting host propose 28 times. The rounds are pruned. Both archivers hold all outcomes
-- **How it shows.** A follower gets every outcome, and also `data_loss` some 20 times, for empty slots, "stranded". In some runs so does one that was never away
-- **What is right.** No `data_loss`
-- **Cause, by reading.** A mark joins its oldest unnamed spans beyond 32, empty slots included (`history/exceptions.go`, `newMark`). `follow/gap.go`, `lacksPruned`, takes each such slot for a round. This is not RA2's cause
-- **Tests.** None yet.
+- **How it showed.** A standby was cut off while both openers proposed 28 times. After pruning, a follower got every outcome, and some 20 errors for empty slots.
+- **Cause.** A mark lists the rounds that no motion names, and joins the oldest beyond 32. A follower took each slot between those for a round.
+- **Fix.** Such a slot is only a suspect (`suspects.go`). It is cleared once no archiver holds an outcome there, and the next round that one holds passes over it. The ends of a joined run still count as rounds.
+- **Cost.** One more read. With no archivers nobody can clear a suspect, so the error stays, and the archive has the answer.
+- **Tests.** `TestEmptySlotsAmongManyUnnamedRoundsAreNoGap`.

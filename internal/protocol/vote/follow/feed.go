@@ -16,26 +16,32 @@ const replayPage = 32
 
 // Feed hands a host's events to followers. One that is behind reads the store from its cursor.
 type Feed struct {
-	env      *core.Env
-	rounds   *round.Service
-	fetcher  fetcher
-	inquirer inquirer
-	late     map[manifest.AuthorityID]*lateFailures
-	recalled map[manifest.AuthorityID]*recalled
+	env        *core.Env
+	rounds     *round.Service
+	fetcher    fetcher
+	inquirer   inquirer
+	departures departures
+	late       map[manifest.AuthorityID]*lateFailures
+	recalled   map[manifest.AuthorityID]*recalled
 	// followers is in the order in which they came, and its owner bounds it. Detaching replaces the slice, so a loop over it may do that.
 	followers []*Follower
 	alarms    []Alarm
 	lastAlarm uint64
+	// tending is set while a look at the attached followers is due.
+	tending bool
 }
 
 // New returns a feed with no followers.
 func New(env *core.Env, rounds *round.Service, proofs *quarantine.Keeper, twins *presence.Presence) *Feed {
 	f := &Feed{env: env, rounds: rounds, late: map[manifest.AuthorityID]*lateFailures{}, recalled: map[manifest.AuthorityID]*recalled{}}
 	f.fetcher = fetcher{env: env, rounds: rounds, found: f.onResult, idle: f.fetchMore, authorities: map[manifest.AuthorityID]*fetched{}}
+	f.departures.last = map[membership]departure{}
 	f.watchAlarms(proofs, twins)
 	rounds.Motions.Watch(f.onMotion)
 	rounds.Results.Watch(f.noteLate)
 	rounds.Results.Watch(f.onResult)
+	rounds.History.Copied.Watch(f.noteLate)
+	rounds.History.Copied.Watch(f.onResult)
 	rounds.History.Settling.Watch(f.resumeHeldBack)
 	// Following again checks each credential, and each agent's authorities, against the new manifest.
 	env.ManifestChanged.Watch(func() {
@@ -74,6 +80,7 @@ func (f *Feed) Attach(who *Follower) {
 	}
 	f.followers, who.attached = append(f.followers, who), true
 	f.inquire(who)
+	f.tendLater()
 	if who.Motions && who.IsAgent {
 		for _, open := range f.rounds.OpenMotions(who.Agent) {
 			p := who.cursor.place(open.Motion.Slot.Authority)
@@ -94,10 +101,11 @@ func (f *Feed) Attach(who *Follower) {
 func (f *Feed) missedResults(who *Follower) (results []*round.Result) {
 	for i := range who.cursor.places {
 		p := &who.cursor.places[i]
-		if p.use == carried {
+		if !who.serves(p) {
 			continue
 		}
-		for late := f.lateOwed(p); late != nil && p.use == followed; late = f.lateOwed(p) {
+		f.closeSettled(p)
+		for late := f.lateOwed(p); late != nil; late = f.lateOwed(p) {
 			if len(results) >= replayPage {
 				return results
 			}
@@ -106,7 +114,7 @@ func (f *Feed) missedResults(who *Follower) (results []*round.Result) {
 		}
 		f.seekLate(p, who.cursor.used)
 		f.replay(p, func(r *round.Result) bool {
-			if !who.owed(p, r) {
+			if !f.owed(p, r) {
 				return false
 			}
 			if f.take(p, r, false) {
@@ -141,13 +149,12 @@ func (f *Feed) replay(p *place, visit func(*round.Result) bool) {
 }
 
 func (f *Feed) take(p *place, r *round.Result, news bool) bool {
-	empty := f.barren(p.authority)
-	taken := p.take(r, news, empty)
+	taken := p.take(r, news, f.barren(p))
 	if taken && isFailure(r) {
 		f.giveFailure(p, r)
 	}
 	if taken { // The marks list the unnamed rounds exactly only for a while.
-		p.closeBelow(f.rounds.History.Log(p.authority).ArchivedBelow(), empty)
+		f.closeSettled(p)
 	}
 	return taken
 }
@@ -166,37 +173,68 @@ func (f *Feed) takeMotion(p *place, slot uint64) bool {
 // holds reports whether all of an authority's outcomes come to this host unasked.
 func (f *Feed) holds(id manifest.AuthorityID) bool {
 	m, self := f.env.Manifest(), f.env.Self
-	return f.rounds.Follows(id) && (m.Authorities[id].Retired || m.VotesIn(self, id) || slices.Contains(m.Authorities[id].Openers, self))
+	if !f.rounds.Follows(id) {
+		return false
+	}
+	if m.Authorities[id].Retired {
+		last, err := f.rounds.History.Log(id).Newest()
+		if err != nil {
+			return false
+		}
+		m = last.Manifest
+	}
+	return m.VotesIn(self, id) || slices.Contains(m.Authorities[id].Openers, self)
+}
+
+// fetches reports whether a place's slots are read through the mesh. Those of one that was left always are, so that it is soon settled to its end.
+func (f *Feed) fetches(p *place) bool {
+	return !f.holds(p.authority) || f.end(p) != endless
 }
 
 func (f *Feed) fetchFor(p *place) {
 	f.recall(p)
-	if p.use == followed && !f.holds(p.authority) {
-		f.fetcher.want(p)
+	if f.fetches(p) {
+		f.fetcher.want(p.authority, f.lacks(p))
 	}
 }
 
-// fetchMore goes on reading an authority, for the follower that has waited longest for its turn.
+// fetchMore follows each read of an authority.
 func (f *Feed) fetchMore(id manifest.AuthorityID) {
-	var next *Follower
 	for who := range f.each {
-		switch p := who.cursor.place(id); {
-		case p == nil || p.use != followed || !who.Results:
-		case f.awaitOverdue(p):
-			f.drop(who, ErrResume)
-		case next == nil || who.served < next.served:
-			next = who
+		if p := who.cursor.place(id); who.serves(p) {
+			f.tend(who, p)
 		}
 	}
-	if next == nil {
-		return
-	}
-	next.served = f.env.Now()
-	if p := next.cursor.place(id); p.heldBack || f.gapError(next) != nil {
-		f.drop(next, ErrResume)
+}
+
+// tend asks for what a place still lacks, or has its follower follow again if there is news of its cursor.
+func (f *Feed) tend(who *Follower, p *place) {
+	runs, tail := len(p.done), f.tail(p)
+	f.closeSettled(p)
+	if f.awaitOverdue(p) || (p.heldBack && f.fetches(p)) || f.gapAt(who, *p) != nil || len(p.done) != runs || f.tail(p) != tail {
+		f.drop(who, ErrResume)
 	} else {
 		f.fetchFor(p)
 	}
+}
+
+// tendLater looks at the streams now and then. No result need follow a mark, or the end of this host's copying.
+func (f *Feed) tendLater() {
+	if f.tending || len(f.followers) == 0 {
+		return
+	}
+	f.tending = true
+	f.env.After(askAgainAfter, func() {
+		for who := range f.each {
+			for i := range who.cursor.places {
+				if p := &who.cursor.places[i]; who.attached && who.serves(p) && (p.use == left || len(f.lacksPruned(p)) > 0) {
+					f.tend(who, p)
+				}
+			}
+		}
+		f.tending = false
+		f.tendLater()
+	})
 }
 
 // resumeHeldBack has those followers read the store again whose cursors had no room for an outcome.
@@ -209,7 +247,9 @@ func (f *Feed) resumeHeldBack(id manifest.AuthorityID) {
 }
 
 func (f *Feed) send(who *Follower, events *Events) {
-	who.cursor.used = f.env.Wall().Unix()
+	if !who.awaitsDepartures { // The places that it has yet to get go by that date.
+		who.cursor.used = f.env.Wall().Unix()
+	}
 	events.Cursor = who.cursor.String()
 	taken := who.Deliver(events)
 	if !taken {
@@ -248,7 +288,7 @@ func (f *Feed) onResult(r round.Result) {
 	f.noteBelated(&r)
 	for who := range f.each {
 		p := who.cursor.place(r.Authority)
-		if p == nil || !who.Results || !who.owed(p, &r) {
+		if !who.serves(p) || !f.owed(p, &r) {
 			continue
 		}
 		first, wasHeldBack := p.first, p.heldBack

@@ -47,8 +47,8 @@ type fetched struct {
 	retryAt          time.Duration
 	// doubted holds the slots that may have failed though they were called empty, as heard since the last read ended.
 	doubted interval.Set
-	// from is the next slot to read. busy lasts from when it is wanted to the end of the pause after its read.
-	from uint64
+	wishes  wishes
+	// busy lasts from when a read is wanted to the end of the pause after it.
 	busy bool
 	// glance is set while its read waits or runs, and glanceUntil is when its followers can no longer be taken to be near the present.
 	glance      core.Timer
@@ -110,23 +110,57 @@ func (f *fetcher) asked(id manifest.AuthorityID, slots interval.Span) bool {
 	return f.of(id).unsettled.Has(f.skipEmpty(id, slots.From))
 }
 
-// want has the first slots read that a place lacks.
-func (f *fetcher) want(p *place) {
-	id, a := p.authority, f.of(p.authority)
-	if a.busy {
-		return
-	}
-	a.from = max(p.searchFrom(), 1)
-	if a.oldestUnknown { // A place may begin at the first slot ever. That must not hold up the newer outcomes.
-		firstDone := f.env.Manifest().Authorities[id].SlotAt(f.env.Wall())
-		if len(p.done) > 0 {
-			firstDone = p.done[0].From
+// want has slots read, in their turn.
+func (f *fetcher) want(id manifest.AuthorityID, slots interval.Set) {
+	f.of(id).wishes.add(trim(slots, func(slot uint64) uint64 { return f.skipEmpty(id, slot) }), f.env.Rand)
+	f.enqueue(id)
+}
+
+// trim drops the first slots of a set, for as long as skip passes over them.
+func trim(slots interval.Set, skip func(uint64) uint64) interval.Set {
+	for ; len(slots) > 0; slots = slots[1:] {
+		if from := skip(slots[0].From); from < slots[0].Below {
+			return slices.Concat(interval.Set{{From: from, Below: slots[0].Below}}, slots[1:])
 		}
-		a.from = max(a.from, firstDone-min(firstDone, fetchSlots/2))
 	}
-	for before := uint64(0); a.from != before; {
-		before = a.from
-		a.from, _ = p.delivered(a.unsettled.Skip(f.skipEmpty(id, a.from)))
+	return nil
+}
+
+// nextSlot returns where the next read begins. That is a little early if it then serves other wishes too.
+func (f *fetcher) nextSlot(id manifest.AuthorityID, end uint64) uint64 {
+	a := f.of(id)
+	unread := func(slots interval.Set) interval.Set {
+		slots = trim(slots, func(slot uint64) uint64 {
+			for before := uint64(0); slot != before; {
+				before, slot = slot, a.unsettled.Skip(f.skipEmpty(id, slot))
+			}
+			return slot
+		})
+		return slots.Within(interval.Span{Below: end})
+	}
+	if a.oldestUnknown { // A place may begin at the first slot ever. That must not hold up the newer outcomes.
+		for i, w := range a.wishes {
+			below := min(w.all[0].Below, end)
+			a.wishes[i].left = w.left.Without(interval.Span{Below: below - min(below, fetchSlots/2)})
+		}
+	}
+	first := a.wishes.next(unread)
+	if first == nil {
+		return end
+	}
+	from := first[0].From
+	for _, w := range a.wishes {
+		if left := unread(w.left); len(left) > 0 && left[0].From+fetchSlots/2 >= first[0].From {
+			from = min(from, left[0].From)
+		}
+	}
+	return from
+}
+
+func (f *fetcher) enqueue(id manifest.AuthorityID) {
+	a := f.of(id)
+	if a.busy || len(a.wishes) == 0 {
+		return
 	}
 	a.busy, f.queue = true, append(f.queue, id)
 	a.glance = f.env.After(fetchPause/2, func() { f.glanceAt(id) })
@@ -158,11 +192,12 @@ func (f *fetcher) read() {
 	id := f.queue[0]
 	a, spec := f.of(id), &f.env.Manifest().Authorities[id]
 	end := spec.SlotAt(f.env.Wall()) + 1
+	from := f.nextSlot(id, end)
 	var err error
 	switch {
-	case a.from >= end:
+	case from >= end:
 		f.env.After(0, func() { f.finish(true) })
-	case a.oldest == 0 && !a.oldestUnknown && end-a.from > farBehind:
+	case a.oldest == 0 && !a.oldestUnknown && end-from > farBehind:
 		a.askedAt = f.env.Now()
 		err = f.rounds.History.Extent(id, func(e history.Extent) {
 			a.oldest = min(e.Oldest, end-fetchSlots)
@@ -170,8 +205,13 @@ func (f *fetcher) read() {
 			f.finish(false)
 		})
 	default:
-		err = f.rounds.Slots(id, a.from, int(min(fetchSlots, end-a.from)), func(results []round.Result) {
-			f.finish(!f.keep(id, results) || results[len(results)-1].Slot+1 == end)
+		err = f.rounds.Slots(id, from, int(min(fetchSlots, end-from)), func(results []round.Result) {
+			read := interval.Span{From: from, Below: from + fetchSlots}
+			if read.Below >= end {
+				read.Below = endless
+			}
+			a.wishes.grant(read, results)
+			f.finish(!f.keep(id, results) || read.Below == endless)
 		})
 	}
 	if err != nil {
@@ -237,8 +277,9 @@ func (f *fetcher) finish(upToDate bool) {
 		}
 	}
 	f.env.After(pause, func() {
-		a.busy = false
 		f.idle(id)
+		a.busy = false
+		f.enqueue(id)
 	})
 	if f.queue = f.queue[1:]; len(f.queue) > 0 {
 		f.read()

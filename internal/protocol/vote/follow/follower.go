@@ -5,8 +5,6 @@ package follow
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/interval"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
@@ -24,8 +22,8 @@ type Follower struct {
 
 	attached bool
 	cursor   cursor
-	// served is when slots were last fetched for it.
-	served time.Duration
+	// awaitsDepartures is set if this host has yet to read which authorities its agent has left.
+	awaitsDepartures bool
 }
 
 // Request says who follows what, and from where.
@@ -89,14 +87,4 @@ func (g *Gap) Error() string {
 // byDefault reports whether a follower leaves it to the manifest which authorities it follows.
 func (who *Follower) byDefault() bool {
 	return len(who.Authorities) == 0 && (who.Motions || who.Results)
-}
-
-func (who *Follower) takesPartIn(a *manifest.Authority) bool {
-	_, votes := slices.BinarySearch(a.Voters, who.Agent)
-	return !who.IsAgent || votes || slices.Contains(a.Proposers, who.Agent)
-}
-
-// owed reports whether a follower should get a result of one of its places.
-func (who *Follower) owed(p *place, r *round.Result) bool {
-	return p.use == followed || (p.use == left && r.Electorate != nil && who.takesPartIn(r.Electorate.Authority))
 }

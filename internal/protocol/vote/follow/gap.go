@@ -4,37 +4,42 @@ import (
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/interval"
-	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 )
 
 // gapError returns the error that ends a follow which cannot be given every outcome, or nil.
 // It names the slots, and ends with a cursor that goes on without them.
 func (f *Feed) gapError(who *Follower) error {
-	for i, p := range who.cursor.places {
-		if p.use != followed || !who.Results {
-			continue
+	for _, p := range who.cursor.places {
+		if err := f.gapAt(who, p); err != nil {
+			return err
 		}
-		p.done, p.early = slices.Clone(p.done), slices.Clone(p.early)
-		why := "the hosts have pruned them, so read them from an archive"
-		if f.hasArchivers() {
-			why = "the hosts have pruned them, and no archiver holds an outcome there. A round was stranded and has none, or only an archive has it"
-		}
-		missed := f.passPruned(&p)
-		if len(missed) == 0 {
-			missed, why = f.passUnsettled(&p), "too few voters are up to say which of them held rounds, and the cursor is full"
-		}
-		if len(missed) == 0 {
-			missed, why = f.passLate(&p), "rounds have failed there after the cursor had passed the slots as empty, so list them. None has a tally"
-		}
-		if len(missed) == 0 {
-			continue
-		}
-		past := who.cursor
-		past.places = slices.Clone(past.places)
-		past.places[i] = p
-		return &Gap{f.env.Manifest().Authorities[p.authority].Name, interval.Span{From: missed[0].From, Below: missed[len(missed)-1].Below}, why, past.String()}
 	}
 	return nil
+}
+
+func (f *Feed) gapAt(who *Follower, p place) error {
+	if !who.serves(&p) || (p.use == left && f.rounds.History.Log(p.authority).AsksForEnd(p.lastTerm)) {
+		return nil
+	}
+	p.done, p.early = slices.Clone(p.done), slices.Clone(p.early)
+	why := "the hosts have pruned them, so read them from an archive"
+	if f.hasArchivers() {
+		why = "the hosts have pruned them, and no archiver holds an outcome there. A round was stranded and has none, or only an archive has it"
+	}
+	missed := f.passPruned(&p)
+	if len(missed) == 0 {
+		missed, why = f.passUnsettled(&p), "too few voters are up to say which of them held rounds, and the cursor is full"
+	}
+	if len(missed) == 0 {
+		missed, why = f.passLate(&p), "rounds have failed there after the cursor had passed the slots as empty, so list them. None has a tally"
+	}
+	if len(missed) == 0 {
+		return nil
+	}
+	past := who.cursor
+	past.places = slices.Clone(past.places)
+	*past.place(p.authority) = p
+	return &Gap{f.env.Manifest().Authorities[p.authority].Name, interval.Span{From: missed[0].From, Below: missed[len(missed)-1].Below}, why, past.String()}
 }
 
 // lacksPruned returns the pruned slots in which a place is known to lack a round, and which this host cannot give it yet.
@@ -46,13 +51,14 @@ func (f *Feed) lacksPruned(p *place) (slots []uint64) {
 	if log.ArchivedBelow() > p.first {
 		slots = append(slots, log.ArchivedBelow()-1)
 		for at, s := range p.done {
-			slots = append(slots, s.awaits, log.LastUnnamed(p.gap(at).Span))
+			slots = append(slots, s.awaits, f.lastSuspect(p, p.gap(at).Span))
 		}
-		slots = append(slots, log.LastUnnamed(interval.Span{From: p.gapStart(len(p.done)), Below: log.ArchivedBelow()}))
+		slots = append(slots, f.lastSuspect(p, f.tail(p)))
 	}
+	end := f.end(p)
 	return slices.DeleteFunc(slots, func(slot uint64) bool {
 		_, done := p.delivered(slot)
-		return done || slot == 0 || !log.Pruned(slot) || f.fetcher.has(p.authority, slot)
+		return done || slot == 0 || slot >= end || !log.Pruned(slot) || f.fetcher.has(p.authority, slot)
 	})
 }
 
@@ -72,14 +78,14 @@ func (f *Feed) passPruned(p *place) interval.Set {
 	log := f.rounds.History.Log(p.authority)
 	for _, slot := range f.lacksPruned(p) {
 		pruned := f.prunedUpTo(p, slot)
-		if _, done := p.delivered(slot); done || len(f.mayBeRecalled(p.authority, pruned)) > 0 {
+		if _, done := p.delivered(slot); done || len(f.toRecall(p, slot)) > 0 {
 			continue
 		}
 		if at, early := p.findEarly(slot); early {
 			p.early[at].given = true
 			return pruned
 		}
-		if p.pass(pruned, log.LastDecided(slot), f.barren(p.authority)) {
+		if p.pass(pruned, log.LastDecided(slot), f.barren(p)) {
 			return pruned
 		}
 	}
@@ -94,8 +100,8 @@ func (f *Feed) passUnsettled(p *place) (missed interval.Set) {
 	log := f.rounds.History.Log(p.authority)
 	for _, despiteRounds := range []bool{false, true} {
 		p.closeGaps(maxSpans/2, func(gap span) bool {
-			asked := log.Surveyed(gap.Span) || (!f.holds(p.authority) && f.fetcher.asked(p.authority, gap.Span))
-			recalling := f.owesPruned(p.authority, gap) && len(f.mayBeRecalled(p.authority, log.ArchivedIn(gap.Span))) > 0
+			asked := log.Surveyed(gap.Span) || (f.fetches(p) && f.fetcher.asked(p.authority, gap.Span))
+			recalling := f.owesPruned(p, gap) && len(f.mayBeRecalled(p.authority, log.ArchivedIn(gap.Span))) > 0
 			if !asked || recalling || log.LastDecided(gap.Below) >= gap.From || (!despiteRounds && log.LastUsed(gap.Below) >= gap.From) {
 				return false
 			}
@@ -110,24 +116,24 @@ func (f *Feed) passUnsettled(p *place) (missed interval.Set) {
 }
 
 // owesPruned reports whether a gap is known to hold a round that has been pruned.
-func (f *Feed) owesPruned(id manifest.AuthorityID, gap span) bool {
-	log := f.rounds.History.Log(id)
-	return (gap.awaits != 0 && log.Archived(gap.awaits)) || gap.Has(log.ArchivedBelow()-1) || log.LastUnnamed(gap.Span) != 0
+func (f *Feed) owesPruned(p *place, gap span) bool {
+	log := f.rounds.History.Log(p.authority)
+	return (gap.awaits != 0 && log.Archived(gap.awaits)) || gap.Has(log.ArchivedBelow()-1) || f.lastSuspect(p, gap.Span) != 0
 }
 
-// barren returns the test of whether a gap in an authority's slots may be closed.
-func (f *Feed) barren(id manifest.AuthorityID) barren {
-	log := f.rounds.History.Log(id)
+// barren returns the test of whether a place's gap may be closed.
+func (f *Feed) barren(p *place) barren {
+	log := f.rounds.History.Log(p.authority)
 	return func(gap span) bool {
 		// Pruning settles nothing for a follower that was owed one of those rounds.
-		if f.owesPruned(id, gap) {
+		if f.owesPruned(p, gap) {
 			return false
 		}
 		if log.SkipArchived(gap.From) < min(gap.Below, log.ArchivedBelow()) { // A mark left this slot open.
 			return false
 		}
-		if !f.holds(id) {
-			return f.fetcher.empty(id, gap.Span) && log.LastUsed(gap.Below) < gap.From
+		if f.fetches(p) {
+			return f.fetcher.empty(p.authority, gap.Span) && log.LastUsed(gap.Below) < gap.From
 		}
 		return log.Settled(gap.Span) && log.LastUsed(gap.Below) < gap.From
 	}

@@ -71,7 +71,7 @@ func (f *Feed) noteBelated(r *round.Result) {
 
 // mayLack reports whether a place may be owed an earlier outcome that it does not await.
 func (f *Feed) mayLack(p *place) bool {
-	if p.use != followed || f.inquirer.answerFor(p) != nil {
+	if f.inquirer.answerFor(p) != nil {
 		return false
 	}
 	if p.begun == 0 { // Nothing says what an earlier host had heard.
@@ -94,7 +94,7 @@ func (f *Feed) inquire(who *Follower) {
 	if q.busy || !who.Results {
 		return
 	}
-	at := slices.IndexFunc(who.cursor.places, func(p place) bool { return f.mayLack(&p) })
+	at := slices.IndexFunc(who.cursor.places, func(p place) bool { return who.serves(&p) && f.mayLack(&p) })
 	if at < 0 {
 		return
 	}
@@ -106,7 +106,7 @@ func (f *Feed) inquire(who *Follower) {
 			q.answered = remember(q.answered, answer{p.beginning(), since})
 		}
 		for other := range f.each {
-			if theirs := other.cursor.place(p.authority); theirs != nil && theirs.use == followed && f.awaitOverdue(theirs) {
+			if theirs := other.cursor.place(p.authority); other.serves(theirs) && f.awaitOverdue(theirs) {
 				f.drop(other, ErrResume)
 			}
 		}

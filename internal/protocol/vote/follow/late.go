@@ -83,7 +83,7 @@ func (f *Feed) noteLate(r round.Result) {
 func (f *Feed) tellOfLate(id manifest.AuthorityID) {
 	for who := range f.each {
 		p := who.cursor.place(id)
-		if p == nil || p.use != followed || !who.Results {
+		if !who.serves(p) {
 			continue
 		}
 		if _, missed := f.lateMissed(p); missed || f.lateOwed(p) != nil {
@@ -138,7 +138,7 @@ func (f *Feed) passLate(p *place) interval.Set {
 func (f *Feed) seekLate(p *place, used int64) {
 	id, passed, now := p.authority, p.failures.passed, f.env.Wall()
 	l := f.lateOf(id)
-	if l.busy || p.use != followed || passed.Empty() {
+	if l.busy || passed.Empty() {
 		return
 	}
 	pause := func(d time.Duration) {

@@ -38,6 +38,8 @@ type place struct {
 	// The rest is not stored. heldBack is set once there was no room for an outcome.
 	heldBack bool
 	use      use
+	// lastTerm is the last in which an agent that has left took part, or 0.
+	lastTerm uint64
 }
 
 // use is what a follow does with a place.

@@ -57,6 +57,9 @@ func (f *Feed) position(who *Follower) error {
 		f.rewind(c.place(id))
 		f.awaitOverdue(c.place(id))
 	}
+	if who.byDefault() {
+		f.placeLeft(who, &given)
+	}
 	return nil
 }
 
@@ -65,7 +68,7 @@ func (f *Feed) authorities(who *Follower) (ids []manifest.AuthorityID, err error
 	switch {
 	case who.byDefault():
 		for id := range m.Authorities {
-			if who.takesPartIn(&m.Authorities[id]) {
+			if !who.IsAgent || takesPart(who.Agent, &m.Authorities[id]) {
 				ids = append(ids, manifest.AuthorityID(id))
 			}
 		}
@@ -131,9 +134,10 @@ func (f *Feed) present(id manifest.AuthorityID) place {
 		start = min(start, max(log.LastUsed(start)+1, log.ArchivedBelow()))
 	}
 	p := placeAt(id, start)
+	p.use = followed
 	p.earliest, p.begun = min(start, max(log.LastDecided(start)+1, log.ArchivedBelow())), max(f.env.Now(), time.Millisecond)
 	p.dated = f.env.Wall().UnixMilli()
-	p.pass(log.ArchivedIn(interval.Span{From: start, Below: log.ArchivedBelow()}), 0, f.barren(p.authority))
+	p.pass(log.ArchivedIn(interval.Span{From: start, Below: log.ArchivedBelow()}), 0, f.barren(&p))
 	f.awaitOverdue(&p)
 	f.replay(&p, func(r *round.Result) bool {
 		f.take(&p, r, false)

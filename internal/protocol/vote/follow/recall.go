@@ -14,10 +14,13 @@ import (
 
 // recalled is what others have said of an authority's pruned slots.
 type recalled struct {
-	// unheld holds the slots of which none has an outcome, and unsure those on which some were silent.
-	unheld, unsure interval.Set
-	// Every other read passes over the unsure slots, so that neither they nor those behind them wait for ever.
-	retrying bool
+	// unheld holds the slots of which none has an outcome.
+	unheld interval.Set
+	// held holds those of which one has, and passedOver those between such a round and the one that it names.
+	held, passedOver interval.Set
+	wishes           wishes
+	// unsure is set if some were silent at the last read, and retrying if that was a second try.
+	unsure, retrying bool
 	// busy lasts from a read to the end of the pause after it.
 	busy bool
 }
@@ -58,35 +61,63 @@ func (f *Feed) beforeFirstTerm(id manifest.AuthorityID) uint64 {
 	return f.env.Manifest().Authorities[id].SlotAt(first.Issued.Add(-lookBack))
 }
 
-// recall has other hosts asked for the next pruned slots that a place lacks.
-func (f *Feed) recall(p *place) {
-	id := p.authority
-	if p.use != followed || f.recalledOf(id).busy {
-		return
+// toRecall returns what is to be read before anything can be said of a pruned slot that a place lacks.
+func (f *Feed) toRecall(p *place, slot uint64) interval.Set {
+	if unasked := f.mayBeRecalled(p.authority, f.prunedUpTo(p, slot)); len(unasked) > 0 {
+		return unasked
 	}
+	return f.beyond(p.authority, slot)
+}
+
+// recall has other hosts asked for the pruned slots that a place lacks, in their turn.
+func (f *Feed) recall(p *place) {
 	var wanted interval.Set
 	for _, slot := range f.lacksPruned(p) {
-		wanted = wanted.With(f.mayBeRecalled(id, f.prunedUpTo(p, slot))...)
+		wanted = append(wanted, f.toRecall(p, slot)...)
 	}
-	if len(wanted) == 0 {
+	if len(wanted) > 0 {
+		f.recalledOf(p.authority).wishes.add(wanted.With(), f.env.Rand)
+		f.recallNext(p.authority)
+	}
+}
+
+// nextRecall returns the run whose last slots are to be read. After a read that met silence comes
+// one that starts a wish over, so that neither those slots nor the ones before them wait for ever.
+func (f *Feed) nextRecall(id manifest.AuthorityID) interval.Span {
+	a := f.recalledOf(id)
+	if a.retrying = a.unsure && !a.retrying && len(a.wishes) > 0; a.retrying {
+		if again := f.mayBeRecalled(id, a.wishes[f.env.Rand.IntN(len(a.wishes))].all); len(again) > 0 {
+			return again[f.env.Rand.IntN(len(again))]
+		}
+	}
+	wanted := a.wishes.next(func(slots interval.Set) interval.Set { return f.mayBeRecalled(id, slots) })
+	if wanted == nil {
+		return interval.Span{}
+	}
+	return wanted[len(wanted)-1]
+}
+
+func (f *Feed) recallNext(id manifest.AuthorityID) {
+	a := f.recalledOf(id)
+	if a.busy {
 		return
 	}
-	a := f.recalledOf(id)
-	last := wanted[f.env.Rand.IntN(len(wanted))]
-	fresh := wanted.Minus(a.unsure)
-	if a.retrying = !a.retrying; !a.retrying && len(fresh) > 0 {
-		last = fresh[len(fresh)-1]
+	read := f.nextRecall(id)
+	if read.Empty() {
+		return
 	}
-	count := min(fetchSlots, last.Below-last.From)
+	read.From = read.Below - min(fetchSlots, read.Below-read.From)
 	pause := func(d time.Duration) {
 		f.env.After(d, func() {
+			f.fetchMore(id)
 			a.busy = false
-			f.recallMore(id)
+			f.recallNext(id)
 		})
 	}
 	a.busy = true
-	err := f.rounds.Slots(id, last.Below-count, int(count), func(results []round.Result) {
+	err := f.rounds.Slots(id, read.From, int(read.Below-read.From), func(results []round.Result) {
 		f.fetcher.keepOutcomes(id, results)
+		a.wishes.grant(read, results)
 		pause(a.keep(results, f.hasArchivers()))
 	})
 	if err != nil {
@@ -94,34 +125,23 @@ func (f *Feed) recall(p *place) {
 	}
 }
 
-// keep notes the slots in which a read has found nothing, and returns how long to wait for the next.
+// keep notes what a read has shown, and returns how long to wait for the next.
 func (a *recalled) keep(results []round.Result, hasArchivers bool) (pause time.Duration) {
-	if len(a.unheld)+len(a.unsure) > maxEmptyRuns {
-		a.unheld, a.unsure = nil, nil
+	if max(len(a.unheld), len(a.held)) > maxEmptyRuns {
+		a.unheld, a.held, a.passedOver = nil, nil, nil
 	}
-	var unheld, unsure interval.Set
+	var unheld, held, passedOver interval.Set
 	for _, r := range results {
 		switch slot := (interval.Span{From: r.Slot, Below: r.Slot + 1}); {
 		case r.Record != nil:
+			held, passedOver = append(held, slot), append(passedOver, interval.Span{From: r.Motion.Previous + 1, Below: r.Slot})
 		case r.Unheld, !hasArchivers:
 			unheld = append(unheld, slot)
 		default:
-			unsure, pause = append(unsure, slot), fetchPause
+			pause = fetchPause
 		}
 	}
-	a.unheld, a.unsure = a.unheld.With(unheld...), a.unsure.With(unsure...)
-	return pause
-}
-
-// recallMore tells each follower of a gap that a read has shown, or reads on for it.
-func (f *Feed) recallMore(id manifest.AuthorityID) {
-	for who := range f.each {
-		switch p := who.cursor.place(id); {
-		case p == nil || !who.Results:
-		case f.gapError(who) != nil:
-			f.drop(who, ErrResume)
-		default:
-			f.recall(p)
-		}
-	}
+	a.unheld, a.held, a.passedOver = a.unheld.With(unheld...), a.held.With(held...), a.passedOver.With(passedOver...)
+	a.unsure = pause > 0
+	return max(pause, time.Millisecond)
 }

@@ -66,6 +66,8 @@ type History struct {
 	Reporting core.Event[*Report]
 	// Settling fires when Settled may say more of an authority.
 	Settling core.Event[manifest.AuthorityID]
+	// Copied fires for each outcome that this host keeps only as an archiver. The rounds never hear of those.
+	Copied core.Event[Result]
 	// KeepFor is how long this host keeps an archived round, unless the manifest names a time. It may be set until Started.
 	KeepFor time.Duration
 	// RememberFor is RememberIDs, unless a test runs its days faster.

@@ -1,6 +1,11 @@
 package history
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
 
 // Age returns how much time has really passed since a slot began.
 func (l *Log) Age(slot uint64) time.Duration {
@@ -29,6 +34,23 @@ func (l *Log) ArchivedIn(span Span) Spans { return l.archived().Within(span) }
 
 // Pruned reports whether a slot is archived, and this host neither holds its outcome nor is about to copy it.
 func (l *Log) Pruned(slot uint64) bool {
-	copying := l.Wants(slot) && ((l.rounds != nil && l.CatchingUp()) || (l.archives() && l.refilling()))
+	copying := l.Wants(slot) && l.env.Disk.Err() == nil && ((l.rounds != nil && l.CatchingUp()) || (l.archives() && l.refilling()))
 	return l.Archived(slot) && !l.Decided(slot) && !copying
+}
+
+// TermEnd returns the slot at which a later term took over from one, if this host knows it.
+func (l *Log) TermEnd(term uint64) (slot uint64, known bool) { return l.judge.End(l.id, term) }
+
+// AsksForEnd reports whether a later term has pruned, and its voters have yet to show where a term ended. They are then being asked.
+func (l *Log) AsksForEnd(term uint64) bool {
+	newest, err := l.Newest()
+	prunedLater := slices.ContainsFunc(l.marks.held(), func(m *Mark) bool { return m.Slot.Term > term })
+	if _, known := l.TermEnd(term); known || err != nil || !prunedLater {
+		return false
+	}
+	if newest.IncludesHonest(membersWhere(newest, func(host core.HostID) bool { return l.showedStarts.Has(int(host)) })) {
+		return false
+	}
+	l.AskStarts(newest, lookupWait)
+	return true
 }

@@ -194,6 +194,6 @@ func (l *Log) learn(record *tally.Record) {
 	case l.rounds != nil:
 		l.rounds.Decide(record)
 	case l.archives():
-		l.Keep(record, nil)
+		l.Copied.Fire(l.Keep(record, nil))
 	}
 }

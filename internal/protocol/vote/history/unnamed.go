@@ -52,14 +52,14 @@ func (l *Log) hidesUnnamed(mark *Mark) bool {
 	return len(l.marks.unnamed.Within(mark.covers(mark.Slot.Number)...).Minus(l.archived()).Minus(mark.Unnamed)) > 0
 }
 
-// LastUnnamed returns the highest archived slot of a span that may have held a round which the next does not name, or 0.
-func (l *Log) LastUnnamed(span Span) uint64 {
-	found := l.marks.unnamed.Within(span)
-	if len(found) > 0 {
-		found = found.Within(l.archived()...)
+// Unnamed returns the archived slots of a span that may have held a round which the next does not name. Those at the ends of each run surely did.
+func (l *Log) Unnamed(span Span) (maybe, surely Spans) {
+	if maybe = l.marks.unnamed.Within(span); len(maybe) == 0 {
+		return nil, nil
 	}
-	if len(found) == 0 {
-		return 0
+	for _, run := range l.marks.unnamed {
+		surely = append(surely, Span{From: run.From, Below: run.From + 1}, Span{From: run.Below - 1, Below: run.Below})
 	}
-	return found[len(found)-1].Below - 1
+	maybe = maybe.Within(l.archived()...)
+	return maybe, surely.With().Within(maybe...)
 }
