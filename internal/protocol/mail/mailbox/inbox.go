@@ -294,6 +294,7 @@ func (s *inStream) nameHeld() (held []mark.Range) {
 	for _, r := range s.runs {
 		switch n := len(held) - 1; {
 		case !r.synced || r.named, r.doubtful && len(r.again) == 0:
+		case r == s.runs[0] && s.withheld.any(): // Its sender's host takes word of the rest of a run only after that of its start.
 		case n >= 0 && held[n].Last+1 == r.first:
 			held[n].Last, r.named = r.last(), true
 		case len(held) < pageGaps:

@@ -148,3 +148,24 @@ func TestRepeatCostsNoMoreBesideThousandsOfOutcomes(t *testing.T) {
 		}
 	})
 }
+
+// The status that names the rest of the batch as stored may leave before the confirm is.
+func TestRestOfABatchIsAcknowledgedWheneverItsStartIsConfirmed(t *testing.T) {
+	for after := time.Duration(0); after < 300*time.Millisecond; after += 10 * time.Millisecond {
+		mesh := newCrowd()
+		a, h := mesh.Host("a"), &holder{host: mesh.Host("c")}
+		h.host.SyncTime = 60 * time.Millisecond
+		h.connect()
+		a.Do(func(n *node.Node) {
+			_, _, _ = n.Mailbox.Send(mailbox.Batch{Stream: toHere(1), First: 1, Payloads: tooltest.Must(mailbox.Pack([][]byte{nil, nil})), Expiry: long})
+		})
+		mesh.RunUntil(time.Second, func() bool { return len(h.latest) > 0 })
+		mesh.Run(after)
+		h.latest[0].Sequence = 1
+		h.confirm()
+		mesh.Run(2 * time.Second)
+		if got := statesOf(mesh, a, toHere(1), 2); !slices.Equal(got, []mailbox.State{mailbox.Consumed, mailbox.Acknowledged}) {
+			t.Errorf("with a confirm after %v, the states are %v", after, got)
+		}
+	}
+}
