@@ -185,7 +185,7 @@ func (g *Gateway) needOf(q *question) need {
 	case lasts && q.depth(option) > min(q.depth(e.level.Winner), e.sure):
 		return n
 	case q.restoring():
-		if e.awaitsRestore(q, option, now) {
+		if e.awaitsRestore(q, option, now) || g.dipOutlasted(q, e.newest, now) {
 			return n
 		}
 	case !lasts, now.Left(&e.newest.Order) == 0 && !q.watchedSince(e.newest): // It may have missed the calm between two events.
@@ -200,6 +200,12 @@ func (g *Gateway) needOf(q *question) need {
 		}
 	}
 	return need{}
+}
+
+// dipOutlasted reports whether gateways' restore has expired while a dip, too brief for a shed, held closes back. It needs the gateway's lock.
+func (g *Gateway) dipOutlasted(restore *question, o *order, now switchgear.Clocks) bool {
+	return o != nil && o.Question == restore.name && !o.ByHand && now.Left(&o.Order) == 0 &&
+		slices.ContainsFunc(g.sagQuestions(), func(q *question) bool { return q.meter.Outlasted(&o.Order) })
 }
 
 // calmFor returns the date up to which orders are of earlier events than a proposal that is made now.

@@ -111,7 +111,8 @@ func (o *output) reading() (r switchgear.Reading) {
 	switch {
 	case o.position != nil:
 		s, r.Changed = o.position.undisputed()
-		r.Failed, r.MaxAge = o.position.lastFailure(), o.position.maxAge
+		seen := o.position.seen()
+		r.Failed, r.Interval, r.MaxAge = seen.failed, seen.interval, o.position.maxAge
 	case !o.readsItself || time.Since(s.Taken) > defaultMaxAge:
 		return r
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -39,6 +40,8 @@ type point struct {
 	ignored error
 	// disputed is set if one whose date does not count has given another value since, or there has been a hint of a move.
 	disputed bool
+	// rivals are the least and the most that it has been said to be in that dispute. They are NaN if it may have been anything.
+	rivals [2]float64
 	// nonZero is when it may last have had a valid value other than 0, though the message did not count.
 	nonZero time.Time
 	// changed is when a message last gave another value than last, whether or not it counted.
@@ -113,7 +116,8 @@ func (p *point) report(s field.Sample) {
 		p.last = new(s.Value)
 	}
 	if s.Moved {
-		p.changed, p.disputed = time.Now(), true
+		p.changed = slices.MaxFunc([]time.Time{p.changed, cmp.Or(s.MovedBy, time.Now())}, time.Time.Compare)
+		p.dispute(rounded(*cmp.Or(s.Was, new(math.NaN())) * p.scale))
 	}
 	if s.Set || (s.Err == nil && s.Value != 0 && p.valid(s.Value)) {
 		p.noteSet(s)
@@ -126,9 +130,16 @@ func (p *point) report(s field.Sample) {
 	case differs && s.Dated.IsZero():
 		p.latest = field.Sample{Err: p.ignored}
 	case differs:
-		p.disputed = true
+		p.dispute(math.NaN())
 	}
 	p.noteSight(p.latest)
+}
+
+func (p *point) dispute(value float64) {
+	if !p.disputed {
+		p.rivals = [2]float64{value, value}
+	}
+	p.disputed, p.rivals = true, [2]float64{min(p.rivals[0], value), max(p.rivals[1], value)}
 }
 
 // noteSet remembers a value other than 0. Unless a date that counts says otherwise, it may have stood until now.
@@ -194,6 +205,13 @@ func (p *point) undisputed() (s field.Sample, changed time.Time) {
 		s = field.Sample{Err: fmt.Errorf("%s is in doubt: a message whose date does not count gives another value", p.name)}
 	}
 	return s, p.changed
+}
+
+// contradicted reports whether the point may have had a value since its last reading that is not valid, or that matters.
+func (p *point) contradicted(matters func(float64) bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.disputed && slices.ContainsFunc(p.rivals[:], func(value float64) bool { return !p.valid(value) || matters(value) })
 }
 
 // setSince reports whether it has read anything but 0 since a moment, however briefly.

@@ -156,7 +156,7 @@ func TestCoilThatTripsAndClosesGetsNoPulseWhileAnotherMayBeOnItsWay(t *testing.T
 		time.Sleep(3 * second)
 		b.with(func() { b.stuck = true })
 		b.automatic("shed", "30")
-		standby.want(5*second, times(3, "trip=1"), missed)
+		standby.want(5*second, "trip=1", missed)
 	})
 }
 

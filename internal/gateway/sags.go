@@ -62,9 +62,9 @@ func (g *Gateway) gridFor(o *output, t *switchgear.Task, now switchgear.Clocks) 
 		if o.Level && q.name != o.subject {
 			continue
 		}
-		s, _ := q.point.undisputed()
+		s := q.point.sample()
 		switch {
-		case s.Err != nil || !o.Fresh(s.Taken, now.Now):
+		case s.Err != nil || !o.Fresh(s.Taken, now.Now) || q.point.contradicted(q.asksToShed):
 			grid = switchgear.Unread
 		case q.asksToShed(s.Value) && q.asksMoreOf(o, t, s.Value):
 			return switchgear.Sagging

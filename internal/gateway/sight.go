@@ -14,6 +14,8 @@ type sight struct {
 	// good is its last valid reading, and failed when it last could not be read.
 	good   field.Sample
 	failed time.Time
+	// interval lay between its last two valid readings.
+	interval time.Duration
 	// blindUntil is the end of the last long gap, and setUntil that of the last gap which began at a value other than 0.
 	blindUntil, setUntil time.Time
 }
@@ -28,6 +30,9 @@ func (p *point) noteSight(s field.Sample) {
 		return
 	}
 	gap := s.Taken.Sub(last.Taken)
+	if gap > 0 {
+		p.sight.interval = gap
+	}
 	if gap > switchgear.BlindFor {
 		p.sight.blindUntil = s.Taken
 	}
@@ -37,19 +42,16 @@ func (p *point) noteSight(s field.Sample) {
 	p.sight.good = s
 }
 
-// lastFailure returns when the point last could not be read.
-func (p *point) lastFailure() time.Time {
+func (p *point) seen() sight {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.sight.failed
+	return p.sight
 }
 
 // barsClose adds what a lockout says of a close.
 func (p *point) barsClose(lock *switchgear.Lock, o *output, t *switchgear.Task, v switchgear.View) {
 	s, _ := p.undisputed()
-	p.mu.Lock()
-	seen := p.sight
-	p.mu.Unlock()
+	seen := p.seen()
 	now, opened, chosen := v.Now, v.OpenedAt(t.Order), o.ChosenAt(t, v.Clocks)
 	if now.Sub(seen.good.Taken) > switchgear.BlindFor {
 		seen.blindUntil = now

@@ -83,8 +83,8 @@ func (g *Gateway) choose(m *client.Motion) (string, error) {
 	case !g.wouldPropose(q):
 		return q.otherwise, nil
 	}
-	if shed := g.questions[q.subject]; err == nil && q.restoring() && !q.ordered && shed.point != nil {
-		return unlessSag([]*question{shed}, option, q.otherwise)
+	if err == nil && (q.restoring() || (q.takesBack(option) && !q.reserve)) {
+		return unlessSag(g.sagQuestions(), option, q.otherwise)
 	}
 	return option, err
 }

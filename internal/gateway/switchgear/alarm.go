@@ -83,6 +83,8 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 		return Missed, t.Trouble
 	case t.Stage == Barred:
 		return HeldBack, t.Trouble
+	case t.Stage == Due && o.pulse != nil && o.Sense == Contact:
+		return o.late(t, v, unshown)
 	case t.Stage == Sent && unseen && t.Accepted:
 		return Unconfirmed, "nothing shows its position"
 	case t.Stage == Sent && t != o.command:

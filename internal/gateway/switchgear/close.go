@@ -15,6 +15,8 @@ const (
 	mayLower    = "it may lower what is in effect, and a proposal lowers nothing. An operator's order sets it"
 	newerShed   = "a newer order sheds more"
 	closedSince = "a close has been sent since this order was opened, and it may have tripped again"
+	movedSince  = "it has moved since this order was opened, so protection or a crew may have opened it. It takes a new order by hand"
+	unshown     = "its contact has not shown the last pulse, so another might close it"
 	duringSag   = "shed load is not put back during a sag"
 	meterUnread = "this gateway's meter cannot be read, so there may be a sag"
 	oldPosition = "its position has not been reported of late"
@@ -46,18 +48,31 @@ func (o *Output) forbids(t *Task, v View) string {
 	if why := o.lacksRight(t, v); why != "" {
 		return why
 	}
-	restsOnPosition := !o.Level && (t.Kind == Restore || o.Toggles)
 	switch {
 	case o.outbid(t):
 		return newerShed
 	case !o.Level && o.closed.After(v.OpenedAt(t.Order)):
 		return closedSince
-	case restsOnPosition && o.Sense == Contact && !o.Fresh(v.Position.Taken, v.Now), o.Toggles && !o.mayPulse(t, v):
+	case o.movedByOthers(t, v) && (o.Level || !o.permitted()):
+		return movedSince
+	case o.Sense == Contact && (!o.Level || !t.ByHand) && !o.upToDate(t, v), o.Toggles && !o.mayPulse(t, v):
 		return oldPosition
 	case t.Reserve:
 		return ""
 	}
 	return map[Grid]string{Sagging: duringSag, Unread: meterUnread}[v.Grid(t)]
+}
+
+// movedByOthers reports whether an output may have been opened since the order of a task that needs no permit. That order knew nothing of it.
+func (o *Output) movedByOthers(t *Task, v View) bool {
+	r, opened := v.Position, v.OpenedAt(t.Order)
+	switch {
+	case t.Kind == Restore, t.Kind == Shed:
+		return false
+	case o.Level: // It may be on its way to an earlier order's amount.
+		return t.met && r.Known && r.Level > t.To
+	}
+	return r.CountChanged.After(opened) || (o.Sense == Contact && r.Changed.After(opened))
 }
 
 // lacksRight says why the orders and the permit do not let a task lower the output, if they do not.

@@ -60,6 +60,8 @@ func (o *Output) bar(t *Task, v View) {
 		return
 	case o.Once && o.unrecorded(t, v), old(t, v) && o.Closes(t, v):
 		t.Trouble = fromBefore
+	case o.movedByOthers(t, v) && (o.Level || (o.Permit == nil && o.armed == nil)):
+		t.Trouble = movedSince
 	default:
 		return
 	}
@@ -195,6 +197,9 @@ func (o *Output) End(c Command, result Result, trouble string, v View) {
 		o.armed.sent = v.Now
 	}
 	o.moving = &move{to: t.To, lowers: c.Closes, left: o.left, ended: v.Now}
+	if o.Toggles {
+		o.pulse = o.moving
+	}
 	if c.Closes {
 		o.closed = v.Now
 		o.spend(t, v)

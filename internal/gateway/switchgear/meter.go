@@ -11,20 +11,20 @@ type Meter struct {
 
 	// read is when it last had a reading, and asked when the condition last held. calmSince began the last unbroken calm.
 	read, asked, calmSince time.Time
-	// began is when the condition last came to hold after a whole calm.
-	began time.Time
+	// calmed is the end of the last whole calm, and began that of the last one after which the condition has held.
+	calmed, began time.Time
 }
 
 // Look takes in a reading, by whether the condition holds for it. A missing reading says nothing, so the caller leaves that out.
 func (m *Meter) Look(now time.Time, holds bool) {
-	if holds && m.CalmSince(m.calmSince) {
-		m.began = m.read
+	if m.CalmSince(m.calmSince) {
+		m.calmed = m.read
 	}
 	if holds || now.Sub(m.read) > m.Hides {
 		m.calmSince = now
 	}
 	if m.read, m.Unsettled = now, false; holds {
-		m.asked = now
+		m.asked, m.began = now, m.calmed
 	}
 }
 
@@ -39,6 +39,11 @@ func (m *Meter) InEvent() bool { return m.Unsettled || m.AskedSince(time.Time{})
 // AskedSince is InEvent for a condition that has held after a moment.
 func (m *Meter) AskedSince(moment time.Time) bool {
 	return m.asked.After(moment) && m.read.Sub(m.asked) < m.ClearFor
+}
+
+// Outlasted reports whether the condition has held so near an order's end that closes may have waited until then.
+func (m *Meter) Outlasted(o *Order) bool {
+	return m.asked.After(o.Seen) && o.End.Sub(m.asked).Abs() < m.ClearFor+usualAge
 }
 
 // NewEventSince reports whether the readings have shown a whole calm after a moment, and then another event.

@@ -173,8 +173,8 @@ type Task struct {
 	before Stage
 	// waits is set while it cannot go for want of news.
 	waits bool
-	// raised is set once the output has read higher than it asks for.
-	raised bool
+	// raised is set once the output has read higher than it asks for, and met once it has read as asked.
+	raised, met bool
 }
 
 func (t *Task) elsewhere() bool    { return t.Kind == ShedsOthers || t.Kind == RestoresOthers }

@@ -48,6 +48,8 @@ type Reading struct {
 	// Failed is when it last could not be read, and MaxAge how long the file lets a reading count.
 	Failed time.Time
 	MaxAge time.Duration
+	// Interval lay between its last two valid readings.
+	Interval time.Duration
 	// Operations is the breaker's count of them, and Counted when that was asked for. That is zero if there is none to go by.
 	Operations float64
 	Counted    time.Time
@@ -102,6 +104,8 @@ type Output struct {
 	left, closed time.Time
 	// moving is nil once the readings have caught up with the commands.
 	moving *move
+	// pulse is the last command of a coil that both trips and closes, until the contact has moved.
+	pulse *move
 	// low is when it last read Rest.
 	low time.Time
 	// read is the date of a level's last reading, and written is set once this process has set it.
@@ -217,6 +221,7 @@ func (o *Output) sameEvent(t *Task) (alike []*Task) {
 // Observe takes in a look at the equipment. It comes before Next, and at least once a second.
 func (o *Output) Observe(v View) {
 	o.followMove(v.Position)
+	o.followPulse(v)
 	r := o.position(v)
 	if r.Known && r.Level <= o.Rest {
 		if o.Sense == Contact && o.closed.After(o.low) {
@@ -232,6 +237,7 @@ func (o *Output) Observe(v View) {
 		}
 		o.inherit(t, v)
 		t.raised = t.raised || (r.Known && r.Level > t.To)
+		t.met = t.met || (o.presumed(t, r) && o.command == nil)
 		if o.shows(t, r) && o.proves(t, v) {
 			t.Stage, t.Trouble = Done, ""
 		} else if t.Stage == Due && !o.overtaken(t) {

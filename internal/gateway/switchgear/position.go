@@ -21,6 +21,26 @@ func (o *Output) Fresh(taken, now time.Time) bool {
 	return now.Sub(taken) <= min(max(usualAge, o.Within), BlindFor)
 }
 
+// upToDate reports whether a close may rest on the position. A contact that reports seldom may never be fresh together with the lockout,
+// so its report from after the order counts until the next is due.
+func (o *Output) upToDate(t *Task, v View) bool {
+	r := v.Position
+	return o.Fresh(r.Taken, v.Now) || (r.Taken.After(t.Seen) && v.Now.Sub(r.Taken) <= r.Interval && r.Interval <= BlindFor)
+}
+
+// followPulse ends the doubt about a pulse once the contact has moved. One that has not may be stuck, with the breaker open.
+func (o *Output) followPulse(v View) {
+	if !o.Toggles {
+		return
+	}
+	if t := o.newest(func(t *Task) bool { return t.Stage == Sent && t != o.command }); t != nil && o.left.IsZero() {
+		o.pulse = &move{to: t.To, left: v.Since} // An earlier process sent it.
+	}
+	if m, r := o.pulse, v.Position; m != nil && (r.Changed.After(m.left) || (r.Known && r.Level == m.to)) {
+		o.pulse = nil
+	}
+}
+
 // followMove ends the wait for the last command once a reading shows it, or is late enough to show that it failed.
 func (o *Output) followMove(r Reading) {
 	m := o.moving
@@ -81,7 +101,7 @@ func (o *Output) doubtsOpen(t *Task, v View) bool {
 func (o *Output) mayPulse(t *Task, v View) bool {
 	r := o.position(v)
 	alone := !v.Standby && r.Taken.Sub(v.Since) >= o.Within
-	return o.Sense != Contact || (r.Known && alone && o.current(t, r) && o.Fresh(r.Taken, v.Now))
+	return o.Sense != Contact || (r.Known && alone && o.pulse == nil && o.current(t, r) && o.Fresh(r.Taken, v.Now))
 }
 
 // reopenSheds has the sheds in force tried again if the gateway's own close took after they were seen to be done.

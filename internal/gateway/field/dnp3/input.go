@@ -14,6 +14,9 @@ import (
 // eventLag is how long after a poll has shown a change its event may still come.
 const eventLag = 2 * time.Second
 
+// burstGap is the longest pause between the events of a contact that bounces.
+const burstGap = 100 * time.Millisecond
+
 var (
 	errEvent      = fmt.Errorf("%w: an event has come since the last poll", field.ErrNoNews)
 	errRestarted  = fmt.Errorf("%w: the outstation has restarted", field.ErrNoNews)
@@ -27,6 +30,8 @@ type input struct {
 	shown *float64
 	// ahead is when a poll has shown a change whose event has not come yet.
 	ahead time.Time
+	// stamped is the time of its last event by the device's clock, and happened a moment by which that had.
+	stamped, happened time.Time
 }
 
 func (in *input) report(s field.Sample) {
@@ -55,7 +60,10 @@ func (in *input) takeValue(v master.Value) {
 
 // takeEvent reports at once, since a close may be about to leave. An event says what was, so it is no reading.
 func (in *input) takeEvent(e dnp3.Reading) {
-	s := field.Sample{Err: errEvent, Set: isSet(e)}
+	s := field.Sample{Err: errEvent, Set: isSet(e), MovedBy: in.date(e)}
+	if e.Doubt() == nil {
+		s.Was = &e.Value
+	}
 	switch awaited := time.Since(in.ahead) <= eventLag; {
 	case awaited && !in.differs(e):
 		in.ahead = time.Time{}
@@ -66,6 +74,17 @@ func (in *input) takeEvent(e dnp3.Reading) {
 		s.Moved, in.shown = true, &e.Value
 	}
 	in.report(s)
+}
+
+// date returns a moment by which an event had happened. A poll may split a contact's bounce, whose rest then comes late.
+// The device's clock is believed only for so short a time, and only while it runs.
+func (in *input) date(e dnp3.Reading) time.Time {
+	now, after := time.Now(), e.Time.Sub(in.stamped)
+	if by := in.happened.Add(after); after > 0 && after < burstGap && by.Before(now) {
+		now = by
+	}
+	in.stamped, in.happened = e.Time, now
+	return now
 }
 
 func betweenStates(r dnp3.Reading) bool {
