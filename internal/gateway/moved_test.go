@@ -119,22 +119,6 @@ func TestContactAndLockoutThatReportOutOfStepAllowARestore(t *testing.T) {
 	})
 }
 
-func TestMetersEventWithdrawsACloseOnlyIfItMayShowASag(t *testing.T) {
-	for was, want := range map[*float64]int{new(50.01): 1, new(49.3): 0, new(0.0): 0, nil: 0} {
-		onBench(t, declared, func(b *bench) {
-			b.shed("trip=1")
-			b.selects.Store(int64(400 * time.Millisecond))
-			b.with(func() { b.mute = "frequency" })
-			b.automatic("restore", "restore")
-			time.Sleep(300 * time.Millisecond)
-			b.hint("frequency", field.Sample{Was: was})
-			if time.Sleep(second); len(b.sent()) != want {
-				t.Fatalf("it has sent %q, want %d", b.sent(), want)
-			}
-		})
-	}
-}
-
 func TestRestOfABounceThatComesWithTheNextPollKeepsThePermit(t *testing.T) {
 	onBench(t, declared, func(b *bench) {
 		b.order("shed", "30")
@@ -144,21 +128,4 @@ func TestRestOfABounceThatComesWithTheNextPollKeepsThePermit(t *testing.T) {
 		b.order("restore", "restore")
 		b.want(second, "shut=1", "")
 	})
-}
-
-func TestRestoreThatABriefDipHasOutlastedIsProposedAgain(t *testing.T) {
-	for dip, want := range map[float64]string{49.45: "restore", 50: ""} {
-		onBench(t, shedHead+restoreHead, func(b *bench) {
-			b.automatic("shed", "30")
-			time.Sleep(5 * second)
-			b.automatic("restore", "restore")
-			time.Sleep(validFor - 6*second)
-			b.with(func() { b.asked = nil })
-			b.set("frequency", dip)
-			b.set("frequency", 50)
-			b.wantAsked(10*second, want)
-			b.automatic("restore", "restore")
-			b.wantAsked(2*time.Minute, "")
-		})
-	}
 }

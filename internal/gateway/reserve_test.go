@@ -134,3 +134,15 @@ func TestNoIDLetsASubstationCloseAReserveThatNoGatewayProposesFor(t *testing.T) 
 		b.want(5*second, "shut=1", "")
 	})
 }
+
+func TestGapInTheMeterTakesNothingFromAWholeCalmBeforeIt(t *testing.T) {
+	onTrippedReserve(t, func(b *bench, _ *site) {
+		b.set("frequency", 49.7)
+		time.Sleep(time.Minute)
+		b.darken("frequency", 4*second)
+		time.Sleep(4 * second)
+		b.set("frequency", 49.3)
+		b.shedAsNewSag("30")
+		b.want(5*second, "shut=1", "")
+	})
+}

@@ -3,9 +3,11 @@ package dnp3
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/dnp3"
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
 
 func TestWhateverHintsAtAMoveOrALockoutIsReported(t *testing.T) {
@@ -118,6 +120,24 @@ func TestAnUnknownObjectBlindsNoPoint(t *testing.T) {
 			time.Sleep(time.Second)
 			if got := r.hints("10 binary 0"); got != "" {
 				t.Errorf("it shows as %q", got)
+			}
+		})
+	}
+}
+
+func TestOnlyTheRestOfABounceIsDatedBeforeItsArrival(t *testing.T) {
+	for stampedAfter, want := range map[time.Duration]time.Duration{
+		40 * time.Millisecond: 40 * time.Millisecond, 500 * time.Millisecond: time.Second, 0: time.Second, -time.Millisecond: time.Second,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var last field.Sample
+			in, began := input{reports: []func(field.Sample){func(s field.Sample) { last = s }}}, time.Now()
+			event := dnp3.Reading{Point: dnp3.Point{Kind: dnp3.Binary}, Flags: dnp3.Online, Time: time.Unix(1, 0)}
+			in.takeEvent(event)
+			time.Sleep(time.Second)
+			event.Value, event.Time = 1, event.Time.Add(stampedAfter)
+			if in.takeEvent(event); !last.Moved || last.MovedBy.Sub(began) != want {
+				t.Errorf("an event %v after the last gives %+v", stampedAfter, last)
 			}
 		})
 	}

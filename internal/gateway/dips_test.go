@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+)
+
+func TestMetersEventWithdrawsACloseOnlyIfItMayShowASag(t *testing.T) {
+	for was, want := range map[*float64]int{new(50.01): 1, new(49.3): 0, new(0.0): 0, nil: 0} {
+		onBench(t, declared, func(b *bench) {
+			b.shed("trip=1")
+			b.selects.Store(int64(400 * time.Millisecond))
+			b.with(func() { b.mute = "frequency" })
+			b.automatic("restore", "restore")
+			time.Sleep(300 * time.Millisecond)
+			b.hint("frequency", field.Sample{Was: was})
+			if time.Sleep(second); len(b.sent()) != want {
+				t.Fatalf("it has sent %q, want %d", b.sent(), want)
+			}
+		})
+	}
+}
+
+func TestRestoreThatABriefDipHasOutlastedIsProposedAgain(t *testing.T) {
+	for dip, want := range map[float64]string{49.45: "restore", 50: ""} {
+		onBench(t, shedHead+restoreHead, func(b *bench) {
+			b.automatic("shed", "30")
+			time.Sleep(5 * second)
+			b.automatic("restore", "restore")
+			time.Sleep(validFor - 6*second)
+			b.with(func() { b.asked = nil })
+			b.set("frequency", dip)
+			b.set("frequency", 50)
+			b.wantAsked(10*second, want)
+			b.automatic("restore", "restore")
+			b.wantAsked(2*time.Minute, "")
+		})
+	}
+}
+
+func TestVotersPassNoKindOfRestoreInASag(t *testing.T) {
+	const others = `
+		question.staged = { restores = "shed", point = "mw", amounts = [0, 100, 10], vote = [{ above = -1, choose = 100 }] }
+		question.hot = { point = "a", options = ["shed", "hold"], vote = [{ above = 90, choose = "shed" }], otherwise = "hold" }
+		question.cool = { restores = "hot", point = "a", options = ["restore", "hold"], vote = [{ below = 70, choose = "restore" }], otherwise = "hold" }
+	`
+	onBench(t, others+shedHead, func(b *bench) {
+		for hertz, votes := range map[float64]map[string]string{50: {"staged": "100", "cool": "restore"}, 48.8: {"staged": "0", "cool": "hold"}} {
+			b.set("frequency", hertz)
+			for name, want := range votes {
+				m, q := shedMotion(b.g, "by-hand"), b.g.questions[name]
+				m.Body, m.Options, m.Ordered, m.Proposer, m.Expires = []byte(name), q.options, q.ordered, "dispatcher", m.GetDeadline()
+				wantVote(b.t, b.g, m, want)
+			}
+		}
+	})
+}
