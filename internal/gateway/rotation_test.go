@@ -92,7 +92,9 @@ type slowLine struct {
 
 func (l slowLine) Read(data []byte) (int, error) {
 	n, err := l.Conn.Read(data)
-	time.Sleep(l.takes)
+	if n > 0 { // A look at the socket that finds nothing has not crossed the line.
+		time.Sleep(l.takes)
+	}
 	return n, err
 }
 

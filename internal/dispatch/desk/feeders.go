@@ -90,9 +90,10 @@ func (d *Desk) look(at int, drill bool, now time.Time) *feeder {
 	inLine := seen && d.stepOrder(s).Waits && now.Sub(t.learned) < step.ValidFor+confirmWithin
 	awaited := f.unheard || inLine || now.Sub(t.learned) < confirmWithin
 	switch {
-	case t.wanted() && t.Off.IsZero() && t.Failed == "" && (awaited || d.live(now) && !d.couldHear(now)):
+	case t.wanted() && t.undecided() && (awaited || d.live(now) && !d.couldHear(now)):
 		f.state, f.why = opening, ""
-	case awaited && t.Held && !t.wanted() && (t.isOff() || f.unheard):
+	case awaited && t.Held && !t.wanted() && (t.isOff() || f.unheard),
+		seen && t.undecided() && !t.wanted() && now.Sub(t.learned) < TakeOverAfter: // The answer to the next renewal tells.
 		f.state, f.why = closing, ""
 	case t.Held && f.state == silent:
 		f.why += ", and it may be off"

@@ -221,7 +221,7 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 	if t.isOff() && t.OffBy == 0 && o.Slot == t.Slot { // A standby may have told of the trip first.
 		d.noteLoad(at, s)
 	}
-	slow := t.Failed != "" && t.Off.IsZero() && now.Sub(t.Tripped) < 2*step.ValidFor
+	slow := t.Off.IsZero() && !s.OtherShed && (now.Sub(t.Tripped) < 2*step.ValidFor || s.Permit && t.Slot > 0 && o.Slot >= t.Slot)
 	// A gateway of version 5 also calls a breaker open before its trip if it has found it so at a later start. It then gives no date.
 	foundOpen := o.Before == report.Open && s.closer && !cmp.Or(o.Took, s.Moved).IsZero()
 	byOthers := !s.Permit && (!t.On.IsZero() || t.Failed == openedByOthers || o.Wants == report.Open && (o.Undone || foundOpen))
@@ -294,8 +294,8 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 	}
 	switch {
 	case !s.knows(t.Changed, t):
-	case !t.wanted():
-		t.Held = false
+	case !t.wanted(): // A trip that has left cannot be taken back, and the contact may be slow to show it.
+		t.Held = t.undecided() && s.sent.Sub(t.Tripped) < confirmWithin && s.at.Sub(t.Tripped) < confirmWithin
 	case !t.On.IsZero() && s.step <= d.Standing.Slot:
 		t.Failed = closedByOthers
 	case t.On.IsZero() && d.missedTrip(t, s):

@@ -50,6 +50,9 @@ const (
 func (t *Turn) wanted() bool { return t.Held && t.Released.IsZero() }
 func (t *Turn) isOff() bool  { return !t.Off.IsZero() && t.On.IsZero() }
 
+// undecided reports whether its trip has been seen neither to work nor to fail.
+func (t *Turn) undecided() bool { return t.Held && t.Off.IsZero() && t.Failed == "" }
+
 // overruled reports whether a person has closed the feeder against the order, since some time.
 func (t *Turn) overruled(since time.Time) bool {
 	return t.Failed == closedByOthers && !t.WatchOnly && t.On.After(since)

@@ -37,6 +37,13 @@ type breaker struct {
 	report.Breaker
 	mw    float64
 	stuck bool
+	// named is set if the last step that its gateway has had names it.
+	named bool
+	// lag is how long its contact takes to show a trip, which the meter does at once. shows is when it will, or zero.
+	lag   time.Duration
+	shows time.Time
+	// pretends is set if it only reads open, since its gateway watches.
+	pretends bool
 	// moves holds when the mesh has opened and closed it, in turn.
 	moves []time.Time
 }
@@ -91,8 +98,13 @@ func stored(memory desk.Memory) (read desk.Memory) {
 
 func (w *world) order(i int, mw float64, rotate time.Duration) *qmeshv1.OrderResponse {
 	w.Helper()
+	return w.give(i, &qmeshv1.OrderRequest{Mw: &mw, RotateS: uint32(rotate.Seconds())})
+}
+
+func (w *world) give(i int, request *qmeshv1.OrderRequest) *qmeshv1.OrderResponse {
+	w.Helper()
 	w.now = w.now.Add(time.Second)
-	first, plan, err := w.desks[i].Plan(fmt.Sprint("d", i), &qmeshv1.OrderRequest{Mw: &mw, RotateS: uint32(rotate.Seconds())}, w.now)
+	first, plan, err := w.desks[i].Plan(fmt.Sprint("d", i), request, w.now)
 	if err != nil {
 		w.Fatal(err)
 	}
@@ -152,7 +164,8 @@ func (w *world) save(m *step.Motion, obeyed bool) {
 	}
 	for at, b := range w.breakers {
 		if g := w.gateways[at/perGateway]; !g.cut {
-			if g.step = w.ledger.Newest().Slot; obeyed && (b.Order == nil || b.Order.Slot != m.Slot+1) {
+			if g.step = w.ledger.Newest().Slot; obeyed && (b.Order == nil || b.Order.Slot != m.Slot+1) && w.table.Lists(at) {
+				b.pretends = g.watchOnly
 				w.obey(b, m, m.Action(at))
 			}
 		}
@@ -161,26 +174,70 @@ func (w *world) save(m *step.Motion, obeyed bool) {
 }
 
 func (w *world) obey(b *breaker, m *step.Motion, action step.Action) {
-	order := &report.Order{Authority: "north", Slot: m.Slot, ID: m.ID, Before: b.Position, MWBefore: &b.mw, Stage: report.Done}
-	move := func() { b.Position, b.Moved, b.moves = order.Wants, w.now, append(b.moves, w.now) }
+	order := &report.Order{Authority: "north", Slot: m.Slot, ID: m.ID, Before: b.Position, MWBefore: &b.mw, Stage: report.Done, Took: w.now}
 	switch {
 	case action == step.Trip:
 		b.Order, order.Wants, b.Hold, b.Alarm = order, report.Open, true, ""
-		if b.stuck {
-			b.Alarm, order.Stage = "missed", report.Sent
-		} else if b.Position == report.Closed {
-			b.Permit = true
-			move()
-		}
-	case action == step.Release && b.Hold:
+		w.trip(b)
+	case action == step.Release && b.named:
 		b.Order, order.Wants, b.Hold, b.Alarm = order, report.Closed, false, ""
-		if b.Permit && !b.LockedOut {
-			move()
-		} else if b.Position == report.Open {
-			order.Stage = report.Barred
+		switch {
+		case b.Position == report.Closed && !b.isOpen():
+		case !b.Permit || b.LockedOut || b.OtherShed || m.Withdraws:
+			order.Stage, order.Took = report.Barred, time.Time{}
+		case w.sag: // The close waits, until its step expires.
+			order.Stage, order.Took = report.Due, time.Time{}
+		default:
+			b.Position, b.Moved, b.Permit, b.moves = report.Closed, w.now, false, append(b.moves, w.now)
 		}
-		b.Permit = false
 	}
+	b.named = action != step.Release
+}
+
+func (w *world) trip(b *breaker) {
+	switch {
+	case b.Position == report.Open:
+	case b.stuck:
+		b.Alarm, b.Order.Stage, b.Order.Took = "missed", report.Sent, time.Time{}
+	default:
+		if b.Order.Stage, b.Order.Took = report.Sent, (time.Time{}); b.shows.IsZero() {
+			b.shows, b.moves = w.now.Add(b.lag), append(b.moves, w.now)
+		}
+		w.show(b)
+	}
+}
+
+// show lets a contact follow its breaker if it is time, and reports whether it was.
+func (w *world) show(b *breaker) bool {
+	if b.shows.IsZero() || w.now.Before(b.shows) {
+		return false
+	}
+	if b.Position, b.Moved, b.Permit, b.shows = report.Open, w.now, true, (time.Time{}); b.Order.Wants == report.Open {
+		b.Order.Stage, b.Order.Took = report.Done, w.now
+	}
+	return true
+}
+
+// tick lets a second pass, and reports whether a contact has moved.
+func (w *world) tick() (moved bool) {
+	w.now = w.now.Add(time.Second)
+	for _, b := range w.breakers {
+		moved = w.show(b) || moved
+	}
+	return moved
+}
+
+func (b *breaker) isOpen() bool {
+	return (b.Position == report.Open || !b.shows.IsZero()) && !b.pretends
+}
+
+// byHand has a person switch a breaker.
+func (w *world) byHand(at int, to report.Position) {
+	b := w.breakers[at]
+	if b.Position, b.Moved, b.Permit = to, w.now, false; b.Order != nil && b.Order.Stage == report.Done {
+		b.Order.Undone = b.Order.Undone || b.Order.Wants != to
+	}
+	w.report()
 }
 
 func (w *world) running() []*desk.Desk {
@@ -191,10 +248,14 @@ func (w *world) report() {
 	for i, g := range w.gateways {
 		r := &report.Report{Sent: w.now, Steps: map[string]uint64{"north": g.step}, WatchOnly: g.watchOnly}
 		for _, b := range w.breakers[i*perGateway : min(len(w.breakers), (i+1)*perGateway)] {
-			if b.MW = new(b.mw); b.Position == report.Open {
+			if b.MW = new(b.mw); b.Position == report.Open || b.isOpen() {
 				b.MW = new(0.0)
 			}
-			r.Breakers = append(r.Breakers, b.Breaker)
+			told := b.Breaker
+			if b.Order != nil {
+				told.Order = new(*b.Order)
+			}
+			r.Breakers = append(r.Breakers, told)
 		}
 		if g.lie != nil {
 			g.lie(r)
@@ -211,7 +272,7 @@ func (w *world) report() {
 func (w *world) run(length time.Duration, checks ...func()) {
 	w.Helper()
 	for range length / time.Second {
-		if w.now = w.now.Add(time.Second); w.now.Second() == 0 {
+		if w.tick() || w.now.Second() == 0 {
 			w.report()
 		}
 		for _, d := range w.running() {
@@ -237,7 +298,7 @@ func (w *world) run(length time.Duration, checks ...func()) {
 // off goes by the breakers, and by no report.
 func (w *world) off() (names string, mw float64) {
 	for _, b := range w.breakers {
-		if b.Position == report.Open {
+		if b.isOpen() {
 			names, mw = names+" "+b.Name, mw+b.mw
 		}
 	}
