@@ -118,14 +118,3 @@ func TestContactAndLockoutThatReportOutOfStepAllowARestore(t *testing.T) {
 		}
 	})
 }
-
-func TestRestOfABounceThatComesWithTheNextPollKeepsThePermit(t *testing.T) {
-	onBench(t, declared, func(b *bench) {
-		b.order("shed", "30")
-		bounced := time.Now().Add(140 * time.Millisecond)
-		b.want(second, "trip=1", "")
-		b.hint("position", field.Sample{MovedBy: bounced})
-		b.order("restore", "restore")
-		b.want(second, "shut=1", "")
-	})
-}

@@ -116,7 +116,7 @@ func (p *point) report(s field.Sample) {
 		p.last = new(s.Value)
 	}
 	if s.Moved {
-		p.changed = slices.MaxFunc([]time.Time{p.changed, cmp.Or(s.MovedBy, time.Now())}, time.Time.Compare)
+		p.changed = time.Now()
 		p.dispute(rounded(*cmp.Or(s.Was, new(math.NaN())) * p.scale))
 	}
 	if s.Set || (s.Err == nil && s.Value != 0 && p.valid(s.Value)) {

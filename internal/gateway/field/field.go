@@ -148,9 +148,8 @@ type Sample struct {
 	// The hints count whether or not this is a reading. Moved says that the point has changed since the last sample, or may have:
 	// it is in travel, has had an event, or its device has restarted or lost events. A counter's earlier values then say nothing.
 	Moved bool
-	// MovedBy, unless it is zero, is a moment by which it had. Was is the value of the event, if that was sound.
-	MovedBy time.Time
-	Was     *float64
+	// Was is the value of the event, if that was sound.
+	Was *float64
 	// Set says that it has shown a value other than 0, if only in an event, or with a flag against it.
 	Set bool
 }

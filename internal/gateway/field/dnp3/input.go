@@ -14,9 +14,6 @@ import (
 // eventLag is how long after a poll has shown a change its event may still come.
 const eventLag = 2 * time.Second
 
-// burstGap is the longest pause between the events of a contact that bounces.
-const burstGap = 100 * time.Millisecond
-
 var (
 	errEvent      = fmt.Errorf("%w: an event has come since the last poll", field.ErrNoNews)
 	errRestarted  = fmt.Errorf("%w: the outstation has restarted", field.ErrNoNews)
@@ -30,8 +27,8 @@ type input struct {
 	shown *float64
 	// ahead is when a poll has shown a change whose event has not come yet.
 	ahead time.Time
-	// stamped is the time of its last event by the device's clock, and happened a moment by which that had.
-	stamped, happened time.Time
+	// stirred is set when it changes, until the poll has seen that.
+	stirred bool
 }
 
 func (in *input) report(s field.Sample) {
@@ -53,14 +50,14 @@ func (in *input) takeValue(v master.Value) {
 		in.report(field.Sample{Value: v.Value, Taken: v.Asked})
 	}
 	if in.differs(v.Reading) {
-		in.ahead = time.Now()
+		in.ahead, in.stirred = time.Now(), true
 	}
 	in.shown = &v.Value
 }
 
 // takeEvent reports at once, since a close may be about to leave. An event says what was, so it is no reading.
 func (in *input) takeEvent(e dnp3.Reading) {
-	s := field.Sample{Err: errEvent, Set: isSet(e), MovedBy: in.date(e)}
+	s := field.Sample{Err: errEvent, Set: isSet(e)}
 	if e.Doubt() == nil {
 		s.Was = &e.Value
 	}
@@ -69,22 +66,11 @@ func (in *input) takeEvent(e dnp3.Reading) {
 		in.ahead = time.Time{}
 	case awaited && betweenStates(e): // That was on its way to the value which the poll has shown.
 	case e.Kind.IsState():
-		s.Moved, in.shown, in.ahead = true, &e.Value, time.Time{}
+		s.Moved, in.stirred, in.shown, in.ahead = true, in.shown != nil, &e.Value, time.Time{}
 	case in.differs(e) || unsteady(e): // A number's events may also come by the clock.
 		s.Moved, in.shown = true, &e.Value
 	}
 	in.report(s)
-}
-
-// date returns a moment by which an event had happened. A poll may split a contact's bounce, whose rest then comes late.
-// The device's clock is believed only for so short a time, and only while it runs.
-func (in *input) date(e dnp3.Reading) time.Time {
-	now, after := time.Now(), e.Time.Sub(in.stamped)
-	if by := in.happened.Add(after); after > 0 && after < burstGap && by.Before(now) {
-		now = by
-	}
-	in.stamped, in.happened = e.Time, now
-	return now
 }
 
 func betweenStates(r dnp3.Reading) bool {

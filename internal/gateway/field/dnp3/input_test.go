@@ -1,13 +1,13 @@
 package dnp3
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/dnp3"
-	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 )
 
 func TestWhateverHintsAtAMoveOrALockoutIsReported(t *testing.T) {
@@ -125,20 +125,16 @@ func TestAnUnknownObjectBlindsNoPoint(t *testing.T) {
 	}
 }
 
-func TestOnlyTheRestOfABounceIsDatedBeforeItsArrival(t *testing.T) {
-	for stampedAfter, want := range map[time.Duration]time.Duration{
-		40 * time.Millisecond: 40 * time.Millisecond, 500 * time.Millisecond: time.Second, 0: time.Second, -time.Millisecond: time.Second,
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			var last field.Sample
-			in, began := input{reports: []func(field.Sample){func(s field.Sample) { last = s }}}, time.Now()
-			event := dnp3.Reading{Point: dnp3.Point{Kind: dnp3.Binary}, Flags: dnp3.Online, Time: time.Unix(1, 0)}
-			in.takeEvent(event)
-			time.Sleep(time.Second)
-			event.Value, event.Time = 1, event.Time.Add(stampedAfter)
-			if in.takeEvent(event); !last.Moved || last.MovedBy.Sub(began) != want {
-				t.Errorf("an event %v after the last gives %+v", stampedAfter, last)
-			}
-		})
-	}
+func TestPollThatShowsAMoveIsSoonFollowedByOneForTheRestOfItsBounce(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		r.device(10, "poll = '1s'", "binary 0")
+		r.run()
+		time.Sleep(time.Second / 2)
+		r.asked()
+		r.Move(0, false)
+		time.Sleep(750 * time.Millisecond)
+		if asked := fmt.Sprint(r.asked()); strings.Count(asked, "poll") != 2 {
+			t.Errorf("it has asked %s, want two polls", asked)
+		}
+	})
 }

@@ -15,6 +15,8 @@ const (
 	quietLimit, deadAfterMisses = 3 * time.Second, 3
 	// shortestPause lies between two polls, however many events come unasked.
 	shortestPause = 20 * time.Millisecond
+	// settlePause follows a poll that has shown a contact to move. The rest of a bounce must come soon, or it looks like a crew's switching.
+	settlePause = 100 * time.Millisecond
 )
 
 func (d *device) Input(at field.Address, report func(field.Sample)) error {
@@ -38,10 +40,22 @@ func (d *device) Run(ctx context.Context) error {
 		pause := d.settings.Poll.Or(defaultPoll)
 		if !d.poll(ctx) {
 			pause = min(pause, quietLimit)
+		} else if d.contactStirred() && pause > defaultPoll {
+			pause = settlePause
 		}
 		d.rest(ctx, time.Now().Add(pause))
 	}
 	return nil
+}
+
+// contactStirred reports whether a state has changed since the last call.
+func (d *device) contactStirred() (stirred bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for point, in := range d.inputs {
+		stirred, in.stirred = stirred || (in.stirred && point.Kind.IsState()), false
+	}
+	return stirred
 }
 
 // rest waits until a time, unless there is news or the link fails.

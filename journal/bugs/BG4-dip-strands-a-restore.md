@@ -1,0 +1,11 @@
+# BG4: a dip of 0.3 s left a feeder off
+
+State: fixed
+
+Found by a model-run test of the gateway, on real hosts.
+
+- **How it showed.** The dip came just before a restore could close. The close waited for `clear_for`, and the restore expired. The gateway paged.
+- **Cause.** Only the breaker's own gateway asked again, and it was no proposer. Version 5 did not have this fault.
+- **Fix.** A proposer asks again if its meter saw a dip near the end of the restore.
+- **Cost.** One more round, even if all breakers had closed. A dip that no proposer sees still ends in a page.
+- **Tests.** `TestRestoreThatABriefDipHasOutlastedIsProposedAgain`. The case on real hosts passes.
