@@ -499,7 +499,7 @@ func TestReserveFeederIsClosedOnceInAnEventWithNoPermit(t *testing.T) {
 }
 
 func TestQuestionByHandClosesItsBreakerForAnOperatorAlone(t *testing.T) {
-	onBench(t, strings.Replace(oldFeeder, "propose =", "#", 1), func(b *bench) {
+	onBench(t, strings.Replace(oldFeeder, "propose =", "by_hand = true #", 1), func(b *bench) {
 		b.set("a", 1)
 		b.give(b.outcome("gateway", "feeder", "close"))
 		b.automatic("feeder", "close")
@@ -507,9 +507,12 @@ func TestQuestionByHandClosesItsBreakerForAnOperatorAlone(t *testing.T) {
 		b.order("feeder", "close")
 		b.want(5*second, "a=0", unconfirmed)
 	})
-	onBench(t, oldFeeder, func(b *bench) { // Gateways shed by this one, so its close is a restore.
-		b.set("a", 1)
-		b.order("feeder", "close")
-		b.want(time.Minute, "", heldBack)
-	})
+	// Gateways shed by the first, so its close is a restore. The second may be the file of a site that only obeys them.
+	for _, tables := range []string{oldFeeder, strings.Replace(oldFeeder, "propose =", "#", 1)} {
+		onBench(t, tables, func(b *bench) {
+			b.set("a", 1)
+			b.order("feeder", "close")
+			b.want(time.Minute, "", heldBack)
+		})
+	}
 }

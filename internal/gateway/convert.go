@@ -93,7 +93,7 @@ func (g *Gateway) convert() error {
 	for _, rows := range breakers {
 		g.convertBreaker(rows, old)
 	}
-	g.markByHand(all)
+	g.doubtByHand(all)
 	return nil
 }
 
@@ -213,6 +213,9 @@ func (g *Gateway) convertBreaker(rows []*write, old oldState) {
 	}
 	c.guessed = shut != nil && shut.guessed
 	g.config.Breakers[name] = c
+	if c.guessed {
+		g.leaveUndecided(name, "close: nothing shows whether its old row sheds or closes, so it is held back. Give that row closes = false if it sheds, or closes = true")
+	}
 	for _, w := range rows {
 		row, q := rowConfig{Breaker: name, When: w.When, AtLeast: w.AtLeast}, g.config.Questions[w.question.name]
 		if !w.closes || w.Lockout != c.Lockout {
@@ -248,8 +251,9 @@ func (g *Gateway) convertLevel(rows []*write, holds bool) {
 	}
 }
 
-// markByHand finds the questions that only operators put, and that open and close one breaker by name.
-func (g *Gateway) markByHand(all []*write) {
+// doubtByHand finds the questions that may be for one breaker by name. The file of a site that only obeys the fleet's shed
+// looks the same, and its close must have a permit. So only the operator can say by_hand.
+func (g *Gateway) doubtByHand(all []*write) {
 	for _, name := range slices.Sorted(maps.Keys(g.questions)) {
 		q, c := g.questions[name], g.config.Questions[name]
 		general := slices.ContainsFunc(all, func(w *write) bool {
@@ -257,9 +261,17 @@ func (g *Gateway) markByHand(all []*write) {
 		})
 		closing := slices.DeleteFunc(slices.Clone(all), func(w *write) bool { return w.question != q || !w.closes })
 		oneBreaker := len(c.Close) > 0 && len(closing) > 0 && !slices.ContainsFunc(closing, func(w *write) bool { return !w.sharesEquipment(closing[0]) })
-		if oneBreaker && !general && !q.ordered && !q.restoring() && len(q.restoredBy) == 0 && q.propose == nil {
-			q.byHand, c.ByHand = true, true
-			g.config.Questions[name] = c
+		said := c.ByHand || q.reserve || !slices.ContainsFunc(closing, func(w *write) bool { return w.Closes == nil })
+		if oneBreaker && !general && !said && !q.ordered && !q.restoring() && len(q.restoredBy) == 0 && q.propose == nil {
+			g.leaveUndecided(c.Close[0].Breaker, "close: question."+name+" closes it only after a shed has opened it. If that is right, give its old row closes = true. "+
+				"Or give that question by_hand = true if it is for this one breaker of the fleet, or reserve = true if it connects a generator")
 		}
 	}
+}
+
+// leaveUndecided notes what only the operator can say of a breaker.
+func (g *Gateway) leaveUndecided(breaker, doubt string) {
+	c := g.config.Breakers[breaker]
+	c.Undecided = append(c.Undecided, doubt)
+	g.config.Breakers[breaker] = c
 }

@@ -134,6 +134,17 @@ func numbered(rows []*write) bool {
 	return len(stems) == 1
 }
 
+// amountSheds says which way of a question's amounts sheds: the one that it proposes, or else the only one that leads away from otherwise.
+func (q *question) amountSheds() string {
+	switch rest := slices.Index(q.options, q.otherwise); {
+	case q.propose != nil && strings.Contains(q.purposes(), "+"), q.propose == nil && rest <= 0:
+		return "up"
+	case q.propose != nil, rest == len(q.options)-1:
+		return "down"
+	}
+	return undeclared
+}
+
 func shedsBy(rows []*write, rank func(q *question, winner string) int) string {
 	// byDepth holds the level's value for how much each winner asks, and 0 asks for nothing.
 	byDepth := map[int]float64{}
@@ -143,7 +154,7 @@ func shedsBy(rows []*write, rank func(q *question, winner string) int) string {
 			return undeclared
 		}
 		if w.Value == nil && !q.restoring() {
-			return map[bool]string{true: "down", false: "up"}[q.propose != nil && !strings.Contains(q.purposes(), "+")]
+			return q.amountSheds()
 		}
 		for winner, value := range w.values {
 			if !w.closes {

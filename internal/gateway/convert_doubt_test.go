@@ -54,8 +54,13 @@ func TestCommandThatMayCloseIsHeldBackOnceItsRecordIsLost(t *testing.T) {
 }
 
 func TestCommandOfUnknownDirectionGoesOnceAndForAnOperatorAlone(t *testing.T) {
-	onBench(t, loneRow("on", ""), func(b *bench) {
-		b.addRemote(loneRow("on", ""))
+	onBench(t, loneRow("on", ""), func(b *bench) { // It may close the breakers of the whole fleet.
+		b.order("breaker", "on")
+		b.want(time.Minute, "", heldBack)
+	})
+	byHand := strings.Replace(loneRow("on", ""), "otherwise", "by_hand = true, otherwise", 1)
+	onBench(t, byHand, func(b *bench) {
+		b.addRemote(byHand)
 		b.with(func() { b.stuck = true })
 		b.automatic("breaker", "on")
 		b.want(time.Minute, "", heldBack)

@@ -24,6 +24,9 @@ func (g *Gateway) Print(path string) ([]byte, error) {
 	}
 	for name, c := range g.config.Breakers {
 		breaker := table{"position": c.Position, "lockout": c.Lockout, "operations": c.Operations, "load": c.Load}
+		if len(c.Undecided) > 0 {
+			breaker["undecided"] = c.Undecided
+		}
 		for key, command := range map[string]*commandConfig{"trip": c.Trip, "close": c.Close} {
 			if command != nil {
 				breaker[key] = command.with(table{"value": *command.Value})

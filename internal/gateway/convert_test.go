@@ -27,7 +27,7 @@ func TestOldFileIsPrintedAsOneThatSwitchesAlike(t *testing.T) {
 		oldCoil:    {"position = 'unproved coil'", "# TO ADD: breaker.rtu-a.position"},
 		oldAmount:  {"read_back = 'unknown'", "sheds = 'up'", "# TO ADD: level.rtu-topic.read_back"},
 		strings.Replace(oldPulse, "value = 1", `value = 1, confirm = "none", confirm_within = "5s"`, 1):    {"position = 'unknown'", "confirm_within = '5s'"},
-		strings.Replace(oldFeeder, "propose =", "#", 1):                                                    {"by_hand = true", "[[question.feeder.close]]"},
+		strings.Replace(oldFeeder, "propose =", "#", 1):                                                    {"undecided = ", "[[question.feeder.close]]"},
 		strings.NewReplacer("propose =", "#", `"open"`, `"start"`, `"close"`, `"stop"`).Replace(oldFeeder): {"sheds = 'unknown'"},
 	} {
 		load := func(text string) (*Gateway, string) {
@@ -161,5 +161,29 @@ func TestEditedNameKeepsAHoldAndEditedWiringEndsAPermit(t *testing.T) {
 			b.order("restore", "restore")
 			b.want(5*second, c.commands, c.alarms)
 		})
+	}
+}
+
+func TestConverterLeavesToTheOperatorWhatCouldCloseABreakerOrDropAShed(t *testing.T) {
+	const rows = `write = [{ device = "rtu", at = "trip", when = "open", value = 1, confirm = "position" },
+		{ device = "rtu", at = "shut", when = "close", value = 1, confirm = "position", confirm_value = 0, lockout = "lockout" }]`
+	const feeder = "[question.feeder]\noptions = ['close', 'open', 'hold']\notherwise = 'hold'\n" + rows
+	const limit = "[question.limit]\namounts = [0, 100, 10]\nwrite = [{ device = 'rtu', at = 'mw' }]\notherwise = "
+	for tables, want := range map[string]string{
+		feeder: "by_hand = true",
+		feeder + "\npoint = 'mw'\nvote = [{ below = 1, choose = 'close' }]\npropose = { below = 1 }": "reserve = true",
+		limit + "50":  `sheds: say "up" or "down"`,
+		limit + "100": "<nil>",
+	} {
+		text := stationTables + tables
+		for range 2 { // The printed file asks too.
+			path := folderWith(t, text)
+			g := tooltest.Must(loadWith(path, slog.New(slog.DiscardHandler), (&site{bench: new(bench)}).protocols()))
+			shedsUp := want == "<nil>" && g.outputs[0].sign > 0
+			if err := g.Check(); !strings.Contains(fmt.Sprint(err), want) || g.config.Questions["feeder"].ByHand || shedsUp {
+				t.Errorf("the check gives %v, want %q, for:\n%s", err, want, text)
+			}
+			text = string(tooltest.Must(g.Print(path)))
+		}
 	}
 }

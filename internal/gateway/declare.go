@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -36,6 +37,8 @@ type breakerConfig struct {
 	Operations    string         `toml:"operations"`
 	Load          string         `toml:"load"`
 	ConfirmWithin field.Duration `toml:"confirm_within"`
+	// Undecided holds what the converter leaves to the operator. A check fails until it is removed.
+	Undecided []string `toml:"undecided"`
 
 	// guessed is set if its close is an old row that may as well be a trip.
 	guessed bool
@@ -114,9 +117,6 @@ func (g *Gateway) addBreaker(name string, c breakerConfig) error {
 	if o.raise != nil && o.lower != nil {
 		o.Apart = o.raise.Cells[0] != o.lower.Cells[0]
 		o.Toggles = !o.Apart && o.raise.value == o.lower.value
-	}
-	if c.guessed {
-		o.needToShed("close: nothing shows whether its old row sheds or closes, so only operators send it. Give that row closes = false if it sheds, or closes = true")
 	}
 	if o.lower != nil && o.lockout == nil {
 		o.needs = append(o.needs, "lockout: a breaker that can be closed needs a point that bars it, and reads 0 while it may be closed")
@@ -200,8 +200,16 @@ func (g *Gateway) addContact(o *output, table map[string]any) (err error) {
 	}
 	o.Sense = switchgear.Contact
 	o.position, err = lookUp("point", name, g.points)
+	for _, value := range values {
+		if err == nil && value != 0 && value != 1 && bitAddress.MatchString(o.position.place.At) {
+			return g.tolerate(o.table(), fmt.Errorf("position: %w: %q reads only 0 or 1, and never %v. A double point reads 0 for open and 1 for closed", field.ErrUnsound, o.position.place.At, value))
+		}
+	}
 	return err
 }
+
+// bitAddress is that of a point with two states, in DNP3 or Modbus.
+var bitAddress = regexp.MustCompile(`(?i)^\s*(binary|double|output|coil|discrete)\s+\d+\s*$`)
 
 func numberIn(given any) (float64, bool) {
 	if whole, is := given.(int64); is {
@@ -209,6 +217,16 @@ func numberIn(given any) (float64, bool) {
 	}
 	value, is := given.(float64)
 	return value, is && finite(value)
+}
+
+// doubtAddresses finds the devices that can never be reached. The others still shed, so only a check fails.
+func (g *Gateway) doubtAddresses() error {
+	return each("device", g.config.Devices, func(name string, given field.Settings) error {
+		if strings.EqualFold(given.Protocol, "mqtt") { // Its address is a URL, which has been parsed.
+			return nil
+		}
+		return g.tolerate("device."+name, field.CheckHost(strings.TrimPrefix(given.Address, "tcp://")))
+	})
 }
 
 // doubtContacts finds the positions that read a point which the gateway writes. It comes after all outputs have been claimed.
@@ -227,6 +245,7 @@ func (g *Gateway) doubtContacts() {
 }
 
 // doubtRestores finds the breakers that a restore names, and can never close. In a new file a coil is the writer's own choice.
+// It comes last, and so also asks for all that is undecided.
 func (g *Gateway) doubtRestores() {
 	for _, o := range g.outputs {
 		shed := g.questions[o.subject]
@@ -236,12 +255,17 @@ func (g *Gateway) doubtRestores() {
 		switch {
 		case o.Level || shed == nil || shed.reserve:
 		case g.converted && o.raise == nil && !g.config.Breakers[o.name].guessed && shed.closesUnpermitted(o):
-			o.needToShed("close: no shed opens it, so question." + shed.name + " has no permit to close it. If it is a generator or a reserve feeder, give that question reserve = true")
+			g.leaveUndecided(o.name, "close: no shed opens it, so question."+shed.name+" has no permit to close it. If it is a generator or a reserve feeder, give that question reserve = true")
+		case g.converted && shed.proposesToClose(o):
+			g.leaveUndecided(o.name, "close: question."+shed.name+" proposes to close it, but has no permit for that. If it is a generator or a reserve feeder, give that question reserve = true")
 		case !slices.ContainsFunc(shed.restoredBy, names):
 		case !names(shed):
 			o.needs = append(o.needs, "trip: no shed of this gateway opens it, so no restore closes it. Give one breaker both commands")
 		case g.converted && o.Sense == switchgear.Coil && !o.Once:
 			o.needs = append(o.needs, "position: name its status contact, or no restore closes it")
+		}
+		for _, doubt := range g.config.Breakers[o.name].Undecided {
+			o.needToShed(doubt + ". Once that is settled in a converted file, remove the key undecided")
 		}
 	}
 }
@@ -249,6 +273,14 @@ func (g *Gateway) doubtRestores() {
 // closesUnpermitted reports whether a question has a row for a breaker with no trip, other than an operator's close of it.
 func (q *question) closesUnpermitted(o *output) bool {
 	return slices.ContainsFunc(q.options, func(option string) bool { return q.rowFor(o, option) != nil && (!q.byHand || !q.takesBack(option)) })
+}
+
+// proposesToClose reports whether a question's own proposals are for an option that closes a breaker.
+func (q *question) proposesToClose(o *output) bool {
+	return q.propose != nil && slices.ContainsFunc(q.options, func(option string) bool {
+		row := q.rowFor(o, option)
+		return row != nil && q.depth(option) > 0 && row.levels[option] == switchgear.Closed
+	})
 }
 
 func (g *Gateway) addLevel(name string, c levelConfig) error {

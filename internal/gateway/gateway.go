@@ -124,7 +124,7 @@ func loadWith(path string, log *slog.Logger, known map[string]func(field.Setting
 		}
 		return err
 	}))
-	for _, step := range []func() error{g.addQuestions, g.convert, g.addOutputs, g.addSwitching} {
+	for _, step := range []func() error{g.doubtAddresses, g.addQuestions, g.convert, g.addOutputs, g.addSwitching} {
 		if err == nil {
 			err = step()
 		}

@@ -77,7 +77,7 @@ func TestNoNameLetsACloseGoAgainWhenAnOlderStateReturns(t *testing.T) {
 	for _, names := range [][2]string{{"shed", "end-shed"}, {"trip", "trip-reset"}, {"open", "shed off"}, {"open-cb", "open-cancel"}, {"off", "on"}} {
 		for _, proposes := range []bool{false, true} {
 			t.Run(fmt.Sprint(names, proposes), func(t *testing.T) {
-				onBench(t, namedRows(names[0], names[1], proposes), func(b *bench) {
+				onBench(t, namedRows(names[0], names[1], proposes)+fmt.Sprint("\nby_hand = ", !proposes), func(b *bench) {
 					b.order("feeder", names[0])
 					b.want(5*second, "trip=1", "")
 					older := tooltest.Must(os.ReadFile(b.stateFile()))

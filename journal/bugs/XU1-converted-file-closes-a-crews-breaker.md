@@ -1,13 +1,12 @@
-# XU1: converted file closes a crews breaker
+# XU1: a converted file closed a crew's breaker
 
-State: open
-
-Known issue (Recovering and upgrading): Converted file closes a crews breaker.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** Version 4's gateways share a question with `shed`, `reconnect` and `hold`. One only obeys. Convert as the manual says. A crew opens that site's breaker, a sag sheds the others, and the control room orders `reconnect`
-- **How it shows.** **The crew's breaker is closed, with no alarm.** `check` exited 0, and `convert` listed nothing, but wrote `by_hand = true`
-- **What is right.** It stays open, as another crew's does at a site that votes
-- **Cause, by reading.** `gateway/convert.go` `markByHand` takes one breaker *in this file*, and no `propose` table, for "one breaker in the whole fleet". Only an option with "restore" in its name is spared. `rows.go` `taskFor` then makes a `Close`, which needs no permit
-- **Tests.** None yet.
+- **How it showed.** A site only obeyed the fleet's question, whose options were `shed`, `reconnect` and `hold`. A crew opened its breaker, and the control room's `reconnect` closed it. `check` had passed the file.
+- **Cause.** The converter wrote `by_hand = true` for any question that closes one breaker of this file and proposes nothing. One file cannot show that it is the only breaker of the fleet.
+- **Fix.** Only the operator says `by_hand`. `check` fails until the file has that, `reserve` or `closes`. A printed file carries the question in the breaker's key `undecided`, so converting does not answer it.
+- **Cost.** Until then such a close needs a permit, and a command of unknown direction is held back from operators too. Both page.
+- **Tried and dropped.** Keeping `undecided` in the position's table. A breaker with no contact has none, so its printed file lost the question.
+- **Tests.** `TestConverterLeavesToTheOperatorWhatCouldCloseABreakerOrDropAShed`, `TestQuestionByHandClosesItsBreakerForAnOperatorAlone`, `TestCommandOfUnknownDirectionGoesOnceAndForAnOperatorAlone`.

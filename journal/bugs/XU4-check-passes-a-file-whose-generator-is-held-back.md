@@ -1,13 +1,11 @@
-# XU4: check passes a file whose generator is held back
+# XU4: `check` passed a file whose generator was held back
 
-State: open
-
-Known issue (Recovering and upgrading): Check passes a file whose generator is held back.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** A file of version 4 closes a generator in a sag, and also has a row that opens it. `check`, `convert`, upgrade, sag
-- **How it shows.** `check` exits 0, and nothing asks for `reserve`. **A sag connects 0 of 6 generators,** where version 4 connected 6. GV1 knows only files that `check` refuses
-- **What is right.** `check` exits 1, as it does without the opening row
-- **Cause, by reading.** `gateway/declare.go` `doubtRestores` asks for `reserve` only if `o.raise == nil`
-- **Tests.** None yet.
+- **How it showed.** A file of version 4 closed a generator in a sag, and had a row that opened it too. After the upgrade a sag connected none of six.
+- **Cause.** `check` asked for `reserve` only of a breaker with no trip.
+- **Fix.** It also asks of any breaker that its question proposes to close, before and after `convert`.
+- **Cost.** An edit before the upgrade.
+- **Tests.** `TestConverterLeavesToTheOperatorWhatCouldCloseABreakerOrDropAShed`.

@@ -1,13 +1,11 @@
-# XU5: converted set point runs the wrong way
+# XU5: a converted set point ran the wrong way
 
-State: open
-
-Known issue (Recovering and upgrading): Converted set point runs the wrong way.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** A load limit is 100 at rest, and 70 in a sag. One gateway only obeys, with `otherwise = 100`. `check`, `convert`, upgrade, sag
-- **How it shows.** `check` exits 0. `convert` lists nothing, and writes `sheds = "up"`. **That site no longer sheds,** and pages only then
-- **What is right.** It asks, or writes `"down"`
-- **Cause, by reading.** `gateway/convert_direction.go` `shedsBy` says "up" of every amount with no `propose` table, though `otherwise` is the top step
-- **Tests.** None yet.
+- **How it showed.** A load limit was 100 at rest and 70 in a sag. A site that only obeyed got `sheds = "up"`, and no longer shed.
+- **Cause.** With no `propose` table, every amount was taken to shed upwards.
+- **Fix.** An amount sheds away from `otherwise`. If that lies between the ends, `check` asks.
+- **Cost.** An edit before the upgrade, in that last case.
+- **Tests.** `TestConverterLeavesToTheOperatorWhatCouldCloseABreakerOrDropAShed`.

@@ -1,13 +1,11 @@
-# ZF4: double point with dnp3 values never trips
+# ZF4: a double point with DNP3's own values never tripped
 
-State: open
-
-Known issue (Switching): Double point with dnp3 values never trips.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** `double 0`, with DNP3's own values: Reads open 1, Reads closed 2. Then a sag
-- **How it shows.** `check` says sound. No breaker trips, no gateway pages, and `feeders` says that the shed has them off. Before it they read `out`, with status 0
-- **What is right.** A value that the point can never read is refused
-- **Cause, by reading.** `gateway/declare.go` `addContact` takes any two numbers
-- **Tests.** None yet.
+- **How it showed.** A contact `double 0` was declared with 1 for open and 2 for closed. The driver reads closed as 1, so the breaker passed for open. No trip left, and nothing paged.
+- **Cause.** Any two numbers were taken for a contact's values.
+- **Fix.** `check` refuses any value but 0 and 1 for a point with two states, and says what a double point reads.
+- **Cost.** None. A gateway still starts with such a file, and logs the flaw, so that its other breakers shed.
+- **Tests.** `TestCheckNamesWiringThatCannotWork`. It also demands that a garbled address fails only `check`: the first form of that rule stopped the whole gateway.

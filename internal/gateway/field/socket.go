@@ -3,6 +3,7 @@ package field
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -64,10 +65,18 @@ func OneSpelling(address string) (spelling string, ok bool) {
 		host = ip.Unmap().String()
 	} else if host == "localhost" {
 		host = "127.0.0.1"
-	} else if strings.ContainsFunc(host, func(r rune) bool {
-		return !unicode.In(r, unicode.Letter, unicode.Digit) && !strings.ContainsRune(".-_", r)
-	}) {
-		return address, false
 	}
 	return net.JoinHostPort(host, strconv.FormatUint(number, 10)), true
+}
+
+// CheckHost returns ErrUnsound if the host of an address is neither a number nor a name that could be looked up.
+func CheckHost(address string) error {
+	host, _, _ := net.SplitHostPort(address) // Each protocol refuses an address with no port.
+	foreign := func(r rune) bool {
+		return !unicode.In(r, unicode.Letter, unicode.Digit) && !strings.ContainsRune(".-_", r)
+	}
+	if _, err := netip.ParseAddr(host); err != nil && strings.ContainsFunc(host, foreign) {
+		return fmt.Errorf("address: %w: %q is not a host and a port", ErrUnsound, address)
+	}
+	return nil
 }
