@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,27 +24,35 @@ const reattachAfter = 50 * time.Millisecond
 type answers struct {
 	// awaited holds the breakers of each gateway that has not answered, or its own name if no table gives them.
 	awaited map[string][]string
-	// effects holds the newest answer of each of the others.
-	effects map[string]effect
+	// answered names the others, and effects holds the newest word on each of their breakers.
+	answered map[string]bool
+	effects  map[string]effect
+	// closes is set if the motion is to close one breaker by name.
+	closes bool
 	// owed is set if the motion is known to be for gateways.
 	owed bool
 	err  error
 }
 
-// effect is where an order has left one gateway's breakers.
+// effect is where an order has left one breaker.
 type effect struct {
-	// held names those that have a hold, and unmet describes those that do not stand as ordered.
-	held, unmet []string
-	// moving is set if one of those may still follow.
-	moving bool
+	// taken is set if the order asks something of it. unmet says why it does not stand so, and moving is set if it may still follow.
+	taken, moving bool
+	unmet         string
+	held          bool
+	// byStandby is set until its closer answers, which may run as the same agent.
+	byStandby bool
 }
 
 // awaitAnswers confirms no message, so the agent's usual receiver still gets them all.
 func awaitAnswers(ctx context.Context, agent *client.Agent, newest manifestSource, order *client.Result, within time.Duration, asked bool) answers {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	a := answers{owed: asked, effects: map[string]effect{}}
-	a.awaited, a.err = gatewaysOf(ctx, newest, order.GetAuthority(), asked)
+	a := answers{owed: asked, awaited: map[string][]string{}, answered: map[string]bool{}, effects: map[string]effect{}}
+	var body *manifest.Body
+	if body, a.err = newest(ctx); a.err == nil {
+		a.expect(body, order, asked)
+	}
 	for a.unsettled() && a.err == nil && ctx.Err() == nil {
 		var mail *client.Mail
 		if mail, a.err = agent.Mail(client.MailOptions{Receive: true}); a.err == nil {
@@ -88,26 +97,33 @@ func newestManifest(ctx context.Context, agent *client.Agent) (*manifest.Body, e
 	return &chain.Latest().Body, nil
 }
 
-func gatewaysOf(ctx context.Context, newest manifestSource, authority string, orVoters bool) (map[string][]string, error) {
-	body, err := newest(ctx)
-	if err != nil {
-		return nil, err
-	}
-	breakers := map[string][]string{}
-	table := step.NewTable(body, authority)
+// expect finds the gateways that an order may be for.
+func (a *answers) expect(body *manifest.Body, order *client.Result, orVoters bool) {
+	table := step.NewTable(body, order.GetAuthority())
+	named, closes := strings.CutPrefix(string(order.GetMotion().GetBody()), "close ")
+	closes = closes && strings.Contains(named, "/") && slices.Contains(order.GetMotion().GetOptions(), "close")
+	a.closes = closes && (orVoters || len(table.Feeders) > 0)
+	a.owed = a.owed || a.closes
+	inTable := false
 	for _, at := range table.Feeders {
-		if f, closer := table.Feeder(at), table.Gateways(at)[0]; f.UnderFrequency { // No question switches any other.
-			breakers[closer] = append(breakers[closer], closer+"/"+f.Name)
+		f, gateways := table.Feeder(at), table.Gateways(at)
+		isNamed := a.closes && slices.ContainsFunc(gateways, func(gateway string) bool { return named == gateway+"/"+f.Name })
+		if inTable = inTable || isNamed; isNamed || f.UnderFrequency { // No other question switches the rest.
+			a.awaited[gateways[0]] = append(a.awaited[gateways[0]], gateways[0]+"/"+f.Name)
 		}
 	}
 	for _, its := range body.Authorities {
-		if its.Name == authority && orVoters && len(table.Feeders) == 0 {
+		if its.Name == order.GetAuthority() && orVoters && len(table.Feeders) == 0 {
 			for _, name := range body.AgentNames(its.Voters) {
-				breakers[name] = []string{name}
+				a.awaited[name] = []string{name}
 			}
 		}
 	}
-	return breakers, nil
+	for _, agent := range body.Agents {
+		if a.closes && !inTable && strings.HasPrefix(named, agent.Name+"/") && a.awaited[agent.Name] == nil {
+			a.awaited[agent.Name] = []string{named}
+		}
+	}
 }
 
 func (a *answers) receive(ctx context.Context, mail *client.Mail, order *client.Result) {
@@ -117,58 +133,69 @@ func (a *answers) receive(ctx context.Context, mail *client.Mail, order *client.
 			return
 		}
 		for _, m := range messages {
-			_, answered := a.effects[m.From]
-			isGateway := answered || a.awaited[m.From] != nil
+			isGateway := a.answered[m.From] || a.awaited[m.From] != nil
 			if r, err := report.Decode(m.Payload); err == nil && isGateway && r.Orders[order.GetAuthority()] == order.GetSlot() {
-				a.owed, a.effects[m.From] = true, effectOf(m.From, r, order)
-				delete(a.awaited, m.From)
+				a.note(m.From, r, order)
 			}
 		}
 	}
 }
 
-func effectOf(gateway string, r *report.Report, order *client.Result) (its effect) {
+func (a *answers) note(gateway string, r *report.Report, order *client.Result) {
 	for _, b := range r.Breakers {
-		if b.Standby || r.WatchOnly {
-			continue
+		name := gateway + "/" + b.Name
+		if known, is := a.effects[name]; !r.WatchOnly && (!is || known.byStandby || !b.Standby) {
+			a.effects[name] = effectOf(&b, order)
 		}
-		if b.Hold {
-			its.held = append(its.held, gateway+"/"+b.Name)
-		}
-		o := b.Order
-		if o == nil || o.Authority != order.GetAuthority() || o.Slot != order.GetSlot() {
-			continue
-		}
-		doneWithoutContact := b.Position == report.Unknown && o.Stage == report.Done
-		if b.Position != o.Wants && !doneWithoutContact {
-			its.unmet = append(its.unmet, fmt.Sprintf("%s/%s is not seen %s: %s", gateway, b.Name, o.Wants, cmp.Or(b.Why, "its command is "+string(o.Stage))))
-			its.moving = its.moving || o.Stage == report.Due || o.Stage == report.Sent
-		}
+	}
+	a.owed, a.answered[gateway] = true, true
+	if !slices.ContainsFunc(a.awaited[gateway], func(name string) bool { return a.effects[name].byStandby }) {
+		delete(a.awaited, gateway)
+	}
+}
+
+func effectOf(b *report.Breaker, order *client.Result) effect {
+	o := b.PartIn(order.GetAuthority(), order.GetSlot())
+	its := effect{taken: o != nil, held: b.Hold && !b.Standby, byStandby: b.Standby}
+	if o == nil {
+		return its
+	}
+	if doneWithoutContact := b.Position == report.Unknown && o.Stage == report.Done; b.Position != o.Wants && !doneWithoutContact {
+		its.unmet = fmt.Sprintf("is not seen %s: %s", o.Wants, cmp.Or(b.Why, "its command is "+string(o.Stage)))
+		its.moving = o.Stage == report.Due || o.Stage == report.Sent
 	}
 	return its
 }
 
-// total joins the effects, in the order of the gateways' names.
-func (a *answers) total() (all effect) {
-	for _, gateway := range slices.Sorted(maps.Keys(a.effects)) {
-		its := a.effects[gateway]
-		all = effect{append(all.held, its.held...), append(all.unmet, its.unmet...), all.moving || its.moving}
-	}
-	return all
+// breakers returns the sorted names of those whose effect is of a kind.
+func (a *answers) breakers(is func(effect) bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(a.effects)), func(name string) bool { return !is(a.effects[name]) })
 }
 
-func (a *answers) unsettled() bool { return len(a.awaited) > 0 || a.total().moving }
+func (a *answers) unsettled() bool {
+	return len(a.awaited) > 0 || len(a.breakers(func(its effect) bool { return its.moving || its.byStandby })) > 0
+}
+
+// unmet says what does not stand as ordered.
+func (a *answers) unmet() (lines []string) {
+	for _, name := range a.breakers(func(its effect) bool { return its.unmet != "" }) {
+		lines = append(lines, name+" "+a.effects[name].unmet)
+	}
+	if a.closes && len(a.breakers(func(its effect) bool { return its.taken })) == 0 {
+		lines = append(lines, `no breaker has taken this order, by the answers that came. It needs the exact AGENT/BREAKER, and "close" must win`)
+	}
+	return lines
+}
 
 func (a *answers) lacking() bool {
-	return a.owed && (len(a.awaited) > 0 || a.err != nil || len(a.total().unmet) > 0)
+	return a.owed && (len(a.awaited) > 0 || a.err != nil || len(a.unmet()) > 0)
 }
 
 func (a *answers) write(p *page) {
-	all := a.total()
-	if len(all.held) > 0 {
-		p.list("Held:", slices.Sorted(slices.Values(all.held)))
+	if held := a.breakers(func(its effect) bool { return its.held }); len(held) > 0 {
+		p.list("Held:", held)
 	}
-	for _, breaker := range all.unmet {
+	for _, breaker := range a.unmet() {
 		p.line("ATTENTION: %s", breaker)
 	}
 	if a.err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -129,4 +130,54 @@ func TestManifestThatChangesDuringARoundIsReadAgain(t *testing.T) {
 			t.Errorf("it read manifest %d, and then %d", before, after)
 		}
 	})
+}
+
+func TestOrderByHandSucceedsOnlyIfItsBreakersStandAsOrdered(t *testing.T) {
+	tooltest.Slow(t)
+	// Each story gives the breaker of each of b's reports, from its part in the order.
+	type story func(part report.Order) []report.Breaker
+	standing := func(position report.Position) story {
+		return func(part report.Order) []report.Breaker { return []report.Breaker{{Position: position, Order: &part}} }
+	}
+	standby := []report.Breaker{{Standby: true}}
+	for name, c := range map[string]struct {
+		body, says string
+		reports    story
+	}{
+		"a standby answers last": {"restore", "b/mill is not seen closed", func(part report.Order) []report.Breaker {
+			return slices.Concat(standing(report.Open)(part), standby)
+		}},
+		"a standby answers first": {"restore", "", func(part report.Order) []report.Breaker {
+			return slices.Concat(standby, standing(report.Closed)(part))
+		}},
+		"only a standby answers": {"restore", "Not answered: b/mill", func(report.Order) []report.Breaker { return standby }},
+		"a newer order has come": {"restore", "b/mill is not seen closed", func(part report.Order) []report.Breaker {
+			return []report.Breaker{{Position: report.Open, Order: &report.Order{Authority: "main", Slot: part.Slot + 1}, ByHand: []report.Order{part}}}
+		}},
+		"a close fails":       {"close b/mill", "b/mill is not seen closed", standing(report.Open)},
+		"a close works":       {"close b/mill", "", standing(report.Closed)},
+		"a name is misspelt":  {"close b/Mill", "no breaker has taken", func(report.Order) []report.Breaker { return []report.Breaker{{}} }},
+		"an agent is unknown": {"close B/mill", "no breaker has taken", func(report.Order) []report.Breaker { return nil }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hosttest.Test(t, func(t *testing.T) {
+				body := sim.Layout("a-b b-c c-a")
+				body.Feeders = []manifest.Feeder{{Name: "mill", Substation: "b", Device: "rtu", Gateways: []manifest.AgentID{1}, UnderFrequency: c.body == "restore"}}
+				mesh := hosttest.Start(t, body)
+				mesh.AwaitReady("a", "b", "c")
+				hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"))
+				answerWith(t, mesh.Agent("b"), func(result *client.Result) (reports []report.Report) {
+					for _, b := range c.reports(report.Order{Authority: "main", Slot: result.GetSlot(), Wants: report.Closed, Stage: report.Sent}) {
+						b.Name = "mill"
+						reports = append(reports, report.Report{Orders: map[string]uint64{"main": result.GetSlot()}, Breakers: []report.Breaker{b}})
+					}
+					return reports
+				})
+				said, err := mailCommandsOn(t, mesh)("a", "", "propose", "main", "work/", "--body", c.body, "--options", "close,hold", "--valid-for", "30s")
+				if !strings.Contains(said, c.says) || errors.Is(err, needsAttention) != (c.says != "") {
+					t.Errorf("it returns %v, and says:\n%s", err, said)
+				}
+			})
+		})
+	}
 }

@@ -259,13 +259,23 @@ func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
 		b.LockedOut = s.Err != nil || s.Value != 0
 	}
 	if t, c := o.before.task, o.before.course; t != nil {
-		stages := map[switchgear.Stage]report.Stage{switchgear.Due: report.Due, switchgear.Sent: report.Sent, switchgear.Done: report.Done, switchgear.Barred: report.Barred}
-		b.Order = &report.Order{
-			Authority: t.Authority, Slot: t.Slot, ID: t.ID, Wants: positionAt(t.To), Stage: stages[t.Stage],
-			Before: c.Before, MWBefore: c.MW, Took: c.Took, Undone: c.Undone, Waits: t.Kind == switchgear.Shed && o.InLine(t, g.clocks()),
+		part := partOf(t)
+		part.Before, part.MWBefore, part.Took, part.Undone = c.Before, c.MW, c.Took, c.Undone
+		part.Waits = t.Kind == switchgear.Shed && o.InLine(t, g.clocks())
+		b.Order = &part
+	}
+	for _, t := range o.Tasks {
+		a, owed := g.answers[t.Authority]
+		if owed && a.slot == t.Slot && t != o.before.task && t.Kind != switchgear.ShedsOthers && t.Kind != switchgear.RestoresOthers {
+			b.ByHand = append(b.ByHand, partOf(t))
 		}
 	}
 	return b
+}
+
+func partOf(t *switchgear.Task) report.Order {
+	stages := map[switchgear.Stage]report.Stage{switchgear.Due: report.Due, switchgear.Sent: report.Sent, switchgear.Done: report.Done, switchgear.Barred: report.Barred}
+	return report.Order{Authority: t.Authority, Slot: t.Slot, ID: t.ID, Wants: positionAt(t.To), Stage: stages[t.Stage], Before: report.Unknown}
 }
 
 // isNews reports whether a report differs from the last by more than the time, the wording of an alarm and the drift of the loads.

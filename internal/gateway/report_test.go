@@ -81,3 +81,17 @@ func TestHoldIsAcknowledgedToItsOperatorOnlyOnceItIsOnDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestOperatorLearnsOfAStuckBreakerThoughANewerOrderHasCome(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		b.with(func() { b.stuck = true })
+		b.order("shed", "30")
+		time.Sleep(second)
+		b.automatic("shed", "60")
+		time.Sleep(2 * second)
+		got := b.lastReport("dispatcher").Breakers[0]
+		if part := got.PartIn("main", 1); got.Order.Slot != 2 || part == nil || part.Wants != report.Open || got.Position != report.Closed {
+			t.Errorf("it reports %+v, with the part %+v", got, part)
+		}
+	})
+}

@@ -1,13 +1,11 @@
-# XD25: close by hand that fails exits 0
+# XD25: a close by hand that failed exited with 0
 
-State: open
-
-Known issue (Dispatching): Close by hand that fails exits 0.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** Close a failed feeder by hand while its lockout is set
-- **How it shows.** It stays open. `propose` does not name it, and exits 0
-- **What is right.** It is named, with status 1
-- **Cause, by reading.** cmd/qmesh/propose_answers.go `gatewaysOf` hears only gateways with an under-frequency feeder
-- **Tests.** None yet.
+- **How it showed.** A dispatcher closed a feeder whose lockout was set. It stayed open, and was not named.
+- **Cause.** `propose` heard only the gateways that have an under-frequency feeder.
+- **Fix.** It also awaits the gateway that a close names.
+- **Cost.** None.
+- **Tests.** `TestOrderByHandSucceedsOnlyIfItsBreakersStandAsOrdered`.

@@ -1,13 +1,11 @@
-# XG29: standbys answer hides a stuck breaker
+# XG29: a standby's answer hid a stuck breaker
 
-State: open
-
-Known issue (Switching): Standbys answer hides a stuck breaker.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** A stuck feeder has a standby, which is the same agent. A shed by hand, with `--answers 5s`
-- **How it shows.** Exit 0, and it is not named
-- **What is right.** Exit 1
-- **Cause, by reading.** `cmd/qmesh/propose_answers.go` `receive` keeps one answer for each agent, and a standby's is empty
-- **Tests.** None yet.
+- **How it showed.** A stuck feeder had a standby that ran as the same agent. A shed by hand exited with 0.
+- **Cause.** `propose` kept one answer for each agent, and a standby's was empty.
+- **Fix.** It keeps one for each breaker. A standby's stands only until the closer's comes, and never replaces it. With a feeder table it is no answer for the closer.
+- **Cost.** With no table, a standby that votes as an agent of its own makes the command wait for all of `--answers`.
+- **Tests.** `TestOrderByHandSucceedsOnlyIfItsBreakersStandAsOrdered`.

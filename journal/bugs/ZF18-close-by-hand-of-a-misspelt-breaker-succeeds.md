@@ -1,13 +1,11 @@
-# ZF18: close by hand of a misspelt breaker succeeds
+# ZF18: a close by hand of a misspelt breaker succeeded
 
-State: open
-
-Known issue (Switching): Close by hand of a misspelt breaker succeeds.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** `propose --body "close ferry/Ferry 2" --answers 5s`, where the table has `ferry 2`
-- **How it shows.** "close" won, exit 0. It stays open, and nothing pages
-- **What is right.** A refusal, or exit 1
-- **Cause, by reading.** `cmd/qmesh/propose_answers.go` `effectOf` reports only breakers that took the order. Nothing looks the name up
-- **Tests.** None yet.
+- **How it showed.** `close ferry/Ferry 2`, for the feeder `ferry 2`, exited with 0 and closed nothing.
+- **Cause.** `propose` judged only the breakers that took the order.
+- **Fix.** A close by name succeeds only if some breaker has taken it, and stands so.
+- **Cost.** Such a close also exits with 1 if `hold` wins, or if its gateway only watches.
+- **Tests.** `TestOrderByHandSucceedsOnlyIfItsBreakersStandAsOrdered`.

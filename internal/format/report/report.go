@@ -83,6 +83,22 @@ type Breaker struct {
 	Why   string `json:"why,omitempty"`
 	// Order is the newest that asks something of it, or nil.
 	Order *Order `json:"order,omitempty"`
+	// ByHand holds its part in each of the report's Orders that is not that newest one. Such a part ends at Stage.
+	ByHand []Order `json:"byHand,omitempty"`
+}
+
+// PartIn returns the breaker's part in the order of a slot, or nil if the report shows none.
+func (b *Breaker) PartIn(authority string, slot uint64) *Order {
+	parts := b.ByHand
+	if b.Order != nil {
+		parts = append([]Order{*b.Order}, parts...)
+	}
+	for _, part := range parts {
+		if part.Authority == authority && part.Slot == slot {
+			return &part
+		}
+	}
+	return nil
 }
 
 // Order is a saved tally's part in one breaker.
