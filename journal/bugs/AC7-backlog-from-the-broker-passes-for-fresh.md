@@ -1,13 +1,12 @@
-# AC7: backlog from the broker passes for fresh
+# AC7: a backlog from the broker passed for fresh
 
-State: open
-
-Known issue (Switching): Backlog from the broker passes for fresh.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** MQTT meters with no time_key. Every line from the broker is too thin, so messages queue. A sag of 3 s
-- **How it shows.** No trip or page in the sag, and a trip 18 s after it
-- **What is right.** Stale readings, and a page
-- **Cause, by reading.** mqtt/session.go `listen` takes any packet for life, and never times a ping's answer, which would show the delay
-- **Tests.** None yet.
+- **How it showed.** MQTT meters had no `time_key`, and the lines from the broker were too thin. A sag of 3 s brought no trip or page, and then a trip 18 s later.
+- **Cause.** A message was dated when it was read, unless the gateway itself had stood still.
+- **Fix.** The broker answers a ping behind all that it has queued. So a message is newer than the last ping that was answered, and gets that date once it is over 1.5 s ago. A backlog is then stale, and pages.
+- **Cost.** Two pings a second, for a broker with an undated point. On a line whose round trip takes over 1 s such readings count as older than they are, and over 1.5 s they need a longer `max_age`.
+- **What it cannot see.** A delay under 1.5 s, a broker that lets its answer overtake its queue, and a delay before the broker. See [RG4](RG4-readings-that-waited-count-as-fresh.md).
+- **Tests.** `TestReadingFromABacklogIsNotFresh`.

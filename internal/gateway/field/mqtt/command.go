@@ -59,7 +59,7 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 	defer context.AfterFunc(attempt, func() { s.end(errSilent) })()
 	if c.Order != "" {
 		// A broker that has stalled since the probe must answer this before it reads the command, and so finds the connection reset.
-		if err := s.send(&packets.Pingreq{}); err != nil {
+		if err := s.ping(); err != nil {
 			return field.NotSent(err)
 		}
 	}

@@ -42,6 +42,8 @@ type broker struct {
 	inputs  map[string][]subscriber
 	vigil   vigil
 	live    atomic.Pointer[session]
+	// pingEvery is zero unless a point has no date but the vigil's.
+	pingEvery time.Duration
 	// lost is why the last attempt at a session has ended. It is nil before the first, and while there is one.
 	lost atomic.Pointer[error]
 }
@@ -80,6 +82,9 @@ func doubtTopic(topic string) error {
 func (b *broker) Input(at field.Address, report func(field.Sample)) error {
 	if at.TimeKey != "" && at.Key == "" {
 		return errors.New("time_key: it needs key, the field that holds the value")
+	}
+	if at.TimeKey == "" {
+		b.pingEvery = soundEvery
 	}
 	b.inputs[at.At] = append(b.inputs[at.At], subscriber{at, report})
 	return cmp.Or(errors.Join(checkTopic(at.At), field.Only(at, "at", "key", "time_key")), doubtTopic(at.At))
@@ -152,8 +157,9 @@ func (b *broker) attend(ctx context.Context) error {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { s.end(s.listen(b.receive)) })
-	tasks.Go(func() { s.end(s.keepAlive()) })
+	b.vigil.sound(time.Now())
+	tasks.Go(func() { s.end(s.listen(b.receive, b.vigil.sound)) })
+	tasks.Go(func() { s.end(s.keepAlive(cmp.Or(b.pingEvery, s.pingEvery))) })
 	if len(b.inputs) > 0 {
 		b.vigil.wake(time.Now()) // Nothing can have waited before the first subscription.
 		tasks.Go(func() { s.end(b.vigil.keep(s.life, func() error { return s.probe(s.life) })) })

@@ -25,6 +25,8 @@ const (
 	firstRefusal = 0x80
 	// maxUnanswered is how many messages may await the broker's answer, unless it allows fewer.
 	maxUnanswered = 1000
+	// maxPings is how many may be unanswered. A new connection then leaves the backlog behind.
+	maxPings = 60
 )
 
 var errSilent = errors.New("the broker does not answer")
@@ -49,6 +51,8 @@ type session struct {
 	mu      sync.Mutex
 	lastID  uint16
 	waiting map[uint16]chan packets.Packet
+	// pings holds when each of those left that the broker has yet to answer.
+	pings chan time.Time
 }
 
 // open connects and logs in. The session ends with ctx.
@@ -58,6 +62,7 @@ func (a access) open(ctx context.Context, dial field.Dialer, id string) (*sessio
 		return nil, err
 	}
 	s := &session{socket: socket, conn: socket, id: id, timeout: a.timeout, waiting: map[uint16]chan packets.Packet{}}
+	s.pings = make(chan time.Time, maxPings)
 	s.life, s.stop = context.WithCancelCause(ctx)
 	context.AfterFunc(s.life, func() { s.end(nil) })
 	if a.tls != nil {
@@ -125,7 +130,7 @@ func (s *session) next(limit time.Duration) (*packets.ControlPacket, error) {
 }
 
 // listen passes on each message, or why it was not read, before it looks at the next packet. It returns why it has stopped.
-func (s *session) listen(receive func(message *packets.Publish, unread error)) error {
+func (s *session) listen(receive func(message *packets.Publish, unread error), answered func(pinged time.Time)) error {
 	for {
 		packet, err := s.next(2*s.pingEvery + s.timeout)
 		if packet == nil {
@@ -145,6 +150,9 @@ func (s *session) listen(receive func(message *packets.Publish, unread error)) e
 			}
 			s.mu.Unlock()
 		case *packets.Pingresp:
+			if len(s.pings) > 0 {
+				answered(<-s.pings)
+			}
 		case *packets.Disconnect:
 			return fmt.Errorf("it has hung up with code %#x: %s", content.ReasonCode, content.Reason())
 		default:
@@ -154,11 +162,20 @@ func (s *session) listen(receive func(message *packets.Publish, unread error)) e
 }
 
 // keepAlive has the broker say something often enough for listen to tell when it is gone.
-func (s *session) keepAlive() (err error) {
-	for err == nil && field.Sleep(s.life, s.pingEvery) {
-		err = s.send(&packets.Pingreq{})
+func (s *session) keepAlive(atLeastEvery time.Duration) (err error) {
+	for err == nil && field.Sleep(s.life, min(s.pingEvery, atLeastEvery)) {
+		err = s.ping()
 	}
 	return err
+}
+
+func (s *session) ping() error {
+	select {
+	case s.pings <- time.Now():
+		return s.send(&packets.Pingreq{})
+	default:
+		return errSilent
+	}
 }
 
 // fits returns an error if the broker would hang up for the size of a message.

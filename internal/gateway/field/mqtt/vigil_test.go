@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync"
 	"testing"
@@ -61,5 +62,38 @@ func TestVigilBeginsBeforeTheFirstSubscription(t *testing.T) {
 	}
 	if b.vigil.awake.Load() == nil {
 		t.Fatal("it has subscribed with no vigil")
+	}
+}
+
+func TestReadingFromABacklogIsNotFresh(t *testing.T) {
+	// The broker sends ten readings a second, and the line takes so long for each packet.
+	for _, perPacket := range []time.Duration{50 * time.Millisecond, 150 * time.Millisecond} {
+		onStage(t, field.Settings{}, func(*stage) {}, func(s *stage) {
+			line, began := make(chan []byte, 1000), time.Now()
+			s.locked(func() {
+				s.habit = func(_ packets.Packet, answer []byte) []byte {
+					line <- answer
+					return nil
+				}
+			})
+			go func() {
+				for field.Sleep(s.t.Context(), perPacket) {
+					if len(line) > 0 {
+						_, _ = s.conn.Write(<-line) // The gateway may have hung up.
+					}
+				}
+			}()
+			for range 200 {
+				line <- encoded(&packets.Publish{Topic: "hz", Payload: fmt.Append(nil, time.Since(began).Seconds())})
+				time.Sleep(100 * time.Millisecond)
+				got := s.reading()
+				if early := got.Taken.Sub(began).Seconds() - got.Value; got.Err != nil || early > longLag.Seconds() {
+					s.t.Fatalf("a reading passes for %.1f s newer than it is: %v", early, got.Err)
+				}
+				if age := time.Since(got.Taken); perPacket < 100*time.Millisecond && age > 200*time.Millisecond {
+					s.t.Fatalf("a reading on a line that keeps up counts as %v old", age)
+				}
+			}
+		})
 	}
 }
