@@ -27,7 +27,8 @@ type input struct {
 	shown *float64
 	// ahead is when a poll has shown a change whose event has not come yet.
 	ahead time.Time
-	// stirred is set when it changes, until the poll has seen that.
+	// polled is its value in the last poll, and stirred is set if the one before had another.
+	polled  *float64
 	stirred bool
 }
 
@@ -50,9 +51,10 @@ func (in *input) takeValue(v master.Value) {
 		in.report(field.Sample{Value: v.Value, Taken: v.Asked})
 	}
 	if in.differs(v.Reading) {
-		in.ahead, in.stirred = time.Now(), true
+		in.ahead = time.Now()
 	}
-	in.shown = &v.Value
+	in.stirred = in.polled != nil && *in.polled != v.Value
+	in.shown, in.polled = &v.Value, &v.Value
 }
 
 // takeEvent reports at once, since a close may be about to leave. An event says what was, so it is no reading.
@@ -66,7 +68,7 @@ func (in *input) takeEvent(e dnp3.Reading) {
 		in.ahead = time.Time{}
 	case awaited && betweenStates(e): // That was on its way to the value which the poll has shown.
 	case e.Kind.IsState():
-		s.Moved, in.stirred, in.shown, in.ahead = true, in.shown != nil, &e.Value, time.Time{}
+		s.Moved, in.shown, in.ahead = true, &e.Value, time.Time{}
 	case in.differs(e) || unsteady(e): // A number's events may also come by the clock.
 		s.Moved, in.shown = true, &e.Value
 	}

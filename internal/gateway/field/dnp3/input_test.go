@@ -1,7 +1,6 @@
 package dnp3
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -129,11 +128,10 @@ func TestPollThatShowsAMoveIsSoonFollowedByOneForTheRestOfItsBounce(t *testing.T
 	play(t, func(t *testing.T, r *rig) {
 		r.device(10, "poll = '1s'", "binary 0")
 		r.run()
-		time.Sleep(time.Second / 2)
 		r.asked()
 		r.Move(0, false)
 		time.Sleep(750 * time.Millisecond)
-		if asked := fmt.Sprint(r.asked()); strings.Count(asked, "poll") != 2 {
+		if asked := r.asked(); strings.Count(asked, "poll") != 2 {
 			t.Errorf("it has asked %s, want two polls", asked)
 		}
 	})

@@ -48,12 +48,12 @@ func (d *device) Run(ctx context.Context) error {
 	return nil
 }
 
-// contactStirred reports whether a state has changed since the last call.
+// contactStirred reports whether a state has changed between the last two polls.
 func (d *device) contactStirred() (stirred bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for point, in := range d.inputs {
-		stirred, in.stirred = stirred || (in.stirred && point.Kind.IsState()), false
+		stirred = stirred || (in.stirred && point.Kind.IsState())
 	}
 	return stirred
 }
