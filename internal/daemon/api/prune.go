@@ -14,7 +14,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
@@ -25,6 +27,10 @@ const MaxPrune = 256
 func (s adminService) Prune(ctx context.Context, r *connect.Request[qmeshv1.PruneRequest]) (*connect.Response[qmeshv1.PruneResponse], error) {
 	if n := len(r.Msg.GetOutcomes()); n > MaxPrune {
 		return nil, refuse(connect.CodeInvalidArgument, "one call shows at most %d outcomes, not %d", MaxPrune, n)
+	}
+	unshown := func(l *history.Log) []core.Stretch { return l.Rows(l.FirstUnshown(), len(r.Msg.GetOutcomes())+1) }
+	if err := s.warm(ctx, r.Msg.GetAuthority(), unshown); err != nil {
+		return nil, err
 	}
 	var id manifest.AuthorityID
 	var chain *manifest.Chain

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
@@ -119,6 +120,11 @@ func (s agentService) ListSlots(ctx context.Context, r *connect.Request[qmeshv1.
 	count := uint64(cmp.Or(r.Msg.GetLimit(), defaultSlots))
 	if count > history.MaxSpan {
 		return nil, refuse(connect.CodeInvalidArgument, "one call lists at most %d slots, not %d", history.MaxSpan, count)
+	}
+	if from := r.Msg.GetFromSlot(); !r.Msg.GetExtent() && (from != 0 || r.Msg.GetHeld()) {
+		if err := s.warm(ctx, r.Msg.GetAuthority(), func(l *history.Log) []core.Stretch { return l.Rows(from, int(count)) }); err != nil {
+			return nil, err
+		}
 	}
 	if r.Msg.GetHeld() && !r.Msg.GetExtent() { // It does not wait for a turn behind the listings that ask the mesh.
 		return respond(onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.ListSlotsResponse, error) { return heldSlots(n, r.Msg, int(count)) }))

@@ -256,6 +256,8 @@ func (b *base) get(key string) (value []byte, err error) {
 	return value, nil
 }
 
+const largestBatch = 16
+
 // walk gives use a function that yields the rows with a prefix, from first on.
 // It takes them in small batches, so that no checkpoint waits while a core runs. A batch that fails goes to failed.
 func (b *base) walk(prefix, first string, dir direction, failed func(error), use func(next func() (row, bool))) {
@@ -269,7 +271,7 @@ func (b *base) walk(prefix, first string, dir direction, failed func(error), use
 			}
 			more = len(batch) == size
 			if more {
-				first, skip, size = batch[size-1].key, true, min(4*size, 128)
+				first, skip, size = batch[size-1].key, true, min(4*size, largestBatch)
 			}
 		}
 		if len(batch) == 0 {

@@ -98,6 +98,7 @@ type Store struct {
 	unread    error     // Why the files must be opened again.
 	jobs      chan func()
 	closed    chan struct{}
+	warming   chan struct{}
 	unclosed  error
 }
 
@@ -132,7 +133,7 @@ func Read(options Options, visit func(core.Disk) error) error {
 }
 
 func newStore(options Options) *Store {
-	return &Store{log: options.Log, jobs: make(chan func(), 2), closed: make(chan struct{}), recent: newRows(), damage: &damage{log: options.Log}}
+	return &Store{log: options.Log, jobs: make(chan func(), 2), closed: make(chan struct{}), warming: make(chan struct{}, maxWarming), recent: newRows(), damage: &damage{log: options.Log}}
 }
 
 // load returns a store that has no loop yet.

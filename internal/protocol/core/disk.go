@@ -30,3 +30,10 @@ type Disk interface {
 	// store retries by itself. Meanwhile writes pile up in memory, so cores refuse bulk data.
 	Err() error
 }
+
+// Stretch names up to Most rows of a table, between two keys.
+type Stretch struct {
+	Table       Table
+	From, Below []byte
+	Most        int
+}

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"context"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+)
+
+// maxWarming bounds the threads that a hung disk can hold in Warm.
+const maxWarming = 4
+
+// Warm brings rows into the kernel's cache, so that the loop can then read them without waiting for a slow disk. Any goroutine may call it.
+func (s *Store) Warm(ctx context.Context, stretches []core.Stretch) {
+	select {
+	case s.warming <- struct{}{}:
+	case <-ctx.Done():
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		for _, stretch := range stretches {
+			s.files.base.warm(ctx, stretch)
+		}
+		<-s.warming
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+}
+
+func (b *base) warm(ctx context.Context, rows core.Stretch) {
+	b.reading.Lock()
+	if b.reader == nil {
+		b.reading.Unlock()
+		return
+	}
+	own := *b.reader
+	b.reading.Unlock()
+	own.file, own.nodes = b.patient.file, map[uint64]*node{}
+	below := rowKey(rows.Table, rows.Below)
+	// A checkpoint may use these pages again meanwhile, so an error means nothing. The loop's own read finds any true one.
+	_ = own.scan([]byte(rowKey(rows.Table, nil)), []byte(rowKey(rows.Table, rows.From)), upwards, func(key, _ []byte) bool {
+		if rows.Most--; string(key) >= below {
+			rows.Most = min(rows.Most, 0)
+		}
+		return rows.Most > -largestBatch && ctx.Err() == nil // A walk reads up to a batch more than it uses.
+	})
+}
