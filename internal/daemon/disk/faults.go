@@ -15,6 +15,7 @@ var ErrNoAnswer = errors.New("the disk gives no answer")
 func Fault(err error) bool {
 	return slices.ContainsFunc([]error{
 		ErrNoAnswer, syscall.EROFS, syscall.EIO, syscall.ENOSPC, syscall.EDQUOT, syscall.EUCLEAN, syscall.ENODEV, syscall.ESTALE, syscall.ENOTCONN,
+		syscall.EBADMSG, syscall.EFBIG, // A file system gives these for a bad checksum, and at its largest size.
 	}, func(fault error) bool { return errors.Is(err, fault) })
 }
 

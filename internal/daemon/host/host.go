@@ -106,6 +106,9 @@ func Run(ctx context.Context, options Options) error {
 	}
 	if !options.SharesProcess {
 		tuneRuntime()
+		if err := keys.SelfCheck(keys.Standard); err != nil {
+			return fmt.Errorf("%w: %w", ErrHalted, err)
+		}
 	}
 	shelf, chain, newest, err := openShelf(options.Folder, options.Log)
 	if err != nil {

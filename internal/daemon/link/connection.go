@@ -52,6 +52,7 @@ type connection struct {
 	peer           core.HostID
 	peerKey        keys.Public
 	peerNonce      uint64
+	reminder       []byte
 	dialledByLower bool
 	// rank is the place of the address that was dialled, among its host's.
 	rank int

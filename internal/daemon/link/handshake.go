@@ -13,6 +13,7 @@ import (
 	"math"
 	"math/big"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -261,6 +262,7 @@ func (l *Links) exchangeHellos(c *connection) (edition, error) {
 	hello.Raw(edition{m.Number, m.Hash}.encode())
 	hello.Fixed64(l.nonce)
 	hello.Count(c.rank)
+	hello.Bytes(l.reminderFor(c))
 	if _, err := c.Write(appendMessage(nil, kindHello, hello)); err != nil {
 		return edition{}, err
 	}
@@ -274,6 +276,9 @@ func (l *Links) exchangeHellos(c *connection) (edition, error) {
 	claimed := readEdition(r)
 	c.peerNonce = r.Fixed64()
 	c.rank = max(c.rank, r.Below(math.MaxUint16)) // Only the end that dialled knows it.
+	if r.Left() > 0 {
+		c.reminder = slices.Clone(r.Bytes(maxReminder))
+	}
 	if k != kindHello || r.Err() != nil || claimed.number == 0 {
 		return edition{}, errors.New("the peer's greeting is malformed")
 	}

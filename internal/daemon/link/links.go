@@ -63,16 +63,18 @@ type Links struct {
 	nonce uint64 // Tells this process from a twin.
 	tls   *tls.Config
 
-	ctx      context.Context // Ends every goroutine.
-	cancel   context.CancelFunc
-	running  sync.WaitGroup
-	greeted  sync.Map // The neighbours that have a greeting under way.
-	trickles sync.Map // By key.
+	ctx       context.Context // Ends every goroutine.
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+	greeted   sync.Map // The neighbours that have a greeting under way.
+	trickles  sync.Map // By key.
+	reminders sync.Map // By key.
 
 	connections map[core.HostID]*connection
 	dialers     map[core.HostID]*dialer
 	apart       map[core.HostID]*branchError
 	backups     string
+	forgetful   bool
 
 	lastChangeFrom uint64
 	lastChange     []byte
@@ -128,7 +130,7 @@ func (l *Links) Connected(to core.HostID) bool { return l.connections[to] != nil
 // adopt makes a new connection the one in use.
 func (l *Links) adopt(c *connection) {
 	old := l.connections[c.peer]
-	if (old != nil && old.outlives(c)) || !l.admits(l.env.Manifest(), c) {
+	if !l.heedReminder(c) || (old != nil && old.outlives(c)) || !l.admits(l.env.Manifest(), c) {
 		c.close()
 		return
 	}
@@ -171,6 +173,7 @@ func (l *Links) drop(c *connection, cause error) {
 	}
 	l.log.Log(l.ctx, level, "link down", "neighbour", l.name(c.peer), "cause", cause)
 	l.env.LinkDown.Fire(c.peer)
+	l.noteReminder(c)
 	l.dialer(c.peer).retry()
 }
 
@@ -194,6 +197,7 @@ func (l *Links) manifestChanged() {
 
 func (l *Links) beat() {
 	for _, c := range l.connections {
+		l.noteReminder(c)
 		c.silence++
 		if c.heard || c.holding(l.env.Now()) {
 			c.heard, c.silence = false, 0

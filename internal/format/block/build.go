@@ -1,6 +1,7 @@
 package block
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -44,6 +45,8 @@ type Builder struct {
 	author    func() signing.Author
 	groupMACs *GroupMACs
 	roots     [MaxGap]keys.Hash
+	// made has the start of the head after each of the last keptHeads blocks, by the remainder of its height less one.
+	made []uint32
 	// told has the height of the last frame on each connection.
 	told map[manifest.HostID]uint64
 
@@ -66,7 +69,26 @@ func NewBuilder(author func() signing.Author, groupMACs *GroupMACs) *Builder {
 func (s *Builder) Clone() *Builder {
 	twin := NewBuilder(s.author, s.groupMACs)
 	twin.Height, twin.Head, twin.roots, twin.told = s.Height, s.Head, s.roots, maps.Clone(s.told)
+	twin.made = slices.Clone(s.made)
 	return twin
+}
+
+// keptHeads is more blocks than a host makes in the seconds before it gives up a dead connection.
+const keptHeads = 1 << 14
+
+func (s *Builder) noteHead() {
+	at := int((s.Height - 1) % keptHeads)
+	s.made = append(s.made, make([]uint32, max(0, at+1-len(s.made)))...)
+	s.made[at] = binary.BigEndian.Uint32(s.Head[:])
+}
+
+// Disowns reports whether a header of this incarnation is surely none of this builder's. It checks no signature.
+func (s *Builder) Disowns(h *Header) bool {
+	if h.Height == 0 || h.Height > s.Height {
+		return h.Height > 0
+	}
+	head, at := h.Head(), int((h.Height-1)%keptHeads)
+	return s.Height-h.Height < keptHeads && at < len(s.made) && s.made[at] != binary.BigEndian.Uint32(head[:])
 }
 
 // Forget notes that a connection has ended, so that the first frame on the next stands alone.
@@ -95,6 +117,7 @@ func (s *Builder) Build(draft *Draft) Built {
 	statement := author.Sign(Purpose, header.Statement().Body)
 	header.Manifest, header.Signature = statement.Manifest, statement.Signature
 	s.Height, s.Head, s.roots[header.Height%MaxGap] = header.Height, header.Head(), header.Root
+	s.noteHead()
 
 	header.putRootless(&s.record)
 	for i := range s.frames {

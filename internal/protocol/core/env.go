@@ -54,6 +54,8 @@ type Env struct {
 	Ports [NumPorts]func(Packet)
 	// ReceiveFrame takes each frame that a neighbour wrote, and may keep it. The relay sets it.
 	ReceiveFrame func(from HostID, frame []byte, bulk bool)
+	// Reminders is nil on a host that does not relay.
+	Reminders Reminders
 	// CatchUp lists what this host must still learn before it votes or answers.
 	CatchUp CatchUp
 	// Outages is for the watch to set.

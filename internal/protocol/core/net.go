@@ -79,3 +79,11 @@ type Links interface {
 	// Reset ends the connection; LinkDown follows, and another connection is made.
 	Reset(to HostID)
 }
+
+// Reminders tell a host that it was resumed from a snapshot of its memory. Its next frame would then fork its log, and convict it.
+type Reminders interface {
+	// ReminderFor returns the last that a neighbour is known to have signed, for a greeting.
+	ReminderFor(neighbour HostID) []byte
+	// HasForgotten reports whether a reminder proves that this incarnation has signed something that it does not remember.
+	HasForgotten(reminder []byte) bool
+}

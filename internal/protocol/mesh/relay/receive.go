@@ -79,6 +79,7 @@ func (r *Relay) open(in *incoming, now time.Duration) error {
 	if err != nil {
 		return err
 	}
+	l.newest = f.Header
 	r.logReceipt(f.Receipt, now)
 	if !r.env.Presence.Heard(&statement) {
 		r.takePresence(l, f)

@@ -108,6 +108,8 @@ type neighbour struct {
 	checks               pace.Allowance
 	forwarded            forwarded
 	urgent, proofs, bulk [maxFlows]pace.Allowance // By origin.
+	// newest is the header of its last frame.
+	newest block.Header
 	// allBulk is what bulk counts, for all origins together.
 	allBulk pace.Allowance
 	// spoiler says that it has sent something false. A false signature triples the cost of its batch, so its frames are checked apart.
@@ -155,7 +157,7 @@ func New(env *core.Env) *Relay {
 	r.included, r.neighbours = map[run]bool{}, core.PerKey[*neighbour](env)
 	r.Builder = block.NewBuilder(env.Author, r.groupMACs)
 	r.Build = r.Builder.Build
-	env.Net, env.ReceiveFrame = r, r.receive
+	env.Net, env.ReceiveFrame, env.Reminders = r, r.receive, r
 	env.Tick.Watch(r.readInTick)
 	env.Ticked.Watch(r.endTick)
 	env.Idle.Watch(r.TakeFrames)

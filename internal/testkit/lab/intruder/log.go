@@ -14,6 +14,7 @@ import (
 func forkLog(c *campaign) {
 	honest := slices.DeleteFunc(slices.Clone(c.env.Manifest().Neighbours(c.env.Self)), c.colludes)
 	onBranch := func(host core.HostID) bool { return slices.Index(honest, host)%2 == 1 }
+	c.env.Reminders = nil // Or a block of the other branch would restart it.
 	trunk, branch := c.build, c.Node.Relay.Builder.Clone()
 	c.env.LinkDown.Watch(branch.Forget)
 	c.hiding = true
