@@ -1,6 +1,6 @@
 # FD11: with a hung disk, a read or a start stopped relaying
 
-State: partly fixed
+State: fixed
 
 Found by a model-run test of the store, on real hosts. One read of old history dropped all links. A host that started on such a disk never linked.
 
@@ -11,7 +11,7 @@ The host's log, manifests, keys and sockets have limits too, as has closing. A l
 
 **Tests.** `TestAReadThatFailsOrHangsRestartsTheHostAndSetsNothingAside`, `TestAHostOnAHungDiskStartsWithoutItsStoreAndGetsItLater`.
 
-**Left.** A disk that hangs in the moment between a checkpoint's reading and bbolt's writing can still hold the process until systemd's watchdog ends it.
-bbolt reads through its map, so a fix needs another writer or pages that are locked in memory. Neither was tried. No test shows it, since the tests' failing disk cannot stall a page fault.
+**Checkpoints.** bbolt reads through its map, so a page that left the cache just before a disk hung could still hold the process. A checkpoint now locks the nodes that it will touch in memory first.
+`TestPinnedPagesAreLockedUntilTheyAreReleased` shows the lock. No test shows the hang, since the tests' failing disk cannot stall a page fault.
 
-**Cost.** Each read of the file passes to another goroutine. That was not measured by itself.
+**Cost.** A checkpoint maps and locks each node that it changes, up to 64 MiB under the package. Each read of the file passes to another goroutine. Neither was measured by itself.

@@ -1,6 +1,8 @@
 # FD5: one bad sector barred the store for good
 
-State: fixed
+State: partly fixed
+
+Known issue (Recovering and upgrading): One bad sector of `store.db` loses every message that only that host held, unless its agent sends it again.
 
 Found by a model-run test of the store, on real hosts. The host restarted every 2 s and never voted, although the log's other copy was sound.
 
@@ -11,4 +13,4 @@ if another part of its file can be read; otherwise after five minutes. The file 
 
 **Tests.** `TestABadSectorCostsOnlyWhatItHeldAndItsFileIsKept`, `TestNothingIsSetAsideHoweverLongTheWholeDiskFailsItsReads`.
 
-**Not built.** Overwriting the sector would cure it, but destroys sound data if the verdict is wrong. The readable rows of a `store.db` with a bad sector are not salvaged: its loss is reported like any other damage.
+**Not built.** Overwriting the sector would cure it, but destroys sound data if the verdict is wrong. The readable rows of a `store.db` with a bad sector are not salvaged: its loss is reported like any other damage. `TestABadSectorOfTheDatabaseCostsOnlyItsRows` is expected to fail.

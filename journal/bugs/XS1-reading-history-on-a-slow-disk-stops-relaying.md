@@ -1,13 +1,16 @@
 # XS1: reading history on a slow disk stops relaying
 
-State: open
+State: partly fixed
 
-Known issue (Recovering and upgrading): Reading history on a slow disk stops relaying.
+Known issue (Recovering and upgrading): A relay with a very slow disk delays the rounds that cross it while a peer copies old history from it.
 
 Found by a model-run test of version 5, on real hosts.
 
 - **Steps.** A relay's drive takes 0.3 s for a read (`--read=`), and none fails. Run `qmesh archive` there
 - **How it shows.** **No round crosses that host for 12 to 40 s:** 0, 5, 13 and 16 of 20 slots were saved, in an authority where it has no vote. Its links drop again and again. FD11 and RC9 need a hung disk
 - **What is right.** The reader waits, and the host relays
-- **Cause, by reading.** `store/base.go` `patientFile.ReadAt` blocks the event loop. `readStuckAfter` bounds one page, and nothing bounds an event, such as a listing of 512 slots. `api/share.go` `post` charges it 50 ms at most
-- **Tests.** None yet.
+- **Cause.** `store/base.go` `patientFile.ReadAt` blocks the event loop. `readStuckAfter` bounds one page, and nothing bounds an event, such as a listing of 512 slots. `api/share.go` `post` charges it 50 ms at most
+- **Fix.** A listing or a pruning first reads its rows beside the loop, so only its caller waits for the disk (`store/warm.go`).
+- **What is left.** A single row, and what a peer copies, is still read on the loop. That needs cores which can wait for a row.
+- **Cost.** Each listed row is read twice. A scan takes 16 rows at a time, where it took 128.
+- **Tests.** `TestTheLoopWaitsForNoRowThatWasWarmed`. `TestTheLoopWaitsForNoRowAtAll` is expected to fail.

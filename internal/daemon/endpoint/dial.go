@@ -19,7 +19,13 @@ func (e Endpoint) DialWith(ctx context.Context, dialer *net.Dialer) (net.Conn, e
 	if dial := e.InProcess(); dial != nil {
 		return dial()
 	}
-	return dialer.DialContext(ctx, e.Network, e.Address)
+	conn, err := dialer.DialContext(ctx, e.Network, e.Address)
+	if err != nil {
+		if spare := e.dialSpare(ctx, dialer); spare != nil {
+			return spare, nil
+		}
+	}
+	return conn, err
 }
 
 // InProcess returns the function that ServeInProcess was given, or nil.

@@ -79,14 +79,38 @@ func (h *incarnation) serveAll(ctx context.Context, noData bool, opened chan<- e
 	}
 	close(opened)
 	if !noData {
-		go server.WatchDisk(ctx, hostlog.In(h.Folder.Data()).Available)
+		go server.WatchDisk(ctx, h.roomForStore)
 	}
 	var serving sync.WaitGroup
 	desks := dispatch.Config{Dir: h.Folder.Path("dispatch"), Now: h.Wall, Log: h.env.Log}
 	serving.Go(func() { server.RunDesks(ctx, h.ListenAPI, desks) })
 	serving.Go(func() { h.keepServing(ctx, server, agents, listener) })
+	if errors.Is(err, syscall.EROFS) {
+		serving.Go(func() { h.serveSpare(ctx, server) })
+	}
 	serving.Go(func() { h.keepServing(ctx, server, port{"console", h.settings.Console, server.ServeConsole}, nil) })
 	serving.Wait()
+}
+
+// serveSpare serves the API with no file, for a host that has started on a read-only disk.
+func (h *incarnation) serveSpare(ctx context.Context, server *api.Server) {
+	spare, _, ok := h.Folder.Endpoint(h.settings.API).Spare()
+	if !ok {
+		return
+	}
+	listener, err := h.ListenAPI(spare, "", "")
+	if err == nil {
+		err = server.Serve(ctx, listener)
+	}
+	if err != nil {
+		h.env.Log.Error("cannot serve the API's spare socket", "error", err)
+	}
+}
+
+// roomForStore returns how much more the store can take.
+func (h *incarnation) roomForStore() (uint64, error) {
+	free, err := hostlog.In(h.Folder.Data()).Available()
+	return min(free, store.Headroom(h.Folder.Data())), err
 }
 
 func (h *incarnation) awaitKeyFile(ctx context.Context) bool {

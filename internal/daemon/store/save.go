@@ -60,7 +60,7 @@ func (w *writer) guard(use func() error) (err error) {
 			_ = w.twin.Close()
 		}
 		if err != nil {
-			err = errors.Join(err, w.close(), lock(w.file)) // bbolt gives the lock up as it closes.
+			err = errors.Join(w.blameCeiling(err), w.close(), lock(w.file)) // bbolt gives the lock up as it closes.
 		}
 	}()
 	return use()
@@ -79,11 +79,14 @@ type plan struct {
 	surveyed keySet
 	// gain is how many more bytes it frees than it writes.
 	gain int64
+	// touched has the length of each node that it will read, by its start.
+	touched map[int64]int64
 }
 
 func (b *base) plan(rows *btree.BTreeG[row]) (p plan, err error) {
 	p.counted, p.surveyed = maps.Clone(b.counted), b.survey.found
-	read, visited := map[int64]bool{}, 0
+	read, visited := map[int64]int64{}, 0
+	p.touched = read
 	clear(b.tree.nodes) // What the disk holds now is what bbolt will find.
 	if _, err := newTree(b.tree.pages); err != nil {
 		return p, b.tree.confirm(err)
@@ -121,6 +124,7 @@ func (b *base) save(rows *btree.BTreeG[row], count uint32) error {
 	if err != nil {
 		return err
 	}
+	defer pin(b.file, p.touched)()
 	next, before := epoch(count)<<32|epoch(rand.Uint32()), b.tree.pages
 	err = b.writer.guard(func() error {
 		return b.writer.db.Update(func(tx *bolt.Tx) error { return b.write(tx, rows, p.counted, next) })

@@ -263,13 +263,13 @@ func (t *tree) scan(prefix, first []byte, dir direction, visit func(key, value [
 }
 
 // rehearse reads and checks all that bbolt will touch to write a key, which then finds it in the kernel's cache.
-// It returns the row's entry, if it has one. read holds the nodes that have been read whole.
-func (t *tree) rehearse(key []byte, deleting bool, read map[int64]bool) (*entry, error) {
+// It returns the row's entry, if it has one. read has the lengths of the nodes that have been read whole.
+func (t *tree) rehearse(key []byte, deleting bool, read map[int64]int64) (*entry, error) {
 	whole := func(n *node) (err error) {
-		if n == nil || read[n.start] {
+		if n == nil || read[n.start] > 0 {
 			return nil
 		}
-		read[n.start] = true
+		read[n.start] = n.length
 		for at := int64(len(n.head)); at < n.length && err == nil; at += 1 << 20 {
 			_, err = t.readAt(n.start+at, min(n.length-at, 1<<20))
 		}

@@ -39,6 +39,7 @@ func (b *base) warm(ctx context.Context, rows core.Stretch) {
 	own := *b.reader
 	b.reading.Unlock()
 	own.file, own.nodes = b.patient.file, map[uint64]*node{}
+	_ = own.unchanged() // The loop reads the roots too.
 	below := rowKey(rows.Table, rows.Below)
 	// A checkpoint may use these pages again meanwhile, so an error means nothing. The loop's own read finds any true one.
 	_ = own.scan([]byte(rowKey(rows.Table, nil)), []byte(rowKey(rows.Table, rows.From)), upwards, func(key, _ []byte) bool {
