@@ -104,7 +104,21 @@ type Command struct {
 
 // Begin is the last step before each such packet. It returns when the command ends, or an ErrNotSent.
 // It goes by the wall clock, which alone runs on while the machine is suspended.
+// A check that took long is made again, since what it saw first may have changed.
 func (c Command) Begin(ctx context.Context, peer string) (deadline time.Time, err error) {
+	for range checkTries {
+		began := time.Now()
+		if deadline, err = c.check(ctx, peer); err != nil || max(time.Since(began), time.Since(began.Round(0))) <= slowCheck {
+			return deadline, err
+		}
+	}
+	return deadline, NotSent(errors.New("its last check takes too long to be trusted"))
+}
+
+// A command's last check must end within slowCheck, in one of checkTries.
+const slowCheck, checkTries = 500 * time.Millisecond, 3
+
+func (c Command) check(ctx context.Context, peer string) (deadline time.Time, err error) {
 	if c.Sending != nil && ctx.Err() == nil {
 		err = c.Sending(peer)
 	}
