@@ -11,6 +11,7 @@ import (
 )
 
 // Three gateways may propose, and all see the sag at once. It outlasts its order, and a restart of them all.
+// That must take less than clear_for, or a gateway may have missed the calm, and rightly begins another event.
 func TestOneEventMovesEachBreakerOnce(t *testing.T) {
 	t.Parallel()
 	hosts := []string{"a", "b", "c", "d"}
@@ -26,7 +27,7 @@ func TestOneEventMovesEachBreakerOnce(t *testing.T) {
 			amounts = [0, 100, 10]
 			vote = [{ below = 49.5, choose = 30 }]
 			valid_for = "3s"
-			propose = { below = 49.5, for = "300ms", retry = "1s", clear_for = "500ms" }
+			propose = { below = 49.5, for = "300ms", retry = "1s" }
 			write = [{ device = "rtu", at = "coil 0", at_least = 30, value = 1 }, { device = "rtu", at = "coil 1", at_least = 40, value = 1 }]
 		`)}
 		g.toggle(t)
@@ -60,7 +61,7 @@ func TestOneEventMovesEachBreakerOnce(t *testing.T) {
 
 	set(49_000, stations...)
 	want(1)
-	time.Sleep(8 * time.Second) // The order has then expired.
+	time.Sleep(18 * time.Second) // The order has then expired, longer ago than clear_for.
 	for _, g := range gateways {
 		g.toggle(t)
 		g.toggle(t)
