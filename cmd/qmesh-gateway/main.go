@@ -66,7 +66,9 @@ func newRoot() *cobra.Command {
 			}
 			return err
 		}),
-		withFile("run", "Run the gateway until it is stopped", func(cmd *cobra.Command, g *gateway.Gateway) error { return g.Run(cmd.Context()) }),
+		withFile("run", "Run the gateway until it is stopped", func(cmd *cobra.Command, g *gateway.Gateway) error {
+			return g.Serve(cmd.Context(), cmd.Flags().Arg(0))
+		}),
 	)
 	return root
 }

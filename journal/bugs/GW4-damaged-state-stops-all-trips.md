@@ -14,6 +14,9 @@ That file also had no checksum, so a wrong digit was believed, and one that did 
 
 **Not chosen.** Setting the lock aside too: one that cannot be opened may be held by another user's gateway. Reading an unreadable file again later: by then it lacks what was switched meanwhile.
 
-**Limits.** An actuator without `Config.Saved` still refuses, since its program relies on the record. A start waits for a disk whose reads hang.
+**Limits.** An actuator without `Config.Saved` still refuses, since its program relies on the record.
+
+**A disk that hangs.** Up to version 5 a start waited for it, and tripped nothing. It now tries the folder in the background. After 5 s it runs as a gateway with no folder does, and starts anew with its state when the folder answers.
+Test: `TestGatewayTripsThoughItsDiskHangsAtItsStart`. The program and its settings must still be readable, and a hang that begins in the moment between that try and the reading of the state still stops the start.
 
 **Tests.** `TestWholeGatewaysTripAndPageWithAnEmptyRecordOrNoFolderOrNoLock`, `TestStateThatCannotBeUsedIsSetAsideWholeAndEndsOnlyThePermits`, `TestOrdersComeThoughAStateThatIsSavedInTheBackgroundCannotBeUsed`.

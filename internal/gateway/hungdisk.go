@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// folderWait is how long a start waits for the state's folder.
+const folderWait = 5 * time.Second
+
+var errHungDisk = errors.New("the state's folder has not answered since the start")
+
+// Serve is Run for the gateway of a file, and sheds even if its disk hangs at the start. It then runs as one with no folder does,
+// which trips, pages and closes nothing. Once the disk answers it starts anew, with its state.
+func (g *Gateway) Serve(ctx context.Context, path string) error {
+	folder := g.mesh.State
+	hanging, answer := context.WithCancel(ctx)
+	defer answer()
+	go func() {
+		visit(folder)
+		answer()
+	}()
+	select {
+	case <-hanging.Done():
+		if ctx.Err() != nil {
+			return nil
+		}
+		return g.Run(ctx)
+	case <-time.After(folderWait):
+	}
+	stopgap, err := Load(path, g.log)
+	if err != nil {
+		return err
+	}
+	g.log.Error("the disk hangs, so the gateway only trips until it answers", "folder", folder)
+	stopgap.mesh.State = filepath.Join(os.DevNull, "hung disk") // Each use of it fails at once.
+	stopgap.disk = newDisk(stopgap.mesh.statePath())
+	stopgap.disk.note("start", errHungDisk)
+	if err := stopgap.Run(hanging); err != nil || ctx.Err() != nil {
+		return err
+	}
+	g.renewStamp() // The state lacks the trips that have left meanwhile, so it must not pass for the last.
+	return g.Run(ctx)
+}
+
+// visit reads and writes in a folder as a start does. It only shows whether that ends: the start reports the errors.
+func visit(folder string) {
+	entries, _ := os.ReadDir(folder)
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasSuffix(name, ".state") || name == oldStateFile || name == stampFile || name == permitsFile {
+			_, _ = os.ReadFile(filepath.Join(folder, name))
+		}
+	}
+	_ = (&disk{folder: folder}).try()
+}
