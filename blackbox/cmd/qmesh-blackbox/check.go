@@ -115,6 +115,9 @@ func patience(c *cobra.Command) time.Duration {
 
 func conclude(c *cobra.Command, report judge.Report, examples int, logs string) error {
 	if patience(c) > 0 {
+		timed := slices.DeleteFunc(slices.Clone(report.Verdicts), func(v judge.Verdict) bool { return !v.Timed })
+		judge.Report{Counts: []string{"These checks have time limits, and do not count in this run:"}, Verdicts: timed}.Print(c.OutOrStdout(), examples)
+		fmt.Fprintln(c.OutOrStdout(), "These count:")
 		report = report.Untimed()
 	}
 	report.Print(c.OutOrStdout(), examples)
