@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/client/actuator"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // booted is a host that has just booted. If a voter has not, it learns that when it is asked to.
@@ -46,4 +47,30 @@ func TestOrderFromBeforeABootComesOnlyOnTheWordOfAVoterThatHasNotBooted(t *testi
 			}
 		})
 	}
+}
+
+// wantOrderOnceClocksAreRight starts an actuator whose clock is an hour ahead.
+func wantOrderOnceClocksAreRight(t *testing.T, hostAhead time.Duration) {
+	h := loadHistory(t)
+	synctest.Test(t, func(t *testing.T) {
+		s := newTicking(t, h)
+		s.setClocks(time.Hour, hostAhead)
+		r := s.start()
+		s.until(h.last)
+		s.send(h.last)
+		r.wantNone(time.Second)
+		s.setClocks(0, 0)
+		select {
+		case <-r.orders:
+		case <-time.After(time.Minute):
+			t.Error("the order in force never comes")
+		}
+	})
+}
+
+func TestOrderComesOnceOneClockThatBeganAheadIsRight(t *testing.T) { wantOrderOnceClocksAreRight(t, 0) }
+
+func TestOrderComesOnceBothClocksThatBeganAheadAreRight(t *testing.T) {
+	tooltest.ExpectFailure(t, "K3", "never comes")
+	wantOrderOnceClocksAreRight(t, time.Hour)
 }

@@ -32,6 +32,14 @@ type ticking struct {
 	trueTime        func() time.Time
 }
 
+func newTicking(t *testing.T, h *history) *ticking {
+	began := time.Now()
+	s := &ticking{script: newScript(t, h.first, h.now), missed: make(chan actuator.Order, 8)}
+	s.trueTime = func() time.Time { return h.older.GetMotion().GetOpened().AsTime().Add(time.Since(began) - time.Second) }
+	s.hostClock = func() time.Time { return s.trueTime().Add(time.Duration(s.hostOff.Load())) }
+	return s
+}
+
 func (s *ticking) start() *running {
 	config := s.config()
 	config.Now = func() time.Time { return s.trueTime().Add(time.Duration(s.ownOff.Load())) }
@@ -871,11 +879,7 @@ func TestNoOldOrderPassesForANewOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				began := time.Now()
-				s := &ticking{script: newScript(t, h.first, h.now), missed: make(chan actuator.Order, 8)}
-				s.trueTime = func() time.Time { return h.older.GetMotion().GetOpened().AsTime().Add(time.Since(began) - time.Second) }
-				s.hostClock = func() time.Time { return s.trueTime().Add(time.Duration(s.hostOff.Load())) }
-				test(t, s)
+				test(t, newTicking(t, h))
 			})
 		})
 	}

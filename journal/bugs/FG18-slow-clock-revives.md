@@ -1,6 +1,8 @@
 # FG18: a clock that was set back, dead or slow revived an order
 
-State: fixed
+State: partly fixed
+
+Known issue (Switching): A blackout of all voters ends the orders in force, and if their clocks stood still in it, one lying voter can make an expired order run.
 
 - **Found by** a model-run test with wrong clocks.
 - **How it showed.** A breaker was closed 12 s after its order's expiry, and after another authority's newer open.
@@ -17,3 +19,6 @@ State: fixed
 **Version 5** fails closed. The host says for how long its clock has run: since its boot, or that of a voter whose clock agrees, which it asks only when such an order waits. An older order is not in force, and is `missed`. Gateways propose again at once.
 So a blackout of all voters costs the orders in force. One lying voter can vouch for a clock that stood still, which needs that blackout too.
 Tests: `TestHostThatHasBootedKnowsAnOldOrdersAgeOnlyFromAVoterThatHasNot`, `TestOrderFromBeforeABootComesOnlyOnTheWordOfAVoterThatHasNotBooted`, `TestShedFromBeforeABootWaitsForItsAgeAndIsAskedForAgain`.
+
+The liar is no limit: a host could demand the word of over a third of the order's voters. It gives its agents one figure for all authorities, so that needs a change to the API, and was not tried.
+`TestOneLiarVouchesForNoClockThatStoodStill` is expected to fail. Its control is `TestHonestVotersVouchForNoClockThatStoodStill`.

@@ -1,6 +1,8 @@
 # PF7: two relays with fast clocks made a gateway drop every shed
 
-State: fixed
+State: limit
+
+Known issue (Switching): If a gateway's host boots among neighbours with fast clocks, and the voters have booted too, it may page and obey no shed until the clocks agree.
 
 - **Found by** a model-run test of the gateway. Version 3 did not have it.
 - **How it showed.** The host's only two neighbours went 2 min ahead. A new shed was `missed`, as if it had expired.
@@ -18,3 +20,5 @@ State: fixed
 **Version 5.** A voter's answer says how long its machine has run. One that has run for longer than this host, plus the error of which this host is accused, cannot have shared that power cut. So most voters of any one authority now suffice, if they have.
 A host that votes in an idle authority asks too. If the voters have booted as well, nothing tells the two cases apart, and the gateway pages.
 Test: `TestOutsiderAmongFastRelaysIsBorneOutByOneAuthorityThatHasNotBootedWithIt`.
+
+The two runs: this host and the voters boot with true clocks, and its neighbours are an hour ahead. Or those clocks stood for an hour, and the neighbours are right. All dates and uptimes are the same, and an order from just before the boot is in force only in the first.
