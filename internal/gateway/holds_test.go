@@ -126,3 +126,25 @@ func TestDispatcherClosesNothingByHandOutsideItsGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestNoProposalClosesAnOperatorsShedByAnotherCoil(t *testing.T) {
+	const options = `options = ["open", "trip", "transfer", "hold"], otherwise = "hold"`
+	const transfer = `{ device = "rtu", at = "trip", when = "open", value = 1, confirm = "none" },
+		{ device = "rtu", at = "shut", when = "transfer", value = 1, confirm = "none", closes = true },
+		{ device = "rtu", at = "a", when = "transfer", value = 1, closes = false },`
+	for _, c := range []struct{ question, rows, shed, proposed string }{
+		{options, transfer, "open", "transfer"},
+		{options, transfer + `{ device = "rtu", at = "trip", when = "trip", value = 1, confirm = "none" }`, "open", "transfer"},
+		{"amounts = [-30, 30, 30], otherwise = 0", `{ device = "rtu", at = "trip", when = 30, value = 1, confirm = "none" },
+			{ device = "rtu", at = "shut", when = -30, value = 1, confirm = "none" }`, "30", "-30"},
+	} {
+		onBench(t, "question.feeder = { "+c.question+", write = ["+c.rows+"] }", func(b *bench) {
+			b.order("feeder", c.shed)
+			b.want(time.Minute, "trip=1", unconfirmed)
+			o := b.outcome("", "feeder", c.proposed)
+			o.Agents, o.Votes = 1, []int{1, 0, 0} // Only a negative amount is read from its votes.
+			b.give(o)
+			b.want(time.Minute, map[string]string{"transfer": "a=1"}[c.proposed], heldBack+" "+unconfirmed)
+		})
+	}
+}

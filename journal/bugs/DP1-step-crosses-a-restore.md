@@ -18,6 +18,6 @@ An ask with no order standing is dated back, so that it ends no order that it cr
 
 **Cost.** A slot that stays unknown holds up a rotation's trips for five minutes, or until a new order. It held up its closes already.
 
-**Tests.** `TestStepOfAReplacedOrderSwitchesNothing` and the two after it, `TestRotationThatCrossesARestore…` and `TestAskThatCrossesAnOrderDoesNotEndIt`.
-`TestRotationOfTwoHostsWhoseStepsCross…` and the desk's drawn stories draw crossings. The first makes no feeder exempt: its judge took an order that the table forbids for one that replaces the last.
+**Tests.** `TestStepOfAReplacedOrderSwitchesNothing` and the two after it, `TestRotationThatCrossesARestoreLeavesNothingOffAndRaisesNoAlarm` and `TestAskThatCrossesAnOrderDoesNotEndIt`.
+`TestRotationOfTwoHostsWhoseStepsCrossObeysOnlyTheLaterOrder` and the desk's drawn stories draw crossings. The first makes no feeder exempt: its judge took an order that the table forbids for one that replaces the last.
 On real hosts with a fake clock, no timing made two steps cross, since rounds there take no time.

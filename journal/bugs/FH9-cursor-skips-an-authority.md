@@ -13,7 +13,7 @@ manifest's date. An agent that has left is still given the outcomes of its own t
 The same rule covers three more losses. Rounds that were pruned while a follower was away now end the follow with `data_loss`: the slot before a mark held a round,
 and each run in the cursor remembers the slot that its first motion named. The error carries a cursor that goes on. A cursor of another network is refused. And a follow that named fewer authorities no longer drops the others.
 
-**Tests.** `internal/daemon/api/position_test.go`.
+**Tests.** `internal/protocol/vote/follow/position_test.go`.
 
 **Cost.** About 20 bytes for a cursor, and 8 for each place. A program that follows results must handle `data_loss`. Earlier releases cannot read the new cursors.
 

@@ -14,6 +14,8 @@ Over ten seeds the slowest message then took 3.9 s, from 5.1. That is one seed's
 In version 5, 1 of 12 seeds fails, with 5.9 s, and the others take 1.5 to 3.9. We let a flow whose searches are answered make one after 2 s at the latest, however many others search.
 That seed then took 5.5 s, and the others as before, with up to a fifth more floods. It was not kept.
 
+In a later build none of those 12 seeds failed, and the slowest took 4.9 s. Nothing was fixed, so the sweep cannot serve as an expected failure. It costs three minutes of CPU.
+
 ## After a pause
 
 **How it showed.** `messages-past-droppers` passed at f74d572, and later lost one owed message. It is an ordinary scenario again.

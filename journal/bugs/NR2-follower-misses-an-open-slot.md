@@ -9,12 +9,12 @@ In a pruned gap, only the next motion could say that there had been a round, and
 
 **Fix.**
 - A cursor passes only slots that are archived, at its beginning and after a `data_loss`.
-- An unexpired round that has no outcome now had none when the follower began. So whenever a host hears of one, the cursor takes its slot (`api/early.go`).
+- An unexpired round that has no outcome now had none when the follower began. So whenever a host hears of one, the cursor takes its slot (`follow/early.go`).
   Voters list those slots in each answer to a survey, and a host believes over a third of them (`history/awaited.go`).
 - Each mark lists the rounds below it that the next motion does not name (`history/unnamed.go`). A gap with such a round ends in `data_loss`.
 - A slot that a quorum has called empty can still fail, and a host that is no voter never looked again. Voters list such slots too: see [RA2](RA2-follower-misses-late-failures.md).
 
-**Tests.** `api/gap_test.go`.
+**Tests.** `follow/gap_test.go`.
 
 **Cost.** Cursors, marks and reports have a new list each, of up to about 320 bytes in a mark. Past 32 runs of unnamed rounds the oldest are joined, and a cursor that is older still can be told of a gap that held nothing.
 A liar that collects a mark can cause that too, as a lying opener always could.

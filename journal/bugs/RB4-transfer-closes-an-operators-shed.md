@@ -10,6 +10,6 @@ Found by a model-run test of the gateway's fixes.
 
 **Fix.** One rule judges each row that closes. It is held back if it is linked to the shed's equipment, or if it is of another option and nothing shows it to be other equipment.
 
-**Test.** Its test went with the guessed links between coils.
+**Test.** `TestNoProposalClosesAnOperatorsShedByAnotherCoil`. Permits have replaced the guessed links between coils.
 
 **Cost.** Such a row for other equipment is held back too, and pages.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-- **Found by** CI, where `TestPulseIsSentOnceInAnEventThoughItsAnswerIsLost` failed once.
+- **Found by** CI, where a test of a pulse whose answer is lost failed once.
 - **How it showed.** The next proposal of the same sag sent a trip pulse a second time.
 - **Cause.** The watch found that the calm had lasted, let go of the ledger, and then ended whatever event was the newest. A gateway whose own meter lags can get the next order just then, and a stall widens that moment.
   A pause within a look also counted as calm.

@@ -10,6 +10,6 @@ Found by a model-run test of the gateway's fixes, on real hosts.
 
 **Fix.** Only a row that visibly undoes the shed shows that another close is for other equipment. An operator's close by any coil that was held back ends the hold.
 
-**Test.** Its test went with the guessed links between coils.
+**Test.** `TestNoProposalClosesAnOperatorsShedByAnotherCoil`. Permits have replaced the guessed links between coils.
 
 **Cost.** As for RB4.

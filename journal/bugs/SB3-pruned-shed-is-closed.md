@@ -22,7 +22,7 @@ while that was being read, and for good behind a slot that stays overdue. On fou
 Now a close that such a shed would bar first calls the actuator's `ReadPast`, for all slots since an operator last closed that output. Unlike the failed attempt, it waits only for slots that may still show more,
 and reads on behind one that is overdue, stranded or pruned. In the same run the breaker now gets no close, and gets one if the absence holds no shed.
 
-Its tests are those of `absence_test.go`, and "the past is not read…" in `TestNoOldOrderPassesForANewOne`.
+Its test is "the past is not read…" in `TestNoOldOrderPassesForANewOne`.
 
 It costs one more listing before such a close, and after a long absence or an upgrade the time to read those rounds. The close is `held_back` meanwhile. Operators' closes, sheds and reserve feeders do not wait.
 An overdue slot from before the close is passed over, since no host that answers holds a tally of it.

@@ -10,6 +10,6 @@ Found by a model-run test of the gateway's fixes, on real hosts.
 
 **Fix.** After the takeover it sends the shed, if it has been told of no command and the machine's memory shows none.
 
-**Test.** Its test went with the marks and the learning of pulses.
+**Test.** `TestStandbyTripsOnlyWhatTheCloserHasNot`: a standby now trips a declared breaker without waiting for a takeover. For undeclared equipment it pages, as `TestUnreadableAmountOfAnOldFileIsLoweredByNoProposalAndWrittenByNoStandby` shows.
 
 **Cost.** An amount can be published once more for a later proposal of the same event.

@@ -10,6 +10,6 @@ Found by a model-run test of the gateway's fixes, on real hosts.
 
 **Fix.** Only an amount on the same side of `otherwise` is one.
 
-**Test.** Its test went with the guessed links between coils.
+**Test.** `TestNoProposalClosesAnOperatorsShedByAnotherCoil`. Permits have replaced the guessed links between coils.
 
 **Cost.** As for [RB4](RB4-transfer-closes-an-operators-shed.md).

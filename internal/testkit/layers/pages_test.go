@@ -26,8 +26,9 @@ func TestEveryTestThatAPageNamesExists(t *testing.T) {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && slices.Contains([]string{".git", "bin", "out", "journal", "node_modules"}, entry.Name()):
+		case entry.IsDir() && slices.Contains([]string{".git", "bin", "out", "node_modules"}, entry.Name()):
 			return fs.SkipDir
+		case strings.HasPrefix(path, "journal/") && !strings.HasPrefix(path, "journal/bugs/"): // These tell of the past.
 		case strings.HasSuffix(path, "_test.go"):
 			collect(declared, declaration, path)
 		case strings.HasSuffix(path, ".md"):
