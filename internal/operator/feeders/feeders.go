@@ -18,7 +18,8 @@ var feederSheet = layout{
 	// A sheet that calls its exemptions something else must not pass for one that has none.
 	required: []string{"feeder", "substation", "usual MW", "exempt"},
 	decimals: []string{"usual MW", "stage MW", "load_scale"},
-	guards:   []string{"exempt", "critical", "frequency", "ufls"},
+	guards:   regexp.MustCompile(`exempt|exclu|critical|essential|protected|frequency|underfreq|ufls|lfdd|^uf|(no[nt]?|never|dont|can|may)(be)?(shed|trip)|shedd?able|^shed$|^(tcp|ip|rtu|dnp3?|modbus)?port(no|number)?$`),
+	marks:    []string{"exempt", "under-frequency"},
 	dashed: slices.Concat([]string{"usual MW", "group", "priority", "stage MW", "longest off", "device", "LAN", "reads_open", "reads_closed", "load_scale"},
 		deviceKeys, slices.Collect(maps.Keys(usualKinds))),
 	measured: []string{"usual MW", "stage MW", "longest off", "load"},
@@ -158,7 +159,7 @@ func (t *tables) feeder(r *row) manifest.Feeder {
 		r.refuse("under-frequency", errors.New(`is not "yes", "no", "both" or empty`))
 	}
 	f.Ordered, f.UnderFrequency = !exempt && !kept, kept || both
-	switch {
+	switch priority := r.cells.Cell(r.columns["priority"]); {
 	case exempt && f.UnderFrequency:
 		r.fail("feeder %q is exempt, which means from every shed, and is also marked for under-frequency: keep one mark", f.Name)
 	case !f.UnderFrequency && r.kilowatts("stage MW") > 0:
@@ -167,6 +168,8 @@ func (t *tables) feeder(r *row) manifest.Feeder {
 		r.refuse("usual MW", fmt.Errorf("is over %d MW, which no feeder carries: if it is in kW, say so in the cell or the heading", maxUsualKW/1000))
 	case f.Ordered && f.UsualKW == 0:
 		r.fail("feeder %q needs its usual load, which counts against a dispatcher's limit", f.Name)
+	case f.Ordered && r.text("priority") != priority:
+		r.fail("%s %q would count as 0: give feeder %q a number, or make it exempt", r.columns["priority"].Text, priority, f.Name)
 	case f.Ordered:
 		r.need(fmt.Sprintf("an order could not open and close feeder %q safely without it", f.Name), "trip", "close", "position", "lockout")
 	}

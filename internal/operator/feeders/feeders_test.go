@@ -245,3 +245,33 @@ func TestOwnKeyOverrulesTheSharedOneInAnyCase(t *testing.T) {
 		t.Error(file)
 	}
 }
+
+func TestNoRowColumnOrUnitIsLostInSilence(t *testing.T) {
+	header, _, _ := strings.Cut(wired, "\n")
+	for want, edits := range map[string][]string{
+		`line 3: the header is repeated with "Usual (MW)"`: {"Usual MW", "Usual (kW)", "Ferry 1", strings.Replace(header, "MW", "(MW)", 1) + "\nFerry 1"},
+		`line 3: the header is repeated with "Trip (hex)"`: {"Ferry 1", strings.Replace(header, "Trip", "Trip (hex)", 1) + "\nFerry 1"},
+
+		"line 3: Usual MW may be 1,8":        {"Group", "Priority,Group", ",5,", ",5,1,", ",4,", ",1,8,99,", ",\n", "\n"},
+		"line 4: Usual MW may be 1,8":        {"no,\n", "no,new\nMill 2,mill,,,,,,,,2,,x\n", ",4,,yes,", ",1,8,,x"},
+		`line 3: Notes "yes" may have slid`:  {",5,A,no,", ",5,5,,", ",4,,yes,", ",1,8,,yes"},
+		`line 3: Group "x" may have slid`:    {",4,,yes,", ",4,x,"},
+		`line 3: Group "yes" may have slid`:  {",4,,yes,", ",4,yes,,"},
+		`Longest off (s) "3.600" could have`: {"Notes", "Longest off (s)", ",\n", ",3.600\n"},
+		`the point in "1.500" could`:         {"Notes", "kV", ",\n", ",\"10,5\"\n", ",5,", ",1.500,"},
+		`Usual MW "1.500" could have`:        {"Notes", "Meter scale", ",\n", ";0.001\n", ",5,", ";1.500;", ",", ";"},
+		`line 1: "Mill 9" looks like a row`:  {"Feeder,", "Mill 9,mill,dnp3,192.0.2.7,10,1,1,1,8,5,A,no,\nFeeder,"},
+		`"Do not shed" would not be read`:    {"Notes", "Do not shed"},
+		`"UF relay" would not be read`:       {"Notes", "UF relay"},
+		`"Under-freq." would not be read`:    {"Notes", "Under-freq."},
+		`"Port" would not be read`:           {"Notes", "Port"},
+		`Priority "N/A" would count as 0`:    {"Notes", "Priority", ",\n", ",N/A\n"},
+		`"analog 3" of device "rtu" is a`:    {"Notes", "Meter", "no,\n", "no,3\nMill 2,mill,dnp3,192.0.2.7,10,1,1,1,8,5,A,no,3\n"},
+		`"Usual kW (MW)" has two units`:      {"Usual MW", "Usual kW (MW)"},
+	} {
+		if _, err := layText(t, edits...); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+	tooltest.Must(layText(t, "Feeder,", "Feeders,North,2027\nFeeder,", "no,\n", "no,new cable\n", ",4,,yes,", ",1.8,,yes"))
+}

@@ -3,6 +3,7 @@ package feeders
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ const defaultRotation = 5 * time.Minute
 var dispatcherSheet = layout{
 	required: []string{"dispatcher", "limit MW"},
 	decimals: []string{"limit MW", "alone MW"},
-	guards:   []string{"approv", "alone", "second", "group", "block"},
+	guards:   regexp.MustCompile(`approv|alone|second|group|block|zone|rotat|limit`),
 	measured: []string{"limit MW", "alone MW", "shortest rotation"},
 	named:    []string{"dispatcher", "authority"},
 	headings: map[string][]string{

@@ -28,8 +28,10 @@ type layout struct {
 	required []string
 	// decimals are the columns whose numbers must share a decimal mark.
 	decimals []string
-	// guards are parts of the headings of columns that protect something. One that is not read is refused.
-	guards []string
+	// guards matches the names of columns that protect something, or say where a command goes. One that is not read is refused.
+	guards *regexp.Regexp
+	// marks are the columns in which a "yes" protects something.
+	marks []string
 	// dashed are the columns in which a dash or "N/A" stands for an empty cell. It lifts no protection there.
 	dashed []string
 	// measured are the columns whose heading may give a unit, and named those that hold names, whose heading may remark on anything.
@@ -41,6 +43,9 @@ var idleRemarks = []string{"", "optional", "required", "yes/no", "y/n", "yes/no/
 
 func (l *layout) checkBrackets(key string, column sheet.Column) error {
 	remark := strings.ToLower(strings.ReplaceAll(column.Unit, " ", ""))
+	if strings.HasSuffix(column.Name, "kw") && remark == "mw" || strings.HasSuffix(column.Name, "mw") && remark == "kw" {
+		return fmt.Errorf("the heading %q has two units: keep one", column.Text)
+	}
 	if slices.Contains(l.measured, key) || slices.Contains(l.named, key) || slices.Contains(idleRemarks, remark) {
 		return nil
 	}
@@ -90,11 +95,17 @@ func (l *layout) parse(text string, visit func(*row)) (notes []string, err error
 			return nil, err
 		}
 	}
-	var decimals []sheet.Column
-	for _, key := range l.decimals {
-		decimals = append(decimals, columns[key])
+	pick := func(keys ...string) (picked []sheet.Column) {
+		for _, key := range keys {
+			picked = append(picked, columns[key])
+		}
+		return picked
 	}
-	if err := table.CheckDecimalMarks(decimals...); err != nil {
+	err = cmp.Or(table.CheckDecimalMarks(pick(l.decimals...)...), table.CheckTitles(pick(l.required[:2]...)...))
+	for _, marks := range pick(l.marks...) {
+		err = cmp.Or(err, table.CheckMarks(marks, pick(l.dashed...)...))
+	}
+	if err != nil {
 		return nil, err
 	}
 	refuseRow := func(cells sheet.Row) error {
@@ -108,8 +119,8 @@ func (l *layout) parse(text string, visit func(*row)) (notes []string, err error
 	}
 	others := table.Others(slices.Collect(maps.Values(columns))...)
 	for _, column := range others {
-		if slices.ContainsFunc(l.guards, func(part string) bool { return strings.Contains(column.Name, part) }) {
-			return nil, fmt.Errorf(`the column %q would not be read, and may be meant to protect something: give it one of the manual's headings, or begin it with "note"`, column.Text)
+		if l.guards.MatchString(column.Name) {
+			return nil, fmt.Errorf(`the column %q would not be read, and may be meant to protect or to address something: give it one of the manual's headings, or begin it with "note"`, column.Text)
 		}
 	}
 	return sheet.Unread(others), table.Each(func(cells sheet.Row) error {
@@ -197,6 +208,9 @@ func (r *row) kilowatts(key string) uint64 {
 func (r *row) time(key string) time.Duration {
 	if r.text(key) == "" {
 		return 0
+	}
+	if sheet.MayHaveThousandsPoint(r.text(key)) {
+		r.refuse(key, sheet.ErrThousandsPoint)
 	}
 	d, err := sheet.ReadTime(r.text(key), r.columns[key].Unit)
 	r.refuse(key, err)

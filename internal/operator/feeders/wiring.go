@@ -27,7 +27,7 @@ type use struct {
 
 func newWiring() wiring { return wiring{map[string]*manifest.Feeder{}, map[terminal][]use{}} }
 
-// add refuses a copied row whose points were not changed: shedding it would open another feeder, which may be exempt.
+// add refuses a copied row whose points were not changed: shedding it would open another feeder, which may be exempt, or count its load.
 // Two gateways reach different devices at one address only if their rows name different LANs.
 func (w wiring) add(f *manifest.Feeder, lan string) error {
 	if f.Points == nil {
@@ -40,7 +40,7 @@ func (w wiring) add(f *manifest.Feeder, lan string) error {
 	if f.Point("protocol") == "modbus" {
 		station = cmp.Or(f.Point("unit"), "1")
 	}
-	for _, key := range []string{"trip", "close", "position", "lockout"} {
+	for _, key := range []string{"trip", "close", "position", "lockout", "load"} {
 		at, _, _ := strings.Cut(f.Point(key), " for ")
 		if at == "" {
 			continue

@@ -98,7 +98,7 @@ func parse(text string) (*Inventory, error) {
 		hostOf: map[string]string{}, authorities: map[string]*Authority{}, seen: map[[3]string]bool{},
 	}
 	leftOut, err := table.LeftOut(r.agent, r.host)
-	if err := cmp.Or(err, table.CheckDecimalMarks(r.settings...), table.Each(r.addRow)); err != nil {
+	if err := cmp.Or(err, table.CheckDecimalMarks(r.settings...), table.CheckTitles(r.agent, r.host), table.Each(r.addRow)); err != nil {
 		return nil, err
 	}
 	if len(r.Agents) == 0 {

@@ -40,6 +40,10 @@ func ReadHeading(cell string) Heading {
 	return h
 }
 
+func (h Heading) isRemark() bool {
+	return slices.ContainsFunc([]string{"note", "comment", "remark", "description"}, func(word string) bool { return strings.HasPrefix(h.Name, word) })
+}
+
 // Column is a table's column, or none if At is negative.
 type Column struct {
 	Heading
@@ -74,8 +78,7 @@ func (t Table) First(names ...string) (Column, error) {
 // Others returns the columns that are not among the given ones, and whose heading does not call them remarks.
 func (t Table) Others(read ...Column) (others []Column) {
 	for at, heading := range t.Headings {
-		isRemark := slices.ContainsFunc([]string{"note", "comment", "remark", "description"}, func(word string) bool { return strings.HasPrefix(heading.Name, word) })
-		if !isRemark && !slices.ContainsFunc(read, func(c Column) bool { return c.At == at }) {
+		if !heading.isRemark() && !slices.ContainsFunc(read, func(c Column) bool { return c.At == at }) {
 			others = append(others, Column{heading, at})
 		}
 	}

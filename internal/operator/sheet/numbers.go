@@ -16,6 +16,8 @@ import (
 var (
 	onlyDigits     = regexp.MustCompile(`^\d+$`)
 	decimalComma   = regexp.MustCompile(`\d,\d`)
+	commaNumber    = regexp.MustCompile(`^\d+,(\d\d?|\d{4,})( ?\pL+)?$`)
+	decimals       = regexp.MustCompile(`^\d+( ?(?i:[km]w|[mu]?s|min|h))?$`)
 	decimalPoint   = regexp.MustCompile(`\.\d`)
 	thousandsPoint = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}\.\d{3}([^\deE]|$)`)
 	thousandsSpace = regexp.MustCompile(`^\+?[1-9]\d{0,2}( \d{3})+([.,]\d+)?\D*$`)
@@ -23,7 +25,9 @@ var (
 	// raisedDigit is a footnote's mark or a fraction, which Unicode's plain form would join to the number.
 	raisedDigit = regexp.MustCompile(`\p{No}`)
 
-	errNoNumber = errors.New("is not a number")
+	// ErrThousandsPoint goes on from a cell for which MayHaveThousandsPoint holds.
+	ErrThousandsPoint = errors.New("could have a decimal point or a thousands separator: write it without the point, or with more or fewer than three decimals")
+	errNoNumber       = errors.New("is not a number")
 )
 
 // Quantity is a number and the unit that follows it, which may be empty.
@@ -64,14 +68,13 @@ func MayHaveThousandsPoint(text string) bool {
 
 // CheckDecimalMarks refuses a number whose point or comma can be read in two ways, given all the numbers of some columns.
 func (t Table) CheckDecimalMarks(columns ...Column) error {
-	// A spreadsheet separates cells with commas only where its decimal mark is a point.
-	comma, pointsAreDecimal := "", t.separator == ','
+	comma, pointsAreDecimal := "", map[int]bool{}
 	err := t.Each(func(row Row) error {
-		for _, column := range columns {
-			if cell := row.Cell(column); decimalComma.MatchString(cell) {
+		for at, cell := range row {
+			if commaNumber.MatchString(cell) || decimalComma.MatchString(cell) && slices.ContainsFunc(columns, func(c Column) bool { return c.At == at }) {
 				comma = cmp.Or(comma, cell)
 			} else if decimalPoint.MatchString(cell) && !MayHaveThousandsPoint(cell) {
-				pointsAreDecimal = true
+				pointsAreDecimal[at] = true
 			}
 		}
 		return nil
@@ -82,8 +85,8 @@ func (t Table) CheckDecimalMarks(columns ...Column) error {
 			case !MayHaveThousandsPoint(cell):
 			case comma != "":
 				return fmt.Errorf("%q has a decimal comma, so the point in %q could separate thousands: write it without", comma, cell)
-			case !pointsAreDecimal || inKilos(cell, column):
-				return fmt.Errorf("%s %q could have a decimal point or a thousands separator: write it without the point, or with more or fewer than three decimals", column.Text, cell)
+			case t.separator != ',' && !pointsAreDecimal[column.At] || inKilos(cell, column): // Commas separate cells only where the decimal mark is a point.
+				return fmt.Errorf("%s %q %w", column.Text, cell, ErrThousandsPoint)
 			}
 		}
 		return nil
@@ -97,30 +100,27 @@ func inKilos(cell string, column Column) bool {
 }
 
 // checkSplitNumbers finds a decimal comma without quotes in a file whose rows leave off their last empty cells, so that the header has room
-// for one more. Such a row is longer than the others, and has digits where none of them has any.
+// for one more. Such a row is longer than some other, and has digits on both sides of that comma.
 func (t Table) checkSplitNumbers(columns []Column) error {
+	if t.separator != ',' {
+		return nil
+	}
 	for _, column := range columns {
-		next := Column{At: column.At + 1}
-		if t.separator != ',' || column.At < 0 || slices.ContainsFunc(columns, func(c Column) bool { return c.At == next.At }) {
-			continue
-		}
-		widestPlain, narrowestSplit := 0, len(t.Headings)
-		var first record
-		_ = t.records(func(r record) error { // Each reports a file that cannot be read.
-			switch cell := r.Cell(column); {
-			case cell == "" || r.isComment() || t.isHeader(r.Row) || len(r.Row) <= next.At:
-			case !onlyDigits.MatchString(r.Cell(next)) || !onlyDigits.MatchString(cell):
-				widestPlain = max(widestPlain, len(r.Row))
-			default:
-				if narrowestSplit = min(narrowestSplit, len(r.Row)); first.Row == nil {
-					first = r
-				}
+		next, narrowest := Column{At: column.At + 1}, len(t.Headings)
+		err := t.Each(func(row Row) error {
+			if isTotal := len(row) == next.At && slices.Contains(row, ""); row.Cell(column) != "" && !isTotal {
+				narrowest = min(narrowest, len(row))
 			}
 			return nil
 		})
-		if first.Row != nil && widestPlain > 0 && narrowestSplit == widestPlain+1 {
-			return fmt.Errorf("line %d: %s may be %s,%s, since the row has one cell more than the others: write a decimal point, or give every row all its cells",
-				first.line, column.Text, first.Cell(column), first.Cell(next))
+		err = cmp.Or(err, t.Each(func(row Row) error {
+			if len(row) <= narrowest || narrowest == len(t.Headings) || !onlyDigits.MatchString(row.Cell(column)) || !decimals.MatchString(row.Cell(next)) {
+				return nil
+			}
+			return fmt.Errorf("%s may be %s,%s, since the row has more cells than another: write a decimal point, or give every row all its cells", column.Text, row.Cell(column), row.Cell(next))
+		}))
+		if err != nil {
+			return err
 		}
 	}
 	return nil

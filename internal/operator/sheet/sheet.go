@@ -44,8 +44,8 @@ type Table struct {
 	Headings  []Heading
 	separator rune
 	body      string
-	// titled is set if there are lines above the header.
-	titled bool
+	// titles holds the lines above the header.
+	titles string
 }
 
 // Find returns the table below the first row whose headings isHeader accepts.
@@ -60,7 +60,7 @@ func Find(text string, isHeader func(Table) bool) (Table, bool) {
 			if headings := readHeadings(row); isHeader(Table{Headings: headings}) {
 				// Blank lines stand in for the skipped ones, so that errors count lines as an editor does.
 				end := from + int(r.InputOffset())
-				return Table{headings, separator, strings.Repeat("\n", strings.Count(text[:end], "\n")) + text[end:], from > 0}, true
+				return Table{headings, separator, strings.Repeat("\n", strings.Count(text[:end], "\n")) + text[end:], text[:from]}, true
 			}
 		}
 	}

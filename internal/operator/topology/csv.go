@@ -80,17 +80,19 @@ func readCSV(text string, d *draft) error {
 		return nil
 	})
 	if err != nil || len(table.Headings) > 2 {
-		return err
+		return cmp.Or(err, table.CheckTitles(c.a, c.b))
 	}
 	// What looks like the header may be a link of a file that has none. Only the header that the manual names stays one then.
 	bare, header := newDraft(), c.a.Text+","+c.b.Text
 	if readBare(text, bare) == nil && header != "a,b" && bare.joinsOthers(c.a.Text, c.b.Text) {
 		*d = *bare
 		d.notes = append(d.notes, fmt.Sprintf("%q was read as a link and not as the header, since other rows name those hosts", header))
-	} else if _, listed := d.links[pair(c.a.Text, c.b.Text)]; d.joinsOthers(c.a.Text, c.b.Text) && !listed {
+		return nil
+	}
+	if _, listed := d.links[pair(c.a.Text, c.b.Text)]; d.joinsOthers(c.a.Text, c.b.Text) && !listed {
 		d.notes = append(d.notes, fmt.Sprintf("%q was read as the header, though a host has such a name: if it is a link too, write it twice", header))
 	}
-	return nil
+	return table.CheckTitles(c.a, c.b)
 }
 
 func readBare(text string, d *draft) error {
@@ -104,9 +106,11 @@ func readBare(text string, d *draft) error {
 	}
 	none := sheet.Column{At: -1}
 	c := columns{b: sheet.Column{At: 1}, delay: none, rate: none}
-	if err := c.addRows(table, d); err != nil {
+	leftOut, err := table.LeftOut(c.a, c.b)
+	if err := cmp.Or(err, c.addRows(table, d)); err != nil {
 		return err
 	}
+	d.notes = append(d.notes, leftOut...)
 	var top sheet.Row
 	further := false
 	_ = table.Each(func(row sheet.Row) error { // Each row has been read once.

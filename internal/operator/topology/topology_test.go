@@ -186,3 +186,15 @@ func TestHeaderAndLinkAreToldApart(t *testing.T) {
 		}
 	}
 }
+
+func TestNoLinkOrUnitIsLostInSilence(t *testing.T) {
+	for text, want := range map[string]string{
+		"mill,ferry\n# 2 Harbour,mill\n":                          "could begin a comment or a row",
+		"dock,mill\nfrom,to\nmill,ferry\n":                        "lies above the header",
+		"a,b,delay (ms)\nmill,ferry,5\na,b,delay (s)\nx,mill,1\n": "the header is repeated",
+	} {
+		if _, err := Parse("links.csv", strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
+}
