@@ -192,10 +192,10 @@ func inPlainWords(err error) error {
 	return fmt.Errorf("the host does not answer; is `qmesh run` running? %s", failure.Message())
 }
 
-// parseRound reads "AUTHORITY/SLOT". For "AUTHORITY" alone, the slot is 0.
+// parseRound reads "AUTHORITY/SLOT". For "AUTHORITY" alone, the slot is 0. Digits that begin with 0 are part of an id.
 func parseRound(round string) (authority string, slot uint64) {
 	at := strings.LastIndexByte(round, '/')
-	if slot, err := strconv.ParseUint(round[at+1:], 10, 64); err == nil && at > 0 {
+	if slot, err := strconv.ParseUint(round[at+1:], 10, 64); err == nil && at > 0 && round[at+1] != '0' {
 		return round[:at], slot
 	}
 	return round, 0
