@@ -2,7 +2,9 @@ package verify
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/archivedir"
@@ -14,6 +16,8 @@ type Findings struct {
 	Inventory
 	// Unconfirmed counts the outcomes that Outcome marks so.
 	Unconfirmed int `json:"unconfirmed,omitempty"`
+	// Unread names the files of a folder that are not named as bundles are.
+	Unread []string `json:"unread,omitempty"`
 	// IsArchive is set for a folder with files of rounds, or an index. One that holds no more than exported tallies is none.
 	IsArchive bool `json:"-"`
 }
@@ -28,6 +32,7 @@ type Demand struct {
 
 // Folder checks every file of a folder, and holds them against each other. An archive is sound if there is no error and the findings are Whole.
 // Unless the judge has consulted an export, it takes the newest that the folder's indexes hold.
+// Each folder in it must be sound by itself.
 func (j *Judge) Folder(dir string, demand Demand) (*Findings, error) {
 	paths, err := archivedir.Files(dir)
 	if err != nil {
@@ -36,6 +41,48 @@ func (j *Judge) Folder(dir string, demand Demand) (*Findings, error) {
 	if len(paths) == 0 {
 		return nil, fmt.Errorf("%s holds no .json file", dir)
 	}
+	found, err := j.files(dir, paths, demand)
+	if err != nil {
+		return nil, err
+	}
+	if err := j.below(found, dir, Demand{Authority: demand.Authority}); err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+// below adds what the folders in one lack, at any depth, and names the files that are not read.
+func (j *Judge) below(found *Findings, dir string, demand Demand) error {
+	folders, unread, err := archivedir.Others(dir)
+	if err != nil {
+		return err
+	}
+	found.Unread = append(found.Unread, unread...)
+	for _, folder := range folders {
+		paths, err := archivedir.Files(folder)
+		if err != nil {
+			return err
+		}
+		inner, err := j.files(folder, paths, demand)
+		if err != nil {
+			return err
+		}
+		found.Unconfirmed += inner.Unconfirmed
+		found.addAlarms(inner.Alarms)
+		if !inner.Whole() {
+			found.lack("a part of the archive in the folder %q: verify that by itself", folder)
+		}
+		for _, claim := range inner.Unvouched {
+			found.Unvouched = append(found.Unvouched, fmt.Sprintf("of the folder %q %s", folder, claim))
+		}
+		if err := j.below(found, folder, demand); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *Judge) files(dir string, paths []string, demand Demand) (*Findings, error) {
 	if j.export == nil {
 		j.ConsultIndexes(dir)
 	}
@@ -48,7 +95,8 @@ func (j *Judge) Folder(dir string, demand Demand) (*Findings, error) {
 		}
 		files.Add(report)
 		found.add(report)
-		found.IsArchive = found.IsArchive || report.Coverage != nil || len(report.Outcomes) == 0
+		isExport := report.Coverage == nil && report.index == nil && len(report.Outcomes) > 0 && !strings.HasPrefix(filepath.Base(path), archivedir.RoundsPrefix)
+		found.IsArchive = found.IsArchive || !isExport
 		if report.Coverage == nil {
 			found.Outcomes = append(found.Outcomes, report.Outcomes...)
 		}
@@ -59,6 +107,8 @@ func (j *Judge) Folder(dir string, demand Demand) (*Findings, error) {
 			return nil, err
 		}
 		found.Inventory = *inventory
+	} else if len(paths) > 0 {
+		found.Unvouched = []string{"that no round is missing: it holds only loose tallies, as `qmesh export` and `qmesh incident` write them"}
 	}
 	if !demand.Through.IsZero() {
 		files.demandThrough(&found.Inventory, demand.Through)
@@ -79,14 +129,18 @@ func (r *Report) Findings() *Findings {
 
 func (f *Findings) add(report *Report) {
 	f.Network, f.Manifest = report.Network, max(f.Manifest, report.Manifest)
-	for _, alarm := range report.Alarms {
-		if !slices.ContainsFunc(f.Alarms, alarm.Repeats) {
-			f.Alarms = append(f.Alarms, alarm)
-		}
-	}
+	f.addAlarms(report.Alarms)
 	for _, outcome := range report.Outcomes {
 		if outcome.Unconfirmed {
 			f.Unconfirmed++
+		}
+	}
+}
+
+func (f *Findings) addAlarms(alarms []*Alarm) {
+	for _, alarm := range alarms {
+		if !slices.ContainsFunc(f.Alarms, alarm.Repeats) {
+			f.Alarms = append(f.Alarms, alarm)
 		}
 	}
 }

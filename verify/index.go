@@ -98,11 +98,13 @@ func (a *Archive) Lost(exists func(covers *qmeshv1.SlotRange) bool) (lost []*qme
 }
 
 // Altered returns the ranges of the files so far added that are not what a signed index lists.
+// Each has the slots that the index gives the file, and any more that the file claims.
 func (a *Archive) Altered() (altered []*qmeshv1.SlotRange) {
 	listed := a.listed()
 	for _, c := range a.files {
 		if file := listed[c.name()]; file != nil && !bytes.Equal(file.GetDigest(), c.digest[:]) {
-			altered = append(altered, archiveindex.Slots(file.GetCovers()))
+			below := max(c.Below, archiveindex.Slots(file.GetCovers()).GetBelowSlot())
+			altered = append(altered, &qmeshv1.SlotRange{Authority: c.Authority, FromSlot: c.From, BelowSlot: below})
 		}
 	}
 	return altered

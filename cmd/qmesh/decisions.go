@@ -52,6 +52,9 @@ Exit status: 0 the list is whole, 1 it may lack what is named on standard error,
 		for _, lack := range list.Lacks {
 			fmt.Fprintln(command.ErrOrStderr(), "The list may lack rounds of", printable(lack))
 		}
+		if list.Unvouched != "" {
+			fmt.Fprintln(command.ErrOrStderr(), list.Unvouched)
+		}
 		if len(list.Lacks) > 0 {
 			return needsAttention
 		}

@@ -141,6 +141,9 @@ func writeIncident(command *cobra.Command, q *incident.Inquiry, out string) erro
 	for _, lack := range r.Lacks {
 		fmt.Fprintln(command.ErrOrStderr(), "The report may lack", printable(lack))
 	}
+	for _, doubt := range r.Unvouched {
+		fmt.Fprintln(command.ErrOrStderr(), printable(doubt))
+	}
 	if len(r.Lacks) > 0 {
 		return needsAttention
 	}

@@ -235,6 +235,9 @@ func (f *findings) write(w io.Writer, asJSON bool) error {
 	for _, claim := range f.Unvouched {
 		parts = append(parts, "The archive cannot show "+claim+".\n")
 	}
+	if len(f.Unread) > 0 {
+		parts = append(parts, fmt.Sprintf("NOT READ: %d with a hidden name, or one that does not end in .json, such as %q.\n", len(f.Unread), f.Unread[0]))
+	}
 	if !f.Reaches.IsZero() {
 		parts = append(parts, fmt.Sprintf("THE ARCHIVE REACHES TO %s UTC, which is %v ago. It shows nothing of later rounds or proofs. To demand a date, give --through.\n",
 			f.Reaches.Format(time.DateTime), max(0, time.Since(f.Reaches)).Round(time.Second)))

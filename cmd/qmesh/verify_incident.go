@@ -2,8 +2,6 @@ package main
 
 import (
 	"fmt"
-	"path/filepath"
-	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/operator/incident"
 	"github.com/quarantine-mesh/qmesh/verify"
@@ -18,13 +16,7 @@ func (v *verifier) checkFolder(judge *verify.Judge, dir string) (*verify.Finding
 	if contents.Evidence != nil && contents.Others == nil && v.through == "" {
 		return v.checkIncident(judge, contents)
 	}
-	found, err := judge.Folder(dir, verify.Demand{Authority: v.authority, Through: v.throughTime})
-	for _, path := range slices.Concat(contents.Evidence, contents.Others) {
-		if err == nil && filepath.Dir(path) != filepath.Clean(dir) {
-			_, _, err = judge.File(path)
-		}
-	}
-	return found, err
+	return judge.Folder(dir, verify.Demand{Authority: v.authority, Through: v.throughTime})
 }
 
 // checkIncident checks the evidence of `qmesh incident`, of which the first file has the manifests and the proof.

@@ -38,6 +38,8 @@ type Decisions struct {
 	Open func(manifests [][]byte) (*verify.Network, error)
 	// Lacks is set to what the list may be missing, in plain words.
 	Lacks []string
+	// Unvouched is set to a sentence if the source cannot show whether anything is missing.
+	Unvouched string
 	// Skips, unless nil, leaves more authorities out. Visit, unless nil, takes each round in place of the CSV.
 	Skips func(*manifest.Authority) bool
 	Visit func(Round) error

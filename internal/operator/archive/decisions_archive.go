@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/archivedir"
@@ -43,7 +45,34 @@ func (d *Decisions) FromArchive(out io.Writer, dir string) error {
 	if f.files.Unindexed() {
 		d.Lacks = append(d.Lacks, "any authority: a signed index of the archive is missing")
 	}
-	return d.table.Flush()
+	if f.files.LastSigned().IsZero() {
+		d.Unvouched = "The archive has no index that a host has signed, so nothing shows that no round or proof was taken out of it."
+	}
+	return cmp.Or(d.table.Flush(), d.noteStrays(f, dir))
+}
+
+// noteStrays reads the files that lie where the archive has none. It names each that may hold rounds of the list, or list some, and is no copy.
+func (d *Decisions) noteStrays(f *folder, dir string) error {
+	paths, err := archivedir.Files(dir)
+	indexes, errIndexes := archivedir.SignedIndexes(dir)
+	folders, _, errFolders := archivedir.Others(dir)
+	err = cmp.Or(err, errIndexes, errFolders)
+	for _, path := range paths {
+		if _, isIndex := slices.BinarySearch(indexes, path); dir == f.dir && (isIndex || roundFileName.MatchString(filepath.Base(path))) {
+			continue
+		}
+		bundle, _ := verify.ReadFile(path) // What is no bundle holds no round.
+		listed, digest := f.listed[f.path(bundle.GetCovers())], archiveindex.FileDigest(bundle)
+		if bundle.GetCovers() != nil && !bytes.Equal(listed.GetDigest(), digest[:]) || bundle.GetIndex().GetNumber() > f.newest.GetNumber() {
+			d.Lacks = append(d.Lacks, fmt.Sprintf("any authority: %s is a file of an archive, and out of its place: move it back, or out of the folder", path))
+		}
+	}
+	for _, folder := range folders {
+		if err == nil {
+			err = d.noteStrays(f, folder)
+		}
+	}
+	return err
 }
 
 func (d *Decisions) lackAll(a *manifest.Authority, ranges []*qmeshv1.SlotRange, why string) {

@@ -40,7 +40,7 @@ func ReadDossier(dir, host string, open func(manifests [][]byte) (*verify.Networ
 	var fullest uint64
 	var alarms []*verify.Alarm
 	for _, path := range paths { // Alarms come first, then the indexes from the oldest, and then the rounds.
-		if strings.HasPrefix(filepath.Base(path), "rounds-") && d.Bundle.Manifests != nil {
+		if strings.HasPrefix(filepath.Base(path), archivedir.RoundsPrefix) && d.Bundle.Manifests != nil {
 			continue
 		}
 		bundle, err := verify.ReadFile(path)

@@ -38,7 +38,7 @@ func openFolder(dir string, open func(manifests [][]byte) (*verify.Network, erro
 			return nil, err
 		}
 		f.files.Add(report)
-		if len(bundle.GetIndex().GetSignature()) > 0 {
+		if len(bundle.GetIndex().GetSignature()) > 0 && bundle.GetIndex().GetNumber() >= f.newest.GetNumber() {
 			f.newest = bundle.GetIndex()
 		}
 	}

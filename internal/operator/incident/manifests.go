@@ -69,21 +69,30 @@ func dependants(m *manifest.Manifest, host manifest.HostID, until time.Time, con
 	return names
 }
 
-// longestSigning is how long a draft is taken to wait for its signatures, at most.
+// longestSigning is how long a draft usually waits for its signatures, at most.
 const longestSigning = 30 * 24 * time.Hour
 
-// doubtDrafts names the hosts that depended on this one if a manifest, drafted shortly before the first date, was not yet in force. Nothing dates that.
+// doubtDrafts names the hosts that depended on this one if a manifest, drafted before the first date, was not yet in force. Nothing dates that.
+// Where it is likely, the report lacks them.
 func (r *Report) doubtDrafts(chain *manifest.Chain, m *manifest.Manifest, dependantsUnder func(*manifest.Manifest) []string) {
-	for m.Number > 1 && r.Since.Sub(m.Issued) < longestSigning {
+	named := slices.Clone(r.Dependants)
+	for m.Number > 1 {
+		late := fmt.Sprintf("if manifest %d, drafted at %s UTC, was published only after the first date", m.Number, date(m.Issued))
 		earlier, err := chain.At(m.Number - 1)
 		if err != nil {
+			r.Unvouched = append(r.Unvouched, fmt.Sprintf("Other hosts may have depended on it, %s.", late))
 			return
 		}
-		more := slices.DeleteFunc(dependantsUnder(earlier), func(name string) bool { return slices.Contains(r.Dependants, name) })
-		if slices.Sort(more); len(more) > 0 {
-			r.Lacks = append(r.Lacks, fmt.Sprintf("the dependants %q, if manifest %d, drafted at %s UTC, was published only after the first date", slices.Compact(more), m.Number, date(m.Issued)))
+		more := slices.DeleteFunc(dependantsUnder(earlier), func(name string) bool { return slices.Contains(named, name) })
+		slices.Sort(more)
+		switch more = slices.Compact(more); {
+		case len(more) == 0:
+		case r.Since.Sub(m.Issued) < longestSigning:
+			r.Lacks = append(r.Lacks, fmt.Sprintf("the dependants %q, %s", more, late))
+		default:
+			r.Unvouched = append(r.Unvouched, fmt.Sprintf("The hosts %q depended on it too, %s.", more, late))
 		}
-		m = earlier
+		m, named = earlier, append(named, more...)
 	}
 }
 

@@ -35,7 +35,7 @@ func reportAfterADraftHasWaited(t *testing.T, wait time.Duration) string {
 	draft.Sign(keys.Standard.NewSigner(network.Operator.Signing))
 	r := &Report{Since: draft.Issued.Add(wait)}
 	r.readManifests(tooltest.Must(network.Chain.Extend(draft.Encode())), 3, r.Since.Add(time.Hour), nil)
-	return fmt.Sprintf("%q %s", r.Dependants, r.Lacks)
+	return fmt.Sprintf("%q %s %s", r.Dependants, r.Lacks, r.Unvouched)
 }
 
 func TestDraftThatMayNotBeInForceHidesNoDependants(t *testing.T) {
@@ -45,7 +45,6 @@ func TestDraftThatMayNotBeInForceHidesNoDependants(t *testing.T) {
 }
 
 func TestDraftThatWaitsForMonthsHidesNoDependants(t *testing.T) {
-	tooltest.ExpectFailure(t, "XO4", "the report names only")
 	if said := reportAfterADraftHasWaited(t, 2*longestSigning); !strings.Contains(said, `["e" "f" "g"]`) {
 		t.Errorf("the report names only %s", said)
 	}
