@@ -34,8 +34,21 @@ var ceilings = map[excuse]int{
 	noReferees: 15, lockLeftOpen: 2, stillCopying: 10,
 }
 
-// freeExcuses are allowed besides, since a share of a few schedules says little.
-const freeExcuses = 10
+// refusals give the percentage of some changes that hosts may refuse. The checkers accept each refusal, so only its share shows one that is too strict.
+var refusals = []struct {
+	refused, taken string
+	ceiling        int
+}{
+	{"moves refused", "agents moved", 18},
+	{"rotations refused", "plain rotations", 25},
+	{"manifests withdrawn among mishaps", "manifests published among mishaps", 15},
+	{"manifests withdrawn: key", "manifests: key", 55},
+	{"manifests withdrawn: culprit's key", "manifests: culprit's key", 5},
+	{"manifests withdrawn: electorate", "manifests: electorate", 5},
+}
+
+// freeExcuses are allowed besides, since a share of a few schedules says little. One schedule may have many refusals.
+const freeExcuses, freeRefusals = 10, 50
 
 // excuses notes that this schedule has used an excuse if it applies, and reports whether it does.
 func (w *world) excuses(e excuse, applies bool) bool {
@@ -45,11 +58,16 @@ func (w *world) excuses(e excuse, applies bool) bool {
 	return applies
 }
 
-// OverusedExcuses takes the sum of the Counts of so many schedules, and names each excuse that is above its ceiling.
+// OverusedExcuses takes the sum of the Counts of so many schedules, and names each excuse or refusal that is above its ceiling.
 func OverusedExcuses(counts map[string]int, schedules int) (complaints []string) {
 	for e, ceiling := range ceilings {
 		if used := counts[string(e)]; 1000*(used-freeExcuses) > ceiling*schedules {
 			complaints = append(complaints, fmt.Sprintf("%d of %d schedules, which is over %d in a thousand, were %s", used, schedules, ceiling, e))
+		}
+	}
+	for _, r := range refusals {
+		if refused, tried := counts[r.refused], counts[r.refused]+counts[r.taken]; 100*(refused-freeRefusals) > r.ceiling*tried {
+			complaints = append(complaints, fmt.Sprintf("%s: %d of %d, which is over %d%%", r.refused, refused, tried, r.ceiling))
 		}
 	}
 	slices.Sort(complaints)

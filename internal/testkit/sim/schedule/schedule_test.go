@@ -63,3 +63,11 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchFailsIfMostMovesAreRefused(t *testing.T) {
+	for refused, want := range map[int]int{100: 0, 1000: 1} {
+		if got := schedule.OverusedExcuses(map[string]int{"moves refused": refused, "agents moved": 900}, 1000); len(got) != want {
+			t.Errorf("with %d refused, it complains of %q", refused, got)
+		}
+	}
+}
