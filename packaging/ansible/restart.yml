@@ -59,3 +59,20 @@
       register: qmesh_adopted
       changed_when: false
       failed_when: qmesh_adopted.rc != 0 or qmesh_outdated
+    - name: Require a running host, since none that was stopped is started
+      ansible.builtin.assert:
+        that: qmesh_running
+        fail_msg: "{{ inventory_hostname }} has the new build, and is stopped: start it and its gateways"
+        quiet: true
+    - name: Require that each enabled gateway runs
+      ansible.builtin.shell:
+        cmd: |
+          for unit in /etc/systemd/system/*.wants/qmesh-gateway@*; do
+            [ ! -L "$unit" ] || systemctl is-active "${unit##*/}" || { echo "${unit##*/} does not run"; exit 1; }
+          done
+      register: qmesh_gateways_up
+      until: qmesh_gateways_up.rc == 0
+      retries: 3
+      delay: 2
+      changed_when: false
+      when: qmesh_package | length > 0

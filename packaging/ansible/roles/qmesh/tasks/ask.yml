@@ -19,11 +19,18 @@
         case $? in 1 | 3) state=inactive ;; esac
         pid=$(cat {{ qmesh_pid_file | quote }})
       fi
+      # Once a manifest has named a release, the host is the child of the launcher. Until then, a package that is only staged is not yet in use.
+      wanted={{ qmesh_command | quote }} child=
+      if [ -e {{ qmesh_dir | quote }}/release.json ]; then
+        wanted={{ qmesh_launcher | quote }}
+        child=$(grep -slx "PPid:.$pid" /proc/[0-9]*/status | cut -d/ -f3 | head -n 1)
+        [ "${pid:-0}" = 0 ] || echo "held to $(sha256sum <"/proc/${child:-$pid}/exe")" >&2
+      fi
       if [ ! -e {{ qmesh_command | quote }} ] && [ "${pid:-0}" = 0 ]; then
         echo stopped
       elif [ "$state" = inactive ] || [ "$state" = failed ]; then
         echo stopped
-      elif [ "$pid" != 0 ] && ! cmp -s "/proc/$pid/exe" {{ qmesh_launcher | quote }}; then
+      elif [ "$pid" != 0 ] && ! cmp -s "/proc/$pid/exe" "$wanted"; then
         echo stale
       fi
   register: qmesh_process

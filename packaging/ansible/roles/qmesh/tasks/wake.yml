@@ -20,7 +20,7 @@
       loop: "{{ qmesh_signed }}"
       changed_when: false
     # What it holds under a number may be of another branch.
-    - name: Find a forced handover, or its own revocation
+    - name: Find a forced handover, or its own retirement or revocation
       ansible.builtin.shell:
         cmd: |
           for file in {{ qmesh_dir | quote }}/incoming/*.manifest; do
@@ -28,7 +28,7 @@
               {{ qmesh_run | map('quote') | join(' ') }} manifest diff "$last" "$file"
             fi
             last=$file
-          done | grep -e '^+ authority .*: HANDOVER FORCED' -e {{ ('^+ host "' + inventory_hostname + '" (revoked)') | quote }}
+          done | grep -e '^+ authority .*: HANDOVER FORCED' -e {{ ('^+ host "' + inventory_hostname + '" (re') | quote }}
           rm -r {{ qmesh_dir | quote }}/incoming
       register: qmesh_missed
       changed_when: false
