@@ -40,4 +40,4 @@ That meets the goal of three with nothing to spare. 30 hosts on three busy cores
 
 **The simulator** ends one schedule in 50 with two switches: orderly, amid crashes and partitions, or to a flawed build. One costs about a second of CPU. 660 of them broke no promise.
 
-**Limits.** A compromised host can set off a published switch early. No release yet stores a second format, so `--final` changes nothing on a disk.
+**Limits.** A compromised host can set off a published switch early only for the hosts behind it: see [K37](bugs/K37-one-host-sets-off-a-switch-early.md). No release yet stores a second format, so `--final` changes nothing on a disk.

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -189,13 +190,14 @@ func (p *Pilot) switching() bool {
 	return p.leaving || (r.Stage <= Due && r.Switch.At.Sub(p.env.Wall()).Abs() < quietTime)
 }
 
-// awaitMoment lets no single clock decide. A host switches when most clocks around it have passed the time, or when a neighbour has switched.
+// awaitMoment lets no single clock and no single host decide. A host switches when most clocks around it have passed the time.
+// It follows a neighbour if its own clock has, or if it would be left behind.
 // One that went back follows only a neighbour that has seen the mesh work, unless no try counts against the build yet.
 func (p *Pilot) awaitMoment() {
 	r, s := &p.record, p.street()
-	called := len(s.at[Settled]) > 0 || p.outrun == r.Switch.ID()
+	called := p.outrun == r.Switch.ID()
 	if r.Stage == WentBack {
-		called = called || r.Tries == 0
+		called = called || len(s.at[Settled]) > 0 || r.Tries == 0
 	} else {
 		due := len(s.at[Due])
 		if r.Stage = Waiting; !p.env.Wall().Before(r.Switch.At) {
@@ -205,7 +207,8 @@ func (p *Pilot) awaitMoment() {
 		}
 		unheard := s.heard == 0 && len(p.env.Manifest().Neighbours(p.env.Self)) > 0
 		mostAreDue := 2*due > s.heard+1 && !unheard
-		called = called || len(s.at[Trying]) > 0 || mostAreDue
+		follows := len(s.switched()) > 0 && (r.Stage == Due || p.leftBehindBy(s.switched()))
+		called = called || follows || mostAreDue
 	}
 	if called && r.mayTry() && p.stock != nil && p.stock.Has(&r.Switch.To) {
 		r.try()
@@ -213,13 +216,24 @@ func (p *Pilot) awaitMoment() {
 	}
 }
 
-// askTheMesh is for a host whose only links are to culprits, which relay but have no say.
+// leftBehindBy reports whether this host would reach no more than half of the mesh without some neighbours.
+func (p *Pilot) leftBehindBy(gone []core.HostID) bool {
+	m := p.env.Manifest()
+	rest := m.Graph().Without(func(at int) bool { return !p.reaches(core.HostID(at)) || slices.Contains(gone, core.HostID(at)) })
+	return !slices.ContainsFunc(rest.Components(), func(part []int) bool {
+		return slices.Contains(part, int(p.env.Self)) && 2*len(part) > p.countHosts(m.Active)
+	})
+}
+
+// askTheMesh is for a host whose neighbours cannot lead it: they are culprits, which relay but have no say, or too few say that they have switched.
 func (p *Pilot) askTheMesh() {
-	s, pause := p.record.Switch, stockEvery
-	if p.record.Stage == Waiting {
+	r, s, street := &p.record, p.record.Switch, p.street()
+	doubts, pause := r.Stage == Waiting && len(street.switched()) > 0, stockEvery
+	if r.Stage == Waiting && !doubts {
 		pause = askEvery
 	}
-	if !p.record.mayTry() || p.env.Now() < p.askedAt+pause || p.street().heard > 0 || p.watch.Isolated() || p.stock == nil || !p.stock.Has(&s.To) {
+	able := r.mayTry() && p.stock != nil && p.stock.Has(&s.To) && !p.watch.Isolated()
+	if !able || (street.heard > 0 && !doubts) || p.env.Now() < p.askedAt+pause {
 		return
 	}
 	p.askedAt = p.env.Now()

@@ -173,3 +173,28 @@ func TestHostThatGaveUpABuildGoesStraightToTheMendedOne(t *testing.T) {
 		t.Errorf("e runs %q", e.Running)
 	}
 }
+
+func TestLiarSetsOffNoSwitchEarlyButForTheHostsBehindIt(t *testing.T) {
+	w := newWorld(t, square+" a-e b-e c-f d-f d-leaf")
+	w.publish(w.sign("old", "new", time.Hour))
+	w.Run(time.Second)
+	for _, to := range []string{"a", "c", "f", "leaf"} {
+		w.lie("d", to, upgrade.Settled, 2*time.Second)
+	}
+	w.want("leaf")
+}
+
+func TestSlowRegionWithTwoBordersFollowsTheMesh(t *testing.T) {
+	for _, oneProtocol := range []bool{false, true} {
+		w := newWorld(t, square+" a-e b-e c-f d-f a-g b-g a-x x-y y-z z-c")
+		for _, h := range w.Hosts {
+			h.Launcher.OneProtocol = oneProtocol
+		}
+		w.publish(w.sign("old", "new", 5*time.Second))
+		for _, host := range []string{"x", "y", "z"} {
+			w.Host(host).ClockError = -time.Hour
+		}
+		w.Run(35 * time.Second)
+		w.want("a b c d e f g x y z")
+	}
+}

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
@@ -89,6 +90,8 @@ type street struct {
 	// lagging have long said that they run the old release, although its time has passed.
 	lagging []core.HostID
 }
+
+func (s street) switched() []core.HostID { return slices.Concat(s.at[Trying], s.at[Settled]) }
 
 func (p *Pilot) street() street {
 	s, id, now := street{at: map[Stage][]core.HostID{}}, p.record.Switch.ID(), p.env.Now()
