@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Dealing with an intruder): A replaced credential works again if an image, a snapshot or a moved folder is put back, until a neighbour that knows of the replacement answers.
+Known issue (Dealing with an intruder): A replaced credential works again if a moved folder or a snapshot is put back with no boot, or the first neighbour to answer has missed the replacement, until a neighbour that knows of the replacement answers.
 
 **Found** in the manual's own table of restores, and shown on real hosts by a model-run test of access.
 
@@ -24,11 +24,13 @@ The store notes the key file's ctime while the host runs. If it differs at a sta
 
 **During the wait** a replaced credential could still make every call of a viewer, as the outside check found. Only status, readiness and metrics stay open now.
 
-**What stays.**
+**After a boot** the host waits too, since an image keeps the ctime. A neighbour with no store may end that wait, or a blackout and one bad disk would keep a gateway from shedding. The cost: a machine that boots while it is cut off refuses its agents until it has a link. `TestMachineThatHasBootedTakesNoCredentialUntilANeighbourHasAnswered`.
+
+**What stays.** `TestFolderThatIsMovedBackWithNoBootRevivesNoCredential` is the expected failure.
 
 | Case | The only cure | Why not |
 | --- | --- | --- |
-| A disk's image, a snapshot or a folder that was moved aside is put back, or a folder from before stores noted the ctime | Wait for a neighbour at every start | A substation that restarts while it is cut off would refuse its own agents. They could not queue a message, read a tally or hear `overdue`, all of which is promised |
+| A snapshot or a folder that was moved aside is put back with no boot, or an image from before stores noted the boot | Wait for a neighbour at every start | A substation that restarts while it is cut off would refuse its own agents. They could not queue a message, read a tally or hear `overdue`, all of which is promised |
 | Every neighbour that has the copy is silent, and another answers | Wait for all | One dead or lying neighbour would keep an honest host from voting |
 | No neighbour heard of the replacement | None: no disk records it | |
 

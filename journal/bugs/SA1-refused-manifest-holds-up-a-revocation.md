@@ -19,3 +19,5 @@ Found by a model-run test of the fixes to manifests, on real hosts. The check of
 
 **Second fix.** A retirement is judged before it is signed, and never again, so it holds up nothing. See [one-door](../one-door.md).
 `publish` can still refuse a rotation, a readmission, a move or a forced handover, and the way past those is to withdraw them. `TestSignedRetirementIsNeverRefusedAndHoldsUpNoRevocation` replaces the expected failure, whose manifest can no longer be signed.
+
+**Not built.** `draft --revoke` could withdraw refused manifests by itself. But it cannot learn that no host has one, since the stolen host and any that is off give no answer, and a wrong guess forks the chain. `TestRevocationIsPublishedAfterAManifestThatWasRefused` is the expected failure.

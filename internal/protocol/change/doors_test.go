@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -75,4 +76,24 @@ func TestNewcomerBringsNothingPastPublishUnlessThisHostIsCutOff(t *testing.T) {
 	w.Partition(w.at.ID)
 	w.Run(time.Minute)
 	w.want("", offer(readmit(8)))
+}
+
+func TestRevocationIsPublishedAfterAManifestThatWasTaken(t *testing.T) {
+	revokeBehind(newWorld(t), func(*manifest.Body) {})
+}
+
+func TestRevocationIsPublishedAfterAManifestThatWasRefused(t *testing.T) {
+	tooltest.ExpectFailure(t, "SA1", "the stolen host stays")
+	revokeBehind(newWorld(t), func(b *manifest.Body) {
+		b.Switch = manifest.Switch{From: sim.Release("old"), To: sim.Release("unstaged"), At: sim.Epoch}
+	})
+}
+
+func revokeBehind(w *world, first func(*manifest.Body)) {
+	longer := w.unpublished(changes{first, revoke(7)})
+	for number := uint64(2); number <= 3; number++ {
+		if err := w.at.Publish(tooltest.Must(longer.UpTo(number))); err != nil {
+			w.t.Fatalf("the stolen host stays: %v", err)
+		}
+	}
 }

@@ -21,7 +21,7 @@ const Header = 2 * len(keys.Hash{})
 const (
 	// copiesTable maps a neighbour to its copy.
 	copiesTable core.Table = "replaced-copies"
-	// stampTable has one row: when the host last saw its record's file change.
+	// stampTable has two rows: when the host last saw its record's file change, and the last run of the machine in which it was sure.
 	stampTable core.Table = "replaced-stamp"
 	// repeatEvery makes up for packets that were lost, and askEvery does while a blank store waits.
 	repeatEvery, askEvery = 30 * time.Second, time.Second
@@ -40,7 +40,7 @@ const (
 	askForCopy
 )
 
-var stampKey = []byte("key file")
+var stampKey, bootKey = []byte("key file"), []byte("boot")
 
 // Escrow exchanges copies with a host's neighbours.
 type Escrow struct {
@@ -51,6 +51,8 @@ type Escrow struct {
 
 	env   *core.Env
 	blank *core.Blank
+	// booted is set while the machine may have started from an image, in which even the stamp is as it was.
+	booted bool
 	// answered holds the neighbours that have said what they keep.
 	answered map[core.HostID]bool
 	// own is nil until it has been shared.
@@ -71,7 +73,7 @@ func New(env *core.Env) *Escrow {
 
 // Sure is false while the store is blank or the folder may have been restored, until neighbours have said what they keep.
 // Any credential may then be one that was replaced.
-func (e *Escrow) Sure() bool { return !e.blank.Pending() }
+func (e *Escrow) Sure() bool { return !e.blank.Pending() && !e.booted }
 
 // Found takes the stamp of the record's file at a start. A file that has changed while the host was off may be an old copy.
 func (e *Escrow) Found(stamp []byte) {
@@ -79,12 +81,20 @@ func (e *Escrow) Found(stamp []byte) {
 		e.blank.Doubt()
 	}
 	e.Saw(stamp)
+	seen := e.env.Disk.Get(stampTable, bootKey)
+	if e.booted = seen != nil && !bytes.Equal(seen, e.boot()); !e.booted {
+		e.note(bootKey, e.boot())
+	}
 }
 
+func (e *Escrow) boot() []byte { return binary.BigEndian.AppendUint64(nil, e.env.Boot.ID) }
+
 // Saw takes the stamp of the record's file once a running host has merged that with what it knows.
-func (e *Escrow) Saw(stamp []byte) {
-	if !bytes.Equal(e.env.Disk.Get(stampTable, stampKey), stamp) {
-		e.env.Disk.Put(stampTable, stampKey, stamp)
+func (e *Escrow) Saw(stamp []byte) { e.note(stampKey, stamp) }
+
+func (e *Escrow) note(key, value []byte) {
+	if !bytes.Equal(e.env.Disk.Get(stampTable, key), value) {
+		e.env.Disk.Put(stampTable, key, value)
 	}
 }
 
@@ -127,6 +137,8 @@ func (e *Escrow) allHaveAnswered() bool {
 func (e *Escrow) BecomeSure() {
 	if !e.Sure() {
 		e.blank.Filled()
+		e.booted = false
+		e.note(bootKey, e.boot())
 		e.Answered.Fire()
 	}
 }
@@ -156,7 +168,7 @@ func (e *Escrow) tell(neighbour core.HostID) bool {
 	}
 	if e.own != nil && !e.Sure() {
 		var question wire.Writer
-		question.Bool(e.env.NoStore)
+		question.Bool(e.env.NoStore || !e.blank.Pending())
 		e.sendAs(core.ClassProof, neighbour, askForCopy, question)
 	}
 	return len(e.own) > Header && e.send(neighbour, sendersCopy, e.own)
@@ -185,7 +197,7 @@ func (e *Escrow) receive(p core.Packet) {
 	}
 }
 
-// mayAnswer lets a host with no store answer only another such. That one has no sign of a loss, keeps nothing of the answer, and must serve its gateway.
+// mayAnswer lets a host with no store answer only another such, or one that has merely booted. Those have no sign of a loss, and must serve their gateways.
 func (e *Escrow) mayAnswer(question []byte) bool {
 	return !e.env.NoStore || wire.NewReader(question).Bool()
 }

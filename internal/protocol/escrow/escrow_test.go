@@ -8,6 +8,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/escrow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var (
@@ -99,5 +100,50 @@ func TestNeighbourWithNoStoreDoesNotSayThatNothingWasReplaced(t *testing.T) {
 	b.RegainStore()
 	if !mesh.RunUntil(5*time.Second, a.Node.Escrow.Sure) || !bytes.Equal(returned, replaced) {
 		t.Errorf("when the wait ended, the neighbour had handed back %q", returned)
+	}
+}
+
+// sureAloneAfterAnImage puts back a disk from before a replacement, with the key file's stamp as it was, and starts the machine in some run.
+func sureAloneAfterAnImage(t *testing.T, boot uint64) (sure bool) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b"), Stopped: true})
+	a, b := mesh.Host("a"), mesh.Host("b")
+	start := func(boot uint64) {
+		a.Crash()
+		a.Boot = boot
+		a.Start()
+		a.Do(func(n *node.Node) {
+			n.Escrow.Found([]byte("stamp"))
+			n.Escrow.Share(nothing)
+		})
+		mesh.Run(5 * time.Second)
+	}
+	b.Start()
+	start(1)
+	image := a.Disk.Copy()
+	a.Do(func(n *node.Node) { n.Escrow.Share(replaced) })
+	mesh.Run(5 * time.Second)
+	a.Crash()
+	b.Crash()
+	a.Disk = image
+	for range 2 {
+		start(boot)
+		sure = sure || a.Node.Escrow.Sure()
+	}
+	if b.Start(); !mesh.RunUntil(5*time.Second, a.Node.Escrow.Sure) {
+		t.Error("its neighbour's answer does not end the wait")
+	}
+	return sure
+}
+
+func TestMachineThatHasBootedTakesNoCredentialUntilANeighbourHasAnswered(t *testing.T) {
+	if sureAloneAfterAnImage(t, 2) {
+		t.Error("the replaced credential works again")
+	}
+}
+
+func TestFolderThatIsMovedBackWithNoBootRevivesNoCredential(t *testing.T) {
+	tooltest.ExpectFailure(t, "KS4", "works again")
+	if sureAloneAfterAnImage(t, 1) {
+		t.Error("the replaced credential works again")
 	}
 }
