@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -42,14 +43,23 @@ func TestMendedReleaseIsInstalledByHandAfterAFailedSwitchThatCannotBeUndone(t *t
 	f.stage(bad, f.names...)
 	f.stop("d")
 	first, _ := f.signSwitch(old, bad, time.Now())
-	f.publish(first)
+	harness.Qmesh(t, "manifest", "install", first, "--dir", f.office()).Want(0)
 	second, _ := f.signSwitch(bad, mended, time.Now())
-	for _, name := range []string{"a", "b", "c"} {
-		f.Host(name).Wait()
-		f.Host(name).Qmesh("manifest", "install", first, second).Want(0, "holds manifests 1 to 3")
-	}
+	stranded := -1
+	hosttest.Eventually(t, "a host to take up the bad build", func() bool {
+		f.operate("manifest", "publish", first).Wait() // The host may be gone before it has answered.
+		stranded = slices.IndexFunc(f.names, func(name string) bool { return f.record(name).Stage.OnNew() })
+		return stranded >= 0
+	})
+	f.Host(f.names[stranded]).Wait()
+	f.Host(f.names[stranded]).Qmesh("manifest", "install", first, second).Want(0, "holds manifests 1 to 3")
 	f.Host("d").Qmesh("manifest", "install", first, second).Want(0, "holds manifests 1 to 1", "--mesh-is-down")
-	f.Host("d").Qmesh("manifest", "install", first, second, "--mesh-is-down").Want(0, "holds manifests 1 to 3")
+	for at, name := range f.names {
+		if at != stranded && name != "d" {
+			f.Host(name).Kill()
+		}
+		f.Host(name).Qmesh("manifest", "install", first, second, "--mesh-is-down").Want(0, "holds manifests 1 to 3")
+	}
 	f.startAll()
 }
 

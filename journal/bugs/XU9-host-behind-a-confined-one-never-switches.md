@@ -11,3 +11,4 @@ Found by a model-run test of version 5, on real hosts.
 - **Fix.** A host that has links and hears no neighbour's word asks the mesh what it runs, and follows the most. One that stays due for 30 s pages.
 - **Cost.** It follows within about 10 s, or ten minutes if its clock is behind too.
 - **Tests.** `TestHostBehindACulpritFollowsTheMeshOrPages`.
+- **The same elsewhere.** A host that became due after its neighbours had gone back stayed due for good. Those now count as clocks that have passed the time: `TestNeighboursThatHaveGoneBackCountAsClocksThatHavePassedTheTime`.

@@ -199,7 +199,7 @@ func (p *Pilot) awaitMoment() {
 	if r.Stage == WentBack {
 		called = called || len(s.at[Settled]) > 0 || r.Tries == 0
 	} else {
-		due := len(s.at[Due])
+		due := len(s.at[Due]) + len(s.at[WentBack])
 		if r.Stage = Waiting; !p.env.Wall().Before(r.Switch.At) {
 			r.Stage, due = Due, due+1
 		} else {

@@ -175,11 +175,11 @@ func TestHostThatGaveUpABuildGoesStraightToTheMendedOne(t *testing.T) {
 }
 
 func TestLiarSetsOffNoSwitchEarlyButForTheHostsBehindIt(t *testing.T) {
-	w := newWorld(t, square+" a-e b-e c-f d-f d-leaf")
+	w := newWorld(t, square+" a-e d-e c-f b-f b-leaf")
 	w.publish(w.sign("old", "new", time.Hour))
 	w.Run(time.Second)
 	for _, to := range []string{"a", "c", "f", "leaf"} {
-		w.lie("d", to, upgrade.Settled, 2*time.Second)
+		w.lie("b", to, upgrade.Settled, 2*time.Second)
 	}
 	w.want("leaf")
 }
@@ -197,4 +197,17 @@ func TestSlowRegionWithTwoBordersFollowsTheMesh(t *testing.T) {
 		w.Run(35 * time.Second)
 		w.want("a b c d e f g x y z")
 	}
+}
+
+func TestNeighboursThatHaveGoneBackCountAsClocksThatHavePassedTheTime(t *testing.T) {
+	w := newWorld(t, square)
+	for _, h := range w.Hosts {
+		h.Launcher.Flaws["new"] = sim.Flaw{DiesAfter: time.Millisecond}
+	}
+	w.publish(w.sign("old", "new", 3*time.Second))
+	w.Host("d").Crash()
+	w.Run(10 * time.Second)
+	w.Host("d").Start()
+	w.Run(10 * time.Second)
+	w.wantTrouble("d", "it ended 3 times")
 }
