@@ -402,3 +402,21 @@ func TestCentreThatReachesNoQuorumDoesNotSayThatAllIsWell(t *testing.T) {
 		wantUnsure(false)
 	})
 }
+
+func TestCentreThatHasJustStartedPicksNoLockedOutFeeder(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		u := newWholeUtility(t)
+		for _, y := range u.yards {
+			y.LockOut(1, true)
+		}
+		time.Sleep(3 * time.Second)
+		u.replace(utility.Centres[0], false)
+		u.replace("", false)
+		request := &qmeshv1.OrderRequest{Authority: utility.Authority, Mw: new(1.0)}
+		plan := tooltest.Must(u.desks[0].Order(t.Context(), connect.NewRequest(request))).Msg
+		if open := plan.GetOpen(); len(open) != 1 || strings.HasSuffix(open[0].GetName(), " 1") {
+			t.Error(plan)
+		}
+	})
+}

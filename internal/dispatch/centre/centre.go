@@ -144,7 +144,7 @@ func (d *Display) follow(ctx context.Context, o *outstation.Outstation) error {
 			return errGrown
 		}
 		if wasUp = err == nil; wasUp {
-			show(o, view, status)
+			show(o.Set, view, status)
 		}
 		o.Set(binary(hostUp), oneIf(wasUp))
 		_, _ = daemon.SdNotify(false, daemon.SdNotifyWatchdog) // If that fails, systemd starts another.

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"github.com/quarantine-mesh/qmesh/internal/dnp3"
-	"github.com/quarantine-mesh/qmesh/internal/dnp3/outstation"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -46,7 +45,7 @@ func pointsFor(v *qmeshv1.SheddingView) (size int) {
 	return min(size, lastIndex+1)
 }
 
-func show(o *outstation.Outstation, v *qmeshv1.SheddingView, status *qmeshv1.StatusResponse) {
+func show(set func(dnp3.Point, float64), v *qmeshv1.SheddingView, status *qmeshv1.StatusResponse) {
 	totals := [...]float64{orderedMW: ifSure(v, v.GetOrderedMw()), offMW: ifSure(v, v.GetOffMw()), spareHosts: math.NaN(), differingGateways: float64(len(v.GetDiffering()))}
 	for _, f := range v.GetFeeders() {
 		state := f.GetState()
@@ -61,10 +60,10 @@ func show(o *outstation.Outstation, v *qmeshv1.SheddingView, status *qmeshv1.Sta
 			} else if silent {
 				mw = math.NaN()
 			}
-			o.Set(binary(at), ifSure(v, position))
-			o.Set(binary(at+1), oneIf(failed || silent || f.GetTooLong()))
-			o.Set(analog(at), ifSure(v, code))
-			o.Set(analog(at+1), ifSure(v, mw))
+			set(binary(at), ifSure(v, position))
+			set(binary(at+1), oneIf(failed || silent || f.GetTooLong()))
+			set(analog(at), ifSure(v, code))
+			set(analog(at+1), ifSure(v, mw))
 		}
 	}
 	for _, host := range status.GetTroubled() {
@@ -77,12 +76,12 @@ func show(o *outstation.Outstation, v *qmeshv1.SheddingView, status *qmeshv1.Sta
 		}
 	}
 	for index, value := range totals {
-		o.Set(analog(index), value)
+		set(analog(index), value)
 	}
-	o.Set(binary(quorum), hasQuorum)
-	o.Set(binary(attention), oneIf(len(status.GetConcerns()) > 0))
-	o.Set(binary(lapsed), oneIf(v.GetLapsed()))
-	o.Set(binary(watchOnly), oneIf(v.GetWatchOnly()))
+	set(binary(quorum), hasQuorum)
+	set(binary(attention), oneIf(len(status.GetConcerns()) > 0))
+	set(binary(lapsed), oneIf(v.GetLapsed()))
+	set(binary(watchOnly), oneIf(v.GetWatchOnly()))
 }
 
 // ifSure gives NaN, which marks a point as lost, while the host may not know the newest order.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 )
@@ -38,4 +39,84 @@ func TestFeederThatPeopleOpenAfterALapseIsNotTheOrders(t *testing.T) {
 	if v := w.desks[0].View(w.now, false); v.GetOffMw() != 0 || len(w.desks[0].Ongoing()) > 0 {
 		t.Errorf("the desk shows %v", v)
 	}
+}
+
+func TestMeterThatShowsATripBeforeTheContactShedsNoMore(t *testing.T) {
+	w := newWorld(t, 100, tens(6)...)
+	w.breakers[0].lag, w.breakers[1].lag = 2*time.Second, 2*time.Second
+	w.order(0, 20, 0)
+	w.run(time.Minute, w.within(20, 20))
+}
+
+func TestLeaderThatIsCutOffBeforeTheReportsCallsNoTripFailed(t *testing.T) {
+	for _, feeders := range []int{2, 6} {
+		w := newWorld(t, 100, tens(feeders)...)
+		w.desks[1], w.deaf = nil, true
+		w.order(0, 20, 0)
+		w.stopped = true
+		w.run(12 * time.Second)
+		w.stopped = false
+		w.run(2*time.Second, w.within(20, 20)) // Its steps may get through sooner than the reports that have waited.
+		w.deaf = false
+		w.report()
+		w.run(time.Minute, w.within(20, 20), func() { w.wantView(0, 20, 20) })
+	}
+}
+
+func TestTripIsNotCalledFailedWhileItWaitsOrForAnOlderAlarm(t *testing.T) {
+	for name, c := range map[string]struct {
+		lag time.Duration
+		say func(*report.Breaker)
+	}{
+		"a busy RTU":        {3 * time.Second, func(b *report.Breaker) { b.Alarm, b.Order.Stage, b.Order.Waits = "missed", report.Due, true }},
+		"voters are slow":   {25 * time.Second, func(b *report.Breaker) { b.Order.Stage, b.Order.Waits = report.Due, true }},
+		"an automatic shed": {2 * time.Second, func(b *report.Breaker) { b.Alarm = "mismatched" }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 100, tens(4)...)
+			w.breakers[0].lag = c.lag
+			w.gateways[0].lie = func(r *report.Report) {
+				if r.Breakers[0].Position == report.Closed {
+					c.say(&r.Breakers[0])
+				}
+			}
+			w.order(0, 10, 0)
+			w.run(time.Minute, w.within(10, 10))
+		})
+	}
+}
+
+func TestStandbyTakesNoLoadFromAGatewayThatHasRestartedSinceTheTrip(t *testing.T) {
+	w := newWorld(t, 100, tens(6)...)
+	w.desks[1] = nil
+	w.order(0, 20, 0)
+	for _, b := range w.breakers[:2] { // So says a gateway of version 5.
+		b.Moved, b.Order.Before, b.Order.MWBefore, b.Order.Took = time.Time{}, report.Open, new(0.0), time.Time{}
+	}
+	w.desks[0] = nil
+	w.start(1, desk.Memory{})
+	w.run(2*time.Minute, w.within(20, 20))
+	w.wantView(1, 20, 20)
+}
+
+func TestOrderPassesOverAFeederThatAnOperatorsShedWouldKeepOpen(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	w.breakers[0].OtherShed = true
+	w.report()
+	w.order(0, 10, 0)
+	w.wantOff("f1")
+}
+
+func TestSecondGatewayThatHasSeenAFeederMoveOutranksAnOlderReport(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	f := w.body.Feeders
+	f[0].Gateways, f[1].Ordered = append(f[0].Gateways, f[2].Gateways...), false
+	w.publish()
+	w.gateways[1].lie = func(r *report.Report) { r.Breakers = append(r.Breakers, w.breakers[0].Breaker) }
+	w.order(0, 10, 0)
+	w.gateways[0].cut = true
+	w.run(2 * time.Second)
+	w.byHand(0, report.Closed)
+	w.run(2 * time.Second)
+	w.wantOff("f2")
 }

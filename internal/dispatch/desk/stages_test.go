@@ -63,3 +63,47 @@ func TestLowerOrderRestoresInStagesAndAsPlannedThoughTheOldFeedersAreDue(t *test
 		})
 	}
 }
+
+func TestOrderKeepsOffTheFailedClosesThatItsPlanKeeps(t *testing.T) {
+	w := newWorld(t, 100, tens(6)...)
+	w.order(0, 30, 0)
+	lockOut := func(set bool) {
+		for _, b := range w.breakers[:3] {
+			b.LockedOut = set
+		}
+		w.report()
+	}
+	lockOut(true)
+	w.order(0, 0, 0)
+	w.run(3 * time.Minute)
+	lockOut(false)
+	if plan := w.order(0, 40, 0); len(plan.GetKeep()) != 3 || !slices.Equal(w.ledger.Newest().Keep, []int{0, 1, 2}) {
+		t.Errorf("the plan is %v, and its step %s", plan, w.ledger.Newest().Body())
+	}
+	w.run(time.Minute, w.within(40, 40))
+	inStages := w.inStages()
+	w.order(0, 0, 0)
+	w.run(3*time.Minute, inStages)
+	w.wantOff("")
+}
+
+func TestStagesDoNotPileUpBehindAGatewayThatIsAway(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	w.order(0, 20, 0)
+	inStages := w.inStages()
+	w.gateways[0].cut = true
+	w.order(0, 0, 0)
+	w.run(2 * time.Minute)
+	w.gateways[0].cut = false
+	w.run(3*time.Minute, inStages)
+	w.wantOff("")
+}
+
+func TestRepeatedRestoreSkipsNoPause(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 40, 0)
+	for range 4 {
+		w.order(0, 0, 0)
+		w.run(2*time.Second, w.within(30, 30))
+	}
+}

@@ -29,8 +29,8 @@ type world struct {
 	desks    [2]*desk.Desk
 	breakers []*breaker
 	gateways []*gateway
-	// stopped is set while there is no quorum.
-	sag, stopped bool
+	// stopped is set while there is no quorum, and deaf while no report arrives.
+	sag, stopped, deaf bool
 }
 
 type breaker struct {
@@ -261,7 +261,7 @@ func (w *world) report() {
 			g.lie(r)
 		}
 		for _, d := range w.running() {
-			if !g.cut {
+			if !g.cut && !w.deaf {
 				d.Reported(fmt.Sprint("g", i), r, w.now)
 			}
 		}
@@ -327,5 +327,28 @@ func (w *world) wantView(i int, ordered, off float64, concerns ...string) {
 	v := w.desks[i].View(w.now, false)
 	if v.GetOrderedMw() != ordered || v.GetOffMw() != off || !slices.EqualFunc(v.GetConcerns(), concerns, strings.HasPrefix) {
 		w.Fatalf("desk %d shows %v\nwant %v ordered, %v off and %q", i, v, ordered, off, concerns)
+	}
+}
+
+func (w *world) view(i int) *qmeshv1.SheddingView { return w.desks[i].View(w.now, false) }
+
+func (w *world) wantConcern(i int, begins string) {
+	w.Helper()
+	if concerns := w.view(i).GetConcerns(); !slices.ContainsFunc(concerns, func(c string) bool { return strings.HasPrefix(c, begins) }) {
+		w.Errorf("desk %d says %q, want %q", i, concerns, begins)
+	}
+}
+
+func (w *world) wantMoves(at, want int) {
+	w.Helper()
+	if b := w.breakers[at]; len(b.moves) != want {
+		w.Errorf("the mesh has switched %s at %v, want %d times", b.Name, b.moves, want)
+	}
+}
+
+// group takes one letter for each feeder.
+func (w *world) group(letters string) {
+	for at, letter := range letters {
+		w.body.Feeders[at].Group = string(letter)
 	}
 }

@@ -175,3 +175,24 @@ func TestLargeOrderTakesTwoDispatchersOnTwoHosts(t *testing.T) {
 	wantRefusal(t, table.Vote(more, saved, false), "nobody is asking")
 	wantRefusal(t, table.Vote(approval(311, "centre", "chief", "gateway", 20_000), saved, false), "has lapsed")
 }
+
+func TestApprovalIsNeitherLargerNorLaterThanItsAskAllows(t *testing.T) {
+	b := body()
+	b.Grants[0].AloneKW, b.Grants[0].Approvers = 5_000, []manifest.AgentID{2}
+	b.Grants[2].Authority = 0
+	table, asked := step.NewTable(b, "north"), step.Order{Given: 10_000, KW: 7_000, Asker: "chief"}
+	approve := func(slot, kw uint64) error {
+		var saved step.Ledger
+		renewal, m := motion(slot-1, 0), motion(slot, slot-1, 0)
+		renewal.Order.KW, renewal.Ask, renewal.AskKW = 0, &asked, 20_000
+		saved.Add(renewal)
+		m.Opener, m.Proposer, m.Order = "mill", "gateway", asked
+		m.Order.Approver, m.Order.ApprovedKW = "gateway", kw
+		return table.Vote(m, &saved, false)
+	}
+	if err := approve(309, 20_000); err != nil {
+		t.Error(err)
+	}
+	wantRefusal(t, approve(309, 20_001), "the ask is for up to 20 MW")
+	wantRefusal(t, approve(310, 20_000), "not of the last 5m0s")
+}

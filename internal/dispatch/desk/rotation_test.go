@@ -1,0 +1,70 @@
+package desk_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+)
+
+func TestFeederThatClosedLateGoesToTheEndOfTheLine(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 20, time.Minute)
+	w.breakers[0].LockedOut = true
+	w.run(4*time.Minute + 30*time.Second)
+	w.breakers[0].LockedOut = false
+	w.byHand(0, report.Closed)
+	w.run(time.Minute)
+	w.wantMoves(0, 1)
+}
+
+func TestRotationTripsNoFeederThatRelievesNobody(t *testing.T) {
+	w := newWorld(t, 100, 10, 3, 3, 3)
+	w.order(0, 10, time.Minute)
+	w.run(3*time.Minute, w.within(10, 10))
+}
+
+func TestOrderThatItsLimitKeepsShortRelievesItsLargestFeeder(t *testing.T) {
+	w := newWorld(t, 12, 7.25, 6.5, 6.5, 6.5)
+	w.order(0, 12, time.Minute)
+	w.run(90*time.Second, w.within(0, 12))
+	w.wantOff("f1")
+}
+
+func TestPlanSaysThatALargeFeederClosesBeforeAllItsReliefHasOpened(t *testing.T) {
+	w := newWorld(t, 30, 18, 6, 6, 6, 6)
+	if notes := strings.Join(w.order(0, 18, time.Minute).GetWarnings(), "\n"); !strings.Contains(notes, "leaves little room") {
+		t.Errorf("the plan notes %q", notes)
+	}
+}
+
+func TestFeederThatAPersonHasClosedStaysClosedThoughNoOtherIsLeft(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	w.order(0, 20, time.Minute)
+	w.run(3 * time.Minute)
+	w.byHand(0, report.Closed)
+	w.run(5*time.Minute, w.within(10, 10))
+}
+
+func TestOrderOpensNoMoreOncePeopleHaveSwitchedWhileItStoodStill(t *testing.T) {
+	w := newWorld(t, 100, tens(6)...)
+	w.order(0, 20, 0)
+	w.stopped = true
+	w.run(time.Minute)
+	w.byHand(0, report.Closed)
+	w.run(time.Minute)
+	w.stopped = false
+	w.run(2*time.Minute, w.within(10, 10))
+	w.wantConcern(0, "somebody has closed a shed feeder while the order stood still")
+	w.order(0, 20, 0)
+	w.wantOff("f1 f2")
+}
+
+func TestStuckBreakerIsMadeUpForInASagThoughItFillsTheLimit(t *testing.T) {
+	w := newWorld(t, 20, tens(4)...)
+	w.sag, w.breakers[0].stuck = true, true
+	w.order(0, 20, 0)
+	w.run(5 * time.Second)
+	w.wantOff("f1 f2")
+}

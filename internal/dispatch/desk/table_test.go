@@ -1,0 +1,40 @@
+package desk_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+)
+
+// publish gives everybody the table of the body as it is now.
+func (w *world) publish() {
+	w.table = step.NewTable(&w.body, "north")
+	for _, d := range w.running() {
+		d.Table = w.table
+	}
+}
+
+func TestFeederThatHasLeftTheTableIsNotReleasedAndHoldsUpNoShedInASag(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, 0)
+	w.body.Feeders[0].Retired, w.sag = true, true
+	w.publish()
+	w.order(0, 20, 0)
+	w.run(time.Minute)
+	w.wantOff("f0 f1 f2")
+	if w.wantView(0, 20, 30, "f0 has left the table while it was off"); w.ledger.Newest().Action(0) == step.Release {
+		t.Error("a gateway that still has the old table would close f0")
+	}
+	w.byHand(0, report.Closed)
+	w.wantView(0, 20, 20)
+}
+
+func TestFeederThatBecomesExemptWhileOffIsNamed(t *testing.T) {
+	w := newWorld(t, 100, tens(2)...)
+	w.order(0, 20, 0)
+	w.body.Feeders[0].Ordered = false
+	w.run(time.Minute)
+	w.wantConcern(0, "off, though the table no longer lets orders shed it: f0")
+}
