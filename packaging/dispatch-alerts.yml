@@ -12,6 +12,22 @@ groups:
           summary: "{{ $value | humanize }} MW of the order in {{ $labels.authority }} are not off"
           runbook: docs/dispatch.md#when-something-fails
 
+      - alert: QmeshShedExceedsOrder
+        expr: max by (authority) (qmesh_dispatch_excess_megawatts) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanize }} MW more than is ordered stay off in {{ $labels.authority }}"
+          runbook: docs/dispatch.md#when-something-fails
+
+      - alert: QmeshOrderStalled
+        # A host that is cut off sees no steps, though another may be leading.
+        expr: min by (authority) (qmesh_dispatch_stalled) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "No host is carrying on the order in {{ $labels.authority }}"
+          runbook: docs/dispatch.md#when-something-fails
+
       - alert: QmeshFeederFailed
         expr: max by (authority, feeder, trouble) (qmesh_dispatch_feeder_trouble{trouble!="silent"})
         labels: {severity: page}

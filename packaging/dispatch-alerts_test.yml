@@ -11,7 +11,22 @@ tests:
       - {series: 'qmesh_dispatch_feeder_trouble{authority="north", feeder="Mill 2", trouble="silent"}', values: 1x9}
       - {series: 'qmesh_dispatch_unsure{authority="north", instance="a"}', values: 1x9}
       - {series: 'qmesh_dispatch_gateway_differs{authority="north", gateway="mill", instance="a"}', values: 1x9}
+      - {series: 'qmesh_dispatch_excess_megawatts{authority="north", instance="a"}', values: 0 12x8}
+      - {series: 'qmesh_dispatch_stalled{authority="north", instance="a"}', values: 1x9}
+      - {series: 'qmesh_dispatch_stalled{authority="north", instance="b"}', values: 0x2 1x6}
     alert_rule_test:
+      - {eval_time: 40s, alertname: QmeshShedExceedsOrder}
+      - eval_time: 60s
+        alertname: QmeshShedExceedsOrder
+        exp_alerts:
+          - exp_labels: {severity: page, authority: north}
+            exp_annotations: {summary: 12 MW more than is ordered stay off in north, runbook: "docs/dispatch.md#when-something-fails"}
+      - {eval_time: 40s, alertname: QmeshOrderStalled}
+      - eval_time: 60s
+        alertname: QmeshOrderStalled
+        exp_alerts:
+          - exp_labels: {severity: page, authority: north}
+            exp_annotations: {summary: No host is carrying on the order in north, runbook: "docs/dispatch.md#when-something-fails"}
       - {eval_time: 40s, alertname: QmeshGatewayDiffersFromTable}
       - eval_time: 70s
         alertname: QmeshGatewayDiffersFromTable

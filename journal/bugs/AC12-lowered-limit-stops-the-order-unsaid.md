@@ -1,13 +1,11 @@
-# AC12: lowered limit stops the order unsaid
+# AC12: a lowered limit stopped the order, unsaid
 
-State: open
-
-Known issue (Dispatching): Lowered limit stops the order unsaid.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** 12 MW rotate. A manifest lowers all limits to 10
-- **How it shows.** No rotation in 60 s, and `feeders` exits 0
-- **What is right.** It goes on, or says so
-- **Cause, by reading.** desk/view.go `concerns`, as XD24
-- **Tests.** None yet.
+- **Steps.** 12 MW rotate. A manifest lowers all limits to 10.
+- **How it showed.** No rotation in 60 s, and `feeders` exits 0.
+- **Cause.** That of XD24.
+- **Fix.** The order goes on within the new limit, and needs attention. Nothing closes merely because the limit fell.
+- **Tests.** `TestOrderGoesOnWithinNarrowerRightsAndSaysSo`. The case was not run again on real hosts.

@@ -1,13 +1,11 @@
-# AC6: retired feeder blocks a shed in a sag
+# AC6: a retired feeder blocked a shed in a sag
 
-State: open
-
-Known issue (Dispatching): Retired feeder blocks a shed in a sag.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** A shed feeder's row is deleted (the manual advises against that). In a sag 24 MW are ordered
-- **How it shows.** Voters hold it, exit 2, and 6 MW are off
-- **What is right.** It sheds
-- **Cause, by reading.** desk/plan.go `step` drops the retired feeder from `Keep`, so `Vote` sees a release. Cause shared with XD19
-- **Tests.** None yet.
+- **Steps.** A shed feeder's row is deleted (the manual advises against that). In a sag 24 MW are ordered.
+- **How it showed.** Voters hold it, exit 2, and 6 MW are off.
+- **Cause.** As in XD19, the step left it out, so voters saw a close.
+- **Fix.** Steps keep it, and voters pass over feeders that the table no longer lists.
+- **Tests.** `TestFeederThatHasLeftTheTableIsNotReleasedAndHoldsUpNoShedInASag`. The case was not run again on real hosts.

@@ -2,16 +2,19 @@
 
 State: partly fixed
 
+Known issue (Dispatching): A step at hundreds of substations takes many seconds, and a trip that cannot leave within its 30 s is replaced.
+
 Found by a model that rotated 900 MW on 300 real hosts, to try the console.
 
 - **How it shows.** Of about 150 gateways in one step, 100 did not trip in time and were replaced, and two rounds failed. At the restore, 76 feeders had not closed after 15 s. All of it paged.
 - **Cause.** Before a close, or any trip but an order's first, each gateway has its host ask every voter for a newer order. That grows with the square of their number.
   An answer that has taken over a second is not news, so all asked again at once, for good.
 - **Fix.** After a slow listing an actuator rests for a random time, which grows with the electorate, up to 10 s. What counts as fresh is unchanged.
-- **What is left.** The square. Trips that wait for over 8 s are still replaced: that rotation, tried again on a busy machine, called about 97 sound feeders failed and opened others. Its restore took 12 s.
+  That rotation, tried again on a busy machine, still called about 97 sound feeders failed after 8 s, and opened others. So a report now says that a trip is waiting, and the desk waits for as long as the step is in force. That has not been run at this size.
+- **What is left.** The square. That restore took 12 s.
   A rotation of ten feeders among 60 substations, seven of them dead, replaced no sound one.
   The voters could sign one statement for each step, which the opener would flood. That is a change of the protocol, and was not built.
-- **Tests.** `TestManyActuatorsThatAskAtOnceAllGetTheVotersWord`, in which 30 of 40 were never answered. `BenchmarkOrder`, below.
+- **Tests.** `TestManyActuatorsThatAskAtOnceAllGetTheVotersWord`, in which 30 of 40 were never answered. `TestTripIsNotCalledFailedWhileItWaitsOrForAnOlderAlarm`. `BenchmarkOrder`, below.
 
 | From a restore's tally until all are known closed, on 32 cores | Before | With the rest |
 | --- | --- | --- |

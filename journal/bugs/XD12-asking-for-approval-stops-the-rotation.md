@@ -1,13 +1,11 @@
-# XD12: asking for approval stops the rotation
+# XD12: asking for an approval stopped the rotation
 
-State: open
-
-Known issue (Dispatching): Asking for approval stops the rotation.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** No fault. The chief has 10 MW rotating. A dispatcher with 10 MW alone asks for 30
-- **How it shows.** Nothing rotates any more
-- **What is right.** "The last order goes on meanwhile"
-- **Cause, by reading.** desk/approval.go `ask` makes the asker the proposer, so its host leads with its own limit
-- **Tests.** None yet.
+- **Steps.** No fault. The chief has 10 MW rotating. A dispatcher with 10 MW alone asks for 30.
+- **How it showed.** Nothing rotates any more.
+- **Cause.** The step with the ask made the asker's host the leader, with its lower limit.
+- **Fix.** An ask does not change who leads, and a host with wider rights takes over.
+- **Tests.** `TestAskOfALesserDispatcherDoesNotHoldUpTheRotation`.

@@ -1,13 +1,11 @@
-# XD17: ask is approved after its five minutes
+# XD17: an ask could be approved after its five minutes
 
-State: open
-
-Known issue (Dispatching): Ask is approved after its five minutes.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** The approver repeats an ask with `qmesh propose`, and approves it after 320 s
-- **How it shows.** 30 MW trip, when `approve` says that nobody asks
-- **What is right.** Voters hold it
-- **Cause, by reading.** `checkApproval` does not look at the ask's age
-- **Tests.** None yet.
+- **Steps.** The approver repeats an ask with `qmesh propose`, and approves it after 320 s.
+- **How it showed.** 30 MW trip, when `approve` says that nobody asks.
+- **Cause.** Only the desk looked at its age.
+- **Fix.** Voters do too.
+- **Tests.** `TestApprovalIsNeitherLargerNorLaterThanItsAskAllows`.

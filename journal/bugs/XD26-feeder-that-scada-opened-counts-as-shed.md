@@ -1,13 +1,11 @@
-# XD26: feeder that scada opened counts as shed
+# XD26: a feeder that SCADA had opened counted as shed
 
-State: open
-
-Known issue (Dispatching): Feeder that scada opened counts as shed.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** After a lapse, SCADA closes a shed feeder, and later opens it
-- **How it shows.** It reads `off`, counts 6 MW, and is booked to the order
-- **What is right.** `out`
-- **Cause, by reading.** desk/reports.go `seenOpen` takes any opening of a `Held` turn for the order's
-- **Tests.** None yet.
+- **Steps.** After a lapse, SCADA closes a shed feeder, and later opens it.
+- **How it showed.** It reads `off`, counts 6 MW, and is booked to the order.
+- **Cause.** Any opening during a turn was taken for the order's.
+- **Fix.** Once a feeder has closed, an opening counts only if the gateway says that a step's trip made it.
+- **Tests.** `TestFeederThatPeopleOpenAfterALapseIsNotTheOrders`.

@@ -1,13 +1,12 @@
-# XD3: short cut of the leader replaces sound feeders
+# XD3: a short cut of the leader replaced sound feeders
 
-State: open
-
-Known issue (Dispatching): Short cut of the leader replaces sound feeders.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** The same, with feeders to spare
-- **How it shows.** Four more trip, and 42 to 48 MW are off
-- **What is right.** Nothing moves
-- **Cause, by reading.** As XD2
-- **Tests.** None yet.
+- **Steps.** The same, with feeders to spare.
+- **How it showed.** Four more trip, and 42 to 48 MW are off.
+- **Cause.** As in XD2: the desk took its own deafness for the gateways' silence.
+- **Fix.** A gateway counts as silent only once the host has had the voters' word for 10 s without a gap.
+- **Cost.** After a cut, a dead gateway's feeders are replaced 10 s later.
+- **Tests.** `TestLeaderThatIsCutOffBeforeTheReportsCallsNoTripFailed`.

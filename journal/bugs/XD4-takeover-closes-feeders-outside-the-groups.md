@@ -1,13 +1,11 @@
-# XD4: takeover closes feeders outside the groups
+# XD4: a takeover closed feeders outside the order's groups
 
-State: open
-
-Known issue (Dispatching): Takeover closes feeders outside the groups.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** A dispatcher that is held to group A restores. Its plan keeps B off. Its host stops
-- **How it shows.** The other host closes group B
-- **What is right.** B stays off
-- **Cause, by reading.** desk/plan.go `standing` plans with the local grant. An order does not carry the rights under which it was given
-- **Tests.** None yet.
+- **Steps.** A dispatcher that is held to group A restores. Its plan keeps B off. Its host stops.
+- **How it showed.** The other host closes group B.
+- **Cause.** A standby planned with its own grant, since an order did not say under whose rights it was given.
+- **Fix.** An order names its dispatcher. Desks and voters take the narrower of that one's groups and the leader's.
+- **Tests.** `TestRestoreOfOneGroupSaysWhatStaysOffAndNoTakeoverClosesThat`.

@@ -1,13 +1,12 @@
-# XD6: order after a restart trips a locked out feeder
+# XD6: an order just after a restart tripped a locked-out feeder
 
-State: open
-
-Known issue (Dispatching): Order after a restart trips a locked out feeder.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** Restart the dispatcher's host. At `not heard yet`, give the order, as the manual says
-- **How it shows.** A locked-out feeder trips, `shed` exits 0, and the restore cannot close it
-- **What is right.** It is passed over
-- **Cause, by reading.** desk/order.go `begin` takes `unheard` feeders as fit. gateway/output.go `lockoutsOf` does not apply the lockout to a step's trip
-- **Tests.** None yet.
+- **Steps.** Restart the dispatcher's host. At `not heard yet`, give the order, as the manual says.
+- **How it showed.** A locked-out feeder trips, `shed` exits 0, and the restore cannot close it.
+- **Cause.** The desk took feeders that it had not heard of as fit, and the gateway did not apply a lockout to a step's trip.
+- **Fix.** A desk that has just started calls the roll before it plans. The gateway bars a step's trip under a lockout.
+- **Cost.** Such an order waits for a round to open, and up to 2 s for the answers.
+- **Tests.** `TestCentreThatHasJustStartedPicksNoLockedOutFeeder`.

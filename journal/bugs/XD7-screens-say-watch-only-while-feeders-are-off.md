@@ -1,13 +1,11 @@
-# XD7: screens say watch only while feeders are off
+# XD7: screens said WATCH ONLY while feeders were off
 
-State: open
-
-Known issue (Dispatching): Screens say watch only while feeders are off.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** A pilot in which one substation switches. Shed 12 MW there, and stop its host for 40 s
-- **How it shows.** WATCH ONLY, and status 0, with 12 MW truly off. The feeders are released, and close when the host returns
-- **What is right.** The feeders count as off, and stay off
-- **Cause, by reading.** desk/feeders.go `drill` goes only by gateways that are heard. `counts` then drops the true feeders, and plan.go `failed` releases them
-- **Tests.** None yet.
+- **Steps.** A pilot in which one substation switches. Shed 12 MW there, and stop its host for 40 s.
+- **How it showed.** WATCH ONLY, and status 0, with 12 MW truly off. The feeders are released, and close when the host returns.
+- **Cause.** Whether all was a drill went by the gateways that were heard just then.
+- **Fix.** The desk remembers what each gateway last said, and sees no drill while a feeder may be truly off.
+- **Tests.** `TestPilotDoesNotBecomeADrillWhenItsSwitchingGatewayFallsSilent`.

@@ -1,13 +1,11 @@
-# ZF17: busy rtu sheds more than the order
+# ZF17: a busy RTU made an order shed too much
 
-State: open
-
-Known issue (Switching): Busy rtu sheds more than the order.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** RTUs run one pulse of 500 ms at a time, and refuse a select meanwhile. Order 9 feeders
-- **How it shows.** Replacements begin within 0.6 to 1 s. 13 are tripped, and 8 to 13 are off 8 s later. The others blink, and sound ones may page as failed
-- **What is right.** 9 trips. A feeder has about 3 s
-- **Cause, by reading.** `gateway/switchgear/alarm.go` `late` raises `missed` at the first refusal, while the trip is still tried. `dispatch/desk/reports.go` `seenClosed` takes any alarm for a failure
-- **Tests.** None yet.
+- **Steps.** RTUs run one pulse of 500 ms at a time, and refuse a select meanwhile. Order 9 feeders.
+- **How it showed.** Replacements begin within 0.6 to 1 s. 13 are tripped, and 8 to 13 are off 8 s later. The others blink, and sound ones may page as failed.
+- **Cause.** The gateway raised `missed` at the first refusal, while it was still trying, and the desk took any alarm for a failure.
+- **Fix.** A report says when a trip is only waiting, and the desk then waits too.
+- **Tests.** `TestTripIsNotCalledFailedWhileItWaitsOrForAnOlderAlarm`.

@@ -1,13 +1,11 @@
-# ZF23: outstation keeps a dead feeders mw
+# ZF23: the outstation kept a dead feeder's megawatts
 
-State: open
-
-Known issue (Switching): Outstation keeps a dead feeders mw.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** Two of five voters die
-- **How it shows.** A dead substation's feeder has its state lost, and its MW still on line
-- **What is right.** Both lost
-- **Cause, by reading.** `dispatch/centre/points.go` `show` sets them without `ifSure`
-- **Tests.** None yet.
+- **Steps.** Two of five voters die.
+- **How it showed.** A dead substation's feeder has its state lost, and its MW still on line.
+- **Cause.** That of XD28.
+- **Fix.** That of XD28.
+- **Tests.** `TestPositionAndLoadAreLostUnlessTheyAreKnownAndTrue`.

@@ -1,13 +1,11 @@
-# ZS15: outstation shows feeder mw without a quorum
+# ZS15: the outstation showed feeders' megawatts with no quorum
 
-State: open
-
-Known issue (Switching): Outstation shows feeder mw without a quorum.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
-- **Steps.** The dispatcher's host loses its quorum
-- **How it shows.** Each feeder's MW stays on line, while states and totals are lost
-- **What is right.** Lost
-- **Cause, by reading.** `internal/dispatch/centre/points.go`, `show`, has no `ifSure` round `f.GetMw()`
-- **Tests.** None yet.
+- **Steps.** The dispatcher's host loses its quorum.
+- **How it showed.** Each feeder's MW stays on line, while states and totals are lost.
+- **Cause.** That of XD28.
+- **Fix.** That of XD28.
+- **Tests.** `TestPositionAndLoadAreLostUnlessTheyAreKnownAndTrue`.

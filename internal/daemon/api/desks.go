@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -117,10 +118,18 @@ func (s dispatchService) Order(ctx context.Context, r *connect.Request[qmeshv1.O
 }
 
 func (s dispatchService) Shedding(_ context.Context, r *connect.Request[qmeshv1.SheddingRequest]) (*connect.Response[qmeshv1.SheddingResponse], error) {
-	if r.Msg.GetAuthority() == "" && s.desks.room.Load() == nil {
-		return respond(&qmeshv1.SheddingResponse{}, nil)
+	if r.Msg.GetAuthority() != "" {
+		return respond(inRoom(s.Server, r.Msg, (*dispatch.Room).Shedding))
 	}
-	return respond(inRoom(s.Server, r.Msg, (*dispatch.Room).Shedding))
+	m, all := s.loop.Chain().Latest(), &qmeshv1.SheddingResponse{Authorities: s.shedding()}
+	for _, g := range m.Grants {
+		a := m.Authorities[g.Authority]
+		seen := slices.ContainsFunc(all.Authorities, func(v *qmeshv1.SheddingView) bool { return v.GetAuthority() == a.Name })
+		if !seen && !a.Retired && !slices.Contains(all.Elsewhere, a.Name) {
+			all.Elsewhere = append(all.Elsewhere, a.Name)
+		}
+	}
+	return respond(all, nil)
 }
 
 func (s dispatchService) Outages(_ context.Context, r *connect.Request[qmeshv1.OutagesRequest]) (*connect.Response[qmeshv1.OutagesResponse], error) {

@@ -65,8 +65,8 @@ class MeshConsole {
   async refresh() {
     /** @type {StatusView} */
     const status = await call("OperatorService/Status", { rounds: 20 });
-    /** @type {{authorities: SheddingView[]}} */
-    const { authorities: orders } = await call("DispatchService/Shedding", {});
+    /** @type {{authorities: SheddingView[], elsewhere: string[]}} */
+    const { authorities: orders, elsewhere } = await call("DispatchService/Shedding", {});
     if (this.mesh && this.mesh.network !== status.network) {
       this.select("", undefined);
       this.history.show(undefined, 0);
@@ -82,8 +82,8 @@ class MeshConsole {
       status.linksDown.map(({ a, b }) => ({ a: index.get(a) ?? 0, b: index.get(b) ?? 0, state: "down" })));
     this.showHeader(status);
     fill(element("#concerns"), [status.troubled, status.concerns], () => attentionLines(status, this.open));
-    element("#shedding").hidden = orders.length === 0;
-    fill(element("#shedding"), orders, () => orders.flatMap((view) => sheddingPanel(view, this.open)));
+    element("#shedding").hidden = orders.length + elsewhere.length === 0;
+    fill(element("#shedding"), [orders, elsewhere], () => [...orders.flatMap((view) => sheddingPanel(view, this.open)), ...elsewhere.map(unseenOrders)]);
     this.showAuthorities(status);
     const inHistory = status.authorities.find((a) => a.name === this.history.authority?.name);
     if (inHistory) this.history.update(inHistory, Date.parse(status.taken));

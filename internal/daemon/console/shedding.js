@@ -1,25 +1,26 @@
 "use strict";
 
 /**
- * @typedef {{name: string, group: string, state: string, mw: number, measured: boolean, offSince?: string, tooLong: boolean, why: string}} FeederView
- * @typedef {{authority: string, orderedMw: number, offMw: number, rotateS: number, slot: string, dispatcher: string, lapsed: boolean, unsure: boolean, watchOnly: boolean, feeders: FeederView[]}} SheddingView
+ * @typedef {{name: string, group: string, state: string, mw: number, measured: boolean, offSince?: string, tooLong: boolean, watchOnly: boolean, why: string}} FeederView
+ * @typedef {{authority: string, orderedMw: number, offMw: number, unseenMw: number, rotateS: number, slot: string, dispatcher: string, lapsed: boolean, stalled: boolean, unsure: boolean, watchOnly: boolean, feeders: FeederView[]}} SheddingView
  */
 
 /** @param {FeederView} feeder */
 const inTrouble = ({ state, tooLong }) => tooLong || /FAILED|SILENT/.test(state);
 
 /** @param {FeederView} feeder */
-function feederLine({ name, state, mw, measured, offSince, why }) {
-  const facts = [word(state), `${mw} MW${measured ? "" : " (usual)"}`, offSince && `opened at ${timeOfDay(Date.parse(offSince))}`, why];
+function feederLine({ name, state, mw, measured, offSince, watchOnly, why }) {
+  const facts = [(watchOnly ? "WATCH ONLY, would be " : "") + word(state), `${mw} MW${measured ? "" : " (usual)"}`, offSince && `opened at ${timeOfDay(Date.parse(offSince))}`, why];
   return make("p", "", `${name}: ${facts.filter(Boolean).join(", ")}`);
 }
 
-/** One fold for each state. Those in trouble come first, and a long one begins closed. @param {FeederView[]} feeders */
+/** One fold for each state. Those in trouble come first but for the silent, which may be many, and a long one begins closed. @param {FeederView[]} feeders */
 function feederLists(feeders) {
   const LONG = 8;
   /** @param {FeederView} feeder */
   const kindOf = ({ state, tooLong }) => (tooLong ? "off for too long" : word(state));
-  const kinds = new Set([...feeders.filter(inTrouble), ...feeders].map(kindOf));
+  const heard = feeders.filter((feeder) => kindOf(feeder) !== "silent");
+  const kinds = new Set([...heard.filter(inTrouble), ...heard, ...feeders].map(kindOf));
   return [...kinds].map((kind) => {
     const some = feeders.filter((feeder) => kindOf(feeder) === kind), mw = some.reduce((sum, feeder) => sum + feeder.mw, 0);
     const fold = folded(`${some.length} ${kind}, ${Number(mw.toFixed(3))} MW`, ...some.map(feederLine));
@@ -27,13 +28,24 @@ function feederLists(feeders) {
   });
 }
 
+/** @param {number} s */
+function exactDuration(s) {
+  const parts = Object.entries({ h: Math.floor(s / 3600), min: Math.floor(s / 60) % 60, s: s % 60 });
+  return parts.flatMap(([unit, count]) => (count ? `${count} ${unit}` : [])).join(" ");
+}
+
+/** @param {string} authority */
+const unseenOrders = (authority) => make("p", "hint", `This host does not see orders to shed load in ${authority}, or their failures. Ask a dispatcher's host.`);
+
 /** What one authority has ordered, and what is off. @param {SheddingView} view @param {Openers} open */
-function sheddingPanel({ authority, orderedMw, offMw, rotateS, slot, dispatcher, lapsed, unsure, watchOnly, feeders }, open) {
+function sheddingPanel({ authority, orderedMw, offMw, unseenMw, rotateS, slot, dispatcher, lapsed, stalled, unsure, watchOnly, feeders }, open) {
   const off = watchOnly ? `watch only, ${offMw} MW would be off` : `off ${offMw} MW`;
-  const order = [rotateS ? `Rotating every ${duration(rotateS * 1000)}. ` : "", "The ", link("newest step", () => open.round(authority, slot)), ` is from ${dispatcher}.`];
+  const unseen = unseenMw && !unsure ? `, of which ${unseenMw} MW are NOT KNOWN and only last seen so` : "";
+  const halt = (lapsed && "The order has lapsed. ") || (stalled && "No host is carrying the order on. ") || "";
+  const order = [rotateS && !halt ? `Rotating every ${exactDuration(rotateS)}. ` : "", "The ", link("newest step", () => open.round(authority, slot)), ` is from ${dispatcher}.`];
   return [
-    make("h2", "", `${authority}: ${unsure ? "NOT KNOWN, and last seen as " : ""}ordered ${orderedMw} MW, ${off} `, badge("BASIS_CLAIMED")),
-    make("p", lapsed ? "bad" : "hint", lapsed ? "The order has lapsed. " : "", ...(slot === "0" ? [] : order)),
+    make("h2", "", `${authority}: ${unsure ? "NOT KNOWN, and last seen as " : ""}ordered ${orderedMw} MW, ${off}${unseen} `, badge("BASIS_CLAIMED")),
+    make("p", halt ? "bad" : "hint", halt, ...(slot === "0" ? [] : order)),
     make("div", "feeders", ...feederLists(feeders)),
   ];
 }

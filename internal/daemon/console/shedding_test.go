@@ -63,3 +63,37 @@ func TestConsoleAndMetricsSayWhatCameOffAndOnlyADispatcherOrders(t *testing.T) {
 		}, func(line string) bool { return !strings.Contains(string(metrics), "qmesh_dispatch_"+line) })
 	})
 }
+
+// openWithoutDispatcher opens the console of host a, in a mesh whose dispatcher is on b.
+func openWithoutDispatcher(t *testing.T) *browsertest.Page {
+	tooltest.Slow(t)
+	t.Parallel()
+	body := sim.Layout("a-b")
+	body.Authorities[0].Proposers = []manifest.AgentID{1}
+	body.Grants = []manifest.Grant{{Agent: 1, LimitKW: 1000, AloneKW: 1000, Rotation: time.Hour}}
+	return browsertest.Open(t, console.Address(startWithConsole(t, hosttest.New(t, body))))
+}
+
+func TestConsoleOfAHostWithNoDispatcherSaysThatItSeesNoOrders(t *testing.T) {
+	openWithoutDispatcher(t).Await("#shedding", "does not see orders to shed load in main")
+}
+
+func TestSheddingPanelClaimsNoMoreThanIsKnown(t *testing.T) {
+	page := openWithoutDispatcher(t)
+	page.Await("#source", "as host a sees it")
+	for view, want := range map[string]string{
+		`{"rotateS": 9000}`:                "Rotating every 2 h 30 min.",
+		`{"rotateS": 150}`:                 "Rotating every 2 min 30 s.",
+		`{"rotateS": 15, "lapsed": true}`:  "has lapsed. The newest",
+		`{"rotateS": 15, "stalled": true}`: "carrying the order on. The newest",
+		`{"offMw": 35, "unseenMw": 35}`:    "35 MW are NOT KNOWN",
+
+		`{"feeders": [{"state": "STATE_OUT", "watchOnly": true}]}`:                           "WATCH ONLY, would be out",
+		`{"feeders": [{"state": "STATE_SILENT", "mw": 1}, {"state": "STATE_OFF", "mw": 2}]}`: "from chief.1 off, 2 MW",
+	} {
+		text := page.MustEval(`(view) => make("div", "", ...sheddingPanel({ dispatcher: "chief", feeders: [], ...JSON.parse(view) }, {})).textContent`, view).Str()
+		if !strings.Contains(text, want) {
+			t.Errorf("%s reads %q, want %q", view, text, want)
+		}
+	}
+}

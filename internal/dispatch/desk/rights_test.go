@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -75,5 +77,25 @@ func TestOrderThatNoHostCarriesOnIsCalledStalled(t *testing.T) {
 	w.run(time.Minute)
 	if w.wantView(1, 10, 10, "no host is carrying the order on"); !w.view(1).GetStalled() {
 		t.Error(w.view(1))
+	}
+}
+
+func TestThiefWhoBlocksClosesStaysWithinTheLimit(t *testing.T) {
+	tooltest.ExpectFailure(t, "K9", "20 MW are off")
+	swapAsAThief(t, true)
+}
+
+func TestThiefWhoCannotBlockClosesStaysWithinTheLimit(t *testing.T) { swapAsAThief(t, false) }
+
+func swapAsAThief(t *testing.T, blocks bool) {
+	w := newWorld(t, 10, tens(4)...)
+	w.desks[0], w.desks[1] = nil, nil
+	for at, b := range w.breakers {
+		m := w.motion(0, &step.Step{Order: step.Order{KW: 10_000}, After: w.ledger.Newest().Slot, Open: []int{at}})
+		if w.table.Vote(m, &w.ledger, false) == nil {
+			w.save(m, true)
+		}
+		b.LockedOut = blocks
+		w.run(time.Minute, w.within(10, 10))
 	}
 }

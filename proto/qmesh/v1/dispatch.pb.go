@@ -590,8 +590,10 @@ func (x *SheddingRequest) GetAll() bool {
 }
 
 type SheddingResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Authorities   []*SheddingView        `protobuf:"bytes,1,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Authorities []*SheddingView        `protobuf:"bytes,1,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	// If none was asked for, the authorities that have dispatchers, and whose orders this host does not see.
+	Elsewhere     []string `protobuf:"bytes,2,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +631,13 @@ func (*SheddingResponse) Descriptor() ([]byte, []int) {
 func (x *SheddingResponse) GetAuthorities() []*SheddingView {
 	if x != nil {
 		return x.Authorities
+	}
+	return nil
+}
+
+func (x *SheddingResponse) GetElsewhere() []string {
+	if x != nil {
+		return x.Elsewhere
 	}
 	return nil
 }
@@ -1106,9 +1115,10 @@ const file_qmesh_v1_dispatch_proto_rawDesc = "" +
 	"\tSTATE_OUT\x10\b\"A\n" +
 	"\x0fSheddingRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x10\n" +
-	"\x03all\x18\x02 \x01(\bR\x03all\"L\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\"j\n" +
 	"\x10SheddingResponse\x128\n" +
-	"\vauthorities\x18\x01 \x03(\v2\x16.qmesh.v1.SheddingViewR\vauthorities\"\xa5\x04\n" +
+	"\vauthorities\x18\x01 \x03(\v2\x16.qmesh.v1.SheddingViewR\vauthorities\x12\x1c\n" +
+	"\telsewhere\x18\x02 \x03(\tR\telsewhere\"\xa5\x04\n" +
 	"\fSheddingView\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x1d\n" +
 	"\n" +
