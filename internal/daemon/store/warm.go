@@ -19,7 +19,12 @@ func (s *Store) Warm(ctx context.Context, stretches []core.Stretch) {
 	done := make(chan struct{})
 	go func() {
 		for _, stretch := range stretches {
-			s.files.base.warm(ctx, stretch)
+			// A checkpoint may use the pages again meanwhile, so an error means little. The loop's own read finds any true one.
+			for left := stretch.Most + 1; stretch.Most < left; {
+				if left = stretch.Most; s.files.base.warm(ctx, &stretch) == nil {
+					break
+				}
+			}
 		}
 		<-s.warming
 		close(done)
@@ -30,20 +35,20 @@ func (s *Store) Warm(ctx context.Context, stretches []core.Stretch) {
 	}
 }
 
-func (b *base) warm(ctx context.Context, rows core.Stretch) {
+// warm shortens the stretch as it goes.
+func (b *base) warm(ctx context.Context, rows *core.Stretch) error {
 	b.reading.Lock()
 	if b.reader == nil {
 		b.reading.Unlock()
-		return
+		return nil
 	}
 	own := *b.reader
 	b.reading.Unlock()
 	own.file, own.nodes = b.patient.file, map[uint64]*node{}
 	_ = own.unchanged() // The loop reads the roots too.
 	below := rowKey(rows.Table, rows.Below)
-	// A checkpoint may use these pages again meanwhile, so an error means nothing. The loop's own read finds any true one.
-	_ = own.scan([]byte(rowKey(rows.Table, nil)), []byte(rowKey(rows.Table, rows.From)), upwards, func(key, _ []byte) bool {
-		if rows.Most--; string(key) >= below {
+	return own.scan([]byte(rowKey(rows.Table, nil)), []byte(rowKey(rows.Table, rows.From)), upwards, func(key, _ []byte) bool {
+		if rows.From, rows.Most = key[len(rows.Table)+1:], rows.Most-1; string(key) >= below {
 			rows.Most = min(rows.Most, 0)
 		}
 		return rows.Most > -largestBatch && ctx.Err() == nil // A walk reads up to a batch more than it uses.

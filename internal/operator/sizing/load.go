@@ -55,9 +55,6 @@ func (n *network) between(given func(host int) bool) []bool {
 	return inside
 }
 
-// signedASecond is about how often a link is signed for while votes cross it, with the frames of audits.
-const signedASecond = 8
-
 // flow is a number of calls or bundles, and their size.
 type flow struct{ count, bytes float64 }
 
@@ -114,12 +111,12 @@ func (n *network) load(span time.Duration, rounds func(*manifest.Authority) floa
 		l.linkBytes[n.graph.EdgeIndex(e[0], e[1])] = bundles.bytes + calls[i].bytes + frames/2*frameBytes
 		for _, host := range e {
 			w := &work[host]
-			w.Frames, w.Signatures = w.Frames+frames, w.Signatures+batched(frames/2, span.Seconds()*signedASecond)
+			w.Frames, w.Signatures = w.Frames+frames, w.Signatures+frames/2
 			w.KiB += (bothWays*bundles.bytes + calls[i].bytes + frames*frameBytes) / 1024
 		}
 	}
 	for host, w := range work {
-		w.Blocks, w.Votes = batched(w.Frames/2, span.Seconds()*signedASecond), l.votes[host]
+		w.Blocks, w.Votes = batched(w.Frames/2, span.Seconds()*framesASecond), l.votes[host]
 		if n.junctions.Has(host) {
 			w.Bundles, w.Packets = all.count, w.Frames/2
 		}
