@@ -247,6 +247,25 @@ inline loseDisk() {
 #endif
 }
 
+/* A start with a voucher. The voter needs no recovery, unless it needed one before, and endorses no more in its stored view. */
+inline resume() {
+	restarts++;
+	ME.view = ME.syncedView;
+	ME.rank = ME.syncedRank;
+#ifdef ENDORSE_IN_STORED_VIEW
+	ME.hasEndorsed = false;
+#else
+	ME.hasEndorsed = true;
+#endif
+	setRecovery(false)
+}
+
+#ifdef VOUCHER_ENDS_RECOVERY
+#define MAY_RESUME MAY_CRASH
+#else
+#define MAY_RESUME (MAY_CRASH && !ME.recovering)
+#endif
+
 active [HONEST * VIEWS] proctype calls() {
 end:
 	do
@@ -261,6 +280,7 @@ end:
 	:: d_step { MAY_COMMIT(2) -> commit(2) }
 	:: d_step { MAY_RECOVER -> recover() }
 	:: d_step { BEGUN && restarts < RESTARTS && v > 1 -> restart() }
+	:: d_step { BEGUN && restarts < RESTARTS && v == 0 && MAY_RESUME -> resume() }
 	:: atomic { BEGUN && restarts < RESTARTS && v > 1 && FORGETFUL -> loseDisk() }
 	od
 }

@@ -159,6 +159,12 @@ inline restart() {
 	remembered = leased
 }
 
+/* A start with a voucher loses what was not synced, such as a certified start under which the host has not voted. Its doubts stay: to drop them is RELEASE_UNASKED. */
+inline resume() {
+	ME.start = (newEndorsed[contested] & 1 -> ME.start : NONE);
+	remembered = leased
+}
+
 inline release() {
 	host[1].signedBelow = (s < host[1].signedBelow -> host[1].signedBelow : s + 1);
 	host[2].signedBelow = (s < host[2].signedBelow -> host[2].signedBelow : s + 1);
@@ -193,6 +199,7 @@ end:
 	:: d_step { !motions && s == contested && MAY_ENDORSE_NEW -> JOIN(newEndorsed[s]); assert(CLAIM) }
 	:: d_step { !motions && MAY_BE_RELEASED -> release() }
 	:: d_step { MAY_SHOW -> showMotion() }
+	:: d_step { contested != NONE && _pid == 0 && !stolen -> resume() }
 	:: d_step { motions && _pid == 0 -> restart() }
 	:: d_step { contested != NONE && _pid == 0 && !diskLost && (!stolen || OTHERS_KNOW) -> loseDisk() }
 	:: d_step { contested != NONE && !motions && _pid == 0 && CERTIFIED_BY(2) && !exposed -> stolen = true; assert(CLAIM) }

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Voting): While a third of the voters are dead, a reboot of another can leave its round overdue. Among over 16 voters of uneven weight, that can be a round which the dead opener had just called saved.
+
 Found by a reading of the code, and shown by model-run tests of rounds and of the client record. A voter with over a third of the agents restarts in a round, or one of four is dead and another restarts.
 
 **Cause.** A mark said that all slots below it were archived, so none could pass an open slot without dropping its lock.
@@ -20,6 +22,14 @@ With [referees](../referees.md) that takes 3f+1 voters, or a heavy one. Of five,
 `TestRoundInWhichAVoterRestartsClosesThoughAnotherOfFourIsDead` shows it.
 
 **It could strand a saved tally.** Seed 61015933 of 8408ae33 saved one among four voters. Within 1.5 s all lost power, and one was retired. The record was on no disk yet, since it waited 2 s for a lazy sync, and the three could not use their locks.
-Now the opener, and all of four voters or fewer, sync a saved record at once. That costs each one more sync a round. `TestSavedTallyOutlastsABlackoutFromWhichOneOfFourDoesNotReturn` fails without it.
 
-Nothing waits for that sync, since a shed must wait for no disk. So the case remains for a blackout of all voters within those milliseconds, or within 2 s if the opener is among the third of a larger electorate that never returns.
+A model-made review then showed that it needs no blackout (KH4a). The opener says `saved` and dies, one other voter restarts, and the slot stays overdue.
+
+**Second fix.** Where a bare quorum has no referees, whoever makes a tally's record first has the voters sync it (`round/keeping.go`). It is called saved only once every quorum includes a holder.
+A holder that hears no outcome does the same in its turn, which needs no referees. [KH4c](KH4c-fourth-trip.md) has the cost.
+`TestTallyThatOneHostHasCalledSavedOutlastsThatHostAndABlackout` fails without it, with four voters and with seven.
+
+**What that leaves.** Over 16 voters of uneven weight, unless they are 3f+1, skip the step. Their tally can be stranded if the opener and others with almost a third of the agents are lost for good, before any of the rest has synced the record, and a heavy voter restarts too.
+`TestSavedTallyOutlastsAThirdOfManyVotersOfUnevenWeight` shows it. A lying opener can skip the step anywhere.
+
+**Third fix.** A restart with a [voucher](../vouchers.md) leaves no slot overdue (KH4b): `TestVoterDoesWithoutRefereesOnlyIfEachOfItsStartsWasVouchedFor`.

@@ -40,6 +40,8 @@ type Options struct {
 	Succeeds bool
 	// SharesProcess leaves the Go runtime as it is, for a host that runs inside a test.
 	SharesProcess bool
+	// Memory, unless nil, stands in for the machine's. A host that shares its process has no other.
+	Memory core.Memory
 	// Configure may change the settings read from the folder.
 	Configure func(*config.Config)
 	// Dial and Listen make the sockets beneath the links' TLS.
@@ -208,6 +210,7 @@ func (h *incarnation) run(ctx context.Context, keeper *store.Keeper) (err error)
 	defer func() { err = errors.Join(err, closeLinks()) }()
 	defer h.keepOldKeys(ctx, min(fileWait, kept.Patience()))()
 
+	defer h.openMemory()()
 	h.env.FirstStart, _ = disk.Within(min(fileWait, kept.Patience()), func() (bool, error) { return h.Folder.TakeUnstarted(), nil }) // On a hung disk it is false.
 	h.node = h.Build(h.env, h.loop.Post)
 	h.node.Quarantine.Recall(h.proofs)

@@ -36,16 +36,17 @@ func TestRotationWithOneVoterGoneHandsOverAndOldTalliesStillVerify(t *testing.T)
 		}
 		before := decide()
 
+		m.Stop("b")
 		file := rotateB(t, m)
-		must(t, publish(t, m, "a", file))
-		time.Sleep(4 * m.Chain.Latest().Authorities[0].Period)
+		chain, err := m.Chain.Extend(file)
+		must(t, err)
+		must(t, m.Folder("b").SaveChain(chain))
+		m.Start("b")
 		after := decide()
 
 		if kept, _ := filepath.Glob(m.Folder("b").Path("old-*.key")); len(kept) != 1 {
 			t.Errorf("b keeps %q", kept)
 		}
-		chain, err := m.Chain.Extend(file)
-		must(t, err)
 		before, err = proposer.Result(ctx, "main", before.GetSlot())
 		must(t, err)
 		network, err := verify.OpenTrusting([][]byte{chain.Latest().File()}, chain.Files())

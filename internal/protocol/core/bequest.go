@@ -7,7 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 )
 
-// Bequeath stores a number for the next incarnation, should this one end for a new key.
+// Bequeath stores a number for the next incarnation.
 func (e *Env) Bequeath(table Table, row []byte, number uint64) {
 	key := e.Signer.Public()
 	var w wire.Writer
@@ -17,7 +17,7 @@ func (e *Env) Bequeath(table Table, row []byte, number uint64) {
 	e.Disk.Put(table, row, w)
 }
 
-// Bequest returns that number if the last incarnation left it, in this very process, and ended only for a new key.
+// Bequest returns that number if the last incarnation left it, and either has a voucher, or ended in this very process for a new key.
 // Only then does a host know that its disk is no old one.
 func (e *Env) Bequest(table Table, row []byte) (number uint64, ok bool) {
 	var key keys.Public
@@ -26,5 +26,5 @@ func (e *Env) Bequest(table Table, row []byte) (number uint64, ok bool) {
 	r.Fill(key[:])
 	number = r.Uint()
 	rotated := slices.ContainsFunc(e.OldSigners, func(old keys.Signer) bool { return old.Public() == key })
-	return number, r.Finish() == nil && rotated && incarnation != 0 && incarnation == e.Replaces
+	return number, r.Finish() == nil && incarnation != 0 && (incarnation == e.Continues || (rotated && incarnation == e.Replaces))
 }

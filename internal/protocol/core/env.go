@@ -35,7 +35,11 @@ type Env struct {
 	NoStore bool
 	// Replaces is the number of the incarnation that a Restart ended, or 0. An old disk would name another.
 	Replaces uint64
-	Boot     Boot
+	// Continues is the number of the last incarnation, if a voucher shows that the disk has all that it promised. Otherwise it is 0.
+	Continues uint64
+	Boot      Boot
+	// Memory holds that voucher. It may be nil.
+	Memory Memory
 	// Chain is replaced by a longer one just before ManifestChanged.
 	Chain *manifest.Chain
 	// Rand is unpredictable on real hosts, and seeded in simulations.
@@ -104,6 +108,8 @@ type Env struct {
 	HostRestarted Event[HostID]
 	// HostAnnounced fires for the announcement of a host that Presence has been asked about.
 	HostAnnounced Event[HostID]
+
+	vouching vouching
 
 	ticker ticker
 	load   load

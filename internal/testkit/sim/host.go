@@ -53,7 +53,14 @@ type Host struct {
 	hasRun bool
 	// lockedOut is set while its incarnations cannot open Disk.
 	lockedOut bool
+	memory    Memory
 }
+
+// Memory implements core.Memory.
+type Memory struct{ voucher []byte }
+
+func (m *Memory) Read() []byte         { return m.voucher }
+func (m *Memory) Write(voucher []byte) { m.voucher = voucher }
 
 // life is one incarnation's view of the world: its core.Loop, core.Disk and core.Links.
 type life struct {
@@ -94,6 +101,9 @@ func (h *Host) start(lastStart []byte, replaces uint64, proofs [][]byte) {
 	}
 	if h.Boot != 0 {
 		l.env.Boot = core.Boot{ID: h.Boot, Uptime: h.mesh.now}
+		l.env.Memory = &h.memory
+	} else {
+		h.memory.Write(nil)
 	}
 	l.env.OldKeysDone.Watch(func() { h.OldSigners = nil })
 	l.env.FirstStart, h.hasRun = !h.hasRun, true

@@ -35,6 +35,8 @@ type Options struct {
 	Log slog.Handler
 	// Stopped leaves it to the caller to start the hosts.
 	Stopped bool
+	// Boot is each host's at first.
+	Boot uint64
 }
 
 // Mesh is a simulated network. Its hosts are started, but no time has passed.
@@ -108,7 +110,7 @@ func New(options Options) *Mesh {
 func (m *Mesh) AddHost(id core.HostID, seed keys.Seed, chain *manifest.Chain) *Host {
 	h := &Host{
 		ID: id, Name: chain.Latest().Hosts[id].Name, Signer: m.options.Suite.NewSigner(seed), Chain: chain,
-		Disk: NewDisk(), WorkTime: time.Millisecond, SyncTime: time.Millisecond, Build: m.options.Build, mesh: m,
+		Disk: NewDisk(), WorkTime: time.Millisecond, SyncTime: time.Millisecond, Build: m.options.Build, Boot: m.options.Boot, mesh: m,
 	}
 	m.Hosts, m.byID[id] = append(m.Hosts, h), append(m.byID[id], h)
 	return h

@@ -26,6 +26,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/memnet"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
 // Mesh is a network of hosts that stop when the test ends.
@@ -44,6 +45,8 @@ type Mesh struct {
 	ports     atomic.Int64
 	// loops holds the function that queues a call on each host's latest incarnation.
 	loops sync.Map
+	// memories holds what each host's machine keeps between its runs.
+	memories sync.Map
 }
 
 // Start starts every host of body, such as sim.Layout returns.
@@ -136,10 +139,18 @@ func (m *Mesh) Options(name string) host.Options {
 			return listener, err
 		},
 	}
+	memory, _ := m.memories.LoadOrStore(id, &sim.Memory{})
+	options.Memory, _ = memory.(core.Memory)
 	if m.fake {
 		OnFakeClock(&options)
 	}
 	return options
+}
+
+// CutPower stops a host, and clears its machine's memory.
+func (m *Mesh) CutPower(name string) {
+	m.Stop(name)
+	m.Options(name).Memory.Write(nil)
 }
 
 // Listen opens a port for links, of which the other hosts know nothing.

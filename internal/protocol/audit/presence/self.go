@@ -54,6 +54,7 @@ func (p *Presence) begin() {
 		env.Incarnation.Nonce = nonce&processMark | env.Incarnation.Nonce&^processMark
 	}
 	p.votesFrom, p.earlier = votesFrom, last.Incarnation
+	env.TakeVoucher(last.Incarnation)
 
 	var seed wire.Writer
 	for len(seed) < len(keys.Seed{}) {
@@ -66,7 +67,7 @@ func (p *Presence) begin() {
 	p.noteStart(e.announcement)
 	env.Idle.Watch(p.checkClock)
 	// Nothing waits for this sync: a start that the disk forgets is learned again from peers.
-	env.Started.Watch(func() { env.Disk.Sync(func(error) {}) })
+	env.Started.Watch(func() { env.SyncVouched(func(error) {}) })
 }
 
 // lastStart returns this host's newest start that the disk or the process has kept, or a zero one. VotesFrom is zero if only an orphan shows it.
@@ -96,6 +97,11 @@ func (p *Presence) nonceMovedWith() (uint64, bool) {
 func (p *Presence) noteEarlier(a *incarnation.Announcement, afford func() bool) {
 	if a.Incarnation.Compare(p.earlier) > 0 && a.Incarnation.Compare(p.env.Incarnation) < 0 && afford() && a.VerifyCurrent(p.env.Chain) == nil {
 		p.earlier, p.earlierUnknown = a.Incarnation, true
+		if p.env.Continues != 0 && !p.leaving {
+			p.leaving = true
+			p.env.DoubtDisk()
+			p.env.After(0, func() { p.env.Restart("this host has run elsewhere since it last used this disk") })
+		}
 	}
 }
 
@@ -147,6 +153,7 @@ func (p *Presence) superseded(newer *incarnation.Announcement) {
 		return
 	}
 	p.leaving = true
+	p.env.DoubtDisk()
 	sighting := p.env.Sign(incarnation.PurposeSighting, incarnation.SightingBody(newer.Incarnation))
 	p.raise(incarnation.TwinEvidence(incarnation.TwinSighted, &sighting, &newer.Statement))
 	p.env.After(lastWords, func() {
@@ -161,6 +168,7 @@ func (p *Presence) movePast(higher *core.Statement) {
 		return
 	}
 	p.leaving = true
+	p.env.DoubtDisk()
 	if higher.Incarnation.Number == math.MaxUint64 {
 		p.env.After(0, func() { p.env.Halt(ErrLastIncarnation) })
 		return

@@ -18,6 +18,15 @@ func Restart(electorate tally.Agreement, member int, stored Durable, nonce uint6
 	return Voter{Durable: stored, electorate: electorate, member: member, recovery: &recovery{nonce, stored.View}}
 }
 
+// unknownValue is the hash of no value. Zero would not do, since that is a failure's.
+var unknownValue = keys.Sum([]byte("endorsed before a restart"))
+
+// Resume returns a voter that may have signed in the slot before, and whose disk is known to hold all that it synced.
+// That does not show what it has endorsed, so it endorses nothing more in the stored view.
+func Resume(electorate tally.Agreement, member int, stored Durable) Voter {
+	return Voter{Durable: stored, electorate: electorate, member: member, endorsed: &unknownValue}
+}
+
 // Nonce returns what answers to this voter must be bound to, or 0 if it needs none.
 func (v *Voter) Nonce() uint64 {
 	if v.recovery == nil {

@@ -50,23 +50,44 @@ func Unrefereed(a tally.Agreement) int {
 	return -1
 }
 
-// meetHonestly reports whether some members share a third of the hosts, and of the agents, with every quorum.
-func meetHonestly(a tally.Agreement, members wire.Bits) bool {
-	leftOut := func(all int) int { return (all - 1) / 3 }
-	hosts := members.Count() - leftOut(len(a.Members))
-	if 3*hosts < len(a.Members) {
-		return false
+// EveryQuorumReferees reports whether each quorum is sure to hold the referees of all its members, so that it can close a slot though they restart.
+func EveryQuorumReferees(a tally.Agreement) bool {
+	hosts := len(a.Members) - leftOut(len(a.Members))
+	if hosts == len(a.Members) {
+		return hosts == 1 || Unrefereed(a) < 0
 	}
-	var weights []int
+	weights := weightsOf(a, a.Everyone())
+	return meets(a, weights[:hosts-1], len(a.Voters)-leftOut(len(a.Voters))-weights[len(weights)-1])
+}
+
+// leftOut returns how many of some hosts or agents a quorum can do without.
+func leftOut(all int) int { return (all - 1) / 3 }
+
+// weightsOf returns the numbers of some members' agents, in rising order.
+func weightsOf(a tally.Agreement, members wire.Bits) (weights []int) {
 	for member := range members.All() {
 		weights = append(weights, len(a.Members[member].Agents))
 	}
 	slices.Sort(weights)
+	return weights
+}
+
+// meetHonestly reports whether some members share a third of the hosts, and of the agents, with every quorum.
+func meetHonestly(a tally.Agreement, members wire.Bits) bool {
+	return meets(a, weightsOf(a, members), a.Agents(members))
+}
+
+// meets is meetHonestly for any members that have at least these weights, and so many agents in all.
+func meets(a tally.Agreement, weights []int, agents int) bool {
+	hosts := len(weights) - leftOut(len(a.Members))
+	if 3*hosts < len(a.Members) {
+		return false
+	}
 	lightest := 0
 	for _, weight := range weights[:hosts] {
 		lightest += weight
 	}
-	return 3*max(lightest, a.Agents(members)-leftOut(len(a.Voters))) >= len(a.Voters)
+	return 3*max(lightest, agents-leftOut(len(a.Voters))) >= len(a.Voters)
 }
 
 // outweighs reports whether a member could make a quorum with others that hold under a third of the

@@ -138,3 +138,10 @@ func TestRestartedVoterVotesOnlyAfterTwoSetsOfAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestResumedVoterEndorsesNothingInItsStoredViewAndNeedsNoRefereesInTheNext(t *testing.T) {
+	v := agreement.Resume(fourVoters(t), 0, agreement.Durable{View: 1})
+	want(t, "a failure", v.Endorse(agreement.Proposal{View: 1, Value: failure, ViewChange: quorumIn(1, 0)}, free), agreement.Forbidden, false)
+	want(t, "a lock", v.Endorse(agreement.Proposal{View: 1, Value: first, Rank: 1, ViewChange: quorumIn(1, 0)}, free), agreement.Forbidden, false)
+	want(t, "the next view", v.Endorse(agreement.Proposal{View: 2, Value: failure, ViewChange: quorumIn(2, 0)}, free), agreement.Signs, true)
+}

@@ -262,7 +262,7 @@ func (l *Log) onSync(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 			answer(nil)
 			return
 		}
-		l.env.Disk.Sync(func(err error) {
+		l.env.SyncVouched(func(err error) {
 			if err == nil {
 				l.signMark(asker, claimed.toSync(), answer)
 			}

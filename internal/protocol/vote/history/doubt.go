@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Nothing tells a host that its disk is an old one, so after each start it doubts that disk until its referees have answered.
+// Nothing tells a host that its disk is an old one, so after a start with no voucher it doubts that disk until its referees have answered.
 
 // doubtedIn returns the last slot in which this host may have signed something that it has forgotten.
 func (l *Log) doubtedIn() uint64 {
@@ -34,13 +34,13 @@ func (l *Log) forgetReferees() {
 // heardFrom returns the slot from which this host has forgotten nothing that it signed, however old its disk was.
 func (l *Log) heardFrom() uint64 { return cmp.Or(l.debt.heardFrom, l.doubtedIn()+1) }
 
-// noteRefereed ends the doubt about the slots from a given one on. The note on disk serves only across a rotation.
+// noteRefereed ends the doubt about the slots from a given one on. The note on disk serves only a start that knows its disk.
 func (l *Log) noteRefereed(from uint64) {
 	l.debt.refereed, l.debt.heardFrom = true, from
 	l.env.Bequeath(stateTable, l.key(rowRefereed), from)
 }
 
-// loadRefereed spares a host the doubt if it had none before its key was rotated.
+// loadRefereed spares a host the doubt if it had none before, and its disk is known to be no old one.
 func (l *Log) loadRefereed() {
 	if from, ok := l.env.Bequest(stateTable, l.key(rowRefereed)); ok {
 		l.noteRefereed(from)

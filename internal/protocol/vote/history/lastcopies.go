@@ -124,7 +124,7 @@ func readHoldings(r *wire.Reader) holdings {
 // onHoldings answers once all that it tells of is on disk, since other holders may leave on its word.
 func (l *Log) onHoldings(answer func([]byte)) {
 	said := tally.Encode(l.holdings())
-	l.env.Disk.Sync(func(err error) {
+	l.env.SyncVouched(func(err error) {
 		if err == nil {
 			answer(said)
 		}

@@ -68,7 +68,7 @@ func (l *Log) onTrace(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		if told.slot == 0 {
 			newest.boundaries = l.judge.Boundaries(l.id)
 		}
-		l.env.Disk.Sync(func(err error) {
+		l.env.SyncVouched(func(err error) {
 			if err == nil {
 				answer(tally.Encode(newest))
 			}

@@ -178,7 +178,7 @@ func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
 		return
 	}
 	written := p.promises
-	l.env.Disk.Sync(func(err error) {
+	l.env.SyncVouched(func(err error) {
 		if err == nil {
 			p.synced = written
 		}

@@ -196,8 +196,18 @@ func TestRestoredVoterAndOneThatMissedAMoveDoNotHideItsTerm(t *testing.T) {
 // The quorum needs host 2, which is asked whether it could stop while it still copies the ids.
 func TestHandoverGoesOnAsSoonAsANewDiskHasTheIDs(t *testing.T) {
 	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "RS1", "handover waits")
+	handOverOnceANewDiskHasTheIDs(t, 4)
+}
+
+func TestHandoverGoesOnAsSoonAsANewDiskHasTheIDsAmongFive(t *testing.T) {
+	tooltest.Slow(t)
+	handOverOnceANewDiskHasTheIDs(t, 5)
+}
+
+func handOverOnceANewDiskHasTheIDs(t *testing.T, voters int) {
 	for muted := period / 4; muted < 3*period; muted += period / 4 {
-		w := newWorld(t, layout(5, 5))
+		w := newWorld(t, layout(voters, voters))
 		w.save()
 		w.Run(5 * period)
 		w.Hosts[3].Crash()

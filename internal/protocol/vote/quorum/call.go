@@ -30,6 +30,7 @@ const (
 	CallMayStop                      // Asks a term's voters to sign that they could stop at Slot, which promises nothing.
 	CallMayStart                     // Asks a new term's voters to sign that they are there.
 	CallMayVote                      // Asks for the same, of those alone that would vote in that term though a later one waits.
+	CallKeep                         // Asks voters to sync a record that nobody calls saved yet.
 	numCallKinds
 )
 
@@ -70,7 +71,9 @@ type Call struct {
 }
 
 // AboutRound reports whether the call is about a round, and not about terms.
-func (c *Call) AboutRound() bool { return c.Kind <= CallOverdue }
+func (c *Call) AboutRound() bool { return c.Kind <= CallOverdue || c.Kind == CallKeep }
+
+func (c *Call) carriesRecord() bool { return c.Kind == CallOutcome || c.Kind == CallKeep }
 
 // Carry makes the call carry a lock.
 func (c *Call) Carry(lock *tally.Lock) *Call {
@@ -86,7 +89,7 @@ func (c *Call) Lock() *tally.Lock {
 	return &tally.Lock{Value: *c.Value, View: c.Rank - 1, Endorsed: c.Endorsed}
 }
 
-// Record returns the record of a CallOutcome.
+// Record returns the record of a CallOutcome or a CallKeep.
 func (c *Call) Record() *tally.Record { return &tally.Record{Lock: *c.Lock(), Committed: c.Committed} }
 
 // OutcomeCall returns the call that tells a record.
@@ -140,7 +143,7 @@ func (c *Call) Put(w *wire.Writer) {
 	if c.Rank > 0 {
 		c.Endorsed.Put(w)
 	}
-	if c.Kind == CallOutcome {
+	if c.carriesRecord() {
 		c.Committed.Put(w)
 	}
 	w.Uint(c.View)
@@ -177,7 +180,7 @@ func (c *Call) readRound(r *wire.Reader) {
 	if c.Rank > 0 {
 		c.Endorsed = tally.ReadCertificate(r)
 	}
-	if c.Kind == CallOutcome {
+	if c.carriesRecord() {
 		c.Committed = tally.ReadCertificate(r)
 	}
 	c.View, c.Turn, c.ViewChange = tally.ReadView(r), r.Uint(), tally.ReadOptional(r, tally.ReadViewChange)
@@ -206,6 +209,8 @@ func (c *Call) fits() bool {
 		return c.Rank == c.View+1 && agreement.MayCommit(c.View, c.ViewChange)
 	case CallOutcome:
 		return c.Rank > 0
+	case CallKeep:
+		return c.Rank > 0 && c.View == 0 && c.Value.Saved()
 	case CallPoll:
 		return agreement.MayPoll(c.View, c.ViewChange) && c.Rank <= c.View && (c.Answers == nil || c.AsAnswers().Fit())
 	case CallGaveUp, CallOverdue:

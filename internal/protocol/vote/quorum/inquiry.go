@@ -34,6 +34,9 @@ func (d *Desk) NewCaller(a tally.Agreement, lasting time.Duration) Caller {
 	return Caller{a, d.env, d, d.gatherer.NewSeries(a.Slot.Authority, d.env.Now()+lasting), new(wire.Bits)}
 }
 
+// Prolong gives the next call half a pace, however little time is left.
+func (from Caller) Prolong() { from.series.Prolong(Pace(from.Agreement) / 2) }
+
 // Announce tells the voters, the openers and any others something that needs no reply.
 func (from Caller) Announce(call *Call, others ...core.HostID) {
 	listeners := slices.Concat(from.HostIDs(), from.Openers, from.desk.openers(from.Slot.Authority), others)

@@ -60,6 +60,7 @@ func (p *Parting) NeedsArchive() bool {
 // Leave deletes all that rests on those terms, since the kept branch may give their numbers to others. Earlier terms keep their outcomes and promises.
 // archived holds the ids that those terms have saved, by slot.
 func (p *Parting) Leave(archived map[manifest.AuthorityID]map[uint64]string) {
+	core.Unvouch(p.env.Disk)
 	for id, h := range p.Histories {
 		h.Remember(archived[id])
 		p.dropOpenSlots(id)

@@ -49,7 +49,7 @@ func TestBallotsBehindALateQuorumAreWaitedForWhileTwoStepsFit(t *testing.T) {
 	for i := range 4 {
 		w.stall(6+i, time.Duration(320+30*i)*time.Millisecond)
 	}
-	if result := w.want(round.Saved, slot, period, 0); result.Count.Winner != yes || result.Late {
+	if result := w.wantCertified(slot, period); result.Count.Winner != yes || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
 }
@@ -89,7 +89,7 @@ func TestCloseVoteOnLongPathsClosesInTime(t *testing.T) {
 			w.Link(h.ID, other.ID).Delay = 220 * time.Millisecond
 		}
 	}
-	if result := w.want(round.Saved, w.propose(0), period, 0); result.Count.Winner != tally.Undecided || result.Late {
+	if result := w.wantCertified(w.propose(0), period); result.Count.Winner != tally.Undecided || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
 }
@@ -115,7 +115,7 @@ func TestDecidingVoteThatTheTreeLosesIsAskedForInTimeOnLongPaths(t *testing.T) {
 	w.delayLinks(190 * time.Millisecond)
 	w.want(round.Saved, w.propose(0), period, 0)
 	w.loseRoutedReplies(21)
-	if result := w.want(round.Saved, w.propose(0), period, 0); result.Count.Winner != yes || result.Late {
+	if result := w.wantCertified(w.propose(0), period); result.Count.Winner != yes || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
 }
@@ -129,7 +129,7 @@ func TestBusyOpenerAsksInTimeForADecidingVoteThatTheTreeLoses(t *testing.T) {
 	w.want(round.Saved, w.propose(0), period, 0)
 	w.loseRoutedReplies(21)
 	w.Hosts[0].Overload, w.Hosts[0].Node.Env.StrainedUntil = period/4, time.Hour
-	if result := w.want(round.Saved, w.propose(0), period, 0); result.Count.Winner != yes || result.Late {
+	if result := w.wantCertified(w.propose(0), period); result.Count.Winner != yes || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
 }
@@ -217,7 +217,7 @@ func TestVoterThatWasGoneLastTimeDoesNotCostARoundThatHasBecomeSlow(t *testing.T
 	w.Hosts[9].Crash()
 	w.want(round.Saved, w.propose(0), period, 0)
 	w.delayLinks(220 * time.Millisecond)
-	if result := w.want(round.Saved, w.closeVoteAt(500*time.Millisecond), period, 0); result.Late {
+	if result := w.wantCertified(w.closeVoteAt(500*time.Millisecond), period); result.Late {
 		t.Error("it was late")
 	}
 }
@@ -310,7 +310,7 @@ func TestAbstentionsDoNotPutOffATally(t *testing.T) {
 	for i := range 3 {
 		w.Link(0, core.HostID(9+i)).Delay = time.Duration(10+50*i) * time.Millisecond
 	}
-	w.want(round.Saved, slot, 1920*time.Millisecond, 0)
+	w.wantCertified(slot, 1920*time.Millisecond)
 }
 
 // The first quorum has two far hosts in it, since three near ones think. The deciding vote comes at 1.33 s.

@@ -14,13 +14,13 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-// watchReports collects the reports that voters send from now on.
+// watchReports collects the reports that voters send from now on, but for the empty ones that say that a record is kept.
 func (w *world) watchReports() *[]*quorum.Report {
 	var reports []*quorum.Report
 	for _, h := range w.Hosts {
 		send := h.Node.Gather.Reply
 		h.Node.Gather.Reply = func(in *gather.Incoming, payload []byte) {
-			if report := sure(quorum.DecodeReply(payload)).Report; report != nil {
+			if report := sure(quorum.DecodeReply(payload)).Report; report != nil && sure(quorum.DecodeCall(in.Payload)).Kind != quorum.CallKeep {
 				reports = append(reports, report)
 			}
 			send(in, payload)
@@ -33,7 +33,7 @@ func (w *world) watchReports() *[]*quorum.Report {
 func TestVotersDoNotShowACloserTheLockThatItHolds(t *testing.T) {
 	w := newWorld(t, 7)
 	reports := w.watchReports()
-	w.swallow(quorum.CallOutcome)
+	w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind != quorum.CallKeep || call.Rank > 1 }
 	slot := w.propose(0)
 	w.Run(period / 2)
 	w.Hosts[0].Crash()

@@ -105,7 +105,7 @@ func TestCloseVoteThatFloodsCarryEndsWithTheirWave(t *testing.T) {
 		w.loseRoutedReplies(voter)
 	}
 	w.Partition(12, 13, 14, 15)
-	if result := w.want(round.Saved, w.propose(0), 3*period, 0); result.Late || result.Count.Members.Count() != 12 {
+	if result := w.wantCertified(w.propose(0), 3*period); result.Late || result.Count.Members.Count() != 12 {
 		t.Errorf("it counts %d hosts; late: %v", result.Count.Members.Count(), result.Late)
 	}
 }

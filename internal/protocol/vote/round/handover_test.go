@@ -15,11 +15,13 @@ import (
 )
 
 // twoElectorates has hosts 0 to 3 vote, with 0 and 4 as openers. Hosts 4 to 7 are to take over.
-func twoElectorates(t *testing.T) *world {
+func twoElectorates(t *testing.T) *world { return worldOf(t, sim.Options{Body: twoSites()}) }
+
+func twoSites() manifest.Body {
 	body := sim.Layout(complete(8))
 	a := &body.Authorities[0]
 	a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{0, 4}, nil
-	return worldOf(t, sim.Options{Body: body})
+	return body
 }
 
 // amend gives one host a manifest in which the authority is changed.
@@ -57,13 +59,24 @@ func TestHandoverLosesNoSlot(t *testing.T) {
 
 // Voters that start after a term was replaced give it no vote, so no round is saved until the last term has begun.
 func TestBacklogOfHandoversDoesNotWaitForADeadOpenerEachTime(t *testing.T) {
-	w := twoElectorates(t)
+	tooltest.ExpectFailure(t, "RS1", stillWaits)
+	handOverABacklog(t, 0)
+}
+
+func TestBacklogOfHandoversDoesNotWaitForADeadOpenerEachTimeWithAVoucher(t *testing.T) {
+	handOverABacklog(t, 1)
+}
+
+func handOverABacklog(t *testing.T, boot uint64) {
+	w := worldOf(t, sim.Options{Body: twoSites(), Boot: boot})
 	w.Hosts[0].Crash()
 	w.Partition(4)
 	for range 12 {
 		w.amend(1, func(a *manifest.Authority) { a.WinPermille++ })
 	}
-	w.Run(3 * period)
+	w.Run(period)
+	w.restart(1, nil)
+	w.Run(2 * period)
 	w.Heal()
 	w.Run(2 * period)
 	if result := w.want(round.Saved, w.propose(4), period, 4); result.Record.Slot.Term != 13 {
@@ -229,7 +242,16 @@ func TestVoterThatHasLeftStillGetsAnOutcomeForARoundThatOnlyItHeard(t *testing.T
 
 // The quorum needs host 9, which starts too near the first start that is offered. The drivers behind the opener are dead.
 func TestStartThatARestartedVoterRefusesIsSoonFollowedByTheNext(t *testing.T) {
-	w := newWorld(t, 11)
+	tooltest.ExpectFailure(t, "RS1", stillWaits)
+	startAfterARefusal(t, 0)
+}
+
+func TestStartThatARestartedVoterRefusesIsSoonFollowedByTheNextWithAVoucher(t *testing.T) {
+	startAfterARefusal(t, 1)
+}
+
+func startAfterARefusal(t *testing.T, boot uint64) {
+	w := worldOf(t, sim.Options{Body: sim.Layout(complete(10)), Seed: 1, Boot: boot})
 	for _, host := range []int{1, 2, 3, 9} {
 		w.Hosts[host].Crash()
 	}
@@ -244,7 +266,16 @@ func TestStartThatARestartedVoterRefusesIsSoonFollowedByTheNext(t *testing.T) {
 }
 
 func TestVoterThatIsCatchingUpAnswersADriverOnceItMay(t *testing.T) {
-	w := newWorld(t, 11)
+	tooltest.ExpectFailure(t, "RS1", stillWaits)
+	answerOnceCaughtUp(t, 0)
+}
+
+func TestVoterThatIsCatchingUpAnswersADriverOnceItMayWithAVoucher(t *testing.T) {
+	answerOnceCaughtUp(t, 1)
+}
+
+func answerOnceCaughtUp(t *testing.T, boot uint64) {
+	w := worldOf(t, sim.Options{Body: sim.Layout(complete(10)), Seed: 1, Boot: boot})
 	for _, host := range []int{1, 2, 3} {
 		w.Hosts[host].Crash()
 	}

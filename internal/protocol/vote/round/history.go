@@ -82,5 +82,6 @@ func (o openSlots) Forget(slots history.Span) {
 			sl.drop()
 		}
 		o.a.forgetPending(cause)
+		o.a.doubtBelow(number + 1)
 	}
 }

@@ -30,6 +30,9 @@ func (a *authority) forgetPending(cause *tally.Value) {
 	}
 	row := core.RowKey(a.id, cause.Slot.Number)
 	a.env.Disk.Delete(pendingTable, row)
+	if a.env.Disk.Get(keptTable, row) != nil {
+		a.env.Disk.Delete(keptTable, row)
+	}
 	if a.rivalIDs[cause.Slot.Number] != nil {
 		delete(a.rivalIDs, cause.Slot.Number)
 		a.env.Disk.Delete(rivalTable, row)

@@ -80,7 +80,7 @@ func (l *lease) covers(start time.Time) bool {
 // sync is Disk.Sync, and notes which lease it made durable.
 func (l *lease) sync(done func(error)) {
 	written := l.written
-	l.env.Disk.Sync(func(err error) {
+	l.env.SyncVouched(func(err error) {
 		if err == nil {
 			l.synced = written
 		}

@@ -21,7 +21,7 @@ func (a *authority) moveSlots() {
 		sl.release()
 		moved := a.newSlot(electorate, *sl.under(electorate.Slot), false)
 		// The agents may have been shown a motion, by an earlier incarnation too, and must see no other under the new term.
-		moved.voting = voting{followed: sl.voting.followed, newest: sl.voting.newest, ballotCast: sl.voting.followed != nil || sl.recovering() || sl.View > 0}
+		moved.voting = voting{followed: sl.voting.followed, newest: sl.voting.newest, ballotCast: sl.voting.followed != nil || sl.restarted || sl.View > 0}
 	}
 }
 

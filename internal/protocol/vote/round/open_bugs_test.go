@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -150,54 +149,5 @@ func TestSavedSlotOutlastsTheRestoreOfEveryDisk(t *testing.T) {
 	w.Run(time.Minute)
 	if w.slots(2, slot, 1)[0].State == round.Empty {
 		t.Error("bug: it reads empty")
-	}
-}
-
-// Host 1 may have an old disk, and only the dead host could say that no tally was locked.
-func TestRoundInWhichAVoterRestartsClosesThoughAnotherOfFourIsDead(t *testing.T) {
-	tooltest.ExpectFailure(t, "KH4", "is overdue")
-	w := newWorld(t, 4)
-	w.Hosts[3].Crash()
-	w.swallow(quorum.CallEndorse)
-	slot := w.propose(0)
-	w.Run(period / 2)
-	w.restart(1, nil)
-	w.tap = nil
-	w.Run(30 * period)
-	if r := w.known(0, slot); r.Record == nil {
-		t.Errorf("the slot is %v", r.State)
-	}
-}
-
-func TestTermOfFourVotesOnThoughAVoterRestartsWhileItsHandoverWaits(t *testing.T) {
-	tooltest.ExpectFailure(t, "RS1", "bug: ")
-	w := newWorld(t, 4)
-	w.want(round.Saved, w.propose(0), period)
-	w.Hosts[2].Crash()
-	w.restart(1, nil)
-	w.Run(5 * period)
-	w.dated = true
-	w.publish(0, changeRules)
-	w.wantTerm(1)
-	w.restart(3, nil)
-	w.Run(100 * period)
-	if w.savesIn(0) == 0 {
-		t.Error("bug: three of four voters are up, and save no round")
-	}
-}
-
-func TestTermOfFourVotesOnWhenAStoppedVoterStartsWithAManifest(t *testing.T) {
-	tooltest.ExpectFailure(t, "RS1", "bug: ")
-	w := newWorld(t, 4)
-	w.want(round.Saved, w.propose(0), period)
-	w.Hosts[2].Crash()
-	w.Hosts[1].Crash()
-	w.dated = true
-	w.publish(0, changeRules)
-	w.Run(5 * period)
-	w.Hosts[1].Start()
-	w.Run(100 * period)
-	if w.savesIn(0) == 0 {
-		t.Error("bug: three of four voters are up, and save no round")
 	}
 }

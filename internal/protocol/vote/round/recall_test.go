@@ -15,7 +15,16 @@ import (
 )
 
 func TestDeadVoterAndANewDiskStopNoHandover(t *testing.T) {
-	w := newWorld(t, 5)
+	tooltest.ExpectFailure(t, "RS1", stillWaits)
+	handOverBesideANewDisk(t, 4)
+}
+
+func TestDeadVoterAndANewDiskStopNoHandoverAmongFive(t *testing.T) {
+	handOverBesideANewDisk(t, 5)
+}
+
+func handOverBesideANewDisk(t *testing.T, voters int) {
+	w := newWorld(t, voters)
 	w.want(round.Saved, w.propose(0), period)
 	w.Hosts[2].Crash()
 	w.restart(1, sim.NewDisk())

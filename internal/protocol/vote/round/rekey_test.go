@@ -48,8 +48,21 @@ func TestRotationCostsTheOldQuorumNothing(t *testing.T) {
 
 func TestRotatedKeyIsDeletedOnlyAfterItsTermHasEnded(t *testing.T) {
 	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "RS1", stillWaits)
+	keepRotatedKey(t, func(w *world) { w.Hosts[2].Crash() }, func(w *world) { w.restart(2, nil) })
+}
+
+func TestRotatedKeyIsDeletedOnlyAfterAPartitionHasLetItsTermEnd(t *testing.T) {
+	tooltest.Slow(t)
+	keepRotatedKey(t, func(w *world) { w.Partition(2) }, func(w *world) {
+		w.Heal()
+		w.Run(2 * period)
+	})
+}
+
+func keepRotatedKey(t *testing.T, away, back func(*world)) {
 	w := newWorld(t, 4)
-	w.Partition(2)
+	away(w)
 	w.Hosts[3].Crash()
 	w.rekey(0, true, 1)
 	later := func(by time.Duration) {
@@ -61,8 +74,7 @@ func TestRotatedKeyIsDeletedOnlyAfterItsTermHasEnded(t *testing.T) {
 	if len(w.Hosts[1].OldSigners) == 0 {
 		t.Fatal("the key is gone, and the old term has not stopped")
 	}
-	w.Heal()
-	w.Run(2 * period)
+	back(w)
 	w.wantTerm(2)
 	later(48 * time.Hour)
 	if len(w.Hosts[1].OldSigners) == 0 {

@@ -25,6 +25,11 @@ func (w *world) restart(host int, disk *sim.Disk) {
 	h.Start()
 }
 
+// poweredWorld has machines that stay on when their hosts restart.
+func poweredWorld(t *testing.T, hosts int) *world {
+	return worldOf(t, sim.Options{Body: sim.Layout(complete(hosts)), Seed: 1, Boot: 1})
+}
+
 // wantVotes checks that a host's ballot counts, in a mesh of four, by making the quorum need it.
 func (w *world) wantVotes(host int) {
 	w.t.Helper()
@@ -74,9 +79,15 @@ func TestRoundCutShortByABlackoutIsClosed(t *testing.T) {
 func TestRolledBackVoterRecoversTheLockBeforeItHelpsToClose(t *testing.T) {
 	w := newWorld(t, 4)
 	backup := w.Hosts[1].Disk.Copy()
-	w.tap = func(host core.HostID, call *quorum.Call) bool { return host != 3 && call.Kind != quorum.CallOutcome }
+	certified := false
+	w.tap = func(host core.HostID, call *quorum.Call) bool {
+		certified = certified || call.Kind == quorum.CallKeep
+		return host != 3 && call.Kind != quorum.CallKeep
+	}
 	slot := w.propose(0)
-	w.want(round.Saved, slot, period/2, 0)
+	if !w.RunUntil(period/2, func() bool { return certified }) {
+		t.Fatal("the opener has no record")
+	}
 	w.Hosts[0].Crash()
 	w.Run(period / 20) // The record is still on its way, and must meet the tap.
 	w.restart(1, backup)

@@ -17,6 +17,8 @@ const (
 	pendingTable core.Table = "pending"
 	// endorsedTable gives, by motion id, the open slot in which this host has endorsed a tally. Without it, pendingTable shows which it may have.
 	endorsedTable core.Table = "endorsed-ids"
+	// keptTable holds the records that are not yet called saved. Without it, closers need a quorum with its referees.
+	keptTable core.Table = "kept-records"
 	// rivalTable lists the motion ids of each open slot that has several. Without it, the slot's voters show them again.
 	rivalTable core.Table = "rival-ids"
 )

@@ -150,9 +150,18 @@ func TestClocksThatJumpAheadWhileAVoterAsksToBeReleasedPutOffNoHandover(t *testi
 
 // Host 1 starts with its clock hours ahead, and the liar asks it to sign no stop until then. The handover needs host 1.
 func TestLiarBarsNoStopOfAVoterThatOnceStartedWithItsClockAhead(t *testing.T) {
+	tooltest.ExpectFailure(t, "RS1", stillWaits)
+	stopAfterAFastStart(t, 0)
+}
+
+func TestLiarBarsNoStopOfAVoterThatOnceStartedWithItsClockAheadWithAVoucher(t *testing.T) {
+	stopAfterAFastStart(t, 1)
+}
+
+func stopAfterAFastStart(t *testing.T, boot uint64) {
 	for name, waits := range map[string]bool{"with no handover in sight": false, "while one waits": true} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 5)
+			w := worldOf(t, sim.Options{Body: sim.Layout(complete(4)), Seed: 1, Boot: boot})
 			asked := sure(tally.Of(w.Chain, tally.Slot{Term: 1, Number: w.slot() + 1000}))
 			w.tap = func(_ core.HostID, call *quorum.Call) bool { return call.Kind <= quorum.CallOverdue }
 			if waits {

@@ -23,7 +23,7 @@ type tightMesh struct {
 
 // loseRounds has some authorities' rounds fail in one period.
 func loseRounds(t *testing.T, lost int) tightMesh {
-	body := sim.Layout(complete(4))
+	body := sim.Layout(complete(5))
 	for i := 1; i < crowd; i++ {
 		body.Authorities = append(body.Authorities, body.Authorities[0])
 		body.Authorities[i].Name = fmt.Sprint("other-", i)

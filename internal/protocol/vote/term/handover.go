@@ -226,7 +226,7 @@ func (p *Part) gainsNothingByWaiting(next tally.Agreement) bool {
 // An override does without them, as it does without the old voters.
 func (p *Part) knowsOfNoStart(term tally.Agreement) bool {
 	_, begun := p.terms.starts.Start(term.Slot.Term)
-	if begun || quorum.AwaitsStart(term) || term.Slot.Term > p.book.caughtUpWith || p.history.HeardStarts(term) {
+	if begun || quorum.AwaitsStart(term) || term.Slot.Term > min(p.book.caughtUpWith, cmp.Or(p.promises.atStart, endOfTime)) || p.history.HeardStarts(term) {
 		return true
 	}
 	inForce, err := p.terms.Agreement(p.terms.Present())

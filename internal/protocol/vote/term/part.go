@@ -29,9 +29,10 @@ type Part struct {
 	history *history.Log
 	slots   Slots
 
-	promises promises
-	driver   driver
-	waiting  waiting
+	promises  promises
+	driver    driver
+	waiting   waiting
+	inherited struct{ atStart, released uint64 }
 }
 
 // Join gives this host a part, and reads its promises.
@@ -39,6 +40,7 @@ func (t *Terms) Join(slots Slots) *Part {
 	t.part = &Part{env: t.env, desk: t.desk, book: t.book, id: t.id, terms: t, history: t.book.History.Log(t.id), slots: slots}
 	t.findForced()
 	t.part.loadPromises()
+	t.part.inheritDoubts()
 	return t.part
 }
 
@@ -58,19 +60,29 @@ func (p *Part) OnCall(req *gather.Incoming, c *quorum.Call) {
 	}
 }
 
-// noteNewestAtStart goes by the start of the process, if that has only taken up a new key since. It has then forgotten nothing.
-func (p *Part) noteNewestAtStart() {
-	p.promises.atStart = p.terms.Spec().Term
-	p.keepOverRotations(markAtStart, &p.promises.atStart)
-	p.keepOverRotations(markReleased, &p.waiting.released)
+// inheritDoubts takes over the last incarnation's, if this one has forgotten nothing more.
+func (p *Part) inheritDoubts() {
+	inherit := func(mark uint64) uint64 {
+		term, left := p.env.Bequest(MarkTable, core.RowKey(p.id, mark))
+		if !left {
+			return 0
+		}
+		p.bequeath(mark, term)
+		return term
+	}
+	p.inherited.atStart, p.inherited.released = inherit(markAtStart), inherit(markReleased)
 }
 
-func (p *Part) keepOverRotations(mark uint64, term *uint64) {
-	row := core.RowKey(p.id, mark)
-	if left, ok := p.env.Bequest(MarkTable, row); ok && !p.book.lostRows {
-		*term = left
+func (p *Part) bequeath(mark, term uint64) { p.env.Bequeath(MarkTable, core.RowKey(p.id, mark), term) }
+
+// noteNewestAtStart goes by the last start at which this host may have forgotten something.
+func (p *Part) noteNewestAtStart() {
+	p.promises.atStart = p.terms.Spec().Term
+	if p.inherited.atStart != 0 && !p.book.lostRows {
+		p.promises.atStart, p.waiting.released = p.inherited.atStart, p.inherited.released
 	}
-	p.env.KeyEnded.Watch(func() { p.env.Bequeath(MarkTable, row, *term) })
+	p.bequeath(markAtStart, p.promises.atStart)
+	p.bequeath(markReleased, p.waiting.released)
 }
 
 // NewestAtStart returns the newest term when this host had caught up, or 0 before that.

@@ -33,7 +33,7 @@ const (
 	markNoStop  uint64 = 6 // This host has promised to sign no new stop up to this slot.
 	markLocked  uint64 = 7 // A peer has shown this host a lock in this slot.
 
-	// These two serve only across a rotation.
+	// These two serve only a start that knows its disk to be no old one.
 	markReleased uint64 = 8
 	markAtStart  uint64 = 9
 )

@@ -44,7 +44,10 @@ func (p *Part) voteOn() {
 		p.env.PutNumber(MarkTable, key, term)
 		p.slots.Sync(func(error) {})
 	case waited == term && p.mayHaveStopped(term) && w.asked != old.Slot && old.Slot.Number < p.terms.Present():
-		w.asked, w.stopAsking = old.Slot, p.history.AskUnstopped(old, func() { w.released = term })
+		w.asked, w.stopAsking = old.Slot, p.history.AskUnstopped(old, func() {
+			w.released = term
+			p.bequeath(markReleased, term)
+		})
 	}
 }
 

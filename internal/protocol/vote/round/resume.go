@@ -1,0 +1,51 @@
+package round
+
+import (
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/term"
+)
+
+// soundRow begins the key of each authority's soundFrom.
+const soundRow = "sound-from"
+
+func (a *authority) soundKey() []byte { return append([]byte(soundRow), core.RowPrefix(a.id)...) }
+
+// loadSoundFrom takes over the last incarnation's doubts, and has no more than those if a voucher speaks for the disk.
+func (a *authority) loadSoundFrom() {
+	if from, left := a.env.Bequest(term.MarkTable, a.soundKey()); left && a.env.Continues != 0 {
+		a.doubtBelow(from)
+	} else {
+		a.doubtDisk()
+	}
+}
+
+// doubtDisk has this host recover in every slot in which an earlier incarnation may have voted.
+func (a *authority) doubtDisk() {
+	last := max(a.currentSlot(), a.lastPending(a.id, endOfTime))
+	for _, lease := range a.lease.inherited {
+		last = max(last, a.spec().SlotAt(time.Unix(0, int64(lease.Below))))
+	}
+	if !a.env.Presence.MayVote(a.spec().SlotStart(last + 1)) { // The clock has stepped back a little.
+		last = a.spec().SlotAt(a.spec().SlotStart(last + 1).Add(time.Minute))
+	}
+	a.doubtBelow(last + 1)
+	for _, sl := range a.live() {
+		if sl.restarted && !sl.recovering() {
+			sl.Voter = agreement.Restart(sl.Agreement, sl.Place, sl.Durable, a.env.Rand.Uint64()|1)
+		}
+	}
+}
+
+func (a *authority) doubtBelow(slot uint64) {
+	if a.soundFrom = max(a.soundFrom, slot); a.env.Memory != nil {
+		a.env.Bequeath(term.MarkTable, a.soundKey(), a.soundFrom)
+	}
+}
+
+// resumes reports whether the disk holds all that earlier incarnations have promised in a slot.
+func (a *authority) resumes(slot uint64) bool {
+	return a.env.Continues != 0 && slot >= a.soundFrom && !a.dropped.Has(slot)
+}
