@@ -24,3 +24,8 @@ A certificate of two thirds of the mesh for each rotation was considered. It shu
 The outside check broke that with one culprit, at a cut vertex, that dropped only proofs. The hosts behind it reached most, and had asked only at their start. So `publish` now asks each running neighbour of the rotated host, under a fresh nonce. `TestHostBehindACulpritPublishesNoRotationOfIt`.
 
 **Not taken:** a clearance for each rotation. It is one host's word, so an office that publishes at a compromised host would clear at that one too. It would help only if the office hands out a rotation that `publish` has refused, and it would add a step to every rotation.
+
+**Third fix,** from a model-made review. A voter signs no readiness to stop while its term has a convicted key whose host was rotated with no readmission (`term/handover.go`, `freesCulprit`).
+The old term votes on without the cheat until the operator readmits or revokes it. No new key is quarantined, and a voter that has stopped already goes on. `TestProvedCheatGetsNoVoteByARotationUntilItIsReadmitted`.
+
+That costs a wait for every later change of that authority. The new key can still send messages, vote where the old one had no seat, and vote after a forced handover or a proof that comes too late.

@@ -21,3 +21,5 @@ A host that was the culprit's neighbour is still given the rotation by hand, sin
 
 **A model-made second reading** tried having each host refuse a rotation of a key that it has convicted. A thief of an old key could then split the mesh at will, by showing his evidence to some hosts before the manifest.
 So the limit holds as far as [KS2](KS2-rotated-cheat-votes.md)'s does.
+
+Since the third fix of KS2, such a rotation gives the culprit no vote among voters that held the proof first, unless the handover is forced.

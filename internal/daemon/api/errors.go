@@ -28,7 +28,7 @@ func coded(err error) error {
 	switch {
 	case errors.Is(err, tally.ErrInvalid):
 		return connect.NewError(connect.CodeInvalidArgument, err)
-	case errors.Is(err, round.ErrIDInUse):
+	case errors.Is(err, round.ErrIDInUse) && !errors.Is(err, round.ErrIDPruned):
 		return connect.NewError(connect.CodeAlreadyExists, err)
 	case errors.Is(err, history.ErrTooManyLookups), errors.Is(err, round.ErrAwaitsReferees):
 		return connect.NewError(connect.CodeUnavailable, err)

@@ -95,7 +95,7 @@ func (s *Server) submit(n *node.Node, p *proposal) {
 	}
 	question := p.question()
 	opened, err := n.Rounds.Examine(id, &question)
-	if err != nil || opened.Repeated {
+	if _, busy := errors.AsType[*round.BusyError](err); (err != nil && !busy) || opened.Repeated {
 		p.answer(opened, err)
 		return
 	}

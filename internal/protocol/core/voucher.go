@@ -23,8 +23,8 @@ const (
 	renewEvery = 10 * time.Second
 
 	// syncTable has one row: the incarnation's nonce, and its count of syncs. Without it the next start doubts the disk.
-	syncTable Table = "vouched-syncs"
-	syncRow         = "last"
+	syncTable Table  = "vouched-syncs"
+	syncRow   string = "last"
 )
 
 type vouching struct {

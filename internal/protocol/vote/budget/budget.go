@@ -41,6 +41,9 @@ type Budget struct {
 	draining bool
 	// recoveredAt is when the mesh should have got over the last stall.
 	limitedUntil, recoveredAt, tightUntil time.Duration
+	// The last review that found too little room was at shortAt, and holds for shortSlots. slowestShort is the longest period that any has gone by.
+	shortAt, slowestShort time.Duration
+	shortSlots            int
 	// running holds the rounds that no review has judged, and owed those of the debt. excused join them if the next miss too.
 	running, owed, excused []*Round
 	// The time under review is from began to due. busy is what the loop's Busy said at its beginning.

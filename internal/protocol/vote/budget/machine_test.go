@@ -54,6 +54,7 @@ type machine struct {
 }
 
 type authority struct {
+	env    *core.Env
 	budget *budget.Budget
 	voters []*authority
 	// A rogue one opens every slot and finishes no round. An idle one proposes nothing.
@@ -83,7 +84,8 @@ func alike(count int) []manifest.Authority {
 func newMachine(seed uint64, specs []manifest.Authority) *machine {
 	m := &machine{rand: rand.New(rand.NewPCG(seed, 0)), speed: 1, recordAt: 0.85, specs: specs, saved: map[int]int{}}
 	for range specs {
-		m.authorities = append(m.authorities, &authority{budget: budget.New(&core.Env{Loop: m, Log: slog.New(slog.DiscardHandler)})})
+		env := &core.Env{Loop: m, Log: slog.New(slog.DiscardHandler)}
+		m.authorities = append(m.authorities, &authority{env: env, budget: budget.New(env)})
 	}
 	for _, a := range m.authorities {
 		a.voters = slices.DeleteFunc(slices.Clone(m.authorities), func(other *authority) bool { return other != a && m.rand.IntN(2) == 0 })

@@ -56,3 +56,17 @@ func TestLoadThatWasEasyIsTriedAgainThoughItsRoundsStaySlow(t *testing.T) {
 		}
 	})
 }
+
+func TestShortageEndsWithinAFewPeriodsOfTheQuickestAuthority(t *testing.T) {
+	seeds(t, append(alike(fits/2), spec(100, time.Hour)), func(t *testing.T, m *machine) {
+		m.speed = 0.1
+		m.run(5)
+		m.speed = 4
+		m.run(60)
+		for id, a := range m.authorities[:fits/2] {
+			if a.env.ShortOfCPU() {
+				t.Fatalf("opener %d is short of time for another %v", id, a.env.ShortUntil-m.now)
+			}
+		}
+	})
+}

@@ -100,14 +100,26 @@ func (b *Budget) weigh(judged []*Round, use float64) {
 }
 
 // noteShortage keeps the host short of time for some turns of the authorities that it has just judged, or owes for.
+// As many calm turns of a quicker authority end that sooner.
 func (b *Budget) noteShortage(judged []*Round) {
 	if b.room() >= 1 {
+		for _, r := range judged {
+			if r.authority.Period < b.slowestShort {
+				b.env.ShortUntil = min(b.env.ShortUntil, b.calmAt(r))
+			}
+		}
 		return
 	}
+	b.shortAt, b.shortSlots = b.env.Now(), int(calmTurns/min(b.capacity, 1))
 	for _, r := range slices.Concat(judged, b.owed) {
-		b.env.ShortUntil = max(b.env.ShortUntil, b.env.Now()+time.Duration(calmTurns/min(b.capacity, 1))*r.authority.Period)
+		b.env.ShortUntil = max(b.env.ShortUntil, b.calmAt(r))
+		b.slowestShort = max(b.slowestShort, r.authority.Period)
 	}
 	if b.capacity < 1 {
 		b.limitedUntil = b.env.ShortUntil
 	}
+}
+
+func (b *Budget) calmAt(r *Round) time.Duration {
+	return b.shortAt + time.Duration(b.shortSlots)*r.authority.Period
 }

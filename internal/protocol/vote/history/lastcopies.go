@@ -133,6 +133,10 @@ func (l *Log) onHoldings(answer func([]byte)) {
 
 func (l *Log) holdings() holdings {
 	h := holdings{standing: l.standing(false), lastUsed: l.LastUsed(endOfTime), shown: l.marks.shown, undecided: endOfTime}
+	// A start that is certified may lie ahead. Until then the old voters have slots to seal, and the new ones need them for that.
+	if !l.spec().Retired {
+		h.term = l.judge.TermAt(l.id, l.present())
+	}
 	for _, span := range l.locked().With(spansOf(l.openSlots(Span{Below: endOfTime}))...) {
 		if !l.Stranded(span.From) {
 			h.undecided = min(h.undecided, span.From)
@@ -252,7 +256,7 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 	}
 	if risk.Handover {
 		knowsLater := func(host core.HostID) bool { return answers[host].intactIn > term }
-		return l.judge.TermAt(l.id, endOfTime) > term || a.IncludesHonest(membersWhere(a, knowsLater)) || newest.IncludesHonest(membersWhere(newest, knowsLater))
+		return l.judge.TermAt(l.id, l.present()) > term || a.IncludesHonest(membersWhere(a, knowsLater)) || newest.IncludesHonest(membersWhere(newest, knowsLater))
 	}
 	end, ended := l.judge.End(l.id, term)
 	keeps := func(host core.HostID) bool {

@@ -412,3 +412,28 @@ func TestNoticeThatOnlyASearchBringsIsAnswered(t *testing.T) {
 	}
 	w.want(round.Saved, slot, time.Minute, 4)
 }
+
+// A restart takes the slot to later views. The liar's links are the quickest.
+func TestVoterThatAnswersEachPollWithAnOldCertificateHoldsUpNoSlot(t *testing.T) {
+	w := newWorld(t, 7)
+	w.guilty[6] = true
+	w.delayLinks(30 * time.Millisecond)
+	for host := range core.HostID(6) {
+		w.Link(host, 6).Delay = time.Millisecond
+	}
+	liar := w.Hosts[6].Node
+	send := liar.Gather.Reply
+	liar.Gather.Reply = func(in *gather.Incoming, payload []byte) {
+		call, share := sure(quorum.DecodeCall(in.Payload)), sure(quorum.DecodeReply(payload)).SignedShare
+		if call.Kind == quorum.CallPoll && call.ViewChange != nil && share != nil {
+			payload = (&quorum.Report{Slot: call.Slot, Evidence: call.ViewChange, SignedShare: share}).Sign(liar.Env.Sign)
+		}
+		send(in, payload)
+	}
+	var a tally.Agreement
+	a, _ = w.overdueSlot(func(_ core.HostID, call *quorum.Call) bool { return call.Turn%7 != round.NextTurn(a, 6, sim.Epoch)%7 })
+	w.restart(1, nil)
+	w.restart(2, nil)
+	w.restart(3, nil)
+	w.want(round.Failed, a.Slot.Number, 5*time.Second)
+}

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -40,6 +42,21 @@ func TestVoterThatHasHeldAProofForTwoSecondsEndorsesNoTallyThatCountsTheCulprit(
 		value := r.tally(m, append(r.ballots(m, 0, 1, 2, 4), r.ballotOf(counted, r.Agreement, m.Hash)))
 		if got := len(r.endorsements(value, 1, 2, 4, 5, 6)); got != want {
 			t.Errorf("a tally that counts host %d has %d endorsements, want %d", counted, got, want)
+		}
+	}
+}
+
+func TestProvedCheatGetsNoVoteByARotationUntilItIsReadmitted(t *testing.T) {
+	w := newWorld(t, 4)
+	w.convict(3)
+	w.choose = func(agent manifest.AgentID) int { return min(1, int(agent)%3) ^ 1 } // The cheat's vote would decide.
+	for _, readmitted := range []bool{false, true} {
+		w.Rekey(w.Hosts[3], w.Hosts[0], readmitted)
+		w.Hosts[3].Start()
+		w.Run(time.Minute)
+		got := w.want(round.Saved, w.propose(0), 2*period, 0)
+		if got.Count.Members.Has(3) != readmitted || !w.Hosts[0].Node.Rounds.Terms.Confirmed(got.Record) || w.Hosts[1].Node.Env.Standing.Quarantined(3) {
+			t.Errorf("readmitted: %t; term %d counts it: %t", readmitted, got.Record.Slot.Term, got.Count.Members.Has(3))
 		}
 	}
 }

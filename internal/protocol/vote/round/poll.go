@@ -61,7 +61,8 @@ func (p *polling) onReply(member int, reply quorum.Reply) {
 	}
 	fits := report.SignedShare != nil && tally.SameSigner(&report.SignedShare.Statement, &report.Statement) && report.Lock.Rank() <= p.call.View &&
 		report.SignedShare.Digest == p.ViewChangeDigest(p.call.View, p.call.Asks(), report.Lock.Rank()) && (report.Lock == nil || report.Lock.Slot == p.Slot)
-	if fits || (report.Evidence != nil && report.Evidence.View >= p.call.View) {
+	// An earlier view's certificate overtakes nothing, and would only make this poll begin again.
+	if (fits && report.Evidence == nil) || (report.Evidence != nil && report.Evidence.View >= p.call.View) {
 		p.tried.Add(member)
 		p.MarkAnswered(member)
 		p.held = append(p.held, heldReport{member, report})

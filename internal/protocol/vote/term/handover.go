@@ -193,11 +193,23 @@ func (p *Part) onProbe(req request, c *quorum.Call) {
 // offerToStop keeps the question while this host hears its referees, since the driver's next attempt is seconds away.
 func (p *Part) offerToStop(req request, own quorum.Seat) {
 	switch {
+	case p.freesCulprit(own.Agreement) && !p.HasStopped(own.Slot):
 	case p.mayStop(own):
 		p.replyOnceSynced(req, own, own.ReadyDigest(p.env.Chain, p.terms.Next(own.Slot.Term)))
 	case !p.history.Refereed(own.Slot.Number) && p.isNear(own.Agreement):
 		p.env.After(quorum.Pace(own.Agreement)/32, func() { p.offerToStop(req, own) })
 	}
+}
+
+// freesCulprit reports whether a term has a convicted key whose host has been given another, with no readmission.
+// The term then votes on without that host. No new key is shut out, so a thief of an old one can only hold the handover up.
+func (p *Part) freesCulprit(old tally.Agreement) bool {
+	return slices.ContainsFunc(slices.Concat(old.HostIDs(), old.Openers), func(host core.HostID) bool {
+		key := old.Manifest.Hosts[host].Key
+		_, _, convicted := p.env.Standing.Convicted(key)
+		newest := p.env.Manifest()
+		return convicted && newest.Active(host) && p.env.Chain.RotatedIn(host, key) != 0 && (newest.VotesIn(host, p.id) || slices.Contains(p.terms.Spec().Openers, host))
+	})
 }
 
 // offerToStart signs once this host has copied the recent ids, so that the old term votes on meanwhile.
