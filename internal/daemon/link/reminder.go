@@ -20,6 +20,7 @@ func (l *Links) reminderFor(c *connection) []byte {
 func (l *Links) heedReminder(c *connection) bool {
 	if !l.forgetful && l.env.Reminders != nil && l.env.Reminders.HasForgotten(c.reminder) {
 		l.forgetful = true
+		l.env.DoubtDisk()
 		l.env.Restart("a neighbour holds a block that this host does not remember signing, so it was resumed from a snapshot")
 	}
 	return !l.forgetful

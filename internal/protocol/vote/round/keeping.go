@@ -36,12 +36,12 @@ func (sl *slot) publish(from quorum.Caller, record *tally.Record) {
 	tell := func() {
 		sl.auth.decide(record)
 		from.Announce(quorum.OutcomeCall(record))
+		if record.Saved() { // After a blackout the others can then copy it, and need not close the slot.
+			sl.env.Disk.Sync(func(error) {})
+		}
 	}
 	if sl.gone || !record.Saved() || !sl.needsKeeping() {
 		tell()
-		if record.Saved() {
-			sl.env.Disk.Sync(func(error) {})
-		}
 		return
 	}
 	k := &sl.keeping
