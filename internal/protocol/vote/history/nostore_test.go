@@ -61,7 +61,9 @@ func TestRefillAsksAgainOfAKeeperThatWasCopying(t *testing.T) {
 	if !w.RunUntil(time.Minute, func() bool { return !w.refilling(4) }) {
 		t.Fatal("keepers that are still copying hold the refill up")
 	}
-	w.wantHolders(old, 4, 5)
+	if w.held(4, old).Record == nil || w.held(5, old).Record == nil { // Host 6 may have copied it back by now.
+		t.Errorf("the tally is held by hosts %v", w.holders(old))
+	}
 }
 
 func TestStoresThatComeBackOneByOneAreNoLostHistory(t *testing.T) {
