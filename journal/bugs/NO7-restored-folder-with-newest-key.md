@@ -11,6 +11,6 @@ Found by a model-run test of backup and restore. The folder's backup was older t
 **Test.** `TestAHostWhoseKeyIsNewerThanItsManifestsAsksItsNeighbours`.
 
 **Left.** With `data` lost as well, nothing in the folder says who the host's neighbours are. It halts, and says to run `qmesh manifest install`.
-It could ask every host that its manifests name, which was not tried. `TestHostWithNoStoreAndAKeyNewerThanItsManifestsAsksItsNeighbours` is the expected failure.
+The manual's recovery now has that step. It could ask every host that its manifests name, which was not tried. `TestHostWithNoStoreAndAKeyNewerThanItsManifestsAsksItsNeighbours` is the expected failure.
 
 **Cost.** Such a host runs its links for up to a minute before it gives up.

@@ -17,3 +17,5 @@ Found by a model-run test of the operator's tools, on real hosts. The receiver's
 **Second fix.** `publish` refuses at a host that reaches neither the old machine nor most of the others. The hosts behind a dead relay get the manifest from its new machine.
 
 **Tests.** `TestHostThatIsCutOffReadmitsNoSilentHost`, `TestHostThatIsCutOffGivesNoSilentHostANewMachine`, and `.ci/check-fleet`.
+
+**What no host can tell.** An old machine that is silent while `publish` asks looks the same as one that is destroyed. Waiting would bar every replacement of a dead machine, so that case stays with KW8.
