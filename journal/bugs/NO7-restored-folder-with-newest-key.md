@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Recovering and upgrading): A recovered host with no data halts if its manifests are older than its key, until it is given newer ones.
+
 Found by a model-run test of backup and restore. The folder's backup was older than the rotation, and `host.key` newer, as the guide has it. The host exited with 3.
 
 **Cause.** It took a key that its manifests did not name for one that they had ended, and asked nobody.
