@@ -65,6 +65,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How do order and expiry hold across restores and new keys? | [mail-lives](mail-lives.md), [mail-order](mail-order.md) | [waiting-messages-at-rotation-and-restore](waiting-messages-at-rotation-and-restore.md) |
 | Which clock ends a message after a restart, and what can no host know? | [mail-limits](mail-limits.md) | |
 | What becomes of a call whose caller has gone? | [abandoned-calls](abandoned-calls.md) | |
+| When does a former host's word on a lost message count? | [mail-counterfoils](mail-counterfoils.md) | |
 | What happens when a table is full? | [mail-tables](mail-tables.md) | |
 | How fast may a host send, and when does it refuse? | [mail-credit](mail-credit.md), [mail-queues](mail-queues.md) | [mail-congestion](mail-congestion.md), [mail-admission](mail-admission.md), [mail-saturation](mail-saturation.md) |
 | How does a flow find an honest path? | [mail-credit](mail-credit.md), [mail-paths](mail-paths.md), [searches](searches.md), [search-storm](search-storm.md) | |

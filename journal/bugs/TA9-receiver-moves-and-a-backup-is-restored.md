@@ -1,6 +1,13 @@
 # TA9: after its receiver had moved, a restore at the sender took an `acknowledged` message with no gap
 
-State: a limit, and marked
+State: partly fixed
+
+Known issue (Sending messages): If a receiver has moved, and its sender's host is both restored and given a new key, only `after_start` tells of a lost acknowledged message.
+
+**The fix.** The old host shows a counterfoil that only the sender's host can have made. That host then owns to the loss, whatever its disk says, and the gap comes ahead of later messages. See [mail-counterfoils](../mail-counterfoils.md), with its cost.
+`TestGapBehindAMovedReceiverComesAheadOfLaterMessages` shows it, and `TestCounterfoilLetsAFormerHostEndOnlyWhatItCovers` guards the other side.
+
+**What remains.** A counterfoil is void once the sender has moved or its host has a new key, and a message that version 5 stored has none. Then only `after_start` tells of the loss.
 
 **In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestLossBehindAMovedReceiverMarksTheNextMessage`. The rest of this page tells of version 4.
 

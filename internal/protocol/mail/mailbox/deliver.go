@@ -197,7 +197,7 @@ func (p *Port) gatherDeliveries() (full bool) {
 			lane.waiting, lane.changed = lane.queue(), false
 		}
 		switch {
-		case lane.restored || len(lane.waiting) == 0 || lane.waiting[0].holdsUp(now) || p.m.mayBeCulprits(lane.waiting[0]):
+		case lane.restored || len(lane.waiting) == 0 || lane.waiting[0].holdsUp(now) || p.m.mayBeCulprits(lane.waiting[0]) || p.m.awaitsGap(lane, now):
 			lane.queued = false
 		case !lane.window.open(now, p.box.confirmedAt):
 			shut = append(shut, lane)

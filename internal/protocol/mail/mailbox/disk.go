@@ -101,6 +101,7 @@ func (m *Mailbox) writeIn(s *inStream) {
 			row.Blanks = append(row.Blanks, e)
 		}
 	}
+	m.writeCounterfoil(s)
 	encoded := row.Encode()
 	m.env.Disk.Put(rows.In.Streams, s.row(), encoded)
 	if len(row.Blanks) > 0 {

@@ -27,19 +27,19 @@ func (m *Mailbox) askAgain(lane *inLane) {
 
 // takeWord takes the answer to ask. A host that has nothing unfinished may have restarted, and be about to get the
 // missing messages from its agent again. If they do not come within resendGrace, they become a gap.
-func (m *Mailbox) takeWord(s *inStream, known Mark, unfinished, closed bool) {
-	m.confirmKnown(s, known)
+func (m *Mailbox) takeWord(s *inStream, said word) {
+	m.confirmKnown(s, said.known)
 	s.asking = false
 	for _, r := range s.runs {
 		switch {
 		case !r.missing:
-		case unfinished: // What it has may end short of what is missing, if its disk is old. So each later status asks again.
+		case said.unfinished: // What it has may end short of what is missing, if its disk is old. So each later status asks again.
 			s.asking = true
 		default:
 			m.waitAtMost(r, m.env.Now()+resendGrace)
 		}
 	}
-	m.awaitDropped(s, known, unfinished, closed)
+	m.awaitDropped(s, said)
 	if s.unsure {
 		s.unsure = false
 		s.lane.unsure--

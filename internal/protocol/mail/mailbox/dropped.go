@@ -13,21 +13,33 @@ import (
 // dropped is the messages of a stream, above one number and up to another, that only a host which the receiver has left tells of.
 type dropped struct {
 	above, last uint64
+	// proved says that their sender's host has owned to shown.
+	shown  counterfoil
+	proved bool
 	// gapAt is when they become a gap, if their sender's host still has nothing, or 0.
 	gapAt time.Duration
 }
 
 // awaitDropped takes the word of the sender's host. Its agent gets resendGrace to send them again.
-func (m *Mailbox) awaitDropped(s *inStream, known Mark, unfinished, closed bool) {
-	d, p, now := &s.dropped, m.peerOf(s.From), m.env.Now()
-	switch {
-	case d.last <= s.have || p == nil:
-	case !closed && (unfinished || known.Sequence > 0): // A former host has no say in a session that may be in use.
+func (m *Mailbox) awaitDropped(s *inStream, said word) {
+	d, now := &s.dropped, m.env.Now()
+	if d.last <= s.have || m.peerOf(s.From) == nil {
+		return
+	}
+	mayBeInUse := !said.closed && (said.unfinished || said.known.Sequence > 0)
+	if d.proved = said.kept < d.last && said.taken > max(s.have, d.above); d.proved && mayBeInUse {
+		d.last = min(d.last, said.taken)
+	}
+	switch s.lane.offer(); {
+	case mayBeInUse && !d.proved: // A former host has no say in it.
 		*d = dropped{}
-	case unfinished:
+	case said.unfinished && (!d.proved || s.have < said.kept):
 		s.asking, d.gapAt = true, 0
 	case d.gapAt == 0:
 		d.gapAt = now + resendGrace
+		if a := s.lane.arrival; a != nil && d.proved {
+			a.ends = d.gapAt + furtherGrace
+		}
 		m.env.After(resendGrace, func() { s.ask(m.peerOf(s.From)) })
 	case !s.listed && !m.roomForFormer(s.lane):
 	case now >= d.gapAt:
@@ -35,12 +47,17 @@ func (m *Mailbox) awaitDropped(s *inStream, known Mark, unfinished, closed bool)
 	}
 }
 
+// giveUpDropped puts the gap ahead of the other sessions' messages, which may be later.
 func (m *Mailbox) giveUpDropped(s *inStream) {
 	now := m.env.Now()
 	m.confirmKnown(s, Mark{}.Miss(s.dropped.above))
 	s.keepUntil = max(s.keepUntil, m.age(now)+RepeatWithin)
-	gap := run{first: s.have + 1, blank: s.dropped.last - s.have, takenAt: now, Expiry: expiry.At(now), mayRepeat: true}
+	gap := run{place: 1, first: s.have + 1, blank: s.dropped.last - s.have, takenAt: now, Expiry: expiry.At(now), mayRepeat: true}
+	if n := len(s.runs); n > 0 {
+		gap.place = s.runs[n-1].place
+	}
 	m.appendRun(m.peerOf(s.From), &inRun{run: gap, stream: s, owner: m.ownerOf(s.Stream)})
+	s.lane.changed = true
 }
 
 // tellDropped tells the new hosts of receivers that have left what those had yet to confirm, again and again until they have.
@@ -54,7 +71,7 @@ func (m *Mailbox) tellDropped() {
 				s.keepUntil, s.overstay = s.keepUntil-s.overstay, 0
 				m.saveIn(s)
 			}
-			if s.have <= max(s.consumed.Sequence, s.movedOn) || s.keepUntil <= m.age(now) || m.local(s.To) {
+			if !m.owesDropped(s) {
 				continue
 			}
 			p := m.peerOf(s.To)
@@ -63,19 +80,28 @@ func (m *Mailbox) tellDropped() {
 			}
 			m.retell.By(now + resendGrace)
 			if idle[p] = idle[p] || len(p.early) == 0; idle[p] { // Or they would pile up for a host that is down.
-				p.say(kindDropped, s.Stream, func(w *wire.Writer) {
-					w.Uint(s.consumed.Sequence)
-					w.Uint(s.have)
-				})
+				p.sayDropped(s)
 			}
 		}
 	}
 }
 
+func (m *Mailbox) owesDropped(s *inStream) bool {
+	return s.have > max(s.consumed.Sequence, s.movedOn) && s.keepUntil > m.age(m.env.Now()) && !m.local(s.To)
+}
+
+func (p *peer) sayDropped(s *inStream) {
+	p.say(kindDropped, s.Stream, func(w *wire.Writer) {
+		w.Uint(s.consumed.Sequence)
+		w.Uint(s.have)
+		s.counterfoil.put(w)
+	})
+}
+
 // takeDropped takes that word. One that comes before the manifest, or finds no room, comes again.
-func (p *peer) takeDropped(key Stream, above, last uint64) {
-	m := p.m
-	if above >= last || !m.local(key.To) || !p.wasHostOf(key.To) || m.peerOf(key.From) == nil {
+func (p *peer) takeDropped(key Stream, claim dropped) {
+	m, last := p.m, claim.last
+	if claim.above >= last || !m.local(key.To) || !p.wasHostOf(key.To) || m.peerOf(key.From) == nil {
 		return
 	}
 	switch s := m.admitLeft(p, key, last); {
@@ -84,7 +110,7 @@ func (p *peer) takeDropped(key Stream, above, last uint64) {
 		p.say(kindMovedOn, key, func(w *wire.Writer) { w.Uint(last) })
 	case s.have < last:
 		if s.dropped.last <= s.have {
-			s.dropped = dropped{above: above, last: last}
+			s.dropped = claim
 		}
 		s.ask(m.peerOf(key.From))
 	}

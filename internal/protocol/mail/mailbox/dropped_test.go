@@ -1,12 +1,14 @@
 package mailbox_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 var toThere = mailbox.Stream{To: there, Session: 1}
@@ -134,4 +136,59 @@ func TestFormerHostEndsNoSessionThatMayBeInUse(t *testing.T) {
 	postUnnumbered(t, a, "four")
 	mesh.Run(2 * time.Second)
 	r.want(t, "one", "two", "three", "four")
+}
+
+func TestGapBehindAMovedReceiverComesAheadOfLaterMessages(t *testing.T) {
+	for _, disk := range []string{"new", "with the first consumed", "with the first waiting"} {
+		for _, expiry := range []time.Duration{long, 2 * time.Second} {
+			for _, oldHostRestarts := range []bool{false, true} {
+				mesh := newCrowd()
+				a, k, backup := mesh.Host("a"), &keeper{host: mesh.Host("c")}, sim.NewDisk()
+				mustPost(t, a, toHere(1), 1, "hello")
+				if mesh.Run(time.Second); disk == "with the first waiting" {
+					backup = a.Disk.Copy()
+				}
+				if k.pollFor(mesh, 2*time.Second); disk == "with the first consumed" {
+					backup = a.Disk.Copy()
+				}
+				mustPost(t, a, toHere(1), 2, "open")
+				mesh.Run(5 * time.Second)
+				if restart(a, backup); oldHostRestarts {
+					restart(k.host, nil)
+				}
+				k.host = mesh.Host("b")
+				k.host.Crash()
+				move(t, mesh, here, k.host)
+				k.host.Start()
+				mesh.Run(time.Second)
+				tooltest.Must(0, post(a, toHere(2), 1, "close", expiry))
+				k.pollFor(mesh, 30*time.Second)
+				if want := []string{"hello", "gap", "close"}; !slices.Equal(k.story, want) {
+					t.Errorf("with a disk that is %s and %v to live, the agent got %q", disk, expiry, k.story)
+				}
+			}
+		}
+	}
+}
+
+func TestCounterfoilLetsAFormerHostEndOnlyWhatItCovers(t *testing.T) {
+	mesh := newCrowd()
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	read(mesh, b, there)
+	mustPost(t, a, toThere, 1, "one")
+	mesh.Run(2 * time.Second)
+	backup := a.Disk.Copy()
+	mustPost(t, a, toThere, 2, "two")
+	mesh.Run(2 * time.Second)
+	move(t, mesh, there, c)
+	restart(a, backup)
+	r := read(mesh, c, there)
+	for range 4 {
+		b.Do(func(n *node.Node) { n.Mailbox.ClaimDropped(toThere, 1) })
+		mesh.Run(10 * time.Second)
+	}
+	mustPost(t, a, toThere, 2, "two")
+	mustPost(t, a, toThere, 3, "three")
+	mesh.Run(2 * time.Second)
+	r.want(t, "gap", "three")
 }

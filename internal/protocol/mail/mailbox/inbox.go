@@ -73,6 +73,9 @@ type inLane struct {
 	// since is the manifest in which its receiver last moved.
 	since uint64
 	move  move
+	// arrival is nil until the former hosts of its receiver are asked. returned says that it has moved during this start.
+	arrival  *arrival
+	returned bool
 	// awaited has the next save write all of the lane's runs.
 	awaited bool
 	window  window
@@ -95,6 +98,9 @@ type inStream struct {
 	overdue    []overdue
 	dropped    dropped
 	withheld   withheld
+	// counterfoil is the latest that covers all that has come, and counterfoilStored the number of that on the disk.
+	counterfoil       counterfoil
+	counterfoilStored uint64
 	// heldThrough is how far the present reader has it from an earlier connection.
 	heldThrough uint64
 	// lasting is how far a sweep has made sure that the disk has it as consumed.
@@ -170,6 +176,9 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	s.vouch(p, r.last())
 	m.confirmKnown(s, h.known)
 	lane, now := s.lane, m.env.Now()
+	if h.counterfoil.last >= max(s.have, 1) {
+		s.counterfoil = h.counterfoil
+	}
 	s.keepUntil = max(s.keepUntil, m.age(max(r.Deadline, now))+retention(h.brief))
 	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now
 	latest, takenSince := !m.lacksManifest(lane), h.lifetime != longLifetime && r.Deadline-h.lifetime-lifetimeUnit > lane.raisedAt

@@ -134,14 +134,7 @@ func (m *Mailbox) awaitsFormer(agents pair, deadline time.Duration) bool {
 	}
 	lane, now := m.inLane(agents), m.env.Now()
 	if lane.move.since != since && lane.era < m.movedIn(agents.From) {
-		lane.move = move{since: since, until: now + formerGrace}
-		for _, host := range m.formerHosts(agents.From) {
-			if m.env.Manifest().Active(host) && !m.env.Standing.Quarantined(host) {
-				former, _ := m.channels.To(host).(*peer)
-				lane.move.silent = append(lane.move.silent, former)
-				former.sayOfPair(kindLeft, agents)
-			}
-		}
+		lane.move = move{since, m.askFormer(agents.From, kindLeft, agents), now + formerGrace}
 	}
 	if len(lane.move.silent) == 0 {
 		return false
@@ -155,6 +148,18 @@ func (m *Mailbox) awaitsFormer(agents pair, deadline time.Duration) bool {
 	}
 	m.later(lane.move.until)
 	return true
+}
+
+// askFormer returns those of an agent's former hosts that it has asked.
+func (m *Mailbox) askFormer(agent AgentID, question recordKind, agents pair) (asked []*peer) {
+	for _, host := range m.formerHosts(agent) {
+		if m.env.Manifest().Active(host) && !m.env.Standing.Quarantined(host) {
+			former, _ := m.channels.To(host).(*peer)
+			asked = append(asked, former)
+			former.sayOfPair(question, agents)
+		}
+	}
+	return asked
 }
 
 func (p *peer) sayOfPair(kind recordKind, agents pair) {
@@ -190,7 +195,7 @@ func (m *Mailbox) followMoves() {
 	}
 	for _, lane := range m.in.list {
 		if since := m.env.Chain.AgentSince(lane.To); lane.since != since {
-			lane.since, lane.highest = since, lane.head
+			lane.since, lane.highest, lane.arrival, lane.returned = since, lane.head, nil, true
 			m.doubt(lane)
 			m.dropLeftBehind(lane)
 		}

@@ -90,6 +90,8 @@ type outStream struct {
 	settled uint64
 	// acknowledged is how far the unfinished were at this start, and held how far the receiver's host needs none again.
 	acknowledged, held uint64
+	// covered is the number of the last counterfoil to leave since the lane was rewound.
+	covered uint64
 	// life is that of the last run to be finished, which may be the receiver's head.
 	life uint64
 	// keepUntil is the age up to which its sender may ask about it.
@@ -365,7 +367,7 @@ func (l *outLane) rewind() {
 	l.peer.abandon(l)
 	l.unsent = nil
 	for _, s := range l.streams {
-		l.unsent = append(l.unsent, s.unheld(s.latestDeadline(l.peer.m))...)
+		l.unsent, s.covered = append(l.unsent, s.unheld(s.latestDeadline(l.peer.m))...), 0
 	}
 	slices.SortStableFunc(l.unsent, func(a, b *outRun) int { return cmp.Compare(a.place, b.place) })
 	l.askTurn()

@@ -95,6 +95,9 @@ func (p *peer) Reset() {
 		if lane.aheadOn.peer == p {
 			p.retract(lane)
 		}
+		if a := lane.arrival; a != nil && p.m.env.Now() < a.until && slices.Contains(a.silent, p) {
+			p.sayOfPair(kindArrived, lane.pair)
+		}
 		if host, ok := p.m.hostOf(lane.From); ok && host == p.channel.Host {
 			for _, s := range lane.streams {
 				s.lacks, s.told = false, 0 // All is about to come again.
@@ -241,7 +244,7 @@ func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 	s.lane.sentAhead = s.lane.sentAhead || record.ahead
 	putRun(w, runHeader{
 		stream: s.Stream, known: s.consumed.Keep(mark.FewGaps), settled: s.doneWith(), brief: s.brief, left: s.lane.left, lifetime: lifetime,
-		present: present, retaken: retaken,
+		present: present, retaken: retaken, counterfoil: p.m.counterfoilFor(r),
 	}, &record)
 }
 
@@ -262,8 +265,8 @@ func (p *peer) fillAnswers(w *wire.Writer) {
 			page, last := s.nextPage()
 			held := s.nameHeld()
 			last = last && len(held) < pageGaps
-			flags := bit(s.asking, flagAsks) | bit(s.lacks, flagLacks) | bit(s.unordered, flagUnordered)
-			putStatus(w, s.Stream, status{s.onDisk(p, p.m.env.Now()), held, page, bit(last, flags)})
+			flags := bit(s.asking, flagAsks) | bit(s.lacks, flagLacks) | bit(s.unordered, flagUnordered) | bit(s.dropped.shown.last > s.have, flagShows)
+			putStatus(w, s.Stream, status{s.onDisk(p, p.m.env.Now()), held, page, bit(last, flags), s.dropped.shown})
 			if !last {
 				continue
 			}
@@ -294,9 +297,9 @@ func (p *peer) Record(record []byte) error {
 			p.receiveStatus(stream, told)
 		}
 	case kindWord:
-		stream, known, unfinished, closed := readStream(r), rows.ReadMark(r), r.Bool(), r.Bool()
+		stream, said := readStream(r), readWord(r)
 		if s := p.m.in.streams[stream]; r.Finish() == nil && s != nil && s.asking && p.maySend(stream.pair()) {
-			p.m.takeWord(s, known, unfinished, closed)
+			p.m.takeWord(s, said)
 		}
 	case kindQuery:
 		if stream := readStream(r); r.Finish() == nil && p.maySend(stream.pair()) {
@@ -329,13 +332,13 @@ func (p *peer) Record(record []byte) error {
 			p.lives = tags
 		}
 	case kindLeft:
-		if stream := readStream(r); r.Finish() == nil {
-			p.answerLeft(stream.pair())
-		}
+		ofPair(r, p.answerLeft)
 	case kindFarewell:
-		if stream := readStream(r); r.Finish() == nil {
-			p.takeFarewell(stream.pair())
-		}
+		ofPair(r, p.takeFarewell)
+	case kindArrived:
+		ofPair(r, p.answerArrived)
+	case kindAllTold:
+		ofPair(r, p.takeAllTold)
 	case kindInquiry:
 		if id, upTo, leaving := readStream(r).Session, r.Uint(), r.Bits(manifest.MaxHosts); r.Finish() == nil {
 			p.answerInquiry(id, upTo, leaving)
@@ -343,8 +346,8 @@ func (p *peer) Record(record []byte) error {
 	case kindLeftovers:
 		p.receiveLeftovers(r)
 	case kindDropped:
-		if stream, above, last := readStream(r), rows.ReadNumber(r), rows.ReadNumber(r); r.Finish() == nil {
-			p.takeDropped(stream, above, last)
+		if stream, claim := readStream(r), (dropped{above: rows.ReadNumber(r), last: rows.ReadNumber(r), shown: readCounterfoil(r)}); r.Finish() == nil {
+			p.takeDropped(stream, claim)
 		}
 	case kindMovedOn:
 		stream, last := readStream(r), rows.ReadNumber(r)
@@ -357,6 +360,13 @@ func (p *peer) Record(record []byte) error {
 	return r.Err()
 }
 
+// ofPair reads what sayOfPair wrote.
+func ofPair(r *wire.Reader, take func(pair)) {
+	if stream := readStream(r); r.Finish() == nil {
+		take(stream.pair())
+	}
+}
+
 func (p *peer) receiveStatus(stream Stream, told status) {
 	s := p.m.out.streams[stream]
 	switch {
@@ -367,15 +377,14 @@ func (p *peer) receiveStatus(stream Stream, told status) {
 		p.m.forgetGoneOn(s)
 	}
 	if told.flags&flagAsks != 0 { // The receiver may be back on that host, by a manifest that has yet to come here.
-		known, unfinished := Mark{}, false
+		said, accepted := word{}, uint64(0)
 		if s != nil {
-			known, unfinished = s.consumed.Keep(mark.FewGaps), len(s.runs) > 0
+			said, accepted = word{known: s.consumed.Keep(mark.FewGaps), unfinished: len(s.runs) > 0, closed: s.closed()}, s.accepted
 		}
-		p.say(kindWord, stream, func(w *wire.Writer) {
-			rows.PutMark(w, known)
-			w.Bool(unfinished)
-			w.Bool(s != nil && s.closed())
-		})
+		if told.shown.last > accepted && told.shown == p.m.counterfoilOf(stream, told.shown.last) {
+			said.kept, said.taken = accepted, told.shown.last
+		}
+		p.say(kindWord, stream, said.put)
 	}
 }
 
@@ -402,6 +411,9 @@ func (p *peer) receiveRun(h *runHeader, r run) error {
 	sent := sentFor{p.spell(), r.Deadline, min(p.channel.Latest(r.Deadline), p.m.env.Now()+MaxExpiry)}
 	r.Deadline = min(p.channel.Local(r.Deadline), p.m.env.Now()+MaxExpiry)
 	allowed := p.maySend(agents)
+	if allowed {
+		p.m.askFormerInboxes(agents)
+	}
 	waits := allowed && p.m.awaitsFormer(agents, r.Deadline)
 	if p.blocked[agents] != nil {
 		return nil

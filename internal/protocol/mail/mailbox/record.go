@@ -52,6 +52,10 @@ const (
 	kindMovedOn
 	// From the sender's host: it has written all that it has sent of a pair.
 	kindWritten
+	// From the receiver's host, to one that the receiver has left: it waits to hear what that has dropped of the pair.
+	kindArrived
+	// The answer, behind that word.
+	kindAllTold
 )
 
 // The flags of a run's record.
@@ -68,6 +72,7 @@ const (
 	flagByWall
 	flagAfterLoss
 	flagLeft
+	flagCounterfoil
 )
 
 // The flags of a status.
@@ -76,6 +81,7 @@ const (
 	flagLacks
 	flagGoneOn
 	flagUnordered
+	flagShows
 )
 
 // lifetimeUnit is what a run's record counts its lifetime in. longLifetime stands for all that are longer, unless the run is owed.
@@ -191,6 +197,8 @@ type runHeader struct {
 	lifetime time.Duration
 	// present says that the running incarnation of the sender's host took it, and retaken that it has had it from its agent again.
 	present, retaken bool
+	// counterfoil is left out if an earlier run has brought one that covers this.
+	counterfoil counterfoil
 }
 
 func putRun(w *wire.Writer, h runHeader, r *run) {
@@ -200,7 +208,7 @@ func putRun(w *wire.Writer, h runHeader, r *run) {
 		w.Uint(h.known.Sequence - h.settled)
 		w.Uint(bit(h.brief, flagBrief) | bit(r.prompt, flagPrompt) | bit(r.lone, flagLone) | bit(!h.present, flagEarlierLife) |
 			bit(r.blank > 0, flagBlank) | bit(r.mayRepeat, flagMayRepeat) | bit(r.ahead, flagAhead) | bit(h.left, flagLeft) |
-			bit(r.lost, flagLost) | bit(h.retaken, flagRetaken) | bit(r.byWall, flagByWall) | bit(r.afterLoss, flagAfterLoss))
+			bit(r.lost, flagLost) | bit(h.retaken, flagRetaken) | bit(r.byWall, flagByWall) | bit(r.afterLoss, flagAfterLoss) | bit(h.counterfoil.last > 0, flagCounterfoil))
 		rows.PutMillis(w, r.Deadline)
 		w.Count(int(max(h.lifetime, 0) / lifetimeUnit))
 		w.Uint(r.first)
@@ -213,6 +221,9 @@ func putRun(w *wire.Writer, h runHeader, r *run) {
 			w.Uint(r.life)
 			w.Uint(r.leap[0])
 			w.Uint(r.leap[1])
+		}
+		if h.counterfoil.last > 0 {
+			h.counterfoil.put(w)
 		}
 	})
 }
@@ -241,12 +252,16 @@ func readRun(r *wire.Reader) (runHeader, run) {
 	if has(flagEarlierLife) {
 		messages.life, messages.leap = r.Uint(), [2]uint64{r.Uint(), r.Uint()}
 	}
+	var brought counterfoil
+	if has(flagCounterfoil) {
+		brought = readCounterfoil(r)
+	}
 	if messages.first == 0 || (messages.blank > 0) == (messages.payloads.count > 0) {
 		r.Fail("a run has either messages or a gap, numbered from 1")
 	}
 	return runHeader{
 		stream: stream, known: known, settled: known.Sequence - min(unsettled, known.Sequence), lifetime: lifetime,
-		brief: has(flagBrief), left: has(flagLeft), present: !has(flagEarlierLife), retaken: has(flagRetaken),
+		brief: has(flagBrief), left: has(flagLeft), present: !has(flagEarlierLife), retaken: has(flagRetaken), counterfoil: brought,
 	}, messages
 }
 
@@ -257,6 +272,8 @@ type status struct {
 	held     []mark.Range
 	consumed Mark
 	flags    uint64
+	// shown is from a former host of the receiver.
+	shown counterfoil
 }
 
 func putStatus(w *wire.Writer, s Stream, told status) {
@@ -265,10 +282,36 @@ func putStatus(w *wire.Writer, s Stream, told status) {
 		w.Uint(told.synced)
 		rows.PutRanges(w, told.held)
 		rows.PutMark(w, told.consumed)
-		w.Uint(told.flags)
+		if w.Uint(told.flags); told.flags&flagShows != 0 {
+			told.shown.put(w)
+		}
 	})
 }
 
 func readStatus(r *wire.Reader) status {
-	return status{rows.ReadNumber(r), rows.ReadRanges(r, pageGaps), rows.ReadMark(r), r.Uint()}
+	told := status{synced: rows.ReadNumber(r), held: rows.ReadRanges(r, pageGaps), consumed: rows.ReadMark(r), flags: r.Uint()}
+	if told.flags&flagShows != 0 {
+		told.shown = readCounterfoil(r)
+	}
+	return told
+}
+
+// word is what the sender's host says of a stream when it is asked.
+type word struct {
+	known              Mark
+	unfinished, closed bool
+	// It has been shown that it took the numbers up to taken, and has lost those above kept. Both are 0 otherwise.
+	kept, taken uint64
+}
+
+func (said *word) put(w *wire.Writer) {
+	rows.PutMark(w, said.known)
+	w.Bool(said.unfinished)
+	w.Bool(said.closed)
+	w.Uint(said.kept)
+	w.Uint(said.taken)
+}
+
+func readWord(r *wire.Reader) word {
+	return word{rows.ReadMark(r), r.Bool(), r.Bool(), rows.ReadNumber(r), rows.ReadNumber(r)}
 }

@@ -47,6 +47,11 @@ func (m *Mailbox) ClaimDropped(s Stream, above uint64) {
 	m.peerOf(s.To).say(kindDropped, s, func(w *wire.Writer) {
 		w.Uint(above)
 		w.Uint(MaxSequence)
+		if had := m.in.streams[s]; had != nil {
+			had.counterfoil.put(w)
+		} else {
+			m.counterfoilOf(s, MaxSequence).put(w)
+		}
 	})
 }
 

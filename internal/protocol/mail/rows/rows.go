@@ -22,6 +22,9 @@ var (
 	In  = Box{"mail-inbox", "mail-inbox-list", "mail-inbox-streams"}
 )
 
+// Counterfoils has a row for each stream of the inbox with messages that wait.
+const Counterfoils core.Table = "mail-inbox-counterfoils"
+
 // Starts has a Start for each that an entry names, Lines the order of the lives of each pair of the inbox, and Ages has the host's Age under AgeKey.
 const (
 	Starts core.Table = "mail-starts"
