@@ -6,7 +6,8 @@
 | --- | --- | --- |
 | The sender's host signs each run's numbers | a signature and 64 bytes a run | Not built. It would outlast a new key |
 | It adds a keyed hash to each run | one SHA-256 and 8 bytes a run | Built. `TestSearchesAloneClearABacklog` failed, since the backlog grew by 4% |
-| One keyed hash covers all that it has taken of the stream | the same for a lone run, and nothing more for a backlog | Chosen |
+| One keyed hash covers all that it has taken of the stream | nothing more for a backlog, but a busy flow still had one in each run | Built. `TestAMessageCostsLittle` measured 774 bytes against 770 |
+| The same, but only once the run is on its sender's disk | about 10 bytes and one small row for each written batch | Chosen |
 
 Nobody but the sender's host has to be convinced, since its word on its own streams counts anyway. The hash's key comes from the host's key, so no disk matters. The receiver's host stores the last counterfoil with the run, before it acknowledges.
 

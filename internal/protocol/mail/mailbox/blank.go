@@ -156,6 +156,9 @@ func (m *Mailbox) hearAgain(r, again *inRun) {
 		if waiting := r.stream.lane.waiting; r.noteOrigins(again) && len(waiting) > 0 && waiting[0].missing && waiting[0].askedIn > 0 { // It may have been put off for this one's sake.
 			waiting[0].stream.askForMissing(m.peerOf(r.stream.From))
 		}
+		if len(r.again) > 0 {
+			m.saveRetaken(r)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -9,6 +10,9 @@ import (
 )
 
 const purposeCounterfoil = keys.Purpose("mail counterfoil")
+
+// maxCovered bounds the sessions whose counterfoils one record brings.
+const maxCovered = 64
 
 // counterfoil shows a sender's host, whatever its disk says, that it once took a stream up to some number.
 // Only that host can make or check one, so it costs a hash and no signature. The zero value is none.
@@ -30,12 +34,43 @@ func (m *Mailbox) counterfoilOf(s Stream, last uint64) counterfoil {
 
 // counterfoilFor is for a run that is about to leave. One covers all that wait behind it.
 func (m *Mailbox) counterfoilFor(r *outRun) counterfoil {
-	s := r.stream
-	if r.last() <= s.covered {
+	if !r.synced || r.last() <= r.stream.covered {
 		return counterfoil{}
 	}
+	return m.cover(r.stream)
+}
+
+func (m *Mailbox) cover(s *outStream) counterfoil {
 	s.covered = s.accepted
 	return m.counterfoilOf(s.Stream, s.accepted)
+}
+
+// putWritten adds those of the runs that left ahead of their sync. None of them can be acknowledged sooner.
+func (l *outLane) putWritten(w *wire.Writer) {
+	l.put(w)
+	bare := slices.DeleteFunc(slices.Clone(l.streams), func(s *outStream) bool { return len(s.runs) == 0 || s.covered == s.accepted })
+	wire.PutList(w, bare[max(len(bare)-maxCovered, 0):], func(w *wire.Writer, s *outStream) {
+		w.Fixed64(s.Session)
+		l.peer.m.cover(s).put(w)
+	})
+}
+
+func (p *peer) receiveWritten(r *wire.Reader) {
+	agents := readPair(r)
+	for range r.Count(maxCovered) {
+		if s, brought := p.m.in.streams[Stream{agents.From, agents.To, r.Fixed64()}], readCounterfoil(r); s != nil && p.maySend(agents) {
+			s.keepCounterfoil(brought)
+		}
+	}
+	if lane := p.m.in.lanes[agents]; r.Finish() == nil && lane != nil {
+		p.takeWritten(lane)
+	}
+}
+
+func (s *inStream) keepCounterfoil(brought counterfoil) {
+	if brought.last >= max(s.have, 1) {
+		s.counterfoil = brought
+	}
 }
 
 func (c counterfoil) put(w *wire.Writer) {

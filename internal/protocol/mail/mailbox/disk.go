@@ -28,6 +28,7 @@ func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 			e := m.entry(r.stream.Stream, &r.run)
 			e.Since, e.Sender, e.Payloads, r.stored = r.since, r.key, r.payloads.data, true
 			e.Flags |= bit(r.unplaced, rows.Unplaced)
+			m.writeRetaken(r)
 			rows.In.Write(disk, r.id, &e)
 		}
 		m.saveIn(r.stream)

@@ -161,7 +161,7 @@ type inRun struct {
 	// handed is to the present reader, and handedBefore to an earlier one of this life.
 	handed, handedBefore bool
 	// named says that its sender's host has been told that it is synced.
-	synced, named, missing, doubtful bool
+	synced, named, missing, doubtful, retakenOnDisk bool
 }
 
 // takeRun takes a run from the sender's host, with what that host knows to be consumed.
@@ -176,9 +176,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 	s.vouch(p, r.last())
 	m.confirmKnown(s, h.known)
 	lane, now := s.lane, m.env.Now()
-	if h.counterfoil.last >= max(s.have, 1) {
-		s.counterfoil = h.counterfoil
-	}
+	s.keepCounterfoil(h.counterfoil)
 	s.keepUntil = max(s.keepUntil, m.age(max(r.Deadline, now))+retention(h.brief))
 	r.stream, r.key, r.owner, r.takenAt = s, m.env.Manifest().Hosts[p.channel.Host].Key, &p.held, now
 	latest, takenSince := !m.lacksManifest(lane), h.lifetime != longLifetime && r.Deadline-h.lifetime-lifetimeUnit > lane.raisedAt
@@ -302,7 +300,7 @@ func (s *inStream) onDisk(p *peer, now time.Duration) (through uint64) {
 func (s *inStream) nameHeld() (held []mark.Range) {
 	for _, r := range s.runs {
 		switch n := len(held) - 1; {
-		case !r.synced || r.named, r.doubtful && len(r.again) == 0:
+		case !r.synced || r.named, r.doubtful && !r.retakenOnDisk:
 		case r == s.runs[0] && s.withheld.any(): // Its sender's host takes word of the rest of a run only after that of its start.
 		case n >= 0 && held[n].Last+1 == r.first:
 			held[n].Last, r.named = r.last(), true
@@ -362,6 +360,7 @@ func (m *Mailbox) releaseIn(r *inRun) {
 	if r.blank == 0 {
 		r.charge(m, -r.size)
 	}
+	m.deleteRetaken(r)
 	m.release(&r.run, &rows.In)
 	if len(m.in.blocking) > 0 {
 		m.soon()

@@ -173,7 +173,7 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
 	if lane.written && lane.rest == nil {
 		lane.written = false
-		putRecord(w, kindWritten, lane.put)
+		putRecord(w, kindWritten, lane.putWritten)
 		return
 	}
 	if lane.resume {
@@ -324,9 +324,7 @@ func (p *peer) Record(record []byte) error {
 			p.takeResume(resumed)
 		}
 	case kindWritten:
-		if lane := p.m.in.lanes[readPair(r)]; r.Finish() == nil && lane != nil {
-			p.takeWritten(lane)
-		}
+		p.receiveWritten(r)
 	case kindLives:
 		if tags := rows.ReadTags(r); r.Finish() == nil {
 			p.lives = tags

@@ -169,3 +169,22 @@ func TestRestOfABatchIsAcknowledgedWheneverItsStartIsConfirmed(t *testing.T) {
 		}
 	}
 }
+
+// Nothing shows that the life which took "open" came after that of "hello". Only the agent's repeat puts it in order.
+func TestRepeatThatPutsAMessageInOrderOutlastsARestartOnceAcknowledged(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 2*time.Second)
+	mesh.Partition(a.ID)
+	restart(a, sim.NewDisk())
+	backup := backUpQueued(t, mesh, a, toHere(2), "open")
+	a.Start()
+	mesh.Run(5 * time.Second)
+	restart(a, sim.NewDisk())
+	postUntil(t, mesh, a, toHere(2), "open", long, mailbox.Acknowledged)
+	restart(k.host, nil)
+	restart(a, backup)
+	k.pollFor(mesh, 30*time.Second)
+	k.wantTexts(t, "hello", "open")
+}

@@ -30,6 +30,7 @@ func (m *Mailbox) restore() {
 	rows.Scan(m.env.Disk, rows.Lines, m.restoreLine)
 	m.listMended = m.restoreEntries(rows.In, m.restoreInRun)
 	rows.Scan(m.env.Disk, rows.Counterfoils, m.restoreCounterfoil)
+	rows.Scan(m.env.Disk, rows.Retaken, m.restoreRetaken)
 	m.calendar.ForgetStarts()
 	for _, lane := range m.out.list {
 		for _, s := range lane.streams {

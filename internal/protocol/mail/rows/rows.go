@@ -25,6 +25,9 @@ var (
 // Counterfoils has a row for each stream of the inbox with messages that wait.
 const Counterfoils core.Table = "mail-inbox-counterfoils"
 
+// Retaken has the further lives of each run of the inbox that only those put in order.
+const Retaken core.Table = "mail-inbox-retaken"
+
 // Starts has a Start for each that an entry names, Lines the order of the lives of each pair of the inbox, and Ages has the host's Age under AgeKey.
 const (
 	Starts core.Table = "mail-starts"
