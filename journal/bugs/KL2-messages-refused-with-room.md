@@ -36,3 +36,13 @@ Neither was kept. We traced the worst flow of the 333. The flooder was on its pa
 Its tries got no answer for 9 s, and its messages live for 10. Only the relays could shorten those queues.
 
 **On slow hosts** it shows in `field-hardware`, about 14 s into the attack, where votes leave the hubs too little time. `long-chains` has shown it too. [mail-slices.md](../mail-slices.md) has three causes that are gone, and what is left.
+
+## An overload that passed for a new burst
+
+**How it showed.** A link carried a third of what was offered. For 6 of 20 sizes of message, up to 8 that had been taken expired in the queue. We found it when ten more bytes in a record made `TestFullPathRefusesWhatWouldExpireAndStaysFull` fail.
+
+**Cause.** Refusals could empty the lane for a moment. Its next backlog then counted as a burst, which is trusted with twice the rate for half of the expiry.
+
+**Fix.** No new burst begins within 30% of the expiry after a refusal. The slowest message of those runs now takes 3.9 s of its 6, and about as many arrive. This mends none of the other causes above.
+
+**Test.** `TestLastingOverloadIsNeverTakenForANewBurst`.

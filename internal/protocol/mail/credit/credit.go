@@ -27,6 +27,8 @@ type Credit struct {
 	bytes, seconds, usual, before float64
 	// earnedAt is the last acknowledgement, behindFrom when the lane last had nothing waiting, and countedTo the end of the last wait in seconds.
 	at, earnedAt, behindFrom, countedTo time.Duration
+	// burstFrom is behindFrom, less the times that refusals had emptied the lane. Those count until refusingUntil.
+	burstFrom, refusingUntil time.Duration
 	// down is the channel's Down as of at. That time neither makes the lane's backlog older, nor what it usually carries less.
 	down time.Duration
 	// reopening is how much longer the path may need to reach its rate again.
@@ -46,7 +48,10 @@ type Path interface {
 }
 
 // New returns the credit of a lane that begins.
-func New(now time.Duration) Credit { return Credit{at: now, behindFrom: now} }
+func New(now time.Duration) Credit { return Credit{at: now, behindFrom: now, burstFrom: now} }
+
+// Refuse notes that a message was turned away after Rate.
+func (c *Credit) Refuse() { c.refusingUntil = c.at + time.Duration(steadyShare*float64(c.expiry)) }
 
 // Earn takes bytes that have been acknowledged. Fade comes first.
 func (c *Credit) Earn(bytes int) {
@@ -72,6 +77,9 @@ func (c *Credit) Fade(path Path, behind bool, now time.Duration) {
 	if c.at, c.down, c.behindFrom = now, down, c.behindFrom+outage; !behind {
 		c.behindFrom, c.before = now, c.usual
 	}
+	if c.burstFrom += outage; !behind && now >= c.refusingUntil {
+		c.burstFrom = now
+	}
 }
 
 // Rate returns the bytes that the path carries in a second, and how many may wait with a message of some expiry. It is false if nothing shows the path to be the limit.
@@ -81,7 +89,7 @@ func (c *Credit) Rate(expiry time.Duration) (rate, most float64, proved bool) {
 	if c.seconds < leastProof.Seconds() || c.reopening > 0 || (c.at-c.earnedAt).Seconds() > burst {
 		return 0, 0, false
 	}
-	if rate = c.bytes / c.seconds; (c.at - c.behindFrom).Seconds() <= burst {
+	if rate = c.bytes / c.seconds; (c.at - c.burstFrom).Seconds() <= burst {
 		rate, share = max(rate, headroom*max(c.usual, c.before)/usualMemory.Seconds()), burstShare
 	}
 	return rate, Least + rate*share*expiry.Seconds(), true

@@ -28,12 +28,23 @@ func wantNoneExpired(w *world, expiry time.Duration) (consumed float64) {
 }
 
 // The link carries a third of what is offered.
-func TestFullPathRefusesWhatWouldExpireAndStaysFull(t *testing.T) {
+func TestFullPathRefusesWhatWouldExpireAndStaysFull(t *testing.T) { overfillPath(t, 3000) }
+
+// Refusals can empty the lane for a moment. The size decides when.
+func TestLastingOverloadIsNeverTakenForANewBurst(t *testing.T) {
+	tooltest.Slow(t)
+	for size := 2950; size < 3050; size += 5 {
+		overfillPath(t, size)
+	}
+}
+
+func overfillPath(t *testing.T, size int) {
+	t.Helper()
 	const expiry = 6 * time.Second
 	w := newWorld(t, "a-b b-c", 1)
 	w.Link(w.Host("b").ID, w.Host("c").ID).BytesPerSecond = 20_000
 	for range 600 {
-		w.agent("a").send(w.agent("c"), 3000, expiry)
+		w.agent("a").send(w.agent("c"), size, expiry)
 		w.Run(50 * time.Millisecond)
 	}
 	if consumed := wantNoneExpired(w, expiry); consumed < 0.2 {

@@ -48,5 +48,6 @@ func (l *outLane) congested(r *outRun) error {
 	if waiting-c.Flying < credit.Least || float64(waiting+min(waiting, r.onWire())) <= most {
 		return nil
 	}
+	c.Refuse()
 	return fmt.Errorf("%w: it carries %.0f bytes a second for this receiver, and %d are waiting", ErrCongested, rate, waiting)
 }
