@@ -270,9 +270,11 @@ func (m *Mailbox) giveWay(lane *inLane) {
 }
 
 // takenAfter reports whether some taking of a run is known to be later than one of another.
+// Only the first counts for a run that may have been acknowledged in its place.
 func (m *Mailbox) takenAfter(r, other *inRun) bool {
+	keepsPlace := r.synced && !r.doubtful && m.inOrder(r.stream, &r.origin)
 	return r.hasOrigin(func(late *origin) bool {
-		return other.hasOrigin(func(early *origin) bool {
+		return (!keepsPlace || late == &r.origin) && other.hasOrigin(func(early *origin) bool {
 			return late.heardBy == early.heardBy && late.mayBeAfter(early) || late.life != early.life && m.follows(late, r.stream.lane, early.life)
 		})
 	})

@@ -188,3 +188,23 @@ func TestRepeatThatPutsAMessageInOrderOutlastsARestartOnceAcknowledged(t *testin
 	k.pollFor(mesh, 30*time.Second)
 	k.wantTexts(t, "hello", "open")
 }
+
+// The repeat of "old" must give way to "close". That of "open" need not, since its first copy holds a good place.
+func TestLateRepeatTakesNoAcknowledgedMessageBehindALaterOne(t *testing.T) {
+	mesh := newCrowd()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	backup := backUpQueued(t, mesh, a, toHere(1), "old")
+	restart(a, sim.NewDisk())
+	mustPost(t, a, toHere(2), 1, "hello")
+	k.pollFor(mesh, 5*time.Second)
+	restart(a, backup)
+	postUntil(t, mesh, a, toHere(3), "open", long, mailbox.Acknowledged)
+	restart(a, sim.NewDisk())
+	mustPost(t, a, toHere(4), 1, "close")
+	mustPost(t, a, toHere(1), 1, "old")
+	postUntil(t, mesh, a, toHere(3), "open", long, mailbox.Acknowledged)
+	k.pollFor(mesh, time.Minute)
+	if got := slices.DeleteFunc(k.texts, func(text string) bool { return text == "old" }); !slices.Equal(got, []string{"hello", "open", "close"}) {
+		t.Errorf("the agent got %q", k.story)
+	}
+}
