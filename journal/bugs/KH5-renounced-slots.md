@@ -8,6 +8,9 @@ Known from [empty-slots.md](../empty-slots.md). Voters that might have lost an u
 
 **Second fix.** A machine's own clock outlives a process and never jumps, so a host counts the time for which it was only stopped. `TestSlotsThatPassedWhileTheMachinesRanAreSoonEmpty` shows that, and that a jump is still not counted.
 
+**Third fix.** `archive` stopped at those slots, and so held back all later tallies. It now goes past slots that read `unused`, 256 runs of them at most each time, lists them as open and tries them again in each run.
+It never writes them as empty. `TestArchiveGoesPastAnUnusedSlotAndComesBackForItsOutcome` shows it.
+
 **What is left.** If the machines were off, the slots of the blackout itself read `catching up` for as long as it lasted, or until a newer manifest comes. A blackout and a jump of all
 clocks are the same input to a host, so that is the true answer.
 

@@ -28,10 +28,13 @@ func mayBeEmpty(slot *qmeshv1.Result) bool {
 // overdueWait is how long an overdue slot holds up an archive.
 const overdueWait = 30 * time.Second
 
-// mayStayOpen reports whether a slot may never get an outcome. The archive goes past it, and each later run tries it again.
+// maxUnusedRuns bounds how often one run goes past unused slots, since each time costs a file and an index.
+const maxUnusedRuns = 256
+
+// mayStayOpen reports whether a slot may not be settled for long. The archive goes past it, and each later run tries it again.
 func mayStayOpen(slot *qmeshv1.Result) bool {
 	uncertified := slot.GetState() == client.Overdue || (slot.GetState() == client.Failed && len(slot.GetEvidence()) == 0) // The latter on its opener.
-	return slot.GetStranded() || (uncertified && time.Since(slot.GetMotion().GetDeadline().AsTime()) > overdueWait)
+	return slot.GetStranded() || slot.GetUnused() || (uncertified && time.Since(slot.GetMotion().GetDeadline().AsTime()) > overdueWait)
 }
 
 // reader goes through an authority's slots in order, from next up to the present or to below.

@@ -108,6 +108,9 @@ func (w *Writer) Rounds(ctx context.Context, authority string, skipTo uint64) (p
 	p.From = max(w.end(authority), skipTo)
 	if w.end(authority) == 0 {
 		p.From, err = w.begin(ctx, authority, skipTo, endOfTime)
+		if skipTo == 0 && len(w.chain.Latest().Archivers) > 0 && archiveindex.Has(w.index.GetMissing(), authority, 0) {
+			p.Lacks = append(p.Lacks, fmt.Sprintf("no archiver gave the rounds from before slot %d: each later run asks for them again", p.From))
+		}
 	} else {
 		err = w.reachBack(ctx, &p, authority, skipTo)
 	}
@@ -175,7 +178,7 @@ func (w *Writer) lastSlot(ctx context.Context, authority string) (below uint64, 
 
 // walk writes files of the settled slots that a reader finds. It tells skip, unless that is nil, of those between them that may stay open.
 func (w *Writer) walk(ctx context.Context, p *Progress, start reader, skip func(*qmeshv1.SlotRange) error) error {
-	for {
+	for passed := 0; ; passed++ {
 		r := start
 		p.Below = r.next
 		if err := w.writeSettled(ctx, p, &r); err != nil {
@@ -185,7 +188,7 @@ func (w *Writer) walk(ctx context.Context, p *Progress, start reader, skip func(
 		if r.next >= r.below {
 			p.Stuck = r.unsure
 		}
-		if !mayStayOpen(p.Stuck) {
+		if !mayStayOpen(p.Stuck) || (p.Stuck.GetUnused() && passed >= maxUnusedRuns) {
 			return nil
 		}
 		start.next = p.Stuck.GetSlot()

@@ -149,8 +149,11 @@ func (m *Mailbox) Leftovers(next *manifest.Manifest, done func([]Leftovers), los
 	m.env.After(0, step)
 }
 
-// answerInquiry answers even one that comes too soon, since silence would mean that this host is lost.
+// answerInquiry answers even one that comes too soon, since silence would mean that this host is lost. With no store it may be.
 func (p *peer) answerInquiry(id, upTo uint64, leaving wire.Bits) {
+	if p.m.env.NoStore {
+		return
+	}
 	var all []leftover
 	whole := p.inquiries.Take(p.m.env.Now(), inquiryStep/2, inquiryBurst)
 	if upTo == 0 {

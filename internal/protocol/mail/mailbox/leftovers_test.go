@@ -25,18 +25,11 @@ func leftAtA(t *testing.T, mesh *sim.Mesh, change func(*manifest.Draft)) []mailb
 // leftBy has host b make so many inquiries about a manifest. An answer that is not whole counts as one for the agent here.
 func leftBy(t *testing.T, mesh *sim.Mesh, inquiries int, change func(*manifest.Draft)) (receivers []mailbox.AgentID) {
 	t.Helper()
-	draft := mesh.Chain.Latest().Next(sim.Epoch, "a change")
-	change(draft)
-	draft.SetTerms(mesh.Chain.Latest())
-	draft.Sign(sim.Cheap.NewSigner(mesh.Operator.Signing))
-	chain, err := mesh.Chain.Extend(draft.Encode())
-	if err != nil {
-		t.Fatal(err)
-	}
+	next := nextManifest(t, mesh, change)
 	answers := 0
 	for range inquiries {
 		mesh.Host("b").Do(func(n *node.Node) {
-			n.Mailbox.Leftovers(chain.Latest(), func(found []mailbox.Leftovers) {
+			n.Mailbox.Leftovers(next, func(found []mailbox.Leftovers) {
 				answers++
 				for _, each := range found {
 					if receivers = append(receivers, each.Receivers...); each.More {
@@ -171,5 +164,36 @@ func TestNoneOfManyInquiriesAtOnceTakesTheHostForLost(t *testing.T) {
 	const count = 20
 	if got := leftBy(t, mesh, count, func(d *manifest.Draft) { d.Drop(0) }); len(got) != count {
 		t.Errorf("%d of %d inquiries keep the host", len(got), count)
+	}
+}
+
+func nextManifest(t *testing.T, mesh *sim.Mesh, change func(*manifest.Draft)) *manifest.Manifest {
+	t.Helper()
+	draft := mesh.Chain.Latest().Next(sim.Epoch, "a change")
+	change(draft)
+	draft.SetTerms(mesh.Chain.Latest())
+	draft.Sign(sim.Cheap.NewSigner(mesh.Operator.Signing))
+	chain, err := mesh.Chain.Extend(draft.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return chain.Latest()
+}
+
+func TestHostWithNoStoreDoesNotSayThatItHoldsNoMessage(t *testing.T) {
+	mesh := newCrowd()
+	a := mesh.Host("a")
+	mesh.Host("c").Crash()
+	mustPost(t, a, toHere(1), 1, "open")
+	mesh.Run(2 * time.Second)
+	a.StartWithoutStore()
+	mesh.Run(5 * time.Second)
+	next := nextManifest(t, mesh, func(d *manifest.Draft) { d.Drop(a.ID) })
+	for _, asker := range []string{"a", "b"} {
+		var found []mailbox.Leftovers
+		mesh.Host(asker).Do(func(n *node.Node) { n.Mailbox.Leftovers(next, func(all []mailbox.Leftovers) { found = all }) })
+		if mesh.Run(5 * time.Second); len(found) != 1 || !found[0].Silent {
+			t.Errorf("%s has found %+v", asker, found)
+		}
 	}
 }

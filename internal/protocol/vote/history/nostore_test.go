@@ -81,3 +81,20 @@ func TestStoresThatComeBackOneByOneAreNoLostHistory(t *testing.T) {
 	w.Run(10 * period)
 	w.save()
 }
+
+func TestVotersWithNoStoresDenyNoHistory(t *testing.T) {
+	w := newWorld(t, layout(5, 4))
+	slot := w.save()
+	for _, h := range w.Hosts[:4] {
+		h.StartWithoutStore()
+	}
+	w.Run(15 * period)
+	for _, host := range []int{1, 4} {
+		if oldest := w.extent(host).Oldest; oldest > slot {
+			t.Errorf("host %d says that history begins at %d, and slot %d has a tally", host, oldest, slot)
+		}
+		if w.read(host, slot).Unused {
+			t.Errorf("host %d calls a saved slot unused", host)
+		}
+	}
+}

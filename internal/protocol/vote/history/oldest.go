@@ -55,11 +55,22 @@ func (l *Log) askOldest(done func(oldest uint64)) error {
 	return k.run(func() { done(k.oldestOfQuorum()) })
 }
 
+// oldestOfQuorum goes by voters who say that theirs is the term in force. Those of one that waits have none of its rounds.
 func (k *lookup) oldestOfQuorum() (oldest uint64) {
-	a := k.electorates[0]
-	for _, report := range k.reports {
-		if report.Oldest > oldest && a.IsQuorum(membersWhere(a, func(host core.HostID) bool { return k.reports[host] != nil && k.reports[host].Oldest >= report.Oldest })) {
-			oldest = report.Oldest
+	for _, a := range k.electorates {
+		word := func(host core.HostID) uint64 {
+			if report := k.reports[host]; report != nil && report.since(a.Slot.Term, 0) && !report.since(a.Slot.Term+1, 0) {
+				return report.Oldest
+			}
+			return 0
+		}
+		for _, host := range a.HostIDs() {
+			if said := word(host); said > oldest && a.IsQuorum(membersWhere(a, func(other core.HostID) bool { return word(other) >= said })) {
+				oldest = said
+			}
+		}
+		if oldest != 0 {
+			break
 		}
 	}
 	return oldest

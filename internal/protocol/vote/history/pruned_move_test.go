@@ -114,3 +114,38 @@ func TestVoterThatWasCutOffThroughARoundAndItsPruningLearnsItsID(t *testing.T) {
 		t.Error("host 3 does not know the id")
 	}
 }
+
+func (w *world) extent(host int) (extent history.Extent) {
+	w.t.Helper()
+	done := false
+	w.Hosts[host].Do(func(n *node.Node) {
+		if err := n.Rounds.History.Extent(0, func(e history.Extent) { extent, done = e, true }); err != nil {
+			w.t.Fatal(err)
+		}
+	})
+	w.RunUntil(time.Minute, func() bool { return done })
+	return extent
+}
+
+func TestVotersWhoseTermHasNotBegunDoNotSayWhereHistoryBegins(t *testing.T) {
+	body := firstSiteAlone(3)
+	body.Archivers, body.ArchiveKeep = []manifest.HostID{0, 1}, time.Minute
+	w := newWorld(t, body)
+	old := w.save()
+	w.Run(5 * period)
+	w.Run(2 * time.Minute)
+	w.wantHolders(old, 0, 1)
+	for _, h := range w.Hosts[8:] {
+		h.Crash()
+	}
+	w.amend(moveTo(2, false))
+	w.amend(moveTo(1, false))
+	w.dated = true
+	slot := w.save()
+	w.Run(5 * period)
+	for _, host := range []int{1, 4} {
+		if oldest := w.extent(host).Oldest; oldest == 0 || oldest > slot {
+			t.Errorf("host %d says that history begins at %d, and slot %d has a tally", host, oldest, slot)
+		}
+	}
+}
