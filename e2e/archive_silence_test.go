@@ -36,7 +36,7 @@ func TestFirstArchiveOnAnArchiverThatLacksPrunedRoundsSaysSo(t *testing.T) {
 	s := startFourVoters(t, 3*time.Second, func(b *manifest.Body) { b.Archivers = []manifest.HostID{0, 1} })
 	below := s.save("pruned").GetSlot() + 1
 	s.save("held")
-	host := s.operator(t, "a")
+	host := s.operator(t, "b")
 	host.Agent = retold{host.Agent, func(request *qmeshv1.ListSlotsRequest, list *qmeshv1.ListSlotsResponse) {
 		list.Slots = slices.DeleteFunc(list.Slots, func(r *qmeshv1.Result) bool { return r.GetSlot() < below })
 		if list.ArchivedBelow = below; request.GetExtent() {

@@ -12,5 +12,5 @@ What a place lacks goes into a line of wishes, which outlives the poll that made
 | Give each follower an identity, and a fair turn | Polls of one agent can carry different cursors. The slots are the only identity that matters |
 | Take "no archiver holds it" as "it was empty" | That hides the loss of all archivers' disks. The next round's motion tells the two apart |
 
-Two first tries failed. A wish that simply went on past slots on which the archivers were silent came back to them only after a day's slots, so every other such read now starts a wish over.
+Two first tries failed. A wish that simply went on past slots on which the archivers were silent came back to them only after a day's slots, so every other such read now starts a wish over, and all start over when the silence ends.
 A wish for "the next round" that included slots which had been read ended at once on those, and was made again without end.

@@ -220,3 +220,21 @@ func (r *roamer) ignore(host, other string) {
 		}
 	}
 }
+
+// The cursor is older than the first round, so a day of slots lies before those that met silence.
+func TestRecallGoesBackToWhereTheArchiversWereSilent(t *testing.T) {
+	for _, silence := range []time.Duration{11 * time.Second, 13500 * time.Millisecond, 18 * time.Second} {
+		r := newArchivedRoamer(t)
+		r.want("b")
+		r.awaitPruning(r.save(0, "pruned"))
+		ports := &r.Host("b").Node.Env.Ports
+		hearing := ports[core.PortHistory]
+		r.ignore("b", "f")
+		r.ignore("b", "g")
+		r.stream("b")
+		r.Run(silence)
+		ports[core.PortHistory] = hearing
+		r.Run(8 * time.Second)
+		r.wantGot("pruned")
+	}
+}

@@ -142,6 +142,9 @@ func (a *recalled) keep(results []round.Result, hasArchivers bool) (pause time.D
 		}
 	}
 	a.unheld, a.held, a.passedOver = a.unheld.With(unheld...), a.held.With(held...), a.passedOver.With(passedOver...)
+	if a.unsure && pause == 0 { // The silence has ended.
+		a.wishes.startOver()
+	}
 	a.unsure = pause > 0
 	return max(pause, time.Millisecond)
 }

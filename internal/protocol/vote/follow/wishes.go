@@ -56,3 +56,9 @@ func (line *wishes) grant(read interval.Span, results []round.Result) {
 	}
 	*line = slices.DeleteFunc(*line, func(w wish) bool { return len(w.left) == 0 })
 }
+
+func (line *wishes) startOver() {
+	for i, w := range *line {
+		(*line)[i].left = w.all
+	}
+}

@@ -68,6 +68,7 @@ func (w *world) installAt(hosts []core.HostID) {
 func (a authority) moveArchivers(healthy []core.HostID) {
 	hosts := a.shuffled(healthy)
 	a.nameArchivers(healthy, hosts[0], hosts[1])
+	away := a.beginAbsentees(healthy)
 	m := a.demandRound(healthy)
 	if m == nil || len(a.holders(healthy, m.Slot.Number)) < 2 {
 		return
@@ -97,6 +98,13 @@ func (a authority) moveArchivers(healthy []core.HostID) {
 	if len(a.holders(named, slot)) == len(named) && len(a.holders(healthy, slot)) == len(named) {
 		a.count("tallies moved to new archivers")
 	}
+	if len(healthy) < len(a.originals()) || slices.ContainsFunc(healthy, a.faulty) {
+		return
+	}
+	if len(a.holders(named, slot)) == len(named) && a.oneIn(2) {
+		a.lockOutArchiver(a.Hosts[named[0]], a.Hosts[named[1]], slot)
+	}
+	away.comeBack(healthy, slot)
 }
 
 func (a authority) demandCopies(hosts []core.HostID, slot uint64, copies int) {

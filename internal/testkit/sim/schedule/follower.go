@@ -16,8 +16,10 @@ import (
 
 // follower takes one cursor from host to host. It must get each outcome once, or an error that names its slot.
 type follower struct {
-	w      *world
-	cursor string
+	w       *world
+	request follow.Request
+	// gone ends keepFollowing.
+	gone bool
 	// first holds the slot of each authority in which it began.
 	first map[manifest.AuthorityID]uint64
 	got   map[place]bool
@@ -30,7 +32,7 @@ func (w *world) beginFollower() *follower {
 	if w.seed%2 == 0 || w.overrun || start < 0 {
 		return nil
 	}
-	f := &follower{w: w, first: map[manifest.AuthorityID]uint64{}, got: map[place]bool{}, named: map[string]interval.Set{}}
+	f := w.newFollower()
 	for _, a := range w.authorities() {
 		f.first[a.id] = a.slotNow()
 	}
@@ -43,19 +45,34 @@ func (w *world) beginFollower() *follower {
 	return f
 }
 
+func (w *world) newFollower() *follower {
+	return &follower{w: w, request: follow.Request{Results: true}, first: map[manifest.AuthorityID]uint64{}, got: map[place]bool{}, named: map[string]interval.Set{}}
+}
+
 func (f *follower) poll(h *sim.Host) {
-	h.Do(func(n *node.Node) {
-		who := &follow.Follower{Request: follow.Request{Results: true, Cursor: f.cursor}, End: f.ended, Deliver: func(events *follow.Events) bool {
-			f.take(n.Env, events)
-			return true
-		}}
-		n.Feed.Attach(who)
-		n.Feed.Detach(who)
-	})
+	h.Do(func(n *node.Node) { n.Feed.Detach(f.attach(n, func() {})) })
+}
+
+func (f *follower) attach(n *node.Node, ended func()) *follow.Follower {
+	who := &follow.Follower{
+		Request: f.request,
+		Deliver: func(events *follow.Events) bool {
+			if !f.gone {
+				f.take(n.Env, events)
+			}
+			return !f.gone
+		},
+		End: func(why error) {
+			f.ended(why)
+			ended()
+		},
+	}
+	n.Feed.Attach(who)
+	return who
 }
 
 func (f *follower) take(env *core.Env, events *follow.Events) {
-	f.cursor = events.Cursor
+	f.request.Cursor = events.Cursor
 	for _, r := range events.Results {
 		f.w.outcomes.judge(env, *r)
 		at := place{r.Authority, r.Slot}
@@ -77,7 +94,7 @@ func (f *follower) ended(why error) {
 	case isGap:
 		f.w.tell("the follower is told: %v", why)
 		f.w.count("gaps named to the follower")
-		f.cursor, f.named[gap.Authority] = gap.Past, f.named[gap.Authority].With(gap.Slots)
+		f.request.Cursor, f.named[gap.Authority] = gap.Past, f.named[gap.Authority].With(gap.Slots)
 	case refusal != nil && refusal.Kind != follow.Behind:
 		f.w.broke("follow", "a host refuses a cursor that another gave: %v", why)
 	}
