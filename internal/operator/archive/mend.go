@@ -75,7 +75,11 @@ func (w *Writer) fillGap(ctx context.Context, p *Progress, gap *qmeshv1.SlotRang
 // fill archives some slots that lie before later files, and returns how far it got.
 func (w *Writer) fill(ctx context.Context, p *Progress, r *qmeshv1.SlotRange, skip func(*qmeshv1.SlotRange) error) (reached uint64, err error) {
 	var part Progress
-	err = w.walk(ctx, &part, reader{host: w.host, authority: r.GetAuthority(), overrides: w.overrides, next: r.GetFromSlot(), below: r.GetBelowSlot()}, skip)
+	start := reader{host: w.host, authority: r.GetAuthority(), overrides: w.overrides, next: r.GetFromSlot(), below: r.GetBelowSlot()}
+	if archiveindex.Has(w.index.GetStranded(), start.authority, start.next) { // A gap stays a gap until it is settled.
+		start.unusedRuns = maxUnusedRuns
+	}
+	err = w.walk(ctx, &part, start, skip)
 	p.Outcomes, p.Open = p.Outcomes+part.Outcomes, append(p.Open, part.Open...)
 	if err != nil || part.Stuck.GetState() != client.Archived || part.Stuck.GetSlot() != part.Below {
 		return part.Below, err

@@ -43,6 +43,8 @@ type reader struct {
 	authority   string
 	overrides   overrides
 	next, below uint64
+	// unusedRuns is how many runs of unused slots it may go past.
+	unusedRuns int
 	// unsure is the first slot since the last outcome that may be empty.
 	unsure *qmeshv1.Result
 	stuck  *qmeshv1.Result

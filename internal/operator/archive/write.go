@@ -128,7 +128,7 @@ func (w *Writer) Rounds(ctx context.Context, authority string, skipTo uint64) (p
 	if err != nil {
 		return p, err
 	}
-	err = w.walk(ctx, &p, reader{host: w.host, authority: authority, overrides: w.overrides, next: p.From, below: below}, w.strander(ctx, &p))
+	err = w.walk(ctx, &p, reader{host: w.host, authority: authority, overrides: w.overrides, next: p.From, below: below, unusedRuns: maxUnusedRuns}, w.strander(ctx, &p))
 	if err == nil {
 		err = w.recheck(ctx, &p, authority, recheckFrom)
 	}
@@ -188,7 +188,7 @@ func (w *Writer) walk(ctx context.Context, p *Progress, start reader, skip func(
 		if r.next >= r.below {
 			p.Stuck = r.unsure
 		}
-		if !mayStayOpen(p.Stuck) || (p.Stuck.GetUnused() && passed >= maxUnusedRuns) {
+		if !mayStayOpen(p.Stuck) || (p.Stuck.GetUnused() && passed >= r.unusedRuns) {
 			return nil
 		}
 		start.next = p.Stuck.GetSlot()
