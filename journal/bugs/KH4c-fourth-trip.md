@@ -2,7 +2,7 @@
 
 State: a limit
 
-Known issue (Voting): With 4, 7, 10 or any 3f+1 voters, or up to 16 of uneven weight, a round takes four round trips, so on long paths its tally can be late.
+Known issue (Voting): With 4, 7, 10 or any 3f+1 voters, or up to 16 of uneven weight, a round takes four round trips, so on long paths its tally can be late. `qmesh plan` counts three.
 
 This is the cost of the fix for [KH4's stranded tally](KH4-open-slot-stops-pruning.md). The project's own tests showed it: seven stories of close votes, with round trips of 0.2 to 0.44 s, now end after the deadline.
 They still demand that the opener has its record in time, and that the tally is saved a quarter of a period later.

@@ -21,3 +21,5 @@ So are a quorum that has lost its disks while all other holders are down, and [t
 
 **Fix of the rest.** With [dated ids](../referees.md), refusing costs no voting. A voter whose trace shows a lost tally refuses for a day each id that may lie there.
 With no trace left on any neighbour that answers, the loss of an only voter's disk is more faults than its electorate can bear.
+
+With a [voucher](../vouchers.md), an only voter closes the round in which its process died: `TestOnlyVoterClosesTheRoundInWhichItsProcessDied`.
