@@ -58,12 +58,18 @@ func TestLoadThatWasEasyIsTriedAgainThoughItsRoundsStaySlow(t *testing.T) {
 }
 
 func TestShortageEndsWithinAFewPeriodsOfTheQuickestAuthority(t *testing.T) {
-	seeds(t, append(alike(fits/2), spec(100, time.Hour)), func(t *testing.T, m *machine) {
-		m.speed = 0.1
+	for _, quick := range []int{1, fits / 2} {
+		shortSpell(t, quick)
+	}
+}
+
+func shortSpell(t *testing.T, quick int) {
+	seeds(t, append(alike(quick), spec(100, time.Hour)), func(t *testing.T, m *machine) {
+		m.speed = float64(quick) / 80
 		m.run(5)
 		m.speed = 4
 		m.run(60)
-		for id, a := range m.authorities[:fits/2] {
+		for id, a := range m.authorities[:quick] {
 			if a.env.ShortOfCPU() {
 				t.Fatalf("opener %d is short of time for another %v", id, a.env.ShortUntil-m.now)
 			}
