@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Dealing with an intruder): A replaced credential works again if a moved folder or a snapshot is put back with no boot, or the first neighbour to answer has missed the replacement, until a neighbour that knows of the replacement answers.
+Known issue (Dealing with an intruder): A replaced credential works again if a moved folder or a snapshot is put back with no boot, or the first neighbour to answer has missed the replacement or cannot open its store, until a neighbour that knows of the replacement answers.
 
 **Found** in the manual's own table of restores, and shown on real hosts by a model-run test of access.
 

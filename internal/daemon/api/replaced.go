@@ -73,8 +73,8 @@ func (s *Server) awaitSure(ctx context.Context) error {
 	case <-ctx.Done():
 		return errGone
 	case <-time.After(sureWait):
-		return refuse(connect.CodeUnavailable, "this host's data folder is new or its key file has changed, so it takes no credential until a neighbour has said "+
-			"whether any was replaced: start a neighbour, or run `qmesh credential --all --replace`")
+		return refuse(connect.CodeUnavailable, "this host has booted, or its data folder is new or its key file has changed, so it takes no credential until a neighbour has said "+
+			"whether any was replaced: start a neighbour, give it a new one with `qmesh manifest install`, or end all its credentials with `qmesh credential --all --replace`")
 	}
 }
 
