@@ -217,6 +217,9 @@ func (o *outbox) takeBatches(now time.Time) (batches []*qmeshv1.Batch, more bool
 		s.due = false
 		return true
 	})
+	if more && o.due[0].to == batches[len(batches)-1].GetTo() { // Receivers take turns.
+		o.due = append(o.due[1:], o.due[0])
+	}
 	return batches, more
 }
 
