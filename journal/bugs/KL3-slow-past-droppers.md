@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Found by running the mailbox's test of rings with four seeds, where CI uses two. It has no test that fails every time, since any change to the code draws the seeds anew.
+Found by running the mailbox's test of rings with four seeds, where CI uses two. `TestFlowsCrossRingsInTimeWhateverTheSeed` is an expected failure. It sweeps seeds, since a change to the code can draw them anew.
 
 **Cause.** A dropper that passes floods leaves no trace of where it is, so a sender guesses paths until one answers. The number of tries is a matter of chance, and has no bound.
 

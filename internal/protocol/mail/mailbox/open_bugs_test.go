@@ -49,3 +49,13 @@ func TestNoGapComesEarlyThoughAnswersAreSlow(t *testing.T) {
 	}
 	mesh.Run(8 * time.Second)
 }
+
+// About one seed in twelve fails. The sweep begins with one that has, and stops at the first.
+func TestFlowsCrossRingsInTimeWhateverTheSeed(t *testing.T) {
+	tooltest.Heavy(t)
+	t.Parallel()
+	tooltest.ExpectFailure(t, "KL3", "a message from host")
+	for seed := uint64(3); seed < 39 && !t.Failed(); seed++ {
+		crossRings(t, seed)
+	}
+}

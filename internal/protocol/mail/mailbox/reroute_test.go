@@ -143,14 +143,16 @@ func eachSeed(t *testing.T, run func(t *testing.T, seed uint64)) {
 // M2 allows 5 s.
 func TestFlowsCrossRingsPastRelaysThatPassOnlyFloods(t *testing.T) {
 	tooltest.Heavy(t)
-	eachSeed(t, func(t *testing.T, seed uint64) {
-		c := newCrossing(t, "rings.csv", 40, seed)
-		droppers := c.draw(8)
-		c.corrupt(droppers, dropAll)
-		c.load(10 * time.Second)
-		c.Run(2 * time.Second)
-		c.wantDelivered(droppers)
-	})
+	eachSeed(t, crossRings)
+}
+
+func crossRings(t *testing.T, seed uint64) {
+	c := newCrossing(t, "rings.csv", 40, seed)
+	droppers := c.draw(8)
+	c.corrupt(droppers, dropAll)
+	c.load(10 * time.Second)
+	c.Run(2 * time.Second)
+	c.wantDelivered(droppers)
 }
 
 var conducts = map[string]conduct{
