@@ -1,6 +1,8 @@
 # XE9: earlier message arrives after a later one
 
-State: fixed
+State: partly fixed
+
+Known issue (Sending messages): Over TLS, a message that the network holds up after its program has ended can follow one from the next program.
 
 Found by a model-run test of version 5, on real hosts.
 
@@ -10,3 +12,4 @@ Found by a model-run test of version 5, on real hosts.
 - **Cause.** The host made a call wait only for closed connections that the same credential had opened. A call that was given up on any other could be read later.
 - **Fix.** A `Send` is taken only if its caller is still there when the loop comes to it. What a program has left on an exchange is taken ahead of its agent's next call, or not at all. See [abandoned-calls](../abandoned-calls.md).
 - **Tests.** `TestSendOrReceiveThatWasGivenUpInAStallTakesNoEffect`, and `TestProgramsThatGiveUpTheirSendsOnSharedConnectionsKeepTheirOrder`, which draws connections, credentials and sizes.
+- **What remains.** A network can hide the close. The rule that we tried for that caused [BC1](BC1-slow-upload-is-taken-for-abandoned.md), and is gone. It has no test.

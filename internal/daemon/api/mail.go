@@ -28,7 +28,6 @@ func (s mailService) Send(ctx context.Context, request *connect.Request[qmeshv1.
 	}
 	s.exchanges.awaitDeparted(batch.From)
 	return respond(awaitWanted(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.Receipts, error)) {
-		s.sent.note(callOf(ctx), n.Env.Now())
 		var err error
 		batch.Prompt = true
 		batch.To, err = findAgent(n.Env.Manifest(), request.Msg.GetTo())

@@ -75,7 +75,6 @@ func (s mailService) exchange(ctx context.Context, open *openExchange, stream ex
 			e.end(errOvertaken)
 			return
 		}
-		e.sent.note(e.call, n.Env.Now())
 		reader := &mailReader{node: n, agent: e.agent, port: e.port, fail: e.fail, pending: first.GetConfirm(), ticket: first.GetTicket(), holds: first.GetHeld()}
 		if first.GetReceive() {
 			reader.begin()
@@ -208,7 +207,7 @@ func (e *exchange) handle(ctx context.Context, request *qmeshv1.ExchangeRequest)
 			return mailError(err)
 		}
 		for _, batch := range batches {
-			if e.over() || e.sent.overtook(e.call, madeBy(batch.Written, n.Env.Now())) {
+			if e.over() {
 				return errOvertaken
 			}
 			e.port.Send(batch)

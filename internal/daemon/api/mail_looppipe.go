@@ -118,7 +118,6 @@ func (s mailService) serveOnLoop(ctx context.Context, open *openExchange, early 
 	p := &loopPipe{all: &s.pipes, open: open, socket: polled, share: who.share, agents: map[string]mailbox.AgentID{}}
 	p.unread, p.buffer = slices.Clone(early), make([]byte, pipe.KeptBytes)
 	s.loop.Do(func(n *node.Node) {
-		s.sent.note(open.call, n.Env.Now())
 		p.mailReader = mailReader{node: n, agent: who.agent, fail: func(err error) { p.sayLast(mailError(err)) }}
 		p.port, p.again = n.Mailbox.Attach(p.agent, p.offer, p.fail), core.NewAlarm(n.Env, p.wakeLater)
 		p.wake()

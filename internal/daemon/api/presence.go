@@ -17,7 +17,7 @@ import (
 
 // A call can wait in a socket or in a queue while its caller gives up and goes on. It must not then take effect behind what the caller did next.
 // So a proposal, a send or a receive is accepted only while its caller is there. A caller has gone once it has cancelled or hung up.
-// A network can hide that, so there it has also gone once its agent has come back on another connection.
+// A network can hide that, so there a proposer has also gone once its agent has come back on another connection.
 
 const (
 	// departureWait bounds how long a call waits for the exchanges that its agent has left.

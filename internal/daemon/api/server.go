@@ -96,15 +96,15 @@ type Server struct {
 	diskDays  *float64          // How long the disk lasts, if that is known and finite.
 	troubles  map[string]string // By setting.
 	proposals map[manifest.AuthorityID]*proposalQueue
-	// An agent comes back from its proposals with Describe, and from its sends with a Send or a new exchange.
-	described, sent comebacks
-	leaving         bool
+	// An agent comes back from its proposals with Describe.
+	described comebacks
+	leaving   bool
 }
 
 // New returns a server that checks credentials against the secret and the replacements of a host's folder.
 func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	s := &Server{loop: loop, sure: make(chan struct{}), shares: newShares(), troubles: map[string]string{}, proposals: map[manifest.AuthorityID]*proposalQueue{}}
-	s.exchanges.open, s.described, s.sent = map[manifest.AgentID][]*openExchange{}, comebacks{}, comebacks{}
+	s.exchanges.open, s.described = map[manifest.AgentID][]*openExchange{}, comebacks{}
 	s.keyFile.folder, s.keyFile.secret = folder, secret
 	book, err := credential.Load(folder, secret)
 	if err != nil {

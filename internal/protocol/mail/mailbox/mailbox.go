@@ -171,8 +171,8 @@ func (m *Mailbox) expire() {
 		}
 	}
 	m.tellWithheld(func(w *withheld) uint64 {
-		lookBy(w.expires)
-		return bit(w.expires <= now, w.last)
+		lookBy(w.ends())
+		return bit(w.ends() <= now, w.last)
 	})
 	m.expireOut(func(r *outRun) bool {
 		m.calendar.Redate(&r.Expiry, now)

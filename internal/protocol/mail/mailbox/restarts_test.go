@@ -208,3 +208,19 @@ func TestLateRepeatTakesNoAcknowledgedMessageBehindALaterOne(t *testing.T) {
 		t.Errorf("the agent got %q", k.story)
 	}
 }
+
+func TestConfirmThatNoDiskTakesMakesNoLaterMessageUndeliverable(t *testing.T) {
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	postUntil(t, mesh, a, toHere(1), "open", long, mailbox.Acknowledged)
+	c.Node.Env.Disk = &stuckDisk{Disk: c.Node.Env.Disk}
+	read(mesh, c, here)
+	for n := range uint64(8) {
+		postBrief(t, a, toHere(1), n+2, "reading")
+		mesh.Run(time.Second)
+	}
+	mesh.Run(3 * time.Second)
+	if got := statesOf(mesh, a, toHere(1), 9); !slices.Equal(got, slices.Repeat([]mailbox.State{mailbox.Consumed}, 9)) {
+		t.Errorf("the states are %v", got)
+	}
+}

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -8,11 +9,16 @@ import (
 // A message that is on a disk comes again after a restart, unless that disk has its confirm too. So each host that has written a
 // message withholds the word that it is consumed until then, or until it has expired. One that no host has written costs no sync.
 
+// hungAfter is how long a sync may keep the word of later messages back.
+const hungAfter = 5 * time.Second
+
 // withheld is the part of a stream of which that word must wait: from first on, until the disk has the confirm of last.
 type withheld struct {
 	first, last uint64
 	// expires is when the written ones have.
 	expires time.Duration
+	// yieldAt is when the word goes all the same, for the sake of later messages, or 0.
+	yieldAt time.Duration
 	// tell passes the word on, from some number as far as it may go.
 	tell func(first uint64)
 	// awaited says that somebody listens for it. Otherwise it is worth no sync of its own.
@@ -49,7 +55,7 @@ func (m *Mailbox) withhold(w *withheld, more withheld) {
 func (m *Mailbox) tellWithheld(safe func(*withheld) uint64) {
 	m.unsaved.withheld = slices.DeleteFunc(m.unsaved.withheld, func(w *withheld) bool {
 		if was, through := *w, safe(w); through >= w.first {
-			if w.first = through + 1; through >= w.last {
+			if w.first, w.yieldAt = through+1, 0; through >= w.last {
 				*w = withheld{}
 			}
 			was.tell(was.first)
@@ -77,6 +83,17 @@ func (m *Mailbox) withholdStatus(r *inRun, last uint64) {
 	}})
 	m.await(&s.withheld)
 }
+
+// yieldTo is for a run that has just been consumed. A status covers all numbers up to its mark, so a disk that hangs
+// would have it end undeliverable behind a withheld one. The sender's host then keeps the confirm alone.
+func (m *Mailbox) yieldTo(r *inRun) {
+	if w := &r.stream.withheld; w.any() && r.first > w.first && r.Deadline > m.env.Now() {
+		w.yieldAt = min(cmp.Or(w.yieldAt, m.env.Now()+hungAfter), r.Deadline)
+		m.expiry.By(w.yieldAt)
+	}
+}
+
+func (w *withheld) ends() time.Duration { return min(w.expires, cmp.Or(w.yieldAt, w.expires)) }
 
 func (m *Mailbox) withholdReceipt(r *outRun, last uint64) {
 	s := r.stream
