@@ -14,3 +14,6 @@ What a place lacks goes into a line of wishes, which outlives the poll that made
 
 Two first tries failed. A wish that simply went on past slots on which the archivers were silent came back to them only after a day's slots, so every other such read now starts a wish over, and all start over when the silence ends.
 A wish for "the next round" that included slots which had been read ended at once on those, and was made again without end.
+
+The simulator now brings followers back after pruning, by polls and by streams, beside others (`schedule/absentees.go`). `.ci/check-planted` has it find XH2 and XH4.
+A fetcher that forgets the wishes of polls, as in XE6 and XE8, was caught by only one of 500 schedules with a short time to keep, so those rest on their own tests.

@@ -17,5 +17,5 @@ and each run in the cursor remembers the slot that its first motion named. The e
 
 **Cost.** About 20 bytes for a cursor, and 8 for each place. A program that follows results must handle `data_loss`. Earlier releases cannot read the new cursors.
 
-**Left.** A pruned round that no later motion names, and that is not the last before a mark, leaves no trace to report.
+**Later.** A pruned round that no later motion names left no trace. Marks now list those ([NR2](NR2-follower-misses-an-open-slot.md)), as `TestFollowerIsToldOfAPrunedRoundThatNoLaterMotionNames` shows.
 A first idea was to send the gap as a result with the state `archived`. Programs that look only for `saved` would never have noticed it.

@@ -36,14 +36,20 @@ func (b absentees) comeBack(healthy []core.HostID, pruned uint64) {
 		b.Run(settleTime)
 	}
 	b.resume(b.agent, healthy, owed)
+	draft := b.draft()
+	draft.ArchiveKeep = time.Hour // So that the next tally must be fetched, and is not recalled.
+	b.publish(draft, "time to keep")
+	b.installAt(healthy)
 	if m := b.demandRound(healthy); m != nil {
 		owed = append(owed, m.Slot.Number)
 	}
-	b.resume(b.operator, healthy, owed)
+	b.Run(b.spec().Deadline + 2*b.spec().Period)
+	outsiders := slices.DeleteFunc(slices.Clone(healthy), func(h core.HostID) bool { return b.Hosts[h].Node.Rounds.Follows(b.id) })
+	b.resume(b.operator, append(outsiders, pick(b.Rand, healthy...)), owed)
 }
 
-func (b absentees) resume(f *follower, healthy []core.HostID, owed []uint64) {
-	h, other := b.Hosts[pick(b.Rand, healthy...)], b.newFollower()
+func (b absentees) resume(f *follower, hosts []core.HostID, owed []uint64) {
+	h, other := b.Hosts[pick(b.Rand, hosts...)], b.newFollower()
 	other.keepFollowing(h, pick(b.Rand, 0, time.Second/2, followTime))
 	b.Run(b.upTo(time.Second))
 	f.keepFollowing(h, pick(b.Rand, 0, time.Second/2, followTime))
