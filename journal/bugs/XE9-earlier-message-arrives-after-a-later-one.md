@@ -12,4 +12,4 @@ Found by a model-run test of version 5, on real hosts.
 - **Cause.** The host made a call wait only for closed connections that the same credential had opened. A call that was given up on any other could be read later.
 - **Fix.** A `Send` is taken only if its caller is still there when the loop comes to it. What a program has left on an exchange is taken ahead of its agent's next call, or not at all. See [abandoned-calls](../abandoned-calls.md).
 - **Tests.** `TestSendOrReceiveThatWasGivenUpInAStallTakesNoEffect`, and `TestProgramsThatGiveUpTheirSendsOnSharedConnectionsKeepTheirOrder`, which draws connections, credentials and sizes.
-- **What remains.** A network can hide the close. The rule that we tried for that caused [BC1](BC1-slow-upload-is-taken-for-abandoned.md), and is gone. It has no test.
+- **What remains.** A network can hide the close. The rule that we tried for that caused [BC1](BC1-slow-upload-is-taken-for-abandoned.md), and is gone. That bug's test gives the host the same calls, and wants the opposite answer.

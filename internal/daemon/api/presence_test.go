@@ -18,6 +18,8 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 // line is a kept-alive connection on which a test writes a call and reads its answer as two steps.
@@ -145,5 +147,31 @@ func TestProposalOpensAfterItsAgentsNextDescribeOnlyIfItsCallerIsStillThere(t *t
 		time.Sleep(100 * time.Millisecond)
 		checked(program().Describe(ctx))(t)
 		live.Wait()
+	})
+}
+
+func TestBatchOnASlowLineIsTakenThoughItsAgentHasSentAnotherMeanwhile(t *testing.T) {
+	t.Parallel()
+	source := certified()
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.New(t, squareBody())
+		ip, trust := putUnderTLS(t, mesh, source)
+		for _, name := range fourHosts {
+			mesh.Start(name)
+		}
+		conn := client.DialTLS(ip+":7381", trust.Clone())
+		defer conn.Close()
+		stream := client.Service(conn, mesh.Credential(0), qmeshv1connect.NewMailServiceClient).Exchange(hosttest.Context(t))
+		mesh.AwaitReady(fourHosts...)
+		tooltest.Must(0, stream.Send(new(qmeshv1.ExchangeRequest)))
+		slow := &qmeshv1.Batch{To: "b", Session: 1, First: 1, Payloads: [][]byte{nil}, WrittenMs: checked(stream.Receive())(t).GetClockMs()}
+		time.Sleep(2 * time.Second)
+		heartbeat := line{tls.Client(checked(endpoint.Endpoint{Network: "tcp", Address: ip + ":7381"}.Dial(t.Context()))(t), trust), t}
+		defer func() { _ = heartbeat.Close() }()
+		heartbeat.ask(mesh.Credential(0), "MailService/Send", `{"to": "c", "payloads": [""]}`).awaitAnswer()
+		tooltest.Must(0, stream.Send(&qmeshv1.ExchangeRequest{Batches: []*qmeshv1.Batch{slow}}))
+		if got := checked(stream.Receive())(t).GetReceipts(); len(got) == 0 || got[0].GetState() > client.MessageAcknowledged {
+			t.Errorf("the receipts are %v", got)
+		}
 	})
 }

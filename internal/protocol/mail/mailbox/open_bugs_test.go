@@ -59,3 +59,22 @@ func TestFlowsCrossRingsInTimeWhateverTheSeed(t *testing.T) {
 		crossRings(t, seed)
 	}
 }
+
+func TestConsumedMessageStaysAwayAfterAHungDiskAndABlackout(t *testing.T) {
+	tooltest.ExpectFailure(t, "XM1", "the agent got")
+	mesh := newCrowd()
+	a, c := mesh.Host("a"), mesh.Host("c")
+	postUntil(t, mesh, a, toHere(1), "open", long, mailbox.Acknowledged)
+	disk := c.Disk.Copy()
+	c.Node.Env.Disk = &stuckDisk{Disk: c.Node.Env.Disk}
+	read(mesh, c, here)
+	mustPost(t, a, toHere(1), 2, "close")
+	if mesh.Run(10 * time.Second); statesOf(mesh, a, toHere(1), 2)[0] != mailbox.Consumed {
+		return
+	}
+	a.Crash()
+	restart(c, disk)
+	cursorless := read(mesh, c, here)
+	mesh.Run(10 * time.Second)
+	cursorless.want(t)
+}
