@@ -9,9 +9,17 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func TestAHostThatIsResumedFromASnapshotIsNotQuarantined(t *testing.T) {
+func TestAHostThatIsResumedFromASnapshotIsNotQuarantined(t *testing.T) { resumeSnapshot(t, true) }
+
+func TestAResumedHostIsNotQuarantinedByANeighbourThatShowsItNothing(t *testing.T) {
+	tooltest.ExpectFailure(t, "K17", "a is quarantined")
+	resumeSnapshot(t, false)
+}
+
+func resumeSnapshot(t *testing.T, reminded bool) {
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.Start(t, sim.Layout("a-b"))
@@ -21,6 +29,9 @@ func TestAHostThatIsResumedFromASnapshotIsNotQuarantined(t *testing.T) {
 				m.Do("a", func(n *node.Node) { n.Relay.Send(core.Path{0, 1}, core.PortRelay, core.ClassRound, nil) })
 				time.Sleep(200 * time.Millisecond)
 			}
+		}
+		if !reminded {
+			m.Do("b", func(n *node.Node) { n.Env.Reminders = nil })
 		}
 		var snapshot *block.Builder
 		m.Do("a", func(n *node.Node) { snapshot = n.Relay.Builder.Clone() })

@@ -256,13 +256,13 @@ func (b *base) get(key string) (value []byte, err error) {
 	return value, nil
 }
 
-const largestBatch = 16
+const firstBatch, largestBatch = 2, 16
 
 // walk gives use a function that yields the rows with a prefix, from first on.
 // It takes them in small batches, so that no checkpoint waits while a core runs. A batch that fails goes to failed.
 func (b *base) walk(prefix, first string, dir direction, failed func(error), use func(next func() (row, bool))) {
 	var batch []row
-	size, skip, more := 2, false, true
+	size, skip, more := firstBatch, false, true
 	use(func() (row, bool) {
 		if len(batch) == 0 && more {
 			var err error

@@ -39,6 +39,22 @@ func TestTheLoopWaitsForNoRowThatWasWarmed(t *testing.T) {
 	}
 }
 
+func TestTheLoopWaitsForNoneOfTheNewestRowsAfterWarming(t *testing.T) {
+	b := newBench(t)
+	b.fillWithRows()
+	cold, below := b.coldReads(), numbered(manyRows/2)
+	b.AfterWarming([]core.Stretch{{Table: "t", Below: below, Most: 100, Newest: true}}, func() {
+		warmed := *cold
+		for range 100 {
+			below, _ = b.Last("t", below)
+		}
+		if warmed == 0 || *cold != warmed {
+			t.Errorf("%d reads were made beside the loop, and %d on it", warmed, *cold-warmed)
+		}
+	})
+	(<-b.posted)()
+}
+
 func TestTheLoopWaitsForNoRowAtAll(t *testing.T) {
 	tooltest.ExpectFailure(t, "XS1", "on the loop")
 	b := newBench(t)

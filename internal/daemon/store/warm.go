@@ -46,11 +46,27 @@ func (b *base) warm(ctx context.Context, rows *core.Stretch) error {
 	b.reading.Unlock()
 	own.file, own.nodes = b.patient.file, map[uint64]*node{}
 	_ = own.unchanged() // The loop reads the roots too.
-	below := rowKey(rows.Table, rows.Below)
-	return own.scan([]byte(rowKey(rows.Table, nil)), []byte(rowKey(rows.Table, rows.From)), upwards, func(key, _ []byte) bool {
-		if rows.From, rows.Most = key[len(rows.Table)+1:], rows.Most-1; string(key) >= below {
+	from, below := rowKey(rows.Table, rows.From), rowKey(rows.Table, rows.Below)
+	// The loop's walks read up to a batch more than they use.
+	start, next, dir, spare := from, &rows.From, upwards, largestBatch
+	if rows.Newest {
+		start, next, dir, spare = below, &rows.Below, downwards, 5*firstBatch
+	}
+	return own.scan([]byte(rowKey(rows.Table, nil)), []byte(start), dir, func(key, _ []byte) bool {
+		if *next, rows.Most = key[len(rows.Table)+1:], rows.Most-1; string(key) < from || string(key) > below {
 			rows.Most = min(rows.Most, 0)
 		}
-		return rows.Most > -largestBatch && ctx.Err() == nil // A walk reads up to a batch more than it uses.
+		return rows.Most > -spare && ctx.Err() == nil
 	})
+}
+
+// AfterWarming is Warm for a core. It gives up on a disk that is too slow, and a later call finds what this one has read.
+func (s *Store) AfterWarming(stretches []core.Stretch, read func()) {
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), readStuckAfter)
+		defer cancel()
+		if s.Warm(ctx, stretches); ctx.Err() == nil {
+			s.loop.Post(read)
+		}
+	}()
 }

@@ -36,4 +36,15 @@ type Stretch struct {
 	Table       Table
 	From, Below []byte
 	Most        int
+	// Newest takes the highest keys, and not the lowest.
+	Newest bool
+}
+
+// AfterWarming calls read once the rows can be read without waiting for a slow disk. If that takes very long, it never does.
+func (e *Env) AfterWarming(rows []Stretch, read func()) {
+	if disk, slow := e.Disk.(interface{ AfterWarming([]Stretch, func()) }); slow && len(rows) > 0 {
+		disk.AfterWarming(rows, read)
+	} else {
+		read()
+	}
 }

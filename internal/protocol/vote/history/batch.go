@@ -78,9 +78,7 @@ func readBatchAnswers(r *wire.Reader, limit int) []batchAnswer {
 }
 
 func (h *History) onPages(asker core.HostID, r *wire.Reader, answer respond) {
-	queries := wire.List(r, maxBatch, func(r *wire.Reader) query {
-		return query{kindPage, wire.ID[manifest.AuthorityID](r), r.Bytes(core.MaxPayload)}
-	})
+	queries := readBatch(r)
 	if r.Finish() != nil {
 		return
 	}
@@ -98,4 +96,10 @@ func (h *History) onPages(asker core.HostID, r *wire.Reader, answer respond) {
 	w.Count(count)
 	w.Raw(answers)
 	answer(nil, w)
+}
+
+func readBatch(r *wire.Reader) []query {
+	return wire.List(r, maxBatch, func(r *wire.Reader) query {
+		return query{kindPage, wire.ID[manifest.AuthorityID](r), r.Bytes(core.MaxPayload)}
+	})
 }

@@ -127,9 +127,14 @@ func readPage(r *wire.Reader) *page {
 	return p
 }
 
-func (l *Log) onPage(asker core.HostID, r *wire.Reader, answer func([]byte)) {
+func readPageRequest(r *wire.Reader) pageRequest {
 	q := pageRequest{Span{From: r.Uint(), Below: r.Uint()}, interval.ReadSet(r), pageStyle{r.Bool(), r.Bool(), readSpared(r)}, r.Below(maxDoublings + 1), boundaryDigest{}}
 	r.Fill(q.boundaries[:])
+	return q
+}
+
+func (l *Log) onPage(asker core.HostID, r *wire.Reader, answer func([]byte)) {
+	q := readPageRequest(r)
 	if r.Finish() != nil {
 		return
 	}
