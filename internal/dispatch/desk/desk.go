@@ -118,9 +118,16 @@ func (d *Desk) Saved(now time.Time, steps ...*step.Motion) {
 		// Voters that check nothing could save anybody's order, which this host would then carry out in its own name.
 		if d.ledger.Add(m); d.Table.Check(m, &d.ledger) == nil {
 			d.take(m, now)
+		} else if kept := withoutTrips(*m); d.Table.Check(kept, &d.ledger) == nil {
+			d.take(kept, now) // The table may have changed since. Its order has replaced the last all the same, and gateways say what has opened.
 		}
 	}
 	d.observe(d.Table.Feeders, now)
+}
+
+func withoutTrips(m step.Motion) *step.Motion {
+	m.Open, m.Keep = nil, m.Off()
+	return &m
 }
 
 func (d *Desk) take(m *step.Motion, now time.Time) {

@@ -47,6 +47,8 @@ type feeder struct {
 	unbarred, again bool
 	// shedAside is set if it is out by a question of the gateways, or that question's restore has left it open.
 	shedAside bool
+	// inStep is set if the standing step names it.
+	inStep bool
 }
 
 // kept reports whether the next step names the feeder, unless it lets it go.
@@ -56,7 +58,7 @@ func (f *feeder) kept() bool { return f.turn.wanted() || f.again }
 func (f *feeder) closable() bool { return f.counts && f.closer }
 
 // switched reports whether the mesh may shed the feeder, or has.
-func (f *feeder) switched() bool { return f.Ordered || f.UnderFrequency || f.turn.Held }
+func (f *feeder) switched() bool { return f.Ordered || f.UnderFrequency || f.turn.Held || f.inStep }
 
 // missed reports whether nobody says where such a feeder stands.
 func (f *feeder) missed() bool { return f.state == silent && f.switched() }
@@ -78,6 +80,7 @@ func (d *Desk) survey(now time.Time) []*feeder {
 func (d *Desk) look(at int, drill bool, now time.Time) *feeder {
 	t := d.turn(at)
 	f := &feeder{Feeder: d.Table.Feeder(at), at: at, turn: t, load: d.load(at, nil), watchOnly: t.isOff() && t.WatchOnly}
+	f.inStep = d.Standing.Action(at) != step.Release
 	f.mayClose = t.isOff() && !t.wanted() && !t.Withdrawn && now.Before(t.Expires.Add(closeTakes))
 	s, seen := d.sight(at, now)
 	if seen {

@@ -45,8 +45,11 @@ func (p *planner) mayRelease(f *feeder) bool {
 
 // named reports whether the standing step names a feeder. Gateways take only the step after such a one for a release.
 func (p *planner) named(f *feeder) bool {
-	return f.turn.wanted() && p.Standing.Action(f.at) != step.Release
+	return f.turn.wanted() && f.inStep
 }
+
+// mustKeep reports whether the voters would hold a step that left a feeder out.
+func (p *planner) mustKeep(f *feeder) bool { return f.inStep && !p.rights.MaySwitch(f.Group) }
 
 // surplusKW is how much more than the order is off. It is negative for a shortfall.
 func (p *planner) surplusKW() int64 {
@@ -60,7 +63,7 @@ func (p *planner) shortKW() int64 {
 
 // roomKW is what the limit leaves. Unlike the voters, it also counts the feeders that have not been seen to close.
 func (p *planner) roomKW() int64 {
-	return int64(p.rights.LimitKW) - usualKW(where(p.feeders, func(f *feeder) bool { return f.turn.Held })...)
+	return int64(p.rights.LimitKW) - usualKW(where(p.feeders, func(f *feeder) bool { return f.turn.Held || p.mustKeep(f) })...)
 }
 
 func (p *planner) tripsLeftKW() int64 { return int64(p.Table.TripsLeft(p.rights, &p.ledger, p.now)) }
@@ -151,7 +154,7 @@ func (p *planner) step(m moves) *step.Step {
 	for _, f := range p.feeders {
 		if slices.Contains(m.open, f) {
 			s.Open = append(s.Open, f.at)
-		} else if f.kept() && !slices.Contains(m.release, f) && !slices.Contains(m.withdraw, f) {
+		} else if p.mustKeep(f) || f.kept() && !slices.Contains(m.release, f) && !slices.Contains(m.withdraw, f) {
 			s.Keep = append(s.Keep, f.at)
 		}
 	}
@@ -161,8 +164,13 @@ func (p *planner) step(m moves) *step.Step {
 		}
 	}
 	slices.Sort(s.Keep)
-	s.Withdraws = len(m.release) == 0 && slices.ContainsFunc(p.Standing.Off(), func(at int) bool { return s.Action(at) == step.Release })
+	s.Withdraws = len(m.release) == 0 && drops(s, &p.Standing)
 	return s
+}
+
+// drops reports whether a step leaves out a feeder that an earlier one names.
+func drops(s *step.Step, earlier *step.Motion) bool {
+	return slices.ContainsFunc(earlier.Off(), func(at int) bool { return s.Action(at) == step.Release })
 }
 
 // unfinished reports whether further steps could still switch something.

@@ -200,7 +200,7 @@ func (d *Desk) noteLoad(at int, s sight) {
 func (d *Desk) adopt(at int, s sight, now time.Time) {
 	o, t := d.stepOrder(s), d.turn(at)
 	stillShed := o.Wants == report.Open && !o.Undone || o.Stage != report.Done && !s.OtherShed
-	if t.Held || !stillShed || o.Slot <= t.Changed || o.Slot > s.step || d.live(now) && o.Slot > d.Standing.Slot {
+	if t.Held || !stillShed || o.Slot <= t.Changed || o.Slot > s.step || d.live(now) && o.Slot > max(d.Standing.Slot, d.ledger.Newest().Slot) {
 		return
 	}
 	t = &Turn{Slot: t.Slot, Changed: t.Changed, Tripped: s.moved(time.Unix(0, 0)), Held: true, Load: d.load(at, nil)}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 )
 
 // longestOff returns those of some feeders that the order may release, from the one that has been off longest.
@@ -53,12 +55,22 @@ func (p *planner) delaysStage(f *feeder) bool {
 		back = t.Expires
 	}
 	released := !t.Off.IsZero() && !t.Released.IsZero() && !t.Withdrawn
-	return f.mayClose || released && p.now.Sub(back).Abs() < time.Duration(p.order.StageSeconds)*time.Second
+	return f.mayClose || released && p.inPause(back)
+}
+
+func (p *planner) inPause(since time.Time) bool {
+	return p.now.Sub(since).Abs() < time.Duration(p.order.StageSeconds)*time.Second
+}
+
+// wasStage reports whether a step has released a feeder within the order's pause. This host may never have seen that one off.
+func (p *planner) wasStage(m *step.Motion) bool {
+	before := p.Desk.step(m.After)
+	return p.inPause(m.Opened) && !m.Withdraws && before != nil && drops(&m.Step, before)
 }
 
 // stage returns the next part of what is to come back, if it is time for one.
 func (p *planner) stage(list []*feeder) []*feeder {
-	if list = where(list, p.named); len(list) == 0 || slices.ContainsFunc(p.feeders, p.delaysStage) {
+	if list = where(list, p.named); len(list) == 0 || slices.ContainsFunc(p.feeders, p.delaysStage) || slices.ContainsFunc(p.recent, p.wasStage) {
 		return nil
 	}
 	// One that fails again and again must not keep the others waiting.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -106,4 +107,15 @@ func TestRepeatedRestoreSkipsNoPause(t *testing.T) {
 		w.order(0, 0, 0)
 		w.run(2*time.Second, w.within(30, 30))
 	}
+}
+
+func TestDeskThatHasLostItsMemorySkipsNoPause(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 40, 0)
+	w.run(time.Minute)
+	w.order(0, 0, 0)
+	w.start(0, desk.Memory{})
+	w.run(29*time.Second, w.within(30, 30))
+	w.run(2 * time.Minute)
+	w.wantOff("")
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 )
@@ -37,4 +38,23 @@ func TestFeederThatBecomesExemptWhileOffIsNamed(t *testing.T) {
 	w.body.Feeders[0].Ordered = false
 	w.run(time.Minute)
 	w.wantConcern(0, "off, though the table no longer lets orders shed it: f0")
+}
+
+func TestBlankDeskShowsWhatAStepHasOpenedThatTodaysTableForbids(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.order(0, 10, 0)
+	w.order(0, 40, 0)
+	w.body.Feeders[2].Ordered, w.body.Feeders[3].Ordered = false, false
+	w.start(1, desk.Memory{})
+	if w.report(); w.view(1).GetOffMw() != 40 || w.view(1).GetOrderedMw() != 40 {
+		t.Error(w.view(1))
+	}
+	w.run(time.Minute)
+	w.gateways[1].cut = true
+	w.start(1, desk.Memory{})
+	w.report()
+	w.wantConcern(1, "not heard yet, since this host has just started: f2, f3")
+	w.group("AABB")
+	w.desks[0], w.body.Grants[1].Groups = nil, []string{"A"}
+	w.run(time.Minute) // The voters would hold each step that left those out.
 }

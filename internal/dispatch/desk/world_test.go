@@ -39,6 +39,8 @@ type breaker struct {
 	stuck bool
 	// named is set if the last step that its gateway has had names it.
 	named bool
+	// released is when a step has first left it out since, whether or not its gateway has had that one.
+	released time.Time
 	// lag is how long its contact takes to show a trip, which the meter does at once. shows is when it will, or zero.
 	lag   time.Duration
 	shows time.Time
@@ -163,6 +165,11 @@ func (w *world) save(m *step.Motion, obeyed bool) {
 		d.Saved(w.now, m)
 	}
 	for at, b := range w.breakers {
+		if m.Action(at) != step.Release {
+			b.released = time.Time{}
+		} else if b.released.IsZero() {
+			b.released = w.now
+		}
 		if g := w.gateways[at/perGateway]; !g.cut {
 			if g.step = w.ledger.Newest().Slot; obeyed && (b.Order == nil || b.Order.Slot != m.Slot+1) && w.table.Lists(at) {
 				b.pretends = g.watchOnly
@@ -185,7 +192,7 @@ func (w *world) obey(b *breaker, m *step.Motion, action step.Action) {
 		case b.Position == report.Closed && !b.isOpen():
 		case !b.Permit || b.LockedOut || b.OtherShed || m.Withdraws:
 			order.Stage, order.Took = report.Barred, time.Time{}
-		case w.sag: // The close waits, until its step expires.
+		case w.sag, w.now.Sub(b.released) > step.ValidFor: // The close waits, until its step expires.
 			order.Stage, order.Took = report.Due, time.Time{}
 		default:
 			b.Position, b.Moved, b.Permit, b.moves = report.Closed, w.now, false, append(b.moves, w.now)
