@@ -57,7 +57,10 @@ func TestLeaderThatIsCutOffBeforeTheReportsCallsNoTripFailed(t *testing.T) {
 		w.run(12 * time.Second)
 		w.stopped = false
 		w.run(2*time.Second, w.within(20, 20)) // Its steps may get through sooner than the reports that have waited.
-		w.deaf = false
+		w.deaf, w.gateways[0].cut = false, true // Nor do those come all at once.
+		w.report()
+		w.run(2*time.Second, w.within(20, 20))
+		w.gateways[0].cut = false
 		w.report()
 		w.run(time.Minute, w.within(20, 20), func() { w.wantView(0, 20, 20) })
 	}
