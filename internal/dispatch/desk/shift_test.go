@@ -25,6 +25,25 @@ func TestDrawnShiftsShedWhatWasOrderedAndShowWhatIsOff(t *testing.T) {
 	}
 }
 
+func TestOrderCountsTheTripsThatARestoreHasJustFailedToStop(t *testing.T) {
+	tooltest.ExpectFailure(t, "DP6", "40 MW are off")
+	w := newWorld(t, 100, tens(4)...)
+	w.breakers[0].lag, w.breakers[1].lag = 3*time.Second, 3*time.Second
+	for _, mw := range []float64{20, 0, 20} {
+		w.order(0, mw, 0)
+	}
+	w.run(time.Minute, w.within(20, 20))
+}
+
+func TestShiftsThatHaveFailedInALongSweep(t *testing.T) {
+	tooltest.ExpectFailure(t, "DP6", "MW are off")
+	for _, seed := range []uint64{
+		100273, 100581, 102779, 103452, 104052, 104441, 104633, 105442, 105823, 106235, 106434, 106504, 106810, 107309, 107835, 108886,
+	} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { newShift(t, rand.New(rand.NewPCG(seed, 1))).play() })
+	}
+}
+
 // The chief is d0. The junior is d1, and is held to group A.
 const chiefMW, juniorMW, juniorAloneMW = 60, 30, 12
 
