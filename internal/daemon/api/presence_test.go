@@ -154,7 +154,9 @@ func TestBatchOnASlowLineIsTakenThoughItsAgentHasSentAnotherMeanwhile(t *testing
 	t.Parallel()
 	source := certified()
 	hosttest.Test(t, func(t *testing.T) {
-		mesh := hosttest.New(t, squareBody())
+		body := squareBody()
+		body.Authorities = nil
+		mesh := hosttest.New(t, body)
 		ip, trust := putUnderTLS(t, mesh, source)
 		for _, name := range fourHosts {
 			mesh.Start(name)
@@ -162,7 +164,8 @@ func TestBatchOnASlowLineIsTakenThoughItsAgentHasSentAnotherMeanwhile(t *testing
 		conn := client.DialTLS(ip+":7381", trust.Clone())
 		defer conn.Close()
 		stream := client.Service(conn, mesh.Credential(0), qmeshv1connect.NewMailServiceClient).Exchange(hosttest.Context(t))
-		mesh.AwaitReady(fourHosts...)
+		defer func() { _, _ = stream.CloseRequest(), stream.CloseResponse() }()
+		time.Sleep(2 * time.Second)
 		tooltest.Must(0, stream.Send(new(qmeshv1.ExchangeRequest)))
 		slow := &qmeshv1.Batch{To: "b", Session: 1, First: 1, Payloads: [][]byte{nil}, WrittenMs: checked(stream.Receive())(t).GetClockMs()}
 		time.Sleep(2 * time.Second)

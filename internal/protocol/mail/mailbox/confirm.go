@@ -106,7 +106,7 @@ func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 		if r.placed && !r.isGap() {
 			m.withholdStatus(r, through)
 		}
-		m.yieldTo(r)
+		m.yieldTo(&s.withheld, &r.run)
 		next = through + 1
 		if r.last() > to.Sequence {
 			r.trim(to.Sequence)

@@ -486,6 +486,7 @@ func (m *Mailbox) finishRun(r *outRun) bool {
 		if state == Consumed && r.stored {
 			m.withholdReceipt(r, min(last, r.last()))
 		}
+		m.yieldTo(&s.withheld, &r.run)
 		s.finish(r, min(last, r.last()), state)
 		if last >= r.last() {
 			m.releaseOut(r)

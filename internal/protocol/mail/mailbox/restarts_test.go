@@ -224,3 +224,27 @@ func TestConfirmThatNoDiskTakesMakesNoLaterMessageUndeliverable(t *testing.T) {
 		t.Errorf("the states are %v", got)
 	}
 }
+
+// The Go library gives a message up a second after its expiry.
+func TestSendersHungDiskPutsOffNoReceiptPastItsExpiry(t *testing.T) {
+	mesh := newCrowd()
+	a := mesh.Host("a")
+	postUntil(t, mesh, a, toHere(1), "open", long, mailbox.Acknowledged)
+	var consumed uint64
+	a.Do(func(n *node.Node) {
+		n.Mailbox.Attach(0, func(u mailbox.Update) bool {
+			for _, r := range u.Receipts {
+				if r.State == mailbox.Consumed {
+					consumed = r.Last
+				}
+			}
+			return true
+		}, func(error) {}).Send(mailbox.Batch{Stream: toHere(1), First: 2, Payloads: tooltest.Must(mailbox.Pack([][]byte{nil})), Expiry: 3 * time.Second})
+	})
+	mesh.Run(time.Second)
+	a.Node.Env.Disk = &stuckDisk{Disk: a.Node.Env.Disk}
+	read(mesh, mesh.Host("c"), here)
+	if mesh.Run(2500 * time.Millisecond); consumed != 2 {
+		t.Errorf("the sender has been told of %d", consumed)
+	}
+}

@@ -84,10 +84,10 @@ func (m *Mailbox) withholdStatus(r *inRun, last uint64) {
 	m.await(&s.withheld)
 }
 
-// yieldTo is for a run that has just been consumed. A status covers all numbers up to its mark, so a disk that hangs
-// would have it end undeliverable behind a withheld one. The sender's host then keeps the confirm alone.
-func (m *Mailbox) yieldTo(r *inRun) {
-	if w := &r.stream.withheld; w.any() && r.first > w.first && r.Deadline > m.env.Now() {
+// yieldTo is for a run that has just been consumed. The word goes in order, so a disk that hangs
+// would have it end undeliverable behind a withheld one. The other host then keeps the confirm alone.
+func (m *Mailbox) yieldTo(w *withheld, r *run) {
+	if w.any() && r.first > w.first && r.Deadline > m.env.Now() {
 		w.yieldAt = min(cmp.Or(w.yieldAt, m.env.Now()+hungAfter), r.Deadline)
 		m.expiry.By(w.yieldAt)
 	}
