@@ -97,7 +97,8 @@ func (f *follower) next(ctx context.Context) (*Events, error) {
 
 func (f *follower) receive(ctx context.Context) (*Events, error) {
 	if f.attached == nil {
-		interest := proto.CloneOf(f.interest)
+		interest := &Interest{}
+		proto.Merge(interest, f.interest)
 		interest.Cursor = f.cursor
 		c, err := f.agent.start(ctx, &qmeshv1.Call{Request: &qmeshv1.Call_Follow{Follow: interest}}, maxUnread)
 		if err != nil {
