@@ -46,6 +46,11 @@ func startOverridden(t *testing.T, afterAnother bool) *fourVoters {
 		s.amend(t, func(b *manifest.Body) { giveTo(b, 0) })
 		s.saveInTerm("a", 2)
 	}
+	// A host is ready once it has asked in vain, and saves dated ids. For "monday" it must have heard the others.
+	hosttest.Eventually(t, "a to have compared its history", func() (done bool) {
+		s.Do("a", func(n *node.Node) { done = len(n.Rounds.History.Copying()) == 0 })
+		return done
+	})
 	s.Stop("b")
 	s.Stop("c")
 	s.saveOn("a", "monday")

@@ -1,6 +1,6 @@
 # RH2: `decisions` and `archive` exited with 0 without the rounds of overridden voters
 
-State: partly fixed
+State: limit
 
 Known issue (Reading history): A `decisions` list that covers the time of overridden voters exits with 1 for good, even if nothing was saved then.
 
@@ -14,3 +14,8 @@ While the overridden voters are only silent, a new archive does not begin with t
 **Test.** `TestNoListIsCalledWholeWithoutTheRoundsOfOverriddenVoters`.
 
 **Cost.** A list that covers that time exits with 1 for good, even if nothing was saved then.
+
+**Why it stays.** In one run the overridden voters save a round just before they are cut off, and in another they save none. All that the other hosts hold is the same, and only the second list is whole. So the list says that it does not know.
+
+**A fault of the test.** It failed in 2 of 12 runs on a loaded machine. An only voter whose neighbours start late is ready once it has asked them in vain. The test stopped them before it had asked again, so an id with no date rightly waited.
+Starting them late on purpose showed the same. The test now waits until that host has compared its history.
