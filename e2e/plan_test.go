@@ -30,4 +30,9 @@ func TestPlanLeavesOutAHostThatTheOfficeHasRevoked(t *testing.T) {
 		o.manifest("install", file).Want(0)
 	}
 	harness.Qmesh(t, "plan", o.path("topology.csv"), o.path("inventory.csv"), "--stop", "b").Want(1, "host d is left out", "DOWN")
+	if sized := harness.Qmesh(t, "plan", o.path("topology.csv"), o.path("inventory.csv"), "--json").Want(0, `"sizing"`); strings.Contains(sized, `"d"`) {
+		t.Errorf("it sizes the revoked host: %s", sized)
+	}
+	o.write("topology.csv", "a,b\na,b\nb,c\nc,d\nd,e\n")
+	harness.Qmesh(t, "plan", o.path("topology.csv"), o.path("inventory.csv")).Want(0, "host e is not sized")
 }

@@ -67,6 +67,9 @@ func secretToEnrol(folder config.Folder, rotate bool) (secret keys.Secret, prese
 		}
 		path, fresh.Credentials, present = folder.NextKeyFile(), held.Credentials, keys.Standard.NewSigner(held.Signing)
 	}
+	if present == nil && folder.KeyWasSwapped() {
+		return secret, nil, fmt.Errorf("a host has run in %s, and no manifest there names its key, which may keep an earlier one's credentials: enrol in a new, empty folder", folder)
+	}
 	if err := os.MkdirAll(string(folder), 0o750); err != nil {
 		return secret, nil, err
 	}

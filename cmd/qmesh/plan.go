@@ -69,7 +69,7 @@ authority would be down after --stop. Hosts that the manifests beside TOPOLOGY h
 		}
 		p := plan{Report: survey.New(standing, hostsNamed(standing, mesh, stop), links)}
 		if len(body.Authorities) > 0 {
-			p.Sizing = new(sizing.New(&body, given))
+			p.Sizing = sizeStanding(standing, body.Hosts, given, remarker(command))
 		} else if given.Rate != 0 || given.Messages != 0 || len(given.Machines) > 0 {
 			return errors.New("the load follows from the authorities: give an inventory that has some")
 		}
@@ -84,6 +84,33 @@ authority would be down after --stop. Hosts that the manifests beside TOPOLOGY h
 		return err
 	}
 	return command
+}
+
+// sizeStanding sizes the largest part of what is left of the listed hosts, to which the given links refer. It returns nil if no authority is left there.
+func sizeStanding(standing *manifest.Body, listed []manifest.Host, given sizing.Given, remark func(string)) *sizing.Report {
+	if len(standing.Authorities) == 0 {
+		return nil
+	}
+	if apart := standing.Graph().CutOff(); len(apart) > 0 {
+		for _, host := range apart {
+			remark(fmt.Sprintf("host %s is not sized: no link joins it to the mesh", standing.Hosts[host].Name))
+		}
+		joined, _ := survey.Without(standing, apart)
+		return sizeStanding(joined, listed, given, remark)
+	}
+	number, links := map[string]int{}, given.Links
+	for at, host := range standing.Hosts {
+		number[host.Name] = at
+	}
+	given.Links = nil
+	for _, link := range links {
+		a, hasA := number[listed[link.A].Name]
+		b, hasB := number[listed[link.B].Name]
+		if link.A, link.B = a, b; hasA && hasB {
+			given.Links = append(given.Links, link)
+		}
+	}
+	return new(sizing.New(standing, given))
 }
 
 // withoutRevoked leaves out the hosts that the office has revoked or retired. They may stay in its files, and no draft takes them back unasked.

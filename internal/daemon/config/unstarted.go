@@ -45,3 +45,15 @@ func (f Folder) markedWithKey() bool {
 	key, err := os.Stat(f.KeyFile())
 	return err == nil && mark.ModTime().Sub(key.ModTime()).Abs() < 10*time.Second
 }
+
+// KeyWasSwapped reports whether the folder has manifests, and a key that neither they name nor an enrolment has just made.
+func (f Folder) KeyWasSwapped() bool {
+	_, noKey := keys.LoadSecret(f.KeyFile())
+	_, noMark := os.Stat(f.unstartedFile())
+	chain, noChain := f.Chain()
+	if noKey != nil || noMark == nil || noChain != nil {
+		return false
+	}
+	_, noOwner := f.Owner(chain)
+	return noOwner != nil
+}

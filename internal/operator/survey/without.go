@@ -9,6 +9,7 @@ import (
 // Without returns a network to survey that lacks some hosts, and names the authorities that end with them. Its hosts have new numbers.
 func Without(body *manifest.Body, gone []int) (rest *manifest.Body, ended []string) {
 	rest = &manifest.Body{Hosts: slices.Clone(body.Hosts), Links: slices.Clone(body.Links), Agents: slices.Clone(body.Agents), Authorities: slices.Clone(body.Authorities)}
+	rest.Settings, rest.Archivers = body.Settings, slices.Clone(body.Archivers)
 	for id := range rest.Authorities {
 		rest.Authorities[id].Proposers = nil
 	}
@@ -25,6 +26,9 @@ func Without(body *manifest.Body, gone []int) (rest *manifest.Body, ended []stri
 	rest.Hosts = slices.DeleteFunc(rest.Hosts, func(h manifest.Host) bool { return h.Retired })
 	for i, link := range rest.Links {
 		rest.Links[i].A, rest.Links[i].B = number[link.A], number[link.B]
+	}
+	for i, host := range rest.Archivers {
+		rest.Archivers[i] = number[host]
 	}
 	for i, agent := range rest.Agents {
 		rest.Agents[i].Host = number[agent.Host]
