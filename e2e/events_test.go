@@ -17,6 +17,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -80,6 +81,32 @@ func TestHostLogsEachEventOnceWithWhoDidItAndNoStrangerFillsTheLog(t *testing.T)
 		}
 		if lines < 100 || lines > allowed || guesses != 301 {
 			t.Errorf("%d lines account for %d of 301 guesses", lines, guesses)
+		}
+	})
+}
+
+func TestEachCallThatIsDeniedLeavesOneEvent(t *testing.T) {
+	hosttest.Test(t, func(t *testing.T) {
+		body := sim.Layout("a-b")
+		body.Authorities[0].Proposers, body.Authorities[0].Openers = body.Authorities[0].Voters[1:], []manifest.HostID{1}
+		mesh, log := hosttest.New(t, body), new(harness.Process)
+		options := mesh.Options("a")
+		options.Log = slog.New(slog.NewJSONHandler(log, nil))
+		runUntilEnd(t, options)
+		mesh.Start("b")
+		time.Sleep(10 * time.Second)
+		operator := mesh.Secrets[0].OperatorCredential()
+		for _, procedure := range []string{qmeshv1connect.AgentServiceProposeProcedure, qmeshv1connect.AgentServiceVoteProcedure, qmeshv1connect.DispatchServiceOrderProcedure} {
+			hosttest.HTTP(mesh.Socket("a"), http.MethodPost, procedure, operator, `{"authority": "main"}`)
+		}
+		_, agent := mesh.Dial("a")
+		hosttest.HTTP(mesh.Socket("a"), http.MethodPost, qmeshv1connect.AgentServiceProposeProcedure, agent, `{"authority": "main"}`)
+		_, err := mesh.Agent("a").Propose(t.Context(), &client.Proposal{Authority: "main", Id: "shed", Options: []string{"yes", "no"}})
+		time.Sleep(time.Second)
+		for by, want := range map[string]int{credential.Fingerprint(operator): 3, "a": 2} {
+			if got := strings.Count(log.Output(), fmt.Sprintf(`"event":"credential_refused","by":%q`, by)); got != want {
+				t.Errorf("%d events for %d refusals of %s; the last call gave %v", got, want, by, err)
+			}
 		}
 	})
 }

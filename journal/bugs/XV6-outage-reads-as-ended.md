@@ -1,13 +1,11 @@
-# XV6: a lasting outage reads as ended
+# XV6: a lasting outage read as ended
 
-State: open
-
-Known issue (Watching): The console's history shows an outage as over once no more rounds are tried, although the header says that voting has stopped.
+State: fixed
 
 Found by a model-run test of the console.
 
 - **How it showed.** After 25 min the history said "for 3 min".
-- **Cause.** An outage ends at its last round.
-- **Fix.** None has been tried.
+- **Cause.** An outage ended at its last round.
+- **Fix.** One that no round has followed says that nothing has been decided since. It still begins with the first round that failed.
 - **Cost.** None that is known.
-- **Tests.** None yet.
+- **Tests.** `TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped`.

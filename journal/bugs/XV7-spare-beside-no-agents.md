@@ -1,13 +1,11 @@
 # XV7: a host was to spare with no agent left
 
-State: partly fixed
-
-Known issue (Watching): The console's panels can call a host ok, and not list it as missing, although its agent has stopped.
+State: fixed
 
 Found by a model-run test of the console.
 
-- **How it showed.** Spare read 1 of 5.
-- **Cause.** It counted hosts only.
-- **Fix.** It is 0 once too few agents vote.
+- **How it showed.** Spare read 1 of 5, and the host's panel said that nothing was known against it.
+- **Cause.** Both went by hosts only.
+- **Fix.** Spare is 0 once too few agents vote. A host's panel names its stopped agents. A round's panel says that its list is of hosts with no ballot; silent agents have a list of their own.
 - **Cost.** None that is known.
-- **Tests.** `TestVotingHasStoppedOnceTooFewAgentsVoteThoughTheirHostsRunOn`.
+- **Tests.** `TestVotingHasStoppedOnceTooFewAgentsVoteThoughTheirHostsRunOn`, `TestAHostsPanelNamesItsStoppedAgent`.

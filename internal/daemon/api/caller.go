@@ -91,9 +91,7 @@ func (s *Server) identify(from *connection, token string, allowed role) (caller,
 		return caller{}, refuse(connect.CodeUnauthenticated, "the credential belongs to no agent or operator of this host")
 	}
 	err := who.may(allowed)
-	if err != nil {
-		s.logRefusal(from, who.name, token, "not allowed")
-	}
+	s.logDenial(from, who, token, err)
 	return who, err
 }
 

@@ -119,7 +119,7 @@ func (s survey) view(host core.HostID) *qmeshv1.HostView {
 	case qmeshv1.HostView_STATE_DOWN, qmeshv1.HostView_STATE_CUT_OFF:
 		view.Reason, view.Basis, view.Since = s.handicap(host), qmeshv1.Basis_BASIS_CLAIMED, timestamppb.New(s.watch.Outage(host).Since)
 	default:
-		view.Reason, view.Basis = cmp.Or(s.handicap(host), s.suspects[host], s.unwitnessed(host)), qmeshv1.Basis_BASIS_CLAIMED
+		view.Reason, view.Basis = cmp.Or(s.handicap(host), s.suspects[host], s.unwitnessed(host), s.silentAgents(host)), qmeshv1.Basis_BASIS_CLAIMED
 	}
 	if state := view.GetState(); state == qmeshv1.HostView_STATE_TWIN || state == qmeshv1.HostView_STATE_CONFINED {
 		view.Down = s.watch.Reach(host) == watch.Down
@@ -129,6 +129,17 @@ func (s survey) view(host core.HostID) *qmeshv1.HostView {
 	}
 	s.addEvidence(view, host)
 	return view
+}
+
+func (s survey) silentAgents(host core.HostID) string {
+	var names []string
+	for _, voter := range s.watch.Report(host).Silent {
+		names = append(names, s.node.Env.Manifest().Agents[voter.Agent].Name)
+	}
+	if slices.Sort(names); names == nil {
+		return ""
+	}
+	return "it runs, but says that these of its agents have stopped voting: " + some(slices.Compact(names))
 }
 
 // unwitnessed says so if no host whose word counts would report this one lost.

@@ -2,9 +2,12 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -37,4 +40,21 @@ func (s *Server) logRefusal(from *connection, agent, token, why string) {
 	fields := []any{siem.CredentialRefused.By(cmp.Or(agent, credential.Fingerprint(token))), "from", from.RemoteAddr().String(), "why", why, "unlogged", b.unlogged}
 	b.unlogged = 0
 	s.loop.Do(func(n *node.Node) { n.Env.Log.Warn("refused a credential", fields...) })
+}
+
+// logDenials is for a service that admits every role, and refuses some of its calls later.
+func (s *Server) logDenials() connect.Option {
+	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, r connect.AnyRequest) (connect.AnyResponse, error) {
+			response, err := next(ctx, r)
+			s.logDenial(connectionOf(ctx), callerOf(ctx), bearer(r.Header()), err)
+			return response, err
+		}
+	}))
+}
+
+func (s *Server) logDenial(from *connection, who caller, token string, err error) {
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		s.logRefusal(from, who.name, token, "not allowed")
+	}
 }

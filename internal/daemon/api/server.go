@@ -131,8 +131,8 @@ func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 // It then closes the listener and all connections, and the context of every request ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := s.watchRoutes()
-	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions)))
-	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewDispatchServiceHandler(dispatchService{s}, handlerOptions)))
+	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions, s.logDenials())))
+	mux.Handle(s.guard(anyRole)(qmeshv1connect.NewDispatchServiceHandler(dispatchService{s}, handlerOptions, s.logDenials())))
 	mux.Handle(s.guard(agentRole)(qmeshv1connect.NewMailServiceHandler(mailService{s}, handlerOptions, connect.WithReadMaxBytes(maxCursorRequest))))
 	mux.Handle(s.guard(agentRole)("GET "+pipe.MailPath, http.HandlerFunc(mailService{s}.servePipe)))
 	mux.Handle(s.guard(operatorRole)(qmeshv1connect.NewAdminServiceHandler(adminService{s}, handlerOptions, connect.WithReadMaxBytes(maxAdminRequest))))
@@ -143,7 +143,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 // ServeConsole is Serve for only what watches the host: the console, metrics, readiness, and reads of results and proofs.
 func (s *Server) ServeConsole(ctx context.Context, listener net.Listener) error {
 	mux := s.watchRoutes()
-	mux.Handle(s.guard(viewerRole)(qmeshv1connect.NewDispatchServiceHandler(dispatchService{s}, handlerOptions)))
+	mux.Handle(s.guard(viewerRole)(qmeshv1connect.NewDispatchServiceHandler(dispatchService{s}, handlerOptions, s.logDenials())))
 	_, reads := qmeshv1connect.NewAgentServiceHandler(agentService{s}, handlerOptions)
 	for _, procedure := range []string{
 		qmeshv1connect.AgentServiceGetResultProcedure, qmeshv1connect.AgentServiceListSlotsProcedure, qmeshv1connect.AgentServiceExportProcedure,

@@ -249,9 +249,11 @@ func (s *session) follow(id uint64, who caller, interest *qmeshv1.FollowRequest)
 }
 
 func (s *session) propose(n *node.Node, id uint64, who caller, call *qmeshv1.Call) {
+	token := call.GetCredential()
 	p := &proposal{call: s.call, who: who, request: call.GetPropose(), patient: call.GetKeepWaiting(), done: func(opened *qmeshv1.ProposeResponse, err error) {
 		delete(s.running, id)
 		if err != nil {
+			s.server.logDenial(s.conn, who, token, err)
 			s.fail(id, err)
 			return
 		}

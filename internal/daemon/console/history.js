@@ -45,7 +45,7 @@ class HistoryPanel {
     this.present = slotAt(authority, now);
     element("#history h2").textContent = `History of ${authority.name}`;
     element("#history .since").textContent = `This host started ${duration(now - this.since)} ago, and lists no outage from before that. The slots below go further back.`;
-    fill(element("#history .incidents"), [authority.name, authority.incidents], () => authority.incidents.toReversed().map((incident) => this.incidentLine(authority, incident)));
+    fill(element("#history .incidents"), [authority.name, authority.incidents, authority.incidents.map((incident) => lasts(authority, incident.toSlot))], () => authority.incidents.toReversed().map((incident) => this.incidentLine(authority, incident)));
     if (Date.now() >= this.rereadAt) void this.read();
   }
 
@@ -54,7 +54,7 @@ class HistoryPanel {
     const from = slotStart(authority, fromSlot), to = slotStart(authority, Number(toSlot) + 1);
     const what = kind === "KIND_QUIET" ? "no rounds" : `${rounds} ${rounds === 1 ? "round" : "rounds"} ${kind === "KIND_NOT_SAVED" ? "not saved by the deadline" : "with no winner"}`;
     const doubt = partial ? [make("span", "hint partial", " (partial: this host did not see all of that time, so the start and length may be wrong)")] : [];
-    return make("p", "", link(dateAndTime(from), () => this.centre(Number(fromSlot))), ` for ${duration(to - from)}: ${what}`, ...doubt);
+    return make("p", "", link(dateAndTime(from), () => this.centre(Number(fromSlot))), lasts(authority, toSlot) ? `: ${what} in ${duration(to - from)}, and nothing has been decided since` : ` for ${duration(to - from)}: ${what}`, ...doubt);
   }
 
   /** @param {number} slot */
@@ -101,4 +101,9 @@ class HistoryPanel {
     }
     return lines;
   }
+}
+
+/** An outage has not ended if no round has followed it. @param {AuthorityView} authority @param {string} toSlot */
+function lasts(authority, toSlot) {
+  return authority.marks.every((mark) => Number(mark.slot) <= Number(toSlot));
 }

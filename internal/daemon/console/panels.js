@@ -93,7 +93,7 @@ function hostPanel(host, neighbours, network, open) {
   const state = word(host.state);
   const parts = [make("h2", "", `Host ${host.name}: ${state}${host.down ? ", and down" : ""}`)];
   if (host.reason) parts.push(make("p", "", badge(host.basis), " ", host.reason));
-  parts.push(make("p", "", host.down && state === "confined" ? "Quarantined: it has no vote. While it is down, it carries nothing for the hosts that depend on it." : MEANINGS[state]));
+  if (state !== "ok" || !host.reason) parts.push(make("p", "", host.down && state === "confined" ? "Quarantined: it has no vote. While it is down, it carries nothing for the hosts that depend on it." : MEANINGS[state]));
   if (host.dependents.length) parts.push(make("p", "", `Hosts that depend on it (${host.dependents.length}, shaded on the map): `, ...hostLinks(host.dependents, open)));
   parts.push(make("p", "", "Neighbours: ", ...(neighbours.length ? hostLinks(neighbours, open) : ["none"])));
   if (host.releases) parts.push(...releaseLines(host.releases));
@@ -109,7 +109,7 @@ function roundPanel({ result, findings, seats, missing, certified }, network, op
   if (result.motion) parts.push(make("p", "hint", `Opened at ${dateAndTime(Date.parse(result.motion.opened))}, in this browser's time zone.`));
   if (result.motion?.body) parts.push(make("p", "motion", "The motion's text: ", make("code", "", bodyText(result.motion.body))));
   parts.push(...findings.map((f) => make("p", "", badge(f.basis), " ", f.text)), ...voteLists(seats));
-  if (missing.length) parts.push(make("p", "", "Missing, shaded on the map: ", ...hostLinks(missing, open)));
+  if (missing.length) parts.push(make("p", "", "Hosts whose ballot is missing, shaded on the map: ", ...hostLinks(missing, open)));
   if (certified) parts.push(...downloadOffer(saved ? "tally" : "outcome", `${authority}-${slot}`, { round: { authority, slot } }, network));
   return parts;
 }

@@ -83,6 +83,21 @@ func TestAnAgentWhoseBallotTheTallyLacksIsNamedAndNotSaidToHaveTakenPart(t *test
 	})
 }
 
+func TestAHostsPanelNamesItsStoppedAgent(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	mesh, page := watched(t, sim.Layout("a-b b-c c-d d-a"), "b", "c", "d")
+	mesh.AwaitReady("a", "b", "c", "d")
+	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"))
+	page.Await("#ready", "is able to vote")
+	clickHost(page, "d")
+	hosttest.Eventually(t, "the agent to need attention", func() bool {
+		hosttest.WinAtLast(t, mesh.Agent("a"), &client.Proposal{Authority: "main", Id: fmt.Sprint(time.Now().UnixNano()), Options: []string{"shed", "hold"}})
+		return strings.Contains(page.MustElement("#attention").MustText(), "agent")
+	})
+	page.Await("#detail", "its agents have stopped voting: d")
+}
+
 func TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped(t *testing.T) {
 	tooltest.Slow(t)
 	t.Parallel()
@@ -110,6 +125,7 @@ func TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped(t *testing.T) {
 	hosttest.Eventually(t, "the header to clear", func() bool { return page.MustEval(`() => document.querySelector("#voting").textContent`).Str() == "" })
 	page.Click(`[title="main"] button`)
 	page.Await("#history", "lists no outage from before that")
+	page.Await("#history", "and nothing has been decided since")
 }
 
 type readOnly struct{ disk.OS }

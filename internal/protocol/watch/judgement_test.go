@@ -199,3 +199,16 @@ func TestNoSpareIsCountedOnVotersBehindAConfinedHost(t *testing.T) {
 		t.Errorf("with no quorum the spare is %d", j.Spare)
 	}
 }
+
+// TestVotingHasStoppedOnceTooFewAgentsVoteThoughTheirHostsRunOn is the control.
+func TestAgentsThatStopWhileNoRoundIsHeldNeedAttention(t *testing.T) {
+	tooltest.ExpectFailure(t, "XV2", "nothing needs attention")
+	w := newWorld(t, outsider(8, 3))
+	w.rounds(1)
+	for _, h := range w.Hosts {
+		w.thinks[h.ID] = time.Hour
+	}
+	if w.Run(time.Minute); len(w.watches[4].Judge(0).Findings) == 0 {
+		t.Error("nothing needs attention, though no agent would vote")
+	}
+}
