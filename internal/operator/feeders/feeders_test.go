@@ -273,5 +273,6 @@ func TestNoRowColumnOrUnitIsLostInSilence(t *testing.T) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}
+	tooltest.Must(layText(t, "Group", "Longest off", ",A,", ",45min,", "yes,\n", "yes\n"))
 	tooltest.Must(layText(t, "Feeder,", "Feeders,North,2027\nFeeder,", "no,\n", "no,new cable\n", ",4,,yes,", ",1.8,,yes"))
 }

@@ -17,7 +17,6 @@ var (
 	onlyDigits     = regexp.MustCompile(`^\d+$`)
 	decimalComma   = regexp.MustCompile(`\d,\d`)
 	commaNumber    = regexp.MustCompile(`^\d+,(\d\d?|\d{4,})( ?\pL+)?$`)
-	decimals       = regexp.MustCompile(`^\d+( ?(?i:[km]w|[mu]?s|min|h))?$`)
 	decimalPoint   = regexp.MustCompile(`\.\d`)
 	thousandsPoint = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}\.\d{3}([^\deE]|$)`)
 	thousandsSpace = regexp.MustCompile(`^\+?[1-9]\d{0,2}( \d{3})+([.,]\d+)?\D*$`)
@@ -114,7 +113,7 @@ func (t Table) checkSplitNumbers(columns []Column) error {
 			return nil
 		})
 		err = cmp.Or(err, t.Each(func(row Row) error {
-			if len(row) <= narrowest || narrowest == len(t.Headings) || !onlyDigits.MatchString(row.Cell(column)) || !decimals.MatchString(row.Cell(next)) {
+			if len(row) <= narrowest || narrowest == len(t.Headings) || !onlyDigits.MatchString(row.Cell(column)) || !mayBeDecimals(row.Cell(next), column) {
 				return nil
 			}
 			return fmt.Errorf("%s may be %s,%s, since the row has more cells than another: write a decimal point, or give every row all its cells", column.Text, row.Cell(column), row.Cell(next))
@@ -124,6 +123,13 @@ func (t Table) checkSplitNumbers(columns []Column) error {
 		}
 	}
 	return nil
+}
+
+// mayBeDecimals reports whether a cell has only digits, and perhaps the unit of a column.
+func mayBeDecimals(cell string, of Column) bool {
+	rest := strings.TrimLeft(cell, "0123456789")
+	unit := strings.ToLower(strings.TrimSpace(rest))
+	return rest != cell && (strings.EqualFold(unit, of.Unit) || strings.HasSuffix(of.Name, unit))
 }
 
 var timeUnits = map[string]time.Duration{
