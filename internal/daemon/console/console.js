@@ -72,8 +72,8 @@ class MeshConsole {
       this.history.show(undefined, 0);
     }
     if (this.mesh?.network !== status.network || this.mesh.manifest !== status.manifest) this.mesh = { network: status.network, ...await this.loadMesh() };
-    // What is said of a host that is ok depends on the others.
-    if (this.host && JSON.stringify([status.manifest, status.troubled]) !== JSON.stringify([this.status?.manifest, this.status?.troubled])) void this.readHost(this.host);
+    // What is said of a host that is ok depends on the others, and on its agents.
+    if (this.host && JSON.stringify([status.manifest, status.troubled, status.concerns]) !== JSON.stringify([this.status?.manifest, this.status?.troubled, this.status?.concerns])) void this.readHost(this.host);
     this.history.since = Date.parse(status.taken) - 1000 * Number(status.uptimeS);
     this.status = status;
     this.updated = Date.now();
