@@ -13,6 +13,6 @@ A permit's own 10 s also counted from when its last reading grew stale.
 
 **Cost.** On a line that is too slow to show a breaker in that time, restores fall to an operator until `confirm_within` is raised.
 Frozen at random, the grid demo lost permits in one run of 15, and the dispatcher's demo passed five of five. The grid demo now ends at once with that cause, and its test plays again only after a measured stall.
-One hang is left, which only an aimed freeze has shown: a stall in the milliseconds between two gateways' trips lets the third's order of 1 s expire. The sag then ends with 20 MW off, and the demo waits five minutes for 30.
+An aimed freeze showed one more hang: a stall in the milliseconds between two gateways' trips lets the third's order of 1 s expire. The sag then ends with 20 MW off, and the demo waited five minutes for 30. It now goes on after 20 s, and says what is off: `TestDemonstrationDoesNotWaitForAShedThatHasEndedShort`.
 
 **Tests.** `TestOpeningThatIsFirstSeenLongAfterTheTripEarnsNoPermit`, `TestPermitEndsTenSecondsAfterTheLastReadingAndNotAfterThatGrewStale`.

@@ -1,13 +1,11 @@
-# XV10: a host of the practice grid does not rejoin
+# XV10: a host of the practice grid did not rejoin
 
-State: open
-
-Known issue (Recovering and upgrading): A host of the practice grid that is killed and started by hand does not rejoin it.
+State: fixed
 
 Found by a model-run test of the console.
 
-- **How it showed.** It connected to no neighbour.
-- **Cause.** Not looked into.
-- **Fix.** None has been tried.
+- **How it showed.** Killed, and started with `qmesh run`, it connected to no neighbour.
+- **Cause.** The lab's shaped links begin with a preamble that a plain host neither sends nor takes.
+- **Fix.** The practice grid has plain links.
 - **Cost.** None that is known.
-- **Tests.** None yet.
+- **Tests.** `TestHostOfThePracticeGridRejoinsWhenItIsStartedByHand`.

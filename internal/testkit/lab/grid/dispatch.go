@@ -35,7 +35,7 @@ type controlRoom struct {
 func Dispatch(ctx context.Context, dir string, out io.Writer, stay bool) (err error) {
 	limited, cancel := context.WithTimeout(ctx, waitLimit)
 	defer cancel()
-	c := &controlRoom{out: out, Utility: Utility{Lies: true, Utility: utility.Utility{Substations: len(substations), Breakers: 5, LimitMW: 100, Period: period, ShortestRotation: 10 * time.Second}}}
+	c := &controlRoom{out: out, Utility: Utility{Lies: true, PlainLinks: stay, Utility: utility.Utility{Substations: len(substations), Breakers: 5, LimitMW: 100, Period: period, ShortestRotation: 10 * time.Second}}}
 	defer func() { err = errors.Join(err, c.Close()) }()
 	fmt.Fprintf(out, "A 60 Hz grid of %d substations, each with a DNP3 RTU, a gateway, a host, a hospital and %d other feeders.\nThe breaker of %s is stuck, and an intruder holds the host of %s.\n",
 		c.Substations, c.Breakers-1, c.Feeder(stuckSubstation, stuckBreaker), c.Substation(liar))

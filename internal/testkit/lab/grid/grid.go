@@ -26,6 +26,8 @@ const (
 	// Two generators trip. The gateways' table sheds firstMW for the first, and deepMW in all for both.
 	firstMW, secondMW, deepMW = 30, 50, 60
 	lookEvery                 = 50 * time.Millisecond
+	// A shed that is still short shedEnds after its first trip stays so: a stall has let an order expire, and the sag has eased.
+	shedEnds = 20 * time.Second
 )
 
 // ErrNoPermit ends a run in which all else was right.
@@ -82,7 +84,11 @@ func (d *demo) say(format string, args ...any) {
 // awaitShed waits until so much is shed, and says which breakers have moved.
 func (d *demo) awaitShed(ctx context.Context, mw int, verb string) {
 	before := d.power.breakersNow()
-	for d.power.shedMW() != mw {
+	began, unmoved := d.power.shedMW(), time.Now()
+	for d.power.shedMW() != mw && time.Since(unmoved) < shedEnds {
+		if verb == "close" || d.power.shedMW() == began {
+			unmoved = time.Now()
+		}
 		if verb == "close" && d.hasLostPermit() || !field.Sleep(ctx, lookEvery) {
 			return
 		}
@@ -93,7 +99,7 @@ func (d *demo) awaitShed(ctx context.Context, mw int, verb string) {
 			moved = append(moved, substations[i].name)
 		}
 	}
-	d.say("%s %s their breakers: %d MW is shed", strings.Join(moved, ", "), verb, mw)
+	d.say("%s %s their breakers: %d MW is shed", strings.Join(moved, ", "), verb, d.power.shedMW())
 }
 
 // A close may be held back only until the voters have answered. One that needs a person stays so.

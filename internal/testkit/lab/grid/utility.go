@@ -28,7 +28,9 @@ type Utility struct {
 	hosts
 	// Lies puts one substation's host in an intruder's hands.
 	Lies bool
-	RTUs []*rtu.DNP3
+	// PlainLinks lets a user start a host by hand.
+	PlainLinks bool
+	RTUs       []*rtu.DNP3
 	// Desks and Dispatchers have an entry for each control centre. Console is the address of the second's.
 	Desks       []qmeshv1connect.DispatchServiceClient
 	Dispatchers []*client.Agent
@@ -57,6 +59,7 @@ func (u *Utility) Start(ctx context.Context, dir string) error {
 		return err
 	}
 	err = u.start(body, func(config *hostproc.Config) {
+		config.PlainLinks = u.PlainLinks
 		if u.Lies && config.Host == liar {
 			lie(config)
 		} else if config.Host == u.Substations+1 {

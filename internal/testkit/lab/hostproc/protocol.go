@@ -34,6 +34,8 @@ type Config struct {
 	SyncTime time.Duration
 	// Trace, unless empty, is the file to which the host adds the ways of its rounds' packets.
 	Trace string
+	// PlainLinks leaves the links unshaped, so that a host which the lab did not start can be a neighbour.
+	PlainLinks bool
 	// Corruptible installs the intruder, which does nothing until State names an attack.
 	Corruptible bool
 	State       State

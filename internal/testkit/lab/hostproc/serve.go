@@ -68,6 +68,10 @@ func Serve(ctx context.Context) error {
 		slowDown(&options, cpu)
 	}
 	options.Machine, s.disk.CPU = emulate.Machine(cpu), cpu
+	if c.PlainLinks {
+		var plain host.Options
+		options.Dial, options.Listen, options.Machine = plain.Dial, plain.Listen, plain.Machine
+	}
 	if c.Trace != "" {
 		if err := trace.Install(&options, c.Trace, func() time.Time { return time.Now().Add(cpu.Lag()) }); err != nil {
 			return err
