@@ -121,7 +121,8 @@ func (s dispatchService) Shedding(_ context.Context, r *connect.Request[qmeshv1.
 	if r.Msg.GetAuthority() != "" {
 		return respond(inRoom(s.Server, r.Msg, (*dispatch.Room).Shedding))
 	}
-	m, all := s.loop.Chain().Latest(), &qmeshv1.SheddingResponse{Authorities: s.shedding()}
+	here, _ := inRoom(s.Server, r.Msg, (*dispatch.Room).Shedding) // It fails only if there is no desk.
+	m, all := s.loop.Chain().Latest(), &qmeshv1.SheddingResponse{Authorities: here.GetAuthorities()}
 	for _, g := range m.Grants {
 		a := m.Authorities[g.Authority]
 		seen := slices.ContainsFunc(all.Authorities, func(v *qmeshv1.SheddingView) bool { return v.GetAuthority() == a.Name })
