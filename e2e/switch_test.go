@@ -52,6 +52,7 @@ func TestFleetSwitchesProtocolsBackAndForwardAgainAndLosesNothing(t *testing.T) 
 	f.awaitOutput("bare", `lacks the binary of release "6.0"`, "status")
 	f.awaitOutput("a", `its neighbour bare lacks release "6.0"`, "hosts")
 	f.awaitOutput("a", "lacks the manifest's release", "status")
+	f.awaitOutput("a", "run 6.0 [", "hosts", "b")
 	f.operate("hosts", "b").Want(0, "run 6.0 [", "with 5.0 [")
 	_, metrics := f.Host("a").HTTP(http.MethodGet, "/metrics", f.Host("a").Credential("--viewer"), "")
 	for _, want := range []string{`qmesh_release_running{release="6.0"`, `qmesh_release_staged{release="5.0"`} {
