@@ -150,6 +150,8 @@ type site struct {
 	unjudged []*client.Result
 	// questions counts those for newer orders.
 	questions atomic.Int64
+	// answering lets a stop wait for one whose asker has given up, as the end of a process would end it.
+	answering sync.RWMutex
 	// diskError fails each write of the state, and diskDelay slows it.
 	diskError error
 	diskDelay time.Duration
@@ -223,6 +225,8 @@ func (s *site) start() {
 	s.stop = func() {
 		cancel()
 		tasks.Wait()
+		s.answering.Lock()
+		defer s.answering.Unlock()
 		s.release()
 	}
 	for _, task := range g.tasks(s.ask) {
@@ -309,8 +313,12 @@ func (s *site) Current(ctx context.Context, _ time.Time) error {
 		var cutOff bool
 		var saved []*verify.Outcome
 		if s.with(func() { cutOff, saved = s.cutOff, s.saved }); !cutOff {
-			s.g.enter(saved)
-			return nil
+			s.answering.RLock()
+			defer s.answering.RUnlock()
+			if ctx.Err() == nil {
+				s.g.enter(saved)
+			}
+			return ctx.Err()
 		}
 		if !field.Sleep(ctx, 100*time.Millisecond) {
 			return ctx.Err()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestMetersEventWithdrawsACloseOnlyIfItMayShowASag(t *testing.T) {
@@ -40,20 +41,40 @@ func TestRestoreThatABriefDipHasOutlastedIsProposedAgain(t *testing.T) {
 	}
 }
 
+const otherRestores = `
+	question.staged = { restores = "shed", point = "mw", amounts = [0, 100, 10], vote = [{ above = -1, choose = 100 }] }
+	question.hot = { point = "a", options = ["shed", "hold"], vote = [{ above = 90, choose = "shed" }], otherwise = "hold" }
+	question.cool = { restores = "hot", point = "a", options = ["restore", "hold"], vote = [{ below = 70, choose = "restore" }], otherwise = "hold" }
+`
+
+func (b *bench) wantVoteByHand(name, want string) {
+	m, q := shedMotion(b.g, "by-hand"), b.g.questions[name]
+	m.Body, m.Options, m.Ordered, m.Proposer, m.Expires = []byte(name), q.options, q.ordered, "dispatcher", m.GetDeadline()
+	wantVote(b.t, b.g, m, want)
+}
+
 func TestVotersPassNoKindOfRestoreInASag(t *testing.T) {
-	const others = `
-		question.staged = { restores = "shed", point = "mw", amounts = [0, 100, 10], vote = [{ above = -1, choose = 100 }] }
-		question.hot = { point = "a", options = ["shed", "hold"], vote = [{ above = 90, choose = "shed" }], otherwise = "hold" }
-		question.cool = { restores = "hot", point = "a", options = ["restore", "hold"], vote = [{ below = 70, choose = "restore" }], otherwise = "hold" }
-	`
-	onBench(t, others+shedHead, func(b *bench) {
+	onBench(t, otherRestores+shedHead, func(b *bench) {
 		for hertz, votes := range map[float64]map[string]string{50: {"staged": "100", "cool": "restore"}, 48.8: {"staged": "0", "cool": "hold"}} {
 			b.set("frequency", hertz)
 			for name, want := range votes {
-				m, q := shedMotion(b.g, "by-hand"), b.g.questions[name]
-				m.Body, m.Options, m.Ordered, m.Proposer, m.Expires = []byte(name), q.options, q.ordered, "dispatcher", m.GetDeadline()
-				wantVote(b.t, b.g, m, want)
+				b.wantVoteByHand(name, want)
 			}
 		}
 	})
+}
+
+func TestVoterWithADeadOilSensorPassesTheRestoreOfASag(t *testing.T) {
+	for _, dead := range []string{"none", "a"} {
+		t.Run(dead, func(t *testing.T) {
+			if dead == "a" {
+				tooltest.ExpectFailure(t, "BS1", "a is unreadable")
+			}
+			onBench(t, otherRestores+shedHead, func(b *bench) {
+				b.with(func() { b.dark = dead })
+				time.Sleep(second)
+				b.wantVoteByHand("staged", "100")
+			})
+		})
+	}
 }

@@ -118,3 +118,37 @@ func TestContactAndLockoutThatReportOutOfStepAllowARestore(t *testing.T) {
 		}
 	})
 }
+
+func TestCoilThatTripsAndClosesGetsNoPulseAfterAnothersOrUnderALockout(t *testing.T) {
+	toggled := strings.Replace(declared, `"shut"`, `"trip"`, 1)
+	onBench(t, toggled, func(b *bench) {
+		twin := b.addSite(stationTables + toggled)
+		b.with(func() { b.stuck = true })
+		b.automatic("shed", "30")
+		b.want(5*second, "trip=1", missed)
+		b.stop()
+		twin.want(10*second, "", missed)
+		b.automatic("shed", "60")
+		twin.want(10*second, "", missed)
+	})
+	onBench(t, toggled, func(b *bench) {
+		b.set("lockout", 1)
+		b.automatic("shed", "30")
+		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestReserveThatWaitsIsBarredByAnEventAndNotByItsDevicesRestart(t *testing.T) {
+	for was, want := range map[*float64][2]string{new(0.0): {"", heldBack}, nil: {"shut=1", ""}} {
+		onBench(t, reserve, func(b *bench) {
+			b.set("position", 1)
+			b.with(func() { b.dark = "lockout" })
+			b.set("frequency", 49.3)
+			b.automatic("shed", "30")
+			time.Sleep(second)
+			b.hint("position", field.Sample{Was: was})
+			b.darken("lockout", second)
+			b.want(5*second, want[0], want[1])
+		})
+	}
+}

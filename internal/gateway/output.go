@@ -112,7 +112,7 @@ func (o *output) reading() (r switchgear.Reading) {
 	case o.position != nil:
 		s, r.Changed = o.position.undisputed()
 		seen := o.position.seen()
-		r.Failed, r.Interval, r.MaxAge = seen.failed, seen.interval, o.position.maxAge
+		r.Switched, r.Failed, r.Interval, r.MaxAge = seen.switched, seen.failed, seen.interval, o.position.maxAge
 	case !o.readsItself || time.Since(s.Taken) > defaultMaxAge:
 		return r
 	}

@@ -111,12 +111,14 @@ func (p *point) report(s field.Sample) {
 	}
 	if s.Err == nil {
 		if p.last != nil && *p.last != s.Value {
-			p.changed = time.Now()
+			p.changed, p.sight.switched = time.Now(), time.Now()
 		}
 		p.last = new(s.Value)
 	}
 	if s.Moved {
-		p.changed = time.Now()
+		if p.changed = time.Now(); s.Was != nil {
+			p.sight.switched = p.changed
+		}
 		p.dispute(rounded(*cmp.Or(s.Was, new(math.NaN())) * p.scale))
 	}
 	if s.Set || (s.Err == nil && s.Value != 0 && p.valid(s.Value)) {

@@ -14,6 +14,8 @@ type sight struct {
 	// good is its last valid reading, and failed when it last could not be read.
 	good   field.Sample
 	failed time.Time
+	// switched is when it last showed another value, in a reading or an event.
+	switched time.Time
 	// interval lay between its last two valid readings.
 	interval time.Duration
 	// blindUntil is the end of the last long gap, and setUntil that of the last gap which began at a value other than 0.
@@ -96,6 +98,8 @@ func (g *Gateway) lockOf(o *output, t *switchgear.Task, v switchgear.View) switc
 				p.barsClose(&lock, o, t, v)
 			}
 		}
+	case o.Toggles && o.lockout != nil && o.lockout.isSet(): // Its pulse might close.
+		lock.Set = o.lockout.name
 	case ofRow != nil:
 		ofRow.barsTrip(&lock, v.OpenedAt(t.Order))
 	case t.Step && o.lockout != nil && o.lockout.isSet(): // Its order could never close it.

@@ -1,6 +1,8 @@
 # BG4: a dip of 0.3 s left a feeder off
 
-State: fixed
+State: partly fixed
+
+Known issue (Switching): A brief dip at the end of a restore leaves a feeder off, and pages, if no proposer saw the dip or it has restarted since. Restore by hand.
 
 Found by a model-run test of the gateway, on real hosts.
 

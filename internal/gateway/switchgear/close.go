@@ -71,6 +71,8 @@ func (o *Output) movedByOthers(t *Task, v View) bool {
 		return false
 	case o.Level: // It may be on its way to an earlier order's amount.
 		return t.met && r.Known && r.Level > t.To
+	case !t.ByHand: // A reserve has one try in a sag, whoever has opened it.
+		return o.Sense == Contact && r.Switched.After(opened)
 	}
 	return r.CountChanged.After(opened) || (o.Sense == Contact && r.Changed.After(opened))
 }

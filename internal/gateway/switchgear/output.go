@@ -45,6 +45,8 @@ type Reading struct {
 	Absent bool
 	// Taken is when it was asked for, and Changed when the point last gave another value than before.
 	Taken, Changed time.Time
+	// Switched is Changed without the mere hints, such as a restart of the device.
+	Switched time.Time
 	// Failed is when it last could not be read, and MaxAge how long the file lets a reading count.
 	Failed time.Time
 	MaxAge time.Duration

@@ -33,8 +33,12 @@ func (o *Output) followPulse(v View) {
 	if !o.Toggles {
 		return
 	}
-	if t := o.newest(func(t *Task) bool { return t.Stage == Sent && t != o.command }); t != nil && o.left.IsZero() {
-		o.pulse = &move{to: t.To, left: v.Since} // An earlier process sent it.
+	byAnother := func(t *Task) bool {
+		unknown := t.Kind == Shed && t.Stage == Due && !v.Standby && o.unrecorded(t, v) && t.End.After(t.Seen)
+		return unknown || (t.Stage == Sent && t != o.command)
+	}
+	if t := o.newest(byAnother); t != nil && o.left.IsZero() {
+		o.pulse = &move{to: t.To, left: v.Since}
 	}
 	if m, r := o.pulse, v.Position; m != nil && (r.Changed.After(m.left) || (r.Known && r.Level == m.to)) {
 		o.pulse = nil
