@@ -78,3 +78,14 @@ func TestVoterWithADeadOilSensorPassesTheRestoreOfASag(t *testing.T) {
 		})
 	}
 }
+
+func TestBlindSpellEndsNoMismatchInASag(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		b.set("frequency", 49.3)
+		b.shed("trip=1")
+		b.set("position", 0)
+		b.want(5*second, "", mismatched)
+		b.darken("frequency", 12*second)
+		b.want(5*second, "", mismatched)
+	})
+}

@@ -1,13 +1,10 @@
-# XG31: blind spell ends a mismatch in mid sag
+# XG31: a blind spell ended an alarm in the midst of a sag
 
-State: open
+State: fixed
 
-Known issue (Switching): Blind spell ends a mismatch in mid sag.
+Found by a model-run test of the gateway, on real hosts.
 
-Found by a model-run test of version 5, on real hosts.
-
-- **Steps.** A shed feeder is reclosed in a sag, and pages. Its gateway's meter is down for 12 s
-- **How it shows.** The alarm ends for good, with the feeder closed at 49.3 Hz
-- **What is right.** It goes on
-- **Cause, by reading.** `switchgear/alarm.go` `free` takes no reading for no sag, and `Observe` keeps `Undone`
-- **Tests.** None yet.
+- **How it showed.** A shed feeder was reclosed in a sag, and paged. After the meter had been down for 12 s, the alarm was gone for good.
+- **Cause.** No reading was taken for no sag.
+- **Fix.** Only readings that show a calm end an event.
+- **Tests.** `TestBlindSpellEndsNoMismatchInASag`. The case on real hosts passes.

@@ -1,13 +1,10 @@
-# XG32: other propose threshold ignores a shed in silence
+# XG32: a gateway with another threshold ignored a shed
 
-State: open
+State: fixed
 
-Known issue (Switching): Other propose threshold ignores a shed in silence.
+Found by a model-run test of the gateway, on real hosts.
 
-Found by a model-run test of version 5, on real hosts.
-
-- **Steps.** One file has another threshold in `propose`, against the manual's advice. The fleet orders `stage1`
-- **How it shows.** No trip and no page. The digests agree
-- **What is right.** A trip, or a page
-- **Cause, by reading.** `purpose.go` `mayOrder` drops the order. `orders.go` `noteStray` and `question.go` `terms` leave out `propose`
-- **Tests.** None yet.
+- **How it showed.** One file had another threshold in `propose`. It neither tripped nor paged for the fleet's order.
+- **Cause.** A gateway dropped an order that it would not have proposed itself.
+- **Fix.** It obeys a saved shed, whatever its own threshold.
+- **Tests.** `TestShedIsObeyedThoughTheFilesOwnThresholdWouldNotProposeIt`. The case on real hosts passes.

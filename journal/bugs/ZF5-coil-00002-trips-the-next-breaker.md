@@ -1,13 +1,10 @@
-# ZF5: coil 00002 trips the next breaker
+# ZF5: coil 00002 tripped the next breaker
 
-State: open
+State: fixed
 
-Known issue (Switching): Coil 00002 trips the next breaker.
+Found by a model-run test of sheets and devices, on real hosts.
 
-Found by a model-run test of version 5, on real hosts.
-
-- **Steps.** Coils are copied in the five-digit form, where `00001` is address 0. The contacts are right, since `10002` would page
-- **How it shows.** Each trip goes to the next coil. An order of 5 MW makes up for each "failure", and opens all five hospitals
-- **What is right.** A number padded to five or six digits is refused
-- **Cause, by reading.** `gateway/field/modbus/register.go` `parseRegister` drops the zeros
-- **Tests.** None yet.
+- **How it showed.** Coils were copied in the five-digit form, where `00001` is address 0. Each trip went to the next coil, and an order of 5 MW opened five hospitals.
+- **Cause.** The zeros were dropped.
+- **Fix.** `draft` and the gateway's `check` refuse a number that is padded so.
+- **Tests.** A case in each of the tables of refusals, in `declare_test.go` and `feeders_test.go`.
