@@ -54,6 +54,10 @@ func (e *explanation) write() {
 	r := e.round
 	if r.Motion == nil {
 		e.claimed("The slot is %v: %s.", r.State, r.Reason)
+		failed := func(m watch.Mark) bool { return m.Slot == r.Slot && m.State == round.Failed }
+		if slices.ContainsFunc(e.watch.Ledger(r.Authority).Marks, failed) {
+			e.claimed("A round was opened in it and failed, and this host holds nothing of it, as when an opener's disk is too slow. Do not act on it.")
+		}
 		return
 	}
 	e.verified("Host %s opened motion %s at %s UTC, with %v to its deadline.",

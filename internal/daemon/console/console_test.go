@@ -25,9 +25,11 @@ const markup = `<img src=x onerror=alert(1)>`
 
 // startWithConsole starts a mesh's first host with a console, and returns its address and credential.
 func startWithConsole(t testing.TB, mesh *hosttest.Mesh) (address, viewer string) {
-	address = fmt.Sprintf("127.%d.%d.1:7380", 1+rand.N(250), rand.N(250))
+	address = consoleAddress()
 	return address, startWithConsoleAt(t, mesh, address)
 }
+
+func consoleAddress() string { return fmt.Sprintf("127.%d.%d.1:7380", 1+rand.N(250), rand.N(250)) }
 
 func startWithConsoleAt(t testing.TB, mesh *hosttest.Mesh, address string) (viewer string) {
 	name := mesh.Chain.Latest().Hosts[0].Name

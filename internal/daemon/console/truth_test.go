@@ -3,17 +3,21 @@ package console_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/config"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/console"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/credential"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/browsertest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -103,13 +107,35 @@ func TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped(t *testing.T) {
 	t.Parallel()
 	body := sim.Layout("a-b b-c c-d d-a")
 	body.Authorities[0].Period, body.Authorities[0].Deadline = 200*time.Millisecond, time.Second
-	mesh, page := watched(t, body, "b", "c", "d")
+	mesh, slow, ended := hosttest.New(t, body), &slowDisk{}, make(chan error)
+	options, address := mesh.Options("a"), consoleAddress()
+	options.FS, options.Configure = slow, func(c *config.Config) { c.Console, c.ReserveMiB = address, 0 }
+	go func() { ended <- host.Run(t.Context(), options) }()
+	t.Cleanup(func() { tooltest.Must(0, <-ended) })
+	defer slow.hangs.Store(false)
+	for _, name := range []string{"b", "c", "d"} {
+		mesh.Start(name)
+	}
+	tooltest.Must(mesh.Agent("a").Describe(hosttest.Context(t)))
+	page := browsertest.Open(t, console.Address(address, credential.FirstViewer(mesh.Secrets[0])))
 	mesh.AwaitReady("a", "b", "c", "d")
 	mesh.Stop("c")
 	mesh.Stop("d")
+	// An opener withdraws a round whose motion is not on its disk by the deadline, and that one never gets an outcome.
+	// The third is made to go that way, and on a busy machine others may.
 	var last *client.Opening
-	for i := range 3 {
+	for i, announced := 0, 0; announced < 3; i++ {
+		slow.hangs.Store(i == 2)
 		last = tooltest.Must(mesh.Agent("a").Propose(hosttest.Context(t), &client.Proposal{Authority: "main", Id: fmt.Sprint(i), Options: []string{"shed", "hold"}}))
+		page.Click(fmt.Sprintf(`.bars [title*="/%d:"]`, last.GetSlot()))
+		slow.hangs.Store(false)
+		page.Await("#detail", fmt.Sprintf("main/%d:", last.GetSlot()))
+		page.Await("#detail", "Do not act on it")
+		mesh.Do("a", func(n *node.Node) {
+			if _, held := n.Rounds.History.Log(0).Held(last.GetSlot()); held {
+				announced++
+			}
+		})
 	}
 	page.Await("#attention", "none of its last 3 rounds was saved")
 	page.Await("#voting", "voting has stopped")
@@ -126,6 +152,29 @@ func TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped(t *testing.T) {
 	page.Click(`[title="main"] button`)
 	page.Await("#history", "lists no outage from before that")
 	page.Await("#history", "and nothing has been decided since")
+}
+
+// slowDisk ends no sync while it hangs.
+type slowDisk struct {
+	disk.OS
+	hangs atomic.Bool
+}
+
+type slowFile struct {
+	disk.File
+	of *slowDisk
+}
+
+func (d *slowDisk) Open(path string) (disk.File, error) {
+	file, err := d.OS.Open(path)
+	return slowFile{file, d}, err
+}
+
+func (f slowFile) Sync() error {
+	for f.of.hangs.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return f.File.Sync()
 }
 
 type readOnly struct{ disk.OS }
