@@ -6,7 +6,7 @@ Found by a model-run test of the fix of [XM1](XM1-consumed-message-comes-again-a
 
 - **How it showed.** The receiver's disk hung with one stored message. Eight later ones were confirmed at once, and all ended `undeliverable`.
 - **Cause.** A status covers all numbers up to its mark, so none could pass the withheld confirm.
-- **Fix.** Once a later message has waited 5 s for a sync, or until its expiry, the status goes all the same. So does a receipt, if the sender's disk hangs.
+- **Fix.** Once a later message has waited 5 s for a sync, or until its expiry, the status goes all the same. So does a receipt, if the sender's disk hangs. An earlier message that expires within those 5 s is reported at its own expiry, and the later one goes on waiting.
 - **Cost.** Only the sender's host then has the confirm on disk. If the receiver's host restarts and cannot ask it, a receiver with no cursor gets a marked repeat.
 - **Not built.** A status that names consumed ranges beyond its mark would avoid that.
-- **Tests.** `TestConfirmThatNoDiskTakesMakesNoLaterMessageUndeliverable`, `TestSendersHungDiskPutsOffNoReceiptPastItsExpiry`.
+- **Tests.** `TestConfirmThatNoDiskTakesMakesNoLaterMessageUndeliverable`, `TestSendersHungDiskPutsOffNoReceiptPastItsExpiry`, `TestReceiptDoesNotWaitForTheExpiryOfALaterMessage`.

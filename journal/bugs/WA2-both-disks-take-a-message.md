@@ -2,7 +2,11 @@
 
 State: a limit, and marked
 
-**In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestLossThatLeavesNoGapMarksTheNextMessage`. The rest of this page tells of version 4.
+**In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestLossThatLeavesNoGapMarksTheNextMessage`.
+
+**Not traced.** A model-run outside check (`post`, seed 9102) lost acknowledged messages with no gap after both hosts got old disks. That fits this limit, but its cause, and whether the next message was marked, are not established.
+
+The rest of this page tells of version 4.
 
 Found by model-run checks of clients' records, on real hosts, in runs that wiped or restored both ends within seconds. The checker accepts such runs, so the losses were found by reading its traces.
 

@@ -171,8 +171,9 @@ func (m *Mailbox) expire() {
 		}
 	}
 	m.tellWithheld(func(w *withheld) uint64 {
-		lookBy(w.ends())
-		return bit(w.ends() <= now, w.last)
+		through, next := w.due(now)
+		lookBy(next)
+		return through
 	})
 	m.expireOut(func(r *outRun) bool {
 		m.calendar.Redate(&r.Expiry, now)

@@ -232,19 +232,46 @@ func TestSendersHungDiskPutsOffNoReceiptPastItsExpiry(t *testing.T) {
 	postUntil(t, mesh, a, toHere(1), "open", long, mailbox.Acknowledged)
 	var consumed uint64
 	a.Do(func(n *node.Node) {
-		n.Mailbox.Attach(0, func(u mailbox.Update) bool {
-			for _, r := range u.Receipts {
-				if r.State == mailbox.Consumed {
-					consumed = r.Last
-				}
-			}
-			return true
-		}, func(error) {}).Send(mailbox.Batch{Stream: toHere(1), First: 2, Payloads: tooltest.Must(mailbox.Pack([][]byte{nil})), Expiry: 3 * time.Second})
+		n.Mailbox.Attach(0, noteConsumed(&consumed), func(error) {}).Send(mailbox.Batch{Stream: toHere(1), First: 2, Payloads: tooltest.Must(mailbox.Pack([][]byte{nil})), Expiry: 3 * time.Second})
 	})
 	mesh.Run(time.Second)
 	a.Node.Env.Disk = &stuckDisk{Disk: a.Node.Env.Disk}
 	read(mesh, mesh.Host("c"), here)
 	if mesh.Run(2500 * time.Millisecond); consumed != 2 {
 		t.Errorf("the sender has been told of %d", consumed)
+	}
+}
+
+func TestReceiptDoesNotWaitForTheExpiryOfALaterMessage(t *testing.T) {
+	for _, hung := range []string{"a", "c"} {
+		mesh := newCrowd()
+		var consumed uint64
+		mesh.Host("a").Do(func(n *node.Node) {
+			port := n.Mailbox.Attach(0, noteConsumed(&consumed), func(error) {})
+			for i, expiry := range []time.Duration{4 * time.Second, long} {
+				port.Send(mailbox.Batch{Stream: toHere(1), First: uint64(1 + i), Payloads: tooltest.Must(mailbox.Pack([][]byte{nil})), Expiry: expiry})
+			}
+		})
+		mesh.Run(2 * time.Second)
+		env := mesh.Host(hung).Node.Env
+		env.Disk = &stuckDisk{Disk: env.Disk}
+		read(mesh, mesh.Host("c"), here)
+		if mesh.Run(2500 * time.Millisecond); consumed != 1 {
+			t.Errorf("the disk of %s hangs, and the sender has been told of %d", hung, consumed)
+		}
+		if mesh.Run(4 * time.Second); consumed != 2 {
+			t.Errorf("the disk of %s has hung for long, and the sender has been told of %d", hung, consumed)
+		}
+	}
+}
+
+func noteConsumed(last *uint64) func(mailbox.Update) bool {
+	return func(u mailbox.Update) bool {
+		for _, r := range u.Receipts {
+			if r.State == mailbox.Consumed {
+				*last = r.Last
+			}
+		}
+		return true
 	}
 }
