@@ -2,10 +2,10 @@
 
 State: a limit
 
-Known issue (Voting): With 4, 7, 10 or any 3f+1 voters, or up to 16 of uneven weight, a round takes four round trips, so on long paths its tally can be late. `qmesh plan` counts three.
+Known issue (Voting): With 4, 7, 10 or any 3f+1 voters, or up to 16 of uneven weight, a round takes four round trips, so on long paths its tally can be late. `qmesh plan` still counts three trips.
 
 This is the cost of the fix for [KH4's stranded tally](KH4-open-slot-stops-pruning.md). The project's own tests showed it: seven stories of close votes, with round trips of 0.2 to 0.44 s, now end after the deadline.
-They still demand that the opener has its record in time, and that the tally is saved a quarter of a period later.
+Their controls demand that the opener has its record in time, and that the tally is saved a quarter of a period later.
 
 **Why three trips cannot do.** A is dead, B has restarted and shows a lock, C has restarted and shows none, and D says that it has committed.
 Either A, B and D committed and A said `saved`. Or A, C and D certified a failure, which C's old disk has lost and D hides. B and C see the same.
@@ -18,3 +18,13 @@ Either A, B and D committed and A said `saved`. Or A, C and D certified a failur
 | The step in every electorate whose bare quorum may lack referees | That scenario, with 32 agents on 24 voters, has its record after 1,906 ms and then misses its deadline. So uneven weights bring the step only up to 16 voters |
 
 **Tests.** `TestRoundOfFourVotersTakesThreeTrips` is an expected failure, and `TestRoundOfFiveVotersTakesThreeTrips` its control.
+
+The seven stories are expected failures too. Each has a control whose name adds `ButForItsKeeping`:
+
+- `TestBallotsBehindALateQuorumAreWaitedForWhileTwoStepsFit`
+- `TestCloseVoteOnLongPathsClosesInTime`
+- `TestDecidingVoteThatTheTreeLosesIsAskedForInTimeOnLongPaths`
+- `TestBusyOpenerAsksInTimeForADecidingVoteThatTheTreeLoses`
+- `TestVoterThatWasGoneLastTimeDoesNotCostARoundThatHasBecomeSlow`
+- `TestAbstentionsDoNotPutOffATally`
+- `TestCloseVoteThatFloodsCarryEndsWithTheirWave`

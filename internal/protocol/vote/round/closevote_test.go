@@ -38,9 +38,19 @@ func TestBallotsThatAreStillStreamingInAreWaitedFor(t *testing.T) {
 	}
 }
 
-// The paths leave no time for a timeout. The quorum is complete only after 1.3 s, and the deciding ballots are close behind.
 func TestBallotsBehindALateQuorumAreWaitedForWhileTwoStepsFit(t *testing.T) {
 	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "KH4c", "winner 0, late true")
+	voteBehindALateQuorum(t, (*world).wantSaved)
+}
+
+func TestBallotsBehindALateQuorumAreWaitedForWhileTwoStepsFitButForItsKeeping(t *testing.T) {
+	tooltest.Slow(t)
+	voteBehindALateQuorum(t, (*world).wantCertified)
+}
+
+// The paths leave no time for a timeout. The quorum is complete only after 1.3 s, and the deciding ballots are close behind.
+func voteBehindALateQuorum(t *testing.T, await ending) {
 	w := newWorld(t, 10)
 	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/4)] }
 	w.delayLinks(100 * time.Millisecond)
@@ -49,7 +59,7 @@ func TestBallotsBehindALateQuorumAreWaitedForWhileTwoStepsFit(t *testing.T) {
 	for i := range 4 {
 		w.stall(6+i, time.Duration(320+30*i)*time.Millisecond)
 	}
-	if result := w.wantCertified(slot, period); result.Count.Winner != yes || result.Late {
+	if result := await(w, slot, period); result.Count.Winner != yes || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
 }
@@ -79,8 +89,17 @@ func TestBallotsThatHaveStoppedComingDoNotCostTheRound(t *testing.T) {
 	}
 }
 
-// Two steps take 0.9 s here, so the usual wait for the voter that is gone would cost the round.
 func TestCloseVoteOnLongPathsClosesInTime(t *testing.T) {
+	tooltest.ExpectFailure(t, "KH4c", notSavedYet)
+	voteCloselyOnLongPaths(t, (*world).wantSaved)
+}
+
+func TestCloseVoteOnLongPathsClosesInTimeButForItsKeeping(t *testing.T) {
+	voteCloselyOnLongPaths(t, (*world).wantCertified)
+}
+
+// Two steps take 0.9 s here, so the usual wait for the voter that is gone would cost the round.
+func voteCloselyOnLongPaths(t *testing.T, await ending) {
 	w := newWorld(t, 10)
 	w.Hosts[9].Crash()
 	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/4)] }
@@ -89,7 +108,7 @@ func TestCloseVoteOnLongPathsClosesInTime(t *testing.T) {
 			w.Link(h.ID, other.ID).Delay = 220 * time.Millisecond
 		}
 	}
-	if result := w.wantCertified(w.propose(0), period); result.Count.Winner != tally.Undecided || result.Late {
+	if result := await(w, w.propose(0), period); result.Count.Winner != tally.Undecided || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
 }
@@ -107,29 +126,49 @@ func TestLateVoteThatTheTreeLosesStillDecides(t *testing.T) {
 	}
 }
 
-// A step takes 0.38 s, so the flood that brings the deciding vote must start soon after the quorum's ballots have come.
 func TestDecidingVoteThatTheTreeLosesIsAskedForInTimeOnLongPaths(t *testing.T) {
 	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "KH4c", notSavedYet)
+	loseADecidingVoteOnLongPaths(t, (*world).wantSaved)
+}
+
+func TestDecidingVoteThatTheTreeLosesIsAskedForInTimeOnLongPathsButForItsKeeping(t *testing.T) {
+	tooltest.Slow(t)
+	loseADecidingVoteOnLongPaths(t, (*world).wantCertified)
+}
+
+// A step takes 0.38 s, so the flood that brings the deciding vote must start soon after the quorum's ballots have come.
+func loseADecidingVoteOnLongPaths(t *testing.T, await ending) {
 	w := newWorld(t, 22)
 	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/10)] }
 	w.delayLinks(190 * time.Millisecond)
 	w.want(round.Saved, w.propose(0), period, 0)
 	w.loseRoutedReplies(21)
-	if result := w.wantCertified(w.propose(0), period); result.Count.Winner != yes || result.Late {
+	if result := await(w, w.propose(0), period); result.Count.Winner != yes || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
 }
 
-// The same, on an opener whose timers ring late and whose last rounds were slow.
 func TestBusyOpenerAsksInTimeForADecidingVoteThatTheTreeLoses(t *testing.T) {
 	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "KH4c", notSavedYet)
+	loseADecidingVoteOfABusyOpener(t, (*world).wantSaved)
+}
+
+func TestBusyOpenerAsksInTimeForADecidingVoteThatTheTreeLosesButForItsKeeping(t *testing.T) {
+	tooltest.Slow(t)
+	loseADecidingVoteOfABusyOpener(t, (*world).wantCertified)
+}
+
+// The same, on an opener whose timers ring late and whose last rounds were slow.
+func loseADecidingVoteOfABusyOpener(t *testing.T, await ending) {
 	w := newWorld(t, 22)
 	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/10)] }
 	w.delayLinks(190 * time.Millisecond)
 	w.want(round.Saved, w.propose(0), period, 0)
 	w.loseRoutedReplies(21)
 	w.Hosts[0].Overload, w.Hosts[0].Node.Env.StrainedUntil = period/4, time.Hour
-	if result := w.wantCertified(w.propose(0), period); result.Count.Winner != yes || result.Late {
+	if result := await(w, w.propose(0), period); result.Count.Winner != yes || result.Late {
 		t.Errorf("winner %d, late %v", result.Count.Winner, result.Late)
 	}
 }
@@ -211,13 +250,22 @@ func TestVoterThatIsOnlySlowIsWaitedForAfterASlowStart(t *testing.T) {
 	}
 }
 
-// The paths have really become long, and the voter that is missing was missing before.
 func TestVoterThatWasGoneLastTimeDoesNotCostARoundThatHasBecomeSlow(t *testing.T) {
+	tooltest.ExpectFailure(t, "KH4c", "it was late")
+	slowDownWithAVoterGone(t, (*world).wantSaved)
+}
+
+func TestVoterThatWasGoneLastTimeDoesNotCostARoundThatHasBecomeSlowButForItsKeeping(t *testing.T) {
+	slowDownWithAVoterGone(t, (*world).wantCertified)
+}
+
+// The paths have really become long, and the voter that is missing was missing before.
+func slowDownWithAVoterGone(t *testing.T, await ending) {
 	w := newWorld(t, 10)
 	w.Hosts[9].Crash()
 	w.want(round.Saved, w.propose(0), period, 0)
 	w.delayLinks(220 * time.Millisecond)
-	if result := w.wantCertified(w.closeVoteAt(500*time.Millisecond), period); result.Late {
+	if result := await(w, w.closeVoteAt(500*time.Millisecond), period); result.Late {
 		t.Error("it was late")
 	}
 }
@@ -296,9 +344,19 @@ func TestOverloadedOpenerWaitsLongerForVotersThatAreAlive(t *testing.T) {
 	}
 }
 
-// Host 12 is gone, and three hosts abstain for their silent agents just as time runs out. The quorum does not need them.
 func TestAbstentionsDoNotPutOffATally(t *testing.T) {
 	tooltest.Slow(t)
+	tooltest.ExpectFailure(t, "KH4c", notSavedYet)
+	abstainAsTimeRunsOut(t, (*world).wantSaved)
+}
+
+func TestAbstentionsDoNotPutOffATallyButForItsKeeping(t *testing.T) {
+	tooltest.Slow(t)
+	abstainAsTimeRunsOut(t, (*world).wantCertified)
+}
+
+// Host 12 is gone, and three hosts abstain for their silent agents just as time runs out. The quorum does not need them.
+func abstainAsTimeRunsOut(t *testing.T, await ending) {
 	w := newWorld(t, 13)
 	w.Hosts[12].Crash()
 	w.choose = func(agent manifest.AgentID) int {
@@ -310,7 +368,7 @@ func TestAbstentionsDoNotPutOffATally(t *testing.T) {
 	for i := range 3 {
 		w.Link(0, core.HostID(9+i)).Delay = time.Duration(10+50*i) * time.Millisecond
 	}
-	w.wantCertified(slot, 1920*time.Millisecond)
+	await(w, slot, 1920*time.Millisecond)
 }
 
 // The first quorum has two far hosts in it, since three near ones think. The deciding vote comes at 1.33 s.

@@ -12,6 +12,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // Host 0 relays nothing, endorses, and withholds its commitment. Host 3 is then needed, and only a retry reaches it.
@@ -95,8 +96,17 @@ func TestVoterThatMissedAStartGetsItAroundARelayThatDropsItsQuestions(t *testing
 	}
 }
 
-// A step takes 0.4 s. An attack begins that leaves only floods, and cuts off four voters who could have decided.
 func TestCloseVoteThatFloodsCarryEndsWithTheirWave(t *testing.T) {
+	tooltest.ExpectFailure(t, "KH4c", "it counts 12 hosts; late: true")
+	voteCloselyByFloods(t, (*world).wantSaved)
+}
+
+func TestCloseVoteThatFloodsCarryEndsWithTheirWaveButForItsKeeping(t *testing.T) {
+	voteCloselyByFloods(t, (*world).wantCertified)
+}
+
+// A step takes 0.4 s. An attack begins that leaves only floods, and cuts off four voters who could have decided.
+func voteCloselyByFloods(t *testing.T, await ending) {
 	w := newWorld(t, 16)
 	w.choose = func(agent manifest.AgentID) int { return []int{no, yes}[min(1, agent/6)] }
 	w.delayLinks(190 * time.Millisecond)
@@ -105,7 +115,7 @@ func TestCloseVoteThatFloodsCarryEndsWithTheirWave(t *testing.T) {
 		w.loseRoutedReplies(voter)
 	}
 	w.Partition(12, 13, 14, 15)
-	if result := w.wantCertified(w.propose(0), 3*period); result.Late || result.Count.Members.Count() != 12 {
+	if result := await(w, w.propose(0), 3*period); result.Late || result.Count.Members.Count() != 12 {
 		t.Errorf("it counts %d hosts; late: %v", result.Count.Members.Count(), result.Late)
 	}
 }

@@ -72,6 +72,18 @@ func TestFalseRecordThatAVoterKeepsIsNeverCalledSaved(t *testing.T) {
 	r.want(round.Failed, r.Slot.Number, 5*period)
 }
 
+// notSavedYet is the symptom of a round whose last trip comes too late.
+const notSavedYet = "want it certified as saved"
+
+// An ending waits for the point at which a story takes its round to be over.
+type ending func(w *world, slot uint64, within time.Duration) round.Result
+
+// wantSaved waits until the opener tells its clients that a tally is saved.
+func (w *world) wantSaved(slot uint64, within time.Duration) round.Result {
+	w.t.Helper()
+	return w.want(round.Saved, slot, within, 0)
+}
+
 // wantCertified waits until the opener has made a tally's record, and then until it is saved. Late is that of the first.
 func (w *world) wantCertified(slot uint64, within time.Duration) round.Result {
 	w.t.Helper()
