@@ -28,3 +28,6 @@ The seven stories are expected failures too. Each has a control whose name adds 
 - `TestVoterThatWasGoneLastTimeDoesNotCostARoundThatHasBecomeSlow`
 - `TestAbstentionsDoNotPutOffATally`
 - `TestCloseVoteThatFloodsCarryEndsWithTheirWave`
+
+**Closers.** With four busy voters and trips of 0.4 s, a lost slot's closer is not heard within the test's two periods, and after a lost period seven of twelve closers begin in one.
+So `TestCloserOfATightMeshLetsTheOpenRoundsEndFirst` and `TestSlotsOfALostPeriodAreClosedAFewAtATimeWhileRoundsGoOn` are expected failures. The names of their controls add `AmongFive`.

@@ -11,19 +11,21 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 const crowd = 12
 
-// tightMesh has busy hosts, whose many rounds take 1.2 s. began holds how long after its deadline each authority's first closer was heard.
+// tightMesh has busy hosts, whose many rounds take 1.2 s, or 1.6 s with four voters.
+// began holds how long after its deadline each authority's first closer was heard.
 type tightMesh struct {
 	*world
 	began map[manifest.AuthorityID]time.Duration
 }
 
 // loseRounds has some authorities' rounds fail in one period.
-func loseRounds(t *testing.T, lost int) tightMesh {
-	body := sim.Layout(complete(5))
+func loseRounds(t *testing.T, voters, lost int) tightMesh {
+	body := sim.Layout(complete(voters))
 	for i := 1; i < crowd; i++ {
 		body.Authorities = append(body.Authorities, body.Authorities[0])
 		body.Authorities[i].Name = fmt.Sprint("other-", i)
@@ -55,14 +57,32 @@ func (m tightMesh) openAll(periods int) {
 }
 
 func TestCloserOfATightMeshLetsTheOpenRoundsEndFirst(t *testing.T) {
-	m := loseRounds(t, 1)
+	tooltest.ExpectFailure(t, "KH4c", "it began after 0s")
+	closeBesideOpenRounds(t, 4)
+}
+
+func TestCloserOfATightMeshLetsTheOpenRoundsEndFirstAmongFive(t *testing.T) {
+	closeBesideOpenRounds(t, 5)
+}
+
+func closeBesideOpenRounds(t *testing.T, voters int) {
+	m := loseRounds(t, voters, 1)
 	if m.openAll(2); m.began[0] < period*6/10 || m.began[0] > period {
 		t.Errorf("it began after %v", m.began[0])
 	}
 }
 
 func TestSlotsOfALostPeriodAreClosedAFewAtATimeWhileRoundsGoOn(t *testing.T) {
-	m := loseRounds(t, crowd)
+	tooltest.ExpectFailure(t, "KH4c", "closers began after")
+	closeALostPeriodWhileRoundsGoOn(t, 4)
+}
+
+func TestSlotsOfALostPeriodAreClosedAFewAtATimeWhileRoundsGoOnAmongFive(t *testing.T) {
+	closeALostPeriodWhileRoundsGoOn(t, 5)
+}
+
+func closeALostPeriodWhileRoundsGoOn(t *testing.T, voters int) {
+	m := loseRounds(t, voters, crowd)
 	m.openAll(7)
 	inPeriod := map[time.Duration]int{}
 	for _, after := range m.began {
@@ -74,7 +94,15 @@ func TestSlotsOfALostPeriodAreClosedAFewAtATimeWhileRoundsGoOn(t *testing.T) {
 }
 
 func TestSlotsOfALostPeriodAreClosedAtOnceIfNoRoundFollows(t *testing.T) {
-	m := loseRounds(t, crowd)
+	closeALostPeriodThatNoRoundFollows(t, 4)
+}
+
+func TestSlotsOfALostPeriodAreClosedAtOnceIfNoRoundFollowsAmongFive(t *testing.T) {
+	closeALostPeriodThatNoRoundFollows(t, 5)
+}
+
+func closeALostPeriodThatNoRoundFollows(t *testing.T, voters int) {
+	m := loseRounds(t, voters, crowd)
 	if m.Run(period + 1500*time.Millisecond); len(m.began) < crowd {
 		t.Errorf("closers began after %v", m.began)
 	}
