@@ -40,12 +40,12 @@ func (m *mesh) vote() {
 	m.Run(time.Second)
 }
 
-// forgeries returns a bundle in each voter's name, for a.
-func (m *mesh) forgeries(sequence uint64) (bundles [][]byte) {
+// forgeries returns a bundle in each voter's name, for a host.
+func (m *mesh) forgeries(to string, sequence uint64) (bundles [][]byte) {
 	for i := range rowVoters {
 		author := m.Host(fmt.Sprint("v", i)).Node.Env.Author()
 		author.Signer = m.Host("j3").Signer
-		bundles = append(bundles, block.NewBundle(author, sequence, nil, []byte{byte(m.id("a"))}))
+		bundles = append(bundles, block.NewBundle(author, sequence, nil, []byte{byte(m.id(to))}))
 	}
 	return bundles
 }
@@ -85,12 +85,45 @@ func TestAForgeryUnderAWaybillGoesNoFurtherAndAFalseWaybillConvicts(t *testing.T
 	for i, cites := range []string{"j2 j2", "j3 j3", "j2 j3", "j1 j1"} {
 		m, by := newRow(), strings.Fields(cites)
 		next := m.checked("j5")
-		m.passOff(m.forgeries(2), m.forgeries(2), by[0], by[1])
+		m.passOff(m.forgeries("a", 2), m.forgeries("a", 2), by[0], by[1])
 		if m.Run(time.Second); m.checked("j5") != next || m.convicts("j3") != (i > 0) {
 			t.Errorf("%s: j5 made %d checks, and convicted is %v", cites, m.checked("j5")-next, m.convicts("j3"))
 		}
 		if m.vote(); len(m.got[m.id("a")]) != 2*rowVoters {
 			t.Errorf("%s: a heard %d bundles", cites, len(m.got[m.id("a")]))
+		}
+	}
+}
+
+func TestTwoForgersInARowShutNothingOutAndFrameNobody(t *testing.T) {
+	tooltest.ExpectFailure(t, "XQ7", "a heard 820 bundles, there are [1-9]")
+	forgeInARow(t, func(*mesh, core.Proof) bool { return false })
+}
+
+func TestTwoForgersInARowShutNothingOutAndLeaveNoProofThatHolds(t *testing.T) {
+	forgeInARow(t, func(m *mesh, p core.Proof) bool {
+		_, err := proof.Verify(m.Chain, p)
+		return err != nil
+	})
+}
+
+// The forgeries have the numbers of the voters' next bundles, and are more than their allowances.
+func forgeInARow(t *testing.T, ignored func(*mesh, core.Proof) bool) {
+	const waves = 100
+	for _, to := range []string{"a", "z"} {
+		m := newRow()
+		for i := range uint64(waves) {
+			forged := m.forgeries(to, 2+i)
+			m.passOff(forged, forged, "j2", "j2")
+			m.Run(10 * time.Millisecond)
+		}
+		for range 40 {
+			m.vote()
+		}
+		m.Proofs = slices.DeleteFunc(m.Proofs, func(p core.Proof) bool { return ignored(m, p) })
+		next := m.flooders[m.id("j4")].Stats()
+		if got := len(m.got[m.id("a")]); got != 41*rowVoters || len(m.Proofs) > 0 || next.Forged == 0 {
+			t.Errorf("for %s: a heard %d bundles, there are %d proofs, and j4 has %+v", to, got, len(m.Proofs), next)
 		}
 	}
 }
@@ -116,7 +149,7 @@ func TestAWaybillOfAnOlderManifestExcusesNothing(t *testing.T) {
 	m := newRow()
 	then := m.Host("j2").Node.Env.Author()
 	m.changeManifest()
-	m.cite(then, m.forgeries(2), m.forgeries(2))
+	m.cite(then, m.forgeries("a", 2), m.forgeries("a", 2))
 	if m.Run(time.Second); !m.convicts("j3") {
 		t.Error("j3 is not convicted")
 	}
@@ -124,7 +157,7 @@ func TestAWaybillOfAnOlderManifestExcusesNothing(t *testing.T) {
 
 func TestNoParcelHasAJunctionLookUpAnOldManifest(t *testing.T) {
 	m := newRow()
-	then, forged := m.Host("j3").Node.Env.Author(), m.forgeries(2)
+	then, forged := m.Host("j3").Node.Env.Author(), m.forgeries("a", 2)
 	m.changeManifest()
 	m.cite(then, forged, forged)
 	if m.Run(time.Second); len(m.Proofs) > 0 || m.flooders[m.id("j4")].Stats().Forged == 0 {
@@ -138,7 +171,7 @@ func TestOnlyATrueWaybillOfTheJunctionBeforeExcusesAForgery(t *testing.T) {
 		m, by, convicted := newRow(), strings.Fields(cites), false
 		var parcel []byte
 		m.Host("j4").Node.Env.Ports[core.PortBundles] = func(p core.Packet) { parcel = p.Payload }
-		m.passOff(m.forgeries(2)[:2], m.forgeries(uint64(len(by)))[:2], by[0], by[1])
+		m.passOff(m.forgeries("a", 2)[:2], m.forgeries("a", uint64(len(by)))[:2], by[0], by[1])
 		m.Run(time.Second)
 		for offset := range parcel {
 			finding, err := proof.Verify(m.Chain, block.ForgedParcel(parcel, offset))
