@@ -27,7 +27,7 @@ func TestHostsBehindAnEarlierCulpritAreDependants(t *testing.T) {
 	}
 }
 
-func reportAfterADraftHasWaited(t *testing.T, wait time.Duration) string {
+func reportAfterADraftHasWaited(t *testing.T, wait time.Duration) *Report {
 	t.Helper()
 	network := tooltest.Must(setup.Build(keys.Standard, keys.Seed{1}, sim.Layout(strings.TrimSuffix(loop, " g-a"))))
 	draft := network.Chain.Latest().Next(sim.Epoch.Add(time.Hour), "")
@@ -35,17 +35,19 @@ func reportAfterADraftHasWaited(t *testing.T, wait time.Duration) string {
 	draft.Sign(keys.Standard.NewSigner(network.Operator.Signing))
 	r := &Report{Since: draft.Issued.Add(wait)}
 	r.readManifests(tooltest.Must(network.Chain.Extend(draft.Encode())), 3, r.Since.Add(time.Hour), nil)
-	return fmt.Sprintf("%q %s %s", r.Dependants, r.Lacks, r.Unvouched)
+	return r
 }
 
 func TestDraftThatMayNotBeInForceHidesNoDependants(t *testing.T) {
-	if said := reportAfterADraftHasWaited(t, 72*time.Hour); !strings.Contains(said, `["e" "f" "g"]`) {
-		t.Errorf("the report names only %s", said)
+	r := reportAfterADraftHasWaited(t, 72*time.Hour)
+	if said := fmt.Sprint(r.Lacks); !strings.Contains(said, `["e" "f" "g"]`) {
+		t.Errorf("the report lacks only %s", said)
 	}
 }
 
 func TestDraftThatWaitsForMonthsHidesNoDependants(t *testing.T) {
-	if said := reportAfterADraftHasWaited(t, 2*longestSigning); !strings.Contains(said, `["e" "f" "g"]`) {
+	r := reportAfterADraftHasWaited(t, 2*longestSigning)
+	if said := fmt.Sprintf("%q %s %s", r.Dependants, r.Lacks, r.Unvouched); !strings.Contains(said, `["e" "f" "g"]`) {
 		t.Errorf("the report names only %s", said)
 	}
 }
