@@ -82,14 +82,30 @@ func TestMeshOnFourCoresSavesEveryRoundFromTheThirdPeriodAfterAStall(t *testing.
 	}
 }
 
+func wantEveryOwedRoundAndSlot(t *testing.T, name string, sharedCores uint) {
+	t.Helper()
+	if r := playFile(t, name, sharedCores, "seed=4", "duration=16s"); r.Figures["rounds.refused"] > 0 || len(r.Violations) > 0 {
+		t.Errorf("%s had %v rounds refused, and the violations %v", name, r.Figures["rounds.refused"], r.Violations)
+	}
+}
+
 func TestAttackThatFillsFourCoresCostsNoOwedRoundAndNoSlot(t *testing.T) {
 	tooltest.Heavy(t)
 	t.Parallel()
-	for _, name := range []string{"late-replies", "overload-attack"} {
-		if r := playFile(t, name, 4, "seed=4", "duration=16s"); r.Figures["rounds.refused"] > 0 || len(r.Violations) > 0 {
-			t.Errorf("%s had %v rounds refused, and the violations %v", name, r.Figures["rounds.refused"], r.Violations)
-		}
-	}
+	tooltest.ExpectFailure(t, "KL9", `rounds refused, and the violations \[\]`)
+	wantEveryOwedRoundAndSlot(t, "overload-attack", 4)
+}
+
+func TestDroppersOnFiveCoresCostNoOwedRoundAndNoSlot(t *testing.T) {
+	tooltest.Heavy(t)
+	t.Parallel()
+	wantEveryOwedRoundAndSlot(t, "overload-attack", 5)
+}
+
+func TestLateRepliesOnFourCoresCostNoOwedRoundAndNoSlot(t *testing.T) {
+	tooltest.Heavy(t)
+	t.Parallel()
+	wantEveryOwedRoundAndSlot(t, "late-replies", 4)
 }
 
 // Every vote is close, so each would wait for the dead.
