@@ -259,7 +259,7 @@ func TestArchiveGoesPastASlotThatCannotClose(t *testing.T) {
 	a.AwaitReady("a", "b", "c", "d")
 	proposer, reader := a.Agent("a"), a.Agent("b")
 	hosttest.KeepVoting(t, proposer, reader)
-	a.CutPower("c")
+	a.Stop("c")
 	a.Stop("d")
 	open := tooltest.Must(proposer.Propose(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "open", Options: []string{"shed", "hold"}}))
 	hosttest.Eventually(t, "the slot to be overdue", func() bool {

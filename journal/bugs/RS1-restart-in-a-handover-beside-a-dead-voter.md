@@ -23,5 +23,6 @@ A voter that was merely down when the manifest came is in the same place.
 A running voter whose key is rotated had the same stall, with no restart after the manifest. Its last incarnation now tells it that it has forgotten no stop:
 `TestTermOfFourVotesOnThoughAKeyIsRotatedBesideADeadVoterAndARestartedOne`.
 
-Eight older tests had been given easier faults when referees came. They have their first faults again. The one on real hosts passes. Four lose power, and are expected failures that each pass with a voucher.
+Eight older tests had been given easier faults when referees came. They have their first faults again. Five lose power, and are expected failures that each pass with a voucher.
+The one of them on real hosts is `TestRotationWithOneVoterGoneHandsOverAndOldTalliesStillVerify`, and its control `TestRotationWithOneVoterGoneHandsOverAndOldTalliesStillVerifyWithAVoucher`. In `hosttest` a voucher outlives a stop only if the test sets `KeepVouchers`.
 Two have a new disk and one a stop of an hour. Those are expected failures, beside their easier forms under new names.

@@ -15,12 +15,24 @@ import (
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
-// Host d never starts, so the old term cannot stop without the key that b has rotated out.
 func TestRotationWithOneVoterGoneHandsOverAndOldTalliesStillVerify(t *testing.T) {
 	tooltest.Slow(t)
 	t.Parallel()
+	tooltest.ExpectFailure(t, "RS1", `(?s:.*)its electorate is handing over`)
+	rotateWithOneVoterGone(t, false)
+}
+
+func TestRotationWithOneVoterGoneHandsOverAndOldTalliesStillVerifyWithAVoucher(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	rotateWithOneVoterGone(t, true)
+}
+
+// Host d never starts, so the old term cannot stop without the key that b has rotated out.
+func rotateWithOneVoterGone(t *testing.T, keepVouchers bool) {
 	hosttest.Test(t, func(t *testing.T) {
 		m, ctx := hosttest.New(t, sim.Layout("a-b b-c c-a c-d")), hosttest.Context(t)
+		m.KeepVouchers = keepVouchers
 		voters := []string{"a", "b", "c"}
 		for _, name := range voters {
 			m.Start(name)

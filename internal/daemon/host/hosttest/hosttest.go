@@ -34,6 +34,8 @@ type Mesh struct {
 	*setup.Network
 	// Wall, unless nil, is the clock of the hosts that start from now on.
 	Wall func() time.Time
+	// KeepVouchers has the machines stay on while their hosts are stopped. Otherwise each start is like one after a power cut.
+	KeepVouchers bool
 
 	t   testing.TB
 	dir string
@@ -139,18 +141,15 @@ func (m *Mesh) Options(name string) host.Options {
 			return listener, err
 		},
 	}
+	if !m.KeepVouchers {
+		m.memories.Delete(id)
+	}
 	memory, _ := m.memories.LoadOrStore(id, &sim.Memory{})
 	options.Memory, _ = memory.(core.Memory)
 	if m.fake {
 		OnFakeClock(&options)
 	}
 	return options
-}
-
-// CutPower stops a host, and clears its machine's memory.
-func (m *Mesh) CutPower(name string) {
-	m.Stop(name)
-	m.Options(name).Memory.Write(nil)
 }
 
 // Listen opens a port for links, of which the other hosts know nothing.
