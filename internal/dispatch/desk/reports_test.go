@@ -56,7 +56,7 @@ func TestLeaderThatIsCutOffBeforeTheReportsCallsNoTripFailed(t *testing.T) {
 		w.stopped = true
 		w.run(12 * time.Second)
 		w.stopped = false
-		w.run(2*time.Second, w.within(20, 20)) // Its steps may get through sooner than the reports that have waited.
+		w.run(2*time.Second, w.within(20, 20))  // Its steps may get through sooner than the reports that have waited.
 		w.deaf, w.gateways[0].cut = false, true // Nor do those come all at once.
 		w.report()
 		w.run(2*time.Second, w.within(20, 20))
