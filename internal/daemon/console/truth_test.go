@@ -97,7 +97,7 @@ func TestAHostsPanelNamesItsStoppedAgent(t *testing.T) {
 	clickHost(page, "d")
 	hosttest.Eventually(t, "the agent to need attention", func() bool {
 		hosttest.WinAtLast(t, mesh.Agent("a"), &client.Proposal{Authority: "main", Id: fmt.Sprint(time.Now().UnixNano()), Options: []string{"shed", "hold"}})
-		return strings.Contains(page.MustElement("#attention").MustText(), "agent")
+		return strings.Contains(page.MustElement("#attention").MustText(), "have stopped voting: d")
 	})
 	page.Await("#detail", "its agents have stopped voting: d")
 }
@@ -125,8 +125,9 @@ func TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped(t *testing.T) {
 	// The third is made to go that way, and on a busy machine others may.
 	var last *client.Opening
 	for i, announced := 0, 0; announced < 3; i++ {
+		id := tooltest.Must(mesh.Agent("a").Dated(hosttest.Context(t), "main", fmt.Sprint(i))) // Any other may need the stopped voters' word.
 		slow.hangs.Store(i == 2)
-		last = tooltest.Must(mesh.Agent("a").Propose(hosttest.Context(t), &client.Proposal{Authority: "main", Id: fmt.Sprint(i), Options: []string{"shed", "hold"}}))
+		last = tooltest.Must(mesh.Agent("a").Propose(hosttest.Context(t), &client.Proposal{Authority: "main", Id: id, Options: []string{"shed", "hold"}}))
 		page.Click(fmt.Sprintf(`.bars [title*="/%d:"]`, last.GetSlot()))
 		slow.hangs.Store(false)
 		page.Await("#detail", fmt.Sprintf("main/%d:", last.GetSlot()))
