@@ -1,6 +1,8 @@
 # FH8: `prune` deleted on the word of a file that `verify` called forged
 
-State: fixed
+State: partly fixed
+
+Known issue (Reading history): With no archivers, `prune` deletes rounds though their archive file was damaged after it was shown.
 
 Found by a model-run test of pruning. One changed character in a file's manifests made it useless, and all four hosts deleted its rounds.
 

@@ -2,6 +2,8 @@
 
 State: a limit, and marked
 
+Known issue (Sending messages): A queued message is lost with no gap if its agent is moved and the old host is not heard.
+
 **In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestFormerHostThatIsCutOffLeavesAMarkAndThenAGap`. The rest of this page tells of version 4.
 
 **Found by** model-run tests of messages and of the clients, on real processes.

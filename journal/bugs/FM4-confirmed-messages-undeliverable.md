@@ -2,6 +2,8 @@
 
 State: a limit
 
+Known issue (Sending messages): A consumed message can end `undeliverable` after a lost or old disk. Ask the receiver before you send it anew.
+
 **In version 5.** The receipt is true, and the manual now words it as "not known to be consumed". `TestCursorAloneTellsOfTheMessagesBetweenItsLastGaps` pins the bound. The rest of this page tells of version 4.
 
 **Found by** model-run tests of messages and of the clients' record, on real processes. KW7 and FM10 share this account.

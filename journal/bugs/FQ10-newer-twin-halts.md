@@ -1,6 +1,8 @@
 # FQ10: of two processes with one key the newer halted, if it had no `data/`
 
-State: fixed
+State: partly fixed
+
+Known issue (Recovering and upgrading): Of two processes with one key, the newer halts if its clock is behind the older's start.
 
 **Found** by a model-run test of containment, which started a replacement machine while the old one still ran.
 

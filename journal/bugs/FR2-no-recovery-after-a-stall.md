@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Voting): Hosts that lack CPU miss the rounds of a few periods after a stall. Mark vital proposals `urgent`.
+
 Found by a model-run test of `scenarios/small-stall.toml` on 8 cores. It first shows at 59c7d5e.
 
 **How it showed.** Of 160 rounds 43 to 53 were saved, and all with no pause. `qmesh-lab play` shows the same with `hosts.cpu_slowdown` at 14, and on 30 hosts at 20.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Changing the network): Hosts that missed a round cannot read it while its handover waits. Start the new voters.
+
 Found by model-run tests of rounds and of the record. A host took a replaced term's record only if it had followed the round.
 
 **Fix.** See [FR1](FR1-no-order-while-a-handover-waits.md). `TestEveryHostReadsATallyOfAWait` shows it.

@@ -1,6 +1,8 @@
 # FR5: true tallies and archives were "cannot judge"
 
-State: fixed
+State: partly fixed
+
+Known issue (Reading history): A retired authority's last tallies cannot be judged once its keys are revoked, until a later draft is cleared.
 
 Found by model-run tests of rounds, the record and the operator's tools.
 

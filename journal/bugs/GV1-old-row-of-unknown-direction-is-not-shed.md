@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Switching): A gateway with an unconverted file can hold a shed back, and page. Convert the file first.
+
 Found by a model's reading of the converter, and shown by tests of version 4 on today's bench. It is the cost of keeping [NG2](NG2-close-named-like-a-shed-is-repeated.md) fixed.
 
 - **How it shows.** A file of version 4 has no `propose` table, and a lone row for an option such as `stage-a`. Version 4 sent it for gateways' proposals. Now those are `held_back`, and `needs_settings` pages from the start.

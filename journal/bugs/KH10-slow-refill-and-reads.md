@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Reading history): Reads take over 5 s just after a machine fails, on busy hosts, or with no quorum. Try again.
+
 Found by the outside check, with `qmesh-blackbox drawn --seed 206`. An archiver with an empty disk took over a minute to refill, and fell behind in its own rounds. Listings took over 20 s with archivers.
 
 **Causes,** found by reading and shown in the simulator. The outside run itself was not traced.

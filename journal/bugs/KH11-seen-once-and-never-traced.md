@@ -2,6 +2,8 @@
 
 State: open
 
+Known issue (Voting): A gateway has died of a signal, an authority has saved nothing for 8 s, and `publish` has needed two tries. Each was seen once, so keep the logs.
+
 Found by earlier runs of CI and of the lab. A gateway's process died of a signal in a test, `pruning_frees_a_full_disk` failed, and an authority saved nothing for 8 s. No log of any was kept.
 
 **Tried.** The reserve could be lost to any eight deletions ([FD10](FD10-deletions-spend-the-reserve.md)), after which pruning freed nothing. That fits the second, and the races of `pruning_helps_though_others_took_the_reserve`, but nothing proves it.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Changing the network): No round is saved while a handover waits, if half of the voters started with clocks minutes behind. Set the clocks, and restart those hosts.
+
 Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md). A restarted voter asked to be released only if its disk had seen the wait.
 
 **Fix.** It asks if its disk has seen the term in force. The answers come under present keys. An empty disk still does not ask. `TestVoterThatWasDownWhenTheManifestCameVotesWhileTheHandoverWaits` shows it.

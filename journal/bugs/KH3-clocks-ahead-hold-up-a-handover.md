@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Changing the network): A handover waits for hours, after a round under clocks that were that far ahead. Forcing it voids that round.
+
 Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md).
 
 **Fix.** A lease from such a time no longer bars a stop ([FH10](FH10-one-id-in-two-slots.md)), so only a real endorsement does. `TestLeaseFromAFastClockPutsOffNoHandover` shows it.

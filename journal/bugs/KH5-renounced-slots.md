@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Reading history): Slots read `catching up`, and `archive` stops at them, for as long as a blackout of all voters lasted. Wait, or publish a manifest.
+
 Known from [empty-slots.md](../empty-slots.md). Voters that might have lost an unsynced endorsement renounced the slot, and a lock that came to light later could be neither saved nor failed.
 
 **Fix.** Every endorsement is synced before it leaves ([FH10](FH10-one-id-in-two-slots.md)), so this release renounces no slot of its own. `TestNoEndorsementLeavesBeforeItIsOnDisk` shows it.

@@ -2,6 +2,8 @@
 
 State: open
 
+Known issue (Changing the network): One liar can stop the rounds while a handover waits for a round that is dated ahead.
+
 Known from [term-boundaries.md](../term-boundaries.md), which shows that no rule mends it while a term ends at one slot. It needs slots that the old term keeps, which were tried and not taken: see [waits-of-terms.md](../waits-of-terms.md). An override ends the wait.
 
 Since [XQ4](XQ4-one-fast-clock-and-a-liar-stop-voting.md)'s fix it takes a true tally there, and so a quorum's clocks. That tally was saved on hosts that are now silent, or it never was. Its endorser sees the same.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Voting): With too little CPU and a slow disk, hardly any round is saved. Send fewer messages, or fit faster hosts.
+
 Found by a model-run test of `scenarios/too-few-cores.toml`.
 
 **Cause.** New rounds were opened beside the closers of the last, so all missed and had to be closed in turn. [FR2](FR2-no-recovery-after-a-stall.md) has the smaller loops.

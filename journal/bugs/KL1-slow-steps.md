@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Voting): Rounds are late, failed or inconclusive on slow or full links. Choose a longer deadline.
+
 Found by drawn scenarios. `attacks-on-thin-links` and `deciding-votes-behind-a-dead-relay`, which passed at f74d572, each missed a round at a7930d5.
 
 **How they missed.** In both a link broke and lost some ballots, and the floods that should have made up for that were too slow.

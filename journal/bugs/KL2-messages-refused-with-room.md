@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Sending messages): Messages are refused or expire in bursts on thin links, though a path has room. The sender is told.
+
 Found by the lab: in `unsolved/messages-under-an-exhauster`, in about 2,400 messages a run of `radio-bursts`, and once in three runs of `silent-relays`. Each sender is told.
 The outside check sees it on hosts that are short of CPU: with messages taking 5 to 15 s, a path carried under 1 kB a second and was called full.
 

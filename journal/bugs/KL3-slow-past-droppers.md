@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Sending messages): Messages need over 5 s to get past relays that drop them. Give a longer expiry.
+
 Found by running the mailbox's test of rings with four seeds, where CI uses two. `TestFlowsCrossRingsInTimeWhateverTheSeed` is an expected failure. It sweeps seeds, since a change to the code can draw them anew.
 
 **Cause.** A dropper that passes floods leaves no trace of where it is, so a sender guesses paths until one answers. The number of tries is a matter of chance, and has no bound.

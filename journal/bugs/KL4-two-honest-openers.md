@@ -1,6 +1,8 @@
 # KL4: two honest hosts open one slot when a partition heals just as it begins
 
-State: fixed
+State: partly fixed
+
+Known issue (Voting): A slot fails if a partition heals just as two hosts open it.
 
 Known from [claims.md](../claims.md), which has the earlier attempts. `TestSlotIsSavedThoughItsClaimWasMadeBehindAPartitionThatLeftNoQuorum` showed a slot that was lost so. The round failed openly.
 

@@ -2,6 +2,8 @@
 
 State: open
 
+Known issue (Voting): Slow hosts under attack miss rounds at 800 hosts. Leave more room than `plan` asks for.
+
 Found by runs of the lab on 40 machines, in which 1 to 70 of about 600 owed rounds were missed, most when a busy junction's machine was slow: see [performance](../version-3-and-4-figures.md#under-attack).
 
 No fix was aimed at it, and none is shown to be impossible. The runs point to a lack of CPU, and do not prove that it is the only cause.

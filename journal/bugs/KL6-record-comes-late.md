@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Voting): A relay that drops only records makes voters learn a tally late. Revoke hosts that stay suspect.
+
 Known from [outside-check.md](../outside-check.md). A voter that had committed asked for the record only at the deadline.
 
 **Fix.** It asks a quarter of a deadline after its commitment, unless the mesh is overloaded. `TestVoterThatMissesTheRecordFetchesItBeforeTheDeadline` shows it.

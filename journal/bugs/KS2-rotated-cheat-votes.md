@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Dealing with an intruder): A proved cheat votes under a new key if its rotation was signed before the office had the proof. Revoke it.
+
 **Found** in the manual's own limits, and shown on real hosts by a model-run test of containment. After a rotation, a host that lost its disk counted the cheat's ballot.
 
 **Cause.** Hosts accepted the rotation, and each decided by its own memory whether the proof had come first.

@@ -1,6 +1,8 @@
 # KS3: a rogue opener could count a quarantined host for 10 s
 
-State: fixed
+State: partly fixed
+
+Known issue (Dealing with an intruder): A compromised opener can count a culprit's votes while the proof spreads.
 
 Found by reading the manual against itself. A proof takes up to 5 s to reach a voter, and the voter then allowed the opener another 5 s.
 

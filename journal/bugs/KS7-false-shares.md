@@ -2,6 +2,8 @@
 
 State: open
 
+Known issue (Dealing with an intruder): A false partial signature changes no answer, but convicts nobody. Inspect hosts that stay suspect.
+
 Known from [guilt-and-keys.md](../guilt-and-keys.md).
 
 **No fix convicts.** A share travels without its signature, so a false one is no proof. Keeping the signature would cost a check for every share, and the liar would then send a bad signature

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Dealing with an intruder): A twin that runs for a second, or a second log whose witness restarts at once, can leave no proof.
+
 **Found** by reading, and recorded in [guilt-and-keys.md](../guilt-and-keys.md). None of these gives a wrong answer or blames an honest host. The false shares of this row have an account of their own.
 
 | The fork escaped | Cause | Now |

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Sending messages): On a full link, two colluding relays can take the messages' share.
+
 **Found** by reading, and recorded in [changed-tests.md](../changed-tests.md). The false signatures of this row have an account of their own.
 
 **An overloaded host.** It limited each origin's bulk that it passed on, but not the number of origins, nor what was sent to itself. It now takes at most 16 MiB a second of one neighbour's bulk in all.

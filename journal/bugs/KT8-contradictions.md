@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Voting): A cut-off opener calls its round failed while a standby saves another in that slot. Go by the signed outcome.
+
 Found by a model that listed the manual's promises.
 
 | The manual promised | and admitted | Now |

@@ -2,6 +2,8 @@
 
 State: a limit
 
+Known issue (Dealing with an intruder): A forged round is obeyed, if the intruder has a quorum of former voters' keys and honest voters are cut off from the handover.
+
 Known from the threat model. The host was cut off or backed up while the handover waited, and an intruder then held a quorum of the old voters.
 
 **Fix.** Until boundaries cover it, a replaced term's tally is `unconfirmed`, and no order, unless its word stands: a quorum committed with keys that are still trusted, and holds a third of the newest electorate.

@@ -2,6 +2,8 @@
 
 State: a limit
 
+Known issue (Changing the network): A slot gets two tallies if you force a handover while the old voters are alive and cut off. Make sure that they are off.
+
 Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md). The late install on an old disk is mended by [FH12](FH12-late-override-undoes-a-tally.md).
 
 **What has no fix.** Old voters that are alive and cut off, without the manifest, see only that others are silent, and must keep voting. To everyone else they look dead, which is

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Switching): A Go actuator misses an order on a slow disk, or as it restarts on a busy host. Set `Config.Saved` and `Config.Missed`.
+
 **Found by** the outside check. Seed 1 of `qmesh-blackbox drawn` missed 10 of 1,990 orders on 8 cores. Each had come within seconds of a restart of its actuator.
 
 | Cause | Fix | Case of `TestNoOldOrderPassesForANewOne` |

@@ -2,6 +2,8 @@
 
 State: a limit, and marked
 
+Known issue (Sending messages): After a reboot among wrong clocks, a message ends early, or comes late marked `may_be_late`. Put a time in each command.
+
 **In version 5.** A message whose expiry rests on wall clocks has `may_be_late`. See `TestMessageThatOnlyWallClocksKeepAliveIsMarked`. The rest of this page tells of version 4.
 
 **Found by** the simulator, in seed 1600130256 of f74d572: the neighbours were 2.5 s behind at a start, and lengthened a message's life.

@@ -2,6 +2,8 @@
 
 State: a limit, and marked
 
+Known issue (Sending messages): A message that is only `queued` is lost with its host's disk, with no gap. Keep each until its final receipt, as the Go library does.
+
 **In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestLossThatLeavesNoGapMarksTheNextMessage`. The rest of this page tells of version 4.
 
 **Known from** [mail-limits.md](../mail-limits.md) and [mail-order.md](../mail-order.md).

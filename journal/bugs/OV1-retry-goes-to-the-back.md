@@ -1,6 +1,8 @@
 # OV1: the oldest of several decisions was saved last
 
-State: fixed
+State: partly fixed
+
+Known issue (Voting): A proposal whose round is overdue is overtaken by the same agent's later ones.
 
 Found by a model-run stress test of version 4. Twelve decisions waited on one host, which was cut off for 3 s.
 

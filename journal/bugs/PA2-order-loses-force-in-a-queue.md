@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Changing the network): Gateways get no orders, and page, while a handover to mostly other hosts waits.
+
 Found by a model-run check of clients' records under changing manifests. Hosts called the tally `unconfirmed`, and the new voters could not read it.
 
 **Cause.** The rule of [FR1](FR1-no-order-while-a-handover-waits.md) took a waiting term's records, and not its boundaries.

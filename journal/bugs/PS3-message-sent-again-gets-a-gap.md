@@ -1,6 +1,8 @@
 # PS3: a message that is sent again after a lost disk gets a gap, though it could be delivered
 
-State: fixed
+State: partly fixed
+
+Known issue (Sending messages): A message that was queued on a new disk becomes a gap if its host restarts before it meets a neighbour. Both ends are told.
 
 **In version 5.** A repeat counts as new until its gap is handed over, so the story below ends in a delivery ([mail-lives.md](../mail-lives.md)). `TestMessageFromALifeThatMetNobodyComesIfItIsSentAgain` shows that.
 A repeat goes ahead of a later message that waits, if that one's life is known to follow its first: `TestRepeatBehindALaterMessageThatStillWaitsComes`.

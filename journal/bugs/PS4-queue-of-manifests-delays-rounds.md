@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Changing the network): No round is saved for about 10 s, after several manifests have waited and voters have restarted.
+
 Found by the simulator, in 5 of about 47,000 schedules, and then by a model-run check of clients' records on real hosts.
 
 **How it showed.** Terms waited, and voters had restarted since their manifests came, so they sat out all but the last. With 4, 10 and 16 terms, no round was saved for 9, 15 and 23 s. No answer was wrong.

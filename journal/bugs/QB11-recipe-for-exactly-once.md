@@ -2,6 +2,8 @@
 
 State: a limit
 
+Known issue (Sending messages): A receiver loses a message if it confirms it, and dies before storing its effect. Store first.
+
 **In version 5.** The receipt is true: the program did confirm. The manual says to store the effects first. The rest of this page tells of version 4.
 
 **Found by** a model-run test of the client library, on real processes. f74d572 has it too.

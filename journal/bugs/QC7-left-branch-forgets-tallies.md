@@ -1,6 +1,8 @@
 # QC7: the way back from two branches lost saved tallies
 
-State: fixed
+State: partly fixed
+
+Known issue (Changing the network): Two copies of the office can sign two manifests with one number, which splits the mesh until you leave one branch.
 
 Found by a model-run test of the operator's tools, on real hosts.
 

@@ -1,6 +1,8 @@
 # QE3: a host behind a confined culprit forgot the quarantine with its `data/`
 
-State: fixed
+State: partly fixed
+
+Known issue (Dealing with an intruder): A host on an empty or restored disk takes a culprit for sound until it hears the proof.
 
 Found by a model-run test of containment, on real hosts.
 

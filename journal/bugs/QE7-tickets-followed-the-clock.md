@@ -1,6 +1,8 @@
 # QE7: after a restart with a dead clock, an older receiver threw out the newer one
 
-State: fixed
+State: partly fixed
+
+Known issue (Sending messages): On a host whose disk and clock have both gone back, an older receiver can displace a new one.
 
 **Found by** a model-run test of clocks and disks, on real processes.
 

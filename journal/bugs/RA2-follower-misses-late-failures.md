@@ -1,6 +1,8 @@
 # RA2: a follower on a host that is no voter missed failures in slots that had read empty
 
-State: fixed
+State: partly fixed
+
+Known issue (Reading history): A slot that read `empty` can later read `failed`, and a follower then gets `data_loss` though it has missed nothing.
 
 **Found by** a model-run test of the core. An opener was cut off for 30 rounds, and the voters failed them all when it came back. The follower got 16, and its host went on reading the rest as `empty`.
 A model-run check of clients' records had seen one such miss before (QJ1). Its record shows that the follower was told, by `data_loss`: its host had waited 10 s to look again, and the slot was pruned by then.

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says who found a bug, how it showed, its cause, its fix and its test.
-The manual's [known issues](../../docs/known-issues.md) say what those that are left mean for an operator, and their tests are [expected to fail](../../docs/dev/testing.md#open-bugs).
+The [known issues](../../README.md#known-issues) say what those that are left mean for an operator, and their tests are [expected to fail](../../docs/dev/testing.md#open-bugs).
 
 ## Saved tallies that were lost, denied or saved twice
 
@@ -17,7 +17,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [FH5](FH5-retired-authority.md) | A retired authority's tallies vanish as disks are replaced | fixed |
 | [FH6](FH6-archiver-does-not-refill.md) | A replaced or damaged archiver does not refill | fixed |
 | [FH7](FH7-rotated-voter-counts-as-gone.md) | A rotated voter counts as gone, so pruning destroys a saved tally | fixed |
-| [FH8](FH8-prune-trusts-a-damaged-archive.md) | `prune` deleted on the word of a file that `verify` called forged | fixed |
+| [FH8](FH8-prune-trusts-a-damaged-archive.md) | `prune` deleted on the word of a file that `verify` called forged | partly fixed |
 | [FH9](FH9-cursor-skips-an-authority.md) | A cursor silently skipped an authority that was new, or that its host did not know | fixed |
 | [FH10](FH10-one-id-in-two-slots.md) | One id was saved in two slots | fixed |
 | [FH11](FH11-id-saved-again-while-copying.md) | An id is saved again by voters that lack it | fixed |
@@ -47,7 +47,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [FQ7](FQ7-key-file-without-newline.md) | `credential --replace` spoilt a key file that had no last newline | fixed |
 | [FQ8](FQ8-readmitted-host-gets-no-messages.md) | A host that was readmitted with no further key got messages only from its neighbours | fixed |
 | [FQ9](FQ9-retyped-name.md) | Retyping `north` as `North` retired the authority | fixed |
-| [FQ10](FQ10-newer-twin-halts.md) | Of two processes with one key the newer halted, if it had no `data/` | fixed |
+| [FQ10](FQ10-newer-twin-halts.md) | Of two processes with one key the newer halted, if it had no `data/` | partly fixed |
 | [FQ11](FQ11-replaced-operator-commands.md) | A replaced operator's key opened a breaker | fixed |
 | [FQ12](FQ12-quiet-gateway-obeys-old-keys.md) | A gateway obeyed replaced voters' keys until the next round | fixed |
 | [FQ13](FQ13-revoked-host-returns.md) | A revoked host voted again with no `--readmit` | fixed |
@@ -77,7 +77,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [FG15](FG15-actuator-panics.md) | The actuator panicked if its host answered late at a start | fixed |
 | [FG16](FG16-wrong-pages.md) | A failed order did not page, and a good restore did | fixed |
 | [FG17](FG17-control-character-in-id.md) | A carriage return in an id kept its order from MQTT devices | fixed |
-| [FG18](FG18-slow-clock-revives.md) | A clock that was set back, dead or slow revived an order | fixed |
+| [FG18](FG18-slow-clock-revives.md) | A clock that was set back, dead or slow revived an order | partly fixed |
 | [FG19](FG19-fast-clock-drops.md) | A clock that was ahead for a moment dropped an order, or held back all new ones | fixed |
 | [FG20](FG20-refused-manifests-raise-no-alarm.md) | One wrong bit in an old manifest stopped all orders, with no alarm | fixed |
 | [FG21](FG21-year-one-date.md) | A reading dated 0001-01-01 counted as fresh | fixed |
@@ -88,17 +88,17 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [FG26](FG26-conflict-unseen.md) | Conflicting orders raised no alarm, or did not page | fixed |
 | [FG27](FG27-dead-units-starve.md) | Dead units behind a converter made a sound meter stale | fixed |
 | [FG28](FG28-proposes-for-nothing.md) | A gateway proposed while its reading asked for nothing | fixed |
-| [GV1](GV1-old-row-of-unknown-direction-is-not-shed.md) | An old row that sheds under an unknown name is held back after the upgrade | **partly fixed** |
+| [GV1](GV1-old-row-of-unknown-direction-is-not-shed.md) | An old row that sheds under an unknown name is held back after the upgrade | partly fixed |
 
 ## Handovers, open slots, and voting that stopped
 
 | | What happened | State |
 | --- | --- | --- |
 | [FR1](FR1-no-order-while-a-handover-waits.md) | No order was obeyed while a handover waited | fixed |
-| [FR2](FR2-no-recovery-after-a-stall.md) | After a pause of 3 s the mesh never recovered | **partly fixed** |
-| [FR3](FR3-rounds-of-a-wait-unreadable.md) | Hosts that missed a round of a waiting handover could not read it | **partly fixed** |
+| [FR2](FR2-no-recovery-after-a-stall.md) | After a pause of 3 s the mesh never recovered | partly fixed |
+| [FR3](FR3-rounds-of-a-wait-unreadable.md) | Hosts that missed a round of a waiting handover could not read it | partly fixed |
 | [FR4](FR4-new-opener-stops-rounds.md) | A manifest that moved the proposer stopped all rounds while its handover waited | fixed |
-| [FR5](FR5-true-tallies-cannot-be-judged.md) | True tallies and archives were "cannot judge" | fixed |
+| [FR5](FR5-true-tallies-cannot-be-judged.md) | True tallies and archives were "cannot judge" | partly fixed |
 | [FR6](FR6-late-failure-stops-pruning.md) | A slot that was archived as empty failed later, and pruning stopped there for good | fixed |
 | [FR7](FR7-restart-of-a-large-host.md) | A clean restart of a host with over a third of the agents stops archiving | fixed |
 | [FR8](FR8-open-slots-crowd-out-others.md) | Past 64 stranded slots, or 128 running rounds, rounds stayed overdue | fixed |
@@ -106,7 +106,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [FR10](FR10-review-misses-a-lost-handover.md) | The review did not say that a manifest would stop an authority | fixed |
 | [FR11](FR11-export-expires-at-a-handover.md) | Any change of term made an export expire at its deadline | fixed |
 | [FR12](FR12-rounds-in-the-past.md) | A round in 1970 stopped pruning, and one saved years ago hung `archive` and `decisions` | fixed |
-| [XC2](XC2-rotating-a-quorum-loses-slots.md) | Rotating all voters' keys at once loses slots | **partly fixed** |
+| [XC2](XC2-rotating-a-quorum-loses-slots.md) | Rotating all voters' keys at once loses slots | partly fixed |
 
 ## Messages
 
@@ -138,13 +138,13 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [FD2](FD2-passing-read-error-discards-the-store.md) | One second of read errors threw a sound store away | fixed |
 | [FD3](FD3-earlier-release-deletes-messages.md) | Version 2 deleted acknowledged messages from an upgraded folder | fixed |
 | [FD4](FD4-dead-disk-deadlocks-the-host.md) | A dead disk, or an emptied store.db, deadlocked the host | fixed |
-| [FD5](FD5-bad-sector-bars-the-store.md) | One bad sector barred the store for good | fixed |
+| [FD5](FD5-bad-sector-bars-the-store.md) | One bad sector barred the store for good | partly fixed |
 | [FD6](FD6-deleted-log-at-a-clean-stop.md) | A deleted log was not written again at a clean stop | fixed |
 | [FD7](FD7-dead-disk-exits-with-3.md) | A dead disk ended the host with the status that systemd never restarts | fixed |
 | [FD8](FD8-rotation-on-a-bad-disk.md) | A rotation ended a host whose disk was read-only or full | fixed |
 | [FD9](FD9-bad-manifest-file-cuts-links.md) | A bad manifest file cut the host off, or kept a neighbour out | fixed |
 | [FD10](FD10-deletions-spend-the-reserve.md) | Ordinary deletions spent the reserve that pruning needs | fixed |
-| [FD11](FD11-hung-disk-stops-relaying.md) | With a hung disk, a read or a start stopped relaying | **partly fixed** |
+| [FD11](FD11-hung-disk-stops-relaying.md) | With a hung disk, a read or a start stopped relaying | fixed |
 | [FD12](FD12-second-address.md) | A host that got a second address did not listen there | fixed |
 | [FD13](FD13-damage-notice-never-clears.md) | The notice of a damaged row never cleared | fixed |
 
@@ -179,7 +179,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [KW1](KW1-state-without-stamp.md) | A state folder that was restored without its stamp repeated an order | fixed |
 | [KW2](KW2-snapshot-repeats.md) | Orders ran again after a snapshot was restored or the state was lost | fixed |
 | [KW3](KW3-merged-records.md) | Merged records and a lost host gave wrong marks | fixed |
-| [KW4](KW4-order-missed-in-wide-runs.md) | An actuator missed an order in 6 of 10 wide outside runs | **partly fixed** |
+| [KW4](KW4-order-missed-in-wide-runs.md) | An actuator missed an order in 6 of 10 wide outside runs | partly fixed |
 | [KW5](KW5-unwritten-message-given-up.md) | A message with 12 h to live ended `undeliverable` within 4 s | fixed |
 | [KW6](KW6-clocks-at-a-restart.md) | Wrong clocks at a restart made a message late, or ended it early | a limit, and marked |
 | [KW7](KW7-restart-undoes-confirms.md) | A restart of the receiver's host made consumed messages `undeliverable` | fixed |
@@ -194,52 +194,52 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [KW16](KW16-full-cursor-passes-unsettled-slots.md) | A full cursor took a quorum's plain answers, and could silently miss a saved round | fixed |
 | [KW17](KW17-losses-that-passed-unseen.md) | Two kinds of loss in the store passed unseen | fixed |
 | [KW18](KW18-archive-signs-unlisted-files.md) | `archive` signed files that no index listed, and an archive that was cut back still verified | fixed |
-| [KW19](KW19-what-the-status-cannot-know.md) | The status hid suspects, and passed claims on as facts | fixed |
+| [KW19](KW19-what-the-status-cannot-know.md) | The status hid suspects, and passed claims on as facts | partly fixed |
 
 ## Known before: containment
 
 | | What happened | State |
 | --- | --- | --- |
 | [KS1](KS1-thief-of-a-retired-key.md) | The thief of a retired key shut out its honest successor | fixed |
-| [KS2](KS2-rotated-cheat-votes.md) | A proved cheat voted again under a rotated key | **partly fixed** |
-| [KS3](KS3-quarantined-host-counted.md) | A rogue opener could count a quarantined host for 10 s | fixed |
-| [KS4](KS4-restored-key-file.md) | Restoring a copy of the key file revived a credential that was replaced | **partly fixed** |
+| [KS2](KS2-rotated-cheat-votes.md) | A proved cheat voted again under a rotated key | partly fixed |
+| [KS3](KS3-quarantined-host-counted.md) | A rogue opener could count a quarantined host for 10 s | partly fixed |
+| [KS4](KS4-restored-key-file.md) | Restoring a copy of the key file revived a credential that was replaced | partly fixed |
 | [KS5](KS5-connecting-without-pause.md) | A process that connected without pause kept the operator out | fixed |
 | [KS6](KS6-seat-keys-in-variable-time.md) | Seat keys signed in variable time | fixed |
-| [KS7](KS7-false-shares.md) | A false share convicts nobody | **open** |
-| [KS7](KS7-forks-that-are-never-proved.md) | Some forks that have ended were never proved | **partly fixed** |
+| [KS7](KS7-false-shares.md) | A false share convicts nobody | open |
+| [KS7](KS7-forks-that-are-never-proved.md) | Some forks that have ended were never proved | partly fixed |
 | [KS8](KS8-false-signatures.md) | A false signature on a round was charged to nobody | fixed |
-| [KS8](KS8-shares-of-a-relay.md) | A neighbour could claim 16 shares of a link, and any number of an overloaded host's bytes | **partly fixed** |
+| [KS8](KS8-shares-of-a-relay.md) | A neighbour could claim 16 shares of a link, and any number of an overloaded host's bytes | partly fixed |
 
 ## Known before: crashes, hangs and lasting stops
 
 | | What happened | State |
 | --- | --- | --- |
 | [KH1](KH1-rotation-while-a-handover-waits.md) | A host that was rotated during a waiting handover neither opened nor voted | fixed |
-| [RS1](RS1-restart-in-a-handover-beside-a-dead-voter.md) | With one of four voters dead, a restart during a handover stops all rounds | **partly fixed** |
-| [KH2](KH2-voter-that-missed-the-manifest.md) | A voter that was down when the manifest came never voted in the waiting term again | **partly fixed** |
-| [KH3](KH3-clocks-ahead-hold-up-a-handover.md) | A round under clocks that were hours ahead keeps its term from ending | **partly fixed** |
-| [KH4](KH4-open-slot-stops-pruning.md) | A slot that stays overdue stops archiving and pruning | **partly fixed** |
-| [KH5](KH5-renounced-slots.md) | After a blackout a slot was neither saved nor failed | **partly fixed** |
-| [KH6](KH6-liar-withholds-its-stop.md) | A liar that withholds its stop halts an authority while a voter has a far slot | **open** |
+| [RS1](RS1-restart-in-a-handover-beside-a-dead-voter.md) | With one of four voters dead, a restart during a handover stops all rounds | partly fixed |
+| [KH2](KH2-voter-that-missed-the-manifest.md) | A voter that was down when the manifest came never voted in the waiting term again | partly fixed |
+| [KH3](KH3-clocks-ahead-hold-up-a-handover.md) | A round under clocks that were hours ahead keeps its term from ending | partly fixed |
+| [KH4](KH4-open-slot-stops-pruning.md) | A slot that stays overdue stops archiving and pruning | partly fixed |
+| [KH5](KH5-renounced-slots.md) | After a blackout a slot was neither saved nor failed | partly fixed |
+| [KH6](KH6-liar-withholds-its-stop.md) | A liar that withholds its stop halts an authority while a voter has a far slot | open |
 | [KH7](KH7-large-voter-never-recovers.md) | Pruning stalled although every voter was shown the archive | fixed |
 | [KH8](KH8-loop-of-pages.md) | A loop among the store's pages could end the process at every start | fixed |
-| [KH9](KH9-collapse-with-too-little-cpu.md) | With too little CPU the mesh collapses | **partly fixed** |
-| [OV1](OV1-retry-goes-to-the-back.md) | The oldest of several decisions was saved last | fixed |
+| [KH9](KH9-collapse-with-too-little-cpu.md) | With too little CPU the mesh collapses | partly fixed |
+| [OV1](OV1-retry-goes-to-the-back.md) | The oldest of several decisions was saved last | partly fixed |
 | [OV2](OV2-refusal-waits-for-the-slot.md) | A proposer that named a slot was refused only when that slot ended | fixed |
-| [KH10](KH10-slow-refill-and-reads.md) | An archiver refilled slowly, and reads took over 5 s after a machine failed | **partly fixed** |
-| [KH11](KH11-seen-once-and-never-traced.md) | Three failures that were each seen once | **open** |
+| [KH10](KH10-slow-refill-and-reads.md) | An archiver refilled slowly, and reads took over 5 s after a machine failed | partly fixed |
+| [KH11](KH11-seen-once-and-never-traced.md) | Three failures that were each seen once | open |
 
 ## Known before: rounds and messages that come late or never
 
 | | What happened | State |
 | --- | --- | --- |
-| [KL1](KL1-slow-steps.md) | Where a step takes over 0.3 s, owed rounds are late | **partly fixed** |
-| [KL2](KL2-messages-refused-with-room.md) | Messages are refused, or expire, although a path has room | **partly fixed** |
-| [KL3](KL3-slow-past-droppers.md) | A flow needs over 5 s to get past droppers that pass floods | **partly fixed** |
-| [KL4](KL4-two-honest-openers.md) | Two honest hosts open one slot when a partition heals just as it begins | fixed |
-| [KL5](KL5-missed-rounds-at-full-size.md) | Owed rounds are missed under attack at 800 hosts | **open** |
-| [KL6](KL6-record-comes-late.md) | A relay that dropped only records made voters learn a tally late | **partly fixed** |
+| [KL1](KL1-slow-steps.md) | Where a step takes over 0.3 s, owed rounds are late | partly fixed |
+| [KL2](KL2-messages-refused-with-room.md) | Messages are refused, or expire, although a path has room | partly fixed |
+| [KL3](KL3-slow-past-droppers.md) | A flow needs over 5 s to get past droppers that pass floods | partly fixed |
+| [KL4](KL4-two-honest-openers.md) | Two honest hosts open one slot when a partition heals just as it begins | partly fixed |
+| [KL5](KL5-missed-rounds-at-full-size.md) | Owed rounds are missed under attack at 800 hosts | open |
+| [KL6](KL6-record-comes-late.md) | A relay that dropped only records made voters learn a tally late | partly fixed |
 | [KL7](KL7-plan-accepts-too-little.md) | `plan` accepted a network that missed a round | fixed |
 
 ## Checks that hid bugs
@@ -253,7 +253,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [KT5](KT5-excuses-of-the-outside-check.md) | The outside check excused what the brief does not | fixed |
 | [KT6](KT6-tests-that-were-dropped.md) | Tests of overload were deleted, and two tests were changed to avoid a real sequence | fixed |
 | [KT7](KT7-tests-that-fail-by-chance.md) | Tests failed now and then | fixed |
-| [KT8](KT8-contradictions.md) | The manual contradicted itself in 15 places, and three changes had no review | **partly fixed** |
+| [KT8](KT8-contradictions.md) | The manual contradicted itself in 15 places, and three changes had no review | partly fixed |
 
 ## Found while the others were being fixed
 
@@ -301,14 +301,14 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [NO4](NO4-archive-during-a-draft-cannot-be-judged.md) | One `archive` run while a draft waited made the whole archive "cannot judge" | fixed |
 | [NO5](NO5-archive-in-another-networks-folder.md) | `archive` went on in another network's folder | fixed |
 | [NO6](NO6-draft-passes-a-lost-manifest.md) | With a file lost from the office, `draft` began a second branch and undid a revocation | fixed |
-| [NO7](NO7-restored-folder-with-newest-key.md) | A host restored from before its rotation halted as if revoked | **partly fixed** |
+| [NO7](NO7-restored-folder-with-newest-key.md) | A host restored from before its rotation halted as if revoked | partly fixed |
 | [NO8](NO8-lone-difference-calls-true-files-forged.md) | `verify` called true files forged when the trusted manifest was a lone difference | fixed |
 | [NO9](NO9-inventory-misread.md) | `draft` took three inventories with another meaning, and said nothing | fixed |
 | [NR1](NR1-message-lost-with-a-retired-host.md) | A queued message is lost with no gap when its sender moves and its host is retired | fixed |
 | [NR2](NR2-follower-misses-an-open-slot.md) | A new follower never gets the outcome of a round that was overdue | fixed |
 | [NR3](NR3-archive-on-the-opener-stops.md) | `archive` on a round's opener never goes past a slot that cannot close | fixed |
 | [PA1](PA1-queued-term-takes-over-and-cannot-vote.md) | A working term handed over to a queued one whose voters gave no votes | fixed |
-| [PA2](PA2-order-loses-force-in-a-queue.md) | An order lost its force when a queued term began and another still waited | **partly fixed** |
+| [PA2](PA2-order-loses-force-in-a-queue.md) | An order lost its force when a queued term began and another still waited | partly fixed |
 | [PA3](PA3-steady-follower-misses-a-pruned-failure.md) | A follower that never stopped polling missed a pruned failure, with no `data_loss` | fixed |
 | [PA4](PA4-pruned-tally-reads-archived.md) | A pruned tally read `archived`, though an archiver had said that it held it | fixed |
 | [PB1](PB1-new-host-spreads-a-refused-manifest.md) | A new host spread a manifest that every running host had refused | fixed |
@@ -344,11 +344,11 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [PF4](PF4-short-restart-repeats-a-pulse.md) | A short restart repeated a pulse within one event | fixed |
 | [PF5](PF5-order-with-no-row-pages.md) | An order with no row at a gateway left a false page | fixed |
 | [PF6](PF6-standby-of-an-old-writer.md) | An upgraded standby repeated the pulse of a writer of version 3 | fixed |
-| [PF7](PF7-fast-relays-stop-a-shed.md) | Two relays with fast clocks made a gateway drop every shed | fixed |
+| [PF7](PF7-fast-relays-stop-a-shed.md) | Two relays with fast clocks made a gateway drop every shed | limit |
 | [PH1](PH1-archive-ends-before-a-retired-authoritys-last-round.md) | The archive of a retired authority ended before its last rounds, and exited with 0 | fixed |
 | [PS2](PS2-tally-that-only-its-opener-holds.md) | A saved tally stayed overdue at every voter, though its opener held it | fixed |
-| [PS3](PS3-message-sent-again-gets-a-gap.md) | A message that is sent again after a lost disk gets a gap, though it could be delivered | fixed |
-| [PS4](PS4-queue-of-manifests-delays-rounds.md) | After restarts, a queue of manifests keeps rounds away for over 6 s | **partly fixed** |
+| [PS3](PS3-message-sent-again-gets-a-gap.md) | A message that is sent again after a lost disk gets a gap, though it could be delivered | partly fixed |
+| [PS4](PS4-queue-of-manifests-delays-rounds.md) | After restarts, a queue of manifests keeps rounds away for over 6 s | partly fixed |
 | [QA1](QA1-pruned-ids-are-lost-in-a-move.md) | New voters forgot what was pruned after their manifest was drafted | fixed |
 | [QA2](QA2-restored-only-voter-saves-an-id-again.md) | A restored only voter voted without its standby | fixed |
 | [QA3](QA3-lost-tally-reads-unused.md) | A slot whose tally its only voter had lost was marked `unused` | fixed |
@@ -380,18 +380,18 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [QC4](QC4-left-branch-forgets-holders.md) | A left branch took queued messages and pruned rounds along | fixed |
 | [QC5](QC5-deploy-fails-to-replace-a-machine.md) | `deploy.yml` did not start a new machine when the same manifest retired another | fixed |
 | [QC6](QC6-deploy-passes-an-office-that-is-behind.md) | `deploy.yml` exited with 0 for an office that lacked the newest manifest | fixed |
-| [QC7](QC7-left-branch-forgets-tallies.md) | The way back from two branches lost saved tallies | fixed |
+| [QC7](QC7-left-branch-forgets-tallies.md) | The way back from two branches lost saved tallies | partly fixed |
 | [QC8](QC8-deploy-starts-a-stolen-host.md) | `deploy.yml` started the stolen host that it was about to revoke | fixed |
 | [QC9](QC9-archive-ends-a-retired-authority-early.md) | `archive` on a host that never voted ended a retired authority early | fixed |
 | [QC10](QC10-ditto-marks-drop-rows.md) | Ditto marks in a CSV file dropped every second row | fixed |
 | [QD2](QD2-slow-host-blames-other-clocks.md) | A host with a slow clock called a good order not in force, and blamed the other clocks | fixed |
 | [QE1](QE1-restart-behind-a-slow-link-is-a-twin.md) | A restart behind a slow link raised a twin alarm | fixed |
 | [QE2](QE2-rotated-culprit-is-counted-in-a-wait.md) | Voters endorsed tallies that counted a quarantined host whose key had been rotated | fixed |
-| [QE3](QE3-lost-data-frees-a-confined-culprit.md) | A host behind a confined culprit forgot the quarantine with its `data/` | fixed |
+| [QE3](QE3-lost-data-frees-a-confined-culprit.md) | A host behind a confined culprit forgot the quarantine with its `data/` | partly fixed |
 | [QE4](QE4-readmission-with-the-guilty-key.md) | `--readmit` succeeded with no new key, for a host that had ever been rotated | fixed |
 | [QE5](QE5-slow-clock-winds-a-cursor-back.md) | A clock that was behind for a moment wound a follower's cursor back | fixed |
 | [QE6](QE6-full-disk-keeps-the-store-shut.md) | After a failed read on a full disk, a host never opened its store again | fixed |
-| [QE7](QE7-tickets-followed-the-clock.md) | After a restart with a dead clock, an older receiver threw out the newer one | fixed |
+| [QE7](QE7-tickets-followed-the-clock.md) | After a restart with a dead clock, an older receiver threw out the newer one | partly fixed |
 | [QE8](QE8-low-disk-makes-a-suspect.md) | An honest host whose disk was low stayed suspect | fixed |
 | [QF1](QF1-restored-only-voter-hands-over-again.md) | A restored only voter handed over to itself again, and saved an id twice | fixed |
 | [QF2](QF2-forced-voters-restart-and-never-vote.md) | The voters of a forced term never voted if they restarted before they had the ids | fixed |
@@ -414,12 +414,12 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [GW3](GW3-late-reading-earns-a-permit.md) | A crew's opening earned a permit, if the gateway had been blind since its trip | fixed |
 | [GW4](GW4-damaged-state-stops-all-trips.md) | A gateway with a damaged state file never started again, and missed every shed | fixed |
 | [GW5](GW5-old-state-revives-a-permit.md) | A state of some seconds ago brought back a permit that a crew's switching had ended | fixed |
-| [GW6](GW6-restart-ignores-the-counter.md) | A permit outlasts a brief restart, though the operations counter has moved | **partly fixed** |
-| [GW7](GW7-pause-just-before-an-operate.md) | A gateway that is frozen just before an operate still sends it | **open** |
-| [GW8](GW8-close-just-before-a-shed.md) | A breaker that is closed just before a shed is not tripped | **open** |
+| [GW6](GW6-restart-ignores-the-counter.md) | A permit outlasts a brief restart, though the operations counter has moved | partly fixed |
+| [GW7](GW7-pause-just-before-an-operate.md) | A gateway that is frozen just before an operate still sends it | limit |
+| [GW8](GW8-close-just-before-a-shed.md) | A breaker that is closed just before a shed is not tripped | fixed |
 | [DP1](DP1-step-crosses-a-restore.md) | A step of a replaced order was saved after the restore | fixed |
 | [DP2](DP2-commands-that-say-too-little.md) | Commands that say too little, or raise a false alarm | fixed |
-| [DP3](DP3-large-order-asks-all-voters.md) | A step that switches at hundreds of substations is slow | **partly fixed** |
+| [DP3](DP3-large-order-asks-all-voters.md) | A step that switches at hundreds of substations is slow | partly fixed |
 | [GW2](GW2-false-pages.md) | Three false pages of a gateway | fixed |
 | [QH5](QH5-new-gateway-holds-its-first-amount-back.md) | A new gateway holds an amount back because of an operator's order of any age | fixed |
 | [QH6](QH6-retired-operators-restore-is-forgotten.md) | A new state forgets the restore of an operator who has since been retired | fixed |
@@ -432,7 +432,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [QZ1](QZ1-former-archivers-are-not-read.md) | A pruned tally read `archived` until new archivers had copied it | fixed |
 | [QZ2](QZ2-only-voter-loses-its-terms-start.md) | An only voter of a later term never voted again after it lost its disk | fixed |
 | [RA1](RA1-older-export-hides-a-lowered-cap.md) | `verify --allows` took an order that a lowered cap had ended, if the file lacked that manifest | fixed |
-| [RA2](RA2-follower-misses-late-failures.md) | A follower on a host that is no voter missed failures in slots that had read empty | fixed |
+| [RA2](RA2-follower-misses-late-failures.md) | A follower on a host that is no voter missed failures in slots that had read empty | partly fixed |
 | [RA3](RA3-restored-voter-hides-a-passed-term.md) | A restored voter and one that had missed a move hid a term, and `publish` retired its only copies | fixed |
 | [RA4](RA4-gap-forgets-earlier-rounds.md) | After a `data_loss`, a follower could miss earlier tallies in silence | fixed |
 | [RA5](RA5-follower-on-a-joining-host.md) | While a handover waited, a follower on a joining host got none of its orders in time | fixed |
@@ -452,7 +452,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [RC6](RC6-review-misses-a-returning-authority.md) | The review did not say that an authority which comes back cannot hand over | fixed |
 | [RC7](RC7-old-voters-refuse-an-override.md) | Old voters refused a forced handover for good, and each slot got two tallies | fixed |
 | [RC8](RC8-manifest-gets-no-file-after-a-full-disk.md) | A manifest that met a full disk got no file, and `qmesh log` called the sound log damaged | fixed |
-| [RC9](RC9-rotation-on-a-hung-disk-stops-relaying.md) | A rotation on a hung disk stops the host's relaying for about 15 s | **partly fixed** |
+| [RC9](RC9-rotation-on-a-hung-disk-stops-relaying.md) | A rotation on a hung disk stops the host's relaying for about 15 s | fixed |
 | [RC10](RC10-left-behind-host-hands-a-manifest-on.md) | A host that was left behind handed a refused manifest to the last holders | fixed |
 | [RC11](RC11-revocation-carries-a-refused-retirement.md) | Any revocation in a refused manifest let a new host spread it | fixed |
 | [RC12](RC12-readmitted-voters-hide-lost-rounds.md) | Once lost voters were readmitted, `decisions` exited with 0 without their rounds again | fixed |
@@ -464,15 +464,15 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [RG6](RG6-long-pulse-passes-for-a-coil.md) | A trip pulse that outlasts `confirm_within` is sent again at each proposal | fixed |
 | [RG7](RG7-new-state-skips-a-restore-in-silence.md) | A gateway with a new state skipped the gateways' restore, with no alarm | fixed |
 | [RH1](RH1-two-new-disks-wait-for-a-dead-voter.md) | With two new disks and a dead voter, the other three of four did not vote | fixed |
-| [RH2](RH2-lists-pass-over-overridden-voters.md) | `decisions` and `archive` exited with 0 without the rounds of overridden voters | fixed |
+| [RH2](RH2-lists-pass-over-overridden-voters.md) | `decisions` and `archive` exited with 0 without the rounds of overridden voters | limit |
 | [RH3](RH3-cut-off-voter-never-learns-a-pruned-id.md) | A voter that was cut off through a round and its pruning never learned its id | fixed |
 | [RL1](RL1-revoked-host-is-counted-in-a-wait.md) | Voters endorsed a tally that counted a revoked host | fixed |
 | [RM1](RM1-copy-hides-a-later-life.md) | A restored "open" followed "close", if a copy of "close" waited behind it | fixed |
-| [YM1](YM1-turn-given-twice.md) | A cursor can name an earlier life than that of its last message | fixed |
+| [YM1](YM1-turn-given-twice.md) | A cursor can name an earlier life than that of its last message | partly fixed |
 | [RM2](RM2-raised-life-in-a-backup.md) | A backup from a start among fast clocks overtook later messages | fixed |
 | [RW1](RW1-order-expires-while-it-is-logged.md) | An actuator could hand over an order that had just expired | fixed |
 | [RW2](RW2-new-follower-on-a-host-that-is-cut-off.md) | A follower that began while its host was cut off missed a round that was then overdue | fixed |
-| [SA1](SA1-refused-manifest-holds-up-a-revocation.md) | A manifest that `publish` refused held up a later revocation, and nothing named the way out | **partly fixed** |
+| [SA1](SA1-refused-manifest-holds-up-a-revocation.md) | A manifest that `publish` refused held up a later revocation, and nothing named the way out | partly fixed |
 | [SA2](SA2-host-with-a-manifest-by-hand-is-stranded.md) | A host that got a manifest by hand stays unlinked, if the check needs that very host | fixed |
 | [SB1](SB1-second-row-frees-a-close.md) | Gateways closed an operator's shed by its close coil, if the trip coil had a second row | fixed |
 | [SB2](SB2-repeat-is-confirmed-unsent.md) | A repeated order was still confirmed with no command, in three more cases | fixed |
@@ -484,7 +484,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [SC2](SC2-log-of-a-left-branch.md) | After `--leave-branch`, `qmesh log` called a sound log damaged | fixed |
 | [SC3](SC3-id-of-a-left-term-is-saved-again.md) | An id that a left branch's term had saved was saved again | fixed |
 | [SC4](SC4-old-library-joins-gaps.md) | Messages that version 3's library confirms after a restart of its host end `undeliverable` | a limit |
-| [SC5](SC5-gap-before-the-expiry.md) | Where answers take over 2 s, a gap comes up to 1.4 s before its message's expiry | **open** |
+| [SC5](SC5-gap-before-the-expiry.md) | Where answers take over 2 s, a gap comes up to 1.4 s before its message's expiry | open |
 | [SC6](SC6-forced-left-term-cannot-be-archived.md) | A side that had forced a handover on its own branch could not leave it by the manual | fixed |
 | [SC7](SC7-left-id-is-forgotten-in-a-shared-slot.md) | A host that had left a branch forgot an id, if the kept branch had used the same slot | fixed |
 | [SD1](SD1-proposed-close-is-never-sent.md) | No close that gateways proposed was sent until an operator had ordered on its question | fixed |
@@ -495,14 +495,14 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [SE1](SE1-evidence-lacks-boundaries-in-a-queue.md) | A confirmed tally's evidence lacked its boundaries while terms were queued | fixed |
 | [SE2](SE2-saved-tally-reads-overdue-in-a-wait.md) | An old voter with a new disk read saved tallies as overdue | fixed |
 | [TA1](TA1-acknowledged-within-one-host.md) | An `acknowledged` message between two agents of one host was lost with one disk | fixed |
-| [TA2](TA2-receiver-moves-and-a-disk-is-lost.md) | After its receiver had moved, one lost disk took an `acknowledged` message with no gap | a limit, and marked |
+| [TA2](TA2-receiver-moves-and-a-disk-is-lost.md) | After its receiver had moved, one lost disk took an `acknowledged` message with no gap | partly fixed |
 | [TA3](TA3-repeat-after-a-damaged-outbox.md) | After damage to the outbox, a message that was sent again was called `undeliverable` at once | fixed |
 | [TA4](TA4-damaged-inbox-makes-a-gap.md) | One wrong bit at the receiver made a gap of a message that its sender still held | fixed |
 | [TA5](TA5-damaged-inbox-breaks-the-order.md) | One wrong bit at the receiver delivered "open" after "close" | fixed |
 | [TA6](TA6-third-host-cannot-be-retired.md) | `publish` refused for good to retire a retired authority's third host | fixed |
 | [TA7](TA7-retirement-stops-a-waiting-handover.md) | Retiring old voters while their handover waited stopped the authority for good | fixed |
 | [TA8](TA8-retired-host-leaves-gaps.md) | Retiring a sender's host makes gaps of its acknowledged messages | fixed |
-| [TA9](TA9-receiver-moves-and-a-backup-is-restored.md) | After its receiver had moved, a restore at the sender took an `acknowledged` message with no gap | a limit, and marked |
+| [TA9](TA9-receiver-moves-and-a-backup-is-restored.md) | After its receiver had moved, a restore at the sender took an `acknowledged` message with no gap | partly fixed |
 | [TA10](TA10-dropped-messages-forgotten.md) | A damaged inbox dropped sound messages, and a restart forgot their gap | fixed |
 | [TA11](TA11-joined-mark-after-damage.md) | After damage to the outbox, confirmed messages between many gaps ended `undeliverable` | fixed |
 | [TB1](TB1-repeat-is-confirmed-after-a-fault.md) | A repeated shed that was refused, lost or overtaken was confirmed, with no command and no alarm | fixed |
@@ -517,7 +517,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [TC6](TC6-readmitted-host-loses-its-messages.md) | A running host that got a new machine lost its queued messages, with no gap | fixed |
 | [TG1](TG1-new-state-pages-for-an-undone-order.md) | A gateway with a new state paged for an operator's close that a later shed had undone | fixed |
 | [TM1](TM1-simulated-crash-takes-back-old-writes.md) | A crash took back writes that were minutes old, and a consumed message got a gap | a limit, and marked |
-| [TO1](TO1-rotation-by-hand-frees-a-culprit.md) | A rotation that one host had got by hand freed a proved cheat | **partly fixed** |
+| [TO1](TO1-rotation-by-hand-frees-a-culprit.md) | A rotation that one host had got by hand freed a proved cheat | partly fixed |
 | [TO2](TO2-deploy-starts-a-stolen-host-of-another-branch.md) | `deploy.yml` started a revoked host that held another manifest of that number | fixed |
 | [TR1](TR1-only-voter-leaves-a-ceded-slot-open.md) | A slot that was ceded to an only voter stayed overdue for good | fixed |
 | [UA1](UA1-dropped-messages-leave-no-gap.md) | What a damaged inbox had dropped left no gap, if its sender's host was retired or its receiver moved | fixed |
@@ -543,7 +543,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [UH4](UH4-upgraded-voters-refuse-to-prune.md) | After the upgrade, one dead voter made all the others refuse `prune` | fixed |
 | [UH5](UH5-lagging-archiver-vouches.md) | `publish` retired the only archiver with a retired authority's last tallies | fixed |
 | [UH6](UH6-rotated-hosts-never-prune.md) | A retired authority is never pruned once its hosts have rotated their keys | fixed |
-| [UH7](UH7-last-standby-is-retired.md) | `publish` retired the last holder of saved tallies, if it was a standby or the others had lost their disks | fixed |
+| [UH7](UH7-last-standby-is-retired.md) | `publish` retired the last holder of saved tallies, if it was a standby or the others had lost their disks | partly fixed |
 | [UM1](UM1-new-records-under-an-old-link-version.md) | Two builds with different records took each other's links | fixed |
 | [UM2](UM2-simulated-restart-drops-a-proof.md) | A simulated restart within the process dropped a proof that a real one keeps | fixed |
 | [UO1](UO1-ready-without-the-saved-ids.md) | A voter said that it was able to vote before it had the saved ids | fixed |
@@ -563,7 +563,7 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [ZP1](ZP1-paused-host-panics.md) | A host that was paused while it sent a request for history crashed | fixed |
 | [ZP2](ZP2-listings-of-pruned-slots-never-complete.md) | Under stalls, a long listing of pruned slots stays incomplete | fixed |
 | [ZM1](ZM1-message-passes-a-gap-unmarked.md) | After two restores, a message came ahead of a gap, with no mark | fixed |
-| [ZR1](ZR1-doubt-outlasts-its-cause.md) | A voter that could not judge an id stayed out of its round, though it soon could | fixed |
+| [ZR1](ZR1-doubt-outlasts-its-cause.md) | A voter that could not judge an id stayed out of its round, though it soon could | partly fixed |
 | [ZR2](ZR2-second-driver-spoils-a-slot.md) | A second driver cost a new term its first round | fixed |
 | [ZM2](ZM2-status-crosses-repeats.md) | After a restore, confirmed messages ended `undeliverable` | fixed |
 | [ZM3](ZM3-guessed-deadline-of-zero.md) | A skip ended an acknowledged message | fixed |
@@ -578,65 +578,65 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [AC1](AC1-waiting-restore-closes-in-a-sag.md) | A restore that had waited closed a feeder at 48.8 Hz | fixed |
 | [AC2](AC2-lockout-during-a-cut-is-forgotten.md) | A lockout that was set and cleared during a cut was forgotten | fixed |
 | [AC3](AC3-lockout-cleared-unseen.md) | A lockout that was cleared while its broker was down let a restore close | fixed |
-| [AC4](AC4-repeated-restore-skips-the-stages.md) | Repeated restore skips the stages | open |
-| [AC5](AC5-confirm-of-a-watch-only-plan-trips-for-real.md) | Confirm of a watch only plan trips for real | open |
-| [AC6](AC6-retired-feeder-blocks-a-shed-in-a-sag.md) | Retired feeder blocks a shed in a sag | open |
-| [AC7](AC7-backlog-from-the-broker-passes-for-fresh.md) | Backlog from the broker passes for fresh | open |
+| [AC4](AC4-repeated-restore-skips-the-stages.md) | A repeated restore skipped the pause between stages | fixed |
+| [AC5](AC5-confirm-of-a-watch-only-plan-trips-for-real.md) | Confirming a drill's plan tripped a breaker | fixed |
+| [AC6](AC6-retired-feeder-blocks-a-shed-in-a-sag.md) | A retired feeder blocked a shed in a sag | fixed |
+| [AC7](AC7-backlog-from-the-broker-passes-for-fresh.md) | A backlog from the broker passed for fresh | fixed |
 | [AC8](AC8-lost-state-recloses-a-reserve.md) | A gateway with a new state closed a reserve again | fixed |
 | [AC9](AC9-restore-before-the-report.md) | A restore was never written if it came before the shed had been reported | fixed |
-| [AC10](AC10-dead-gateways-report-outranks-its-standbys.md) | Dead gateways report outranks its standbys | open |
-| [AC11](AC11-order-trips-a-feeder-that-a-hold-keeps-open.md) | Order trips a feeder that a hold keeps open | open |
-| [AC12](AC12-lowered-limit-stops-the-order-unsaid.md) | Lowered limit stops the order unsaid | open |
-| [AC13](AC13-replaced-order-with-other-groups-exits-0.md) | Replaced order with other groups exits 0 | open |
-| [AC14](AC14-lost-dispatch-folder-says-0-mw-off.md) | Lost dispatch folder says 0 mw off | open |
+| [AC10](AC10-dead-gateways-report-outranks-its-standbys.md) | A dead gateway's report outranked its standby's | fixed |
+| [AC11](AC11-order-trips-a-feeder-that-a-hold-keeps-open.md) | An order tripped a feeder that an operator's hold would keep open | fixed |
+| [AC12](AC12-lowered-limit-stops-the-order-unsaid.md) | A lowered limit stopped the order, unsaid | fixed |
+| [AC13](AC13-replaced-order-with-other-groups-exits-0.md) | `shed` exited 0 though an order for other groups had replaced its own | fixed |
+| [AC14](AC14-lost-dispatch-folder-says-0-mw-off.md) | A host that had lost its folder `dispatch` said that 0 MW were off | fixed |
 | [AC15](AC15-standby-trip-strands-a-feeder.md) | Standby trip strands a feeder | open |
-| [AC16](AC16-old-alarm-makes-a-sound-trip-a-failure.md) | Old alarm makes a sound trip a failure | open |
+| [AC16](AC16-old-alarm-makes-a-sound-trip-a-failure.md) | An older shed's alarm made a sound trip a failure | fixed |
 | [K1](K1-opening-just-after-a-trip.md) | A crew's opening just after a trip earns a permit | limit |
 | [K4](K4-old-answer-passes-for-fresh.md) | An RTU's old answer passed for fresh, and hid a lockout | fixed |
 | [K5](K5-two-closers-on-two-machines.md) | Two gateways on two machines both close a breaker | open |
 | [K8](K8-closes-with-no-permit.md) | A reserve is closed whoever opened it | limit |
 | [K45](K45-report-judges-one-host.md) | A report judges one host alone | open |
-| [XD1](XD1-meter-ahead-of-the-contact-doubles-the-shed.md) | Meter ahead of the contact doubles the shed | open |
-| [XD2](XD2-short-cut-of-the-leader-closes-all-that-it-shed.md) | Short cut of the leader closes all that it shed | open |
-| [XD3](XD3-short-cut-of-the-leader-replaces-sound-feeders.md) | Short cut of the leader replaces sound feeders | open |
-| [XD4](XD4-takeover-closes-feeders-outside-the-groups.md) | Takeover closes feeders outside the groups | open |
-| [XD5](XD5-takeover-sheds-beyond-the-orderers-limit.md) | Takeover sheds beyond the orderers limit | open |
-| [XD6](XD6-order-after-a-restart-trips-a-locked-out-feeder.md) | Order after a restart trips a locked out feeder | open |
-| [XD7](XD7-screens-say-watch-only-while-feeders-are-off.md) | Screens say watch only while feeders are off | open |
+| [XD1](XD1-meter-ahead-of-the-contact-doubles-the-shed.md) | A meter that showed a trip before the contact doubled the shed | fixed |
+| [XD2](XD2-short-cut-of-the-leader-closes-all-that-it-shed.md) | A short cut of the leader closed all that it had shed | fixed |
+| [XD3](XD3-short-cut-of-the-leader-replaces-sound-feeders.md) | A short cut of the leader replaced sound feeders | fixed |
+| [XD4](XD4-takeover-closes-feeders-outside-the-groups.md) | A takeover closed feeders outside the order's groups | fixed |
+| [XD5](XD5-takeover-sheds-beyond-the-orderers-limit.md) | A takeover shed beyond the limit of the order's dispatcher | fixed |
+| [XD6](XD6-order-after-a-restart-trips-a-locked-out-feeder.md) | An order just after a restart tripped a locked-out feeder | fixed |
+| [XD7](XD7-screens-say-watch-only-while-feeders-are-off.md) | Screens said WATCH ONLY while feeders were off | fixed |
 | [XD8](XD8-renewal-closes-in-a-sag.md) | A renewal closed a feeder in a sag | fixed |
-| [XD9](XD9-plan-says-keep-off-and-the-order-closes-it.md) | Plan says keep off and the order closes it | open |
-| [XD10](XD10-restore-leaves-feeders-off-and-says-all-is-well.md) | Restore leaves feeders off and says all is well | open |
-| [XD11](XD11-stages-pile-up-behind-a-host-that-is-down.md) | Stages pile up behind a host that is down | open |
-| [XD12](XD12-asking-for-approval-stops-the-rotation.md) | Asking for approval stops the rotation | open |
-| [XD13](XD13-restarted-gateway-makes-the-standby-shed-twice.md) | Restarted gateway makes the standby shed twice | open |
-| [XD14](XD14-feeder-off-longest-is-tripped-again-at-once.md) | Feeder off longest is tripped again at once | open |
-| [XD15](XD15-approved-order-passes-the-askers-limit.md) | Approved order passes the askers limit | open |
-| [XD16](XD16-approver-turns-a-small-ask-into-its-whole-limit.md) | Approver turns a small ask into its whole limit | open |
-| [XD17](XD17-ask-is-approved-after-its-five-minutes.md) | Ask is approved after its five minutes | open |
+| [XD9](XD9-plan-says-keep-off-and-the-order-closes-it.md) | An order closed what its plan kept off | fixed |
+| [XD10](XD10-restore-leaves-feeders-off-and-says-all-is-well.md) | A restore left feeders off, and said that all was well | fixed |
+| [XD11](XD11-stages-pile-up-behind-a-host-that-is-down.md) | Stages piled up behind a host that was down | fixed |
+| [XD12](XD12-asking-for-approval-stops-the-rotation.md) | Asking for an approval stopped the rotation | fixed |
+| [XD13](XD13-restarted-gateway-makes-the-standby-shed-twice.md) | Restarted gateways made a standby shed twice | fixed |
+| [XD14](XD14-feeder-off-longest-is-tripped-again-at-once.md) | The feeder that had been off longest was tripped again at once | fixed |
+| [XD15](XD15-approved-order-passes-the-askers-limit.md) | An approved order passed the asker's limit | fixed |
+| [XD16](XD16-approver-turns-a-small-ask-into-its-whole-limit.md) | An approver could turn a small ask into its whole limit | fixed |
+| [XD17](XD17-ask-is-approved-after-its-five-minutes.md) | An ask could be approved after its five minutes | fixed |
 | [XD18](XD18-dispatcher-closes-outside-its-groups.md) | A dispatcher closed by hand outside its groups | fixed |
-| [XD19](XD19-feeder-that-no-step-will-close-is-closed.md) | Feeder that no step will close is closed | open |
-| [XD20](XD20-feeder-made-exempt-stays-off-unsaid.md) | Feeder made exempt stays off unsaid | open |
-| [XD21](XD21-rotation-trips-feeders-that-relieve-nobody.md) | Rotation trips feeders that relieve nobody | open |
-| [XD22](XD22-pretended-trip-is-shown-as-a-true-one.md) | Pretended trip is shown as a true one | open |
-| [XD23](XD23-sag-stops-making-up-for-a-stuck-breaker.md) | Sag stops making up for a stuck breaker | open |
-| [XD24](XD24-standby-within-its-limit-does-not-take-over.md) | Standby within its limit does not take over | open |
-| [XD25](XD25-close-by-hand-that-fails-exits-0.md) | Close by hand that fails exits 0 | open |
-| [XD26](XD26-feeder-that-scada-opened-counts-as-shed.md) | Feeder that scada opened counts as shed | open |
-| [XD27](XD27-outages-join-two-turns-into-one.md) | Outages join two turns into one | open |
-| [XD28](XD28-outstation-gives-made-up-megawatts-as-good.md) | Outstation gives made up megawatts as good | open |
-| [XD29](XD29-order-at-the-limit-sticks-on-its-largest-feeder.md) | Order at the limit sticks on its largest feeder | open |
-| [XD30](XD30-rotation-closes-first-though-the-plan-does-not-say-so.md) | Rotation closes first though the plan does not say so | open |
-| [XD31](XD31-feeder-closed-as-the-manual-says-is-tripped-again.md) | Feeder closed as the manual says is tripped again | open |
-| [XE1](XE1-follower-loses-the-last-term-of-its-agent.md) | Follower loses the last term of its agent | open |
-| [XE2](XE2-follower-skips-a-term-between-two-polls.md) | Follower skips a term between two polls | open |
+| [XD19](XD19-feeder-that-no-step-will-close-is-closed.md) | A feeder that "no step will close" was closed | fixed |
+| [XD20](XD20-feeder-made-exempt-stays-off-unsaid.md) | A feeder that was made exempt stayed off, unsaid | fixed |
+| [XD21](XD21-rotation-trips-feeders-that-relieve-nobody.md) | A rotation tripped feeders that relieved nobody | fixed |
+| [XD22](XD22-pretended-trip-is-shown-as-a-true-one.md) | A pretended trip was shown as a true one | fixed |
+| [XD23](XD23-sag-stops-making-up-for-a-stuck-breaker.md) | A sag stopped the order from making up for a stuck breaker | fixed |
+| [XD24](XD24-standby-within-its-limit-does-not-take-over.md) | A standby with longer turns did not take over | fixed |
+| [XD25](XD25-close-by-hand-that-fails-exits-0.md) | A close by hand that failed exited with 0 | fixed |
+| [XD26](XD26-feeder-that-scada-opened-counts-as-shed.md) | A feeder that SCADA had opened counted as shed | fixed |
+| [XD27](XD27-outages-join-two-turns-into-one.md) | The list of outages joined two turns into one | fixed |
+| [XD28](XD28-outstation-gives-made-up-megawatts-as-good.md) | The outstation gave made-up megawatts as good | fixed |
+| [XD29](XD29-order-at-the-limit-sticks-on-its-largest-feeder.md) | An order at its limit stuck on its largest feeder | fixed |
+| [XD30](XD30-rotation-closes-first-though-the-plan-does-not-say-so.md) | A rotation closed first, though the plan did not say so | fixed |
+| [XD31](XD31-feeder-closed-as-the-manual-says-is-tripped-again.md) | A feeder that was closed as the manual says was tripped again | fixed |
+| [XE1](XE1-follower-loses-the-last-term-of-its-agent.md) | A follower loses the last term of its agent | fixed |
+| [XE2](XE2-follower-skips-a-term-between-two-polls.md) | A follower skips a term between two polls | fixed |
 | [XE3](XE3-dead-voter-reads-well-after-a-restart.md) | A dead voter read well after its neighbour's restart | fixed |
-| [XE4](XE4-repeat-of-a-pruned-id-is-called-another-question.md) | Repeat of a pruned id is called another question | open |
-| [XE5](XE5-abandoned-receive-ends-the-later-one.md) | Abandoned receive ends the later one | open |
-| [XE6](XE6-stream-never-gets-its-backlog-beside-pollers.md) | Stream never gets its backlog beside pollers | open |
-| [XE7](XE7-stream-on-an-archiver-skips-tallies.md) | Stream on an archiver skips tallies | open |
-| [XE8](XE8-poll-gets-no-backlog-beside-a-stream.md) | Poll gets no backlog beside a stream | open |
-| [XE9](XE9-earlier-message-arrives-after-a-later-one.md) | Earlier message arrives after a later one | open |
-| [XE10](XE10-host-that-misses-a-rotation-never-returns.md) | Host that misses a rotation never returns | open |
+| [XE4](XE4-repeat-of-a-pruned-id-is-called-another-question.md) | Repeat of a pruned id is called another question | fixed |
+| [XE5](XE5-abandoned-receive-ends-the-later-one.md) | Abandoned receive ends the later one | fixed |
+| [XE6](XE6-stream-never-gets-its-backlog-beside-pollers.md) | A stream never gets its backlog beside pollers | fixed |
+| [XE7](XE7-stream-on-an-archiver-skips-tallies.md) | A stream on an archiver skips tallies | fixed |
+| [XE8](XE8-poll-gets-no-backlog-beside-a-stream.md) | A poll gets no backlog beside a stream | fixed |
+| [XE9](XE9-earlier-message-arrives-after-a-later-one.md) | Earlier message arrives after a later one | partly fixed |
+| [XE10](XE10-host-that-misses-a-rotation-never-returns.md) | Host that misses a rotation never returns | fixed |
 | [XG1](XG1-fast-proposer-recloses-a-reserve.md) | One fast clock closed a reserve onto a fault 11 times | fixed |
 | [XG2](XG2-blind-proposer-recloses-a-reserve.md) | A proposer that had lost its meter had a reserve closed again | fixed |
 | [XG3](XG3-shed-by-hand-recloses-a-reserve.md) | A shed by hand let gateways close a reserve again | fixed |
@@ -665,45 +665,45 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [XG26](XG26-new-state-never-restores.md) | A proposer with a new state never proposed the restore | fixed |
 | [XG27](XG27-level-above-zero-is-never-restored.md) | A level that rests at 22 was never restored | fixed |
 | [XG28](XG28-hot-oil-outvotes-a-close.md) | Hot oil outvoted a close by hand | fixed |
-| [XG29](XG29-standbys-answer-hides-a-stuck-breaker.md) | Standbys answer hides a stuck breaker | open |
-| [XG30](XG30-shed-by-hand-at-a-stuck-breaker-exits-0.md) | Shed by hand at a stuck breaker exits 0 | open |
-| [XG31](XG31-blind-spell-ends-a-mismatch-in-mid-sag.md) | Blind spell ends a mismatch in mid sag | open |
-| [XG32](XG32-other-propose-threshold-ignores-a-shed-in-silence.md) | Other propose threshold ignores a shed in silence | open |
-| [XH1](XH1-id-is-saved-on-both-sides-of-a-handover.md) | Id is saved on both sides of a handover | open |
-| [XH2](XH2-archiver-ends-its-refill-on-the-word-of-one-with-no-store.md) | Archiver ends its refill on the word of one with no store | open |
-| [XH3](XH3-voters-drop-a-locked-id-at-a-mark-and-save-it-again.md) | Voters drop a locked id at a mark and save it again | open |
-| [XH4](XH4-follower-silently-misses-pruned-tallies-once-its-agent-has-left.md) | Follower silently misses pruned tallies once its agent has left | open |
-| [XH5](XH5-cleared-retirement-before-the-new-term-begins-bars-undated-ids.md) | Cleared retirement before the new term begins bars undated ids | open |
-| [XH6](XH6-disks-that-come-back-one-by-one-pass-for-lost-history.md) | Disks that come back one by one pass for lost history | open |
-| [XH7](XH7-decisions-omits-the-tallies-of-a-waiting-move.md) | Decisions omits the tallies of a waiting move | open |
-| [XH8](XH8-repeat-of-a-pruned-id-is-called-another-question.md) | Repeat of a pruned id is called another question | open |
-| [XH9](XH9-follower-gets-data-loss-for-empty-slots-after-a-partition.md) | Follower gets data loss for empty slots after a partition | open |
-| [XH10](XH10-short-overload-lasts-for-periods-of-the-slowest-authority.md) | Short overload lasts for periods of the slowest authority | open |
-| [XM1](XM1-consumed-message-comes-again-after-a-clean-restart.md) | Consumed message comes again after a clean restart | open |
-| [XM2](XM2-unanswered-proposal-opens-after-its-last-slot.md) | Unanswered proposal opens after its last slot | open |
-| [XM3](XM3-acknowledged-message-expires-early-after-a-pause.md) | Acknowledged message expires early after a pause | open |
-| [XM4](XM4-acknowledged-order-is-dropped-behind-expired-ones.md) | Acknowledged order is dropped behind expired ones | open |
-| [XM5](XM5-acknowledged-messages-are-dropped-after-many-restarts.md) | Acknowledged messages are dropped after many restarts | open |
-| [XM6](XM6-receive-returns-an-expired-command-unmarked.md) | Receive returns an expired command unmarked | open |
-| [XM7](XM7-stalled-line-delivers-an-expired-command-unmarked.md) | Stalled line delivers an expired command unmarked | open |
-| [XM8](XM8-restart-with-a-backlog-stops-an-agents-messages.md) | Restart with a backlog stops an agents messages | open |
-| [XM9](XM9-stopping-host-ends-its-agents-calls.md) | Stopping host ends its agents calls | open |
-| [XM10](XM10-host-refuses-the-cursor-that-it-gave.md) | Host refuses the cursor that it gave | open |
-| [XM11](XM11-dead-authorities-stop-a-sound-ones-closes.md) | Dead authorities stop a sound ones closes | open |
-| [XM12](XM12-actuator-resumes-an-amount-with-other-steps.md) | Actuator resumes an amount with other steps | open |
-| [XM13](XM13-abandoned-receive-ends-its-successor.md) | Abandoned receive ends its successor | open |
-| [XM14](XM14-undeliverable-message-is-never-erased.md) | Undeliverable message is never erased | open |
-| [XM15](XM15-close-in-a-receipt-never-returns.md) | Close in a receipt never returns | open |
-| [XM16](XM16-closed-conn-does-not-end-a-read.md) | Closed conn does not end a read | open |
-| [XM17](XM17-vote-refuses-a-step-by-its-name.md) | Vote refuses a step by its name | open |
+| [XG29](XG29-standbys-answer-hides-a-stuck-breaker.md) | A standby's answer hid a stuck breaker | fixed |
+| [XG30](XG30-shed-by-hand-at-a-stuck-breaker-exits-0.md) | A shed by hand at a stuck breaker exited with 0 | fixed |
+| [XG31](XG31-blind-spell-ends-a-mismatch-in-mid-sag.md) | A blind spell ended an alarm in the midst of a sag | fixed |
+| [XG32](XG32-other-propose-threshold-ignores-a-shed-in-silence.md) | A gateway with another threshold ignored a shed | fixed |
+| [XH1](XH1-id-is-saved-on-both-sides-of-a-handover.md) | Id is saved on both sides of a handover | fixed |
+| [XH2](XH2-archiver-ends-its-refill-on-the-word-of-one-with-no-store.md) | An archiver ends its refill on the word of one with no store | fixed |
+| [XH3](XH3-voters-drop-a-locked-id-at-a-mark-and-save-it-again.md) | Voters drop a locked id at a mark and save it again | fixed |
+| [XH4](XH4-follower-silently-misses-pruned-tallies-once-its-agent-has-left.md) | A follower misses pruned tallies in silence once its agent has left | fixed |
+| [XH5](XH5-cleared-retirement-before-the-new-term-begins-bars-undated-ids.md) | Cleared retirement before the new term begins bars undated ids | fixed |
+| [XH6](XH6-disks-that-come-back-one-by-one-pass-for-lost-history.md) | Disks that come back one by one pass for lost history | fixed |
+| [XH7](XH7-decisions-omits-the-tallies-of-a-waiting-move.md) | `decisions` omits the tallies of a waiting move | fixed |
+| [XH8](XH8-repeat-of-a-pruned-id-is-called-another-question.md) | Repeat of a pruned id is called another question | fixed |
+| [XH9](XH9-follower-gets-data-loss-for-empty-slots-after-a-partition.md) | A follower gets `data_loss` for empty slots after a partition | fixed |
+| [XH10](XH10-short-overload-lasts-for-periods-of-the-slowest-authority.md) | Short overload lasts for periods of the slowest authority | fixed |
+| [XM1](XM1-consumed-message-comes-again-after-a-clean-restart.md) | Consumed message comes again after a clean restart | partly fixed |
+| [XM2](XM2-unanswered-proposal-opens-after-its-last-slot.md) | Unanswered proposal opens after its last slot | fixed |
+| [XM3](XM3-acknowledged-message-expires-early-after-a-pause.md) | Acknowledged message expires early after a pause | fixed |
+| [XM4](XM4-acknowledged-order-is-dropped-behind-expired-ones.md) | Acknowledged order is dropped behind expired ones | fixed |
+| [XM5](XM5-acknowledged-messages-are-dropped-after-many-restarts.md) | Acknowledged messages are dropped after many restarts | fixed |
+| [XM6](XM6-receive-returns-an-expired-command-unmarked.md) | Receive returns an expired command unmarked | fixed |
+| [XM7](XM7-stalled-line-delivers-an-expired-command-unmarked.md) | Stalled line delivers an expired command unmarked | fixed |
+| [XM8](XM8-restart-with-a-backlog-stops-an-agents-messages.md) | Restart with a backlog stops an agents messages | fixed |
+| [XM9](XM9-stopping-host-ends-its-agents-calls.md) | Stopping host ends its agents calls | fixed |
+| [XM10](XM10-host-refuses-the-cursor-that-it-gave.md) | Host refuses the cursor that it gave | fixed |
+| [XM11](XM11-dead-authorities-stop-a-sound-ones-closes.md) | Dead authorities stop a sound ones closes | fixed |
+| [XM12](XM12-actuator-resumes-an-amount-with-other-steps.md) | Actuator resumes an amount with other steps | fixed |
+| [XM13](XM13-abandoned-receive-ends-its-successor.md) | Abandoned receive ends its successor | fixed |
+| [XM14](XM14-undeliverable-message-is-never-erased.md) | Undeliverable message is never erased | fixed |
+| [XM15](XM15-close-in-a-receipt-never-returns.md) | Close in a receipt never returns | fixed |
+| [XM16](XM16-closed-conn-does-not-end-a-read.md) | Closed conn does not end a read | fixed |
+| [XM17](XM17-vote-refuses-a-step-by-its-name.md) | Vote refuses a step by its name | fixed |
 | [XO1](XO1-proof-filed-in-an-archive-blinds-verify.md) | A stray file hid an archive from `verify` | fixed |
 | [XO2](XO2-spare-counts-dead-voters-behind-a-confined-host.md) | Dead voters behind a confined host counted | fixed |
 | [XO3](XO3-proof-of-a-second-intrusion-vanishes-unseen.md) | One proof stood in for another | fixed |
-| [XO4](XO4-report-forgets-dependants-while-a-draft-waits.md) | A report took a draft to be in force | partly fixed |
+| [XO4](XO4-report-forgets-dependants-while-a-draft-waits.md) | A report took a draft to be in force | fixed |
 | [XO5](XO5-report-omits-hosts-behind-a-second-culprit.md) | A report counted on a way through another culprit | fixed |
-| [XO6](XO6-emptied-archive-passes-for-a-quiet-time.md) | An emptied archive passed for a quiet time | partly fixed |
+| [XO6](XO6-emptied-archive-passes-for-a-quiet-time.md) | An emptied archive passed for a quiet time | fixed |
 | [XO7](XO7-readmission-keeps-the-stolen-key-and-credentials.md) | A readmission kept a stolen key | fixed |
-| [XO8](XO8-refused-proposal-leaves-no-event.md) | Refused proposal leaves no event | open |
+| [XO8](XO8-refused-proposal-leaves-no-event.md) | A refused proposal left no event | fixed |
 | [XO9](XO9-one-proof-is-reported-as-two.md) | One proof was reported as two | fixed |
 | [XO10](XO10-review-does-not-name-the-hospital.md) | The review did not name a feeder that lost its exemption | fixed |
 | [XO11](XO11-review-calls-wider-rights-no-risk.md) | The review missed a wider right | fixed |
@@ -712,51 +712,51 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [XO14](XO14-twin-after-a-blackout-never-pages.md) | A twin from before the first sample never paged | fixed |
 | [XO15](XO15-manifest-event-names-an-operator-who-did-not-sign.md) | An event named an operator who did not sign | fixed |
 | [XO16](XO16-why-refuses-an-id-that-ends-in-digits.md) | `why` refused an id that ends in digits | fixed |
-| [XQ1](XQ1-searches-silence-an-opener.md) | Searches silence an opener | open |
-| [XQ2](XQ2-one-member-cuts-honest-links.md) | One member cuts honest links | open |
-| [XQ3](XQ3-one-voter-keeps-a-slot-open.md) | One voter keeps a slot open | open |
-| [XQ4](XQ4-one-fast-clock-and-a-liar-stop-voting.md) | One fast clock and a liar stop voting | open |
-| [XQ5](XQ5-fifty-members-fill-a-hosts-memory.md) | Fifty members fill a hosts memory | open |
-| [XQ6](XQ6-culprit-is-counted-long-after-its-proof.md) | Culprit is counted long after its proof | open |
-| [XQ7](XQ7-parcels-stall-a-junction.md) | Parcels stall a junction | open |
-| [XQ8](XQ8-replaced-key-excuses-a-forger.md) | Replaced key excuses a forger | open |
-| [XQ9](XQ9-changed-votes-leave-no-proof.md) | Changed votes leave no proof | open |
-| [XS1](XS1-reading-history-on-a-slow-disk-stops-relaying.md) | Reading history on a slow disk stops relaying | open |
-| [XS2](XS2-disk-filled-by-messages-never-votes-again.md) | Disk filled by messages never votes again | open |
-| [XS3](XS3-hung-disk-fills-the-memory.md) | Hung disk fills the memory | open |
-| [XS4](XS4-renewed-certificate-is-never-used.md) | Renewed certificate is never used | open |
-| [XS5](XS5-read-only-disk-leaves-no-status.md) | Read only disk leaves no status | open |
-| [XU1](XU1-converted-file-closes-a-crews-breaker.md) | Converted file closes a crews breaker | open |
-| [XU2](XU2-mended-release-cannot-be-installed.md) | Mended release cannot be installed | open |
-| [XU3](XU3-passing-fault-strands-a-host-on-the-old-release.md) | Passing fault strands a host on the old release | open |
-| [XU4](XU4-check-passes-a-file-whose-generator-is-held-back.md) | Check passes a file whose generator is held back | open |
-| [XU5](XU5-converted-set-point-runs-the-wrong-way.md) | Converted set point runs the wrong way | open |
-| [XU6](XU6-signed-way-back-is-undone.md) | Signed way back is undone | open |
-| [XU7](XU7-recovered-host-takes-the-fleet-back.md) | Recovered host takes the fleet back | open |
-| [XU8](XU8-returning-host-runs-the-next-release-hours-early.md) | Returning host runs the next release hours early | open |
-| [XU9](XU9-host-behind-a-confined-one-never-switches.md) | Host behind a confined one never switches | open |
-| [XU10](XU10-second-try-skips-the-checks-of-publish.md) | Second try skips the checks of publish | open |
-| [XU11](XU11-switch-beside-dead-voters-stops-undated-ids.md) | Switch beside dead voters stops undated ids | open |
-| [XU12](XU12-playbook-reports-a-build-that-does-not-run.md) | Playbook reports a build that does not run | open |
-| [XU13](XU13-changelogs-steps-start-version-4-again.md) | Changelogs steps start version 4 again | open |
-| [XU14](XU14-staged-package-kills-the-old-gateway-every-30-s.md) | Staged package kills the old gateway every 30 s | open |
-| [XU15](XU15-backup-lacks-the-hosts-settings.md) | Backup lacks the hosts settings | open |
-| [XU16](XU16-restart-playbook-succeeds-with-every-host-down.md) | Restart playbook succeeds with every host down | open |
-| [XU17](XU17-upgrade-on-a-full-disk-stops-relaying.md) | Upgrade on a full disk stops relaying | open |
-| [XU18](XU18-pruned-id-is-called-another-question.md) | Pruned id is called another question | open |
-| [XU19](XU19-recovered-desk-invents-an-outage.md) | Recovered desk invents an outage | open |
-| [XU20](XU20-backup-from-before-a-renumbering-never-connects.md) | Backup from before a renumbering never connects | open |
+| [XQ1](XQ1-searches-silence-an-opener.md) | Searches silence an opener | fixed |
+| [XQ2](XQ2-one-member-cuts-honest-links.md) | One member cuts honest links | fixed |
+| [XQ3](XQ3-one-voter-keeps-a-slot-open.md) | One voter keeps a slot open | fixed |
+| [XQ4](XQ4-one-fast-clock-and-a-liar-stop-voting.md) | One fast clock and a liar stop voting | fixed |
+| [XQ5](XQ5-fifty-members-fill-a-hosts-memory.md) | Fifty members fill a hosts memory | fixed |
+| [XQ6](XQ6-culprit-is-counted-long-after-its-proof.md) | Culprit is counted long after its proof | fixed |
+| [XQ7](XQ7-parcels-stall-a-junction.md) | Parcels stall a junction | partly fixed |
+| [XQ8](XQ8-replaced-key-excuses-a-forger.md) | Replaced key excuses a forger | fixed |
+| [XQ9](XQ9-changed-votes-leave-no-proof.md) | Changed votes leave no proof | fixed |
+| [XS1](XS1-reading-history-on-a-slow-disk-stops-relaying.md) | Reading history on a slow disk stops relaying | partly fixed |
+| [XS2](XS2-disk-filled-by-messages-never-votes-again.md) | Disk filled by messages never votes again | fixed |
+| [XS3](XS3-hung-disk-fills-the-memory.md) | Hung disk fills the memory | fixed |
+| [XS4](XS4-renewed-certificate-is-never-used.md) | Renewed certificate is never used | fixed |
+| [XS5](XS5-read-only-disk-leaves-no-status.md) | Read only disk leaves no status | fixed |
+| [XU1](XU1-converted-file-closes-a-crews-breaker.md) | A converted file closed a crew's breaker | fixed |
+| [XU2](XU2-mended-release-cannot-be-installed.md) | Mended release cannot be installed | fixed |
+| [XU3](XU3-passing-fault-strands-a-host-on-the-old-release.md) | Passing fault strands a host on the old release | fixed |
+| [XU4](XU4-check-passes-a-file-whose-generator-is-held-back.md) | `check` passed a file whose generator was held back | fixed |
+| [XU5](XU5-converted-set-point-runs-the-wrong-way.md) | A converted set point ran the wrong way | fixed |
+| [XU6](XU6-signed-way-back-is-undone.md) | Signed way back is undone | fixed |
+| [XU7](XU7-recovered-host-takes-the-fleet-back.md) | Recovered host takes the fleet back | fixed |
+| [XU8](XU8-returning-host-runs-the-next-release-hours-early.md) | Returning host runs the next release hours early | fixed |
+| [XU9](XU9-host-behind-a-confined-one-never-switches.md) | Host behind a confined one never switches | fixed |
+| [XU10](XU10-second-try-skips-the-checks-of-publish.md) | Second try skips the checks of publish | fixed |
+| [XU11](XU11-switch-beside-dead-voters-stops-undated-ids.md) | Switch beside dead voters stops undated ids | fixed |
+| [XU12](XU12-playbook-reports-a-build-that-does-not-run.md) | Playbook reports a build that does not run | fixed |
+| [XU13](XU13-changelogs-steps-start-version-4-again.md) | Changelogs steps start version 4 again | fixed |
+| [XU14](XU14-staged-package-kills-the-old-gateway-every-30-s.md) | Staged package kills the old gateway every 30 s | fixed |
+| [XU15](XU15-backup-lacks-the-hosts-settings.md) | Backup lacks the hosts settings | fixed |
+| [XU16](XU16-restart-playbook-succeeds-with-every-host-down.md) | Restart playbook succeeds with every host down | fixed |
+| [XU17](XU17-upgrade-on-a-full-disk-stops-relaying.md) | Upgrade on a full disk stops relaying | fixed |
+| [XU18](XU18-pruned-id-is-called-another-question.md) | Pruned id is called another question | fixed |
+| [XU19](XU19-recovered-desk-invents-an-outage.md) | A recovered desk invented an outage | fixed |
+| [XU20](XU20-backup-from-before-a-renumbering-never-connects.md) | Backup from before a renumbering never connects | fixed |
 | [XV2](XV2-frozen-agents-look-well.md) | Frozen agents look well while no round is held | open |
-| [XV6](XV6-outage-reads-as-ended.md) | A lasting outage reads as ended | open |
-| [XV7](XV7-spare-beside-no-agents.md) | A host was to spare with no agent left | partly fixed |
+| [XV6](XV6-outage-reads-as-ended.md) | A lasting outage read as ended | fixed |
+| [XV7](XV7-spare-beside-no-agents.md) | A host was to spare with no agent left | fixed |
 | [XV9](XV9-banner-covers-the-megawatts.md) | The warning covered the last known MW | fixed |
-| [XV10](XV10-practice-host-does-not-rejoin.md) | A host of the practice grid does not rejoin | open |
+| [XV10](XV10-practice-host-does-not-rejoin.md) | A host of the practice grid did not rejoin | fixed |
 | [XV11](XV11-cells-are-cut-off.md) | "19 min" and "no quorum" were cut off | fixed |
 | [ZF1](ZF1-thousands-point-sheds-the-whole-grid.md) | 5.000 kW was read as 5 kW | fixed |
 | [ZF2](ZF2-merged-heading-is-dropped-in-silence.md) | A column with no heading was dropped | fixed |
 | [ZF3](ZF3-decimal-comma-sheds-the-hospital.md) | A decimal comma slid an exemption into the notes | fixed |
-| [ZF4](ZF4-double-point-with-dnp3-values-never-trips.md) | Double point with dnp3 values never trips | open |
-| [ZF5](ZF5-coil-00002-trips-the-next-breaker.md) | Coil 00002 trips the next breaker | open |
+| [ZF4](ZF4-double-point-with-dnp3-values-never-trips.md) | A double point with DNP3's own values never tripped | fixed |
+| [ZF5](ZF5-coil-00002-trips-the-next-breaker.md) | Coil 00002 tripped the next breaker | fixed |
 | [ZF6](ZF6-copied-row-opens-another-substations-hospital.md) | A copied row switched another substation's breaker | fixed |
 | [ZF7](ZF7-meter-headed-kw-is-read-as-mw.md) | The unit in a meter's heading was ignored | fixed |
 | [ZF8](ZF8-misnamed-pilot-file-switches-for-real.md) | A gateway's misnamed file was passed over | fixed |
@@ -768,13 +768,13 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [ZF14](ZF14-operate-follows-a-lockout.md) | An operate left after the lockout had been read | fixed |
 | [ZF15](ZF15-forced-lockout.md) | Clearing a forced lockout closed a breaker | fixed |
 | [ZF16](ZF16-contact-in-travel.md) | A contact that travelled kept its permit | fixed |
-| [ZF17](ZF17-busy-rtu-sheds-more-than-the-order.md) | Busy rtu sheds more than the order | open |
-| [ZF18](ZF18-close-by-hand-of-a-misspelt-breaker-succeeds.md) | Close by hand of a misspelt breaker succeeds | open |
+| [ZF17](ZF17-busy-rtu-sheds-more-than-the-order.md) | A busy RTU made an order shed too much | fixed |
+| [ZF18](ZF18-close-by-hand-of-a-misspelt-breaker-succeeds.md) | A close by hand of a misspelt breaker succeeded | fixed |
 | [ZF19](ZF19-float-at-the-threshold.md) | A DNP3 float at the threshold shed load | fixed |
 | [ZF20](ZF20-unknown-object-blinds.md) | One unknown object blinded the gateway | fixed |
 | [ZF21](ZF21-whole-rtu-read-again.md) | A stuck flag or a damaged frame had the whole RTU read again | fixed |
-| [ZF22](ZF22-publish-counts-a-binary-that-cannot-run.md) | Publish counts a binary that cannot run | open |
-| [ZF23](ZF23-outstation-keeps-a-dead-feeders-mw.md) | Outstation keeps a dead feeders mw | open |
+| [ZF22](ZF22-publish-counts-a-binary-that-cannot-run.md) | Publish counts a binary that cannot run | fixed |
+| [ZF23](ZF23-outstation-keeps-a-dead-feeders-mw.md) | The outstation kept a dead feeder's megawatts | fixed |
 | [ZS1](ZS1-old-answer-passes-for-fresh.md) | An RTU's old answer passed for fresh, and hid a lockout | fixed |
 | [ZS2](ZS2-operate-follows-a-lockout.md) | An operate left after the lockout had been read | fixed |
 | [ZS3](ZS3-forced-lockout.md) | Clearing a forced lockout closed a breaker | fixed |
@@ -786,8 +786,99 @@ The manual's [known issues](../../docs/known-issues.md) say what those that are 
 | [ZS9](ZS9-whole-rtu-read-again.md) | A stuck flag or a damaged frame had the whole RTU read again | fixed |
 | [ZS10](ZS10-busy-rtu-loses-closes.md) | A close that a busy RTU refused spent its permit | fixed |
 | [ZS11](ZS11-unknown-object-blinds.md) | One unknown object blinded the gateway | fixed |
-| [ZS12](ZS12-slow-start-is-killed-by-the-watchdog.md) | Slow start is killed by the watchdog | open |
-| [ZS13](ZS13-build-that-runs-out-of-memory-never-goes-back.md) | Build that runs out of memory never goes back | open |
-| [ZS14](ZS14-arm-host-cannot-keep-a-large-store.md) | Arm host cannot keep a large store | open |
-| [ZS15](ZS15-outstation-shows-feeder-mw-without-a-quorum.md) | Outstation shows feeder mw without a quorum | open |
+| [ZS12](ZS12-slow-start-is-killed-by-the-watchdog.md) | Slow start is killed by the watchdog | fixed |
+| [ZS13](ZS13-build-that-runs-out-of-memory-never-goes-back.md) | Build that runs out of memory never goes back | fixed |
+| [ZS14](ZS14-arm-host-cannot-keep-a-large-store.md) | Arm host cannot keep a large store | partly fixed |
+| [ZS15](ZS15-outstation-shows-feeder-mw-without-a-quorum.md) | The outstation showed feeders' megawatts with no quorum | fixed |
 | [ZS16](ZS16-token-key-from-new-opensc-is-refused.md) | A token's key in DER was refused | fixed |
+| [BC1](BC1-slow-upload-is-taken-for-abandoned.md) | Over TLS, a slow upload was taken for an abandoned one | fixed |
+| [BC2](BC2-withheld-confirm-ends-later-messages.md) | With a hung disk, one withheld confirm made later messages undeliverable | fixed |
+| [BC4](BC4-booted-host-refuses-the-operator.md) | A host that boots while it is cut off refuses every call | partly fixed |
+| [BC5](BC5-message-consumed-on-a-read-only-disk-comes-again.md) | A message that is consumed on a read-only disk comes again | open |
+| [BG1](BG1-waiting-close-follows-a-trip.md) | A close that waited followed a trip by protection | fixed |
+| [BG2](BG2-staged-restore-passes-in-a-sag.md) | A restore that is an amount passed in a sag | fixed |
+| [BG3](BG3-meter-events-starve-a-close.md) | A meter's events withdrew every close | fixed |
+| [BG4](BG4-dip-strands-a-restore.md) | A dip of 0.3 s left a feeder off | partly fixed |
+| [BG5](BG5-gap-forgets-a-calm.md) | A gap in the meter erased a whole calm | fixed |
+| [BG6](BG6-close-of-a-closed-breaker-stays-armed.md) | A close of a closed breaker answered its next trip | fixed |
+| [BG7](BG7-stuck-contact-pumps-a-toggle.md) | A stuck contact had a coil pulsed again and again | fixed |
+| [BG8](BG8-other-restore-passes-in-a-sag.md) | Another question's restore passed in a sag | fixed |
+| [BG9](BG9-close-goes-by-an-old-position.md) | A close went by a position that was 20 s old | fixed |
+| [BG10](BG10-reports-out-of-step-never-close.md) | A contact and a lockout were never fresh together | fixed |
+| [BG11](BG11-poll-splits-a-bounce.md) | A poll in the midst of a bounce ended the permit | fixed |
+| [BO1](BO1-repeated-header-with-another-unit.md) | A repeated header with another unit was dropped | fixed |
+| [BO2](BO2-decimal-comma-beside-a-column-of-numbers.md) | `1,8` still shed the hospital | fixed |
+| [BO3](BO3-stretched-file-hides-a-lost-run.md) | A file that claimed more slots hid a deleted run | fixed |
+| [BO4](BO4-archive-without-covers-passes-for-exports.md) | An archive without `covers` passed for loose exports | fixed |
+| [BO5](BO5-verify-passes-over-subfolders.md) | `verify` passed over subfolders | fixed |
+| [BO6](BO6-restore-overtakes-the-contacts.md) | A restore that overtook the contacts left feeders off, unseen | fixed |
+| [BO7](BO7-why-drops-leading-zeros.md) | `why` and `export` of `feeder/007` gave the round of `feeder/7` | fixed |
+| [BO8](BO8-thousands-point-in-a-time.md) | `1.800` seconds were read as 1.8 | fixed |
+| [BO9](BO9-why-forgets-a-withdrawn-round.md) | `why` knew nothing of a round that the status called failed | fixed |
+| [BR1](BR1-hung-disk-ends-relaying-and-status.md) | A hung disk ends a host's relaying and its status | fixed |
+| [BR2](BR2-voters-without-stores-deny-their-history.md) | Voters without their stores deny their history | fixed |
+| [BR3](BR3-host-without-its-store-clears-its-own-retirement.md) | A host without its store clears its own retirement | fixed |
+| [BR4](BR4-follower-loses-what-read-only-archivers-hold.md) | A follower gives up what archivers without their stores hold | fixed |
+| [BR5](BR5-first-archive-on-a-read-only-archiver-lacks-tallies.md) | A first archive on an archiver that lacks its history exits with 0 | fixed |
+| [BR6](BR6-follower-silently-skips-tallies-of-read-only-voters.md) | A follower skips the tallies of voters without their stores | fixed |
+| [BR7](BR7-read-only-neighbour-revives-a-replaced-credential.md) | A neighbour without its store revives a replaced credential | fixed |
+| [BS1](BS1-dead-sensor-blocks-restores.md) | A dead sensor at the voters blocks every restore | open |
+| [BS2](BS2-restart-of-an-rtu-bars-a-reserve.md) | An RTU's restart barred its reserve for a sag | fixed |
+| [BS3](BS3-lost-pulse-stops-later-sheds.md) | One lost pulse stops the later sheds of a toggling coil | open |
+| [BS4](BS4-takeover-pulses-again.md) | A takeover pulsed a toggling coil again | partly fixed |
+| [DP1b](DP1b-replaced-order-trips-once-more.md) | A step can trip while a new order's round is still open | open |
+| [DP1a](DP1a-unknown-slot-holds-up-a-rotation.md) | A slot with no known outcome holds up a rotation | limit |
+| [DP4](DP4-blank-desk-skips-a-pause.md) | A desk that had lost its memory skipped a pause between stages | fixed |
+| [DP5](DP5-blank-desk-hides-what-the-table-forbids.md) | A desk that had lost its memory hid feeders after a change of the table | fixed |
+| [DP6](DP6-drawn-shifts-that-still-fail.md) | 16 of 10,000 drawn shifts shed too much, or show too little | open |
+| [K2](K2-large-order-does-not-settle.md) | A very large order did not settle | open |
+| [K3](K3-two-clocks-ahead-lose-an-order.md) | Two clocks that are ahead from the start lose an order | open |
+| [K6](K6-gateway-with-no-meter-sees-no-sag.md) | A gateway with no frequency meter sees no sag | limit |
+| [K7](K7-returning-mesh-fights-scada.md) | A returning mesh replaced each feeder that SCADA had closed | fixed |
+| [K9](K9-blocked-closes-pass-the-limit.md) | A thief who can block closes passes the limit | open |
+| [K10](K10-gateway-knows-manifests-only-from-its-host.md) | A gateway knows manifests only from its host | open |
+| [K11](K11-field-commands-are-not-authenticated.md) | Field commands are not authenticated | open |
+| [K12](K12-id-is-saved-twice-after-clocks-and-a-disk-go-back.md) | An id is saved twice after clocks and a disk go back | open |
+| [K13](K13-second-lost-disk-counts-as-a-liar.md) | A second lost disk counts as a liar | open |
+| [K14](K14-stolen-old-keys-forge-old-tallies.md) | Stolen old keys forge old tallies | open |
+| [K15](K15-stolen-archivers-have-history-deleted.md) | Stolen archivers have history deleted | open |
+| [K16](K16-opener-leaves-ballots-out.md) | An opener leaves ballots out | open |
+| [K17](K17-resumed-snapshot-is-quarantined.md) | A host that is resumed from a snapshot is quarantined | partly fixed |
+| [K18](K18-colluding-junctions-forge-bundles.md) | Colluding junctions pass off forged bundles | fixed |
+| [K20](K20-cheat-with-full-links-is-proved-late.md) | A cheat with full links is proved late | open |
+| [K21](K21-signing-code-has-had-no-audit.md) | The signing code has had no audit | open |
+| [K22](K22-restart-forgets-a-repeat.md) | A restart of the receiver's host forgot the repeat that put a message in order | fixed |
+| [K23](K23-lost-message-was-never-traced.md) | A lost message was never traced | open |
+| [K24](K24-receiver-with-no-cursor-gets-repeats.md) | A receiver with no cursor gets repeats | open |
+| [K25](K25-load-near-the-capacity-misses-rounds.md) | A load near the capacity misses rounds | open |
+| [K26](K26-fast-openers-see-no-overload.md) | Fast openers see no overload | open |
+| [K27](K27-standbys-claim-costs-a-round.md) | A standby's claim costs a round | open |
+| [K28](K28-wide-runs-miss-their-times.md) | The wide runs miss their times | open |
+| [K29](K29-id-with-no-date-waits.md) | An id with no date waits | open |
+| [K30](K30-agents-were-silent-for-no-known-reason.md) | Agents were silent for no known reason | open |
+| [K31](K31-catching-up-is-slow-on-busy-hosts.md) | Catching up is slow on busy hosts | open |
+| [K32](K32-fast-clocks-use-up-slots.md) | Fast clocks use up slots | open |
+| [K33](K33-new-disk-in-a-handover-gives-no-votes.md) | A new disk in a handover gives no votes | open |
+| [K34](K34-outcome-comes-after-the-deadline.md) | An outcome comes after the deadline | open |
+| [K35](K35-one-relay-silences-the-hosts-behind-it.md) | One relay silences the hosts behind it | open |
+| [K36](K36-new-disk-waits-for-other-hosts.md) | A new disk waits for other hosts | open |
+| [K37](K37-one-host-sets-off-a-switch-early.md) | One host sets off a switch early | fixed |
+| [K38](K38-outage-in-the-trial-sends-all-back.md) | An outage in the trial sends all hosts back | fixed |
+| [K39](K39-proposal-in-the-instant-of-a-switch-waits.md) | A proposal in the instant of a switch waits | open |
+| [K40](K40-failing-build-with-no-way-back.md) | A failing build with no way back | limit |
+| [K41](K41-switch-is-not-measured-on-small-machines.md) | A switch is not measured on small machines | open |
+| [KH4c](KH4c-fourth-trip.md) | A round of 3f+1 voters takes a fourth trip | a limit |
+| [KL9](KL9-signed-floods-fill-the-processors.md) | Floods in signed frames fill processors that used to carry them | open |
+| [LS7](LS7-two-archivers-are-fewer-than-the-faults.md) | A pruned tally can have fewer copies than its electorate tolerates faults | open |
+| [XM18](XM18-unwritten-message-repeats-unmarked.md) | A message that left unwritten comes again with no mark | fixed |
+| [XM19](XM19-late-repeat-reorders-an-acknowledged-message.md) | A late repeat took an acknowledged message behind a later one | fixed |
+| [XM20](XM20-bulk-starves-other-receivers.md) | Bulk for one receiver kept a Go sender's other messages from its host | fixed |
+| [XM21](XM21-full-share-ends-a-mail.md) | A share of connections that was used up ended a Mail for good | fixed |
+| [XQ10](XQ10-colluders-silence-searches.md) | Colluders silence a busy host's searches | fixed |
+| [XQ11](XQ11-wrong-share-would-convict-its-signer.md) | A build that signs wrongly would convict its own host | fixed |
+| [XV1](XV1-megawatts-of-stopped-gateways.md) | The heading gave the MW of stopped gateways as known | fixed |
+| [XV3](XV3-console-rounds-the-turn.md) | The console rounded the length of a turn | fixed |
+| [XV4](XV4-substation-hides-the-order.md) | A substation's console gave no sign that it cannot see orders | fixed |
+| [XV5](XV5-closing-counts-as-on.md) | A feeder counted as on before it had closed | fixed |
+| [XV8](XV8-lapsed-order-rotates.md) | The console said that a lapsed order rotates | fixed |
+| [XV12](XV12-feeders-off-are-out-of-sight.md) | The feeders that were off lay out of sight | fixed |

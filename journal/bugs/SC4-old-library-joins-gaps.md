@@ -2,6 +2,8 @@
 
 State: a limit
 
+Known issue (Sending messages): A message that version 3's library confirms after its host's restart ends `undeliverable`.
+
 **In version 5.** The receipt is true, and the manual now words it as "not known to be consumed". `TestAfterARestartOnlyMessagesWithinAJoinedGapAreNotKnownToBeConsumed` pins the bound. The rest of this page tells of version 4.
 
 Found by a model-run test of messages, on real hosts. Version 3 has it too. It is what is left of KW7, in [FM4](FM4-confirmed-messages-undeliverable.md), for a program that has not been rebuilt.

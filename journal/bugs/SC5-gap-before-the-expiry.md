@@ -2,6 +2,8 @@
 
 State: open
 
+Known issue (Sending messages): Where a round trip takes over 2 s, a message is given up over 1 s early.
+
 Found by a model-run test of messages, on real hosts. Version 3 is early by up to 2.1 s. Both ends are told.
 
 **How it shows.** Packets from the receiver's host take 2.2 s, and those to it none. Of 60 messages with 1 to 30 s to live, one to four become gaps over 1 s early.

@@ -2,6 +2,8 @@
 
 State: a limit, and marked
 
+Known issue (Sending messages): A consumed message can later get a gap marked `may_repeat`, after a crash that takes back old writes.
+
 **In version 5.** Such a gap has `may_repeat`. See `TestGapThatRestsOnAFailedDiskSaysThatItsMessagesMayHaveCome`. The rest of this page tells of version 4.
 
 **Found by** the simulator, in seed 2200076252 of 76b96604.

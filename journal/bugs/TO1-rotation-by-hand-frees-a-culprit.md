@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Dealing with an intruder): A rotation that one host got by hand can free a proved cheat. Revoke it.
+
 Found by a model's reading of the check of manifests, and shown on hosts in one process. A host that was down when the cheat was proved got its rotation by `manifest install`. Its neighbours held the proof, and took the manifest.
 
 **Cause.** A neighbour ran only those checks of `publish` that ask whether anything is lost.

@@ -2,6 +2,8 @@
 
 State: a limit, and marked
 
+Known issue (Sending messages): A consumed message can later get a gap, when its receiver's old host returns.
+
 **In version 5.** Such a gap has `may_repeat`. See `TestGapFromAnOldHostWhoseClockMissedItsDowntimeSaysThatItsMessagesMayHaveCome`. The rest of this page tells of version 4.
 
 **Found by** a model-run test of the fix of [TA2](TA2-receiver-moves-and-a-disk-is-lost.md), on real processes. That fix caused it.

@@ -1,6 +1,8 @@
 # UH7: `publish` retired the last holder of saved tallies, if it was a standby or the others had lost their disks
 
-State: fixed
+State: partly fixed
+
+Known issue (Changing the network): A revocation can take away the last copies of old tallies. The review warns of it.
 
 Found by two model-run tests of the operator's tools, on real hosts. An only voter was revoked, or had lost its disk, and its standby was then retired with the only copies. In the second case an id was saved again.
 

@@ -2,6 +2,8 @@
 
 State: a limit, and marked
 
+Known issue (Sending messages): An acknowledged message is lost with no gap if both hosts lose their disks.
+
 **In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestLossThatLeavesNoGapMarksTheNextMessage`.
 
 **Not traced.** A model-run outside check (`post`, seed 9102) lost acknowledged messages with no gap after both hosts got old disks. That fits this limit, but its cause, and whether the next message was marked, are not established.

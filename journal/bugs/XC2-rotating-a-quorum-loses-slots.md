@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Known issue (Changing the network): One slot is lost when a third of the voters get new keys at once. Rotate fewer at a time.
+
 Found by a model-run pilot, on real hosts. Four voters rotated in one manifest, and three slots had no decision. The manual said that none is lost.
 
 **Cause.** A host takes up a new key by beginning a new incarnation, as soon as it has the manifest. One that has restarted votes in no slot that it may have voted in before, and the handover then waits for its referees.

@@ -1,6 +1,8 @@
 # XQ7: parcels stall a junction
 
-State: fixed
+State: partly fixed
+
+Known issue (Dealing with an intruder): Two forgers in a row make a junction draw up proofs that do not hold. Nobody is framed.
 
 Found by a model-run test of version 5, on real hosts.
 

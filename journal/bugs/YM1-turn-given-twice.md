@@ -1,6 +1,8 @@
 # YM1: a cursor could name an earlier life than that of its last message
 
-State: fixed
+State: partly fixed
+
+Known issue (Sending messages): Two programs of one agent that are connected at once get its messages in no order.
 
 **Found by** reasoning about [the cursor's life](../mail-lives.md#the-cursors-life), and shown by its model and in the simulator. It was not tried on real hosts.
 

@@ -1,6 +1,8 @@
 # ZR1: a voter that could not judge an id stayed out of its round, though it soon could
 
-State: fixed
+State: partly fixed
+
+Known issue (Voting): A proposal on a host that has just started can wait for 10 s.
 
 Found by a test of four new, real hosts on a busy machine. All had said that they were ready, and one never showed its agent the first motion.
 

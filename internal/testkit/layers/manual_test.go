@@ -48,7 +48,7 @@ func TestEveryLinkOfAPageOrAnAlertLeadsSomewhere(t *testing.T) {
 
 func TestKnownIssuesAreTheBugsThatAreNotFixed(t *testing.T) {
 	tree := os.DirFS(tooltest.InRepository(t, "."))
-	issues := text(tree, "README.md") + text(tree, "docs/known-issues.md")
+	_, issues, _ := strings.Cut(text(tree, "README.md"), "## Known issues")
 	for _, bug := range tooltest.Must(fs.Glob(tree, "journal/bugs/*-*.md")) {
 		fixed, listed := strings.Contains(text(tree, bug), "\nState: fixed"), strings.Contains(issues, bug)
 		if fixed == listed {
