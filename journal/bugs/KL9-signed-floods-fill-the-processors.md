@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue (voting): Behind relays that drop votes, a mesh with little CPU to spare has late and refused rounds, and can miss an owed one.
+Known issue (Voting): Behind relays that drop votes, a mesh with little CPU to spare has late and refused rounds, and can miss an owed one.
 
 Found by the project's own test, in `.ci/check-long`.
 

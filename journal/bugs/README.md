@@ -882,3 +882,4 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [XV5](XV5-closing-counts-as-on.md) | A feeder counted as on before it had closed | fixed |
 | [XV8](XV8-lapsed-order-rotates.md) | The console said that a lapsed order rotates | fixed |
 | [XV12](XV12-feeders-off-are-out-of-sight.md) | The feeders that were off lay out of sight | fixed |
+| [BT1](BT1-opener-passes-over-a-doubting-voter.md) | A close vote ended without a vote that was called counted | fixed |
