@@ -792,7 +792,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [ZS15](ZS15-outstation-shows-feeder-mw-without-a-quorum.md) | The outstation showed feeders' megawatts with no quorum | fixed |
 | [ZS16](ZS16-token-key-from-new-opensc-is-refused.md) | A token's key in DER was refused | fixed |
 | [BC1](BC1-slow-upload-is-taken-for-abandoned.md) | Over TLS, a slow upload was taken for an abandoned one | fixed |
-| [BC2](BC2-withheld-confirm-ends-later-messages.md) | With a hung disk, one withheld confirm made later messages undeliverable | fixed |
+| [BC2](BC2-withheld-confirm-ends-later-messages.md) | With a hung disk, one withheld confirm made later messages undeliverable | partly fixed |
 | [BC4](BC4-booted-host-refuses-the-operator.md) | A host that boots while it is cut off refuses every call | partly fixed |
 | [BC5](BC5-message-consumed-on-a-read-only-disk-comes-again.md) | A message that is consumed on a read-only disk comes again | open |
 | [BG1](BG1-waiting-close-follows-a-trip.md) | A close that waited followed a trip by protection | fixed |

@@ -51,6 +51,7 @@ func onStage(t *testing.T, settings field.Settings, prepare, story func(*stage))
 		prepare(s)
 		go func() { tooltest.Must(0, b.Run(t.Context())) }()
 		time.Sleep(time.Second)
+		synctest.Wait() // The answer to a ping must not land amid what the story writes.
 		story(s)
 	})
 }

@@ -171,9 +171,8 @@ func (m *Mailbox) expire() {
 		}
 	}
 	m.tellWithheld(func(w *withheld) uint64 {
-		through, next := w.due(now)
-		lookBy(next)
-		return through
+		lookBy(w.ends())
+		return bit(w.ends() <= now, w.last)
 	})
 	m.expireOut(func(r *outRun) bool {
 		m.calendar.Redate(&r.Expiry, now)

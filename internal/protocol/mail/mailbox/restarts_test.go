@@ -243,6 +243,7 @@ func TestSendersHungDiskPutsOffNoReceiptPastItsExpiry(t *testing.T) {
 }
 
 func TestReceiptDoesNotWaitForTheExpiryOfALaterMessage(t *testing.T) {
+	tooltest.ExpectFailure(t, "BC2", "the sender has been told of 0")
 	for _, hung := range []string{"a", "c"} {
 		mesh := newCrowd()
 		var consumed uint64

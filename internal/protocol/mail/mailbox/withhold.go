@@ -17,19 +17,12 @@ type withheld struct {
 	first, last uint64
 	// expires is when the written ones have.
 	expires time.Duration
-	// sooner are the beginnings of it that expire before that, shortest first.
-	sooner []beginning
 	// yieldAt is when the word goes all the same, for the sake of later messages, or 0.
 	yieldAt time.Duration
 	// tell passes the word on, from some number as far as it may go.
 	tell func(first uint64)
 	// awaited says that somebody listens for it. Otherwise it is worth no sync of its own.
 	awaited bool
-}
-
-type beginning struct {
-	last    uint64
-	expires time.Duration
 }
 
 func (w *withheld) isAwaited() bool { return w.awaited }
@@ -54,11 +47,6 @@ func (m *Mailbox) withhold(w *withheld, more withheld) {
 	if !w.any() {
 		*w, m.unsaved.withheld = more, append(m.unsaved.withheld, w)
 	}
-	if more.first <= w.last {
-		w.sooner = nil
-	} else if more.expires > w.expires {
-		w.sooner = append(w.sooner, beginning{w.last, w.expires})
-	}
 	w.first, w.last, w.expires = min(w.first, more.first), max(w.last, more.last), max(w.expires, more.expires)
 	m.expiry.By(w.expires)
 }
@@ -67,11 +55,7 @@ func (m *Mailbox) withhold(w *withheld, more withheld) {
 func (m *Mailbox) tellWithheld(safe func(*withheld) uint64) {
 	m.unsaved.withheld = slices.DeleteFunc(m.unsaved.withheld, func(w *withheld) bool {
 		if was, through := *w, safe(w); through >= w.first {
-			if due, _ := w.due(m.env.Now()); through > due {
-				w.yieldAt = 0 // A sync has ended, so the disk does not hang.
-			}
-			w.sooner = slices.DeleteFunc(w.sooner, func(b beginning) bool { return b.last <= through })
-			if w.first = through + 1; through >= w.last {
+			if w.first, w.yieldAt = through+1, 0; through >= w.last {
 				*w = withheld{}
 			}
 			was.tell(was.first)
@@ -109,19 +93,7 @@ func (m *Mailbox) yieldTo(w *withheld, r *run) {
 	}
 }
 
-// due returns how far the word goes with no sync, and when that changes next.
-func (w *withheld) due(now time.Duration) (through uint64, next time.Duration) {
-	if next = min(w.expires, cmp.Or(w.yieldAt, w.expires)); next <= now {
-		return w.last, next
-	}
-	for _, b := range w.sooner {
-		if b.expires > now {
-			return through, min(next, b.expires)
-		}
-		through = b.last
-	}
-	return through, next
-}
+func (w *withheld) ends() time.Duration { return min(w.expires, cmp.Or(w.yieldAt, w.expires)) }
 
 func (m *Mailbox) withholdReceipt(r *outRun, last uint64) {
 	s := r.stream
