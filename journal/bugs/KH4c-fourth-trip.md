@@ -31,3 +31,5 @@ The seven stories are expected failures too. Each has a control whose name adds 
 
 **Closers.** With four busy voters and trips of 0.4 s, a lost slot's closer is not heard within the test's two periods, and after a lost period seven of twelve closers begin in one.
 So `TestCloserOfATightMeshLetsTheOpenRoundsEndFirst` and `TestSlotsOfALostPeriodAreClosedAFewAtATimeWhileRoundsGoOn` are expected failures. The names of their controls add `AmongFive`.
+
+`TestPruningKeepsTheLockOfATallyThatOnlyRevokedHostsLearned` needs a tally that only its opener has learned, so it has five voters. Among four, its fault now leaves the record on three: `TestOpenerAmongFourVotersIsNeverAloneWithASavedTally`.

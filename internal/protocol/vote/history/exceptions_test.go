@@ -108,24 +108,35 @@ func TestNewDiskLearnsOfAnOpenSlotBelowTheMark(t *testing.T) {
 	}
 }
 
-// Host 2 alone learns that its round was saved, and is lost with host 3. Hosts 0 and 1 hold the lock, and are no quorum.
+// cutOffOnceSaved has host 2 open a round while host 3 is dead, and cuts it off as it calls that saved.
+func cutOffOnceSaved(t *testing.T, voters int, archivers []manifest.HostID) (*world, uint64) {
+	body := layout(8, voters)
+	body.Archivers, body.Authorities[0].Openers, body.Authorities[0].Proposers = archivers, []manifest.HostID{0, 2}, nil
+	w := newWorld(t, body)
+	w.save()
+	w.Hosts[3].Crash()
+	w.Run(5 * period)
+	w.Hosts[2].Node.Rounds.Results.Watch(func(history.Result) { w.Partition(2) })
+	opened, err := w.try(2, question("shed"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	slot := opened.Motion.Slot.Number
+	w.Run(5 * period)
+	return w, slot
+}
+
+func TestOpenerAmongFourVotersIsNeverAloneWithASavedTally(t *testing.T) {
+	w, slot := cutOffOnceSaved(t, 4, nil)
+	w.wantHolders(slot, 0, 1, 2)
+}
+
+// Host 2 alone learns that its round was saved, and is lost with host 3. Hosts 0, 1 and 4 hold the lock, and are no quorum.
 func TestPruningKeepsTheLockOfATallyThatOnlyRevokedHostsLearned(t *testing.T) {
 	tooltest.Heavy(t)
 	for name, archivers := range map[string][]manifest.HostID{"by the operator": nil, "by archivers": {6, 7}} {
 		t.Run(name, func(t *testing.T) {
-			body := layout(8, 4)
-			body.Archivers, body.Authorities[0].Openers, body.Authorities[0].Proposers = archivers, []manifest.HostID{0, 2}, nil
-			w := newWorld(t, body)
-			w.save()
-			w.Hosts[3].Crash()
-			w.Run(5 * period)
-			w.Hosts[2].Node.Rounds.Results.Watch(func(history.Result) { w.Partition(2) })
-			opened, err := w.try(2, question("shed"))
-			if err != nil {
-				t.Fatal(err)
-			}
-			slot := opened.Motion.Slot.Number
-			w.Run(5 * period)
+			w, slot := cutOffOnceSaved(t, 5, archivers)
 			w.wantHolders(slot, 2)
 			w.Hosts[2].Crash()
 			w.Heal()
