@@ -48,3 +48,5 @@ Thirteen steps of CI then ran with their processes frozen, on a machine with a l
 The grid's sheds last 1 s, and the guide's first vote has one try. Each needs a stall that begins within one round or request.
 
 **Cost.** Tests with longer deadlines no longer show that their rounds are quick, and a test that hangs takes longer to fail. [Changed tests](../changed-tests.md) lists what each lost.
+
+`TestAnAgentWhoseBallotTheTallyLacksIsNamedAndNotSaidToHaveTakenPart` timed out once, and in none of 70 further runs. It did not know the words for a host that refuses the motion, and now does. That cause is a guess, so the test also logs the panel.

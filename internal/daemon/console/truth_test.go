@@ -78,12 +78,14 @@ func TestAnAgentWhoseBallotTheTallyLacksIsNamedAndNotSaidToHaveTakenPart(t *test
 	hosttest.KeepVoting(t, mesh.Agent("a"), mesh.Agent("b"), mesh.Agent("c"))
 	result := hosttest.WinAtLast(t, mesh.Agent("a"), &client.Proposal{Authority: "main", Id: "feeder\u00a0", Options: []string{"shed", "hold"}, ValidForMs: 600_000})
 	page.Click(fmt.Sprintf(`.bars [title*="/%d:"]`, result.GetSlot()))
+	var text string
+	defer func() { t.Log(text) }()
 	hosttest.Eventually(t, "the console to name agent d, or its host", func() bool {
-		text := page.MustElement("#detail").MustText()
+		text = page.MustElement("#detail").MustText()
 		if strings.Contains(text, "took part") || strings.Contains(text, `\u00a0`) {
 			t.Fatal(text)
 		}
-		return strings.Contains(text, "whether their agents voted: d.") || strings.Contains(text, "(d): no answer")
+		return strings.Contains(text, "whether their agents voted: d.") || strings.Contains(text, "(d): no answer") || strings.Contains(text, "(d): gave no ballot")
 	})
 }
 
