@@ -131,6 +131,7 @@ type Actuator struct {
 	hostClock atomic.Pointer[[2]time.Time]
 	// clockRuns is the moment since which the host's clock is known not to have stood still, or nil if it has not said.
 	clockRuns atomic.Pointer[time.Time]
+	hostAhead atomic.Int64
 	// found wakes Run when an order has been added to waiting, reread has the slots read, gap has the newest rounds walked, and wanted starts a survey.
 	found, reread, gap, wanted chan struct{}
 	// trusting is closed once there is a network.
@@ -230,7 +231,7 @@ func Open(config Config) (*Actuator, error) {
 		if r.Begun != nil {
 			subject, _ := config.Subject(r.Begun)
 			_, isOrder := a.subject(r.Begun)
-			r.end = a.clock.End(r.Begun.Opened, r.Begun.Expires)
+			r.end = a.clock.End(r.Begun.Opened, r.Begun.Expires, 0)
 			a.waiting[r.Slot] = &waiting{Outcome: r.Begun, record: r, subject: subject, found: time.Now(), resumed: true, disowned: !isOrder, reported: r.Lapsed}
 		}
 	}

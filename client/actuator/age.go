@@ -15,7 +15,7 @@ type clockChecker interface {
 var _ clockChecker = (*client.Agent)(nil)
 
 // Ageless reports whether nobody knows the age of an order of some date. It is from before this start and before the boot of
-// the host, and of each voter that has agreed with the host's clock. All their clocks may have stood still since, so it is not in force.
+// the host, and of the voters that have agreed with the host's clock. All their clocks may have stood still since, so it is not in force.
 func (a *Actuator) Ageless(opened time.Time) bool {
 	since := a.clockRuns.Load()
 	return since != nil && opened.Before(a.clock.Began()) && opened.Before(a.clock.Latest().Add(-time.Since(*since)))
@@ -32,11 +32,21 @@ func (a *Actuator) describeHost(ctx context.Context) (*client.Identity, error) {
 	}
 	a.mu.Unlock()
 	who, err := describe(ctx)
-	if err == nil && who.ClockRunMs != nil {
-		since := time.Now().Add(-time.Duration(min(who.GetClockRunMs(), 1<<40)) * time.Millisecond)
+	if err != nil {
+		return nil, err
+	}
+	check := who.GetClockChecks()[a.config.Authority]
+	a.hostAhead.Store(int64(fromMs(check.GetAheadMs())))
+	if who.ClockRunMs != nil {
+		since := time.Now().Add(-fromMs(max(who.GetClockRunMs(), check.GetRunMs())))
 		if known := a.clockRuns.Load(); known == nil || since.Before(*known) {
 			a.clockRuns.Store(&since)
 		}
 	}
-	return who, err
+	return who, nil
 }
+
+func fromMs(ms uint64) time.Duration { return time.Duration(min(ms, 1<<40)) * time.Millisecond }
+
+// HostAhead returns how far the host's clock is ahead of the voters', if it has said so.
+func (a *Actuator) HostAhead() time.Duration { return time.Duration(a.hostAhead.Load()) }

@@ -24,37 +24,47 @@ func (b booted) CheckClock(ctx context.Context) (*client.Identity, error) {
 	return b.Describe(ctx)
 }
 
-// Both machines have been off. If all others have too, their clocks may have stood still for an hour.
-func TestOrderFromBeforeABootComesOnlyOnTheWordOfAVoterThatHasNotBooted(t *testing.T) {
+// wantOrderAfterABoot has both machines off for a time. If all others have been too, their clocks may have stood still for an hour.
+func wantOrderAfterABoot(t *testing.T, off time.Duration, voterRan, want bool) {
 	h := loadHistory(t)
+	synctest.Test(t, func(t *testing.T) {
+		s := newScript(t, h.first, h.now)
+		run(t, s.config()).stop()
+		time.Sleep(off)
+		boot := time.Now()
+		s.hostClock, s.listed, s.clockRunMs = func() time.Time { return h.now.Add(time.Since(boot)) }, []*client.Result{h.last}, new(uint64(0))
+		config, missed := s.config(), make(chan actuator.Order, 1)
+		config.Host, config.Now, config.Missed = booted{s, voterRan}, s.hostClock, func(order actuator.Order) { missed <- order }
+		r, came := run(t, config), false
+		select {
+		case <-r.orders:
+			came = true
+		case <-time.After(10 * time.Minute):
+		}
+		if came != want || (len(missed) > 0) == came {
+			t.Errorf("with a voter that has run: %v, it is handed over: %v, and missed %d times", voterRan, came, len(missed))
+		}
+	})
+}
+
+func TestOrderFromBeforeABootComesOnlyOnTheWordOfAVoterThatHasNotBooted(t *testing.T) {
 	for _, voterRan := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newScript(t, h.first, h.now)
-			run(t, s.config()).stop()
-			time.Sleep(time.Hour)
-			boot := time.Now()
-			s.hostClock, s.listed, s.clockRunMs = func() time.Time { return h.now.Add(time.Since(boot)) }, []*client.Result{h.last}, new(uint64(0))
-			config, missed := s.config(), make(chan actuator.Order, 1)
-			config.Host, config.Now, config.Missed = booted{s, voterRan}, s.hostClock, func(order actuator.Order) { missed <- order }
-			r, came := run(t, config), false
-			select {
-			case <-r.orders:
-				came = true
-			case <-time.After(10 * time.Minute):
-			}
-			if came != voterRan || (len(missed) > 0) == came {
-				t.Errorf("with a voter that has run: %v, it is handed over: %v, and missed %d times", voterRan, came, len(missed))
-			}
-		})
+		wantOrderAfterABoot(t, time.Hour, voterRan, voterRan)
 	}
 }
 
+func TestOrderInForceComesAfterABriefBlackoutOfAll(t *testing.T) {
+	tooltest.ExpectFailure(t, "FG18", "handed over: false, and missed 1 times")
+	wantOrderAfterABoot(t, 0, false, true)
+}
+
 // wantOrderOnceClocksAreRight starts an actuator whose clock is an hour ahead.
-func wantOrderOnceClocksAreRight(t *testing.T, hostAhead time.Duration) {
+func wantOrderOnceClocksAreRight(t *testing.T, hostAhead, votersSay time.Duration) {
 	h := loadHistory(t)
 	synctest.Test(t, func(t *testing.T) {
 		s := newTicking(t, h)
 		s.setClocks(time.Hour, hostAhead)
+		s.aheadMs = uint64(votersSay.Milliseconds())
 		r := s.start()
 		s.until(h.last)
 		s.send(h.last)
@@ -68,9 +78,15 @@ func wantOrderOnceClocksAreRight(t *testing.T, hostAhead time.Duration) {
 	})
 }
 
-func TestOrderComesOnceOneClockThatBeganAheadIsRight(t *testing.T) { wantOrderOnceClocksAreRight(t, 0) }
+func TestOrderComesOnceOneClockThatBeganAheadIsRight(t *testing.T) {
+	wantOrderOnceClocksAreRight(t, 0, 0)
+}
 
 func TestOrderComesOnceBothClocksThatBeganAheadAreRight(t *testing.T) {
+	wantOrderOnceClocksAreRight(t, time.Hour, time.Hour)
+}
+
+func TestOrderComesOnceBothClocksAreRightThoughNoVoterHadToldTheTime(t *testing.T) {
 	tooltest.ExpectFailure(t, "K3", "never comes")
-	wantOrderOnceClocksAreRight(t, time.Hour)
+	wantOrderOnceClocksAreRight(t, time.Hour, 0)
 }

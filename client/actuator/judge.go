@@ -206,7 +206,7 @@ func (a *Actuator) queue(outcomes []*verify.Outcome) {
 
 // await has an order handed over or reported, unless it is finished. An expired one is noted too, since it supersedes older ones. It needs a.mu.
 func (a *Actuator) await(o *verify.Outcome, subject string) {
-	end := a.clock.End(o.Opened, o.Expires)
+	end := a.clock.End(o.Opened, o.Expires, a.HostAhead())
 	// Of an order within a range nobody can tell whether it was handed over. If it seems to be in force, a clock has jumped, and it is reported.
 	closed, inRange := a.state.closed(o)
 	if closed || (inRange && a.clock.Left(o.Expires, end) < 0) {

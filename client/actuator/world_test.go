@@ -22,6 +22,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 // startMesh starts four voting hosts and e, which does not vote. They have the authorities "main" and "other".
@@ -59,6 +60,7 @@ func amend(m *hosttest.Mesh, note string, date time.Time) *manifest.Chain {
 type script struct {
 	// clockRunMs is what the host says of its clock, if anything.
 	clockRunMs *uint64
+	aheadMs    uint64
 
 	t       *testing.T
 	network string
@@ -126,7 +128,7 @@ func (s *script) Describe(context.Context) (*client.Identity, error) {
 	if s.hostClock != nil {
 		who.Now = timestamppb.New(s.hostClock())
 	}
-	who.ClockRunMs = s.clockRunMs
+	who.ClockRunMs, who.ClockChecks = s.clockRunMs, map[string]*qmeshv1.ClockCheck{"main": {AheadMs: s.aheadMs}}
 	return who, nil
 }
 

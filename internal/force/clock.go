@@ -34,8 +34,9 @@ func (c *Clock) Began() time.Time { return c.Latest().Add(-time.Since(c.began)) 
 
 // End returns the moment, by the monotonic clock, at which an order that is seen now is over for good. It has been
 // opened, so it ends within its length. It ends sooner only if both clocks say so, and would without any step since the start.
-func (c *Clock) End(opened, expires time.Time) time.Time {
-	earliest := slices.MinFunc([]time.Time{c.Own(), c.host(), c.first.Add(time.Since(c.began))}, time.Time.Compare)
+// For that, the host's counts less what the order's voters find it to be ahead.
+func (c *Clock) End(opened, expires time.Time, hostAhead time.Duration) time.Time {
+	earliest := slices.MinFunc([]time.Time{c.Own(), c.host().Add(-hostAhead), c.first.Add(time.Since(c.began))}, time.Time.Compare)
 	return time.Now().Add(min(expires.Sub(opened), expires.Sub(earliest)))
 }
 

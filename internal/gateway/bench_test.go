@@ -369,6 +369,7 @@ func (s *site) Ageless(opened time.Time) bool      { return s.ageless.Load() && 
 func (s *site) Trouble() ([]*client.Result, error) { return s.unjudged, nil }
 func (*site) HandoverWaits() time.Duration         { return 0 }
 func (s *site) HostTime() time.Time                { return time.Now().Add(time.Duration(s.hostOff.Load())) }
+func (s *site) HostAhead() time.Duration           { return max(0, time.Duration(s.hostOff.Load())) }
 func (s *site) boot() string                       { return s.booted.String() }
 func (s *site) uptime() time.Duration              { return time.Since(s.booted) }
 

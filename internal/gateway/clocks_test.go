@@ -59,3 +59,14 @@ func TestSlowClockObeysNoOrderThatOneDatedAheadHasOvertaken(t *testing.T) {
 		b.want(12*second, "", conflicting)
 	})
 }
+
+func TestShedComesOnceBothClocksThatBeganAheadAreRight(t *testing.T) {
+	onBench(t, declared, func(b *bench) {
+		b.offsetClocks(time.Hour, time.Hour)
+		b.restart(0)
+		b.order("shed", "30")
+		time.Sleep(5 * second)
+		b.offsetClocks(0, 0)
+		b.want(5*second, "trip=1", "")
+	})
+}

@@ -29,6 +29,7 @@ type source interface {
 	PrunedBefore() time.Time
 	Ageless(opened time.Time) bool
 	HostTime() time.Time
+	HostAhead() time.Duration
 	HandoverWaits() time.Duration
 }
 
@@ -159,7 +160,11 @@ func (g *Gateway) add(given *order) (isNew bool) {
 	if found || (q == nil && !given.Step) {
 		return false
 	}
-	given.Seen, given.End = time.Now(), g.clock.End(given.Opened, given.Expires)
+	var hostAhead time.Duration
+	if slices.Contains(g.authorities, given.Authority) {
+		hostAhead = g.sourceOf(given.Authority).HostAhead()
+	}
+	given.Seen, given.End = time.Now(), g.clock.End(given.Opened, given.Expires, hostAhead)
 	ours := given.Step || !q.namesBreaker
 	for _, o := range g.outputs {
 		switch t := g.closeTask(o, given); {

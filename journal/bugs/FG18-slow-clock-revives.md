@@ -1,8 +1,8 @@
 # FG18: a clock that was set back, dead or slow revived an order
 
-State: partly fixed
+State: limit
 
-Known issue (Switching): A blackout of all voters ends the orders in force, and if their clocks stood still in it, one lying voter can make an expired order run.
+Known issue (Switching): A blackout of a gateway's host and over two thirds of the voters ends the orders in force. Gateways propose their sheds again.
 
 - **Found by** a model-run test with wrong clocks.
 - **How it showed.** A breaker was closed 12 s after its order's expiry, and after another authority's newer open.
@@ -20,5 +20,7 @@ Known issue (Switching): A blackout of all voters ends the orders in force, and 
 So a blackout of all voters costs the orders in force. One lying voter can vouch for a clock that stood still, which needs that blackout too.
 Tests: `TestHostThatHasBootedKnowsAnOldOrdersAgeOnlyFromAVoterThatHasNot`, `TestOrderFromBeforeABootComesOnlyOnTheWordOfAVoterThatHasNotBooted`, `TestShedFromBeforeABootWaitsForItsAgeAndIsAskedForAgain`.
 
-The liar is no limit: a host could demand the word of over a third of the order's voters. It gives its agents one figure for all authorities, so that needs a change to the API, and was not tried.
-`TestOneLiarVouchesForNoClockThatStoodStill` is expected to fail. Its control is `TestHonestVotersVouchForNoClockThatStoodStill`.
+
+**Version 6** takes the word of a third of the order's voting hosts, and gives agents one figure for each authority. `TestOneLiarVouchesForNoClockThatStoodStill` failed before.
+The cost: after a boot, an earlier order also waits while over two thirds of them have booted or are out of reach.
+`TestOrderInForceComesAfterABriefBlackoutOfAll` is expected to fail, for the two runs above.

@@ -1,12 +1,16 @@
 # K3: two clocks that are ahead from the start lose an order
 
-State: open
+State: limit
 
-Known issue (Switching): If an actuator's clock and its host's are both ahead from the start, an order in force is reported as missed, and does not come when they are put right.
+Known issue (Switching): If an actuator's clock and its host's are both ahead from the start, an order that is seen before the voters have told the time is reported as missed, and does not come when the clocks are put right.
 
 Found by a model's reading of the reference, which called it a limit.
 
 - **Cause.** An order that both clocks call expired is over for good, so that setting them back revives nothing ([FG18](FG18-slow-clock-revives.md)).
 - **Why the actuator cannot fix it.** Two clocks that are put right read the same as two true ones that are set back, and then the order must not come.
-- **What could.** The voters' clocks differ in the two cases. The host would have to tell its agents when over a third of them agree with its clock, and to ask anew after a step. That was not tried.
-- **Tests.** `TestOrderComesOnceBothClocksThatBeganAheadAreRight` is expected to fail. Its control is `TestOrderComesOnceOneClockThatBeganAheadIsRight`.
+- **Fix.** A host whose neighbours find it ahead asks the voters, and tells its agents by how much a third of them do. That counts only for an order's end by elapsed time, so nothing is obeyed while either clock calls it expired.
+- **Not chosen.** The neighbours' word alone. A time server that goes back reaches neighbours one by one, and would revive an order.
+- **Cost.** Such a host asks every voter, up to once a minute, while an agent runs on it.
+- **What is left.** Until the voters have answered, the two runs above look the same.
+- **Tests.** `TestOrderComesOnceBothClocksThatBeganAheadAreRight` and `TestShedComesOnceBothClocksThatBeganAheadAreRight` fail without the fix. `TestClockIsCalledAheadOnlyByMoreVotersThanMayLie` is the host's part.
+  `TestOrderComesOnceBothClocksAreRightThoughNoVoterHadToldTheTime` is expected to fail.

@@ -26,10 +26,18 @@ func (s agentService) Describe(ctx context.Context, r *connect.Request[qmeshv1.D
 		answer := &qmeshv1.DescribeResponse{
 			Agent: who.name, Host: m.Hosts[n.Env.Self].Name, Network: m.NetworkID().String(), PresentSlots: map[string]uint64{},
 			Now: timestamppb.New(n.Env.Wall()), Manifest: m.Number, ClockBehindMs: uint64(s.watch.SlowFromStart().Milliseconds()),
-			ClockRunMs: new(uint64(s.watch.ClockRun(r.Msg.GetCheckClock()).Milliseconds())),
+			ClockChecks: map[string]*qmeshv1.ClockCheck{},
 		}
+		s.watch.CheckClock(r.Msg.GetCheckClock())
 		for id := range m.Authorities {
 			a := &m.Authorities[id]
+			check := &qmeshv1.ClockCheck{
+				RunMs:   uint64(s.watch.ClockRun(manifest.AuthorityID(id)).Milliseconds()),
+				AheadMs: uint64(s.watch.ClockAhead(manifest.AuthorityID(id)).Milliseconds()),
+			}
+			if answer.ClockChecks[a.Name] = check; !a.Retired && (answer.ClockRunMs == nil || check.GetRunMs() < answer.GetClockRunMs()) {
+				answer.ClockRunMs = new(check.GetRunMs())
+			}
 			if who.votesFor(a) && !a.Retired {
 				answer.VotesFor = append(answer.VotesFor, a.Name)
 			}

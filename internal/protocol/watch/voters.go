@@ -13,8 +13,8 @@ import (
 // A host that starts among neighbours with fast clocks cannot tell that from a slow clock of its own. Orders are dated by
 // the voters, so it asks them for the time. If most of them agree with its clock, its neighbours do not overrule that.
 //
-// Nor can a host that has booted tell whether its clock stood still meanwhile, as all may after a blackout. Only a voter that
-// has not booted since an order was opened knows its age. So each answer also says for how long that machine has run.
+// Nor can a host that has booted tell whether its clock stood still meanwhile, as all may after a blackout. Only voters that
+// have not booted since an order was opened know its age. So each answer also says for how long that machine has run.
 
 const (
 	purposeTime keys.Purpose = "time"
@@ -33,10 +33,10 @@ type timeCheck struct {
 	awaited, agreed wire.Bits
 	// ranThrough holds those of the second kind that have run since before the outage that this host's neighbours accuse it of.
 	ranThrough wire.Bits
-	// longestRun is by how much the longest run of a voter that has agreed exceeds Loop.Now. wantedAt is when an agent last wanted to know, or nil.
-	longestRun time.Duration
-	wantedAt   *time.Duration
-	answers    pace.Allowances[core.HostID]
+	told       map[core.HostID]toldTime
+	// wantedAt is when an agent last wanted the voters' word, or nil.
+	wantedAt *time.Duration
+	answers  pace.Allowances[core.HostID]
 }
 
 // otherVoters returns the hosts that vote in any authority, but for this one.
@@ -52,15 +52,6 @@ func (w *Watch) otherVoters() (hosts wire.Bits) {
 	return hosts
 }
 
-// ClockRun returns for how long this host's clock is known not to have stood still. If more is wanted, it asks the voters.
-func (w *Watch) ClockRun(wantMore bool) time.Duration {
-	if wantMore {
-		w.timeCheck.wantedAt = new(w.env.Now())
-		w.askVotersTime()
-	}
-	return max(w.uptime(), w.timeCheck.longestRun+w.env.Now())
-}
-
 func (w *Watch) uptime() time.Duration { return w.env.Boot.Uptime + w.env.Now() }
 
 func (w *Watch) askVotersTime() {
@@ -72,8 +63,9 @@ func (w *Watch) askVotersTime() {
 	c.nonce, c.askedAt, c.wait, c.awaited = w.env.Rand.Uint64(), now, min(max(2*c.wait, tick), slowestAsking), nil
 	packet := wire.Writer{kindAskTime}
 	packet.Fixed64(c.nonce)
+	ahead := w.ClockError() < 0
 	for host := range w.otherVoters().All() {
-		if !c.agreed.Has(host) {
+		if ahead || !c.agreed.Has(host) {
 			c.awaited.Add(host)
 			w.env.Routes.Send(core.HostID(host), core.PortWatch, core.ClassAudit, packet)
 		}
@@ -107,12 +99,13 @@ func (w *Watch) takeTime(data []byte) {
 	// Its neighbours may have put this host's clock right already.
 	slow := w.SlowFromStart()
 	agrees, agreesNow := theirs.Sub(asked).Abs() <= maxTolerance, theirs.Sub(asked.Add(slow)).Abs() <= maxTolerance
-	if (!agrees && !agreesNow) || s.VerifyCurrent(w.env.Chain) != nil {
+	if s.VerifyCurrent(w.env.Chain) != nil {
 		return
 	}
-	if agreesNow {
-		c.longestRun = max(c.longestRun, run-w.env.Now())
+	if c.told == nil {
+		c.told = map[core.HostID]toldTime{}
 	}
+	c.told[s.Host] = toldTime{askedAt: c.askedAt, date: theirs, booted: w.env.Now() - run, agrees: agrees, agreesWithNeighbours: agreesNow}
 	if !agrees {
 		return
 	}
@@ -120,9 +113,6 @@ func (w *Watch) takeTime(data []byte) {
 		c.ranThrough.Add(int(s.Host))
 	}
 	w.borneOut = w.borneOut || 2*c.agreed.Count() > w.otherVoters().Count() || w.mostOfAnAuthority(c.ranThrough)
-	if w.borneOut {
-		c.longestRun = max(c.longestRun, run-w.env.Now())
-	}
 }
 
 // mostOfAnAuthority reports whether some hosts hold over half of the voters of any authority.

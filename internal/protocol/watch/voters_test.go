@@ -128,7 +128,7 @@ func TestHostThatHasBootedKnowsAnOldOrdersAgeOnlyFromAVoterThatHasNot(t *testing
 		var run time.Duration
 		for range 20 {
 			w.Run(time.Second)
-			w.Hosts[3].Do(func(*node.Node) { run = w.watches[3].ClockRun(true) })
+			w.Hosts[3].Do(func(*node.Node) { w.watches[3].CheckClock(true); run = w.watches[3].ClockRun(0) })
 		}
 		if (run > 5*time.Minute) != c.known || run < 19*time.Second {
 			t.Errorf("after a boot of %s, its clock is said to have run for %v", name, run)

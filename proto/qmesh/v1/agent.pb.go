@@ -141,9 +141,10 @@ type DescribeResponse struct {
 	Manifest uint64 `protobuf:"varint,8,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// How far the host's clock is behind that of most hosts around it, if it has been since its start, or 0. Add it before judging whether an order has expired.
 	ClockBehindMs uint64 `protobuf:"varint,9,opt,name=clock_behind_ms,json=clockBehindMs,proto3" json:"clock_behind_ms,omitempty"`
-	// For how long the host's clock is known not to have stood still: since its machine's boot, or that of a voter whose clock agrees.
-	// The age of an older order is not known, since all clocks may have stopped in a blackout.
-	ClockRunMs    *uint64 `protobuf:"varint,10,opt,name=clock_run_ms,json=clockRunMs,proto3,oneof" json:"clock_run_ms,omitempty"`
+	// The least run_ms of all authorities.
+	ClockRunMs *uint64 `protobuf:"varint,10,opt,name=clock_run_ms,json=clockRunMs,proto3,oneof" json:"clock_run_ms,omitempty"`
+	// By authority.
+	ClockChecks   map[string]*ClockCheck `protobuf:"bytes,11,rep,name=clock_checks,json=clockChecks,proto3" json:"clock_checks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +249,69 @@ func (x *DescribeResponse) GetClockRunMs() uint64 {
 	return 0
 }
 
+func (x *DescribeResponse) GetClockChecks() map[string]*ClockCheck {
+	if x != nil {
+		return x.ClockChecks
+	}
+	return nil
+}
+
+// What an authority says of a host's clock, by the word of more of its voting hosts than may be faulty.
+type ClockCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For how long the clock is known not to have stood still: since its machine's boot, or that of voters whose clocks agree.
+	// The age of an older order is not known, since all clocks may have stopped in a blackout.
+	RunMs uint64 `protobuf:"varint,1,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
+	// How far it is ahead of theirs, or 0. An order that it calls expired may then be in force once it is put right.
+	AheadMs       uint64 `protobuf:"varint,2,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockCheck) Reset() {
+	*x = ClockCheck{}
+	mi := &file_qmesh_v1_agent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockCheck) ProtoMessage() {}
+
+func (x *ClockCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_qmesh_v1_agent_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockCheck.ProtoReflect.Descriptor instead.
+func (*ClockCheck) Descriptor() ([]byte, []int) {
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockCheck) GetRunMs() uint64 {
+	if x != nil {
+		return x.RunMs
+	}
+	return 0
+}
+
+func (x *ClockCheck) GetAheadMs() uint64 {
+	if x != nil {
+		return x.AheadMs
+	}
+	return 0
+}
+
 type ProposeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority string                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
@@ -270,7 +334,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[2]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +346,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[2]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +359,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{2}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProposeRequest) GetAuthority() string {
@@ -368,7 +432,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[3]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +444,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[3]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +457,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{3}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProposeResponse) GetSlot() uint64 {
@@ -443,7 +507,7 @@ type VoteRequest struct {
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[4]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +519,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[4]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +532,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{4}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VoteRequest) GetAuthority() string {
@@ -523,7 +587,7 @@ type VoteResponse struct {
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[5]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +599,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[5]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +612,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{5}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VoteResponse) GetStatus() VoteStatus {
@@ -588,7 +652,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[6]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +664,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[6]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +677,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{6}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FollowRequest) GetMotions() bool {
@@ -678,7 +742,7 @@ type Events struct {
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[7]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +754,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[7]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +767,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{7}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Events) GetMotions() []*Motion {
@@ -745,7 +809,7 @@ type GetResultRequest struct {
 
 func (x *GetResultRequest) Reset() {
 	*x = GetResultRequest{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[8]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +821,7 @@ func (x *GetResultRequest) String() string {
 func (*GetResultRequest) ProtoMessage() {}
 
 func (x *GetResultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[8]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +834,7 @@ func (x *GetResultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResultRequest.ProtoReflect.Descriptor instead.
 func (*GetResultRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{8}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetResultRequest) GetAuthority() string {
@@ -806,7 +870,7 @@ type ListSlotsRequest struct {
 
 func (x *ListSlotsRequest) Reset() {
 	*x = ListSlotsRequest{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[9]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +882,7 @@ func (x *ListSlotsRequest) String() string {
 func (*ListSlotsRequest) ProtoMessage() {}
 
 func (x *ListSlotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[9]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +895,7 @@ func (x *ListSlotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSlotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSlotsRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{9}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListSlotsRequest) GetAuthority() string {
@@ -889,7 +953,7 @@ type ListSlotsResponse struct {
 
 func (x *ListSlotsResponse) Reset() {
 	*x = ListSlotsResponse{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[10]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +965,7 @@ func (x *ListSlotsResponse) String() string {
 func (*ListSlotsResponse) ProtoMessage() {}
 
 func (x *ListSlotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[10]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +978,7 @@ func (x *ListSlotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSlotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSlotsResponse) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{10}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListSlotsResponse) GetSlots() []*Result {
@@ -953,7 +1017,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[11]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1029,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[11]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1042,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{11}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExportRequest) GetWhat() isExportRequest_What {
@@ -1032,7 +1096,7 @@ type Calls struct {
 
 func (x *Calls) Reset() {
 	*x = Calls{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[12]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1108,7 @@ func (x *Calls) String() string {
 func (*Calls) ProtoMessage() {}
 
 func (x *Calls) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[12]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1121,7 @@ func (x *Calls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calls.ProtoReflect.Descriptor instead.
 func (*Calls) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{12}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Calls) GetCalls() []*Call {
@@ -1092,7 +1156,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[13]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1168,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[13]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1181,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{13}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1239,7 +1303,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[14]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1315,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[14]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1328,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{14}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Replies) GetReplies() []*Reply {
@@ -1297,7 +1361,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[15]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1373,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[15]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1386,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1415,7 +1479,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_qmesh_v1_agent_proto_msgTypes[16]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1491,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_qmesh_v1_agent_proto_msgTypes[16]
+	mi := &file_qmesh_v1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1504,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_qmesh_v1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Failure) GetCode() uint32 {
@@ -1464,7 +1528,7 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x14qmesh/v1/agent.proto\x12\bqmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14qmesh/v1/round.proto\"2\n" +
 	"\x0fDescribeRequest\x12\x1f\n" +
 	"\vcheck_clock\x18\x01 \x01(\bR\n" +
-	"checkClock\"\xd2\x03\n" +
+	"checkClock\"\xf8\x04\n" +
 	"\x10DescribeResponse\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\tR\x05agent\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
@@ -1478,11 +1542,19 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x0fclock_behind_ms\x18\t \x01(\x04R\rclockBehindMs\x12%\n" +
 	"\fclock_run_ms\x18\n" +
 	" \x01(\x04H\x00R\n" +
-	"clockRunMs\x88\x01\x01\x1a?\n" +
+	"clockRunMs\x88\x01\x01\x12N\n" +
+	"\fclock_checks\x18\v \x03(\v2+.qmesh.v1.DescribeResponse.ClockChecksEntryR\vclockChecks\x1a?\n" +
 	"\x11PresentSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
-	"\r_clock_run_ms\"\xd4\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aT\n" +
+	"\x10ClockChecksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.qmesh.v1.ClockCheckR\x05value:\x028\x01B\x0f\n" +
+	"\r_clock_run_ms\">\n" +
+	"\n" +
+	"ClockCheck\x12\x15\n" +
+	"\x06run_ms\x18\x01 \x01(\x04R\x05runMs\x12\x19\n" +
+	"\bahead_ms\x18\x02 \x01(\x04R\aaheadMs\"\xd4\x01\n" +
 	"\x0eProposeRequest\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -1601,75 +1673,79 @@ func file_qmesh_v1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_qmesh_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qmesh_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_qmesh_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_qmesh_v1_agent_proto_goTypes = []any{
 	(VoteStatus)(0),               // 0: qmesh.v1.VoteStatus
 	(*DescribeRequest)(nil),       // 1: qmesh.v1.DescribeRequest
 	(*DescribeResponse)(nil),      // 2: qmesh.v1.DescribeResponse
-	(*ProposeRequest)(nil),        // 3: qmesh.v1.ProposeRequest
-	(*ProposeResponse)(nil),       // 4: qmesh.v1.ProposeResponse
-	(*VoteRequest)(nil),           // 5: qmesh.v1.VoteRequest
-	(*VoteResponse)(nil),          // 6: qmesh.v1.VoteResponse
-	(*FollowRequest)(nil),         // 7: qmesh.v1.FollowRequest
-	(*Events)(nil),                // 8: qmesh.v1.Events
-	(*GetResultRequest)(nil),      // 9: qmesh.v1.GetResultRequest
-	(*ListSlotsRequest)(nil),      // 10: qmesh.v1.ListSlotsRequest
-	(*ListSlotsResponse)(nil),     // 11: qmesh.v1.ListSlotsResponse
-	(*ExportRequest)(nil),         // 12: qmesh.v1.ExportRequest
-	(*Calls)(nil),                 // 13: qmesh.v1.Calls
-	(*Call)(nil),                  // 14: qmesh.v1.Call
-	(*Replies)(nil),               // 15: qmesh.v1.Replies
-	(*Reply)(nil),                 // 16: qmesh.v1.Reply
-	(*Failure)(nil),               // 17: qmesh.v1.Failure
-	nil,                           // 18: qmesh.v1.DescribeResponse.PresentSlotsEntry
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(*Motion)(nil),                // 20: qmesh.v1.Motion
-	(*Result)(nil),                // 21: qmesh.v1.Result
-	(*Alarm)(nil),                 // 22: qmesh.v1.Alarm
-	(*Bundle)(nil),                // 23: qmesh.v1.Bundle
+	(*ClockCheck)(nil),            // 3: qmesh.v1.ClockCheck
+	(*ProposeRequest)(nil),        // 4: qmesh.v1.ProposeRequest
+	(*ProposeResponse)(nil),       // 5: qmesh.v1.ProposeResponse
+	(*VoteRequest)(nil),           // 6: qmesh.v1.VoteRequest
+	(*VoteResponse)(nil),          // 7: qmesh.v1.VoteResponse
+	(*FollowRequest)(nil),         // 8: qmesh.v1.FollowRequest
+	(*Events)(nil),                // 9: qmesh.v1.Events
+	(*GetResultRequest)(nil),      // 10: qmesh.v1.GetResultRequest
+	(*ListSlotsRequest)(nil),      // 11: qmesh.v1.ListSlotsRequest
+	(*ListSlotsResponse)(nil),     // 12: qmesh.v1.ListSlotsResponse
+	(*ExportRequest)(nil),         // 13: qmesh.v1.ExportRequest
+	(*Calls)(nil),                 // 14: qmesh.v1.Calls
+	(*Call)(nil),                  // 15: qmesh.v1.Call
+	(*Replies)(nil),               // 16: qmesh.v1.Replies
+	(*Reply)(nil),                 // 17: qmesh.v1.Reply
+	(*Failure)(nil),               // 18: qmesh.v1.Failure
+	nil,                           // 19: qmesh.v1.DescribeResponse.PresentSlotsEntry
+	nil,                           // 20: qmesh.v1.DescribeResponse.ClockChecksEntry
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*Motion)(nil),                // 22: qmesh.v1.Motion
+	(*Result)(nil),                // 23: qmesh.v1.Result
+	(*Alarm)(nil),                 // 24: qmesh.v1.Alarm
+	(*Bundle)(nil),                // 25: qmesh.v1.Bundle
 }
 var file_qmesh_v1_agent_proto_depIdxs = []int32{
-	18, // 0: qmesh.v1.DescribeResponse.present_slots:type_name -> qmesh.v1.DescribeResponse.PresentSlotsEntry
-	19, // 1: qmesh.v1.DescribeResponse.now:type_name -> google.protobuf.Timestamp
-	19, // 2: qmesh.v1.ProposeResponse.deadline:type_name -> google.protobuf.Timestamp
-	0,  // 3: qmesh.v1.VoteResponse.status:type_name -> qmesh.v1.VoteStatus
-	20, // 4: qmesh.v1.Events.motions:type_name -> qmesh.v1.Motion
-	21, // 5: qmesh.v1.Events.results:type_name -> qmesh.v1.Result
-	22, // 6: qmesh.v1.Events.alarms:type_name -> qmesh.v1.Alarm
-	21, // 7: qmesh.v1.ListSlotsResponse.slots:type_name -> qmesh.v1.Result
-	9,  // 8: qmesh.v1.ExportRequest.round:type_name -> qmesh.v1.GetResultRequest
-	14, // 9: qmesh.v1.Calls.calls:type_name -> qmesh.v1.Call
-	7,  // 10: qmesh.v1.Call.follow:type_name -> qmesh.v1.FollowRequest
-	5,  // 11: qmesh.v1.Call.vote:type_name -> qmesh.v1.VoteRequest
-	3,  // 12: qmesh.v1.Call.propose:type_name -> qmesh.v1.ProposeRequest
-	16, // 13: qmesh.v1.Replies.replies:type_name -> qmesh.v1.Reply
-	8,  // 14: qmesh.v1.Reply.events:type_name -> qmesh.v1.Events
-	6,  // 15: qmesh.v1.Reply.vote:type_name -> qmesh.v1.VoteResponse
-	4,  // 16: qmesh.v1.Reply.propose:type_name -> qmesh.v1.ProposeResponse
-	17, // 17: qmesh.v1.Reply.failure:type_name -> qmesh.v1.Failure
-	1,  // 18: qmesh.v1.AgentService.Describe:input_type -> qmesh.v1.DescribeRequest
-	3,  // 19: qmesh.v1.AgentService.Propose:input_type -> qmesh.v1.ProposeRequest
-	5,  // 20: qmesh.v1.AgentService.Vote:input_type -> qmesh.v1.VoteRequest
-	7,  // 21: qmesh.v1.AgentService.Poll:input_type -> qmesh.v1.FollowRequest
-	7,  // 22: qmesh.v1.AgentService.Follow:input_type -> qmesh.v1.FollowRequest
-	9,  // 23: qmesh.v1.AgentService.GetResult:input_type -> qmesh.v1.GetResultRequest
-	10, // 24: qmesh.v1.AgentService.ListSlots:input_type -> qmesh.v1.ListSlotsRequest
-	12, // 25: qmesh.v1.AgentService.Export:input_type -> qmesh.v1.ExportRequest
-	13, // 26: qmesh.v1.AgentService.Session:input_type -> qmesh.v1.Calls
-	2,  // 27: qmesh.v1.AgentService.Describe:output_type -> qmesh.v1.DescribeResponse
-	4,  // 28: qmesh.v1.AgentService.Propose:output_type -> qmesh.v1.ProposeResponse
-	6,  // 29: qmesh.v1.AgentService.Vote:output_type -> qmesh.v1.VoteResponse
-	8,  // 30: qmesh.v1.AgentService.Poll:output_type -> qmesh.v1.Events
-	8,  // 31: qmesh.v1.AgentService.Follow:output_type -> qmesh.v1.Events
-	21, // 32: qmesh.v1.AgentService.GetResult:output_type -> qmesh.v1.Result
-	11, // 33: qmesh.v1.AgentService.ListSlots:output_type -> qmesh.v1.ListSlotsResponse
-	23, // 34: qmesh.v1.AgentService.Export:output_type -> qmesh.v1.Bundle
-	15, // 35: qmesh.v1.AgentService.Session:output_type -> qmesh.v1.Replies
-	27, // [27:36] is the sub-list for method output_type
-	18, // [18:27] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	19, // 0: qmesh.v1.DescribeResponse.present_slots:type_name -> qmesh.v1.DescribeResponse.PresentSlotsEntry
+	21, // 1: qmesh.v1.DescribeResponse.now:type_name -> google.protobuf.Timestamp
+	20, // 2: qmesh.v1.DescribeResponse.clock_checks:type_name -> qmesh.v1.DescribeResponse.ClockChecksEntry
+	21, // 3: qmesh.v1.ProposeResponse.deadline:type_name -> google.protobuf.Timestamp
+	0,  // 4: qmesh.v1.VoteResponse.status:type_name -> qmesh.v1.VoteStatus
+	22, // 5: qmesh.v1.Events.motions:type_name -> qmesh.v1.Motion
+	23, // 6: qmesh.v1.Events.results:type_name -> qmesh.v1.Result
+	24, // 7: qmesh.v1.Events.alarms:type_name -> qmesh.v1.Alarm
+	23, // 8: qmesh.v1.ListSlotsResponse.slots:type_name -> qmesh.v1.Result
+	10, // 9: qmesh.v1.ExportRequest.round:type_name -> qmesh.v1.GetResultRequest
+	15, // 10: qmesh.v1.Calls.calls:type_name -> qmesh.v1.Call
+	8,  // 11: qmesh.v1.Call.follow:type_name -> qmesh.v1.FollowRequest
+	6,  // 12: qmesh.v1.Call.vote:type_name -> qmesh.v1.VoteRequest
+	4,  // 13: qmesh.v1.Call.propose:type_name -> qmesh.v1.ProposeRequest
+	17, // 14: qmesh.v1.Replies.replies:type_name -> qmesh.v1.Reply
+	9,  // 15: qmesh.v1.Reply.events:type_name -> qmesh.v1.Events
+	7,  // 16: qmesh.v1.Reply.vote:type_name -> qmesh.v1.VoteResponse
+	5,  // 17: qmesh.v1.Reply.propose:type_name -> qmesh.v1.ProposeResponse
+	18, // 18: qmesh.v1.Reply.failure:type_name -> qmesh.v1.Failure
+	3,  // 19: qmesh.v1.DescribeResponse.ClockChecksEntry.value:type_name -> qmesh.v1.ClockCheck
+	1,  // 20: qmesh.v1.AgentService.Describe:input_type -> qmesh.v1.DescribeRequest
+	4,  // 21: qmesh.v1.AgentService.Propose:input_type -> qmesh.v1.ProposeRequest
+	6,  // 22: qmesh.v1.AgentService.Vote:input_type -> qmesh.v1.VoteRequest
+	8,  // 23: qmesh.v1.AgentService.Poll:input_type -> qmesh.v1.FollowRequest
+	8,  // 24: qmesh.v1.AgentService.Follow:input_type -> qmesh.v1.FollowRequest
+	10, // 25: qmesh.v1.AgentService.GetResult:input_type -> qmesh.v1.GetResultRequest
+	11, // 26: qmesh.v1.AgentService.ListSlots:input_type -> qmesh.v1.ListSlotsRequest
+	13, // 27: qmesh.v1.AgentService.Export:input_type -> qmesh.v1.ExportRequest
+	14, // 28: qmesh.v1.AgentService.Session:input_type -> qmesh.v1.Calls
+	2,  // 29: qmesh.v1.AgentService.Describe:output_type -> qmesh.v1.DescribeResponse
+	5,  // 30: qmesh.v1.AgentService.Propose:output_type -> qmesh.v1.ProposeResponse
+	7,  // 31: qmesh.v1.AgentService.Vote:output_type -> qmesh.v1.VoteResponse
+	9,  // 32: qmesh.v1.AgentService.Poll:output_type -> qmesh.v1.Events
+	9,  // 33: qmesh.v1.AgentService.Follow:output_type -> qmesh.v1.Events
+	23, // 34: qmesh.v1.AgentService.GetResult:output_type -> qmesh.v1.Result
+	12, // 35: qmesh.v1.AgentService.ListSlots:output_type -> qmesh.v1.ListSlotsResponse
+	25, // 36: qmesh.v1.AgentService.Export:output_type -> qmesh.v1.Bundle
+	16, // 37: qmesh.v1.AgentService.Session:output_type -> qmesh.v1.Replies
+	29, // [29:38] is the sub-list for method output_type
+	20, // [20:29] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_qmesh_v1_agent_proto_init() }
@@ -1679,17 +1755,17 @@ func file_qmesh_v1_agent_proto_init() {
 	}
 	file_qmesh_v1_round_proto_init()
 	file_qmesh_v1_agent_proto_msgTypes[1].OneofWrappers = []any{}
-	file_qmesh_v1_agent_proto_msgTypes[11].OneofWrappers = []any{
+	file_qmesh_v1_agent_proto_msgTypes[12].OneofWrappers = []any{
 		(*ExportRequest_Round)(nil),
 		(*ExportRequest_Host)(nil),
 	}
-	file_qmesh_v1_agent_proto_msgTypes[13].OneofWrappers = []any{
+	file_qmesh_v1_agent_proto_msgTypes[14].OneofWrappers = []any{
 		(*Call_Follow)(nil),
 		(*Call_Vote)(nil),
 		(*Call_Propose)(nil),
 		(*Call_Cancel)(nil),
 	}
-	file_qmesh_v1_agent_proto_msgTypes[15].OneofWrappers = []any{
+	file_qmesh_v1_agent_proto_msgTypes[16].OneofWrappers = []any{
 		(*Reply_Events)(nil),
 		(*Reply_Vote)(nil),
 		(*Reply_Propose)(nil),
@@ -1701,7 +1777,7 @@ func file_qmesh_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qmesh_v1_agent_proto_rawDesc), len(file_qmesh_v1_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

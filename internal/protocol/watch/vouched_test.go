@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // wantAgeUnknownAfterABlackout has all clocks stand for an hour. One voter of four adds a lie to how long it has run.
@@ -22,7 +21,8 @@ func wantAgeUnknownAfterABlackout(t *testing.T, lie time.Duration) {
 	for range 10 {
 		w.Run(time.Second)
 		w.Hosts[3].Do(func(*node.Node) {
-			if run := w.watches[3].ClockRun(true); run > time.Minute {
+			w.watches[3].CheckClock(true)
+			if run := w.watches[3].ClockRun(0); run > time.Minute {
 				t.Errorf("a clock that stood still is said to have run for %v", run)
 			}
 		})
@@ -32,6 +32,29 @@ func wantAgeUnknownAfterABlackout(t *testing.T, lie time.Duration) {
 func TestHonestVotersVouchForNoClockThatStoodStill(t *testing.T) { wantAgeUnknownAfterABlackout(t, 0) }
 
 func TestOneLiarVouchesForNoClockThatStoodStill(t *testing.T) {
-	tooltest.ExpectFailure(t, "FG18", "is said to have run")
 	wantAgeUnknownAfterABlackout(t, 24*time.Hour)
+}
+
+func TestClockIsCalledAheadOnlyByMoreVotersThanMayLie(t *testing.T) {
+	for _, c := range []struct {
+		errors [4]time.Duration
+		want   time.Duration
+	}{
+		{[4]time.Duration{3: time.Hour}, time.Hour},
+		{[4]time.Duration{0: -time.Hour, 3: time.Hour}, time.Hour},
+		{[4]time.Duration{1: -time.Hour}, 0},
+	} {
+		w := newWorld(t, sim.Layout("a-b a-c b-d c-d"))
+		for i, off := range c.errors {
+			w.Hosts[i].ClockError = off
+		}
+		var ahead time.Duration
+		for range 15 {
+			w.Run(time.Second)
+			w.Hosts[3].Do(func(*node.Node) { w.watches[3].CheckClock(c.want == 0); ahead = w.watches[3].ClockAhead(0) })
+		}
+		if (ahead - c.want).Abs() > time.Second {
+			t.Errorf("with clocks off by %v it is called %v ahead", c.errors, ahead)
+		}
+	}
 }
