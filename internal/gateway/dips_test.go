@@ -41,6 +41,33 @@ func TestRestoreThatABriefDipHasOutlastedIsProposedAgain(t *testing.T) {
 	}
 }
 
+// dipAtARestoresEnd saves no proposal of the gateway, as if it were no proposer.
+func dipAtARestoresEnd(t *testing.T, dips, closes int) {
+	onBench(t, declared, func(b *bench) {
+		b.automatic("shed", "30")
+		b.want(3*second, "trip=1", "")
+		b.automatic("restore", "restore")
+		time.Sleep(validFor - 6*second)
+		for range dips {
+			b.set("frequency", 49.45)
+			b.set("frequency", 50)
+		}
+		if time.Sleep(time.Minute); len(b.sent()) != closes {
+			t.Errorf("after %d dips of 0.3 s it has sent %q", dips, b.sent())
+		}
+	})
+}
+
+func TestOnlyADipThatCouldBeASagOutlastsARestore(t *testing.T) {
+	dipAtARestoresEnd(t, 1, 1)
+	dipAtARestoresEnd(t, 3, 0)
+}
+
+func TestFeederComesBackAfterASagThatOnlyItsGatewaySaw(t *testing.T) {
+	tooltest.ExpectFailure(t, "BG4", "it has sent")
+	dipAtARestoresEnd(t, 3, 1)
+}
+
 const otherRestores = `
 	question.staged = { restores = "shed", point = "mw", amounts = [0, 100, 10], vote = [{ above = -1, choose = 100 }] }
 	question.hot = { point = "a", options = ["shed", "hold"], vote = [{ above = 90, choose = "shed" }], otherwise = "hold" }

@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -86,4 +89,68 @@ func TestCounterShowsACloseAndAnOpeningBetweenTwoPolls(t *testing.T) {
 func TestCloseAndOpeningBetweenTwoPollsEndAPermitThatHasNoCounter(t *testing.T) {
 	tooltest.ExpectFailure(t, "GW6", `commands "shut=1"`)
 	switchBetweenTwoPolls(t, declared)
+}
+
+var toggling = strings.Replace(declared, `"shut"`, `"trip"`, 1)
+
+func shedAgainAfterAFailedPulse(t *testing.T, failure error) {
+	onBench(t, toggling, func(b *bench) {
+		b.with(func() { b.lost, b.answer = true, failure })
+		b.automatic("shed", "30")
+		time.Sleep(time.Minute)
+		b.with(func() { b.lost, b.answer = false, nil })
+		b.order("shed", "30")
+		b.want(5*second, "trip=1", "")
+	})
+}
+
+func TestToggleIsShedAfterAPulseThatNeverLeft(t *testing.T) {
+	shedAgainAfterAFailedPulse(t, field.ErrNotSent)
+}
+
+func TestToggleIsShedAfterAPulseThatWasLost(t *testing.T) {
+	tooltest.ExpectFailure(t, "BS3", `commands "" and alarms "missed"`)
+	shedAgainAfterAFailedPulse(t, errSilent)
+}
+
+func shedAgainBehindAStuckContact(t *testing.T, between func(*bench)) {
+	onBench(t, toggling, func(b *bench) {
+		b.with(func() { b.stuck = true })
+		b.automatic("shed", "30")
+		b.want(time.Minute, "trip=1", missed)
+		between(b)
+		time.Sleep(time.Minute)
+		b.automatic("shed", "30")
+		b.want(5*second, "", missed)
+	})
+}
+
+func TestToggleWithAStuckContactGetsNoSecondPulseAfterARestart(t *testing.T) {
+	shedAgainBehindAStuckContact(t, func(b *bench) { b.restart(second) })
+}
+
+func TestToggleWithAStuckContactGetsNoSecondPulseFromANewDisk(t *testing.T) {
+	tooltest.ExpectFailure(t, "BS4", `commands "trip=1"`)
+	shedAgainBehindAStuckContact(t, func(b *bench) { b.replace() })
+}
+
+// lockOutDuringAFreeze has a close stand still for 4 s, in one of its two packets.
+func lockOutDuringAFreeze(t *testing.T, freeze func(*bench) *atomic.Int64) {
+	onBench(t, declared, func(b *bench) {
+		b.shed("trip=1")
+		freeze(b).Store(int64(4 * second))
+		b.order("restore", "restore")
+		time.Sleep(second)
+		b.set("lockout", 1)
+		b.want(5*second, "", heldBack)
+	})
+}
+
+func TestLockoutStopsACloseThatFrozeBeforeItsLastCheck(t *testing.T) {
+	lockOutDuringAFreeze(t, func(b *bench) *atomic.Int64 { return &b.selects })
+}
+
+func TestLockoutStopsACloseThatFrozeAfterItsLastCheck(t *testing.T) {
+	tooltest.ExpectFailure(t, "GW7", `commands "shut=1"`)
+	lockOutDuringAFreeze(t, func(b *bench) *atomic.Int64 { return &b.takes })
 }

@@ -68,7 +68,7 @@ func (g *Gateway) gridFor(o *output, t *switchgear.Task, now switchgear.Clocks) 
 			grid = switchgear.Unread
 		case q.asksToShed(s.Value) && q.asksMoreOf(o, t, s.Value):
 			return switchgear.Sagging
-		case !t.InPerson() && q.meter.AskedSince(now.OpenedAt(t.Order)): // Its voters knew nothing of this sag.
+		case !t.InPerson() && q.meter.SaggedSince(now.OpenedAt(t.Order)): // Its voters knew nothing of this sag.
 			return switchgear.Sagging
 		}
 	}

@@ -1,6 +1,6 @@
 # BS4: a takeover pulsed a toggling coil again
 
-State: partly fixed
+State: limit
 
 Known issue (Switching): If the contact of a coil that both trips and closes sticks, and the gateway loses its state, the next sag's pulse closes the breaker. Set the lockout.
 
@@ -10,4 +10,6 @@ Found by a model-run test of the gateway, on real hosts.
 - **Cause.** A gateway knew only of its own pulses, and a lockout barred only what was meant to close.
 - **Fix.** A shed that is in force at a takeover, or at a start after a crash, counts as pulsed. A lockout that is set bars every pulse of such a coil.
 - **Cost.** Such a gateway pages, and does not shed that breaker until its contact has moved.
-- **Tests.** `TestCoilThatTripsAndClosesGetsNoPulseAfterAnothersOrUnderALockout`. None shows what is left.
+- **Tests.** `TestCoilThatTripsAndClosesGetsNoPulseAfterAnothersOrUnderALockout`.
+- **What is left.** A gateway with a new disk finds the contact closed, and an expired shed in the history. The breaker is closed, since it was restored or never tripped. Or it is open behind a stuck contact.
+  The first must be pulsed in the next sag, and the second not. `TestToggleWithAStuckContactGetsNoSecondPulseFromANewDisk` is expected to fail.

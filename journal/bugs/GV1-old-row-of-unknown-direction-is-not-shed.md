@@ -1,6 +1,6 @@
 # GV1: An old row that sheds under an unknown name is held back after the upgrade
 
-State: partly fixed
+State: limit
 
 Known issue (Switching): A gateway with an unconverted file can hold a shed back, and page. Convert the file first.
 

@@ -1,6 +1,6 @@
 # GW6: a permit outlasts a brief restart, though the operations counter has moved
 
-State: partly fixed
+State: limit
 
 Known issue (Switching): With no operations counter, a restore closes a breaker that a crew has closed and opened again between two readings.
 

@@ -12,3 +12,4 @@ Found by the [model-run outside check](../outside-check-5.md#on-the-release), in
 - **What is left.** A freeze between the end of the check and the write. No fix is possible in the gateway: a process that is frozen just before the system call has run the same instructions, on the same inputs, as one that is not.
   The RTU can end that gap, by a short select timeout, or by a lockout that blocks the close there.
 - **Tests.** `TestCheckFromBeforeAFreezeLetsNoCommandLeave`, `TestCommandLeavesThoughItsFirstCheckWasSlow`.
+  `TestLockoutStopsACloseThatFrozeAfterItsLastCheck` is expected to fail.

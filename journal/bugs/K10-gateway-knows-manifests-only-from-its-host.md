@@ -1,7 +1,12 @@
 # K10: a gateway knows manifests only from its host
 
-State: open
+State: limit
 
 Known issue (Switching): An intruder on a gateway's host can withhold an order, and can forge one with a quorum of former voters' keys.
 
-Found by a model-run review of version 5's manual, journal and tests. It has not been run again since, no fix has been tried, and no test shows it.
+Found by a model-run review of version 5's manual, journal and tests.
+
+- **Cause.** All that a gateway hears comes through its host. A tally is signed, and that nothing newer exists is not.
+- **The two runs.** An order is the newest. Or a newer order or manifest exists, and the host shows the same bytes as in the first run. The first must be obeyed, and the second not.
+- **Why no wait ends it.** A gateway could demand the voters' signed word before each command. The host can withhold that too, and with a quorum of their old keys it can sign that word itself.
+- **Tests.** `TestHostThatHidesANewerOrderLetsNoOlderOneStand` is expected to fail.

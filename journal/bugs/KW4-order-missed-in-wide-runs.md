@@ -1,6 +1,6 @@
 # KW4: an actuator missed an order in 6 of 10 wide outside runs
 
-State: partly fixed
+State: limit
 
 Known issue (Switching): A Go actuator misses an order on a slow disk, or as it restarts on a busy host. Set `Config.Saved` and `Config.Missed`.
 
@@ -44,3 +44,5 @@ A record in the mesh only moves the wait to other disks. An agent that knows whi
 
 The miss that was not explained fits a stream that stalled while its host copied history. That is a guess. The actuator now also asks its host each second for newer rounds: the case "…though the stream has stalled".
 An order that reaches a starved host just before its expiry can still be late, and goes to `Config.Missed`.
+
+`TestOrderComesThoughItsRecordTakesAsLongAsItLasts` is expected to fail.

@@ -22,3 +22,4 @@ A host that votes in an idle authority asks too. If the voters have booted as we
 Test: `TestOutsiderAmongFastRelaysIsBorneOutByOneAuthorityThatHasNotBootedWithIt`.
 
 The two runs: this host and the voters boot with true clocks, and its neighbours are an hour ahead. Or those clocks stood for an hour, and the neighbours are right. All dates and uptimes are the same, and an order from just before the boot is in force only in the first.
+`TestOutsiderAmongFastRelaysKeepsItsTrueTimeThoughTheVotersHaveBooted` is expected to fail.

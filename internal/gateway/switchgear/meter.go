@@ -13,12 +13,17 @@ type Meter struct {
 	read, asked, calmSince time.Time
 	// calmed is the end of the last whole calm, and began that of the last one after which the condition has held.
 	calmed, began time.Time
+	// held is for how long in all the condition may have held since then.
+	held time.Duration
 }
 
 // Look takes in a reading, by whether the condition holds for it. A missing reading says nothing, so the caller leaves that out.
 func (m *Meter) Look(now time.Time, holds bool) {
 	if m.CalmSince(m.calmSince) {
-		m.calmed = m.read
+		m.calmed, m.held = m.read, 0
+	}
+	if holds || m.asked.Equal(m.read) || now.Sub(m.read) > m.Hides {
+		m.held += min(now.Sub(m.read), m.Hides)
 	}
 	if holds || now.Sub(m.read) > m.Hides {
 		m.calmSince = now
@@ -34,10 +39,12 @@ func (m *Meter) CalmSince(moment time.Time) bool {
 }
 
 // InEvent reports whether the condition has held, and no reading since is late enough to end that event.
-func (m *Meter) InEvent() bool { return m.Unsettled || m.AskedSince(time.Time{}) }
+func (m *Meter) InEvent() bool { return m.Unsettled || m.askedSince(time.Time{}) }
 
-// AskedSince is InEvent for a condition that has held after a moment.
-func (m *Meter) AskedSince(moment time.Time) bool {
+// SaggedSince is InEvent for a condition that has held after a moment, unless that was too brief for any proposal.
+func (m *Meter) SaggedSince(moment time.Time) bool { return m.askedSince(moment) && m.held >= m.Hides }
+
+func (m *Meter) askedSince(moment time.Time) bool {
 	return m.asked.After(moment) && m.read.Sub(m.asked) < m.ClearFor
 }
 

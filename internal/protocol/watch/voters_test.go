@@ -83,25 +83,33 @@ func TestQuestionsForTheTimeAreAnsweredAtABoundedRate(t *testing.T) {
 	}
 }
 
-// The one voter may have shared a power cut of two minutes with the outsider, unless it has run for longer.
-func TestOutsiderAmongFastRelaysIsBorneOutByOneAuthorityThatHasNotBootedWithIt(t *testing.T) {
-	for ran, borneOut := range map[time.Duration]bool{3 * time.Minute: true, time.Second: false} {
-		body := sim.Layout("a-b a-c b-d c-d a-e a-f")
-		body.Authorities[0].Voters = []manifest.AgentID{0}
-		other := body.Authorities[0]
-		other.Name, other.Voters, other.Openers, other.Proposers = "other", []manifest.AgentID{4, 5}, []manifest.HostID{4}, nil
-		body.Authorities = append(body.Authorities, other)
-		w := newWorld(t, body)
-		w.Hosts[4].Crash()
-		w.Hosts[5].Crash()
-		w.Run(ran)
-		w.Hosts[1].ClockError, w.Hosts[2].ClockError = 2*time.Minute, 2*time.Minute
-		w.Hosts[3].Crash()
-		w.Hosts[3].Start()
-		if w.Run(time.Minute); (w.watches[3].SlowFromStart() == 0) != borneOut {
-			t.Errorf("with a voter that had run for %v, its gateways take every order for %v older than it is", ran, w.watches[3].SlowFromStart())
-		}
+// wantBorneOut has one voter that may have shared a power cut of two minutes with the outsider, unless it has run for longer.
+func wantBorneOut(t *testing.T, ran time.Duration, borneOut bool) {
+	body := sim.Layout("a-b a-c b-d c-d a-e a-f")
+	body.Authorities[0].Voters = []manifest.AgentID{0}
+	other := body.Authorities[0]
+	other.Name, other.Voters, other.Openers, other.Proposers = "other", []manifest.AgentID{4, 5}, []manifest.HostID{4}, nil
+	body.Authorities = append(body.Authorities, other)
+	w := newWorld(t, body)
+	w.Hosts[4].Crash()
+	w.Hosts[5].Crash()
+	w.Run(ran)
+	w.Hosts[1].ClockError, w.Hosts[2].ClockError = 2*time.Minute, 2*time.Minute
+	w.Hosts[3].Crash()
+	w.Hosts[3].Start()
+	if w.Run(time.Minute); (w.watches[3].SlowFromStart() == 0) != borneOut {
+		t.Errorf("with a voter that had run for %v, its gateways take every order for %v older than it is", ran, w.watches[3].SlowFromStart())
 	}
+}
+
+func TestOutsiderAmongFastRelaysIsBorneOutByOneAuthorityThatHasNotBootedWithIt(t *testing.T) {
+	wantBorneOut(t, 3*time.Minute, true)
+	wantBorneOut(t, time.Second, false)
+}
+
+func TestOutsiderAmongFastRelaysKeepsItsTrueTimeThoughTheVotersHaveBooted(t *testing.T) {
+	tooltest.ExpectFailure(t, "PF7", "older than it is")
+	wantBorneOut(t, time.Second, true)
 }
 
 func TestHostThatHasBootedKnowsAnOldOrdersAgeOnlyFromAVoterThatHasNot(t *testing.T) {
