@@ -54,6 +54,8 @@ type connection struct {
 	peerNonce      uint64
 	reminder       []byte
 	dialledByLower bool
+	// peerOrigin is what the peer's clock would have read when this loop began.
+	peerOrigin time.Time
 	// rank is the place of the address that was dialled, among its host's.
 	rank int
 

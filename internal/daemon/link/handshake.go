@@ -263,6 +263,7 @@ func (l *Links) exchangeHellos(c *connection) (edition, error) {
 	hello.Fixed64(l.nonce)
 	hello.Count(c.rank)
 	hello.Bytes(l.reminderFor(c))
+	hello.Int(l.env.Wall().UnixMilli())
 	if _, err := c.Write(appendMessage(nil, kindHello, hello)); err != nil {
 		return edition{}, err
 	}
@@ -278,6 +279,9 @@ func (l *Links) exchangeHellos(c *connection) (edition, error) {
 	c.rank = max(c.rank, r.Below(math.MaxUint16)) // Only the end that dialled knows it.
 	if r.Left() > 0 {
 		c.reminder = slices.Clone(r.Bytes(maxReminder))
+	}
+	if r.Left() > 0 {
+		c.peerOrigin = time.UnixMilli(r.Int()).Add(-l.env.Now())
 	}
 	if k != kindHello || r.Err() != nil || claimed.number == 0 {
 		return edition{}, errors.New("the peer's greeting is malformed")

@@ -75,6 +75,7 @@ type Links struct {
 	apart       map[core.HostID]*branchError
 	backups     string
 	forgetful   bool
+	lapse       lapse
 
 	lastChangeFrom uint64
 	lastChange     []byte
@@ -92,6 +93,7 @@ func New(env *core.Env, options Options) (*Links, error) {
 	l := &Links{
 		Options: options, env: env, log: env.Log, self: env.Self, nonce: rand.Uint64(), tls: config,
 		connections: map[core.HostID]*connection{}, dialers: map[core.HostID]*dialer{}, apart: map[core.HostID]*branchError{},
+		lapse: lapse{origins: map[core.HostID]time.Time{}},
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	env.Started.Watch(func() {
@@ -196,8 +198,10 @@ func (l *Links) manifestChanged() {
 }
 
 func (l *Links) beat() {
+	heard := false
 	for _, c := range l.connections {
 		l.noteReminder(c)
+		heard = heard || c.heard
 		c.silence++
 		if c.heard || c.holding(l.env.Now()) {
 			c.heard, c.silence = false, 0
@@ -214,6 +218,7 @@ func (l *Links) beat() {
 		}
 		c.wrote = false
 	}
+	l.lapse.beat(l.env.Wall(), heard)
 	l.env.After(heartbeatEvery, l.beat)
 }
 

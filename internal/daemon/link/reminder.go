@@ -16,12 +16,16 @@ func (l *Links) reminderFor(c *connection) []byte {
 	return reminder
 }
 
-// heedReminder reports whether this incarnation may use a new connection. If not, it is about to end.
+// heedReminder reports whether this incarnation may use a new connection.
 func (l *Links) heedReminder(c *connection) bool {
-	if !l.forgetful && l.env.Reminders != nil && l.env.Reminders.HasForgotten(c.reminder) {
+	if l.env.Reminders == nil {
+		return true
+	}
+	shown, forgotten := l.env.Reminders.Recollect(c.reminder)
+	if forgotten && !l.forgetful {
 		l.forgetful = true
 		l.env.DoubtDisk()
 		l.env.Restart("a neighbour holds a block that this host does not remember signing, so it was resumed from a snapshot")
 	}
-	return !l.forgetful
+	return !l.forgetful && l.heedClocks(c, shown)
 }

@@ -84,6 +84,6 @@ type Links interface {
 type Reminders interface {
 	// ReminderFor returns the last that a neighbour is known to have signed, for a greeting.
 	ReminderFor(neighbour HostID) []byte
-	// HasForgotten reports whether a reminder proves that this incarnation has signed something that it does not remember.
-	HasForgotten(reminder []byte) bool
+	// Recollect returns the incarnation of this host that has signed a reminder, or a zero one. forgotten says that it is this one, which does not remember that.
+	Recollect(reminder []byte) (signer Incarnation, forgotten bool)
 }

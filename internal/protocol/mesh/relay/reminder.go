@@ -15,13 +15,12 @@ func (r *Relay) ReminderFor(neighbour core.HostID) []byte {
 	return w
 }
 
-// HasForgotten implements core.Reminders.
-func (r *Relay) HasForgotten(reminder []byte) bool {
+// Recollect implements core.Reminders.
+func (r *Relay) Recollect(reminder []byte) (signer core.Incarnation, forgotten bool) {
 	from := wire.NewReader(reminder)
 	h := block.ReadHeader(from)
-	if from.Finish() != nil || h.Host != r.env.Self || h.Incarnation != r.env.Incarnation || !r.Builder.Disowns(&h) {
-		return false
+	if statement := h.Statement(); from.Finish() != nil || h.Host != r.env.Self || statement.VerifyCurrent(r.env.Chain) != nil {
+		return signer, false
 	}
-	statement := h.Statement()
-	return statement.VerifyCurrent(r.env.Chain) == nil
+	return h.Incarnation, h.Incarnation == r.env.Incarnation && r.Builder.Disowns(&h)
 }

@@ -11,6 +11,10 @@ func TestOnlyAHostThatWasResumedFromASnapshotHasForgottenItsBlocks(t *testing.T)
 	for _, madeSince := range []int{0, 3, 500} {
 		m := newAcquaintedMesh(t, "a-b")
 		a := m.relay("a")
+		forgotten := func(reminder []byte) bool {
+			_, is := a.Recollect(reminder)
+			return is
+		}
 		send := func(blocks int, text string) {
 			for range blocks {
 				m.send("a b", core.ClassRound, text)
@@ -20,15 +24,15 @@ func TestOnlyAHostThatWasResumedFromASnapshotHasForgottenItsBlocks(t *testing.T)
 		early, snapshot := m.relay("b").ReminderFor(m.id("a")), a.Builder.Clone()
 		send(3, "before")
 		reminder := m.relay("b").ReminderFor(m.id("a"))
-		if a.HasForgotten(reminder) {
+		if forgotten(reminder) {
 			t.Fatal("it disowns its own block")
 		}
 		m.Silence(m.id("a"), m.id("b"), true)
 		*a.Builder = *snapshot
-		if send(madeSince, "after"); !a.HasForgotten(reminder) || a.HasForgotten(early) {
-			t.Errorf("after %d more blocks, it has forgotten the last: %v", madeSince, a.HasForgotten(reminder))
+		if send(madeSince, "after"); !forgotten(reminder) || forgotten(early) {
+			t.Errorf("after %d more blocks, it has forgotten the last: %v", madeSince, forgotten(reminder))
 		}
-		if reminder[len(reminder)-1]++; a.HasForgotten(reminder) {
+		if reminder[len(reminder)-1]++; forgotten(reminder) {
 			t.Error("it believes a block that it never signed")
 		}
 	}
