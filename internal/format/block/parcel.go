@@ -125,8 +125,8 @@ func (p *Parcel) pleas(b *Bundle) []*Waybill {
 	return slices.DeleteFunc(slices.Clone(p.Cited), func(w *Waybill) bool { return w.Manifest != b.Manifest || !w.Lists(Mark(sum[:])) })
 }
 
-// excused reports whether a cited waybill shows that the sender had a bundle from the junction before it.
-func (p *Parcel) excused(chain *manifest.Chain, b *Bundle) (bool, error) {
+// Excused reports whether a cited waybill shows that the sender had a bundle from the junction before it.
+func (p *Parcel) Excused(chain *manifest.Chain, b *Bundle) (bool, error) {
 	genuine := slices.DeleteFunc(p.pleas(b), func(w *Waybill) bool { return !w.IsSealed() || !p.mayHaveChecked(chain, &w.Statement) })
 	if len(genuine) == 0 {
 		return false, nil
@@ -170,7 +170,7 @@ func CheckForgedParcel(chain *manifest.Chain, evidence []byte) blame.Verdict {
 	if statement := forged.Statement(); p.mayHaveChecked(chain, &statement) {
 		return blame.Refuted(ErrNoOffence)
 	}
-	switch excused, err := p.excused(chain, forged); {
+	switch excused, err := p.Excused(chain, forged); {
 	case err != nil:
 		return blame.Failed(err)
 	case excused:

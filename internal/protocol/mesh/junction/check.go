@@ -79,11 +79,19 @@ func (s *sorter) judge(batch []*bundle, verdicts []bool) {
 // only if the sender has spoilt its own seal or has a true waybill, and so has sent nothing but noise.
 func (s *sorter) blame(b *bundle) {
 	s.stats.Forged++
-	dear := b.Manifest != s.mesh.manifest.Number && b.parcel.Pleads(&b.Bundle) // Its check would rebuild a manifest of the sender's choice.
-	if !dear && !b.parcel.by.isMuted(s.now) {
+	if !b.parcel.by.isMuted(s.now) && !s.mayBeExcused(b) {
 		s.forgeries = append(s.forgeries, b)
 	}
 	b.parcel.by.forgeries.Spend(s.now, forgeryCost)
+}
+
+// mayBeExcused judges a plea only under the present manifest. Any other is the sender's choice, and would have to be rebuilt.
+func (s *sorter) mayBeExcused(b *bundle) bool {
+	if b.Manifest != s.mesh.manifest.Number {
+		return b.parcel.Pleads(&b.Bundle)
+	}
+	excused, err := b.parcel.Excused(s.chain, &b.Bundle)
+	return excused || err != nil
 }
 
 // meet is admit for a stranger, once the host has said whether its incarnation is live.

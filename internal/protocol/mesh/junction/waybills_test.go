@@ -95,20 +95,8 @@ func TestAForgeryUnderAWaybillGoesNoFurtherAndAFalseWaybillConvicts(t *testing.T
 	}
 }
 
-func TestTwoForgersInARowShutNothingOutAndFrameNobody(t *testing.T) {
-	tooltest.ExpectFailure(t, "XQ7", "a heard 820 bundles, there are [1-9]")
-	forgeInARow(t, func(*mesh, core.Proof) bool { return false })
-}
-
-func TestTwoForgersInARowShutNothingOutAndLeaveNoProofThatHolds(t *testing.T) {
-	forgeInARow(t, func(m *mesh, p core.Proof) bool {
-		_, err := proof.Verify(m.Chain, p)
-		return err != nil
-	})
-}
-
 // The forgeries have the numbers of the voters' next bundles, and are more than their allowances.
-func forgeInARow(t *testing.T, ignored func(*mesh, core.Proof) bool) {
+func TestTwoForgersInARowShutNothingOutAndFrameNobody(t *testing.T) {
 	const waves = 100
 	for _, to := range []string{"a", "z"} {
 		m := newRow()
@@ -120,7 +108,6 @@ func forgeInARow(t *testing.T, ignored func(*mesh, core.Proof) bool) {
 		for range 40 {
 			m.vote()
 		}
-		m.Proofs = slices.DeleteFunc(m.Proofs, func(p core.Proof) bool { return ignored(m, p) })
 		next := m.flooders[m.id("j4")].Stats()
 		if got := len(m.got[m.id("a")]); got != 41*rowVoters || len(m.Proofs) > 0 || next.Forged == 0 {
 			t.Errorf("for %s: a heard %d bundles, there are %d proofs, and j4 has %+v", to, got, len(m.Proofs), next)
