@@ -48,3 +48,11 @@ Its tries got no answer for 9 s, and its messages live for 10. Only the relays c
 **Fix.** No new burst begins within 30% of the expiry after a refusal. The slowest message of those runs now takes 3.9 s of its 6, and about as many arrive. This mends none of the other causes above.
 
 **Test.** `TestLastingOverloadIsNeverTakenForANewBurst`.
+
+## A false outage that made a path seem quick
+
+**How it showed.** A burst on a link of 20 kB/s was refused, and then taken again for 0.2 s. Up to two of those messages expired. A change of timers elsewhere brought it out.
+
+**Cause.** The burst's first packet outlasted the timeout. That time counted as an outage, but its bytes counted towards the rate, which leapt from 28 to 49 kB/s.
+
+**Fix.** Bytes that are acknowledged as an outage ends do not count either. `TestBurstGainsNoCreditByAFalseOutage` shows it.

@@ -31,6 +31,8 @@ type Credit struct {
 	burstFrom, refusingUntil time.Duration
 	// down is the channel's Down as of at. That time neither makes the lane's backlog older, nor what it usually carries less.
 	down time.Duration
+	// downAt is when some of that was last counted.
+	downAt time.Duration
 	// reopening is how much longer the path may need to reach its rate again.
 	reopening time.Duration
 	// expiry is that of the lane's last message.
@@ -55,13 +57,19 @@ func (c *Credit) Refuse() { c.refusingUntil = c.at + time.Duration(steadyShare*f
 
 // Earn takes bytes that have been acknowledged. Fade comes first.
 func (c *Credit) Earn(bytes int) {
-	c.bytes, c.usual, c.Flying, c.earnedAt = c.bytes+float64(bytes), c.usual+float64(bytes), c.Flying-bytes, c.at
+	if c.at != c.downAt { // The time that these took has not counted, so they would make the path seem quick.
+		c.bytes += float64(bytes)
+	}
+	c.usual, c.Flying, c.earnedAt = c.usual+float64(bytes), c.Flying-bytes, c.at
 }
 
 // Fade brings the credit up to date. behind says that the lane has had more to send since the last time.
 func (c *Credit) Fade(path Path, behind bool, now time.Duration) {
 	down := path.Down(now)
 	outage := min(down-c.down, now-c.at)
+	if outage > 0 {
+		c.downAt = now
+	}
 	if now > c.at {
 		c.reopening = min(max(c.reopening+outage/reopenShare-(now-c.at-outage), 0), usualMemory)
 		kept := math.Exp(-float64(now-c.at) / float64(min(max(c.expiry/memoryShare, creditMemory), usualMemory)))

@@ -198,9 +198,23 @@ func TestBurstOnAPathThatWasLatelyFullIsRefusedAtOnce(t *testing.T) {
 	const expiry = 8 * time.Second
 	w, link := chain(t)
 	link.BytesPerSecond = 20_000
+	burstAfterALull(w, 12_000, expiry)
+}
+
+// The burst's first packet takes so long that its path times out, and is then heard again.
+func TestBurstGainsNoCreditByAFalseOutage(t *testing.T) {
+	const expiry = 8 * time.Second
+	for size := 11_000; size <= 14_000; size += 1000 {
+		w, link := chain(t)
+		link.BytesPerSecond = 20_000
+		burstAfterALull(w, size, expiry)
+	}
+}
+
+func burstAfterALull(w *world, size int, expiry time.Duration) {
 	stream(w, 3*time.Second, 3000, expiry)
 	stream(w, 7*time.Second, 100, expiry)
-	stream(w, time.Second, 12_000, expiry)
+	stream(w, time.Second, size, expiry)
 	wantNoneExpired(w, expiry)
 }
 
