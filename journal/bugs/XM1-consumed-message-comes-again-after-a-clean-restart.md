@@ -1,8 +1,6 @@
 # XM1: consumed message comes again after a clean restart
 
-State: partly fixed
-
-Known issue (Sending messages): If a receiver's host restarts while its disk takes no writes and the sender's host is out of reach, a consumed message can come again, with `may_repeat`.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
@@ -14,4 +12,4 @@ Found by a model-run test of version 5, on real hosts.
 - **Cost.** A lone message whose sender listens for receipts takes 2.03 syncs where the limit was 1.25, and its receipt waits for the second. No fewer will do once the message is written: a blackout brings it back unless some disk has the confirm. With no listener, and on a busy host that never writes the message, nothing changes. `TestAMessageCostsLittle` has all three cases.
 - **A slip.** At first the rest of a batch could stay `queued`: it was named as stored while the confirm of its start was withheld. `TestMailSurvivesTheLossOfEveryDisk` failed in 49 of 360 runs for that.
 - **Tests.** `TestRestOfABatchIsAcknowledgedWheneverItsStartIsConfirmed`, `TestConsumedMessageStaysAwayAfterABlackout`, `TestConfirmThatNoDiskTakesIsReportedAtTheExpiry`.
-- **What remains.** See [BC2](BC2-withheld-confirm-ends-later-messages.md). `TestConsumedMessageStaysAwayAfterAHungDiskAndABlackout` is an expected failure.
+- **Disks that take no writes** needed more: [BC2](BC2-withheld-confirm-ends-later-messages.md) and [BC5](BC5-message-consumed-on-a-read-only-disk-comes-again.md). `TestConsumedMessageStaysAwayAfterAHungDiskAndABlackout` shows it.

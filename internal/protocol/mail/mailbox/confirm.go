@@ -123,7 +123,7 @@ func (m *Mailbox) confirm(s *inStream, to Mark, lifeless bool) {
 	m.setConsumed(s, s.consumed.Extend(mark.Reconcile(s.consumed, mark.New(to.Sequence, gaps), to, fresh)))
 	s.have, s.handed = max(s.have, to.Sequence), s.handed.Extend(to).After(to.Sequence)
 	m.saveIn(s)
-	if !s.withheld.any() || s.withheld.first > before+1 {
+	if s.withheld.limit(to.Sequence) > before {
 		s.statusDue(m.peerOf(s.From))
 	}
 	if s.former != nil && s.finished() {

@@ -170,10 +170,7 @@ func (m *Mailbox) expire() {
 			m.expiry.By(max(at, now+expiryStep))
 		}
 	}
-	m.tellWithheld(func(w *withheld) uint64 {
-		lookBy(w.ends())
-		return bit(w.ends() <= now, w.last)
-	})
+	m.expireWithheld(lookBy)
 	m.expireOut(func(r *outRun) bool {
 		m.calendar.Redate(&r.Expiry, now)
 		ends := r.Deadline

@@ -7,7 +7,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -59,56 +58,4 @@ func TestFlowsCrossRingsInTimeWhateverTheSeed(t *testing.T) {
 	for seed := uint64(3); seed < 39 && !t.Failed(); seed++ {
 		crossRings(t, seed)
 	}
-}
-
-func TestConsumedMessageStaysAwayAfterAHungDiskAndABlackout(t *testing.T) {
-	tooltest.ExpectFailure(t, "XM1", "the agent got")
-	mesh := newCrowd()
-	a, c := mesh.Host("a"), mesh.Host("c")
-	postUntil(t, mesh, a, toHere(1), "open", long, mailbox.Acknowledged)
-	disk := c.Disk.Copy()
-	c.Node.Env.Disk = &stuckDisk{Disk: c.Node.Env.Disk}
-	read(mesh, c, here)
-	mustPost(t, a, toHere(1), 2, "close")
-	if mesh.Run(10 * time.Second); statesOf(mesh, a, toHere(1), 2)[0] != mailbox.Consumed {
-		return
-	}
-	a.Crash()
-	restart(c, disk)
-	cursorless := read(mesh, c, here)
-	mesh.Run(10 * time.Second)
-	cursorless.want(t)
-}
-
-func TestMessageConsumedOnAHostWithNoStoreStaysAway(t *testing.T) {
-	tooltest.ExpectFailure(t, "BC5", "the agent got")
-	consumeBetweenRestarts(t, (*sim.Host).StartWithoutStore)
-}
-
-func TestMessageConsumedBetweenRestartsStaysAway(t *testing.T) {
-	if !consumeBetweenRestarts(t, (*sim.Host).Start) {
-		t.Error("the sender was not told that it is consumed")
-	}
-}
-
-// consumeBetweenRestarts reports whether the sender was told so. Only then must the message stay away.
-func consumeBetweenRestarts(t *testing.T, start func(*sim.Host)) bool {
-	t.Helper()
-	mesh := newCrowd()
-	a, c := mesh.Host("a"), mesh.Host("c")
-	postUntil(t, mesh, a, toHere(1), "open", long, mailbox.Acknowledged)
-	c.Crash()
-	start(c)
-	read(mesh, c, here)
-	if mesh.Run(20 * time.Second); statesOf(mesh, a, toHere(1), 1)[0] != mailbox.Consumed {
-		return false
-	}
-	a.Crash()
-	c.Crash()
-	c.RegainStore()
-	c.Start()
-	cursorless := read(mesh, c, here)
-	mesh.Run(10 * time.Second)
-	cursorless.want(t)
-	return true
 }

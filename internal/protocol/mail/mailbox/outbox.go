@@ -119,6 +119,8 @@ type outRun struct {
 	sentTo uint64
 	// settles is how far its stream was consumed when it was written.
 	settles uint64
+	// lasting is how far the receiver's host has said that no restart brings it back.
+	lasting uint64
 }
 
 // Send takes a batch, or refuses all of it that is new. Messages that it has taken before are passed over.
@@ -425,6 +427,7 @@ func (s *outStream) unheld(latest time.Duration) (runs []*outRun) {
 func (m *Mailbox) applyStatus(s *outStream, told status) {
 	// An old mark can finish runs too: those that an agent sent again after this host lost its disk.
 	s.held, s.consumed = max(s.held, told.synced), s.consumed.Extend(told.consumed.Through(min(told.consumed.Sequence, s.accepted)))
+	s.noteLasting(&told)
 	m.finishConsumed(s)
 	if told.flags&flagLacks != 0 && len(s.runs) > 0 {
 		s.lane.lacked = true
@@ -465,7 +468,11 @@ func (m *Mailbox) finishConsumed(s *outStream) {
 	if len(s.runs) > 0 {
 		through = s.runs[0].first - 1
 	}
-	s.consumed = s.consumed.Settle(through).Keep(mark.FewGaps + 2*len(left))
+	kept := mark.FewGaps
+	if len(left) > 0 { // No gaps may be joined across a run that waits.
+		kept += 2*len(left) + len(s.outcomes)
+	}
+	s.consumed = s.consumed.Settle(through).Keep(kept)
 }
 
 // finishRun reports whether it has finished all of a run. The receiver's host reckons a deadline a little
@@ -480,6 +487,10 @@ func (m *Mailbox) finishRun(r *outRun) bool {
 			// Only a host that makes gaps up can split runs this finely. They are left to expire.
 			madeUp := last < r.last() && len(s.outcomes) > 2*m.Limits.MaxOutcomes()
 			if madeUp || now < r.Deadline && r.Deadline <= now+channel.MaxTransit {
+				return false
+			}
+		} else if now < r.Deadline {
+			if last = min(last, r.lasting); last < r.first {
 				return false
 			}
 		}

@@ -266,7 +266,8 @@ func (p *peer) fillAnswers(w *wire.Writer) {
 			held := s.nameHeld()
 			last = last && len(held) < pageGaps
 			flags := bit(s.asking, flagAsks) | bit(s.lacks, flagLacks) | bit(s.unordered, flagUnordered) | bit(s.dropped.shown.last > s.have, flagShows)
-			putStatus(w, s.Stream, status{s.onDisk(p, p.m.env.Now()), held, page, bit(last, flags), s.dropped.shown})
+			flags = bit(last, flags) | bit(s.withheld.any() && s.withheld.yielded, flagUnsynced) | bit(p.m.env.NoStore, flagNoStore)
+			putStatus(w, s.Stream, status{s.onDisk(p, p.m.env.Now()), held, page, flags, s.dropped.shown, s.withheld.span()})
 			if !last {
 				continue
 			}

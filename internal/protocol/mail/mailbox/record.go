@@ -82,6 +82,8 @@ const (
 	flagGoneOn
 	flagUnordered
 	flagShows
+	flagUnsynced
+	flagNoStore
 )
 
 // lifetimeUnit is what a run's record counts its lifetime in. longLifetime stands for all that are longer, unless the run is owed.
@@ -274,6 +276,8 @@ type status struct {
 	flags    uint64
 	// shown is from a former host of the receiver.
 	shown counterfoil
+	// unsynced covers the consumed messages that its disk could still bring back.
+	unsynced mark.Range
 }
 
 func putStatus(w *wire.Writer, s Stream, told status) {
@@ -285,6 +289,10 @@ func putStatus(w *wire.Writer, s Stream, told status) {
 		if w.Uint(told.flags); told.flags&flagShows != 0 {
 			told.shown.put(w)
 		}
+		if told.flags&flagUnsynced != 0 {
+			w.Uint(told.unsynced.First)
+			w.Uint(told.unsynced.Last)
+		}
 	})
 }
 
@@ -292,6 +300,9 @@ func readStatus(r *wire.Reader) status {
 	told := status{synced: rows.ReadNumber(r), held: rows.ReadRanges(r, pageGaps), consumed: rows.ReadMark(r), flags: r.Uint()}
 	if told.flags&flagShows != 0 {
 		told.shown = readCounterfoil(r)
+	}
+	if told.flags&flagUnsynced != 0 {
+		told.unsynced = mark.Range{First: rows.ReadNumber(r), Last: rows.ReadNumber(r)}
 	}
 	return told
 }
