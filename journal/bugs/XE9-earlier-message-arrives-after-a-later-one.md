@@ -1,8 +1,6 @@
 # XE9: earlier message arrives after a later one
 
-State: partly fixed
-
-Known issue (Sending messages): Over TLS, a message that the network holds up after its program has ended can follow one from the next program.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
@@ -12,4 +10,6 @@ Found by a model-run test of version 5, on real hosts.
 - **Cause.** The host made a call wait only for closed connections that the same credential had opened. A call that was given up on any other could be read later.
 - **Fix.** A `Send` is taken only if its caller is still there when the loop comes to it. What a program has left on an exchange is taken ahead of its agent's next call, or not at all. See [abandoned-calls](../abandoned-calls.md).
 - **Tests.** `TestSendOrReceiveThatWasGivenUpInAStallTakesNoEffect`, and `TestProgramsThatGiveUpTheirSendsOnSharedConnectionsKeepTheirOrder`, which draws connections, credentials and sizes.
-- **What remains.** A network can hide the close. The rule that we tried for that caused [BC1](BC1-slow-upload-is-taken-for-abandoned.md), and is gone. That bug's test gives the host the same calls, and wants the opposite answer.
+- **Over TLS** a network can hold the call up and hide the close. If the agent has meanwhile begun to send on another connection, the host first has the caller's machine acknowledge a new byte (`api/knock.go`). `TestSendThatANetworkHeldUpDoesNotFollowItsSuccessors` and `TestOvertakenSendIsTakenOnlyFromALivingCallerThoughClosesAreLost` show it.
+- **Cost.** Such a send waits 20 ms, a round trip and the caller's delayed acknowledgement. An agent that spreads plain `Send` calls over several TLS connections pays that for most of them.
+- **Bounds.** A proxy that keeps an ended program's connection open is a program that is still connected: [YM1](YM1-turn-given-twice.md).

@@ -39,6 +39,7 @@ type door struct {
 
 type connection struct {
 	net.Conn
+	knocker
 	// remote says that it is under TLS, and so may cross a network, which can hide that the caller has hung up.
 	remote bool
 	// polled is the socket, once the loop has taken it over. The door's lock guards it.
@@ -63,7 +64,7 @@ func (d *door) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	d.accepted.Spend(time.Since(d.strangers.began), acceptGap)
-	c := &connection{Conn: inner, door: d}
+	c := &connection{Conn: inner, door: d, knocker: knocker{writing: make(chan struct{}, 1), aliveAt: time.Now()}}
 	c.life, c.end = context.WithCancel(context.Background())
 	c.payer.Store(d.strangers)
 	expiry := time.AfterFunc(probation, c.closeIfUnowned)

@@ -27,6 +27,10 @@ func (s mailService) Send(ctx context.Context, request *connect.Request[qmeshv1.
 		return nil, mailError(err)
 	}
 	s.exchanges.awaitDeparted(batch.From)
+	if !s.senders.mayFollow(callOf(ctx)) {
+		return nil, errGone
+	}
+	s.senders.note(callOf(ctx))
 	return respond(awaitWanted(ctx, s.Server, func(n *node.Node, done func(*qmeshv1.Receipts, error)) {
 		var err error
 		batch.Prompt = true

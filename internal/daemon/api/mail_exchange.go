@@ -202,6 +202,12 @@ func (e *exchange) handle(ctx context.Context, request *qmeshv1.ExchangeRequest)
 			}
 		}
 	}
+	if len(batches) > 0 {
+		if !e.senders.mayFollow(e.call) {
+			e.passed.Store(true)
+		}
+		e.noteSending(&e.senders)
+	}
 	return e.do(ctx, func(n *node.Node) error {
 		if _, err := confirm(n, e.agent, request.GetConfirm()); err != nil {
 			return mailError(err)

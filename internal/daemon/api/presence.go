@@ -99,6 +99,16 @@ type openExchange struct {
 	closed chan struct{}
 	// passed says that a later call has stopped waiting for it.
 	passed atomic.Bool
+	// sending says that it has brought a batch. It belongs to whoever reads the exchange.
+	sending bool
+}
+
+// noteSending counts only an exchange's first batch. A program that outlives that is not its predecessor.
+func (e *openExchange) noteSending(all *senders) {
+	if !e.sending {
+		e.sending = true
+		all.note(e.call)
+	}
 }
 
 // over reports whether the exchange may neither send nor begin to receive.

@@ -16,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/endpoint"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/pipe"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
@@ -175,6 +176,51 @@ func TestBatchOnASlowLineIsTakenThoughItsAgentHasSentAnotherMeanwhile(t *testing
 		tooltest.Must(0, stream.Send(&qmeshv1.ExchangeRequest{Batches: []*qmeshv1.Batch{slow}}))
 		if got := checked(stream.Receive())(t).GetReceipts(); len(got) == 0 || got[0].GetState() > client.MessageAcknowledged {
 			t.Errorf("the receipts are %v", got)
+		}
+	})
+}
+
+// The network holds "open" up until the next program has sent "close", and lets the end of its connection follow.
+func TestSendThatANetworkHeldUpDoesNotFollowItsSuccessors(t *testing.T) {
+	t.Parallel()
+	source := certified()
+	hosttest.Test(t, func(t *testing.T) {
+		body := squareBody()
+		body.Authorities = nil
+		mesh := hosttest.New(t, body)
+		ip, trust := putUnderTLS(t, mesh, source)
+		for _, name := range fourHosts {
+			mesh.Start(name)
+		}
+		time.Sleep(2 * time.Second)
+		receiver := checked(mesh.Agent("b").Mail(client.MailOptions{Receive: true}))(t)
+		defer receiver.Close()
+		conn := client.DialTLS(ip+":7381", trust.Clone())
+		defer conn.Close()
+		for _, piped := range []bool{false, true} {
+			held := line{tls.Client(checked(endpoint.Endpoint{Network: "tcp", Address: ip + ":7381"}.Dial(t.Context()))(t), trust), t}
+			held.ask(mesh.Credential(0), "AgentService/Describe", "{}").awaitAnswer()
+			arrive := func() { held.ask(mesh.Credential(0), "MailService/Send", `{"to": "b", "payloads": ["b3Blbg=="]}`) }
+			if piped {
+				checked(fmt.Fprintf(held, "GET %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nUpgrade: %s\r\n\r\n", pipe.MailPath, mesh.Credential(0), pipe.Protocol))(t)
+				arrive = func() {
+					open := &qmeshv1.Batch{To: "b", Session: 1, First: 1, Payloads: [][]byte{[]byte("open")}}
+					tooltest.Must(0, pipe.New(held, held, 1<<10).Send(&qmeshv1.ExchangeRequest{Batches: []*qmeshv1.Batch{open}}))
+				}
+			}
+			time.Sleep(time.Second)
+			successor := checked(conn.Agent(mesh.Credential(0)).Mail(client.MailOptions{}))(t)
+			checked(successor.Send("b", []byte("close"), time.Minute))(t)
+			time.Sleep(time.Second)
+			arrive()
+			time.Sleep(10 * time.Millisecond)
+			_ = held.Close()
+			time.Sleep(time.Second)
+			successor.Close()
+			got := checked(receiver.Receive(hosttest.Context(t)))(t)
+			if receiver.Confirm(got...); len(got) != 1 || string(got[0].Payload) != "close" {
+				t.Errorf("on a pipe: %v, the receiver got %d messages, and %q last", piped, len(got), got[len(got)-1].Payload)
+			}
 		}
 	})
 }

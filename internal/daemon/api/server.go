@@ -98,6 +98,7 @@ type Server struct {
 	proposals map[manifest.AuthorityID]*proposalQueue
 	// An agent comes back from its proposals with Describe.
 	described comebacks
+	senders   senders
 	leaving   bool
 }
 
@@ -105,6 +106,7 @@ type Server struct {
 func New(loop Host, folder config.Folder, secret keys.Secret) (*Server, error) {
 	s := &Server{loop: loop, sure: make(chan struct{}), shares: newShares(), troubles: map[string]string{}, proposals: map[manifest.AuthorityID]*proposalQueue{}}
 	s.exchanges.open, s.described = map[manifest.AgentID][]*openExchange{}, comebacks{}
+	s.senders.latest = map[manifest.AgentID]sender{}
 	s.keyFile.folder, s.keyFile.secret = folder, secret
 	book, err := credential.Load(folder, secret)
 	if err != nil {

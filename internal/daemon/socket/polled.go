@@ -102,3 +102,13 @@ func hungUp(fd int) bool {
 	_, _ = unix.Poll(asked, 0) // A signal can interrupt it only if there is nothing to tell.
 	return asked[0].Revents&(unix.POLLRDHUP|unix.POLLHUP) != 0
 }
+
+// Unacknowledged returns how many written bytes the other end of a TCP socket has yet to acknowledge.
+func Unacknowledged(conn net.Conn) (bytes int) {
+	if file, ok := conn.(syscall.Conn); ok {
+		if raw, err := file.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }) // Both fail only once the socket is closed.
+		}
+	}
+	return bytes
+}
