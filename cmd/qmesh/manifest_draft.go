@@ -42,7 +42,7 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 	flags.IntVar(&wanted.Threshold, "threshold", 0, "how many operators must sign: over half of them")
 	flags.StringArrayVar(&wanted.Archivers, "archiver", nil, "a host that keeps all outcomes; give all of them, two or more, to set or change the list")
 	flags.DurationVar(&wanted.ArchiveKeep, "archive-keep", 0, "how long voters keep a round that the archivers hold (at first, 24h); it stays until it is changed")
-	fetchProofs := proofsFlags(command, folder)
+	fetchProofs, room := proofsFlags(command, folder), roomFlag(command)
 	wanted.Caps, wanted.Switch = capsFlags(command), switchFlags(command)
 	flags.StringArrayVar(&wanted.Revoke, "revoke", nil, "a host whose key must never be trusted again")
 	flags.StringArrayVar(&wanted.Readmit, "readmit", nil, "a host that has been cleaned, and whose new key ends its quarantine or revocation")
@@ -89,6 +89,13 @@ Hosts, links, agents and authorities that the files no longer name are retired.`
 		draft, err := enrol.Draft(chain, wanted, time.Now())
 		if err != nil {
 			return err
+		}
+		if err := checkRoomNames(room, wanted.Mesh); err != nil {
+			return err
+		}
+		if lacking := room.Lacking(&draft.Body); len(lacking) > 0 {
+			printSome(command.ErrOrStderr(), "DISKS THAT WOULD FILL:", lacking)
+			return errors.New("the history does not fit: give those hosts more room, or name more archivers, which lowers each voter's share")
 		}
 		unfetched := fetchProofs(chain, &draft.Body)
 		if err := cmp.Or(enrol.CheckProofs(chain, &draft.Body, folder.Proofs(), wanted.Remark), unfetched); err != nil {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,9 +20,33 @@ import (
 
 const month = 30 * 24 * time.Hour
 
+// roomFlag returns the room that --disk will have given.
+func roomFlag(command *cobra.Command) sizing.Room {
+	room := sizing.Room{}
+	command.Flags().Func("disk", "the `GB` that each host has for history, or HOST=GB for one; they must last a year", func(text string) error {
+		split := strings.LastIndexByte(text, '=')
+		gigabytes, err := strconv.ParseFloat(text[split+1:], 64)
+		if err != nil || gigabytes <= 0 || math.IsNaN(gigabytes) {
+			return errors.New("want a number of gigabytes above 0, such as 32")
+		}
+		room[text[:max(0, split)]] = gigabytes * 1e9
+		return nil
+	})
+	return room
+}
+
+func checkRoomNames(room sizing.Room, mesh *topology.Topology) error {
+	for _, host := range slices.Sorted(maps.Keys(room)) {
+		if _, ok := mesh.Index(host); !ok && host != "" {
+			return fmt.Errorf("--disk: the topology has no host %q", host)
+		}
+	}
+	return nil
+}
+
 // sizingFlags returns a function that reads what the flags and a topology say of links, load and machines.
 func sizingFlags(command *cobra.Command) func(*topology.Topology) (sizing.Given, error) {
-	var given sizing.Given
+	given := sizing.Given{Room: roomFlag(command)}
 	var rate string
 	var machines []string
 	flags := command.Flags()
@@ -52,7 +78,7 @@ func sizingFlags(command *cobra.Command) func(*topology.Topology) (sizing.Given,
 				return given, err
 			}
 		}
-		return given, nil
+		return given, checkRoomNames(given.Room, mesh)
 	}
 }
 
@@ -99,6 +125,9 @@ func printSizing(w io.Writer, r *sizing.Report) {
 		fmt.Fprintf(w, ", which takes its fastest link at least %.0f minutes", math.Ceil(slowest.CopySeconds/60))
 	}
 	fmt.Fprintln(w, ".")
+	slices.SortStableFunc(hosts, func(x, y sizing.Host) int { return cmp.Compare(x.GrowsAYear, y.GrowsAYear) })
+	fullest := hosts[len(hosts)-1]
+	fmt.Fprintf(w, "History takes %.1f GB more of the median host's disk each year, and %.1f GB of %s's.\n", hosts[len(hosts)/2].GrowsAYear/1e9, fullest.GrowsAYear/1e9, fullest.Name)
 
 	printSome(w, "CANNOT CARRY THE LOAD, so rounds could be lost under attack, or messages at any time:", r.Problems)
 	printSome(w, "Messages would be slowed during floods:", r.Warnings)

@@ -1,7 +1,10 @@
-# K15: stolen archivers have history deleted
+# K15: stolen archivers had history deleted
 
-State: open
+State: fixed
 
-Known issue (Dealing with an intruder): Whoever steals all archivers can have the other hosts delete every round that is a day old.
+Found by a model-run review of version 5's manual, journal and tests.
 
-Found by a model-run review of version 5's manual, journal and tests. It has not been run again since, no fix has been tried, and no test shows it.
+- **How it showed.** Two stolen archivers could give receipts, wait until the others had deleted, and then delete their own copies. Seven voters should bear two thefts.
+- **Cause and fix.** Those of [LS7](../shares.md). No word of an archiver makes a voter delete its share, so a thief needs f + 1 hosts, which is more than the brief allows.
+  Readers ask those voters too, and new archivers refill from them.
+- **Test.** `TestArchiversThatGaveReceiptsAndThenDeletedAllTakeNoTally`.

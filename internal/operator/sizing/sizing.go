@@ -28,6 +28,7 @@ type Given struct {
 	Messages, PayloadBytes int
 	// Machines is by host name. The one under "" stands in for the rest.
 	Machines map[string]*Machine
+	Room     Room
 }
 
 func (g Given) machine(host string) *Machine { return cmp.Or(g.Machines[host], g.Machines[""]) }
@@ -81,6 +82,8 @@ type Host struct {
 	NeedsWithMessages float64 `json:"needs_with_messages"`
 	// WritesAYear is in bytes.
 	WritesAYear float64 `json:"writes_a_year"`
+	// GrowsAYear is the bytes of history that it keeps for good.
+	GrowsAYear float64 `json:"grows_a_year"`
 	// HistoryADay is the bytes that it copies for each day that it lacks. CopySeconds is how long its fastest link takes over them, or 0 if a rate is unknown.
 	HistoryADay float64 `json:"history_a_day"`
 	CopySeconds float64 `json:"copy_seconds"`
@@ -160,14 +163,14 @@ func (r *Report) sizeHosts(n *network, d demand, given Given) {
 	messages := float64(given.Messages)
 	messageCores := min(1, messages/framesASecond)*messagingCores + 2*given.messageBytes()/1024*perKiB.Seconds()
 	spare := d.spareBytes(n, given)
-	var disks []string
+	disks, grows := given.Room.Lacking(n.Body), growthAYear(n.Body)
 	for id, entry := range n.Hosts {
 		cores := pace(d.second.cpu[id].Seconds(), d.burst.cpu[id].Seconds(), d.hosts[id])
 		written := d.diskBytes(id, given)
 		host := Host{
 			Name: entry.Name, Links: len(n.graph.Neighbours(id)), Junction: n.junctions.Has(id),
 			Needs: cores, NeedsWithMessages: cores + messageCores/usable, WritesAYear: written * secondsAYear,
-			HistoryADay: d.kept[id] * secondsADay, CopySeconds: d.kept[id] * secondsADay / spare[id],
+			GrowsAYear: grows[id], HistoryADay: d.kept[id] * secondsADay, CopySeconds: d.kept[id] * secondsADay / spare[id],
 		}
 		if m := given.machine(entry.Name); m != nil {
 			host.Has = m.Speed() * m.gain(d.second.beside[id].Seconds(), d.second.cpu[id].Seconds()+messageCores)

@@ -102,4 +102,5 @@ func (l *Log) lose() {
 	if l.archives() {
 		l.refill(0)
 	}
+	l.recopyShare()
 }

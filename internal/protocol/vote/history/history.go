@@ -72,6 +72,8 @@ type History struct {
 	KeepFor time.Duration
 	// RememberFor is RememberIDs, unless a test runs its days faster.
 	RememberFor time.Duration
+	// ShareSlots is the length of the runs that voters share out. Only such a test changes it, on all hosts alike.
+	ShareSlots uint64
 	// NextKey, if set, calls done later with the key that waits in this host's folder, or else with the one in use there. It may give no answer.
 	NextKey func(done func(keys.Public))
 
@@ -103,7 +105,7 @@ type History struct {
 
 // New returns the history of env's host.
 func New(env *core.Env, judge Terms) *History {
-	h := &History{KeepFor: DefaultKeep, RememberFor: RememberIDs, env: env, logs: map[manifest.AuthorityID]*Log{}, judge: judge, met: env.CatchUp.Need("recent outcomes")}
+	h := &History{KeepFor: DefaultKeep, RememberFor: RememberIDs, ShareSlots: shareSlots, env: env, logs: map[manifest.AuthorityID]*Log{}, judge: judge, met: env.CatchUp.Need("recent outcomes")}
 	h.exchange.init(h)
 	h.turns = newTurns(env, h.usualHops)
 	env.Ports[core.PortHistory] = h.receive
@@ -117,6 +119,7 @@ func New(env *core.Env, judge Terms) *History {
 		h.each((*Log).prepareToJoin)
 	})
 	env.StandingChanged.Watch(func() { h.each(func(l *Log) { l.debt.comparison.judgeSoon() }) })
+	env.StandingChanged.Watch(func() { h.each((*Log).copyShare) })
 	env.RowsLost.Watch(h.rowsLost)
 	env.LinkUp.Watch(func(core.HostID) { h.hurry() })
 	env.HostRestarted.Watch(func(host core.HostID) {
@@ -170,6 +173,7 @@ type Log struct {
 	settler  settler
 	packer   packer
 	pruner   pruner
+	sharer   sharer
 	tracer   tracer
 	// ids is set while the ids of pruned rounds are being copied.
 	ids *canvass

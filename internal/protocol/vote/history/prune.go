@@ -22,7 +22,7 @@ const (
 const MinArchivers = 2
 
 // pruner deletes an authority's outcomes. That takes two things: a Synced mark, so that no slot is ever closed again,
-// and the word of whoever must hold the outcome from now on, which is every archiver or else this host's operator.
+// and the word of whoever must hold the outcome from now on, which is every archiver and the voters whose share it is, or else this host's operator.
 type pruner struct {
 	// deleting is set during a sweep, and idle holds what waits for its end. refused is set while the archivers lack something.
 	deleting, refused bool
@@ -135,20 +135,35 @@ func (l *Log) deleteSome() {
 		p.deleting, p.refused = true, false
 		l.sweep(0)
 	}
+	l.copyShare()
 }
 
 // sweep deletes a batch from a slot on, and goes on to the next.
 func (l *Log) sweep(from uint64) {
-	slots := l.decided(Span{From: from, Below: l.deleteBelow()}, batch)
-	if len(slots) == 0 {
+	first := l.decided(Span{From: from, Below: l.deleteBelow()}, 1)
+	if len(first) == 0 {
 		l.endSweep()
 		return
 	}
+	// All slots of the span need the same voters' word.
+	span, run := Span{From: first[0], Below: l.deleteBelow()}, l.runOf(first[0])
+	copies := l.copiesOf(run)
+	if copies > 0 && span.From < l.marks.shown {
+		copies, span.Below = 0, min(span.Below, l.marks.shown)
+	} else if copies > 0 {
+		span.Below = min(span.Below, run.Below)
+	}
+	skip := func() { l.env.Later(func() { l.sweep(span.Below) }) }
+	if l.inShare(span.From) {
+		skip()
+		return
+	}
+	slots := l.decided(span, batch)
 	if len(slots) == batch { // A block that is cut in two would be compressed again.
 		last := blockOf(slots[batch-1] / blockSlots)
 		slots = slices.DeleteFunc(slots, last.Has)
 	}
-	next := slots[len(slots)-1] + 1
+	next := slices.Max(append(first, slots...)) + 1
 	if slots = slices.DeleteFunc(slots, l.marks.kept.Has); len(slots) == 0 {
 		l.sweep(next)
 		return
@@ -156,18 +171,27 @@ func (l *Log) sweep(from uint64) {
 	drop := func(held []uint64) {
 		l.pruner.refused = l.pruner.refused || len(held) < len(slots)
 		if len(held) == 0 {
-			l.endSweep()
+			skip()
 			return
 		}
 		l.drop(held, nil, func() {
 			l.env.Disk.Sync(func(error) { l.env.After(batchPause, func() { l.sweep(next) }) })
 		})
 	}
-	if l.hasArchivers() {
-		l.askArchivers(slots, drop)
+	if !l.hasArchivers() {
+		drop(slots)
 		return
 	}
-	drop(slots)
+	archivers := l.trustedArchivers()
+	l.askHolders(archivers, max(len(archivers), MinArchivers), slots, func(held []uint64) {
+		if len(held) == 0 {
+			l.pruner.refused = true
+			l.endSweep()
+			return
+		}
+		ahead, _ := l.before(span.From)
+		l.askHolders(ahead, copies, held, drop)
+	})
 }
 
 // drop deletes outcomes, a few in each piece of work. gone holds those of the first one's block that are about to go. It stops if the leave to delete may have ended.
@@ -220,8 +244,8 @@ func (l *Log) endSweep() {
 	}
 }
 
-// holdsRequest asks an archiver which outcomes of some slots it has on disk. It answers
-// only under the same manifest, so no two hosts can each take the other for an archiver.
+// holdsRequest asks an archiver or a voter which outcomes of some slots it has on disk. It answers
+// only under the same manifest, so no two hosts can each leave an outcome to the other.
 type holdsRequest struct {
 	manifest uint64
 	slots    Spans
@@ -239,32 +263,48 @@ func spansOf(slots []uint64) (spans Spans) {
 	return spans.With()
 }
 
-// askArchivers gives done those of the slots whose outcomes all of the present archivers hold.
-func (l *Log) askArchivers(slots []uint64, done func(held []uint64)) {
-	q, archivers := holdsRequest{l.env.Manifest().Number, spansOf(slots)}, l.trustedArchivers()
-	held, waiting := q.slots, len(archivers)
-	if waiting < MinArchivers {
-		done(nil)
-		return
+// askHolders gives done those of the slots whose outcomes so many of some hosts hold. It asks them in order, and no more of them than it must.
+func (l *Log) askHolders(hosts []core.HostID, copies int, slots []uint64, done func(held []uint64)) {
+	q, holders := holdsRequest{l.env.Manifest().Number, spansOf(slots)}, map[uint64]int{}
+	var askMore func()
+	askMore = func() {
+		slots = slices.DeleteFunc(slices.Clone(slots), func(slot uint64) bool {
+			return holders[slot]+len(hosts) < copies || l.env.Manifest().Number != q.manifest
+		})
+		waiting := 0
+		for _, slot := range slots {
+			waiting = max(waiting, copies-holders[slot])
+		}
+		if waiting == 0 {
+			done(slots)
+			return
+		}
+		asked := hosts[:waiting]
+		hosts = hosts[waiting:]
+		for _, host := range asked {
+			l.ask(asking{query: l.query(kindHolds, q), to: host, wanted: func() bool { return true }, blame: true, done: func(r *wire.Reader) {
+				var theirs Spans
+				if r != nil {
+					theirs = interval.ReadSet(r)
+				}
+				for _, slot := range slots {
+					if theirs.Has(slot) {
+						holders[slot]++
+					}
+				}
+				if waiting--; waiting == 0 {
+					askMore()
+				}
+			}})
+		}
 	}
-	for _, archiver := range archivers {
-		l.ask(asking{query: l.query(kindHolds, q), to: archiver, wanted: func() bool { return true }, blame: true, done: func(r *wire.Reader) {
-			var theirs Spans
-			if r != nil {
-				theirs = interval.ReadSet(r)
-			}
-			held = held.Within(theirs...)
-			if waiting--; waiting == 0 {
-				done(slices.DeleteFunc(slices.Clone(slots), func(slot uint64) bool { return !held.Has(slot) || l.env.Manifest().Number != q.manifest }))
-			}
-		}})
-	}
+	askMore()
 }
 
 // onHolds also fetches a page of what this host lacks from the asker, which may hold the last copy.
 func (l *Log) onHolds(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 	q := holdsRequest{r.Uint(), interval.ReadSet(r)}
-	if r.Finish() != nil || len(q.slots) == 0 || !l.archives() || q.manifest != l.env.Manifest().Number {
+	if r.Finish() != nil || len(q.slots) == 0 || q.manifest != l.env.Manifest().Number {
 		return
 	}
 	var held []uint64
@@ -272,9 +312,10 @@ func (l *Log) onHolds(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		held = append(held, l.decided(span, batch-len(held))...)
 	}
 	have := spansOf(held)
-	if !slices.Equal(have, q.slots) {
+	keeps := func() bool { return l.archives() || l.inShare(q.slots[0].From) }
+	if !slices.Equal(have, q.slots) && keeps() {
 		l.peer(asker).served.Spend(l.env.Now(), pageEntries*requestGap)
-		l.fetch(asking{to: asker, wanted: l.archives}, pageRequest{Span: Span{From: q.slots[0].From, Below: q.slots[len(q.slots)-1].Below}, have: have, doublings: readerDoublings}, func(*page) {})
+		l.fetch(asking{to: asker, wanted: keeps}, pageRequest{Span: Span{From: q.slots[0].From, Below: q.slots[len(q.slots)-1].Below}, have: have, doublings: readerDoublings}, func(*page) {})
 	}
 	l.env.Disk.Sync(func(err error) {
 		if err == nil {

@@ -34,7 +34,7 @@ func (l *Log) ArchivedIn(span Span) Spans { return l.archived().Within(span) }
 
 // Pruned reports whether a slot is archived, and this host neither holds its outcome nor is about to copy it.
 func (l *Log) Pruned(slot uint64) bool {
-	copying := l.Wants(slot) && l.env.Disk.Err() == nil && ((l.rounds != nil && l.CatchingUp()) || (l.archives() && l.refilling()))
+	copying := l.keeps(slot) && l.env.Disk.Err() == nil && ((l.rounds != nil && l.CatchingUp()) || (l.archives() && l.refilling()))
 	return l.Archived(slot) && !l.Decided(slot) && !copying
 }
 

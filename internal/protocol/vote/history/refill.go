@@ -121,7 +121,23 @@ func (l *Log) resumeRefill() {
 			begin(keeper)
 		}
 	}
-	if done() {
+	if !done() {
+		return
+	}
+	// With no whole archiver left, the voters' shares may be the last copies. Fewer voters than keep each can hide none.
+	whole := func(host core.HostID) bool { return draws[host] != nil && !draws[host].unfinished }
+	copies, silent := l.copiesOf(Span{From: from, Below: endOfTime}), 0
+	if copies > 0 && from < l.archivedBelow() && !slices.ContainsFunc(l.trustedArchivers(), whole) {
+		for _, voter := range l.thoseInMesh(l.sharers()) {
+			if draws[voter] == nil {
+				begin(voter)
+			}
+			if !draws[voter].ended() {
+				silent++
+			}
+		}
+	}
+	if silent < max(copies, 1) {
 		l.archiver.refills = nil
 		l.env.Disk.Delete(stateTable, l.key(rowRefill))
 	}

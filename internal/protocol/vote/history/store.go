@@ -49,6 +49,7 @@ const (
 	rowConflict  uint64 = 35
 	rowLate      uint64 = 40
 	rowAwaited   uint64 = 47
+	rowShared    uint64 = 70 // How far this host has copied its share, and for which layout.
 
 	rowOnlyLocked uint64 = 60
 )
@@ -159,8 +160,11 @@ func (l *Log) Decided(slot uint64) bool { return l.row(slot) != nil }
 
 // Wants reports whether this host should keep a record of a slot.
 func (l *Log) Wants(slot uint64) bool {
-	return (slot >= l.keepsFrom() || l.marks.excepted.Has(slot)) && !l.Decided(slot)
+	return (l.keeps(slot) || l.inShare(slot)) && !l.Decided(slot)
 }
+
+// keeps reports whether this host needs a slot's outcome, whatever its share is.
+func (l *Log) keeps(slot uint64) bool { return slot >= l.keepsFrom() || l.marks.excepted.Has(slot) }
 
 // Keep stores a verified record. rival is the other motion that this host opened or followed in the slot, or nil.
 // It needs no sync: a quorum holds the lock, from which closers would reach the record again.
@@ -193,7 +197,7 @@ func (l *Log) learn(record *tally.Record) {
 	case record.Slot.Authority != l.id || !l.Wants(record.Slot.Number) || l.env.Disk.Err() != nil:
 	case l.rounds != nil:
 		l.rounds.Decide(record)
-	case l.archives():
+	case l.archives() || l.inShare(record.Slot.Number):
 		l.Copied.Fire(l.Keep(record, nil))
 	}
 }

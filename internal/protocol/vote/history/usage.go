@@ -40,9 +40,10 @@ func (h *History) Usage() (u Usage) {
 		l := h.Log(manifest.AuthorityID(id))
 		rate := l.bytesPerDay()
 		u.BytesPerDay += rate
-		if !l.pruningKeepsUp() {
-			u.GrowthPerDay += rate
+		if l.pruningKeepsUp() {
+			rate *= l.shareOfAll()
 		}
+		u.GrowthPerDay += rate
 	}
 	return u
 }

@@ -16,6 +16,9 @@ import (
 // shortKeep stands for a day in the schedules that end with keepHistory.
 const shortKeep = 8 * time.Second
 
+// shortShare gives each schedule many runs of slots to share out.
+const shortShare = 4
+
 // keepHistory ends a schedule with one of the things that can befall those who prune.
 func (a authority) keepHistory(healthy []core.HostID) {
 	if !a.owesNewTerm(healthy) || a.firstOpener(healthy) == nil || len(healthy) < 4 {
@@ -74,10 +77,14 @@ func (a authority) moveArchivers(healthy []core.HostID) {
 		return
 	}
 	slot, copies := m.Slot.Number, 2
-	if a.await(func() bool { return len(a.holders(hosts[2:], slot)) == 0 }) {
+	owed := min(len(a.holders(healthy, slot)), (len(a.ledger.book(m.Slot).Members)-1)/3+1)
+	if a.await(func() bool { return len(a.holders(hosts[2:], slot)) <= max(0, owed-copies) }) {
 		a.count("tallies left to archivers")
 	}
 	a.demandCopies(healthy, slot, copies)
+	if len(healthy) == len(a.originals()) {
+		a.demandCopies(healthy, slot, owed)
+	}
 	named := []core.HostID{hosts[2], pick(a.Rand, hosts[1], hosts[3])}
 	absent := a.Hosts[pick(a.Rand, named...)]
 	if a.oneIn(2) {

@@ -187,7 +187,7 @@ func (w *world) build(env *core.Env) *node.Node {
 		w.watch(n)
 		w.post.attach(n)
 	}
-	n.Rounds.History.KeepFor = w.keepFor
+	n.Rounds.History.KeepFor, n.Rounds.History.ShareSlots = w.keepFor, shortShare
 	if w.watched() {
 		env.Started.Watch(n.Watch.Start)
 	}
