@@ -36,6 +36,8 @@ type write struct {
 	values map[string]float64
 	// closes is its direction, which is guessed if nothing in the file shows it.
 	closes, guessed bool
+	// mayBeReserve is set if it is taken for a trip, and may as well close a reserve feeder.
+	mayBeReserve bool
 }
 
 func (w *write) hasContact() bool { return w.Confirm != "" && w.Confirm != nothingShows }
@@ -69,6 +71,9 @@ func (g *Gateway) convert() error {
 	}
 	for _, w := range all {
 		w.closes, w.guessed = w.direction(all)
+	}
+	for _, w := range all {
+		w.mayBeReserve = w.looksLikeAReserve(all)
 	}
 	var outputs [][]*write
 	for _, w := range all {
@@ -200,7 +205,7 @@ func (g *Gateway) convertBreaker(rows []*write, old oldState) {
 		contact["closed"] = 1 - trip.shown()
 	}
 	// A trip that is only guessed to be one may close, so it must never be repeated.
-	doubted := trip != nil && !slices.ContainsFunc(rows, func(w *write) bool { return !w.closes && !w.guessed })
+	doubted := trip != nil && !slices.ContainsFunc(rows, func(w *write) bool { return !w.closes && !w.guessed && !w.mayBeReserve })
 	switch latched := trip != nil && trip.Confirm == "" && trip.out.Read != nil; {
 	case main.hasContact() && contact["open"] != contact["closed"]:
 		if c.Position = contact; doubted {
@@ -215,6 +220,9 @@ func (g *Gateway) convertBreaker(rows []*write, old oldState) {
 	g.config.Breakers[name] = c
 	if c.guessed {
 		g.leaveUndecided(name, "close: nothing shows whether its old row sheds or closes, so it is held back. Give that row closes = false if it sheds, or closes = true")
+	}
+	if doubted && trip.mayBeReserve {
+		g.leaveUndecided(name, "trip: its question has reserve = true, so its old row may close. Give that row closes = true if it does, or closes = false")
 	}
 	for _, w := range rows {
 		row, q := rowConfig{Breaker: name, When: w.When, AtLeast: w.AtLeast}, g.config.Questions[w.question.name]

@@ -80,6 +80,15 @@ func (w *write) direction(all []*write) (closes, guessed bool) {
 	return !staged || undoes || alternatives || w.Lockout != "", true
 }
 
+// looksLikeAReserve reports whether a row that passes for a trip has a lockout in a reserve's question, or that question closes nothing else.
+func (w *write) looksLikeAReserve(all []*write) bool {
+	_, stated := w.stated()
+	closesAnother := slices.ContainsFunc(all, func(other *write) bool {
+		return other.question == w.question && other.closes && !other.isFor(w.question.otherwise)
+	})
+	return w.question.reserve && !stated && !w.closes && (w.Lockout != "" || !closesAnother)
+}
+
 // namesAStageOfAShed reports whether the bare verb stands in an option such as "trip-2", or names the question of one such as "stage-a".
 func (w *write) namesAStageOfAShed() bool {
 	parts := stageName.FindStringSubmatch(w.winner())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
@@ -93,10 +94,22 @@ func (g *Gateway) matchFeeder(f *feeders, at int) (differs []string) {
 	if o.subject != "" && !row.UnderFrequency {
 		differs = append(differs, fmt.Sprintf("question.%s: it switches %q, which is %s", o.subject, o.name, row.Use()))
 	}
+	if mw := step.StageMW(row); mw > 0 && !g.questions["shed"].opensFrom(o, mw) {
+		differs = append(differs, fmt.Sprintf("question.shed: it must open %q from %v MW", o.name, mw))
+	}
 	if standby := f.table.Gateways(at)[0] != g.state.Agent; standby != g.mesh.Standby {
 		differs = append(differs, fmt.Sprintf("mesh.standby: it must be %t", standby))
 	}
 	return differs
+}
+
+// opensFrom reports whether a question opens a breaker for just the amounts that reach a stage. It may be nil.
+func (q *question) opensFrom(o *output, stage float64) bool {
+	return q != nil && q.ordered && !slices.ContainsFunc(q.options, func(option string) bool {
+		amount, _ := strconv.ParseFloat(option, 64) // Steps are numbers.
+		row := q.rowFor(o, option)
+		return (amount >= stage) != (row != nil && row.levels[option] == switchgear.Open)
+	})
 }
 
 // differingKeys says how a table of the file differs from what it should be, if it does.

@@ -112,7 +112,7 @@ func (o *output) reading() (r switchgear.Reading) {
 	case o.position != nil:
 		s, r.Changed = o.position.undisputed()
 		seen := o.position.seen()
-		r.Switched, r.Failed, r.Interval, r.MaxAge = seen.switched, seen.failed, seen.interval, o.position.maxAge
+		r.Switched, r.Turned, r.Failed, r.Interval, r.MaxAge = seen.switched, seen.turned, seen.failed, seen.interval, o.position.maxAge
 	case !o.readsItself || time.Since(s.Taken) > defaultMaxAge:
 		return r
 	}
@@ -124,6 +124,7 @@ func (o *output) reading() (r switchgear.Reading) {
 		if count, r.CountChanged = o.operations.undisputed(); count.Err == nil && finite(count.Value) { // The state could hold no other.
 			r.Operations, r.Counted = count.Value, count.Taken
 		}
+		r.Switched = slices.MaxFunc([]time.Time{r.Switched, o.operations.seen().turned}, time.Time.Compare)
 	}
 	return o.pretended.over(r)
 }
@@ -138,6 +139,9 @@ func (g *Gateway) view(o *output) switchgear.View {
 	v := switchgear.View{Clocks: g.clocks(), Position: o.reading(), Standby: o.standby, Since: o.since}
 	if q := g.questions[o.subject]; q != nil {
 		v.Meter, v.Recovered = q.meter, slices.ContainsFunc(q.restoredBy, func(restore *question) bool { return restore.overdueFor(o) })
+	}
+	if o.lockout != nil {
+		v.LockedOut = o.lockout.lastSet()
 	}
 	v.Grid = func(t *switchgear.Task) switchgear.Grid { return g.gridFor(o, t, v.Clocks) }
 	v.Lock = func(t *switchgear.Task) switchgear.Lock { return g.lockOf(o, t, v) }

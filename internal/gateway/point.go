@@ -111,7 +111,7 @@ func (p *point) report(s field.Sample) {
 	}
 	if s.Err == nil {
 		if p.last != nil && *p.last != s.Value {
-			p.changed, p.sight.switched = time.Now(), time.Now()
+			p.changed, p.sight.switched, p.sight.turned = time.Now(), time.Now(), time.Now()
 		}
 		p.last = new(s.Value)
 	}
@@ -119,7 +119,10 @@ func (p *point) report(s field.Sample) {
 		if p.changed = time.Now(); s.Was != nil {
 			p.sight.switched = p.changed
 		}
-		p.dispute(rounded(*cmp.Or(s.Was, new(math.NaN())) * p.scale))
+		was := rounded(*cmp.Or(s.Was, new(math.NaN())) * p.scale)
+		if p.dispute(was); p.last != nil && finite(was) && was != *p.last {
+			p.sight.turned = p.changed
+		}
 	}
 	if s.Set || (s.Err == nil && s.Value != 0 && p.valid(s.Value)) {
 		p.noteSet(s)

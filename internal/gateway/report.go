@@ -113,7 +113,7 @@ func (g *Gateway) noteCourse(o *output) {
 }
 
 func (o *output) stands() (_ report.Position, moved time.Time) {
-	r := o.reading()
+	r := o.Steady(o.reading(), time.Now())
 	if o.Sense != switchgear.Contact || !r.Known {
 		return report.Unknown, time.Time{}
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
@@ -14,8 +15,8 @@ type sight struct {
 	// good is its last valid reading, and failed when it last could not be read.
 	good   field.Sample
 	failed time.Time
-	// switched is when it last showed another value, in a reading or an event.
-	switched time.Time
+	// switched is when it last had an event or another reading, and turned when either last gave another value.
+	switched, turned time.Time
 	// interval lay between its last two valid readings.
 	interval time.Duration
 	// blindUntil is the end of the last long gap, and setUntil that of the last gap which began at a value other than 0.
@@ -50,6 +51,13 @@ func (p *point) seen() sight {
 	return p.sight
 }
 
+// lastSet returns when the point may last have had a value other than 0.
+func (p *point) lastSet() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.MaxFunc([]time.Time{p.nonZero, p.sight.setUntil}, time.Time.Compare)
+}
+
 // barsClose adds what a lockout says of a close.
 func (p *point) barsClose(lock *switchgear.Lock, o *output, t *switchgear.Task, v switchgear.View) {
 	s, _ := p.undisputed()
@@ -59,7 +67,7 @@ func (p *point) barsClose(lock *switchgear.Lock, o *output, t *switchgear.Task, 
 		seen.blindUntil = now
 	}
 	switch {
-	case seen.good.Value != 0, seen.setUntil.After(chosen), p.setSince(chosen):
+	case seen.good.Value != 0, p.lastSet().After(chosen), o.LockedOutSince(chosen, v):
 		lock.Set = p.name
 	case seen.blindUntil.Sub(opened) > justNow: // The first poll after a gap may be on its way.
 		lock.Unseen = p.name

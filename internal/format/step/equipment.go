@@ -66,3 +66,12 @@ func (e Equipment) add(f *manifest.Feeder, standby int) {
 	breaker["position"] = Keys{"point": f.Name + "/position", "open": open, "closed": closed}
 	e.Devices[f.Device], e.Breakers[f.Name] = device, breaker
 }
+
+// StageMW returns the amount from which the automatic shed opens a feeder, or 0 if the table gives none.
+func StageMW(f *manifest.Feeder) float64 {
+	if !f.UnderFrequency {
+		return 0
+	}
+	kw, _ := strconv.ParseFloat(f.Point("stage_kw"), 64) // It is 0 for a feeder with no stage.
+	return kw / 1000
+}

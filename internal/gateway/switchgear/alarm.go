@@ -59,7 +59,7 @@ func (o *Output) Watching(v View) bool {
 func released(t *Task, v View) bool { return !v.Meter.InEvent() && v.Own.Sub(t.Expires) > watchFor }
 
 func (o *Output) trouble(t *Task, v View) (kind, why string) {
-	r, over := o.position(v), v.Left(t.Order) == 0
+	r, over := o.Steady(o.position(v), v.Now), v.Left(t.Order) == 0
 	clearAlready := o.Sense == Coil && t.ByHand && !t.raised
 	unseen := o.Sense == Blind || (o.Once && o.Sense != Contact) || (t.Lowered && (clearAlready || !o.showsRest())) || (o.Level && r.Absent)
 	switch {

@@ -45,8 +45,8 @@ type Reading struct {
 	Absent bool
 	// Taken is when it was asked for, and Changed when the point last gave another value than before.
 	Taken, Changed time.Time
-	// Switched is Changed without the mere hints, such as a restart of the device.
-	Switched time.Time
+	// Switched is Changed and CountChanged without the mere hints, such as a restart of the device. Turned is when the contact itself last gave another value.
+	Switched, Turned time.Time
 	// Failed is when it last could not be read, and MaxAge how long the file lets a reading count.
 	Failed time.Time
 	MaxAge time.Duration
@@ -73,6 +73,8 @@ type View struct {
 	Clocks
 	Position Reading
 	Lock     func(*Task) Lock
+	// LockedOut is when its lockout may last have been set, as far as this process has seen.
+	LockedOut time.Time
 	// Standby is set while another gateway is the output's closer. Since is when this one started, or last stood by.
 	Standby bool
 	Since   time.Time
@@ -91,7 +93,7 @@ type Output struct {
 	Tasks []*Task
 	// Permit is nil unless a shed of the mesh is known to have raised it.
 	Permit *Permit
-	// Forfeited is set when that ends unused. The caller clears it, and sees to it that no earlier state brings the permit back.
+	// Forfeited is set when that ends unused, or meets a lockout. The caller clears it, and sees to it that no earlier state brings the permit back.
 	Forfeited bool
 	// Given is the most that a level may have been left with, or nil. PastUnread is set while the orders from before the start are wanted, and not known.
 	Given      *float64
@@ -106,6 +108,8 @@ type Output struct {
 	left, closed time.Time
 	// moving is nil once the readings have caught up with the commands.
 	moving *move
+	// arrival is the reading that first showed a breaker's last command.
+	arrival Reading
 	// pulse is the last command of a coil that both trips and closes, until the contact has moved.
 	pulse *move
 	// low is when it last read Rest.

@@ -26,6 +26,8 @@ type Permit struct {
 	// Manual is set once a close has been held back for good, and HeldBack is the date of its order. It then takes a newer order by hand.
 	Manual   bool      `json:"manual,omitempty"`
 	HeldBack time.Time `json:"heldBack,omitzero"`
+	// LockedOut is about when, since the machine's boot, its lockout was last set, or 0.
+	LockedOut time.Duration `json:"lockedOut,omitempty"`
 	// Operations is the breaker's count of them, as far as it was watched while it counted the trip. Untripped is its count before that.
 	Operations *float64 `json:"operations,omitempty"`
 	Untripped  *float64 `json:"untripped,omitempty"`
@@ -74,6 +76,18 @@ func (o *Output) followPermit(v View) {
 	if o.Permit != nil && !o.keepsPermit(v) {
 		o.Permit, o.Forfeited = nil, true
 	}
+	if p, set := o.Permit, v.Up-v.Now.Sub(v.LockedOut); p != nil && !v.LockedOut.IsZero() && set-p.LockedOut >= seenEvery {
+		p.LockedOut, o.Forfeited = set, o.Forfeited || set-p.LockedOut > BlindFor
+	}
+}
+
+// LockedOutSince reports whether a process before this one may have seen the lockout set after a moment.
+func (o *Output) LockedOutSince(moment time.Time, v View) bool {
+	p := o.Permit
+	if p == nil || p.LockedOut == 0 || moment.After(v.Since) {
+		return false
+	}
+	return v.Now.Add(p.LockedOut + seenEvery + BlindFor - v.Up).After(moment)
 }
 
 // earnsWithin is how soon after its trip an output must be seen to have moved. A breaker that is seen open later may have stuck, and been opened by a crew.

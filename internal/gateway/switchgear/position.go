@@ -40,7 +40,7 @@ func (o *Output) followPulse(v View) {
 	if t := o.newest(byAnother); t != nil && o.left.IsZero() {
 		o.pulse = &move{to: t.To, left: v.Since}
 	}
-	if m, r := o.pulse, v.Position; m != nil && (r.Changed.After(m.left) || (r.Known && r.Level == m.to)) {
+	if m, r := o.pulse, v.Position; m != nil && (r.Turned.After(m.left) || (r.Known && r.Level == m.to)) {
 		o.pulse = nil
 	}
 }
@@ -52,8 +52,18 @@ func (o *Output) followMove(r Reading) {
 		return
 	}
 	if arrived := r.Level == m.to || (r.Level < m.to) == m.lowers; arrived || r.Taken.Sub(m.ended) >= o.Within {
-		o.moving = nil
+		if o.moving, o.arrival = nil, (Reading{}); arrived && !o.Level {
+			o.arrival = r
+		}
 	}
+}
+
+// Steady passes over a contact's bounce just after a command has shown. It is for reports and alarms, and no command rests on it.
+func (o *Output) Steady(r Reading, now time.Time) Reading {
+	if a := o.arrival; r.Known && r.Taken.Sub(a.Taken) < bounceFor && now.Sub(a.Taken) < usualAge {
+		r.Level = a.Level
+	}
+	return r
 }
 
 // lowering reports whether the last command was a close, which the reading may be too old to show.

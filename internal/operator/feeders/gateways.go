@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -81,15 +80,15 @@ func addAuthorities(mesh step.Keys, names []string) {
 
 // addStage gives a feeder its rows in the automatic shed and restore.
 func addStage(file step.Keys, f *manifest.Feeder) error {
-	kw, _ := strconv.ParseFloat(f.Point("stage_kw"), 64) // It is 0 for a feeder with no stage.
-	if kw == 0 || !f.UnderFrequency {
+	mw := step.StageMW(f)
+	if mw == 0 {
 		return nil
 	}
 	questions := table(file, "question")
 	if table(questions, "shed")["amounts"] == nil {
 		return fmt.Errorf("feeder %q has a stage of the automatic shed, so the office's gateway.toml needs [question.shed], with amounts in MW", f.Name)
 	}
-	appendRow(table(questions, "shed"), "open", step.Keys{"breaker": f.Name, "at_least": kw / 1000})
+	appendRow(table(questions, "shed"), "open", step.Keys{"breaker": f.Name, "at_least": mw})
 	switch {
 	case f.Point("close") == "":
 	case questions["restore"] == nil:
