@@ -161,7 +161,7 @@ func (g *Gateway) add(given *order) (isNew bool) {
 		return false
 	}
 	var hostAhead time.Duration
-	if slices.Contains(g.authorities, given.Authority) {
+	if len(g.sources) > 0 && slices.Contains(g.authorities, given.Authority) { // The state is read before there are any.
 		hostAhead = g.sourceOf(given.Authority).HostAhead()
 	}
 	given.Seen, given.End = time.Now(), g.clock.End(given.Opened, given.Expires, hostAhead)
