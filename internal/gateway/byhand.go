@@ -42,6 +42,13 @@ func (g *Gateway) closeTask(o *output, given *order) *switchgear.Task {
 	return &switchgear.Task{Order: &given.Order, Kind: switchgear.Close, Reserve: subject != nil && subject.closesAsReserve(o), Refused: !given.ByHand || given.Stranger}
 }
 
+// noteCloseByName takes such an order for any gateway's breaker. It needs the gateway's lock.
+func (g *Gateway) noteCloseByName(given *order) {
+	if g.questionFor(given.Question).namesBreaker && given.ByHand && given.Opened.After(g.closedByName) && !g.meshClocks().Early(&given.Order) {
+		g.closedByName = given.Opened
+	}
+}
+
 // voteOnClose agrees unless the gateway's own reading asks for a shed. If the file does not show which question sheds, any that gateways put may.
 func (g *Gateway) voteOnClose() (string, error) {
 	metered := g.sagQuestions()

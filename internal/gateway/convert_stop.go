@@ -10,7 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 )
 
-// A plain coil of an old file may be a pulse, so an order from before the start trips it only if nothing can have been sent.
+// A pulse may turn a breaker over, and a plain coil of an old file may be one. So an order from before the start trips it only if nothing can have been sent.
 // No trip waits for the disk, so only the state that a gateway writes as it stops says that, and only until the next start.
 
 const (
@@ -20,11 +20,13 @@ const (
 	standbyClaim = "standby"
 )
 
-func (o *output) isPlainCoil() bool { return o.Once && o.raise != nil && o.Sense == switchgear.Coil }
+func (o *output) mayBeAPulse() bool {
+	return o.Toggles || (o.Once && o.raise != nil && o.Sense == switchgear.Coil)
+}
 
 // renewStamp returns the stamp that the last start left, if any, and the new one, which is empty if it cannot be written.
 func (g *Gateway) renewStamp() (last, next string) {
-	if !slices.ContainsFunc(g.outputs, (*output).isPlainCoil) {
+	if !slices.ContainsFunc(g.outputs, (*output).mayBeAPulse) {
 		return "", ""
 	}
 	path := filepath.Join(g.mesh.State, stampFile)
@@ -42,7 +44,7 @@ func writeStamp(path string) string {
 // recordedSince returns the date from which the state has all of an output's commands, as the gateway stops, or the zero time.
 func (g *Gateway) recordedSince(o *output) time.Time {
 	switch stoodBy := o.standby || o.since.After(g.started); {
-	case !o.isPlainCoil() || stoodBy || g.machine.othersHold(standbyClaim, o.raise.Cells[0]):
+	case !o.mayBeAPulse() || stoodBy || g.machine.othersHold(standbyClaim, o.raise.Cells[0]):
 		return time.Time{}
 	case o.Recorded.IsZero():
 		return g.clocks().Date(o.since)

@@ -302,7 +302,7 @@ func (j *judge) movedByHand(open bool) {
 
 // excuse names the reason why no gateway could tell the last opening by hand from a shed, if there is one. These are all that the manual admits.
 func (j *judge) excuse(at *site, twin bool) string {
-	const within, blindFor = 2500 * time.Millisecond, 10 * second
+	const within = 2500 * time.Millisecond
 	attempts := j.trips[at]
 	if twin { // A standby goes by the trip that its closer owes.
 		for _, heard := range j.heard[at] {
@@ -314,12 +314,6 @@ func (j *judge) excuse(at *site, twin bool) string {
 	}
 	if near(j.openAt) {
 		return "opened by hand within confirm_within of a trip"
-	}
-	for _, gap := range j.gaps[at] {
-		holds := func(moment time.Time) bool { return moment.After(gap[0].Add(-poll)) && !moment.After(gap[1]) }
-		if gap[1].Sub(gap[0]) <= blindFor && holds(j.openAt) && holds(j.shutAt) {
-			return "moved by hand in under 10 s without a reading"
-		}
 	}
 	return ""
 }

@@ -188,7 +188,9 @@ func (g *Gateway) needOf(q *question) need {
 		if e.awaitsRestore(q, option, now) || g.dipOutlasted(q, e.newest, now) {
 			return n
 		}
-	case !lasts, now.Left(&e.newest.Order) == 0 && !q.watchedSince(e.newest): // It may have missed the calm between two events.
+	case !lasts, q.shedsLoad() && e.newest.Opened.Before(g.closedByName):
+		return n
+	case now.Left(&e.newest.Order) == 0 && !q.watchedSince(e.newest): // It may have missed the calm between two events.
 		return n
 	}
 	for _, row := range q.switches {

@@ -137,7 +137,7 @@ func (g *Gateway) excludeOthers() error {
 func (g *Gateway) takeOver(o *output) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if o.standby && o.isPlainCoil() {
+	if o.standby && o.mayBeAPulse() {
 		g.machine.hold(standbyClaim, o.raise.Cells[0])
 	}
 	if o.standby && !g.mesh.Standby && g.becomeCloser(o.cells()) == nil {

@@ -108,3 +108,12 @@ func TestOldRowOfAReservesQuestionIsNotTakenForATrip(t *testing.T) {
 		})
 	}
 }
+
+func TestToggleIsShedByAnOrderThatCameWhileItsGatewayWasShutDown(t *testing.T) {
+	onBench(t, toggling, func(b *bench) {
+		b.shutDown()
+		b.save(b.outcome("", "shed", "30"))
+		b.restart(second)
+		b.want(10*second, "trip=1", "")
+	})
+}

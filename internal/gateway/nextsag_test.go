@@ -158,3 +158,21 @@ func TestOrderThatComesDuringALookIsNotTakenForOver(t *testing.T) {
 		}
 	})
 }
+
+func TestSagThatReturnsAfterACloseByNameIsProposedAgain(t *testing.T) {
+	for _, breaker := range []string{"site/feeder", "other/mill"} {
+		onBench(t, declared, func(b *bench) {
+			b.set("frequency", 49.3)
+			b.automatic("shed", "30")
+			time.Sleep(5 * second)
+			b.set("frequency", 49.7)
+			b.order("close "+breaker, "close")
+			b.wantAsked(5*second, "")
+			b.set("frequency", 49.3)
+			b.wantAsked(second, "shed")
+			b.automatic("shed", "30")
+			b.wantAsked(time.Minute, "")
+			b.want(0, map[bool]string{true: "trip=1 shut=1 trip=1", false: "trip=1"}[breaker == "site/feeder"], "")
+		})
+	}
+}

@@ -138,6 +138,7 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 		}
 		g.noteProposer(given, outcome)
 		g.oweAnswer(outcome)
+		g.noteCloseByName(given)
 		given.watchedFrom = time.Now().Add(min(0, given.Opened.Sub(g.meshClocks().Own)))
 		if g.add(given) {
 			g.voidFarOrders(given)

@@ -169,7 +169,7 @@ func (g *Gateway) loadState() {
 			unedited := kept.Wiring == o.wiring() && (kept.Inputs == "" || kept.Inputs == g.inputs(o))
 			o.resume(kept, unedited && (permitsHold || o.Level))
 		}
-		if at >= 0 && isLast && o.isPlainCoil() {
+		if at >= 0 && isLast && o.mayBeAPulse() {
 			o.Recorded = s.Outputs[at].Recorded
 		}
 		o.since, o.PastUnread = g.started, g.needsPast()

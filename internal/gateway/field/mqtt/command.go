@@ -18,6 +18,9 @@ import (
 // expiryMargin is taken off a command's life, since a broker counts it in whole seconds of its own clock.
 const expiryMargin = time.Second
 
+// closeLife is how long a broker may keep a close. With less, one that is read at the end of a second could be dropped at once.
+const closeLife = 2 * time.Second
+
 // publish retains nothing, so that a device which subscribes later gets no old command.
 func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJSON bool) error {
 	s := b.live.Load()
@@ -50,7 +53,11 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 		return field.NotSent(errors.New("it expires sooner than a broker can count"))
 	}
 	// The broker counts from when it reads the command, which may be at the end of the attempt.
-	*message.Properties.MessageExpiry = uint32((left - expiryMargin - limit) / time.Second)
+	life := left - expiryMargin - limit
+	if c.Closes {
+		life = min(life, closeLife)
+	}
+	*message.Properties.MessageExpiry = uint32(life / time.Second)
 	if err := field.GiveUpAfter(s.socket, limit); err != nil {
 		return field.NotSent(err)
 	}
