@@ -117,3 +117,21 @@ func TestToggleIsShedByAnOrderThatCameWhileItsGatewayWasShutDown(t *testing.T) {
 		b.want(10*second, "trip=1", "")
 	})
 }
+
+func TestBounceThatOnePollCatchesEndsNoPermitIfTheNextComesInTime(t *testing.T) {
+	for nextPoll, closes := range map[time.Duration]int{200 * time.Millisecond: 1, second: 1, 2500 * time.Millisecond: 0} {
+		onBench(t, declared, func(b *bench) {
+			b.automatic("shed", "30")
+			time.Sleep(110 * time.Millisecond)
+			b.with(func() { b.values["position"] = 0 })
+			time.Sleep(110 * time.Millisecond)
+			b.with(func() { b.values["position"], b.commands = 1, nil })
+			b.silence("position", nextPoll)
+			time.Sleep(time.Minute)
+			b.order("restore", "restore")
+			if time.Sleep(5 * second); len(b.sent()) != closes {
+				t.Errorf("with the next poll after %v it has sent %q", nextPoll, b.sent())
+			}
+		})
+	}
+}

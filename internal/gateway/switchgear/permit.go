@@ -34,6 +34,9 @@ type Permit struct {
 
 	// earned is when it was last proved, and sent when its last command left.
 	earned, sent time.Time
+	// bouncing is set while its last reading is of a bounce, and rested is when the next showed the end of that.
+	bouncing bool
+	rested   time.Time
 	// watched is exactly when it last read open, since the machine's boot.
 	watched time.Duration
 	// unseen is the end of a gap in the watch for which the count has yet to vouch, or zero.
@@ -112,7 +115,7 @@ func (o *Output) keepsPermit(v View) bool {
 	if p.earned.IsZero() && !p.inherit(v) {
 		return false
 	}
-	settled := p.earned.Add(bounceFor)
+	settled := p.settles(r, o.Within)
 	if v.Now.Before(settled) {
 		return p.followCount(r, o.Within)
 	}
@@ -131,6 +134,18 @@ func (o *Output) keepsPermit(v View) bool {
 		p.Seen = p.watched
 	}
 	return (p.unseen.IsZero() || p.Operations != nil) && p.followCount(r, o.Within)
+}
+
+// settles returns the moment after which a change of the contact is no bounce. One that a poll has caught ends with the next poll, if that is in time.
+func (p *Permit) settles(r Reading, within time.Duration) time.Time {
+	settled := p.earned.Add(bounceFor)
+	if r.Known {
+		if p.bouncing && r.Level == Open && r.Taken.Sub(p.earned) < within {
+			p.rested = r.Turned
+		}
+		p.bouncing = r.Level != Open && r.Taken.Before(settled)
+	}
+	return slices.MaxFunc([]time.Time{settled, p.rested}, time.Time.Compare)
 }
 
 // inherit takes up the permit of an earlier process, and reports false if that ended too long ago.
