@@ -1,11 +1,14 @@
-# DP6: 16 of 10,000 drawn shifts shed too much, or show too little
+# DP6: 16 of 10,000 drawn shifts shed too much, or showed too little
 
-State: open
-
-Known issue (Dispatching): A shed, a restore and another shed within seconds can trip too much, and a dispatcher's host that has just restarted may overlook a feeder that failed to close.
+State: fixed
 
 Found by `TestDrawnShiftsShedWhatWasOrderedAndShowWhatIsOff`, in the seeds from 100,000. Its gateways are models, and none of these was run on real hosts.
 
-- **How it shows.** In one, 30 MW were off under an order of 16. In another, a restarted desk showed 15 MW off where 18 were. In a third, 14 MW were off under a limit of 12, after restarts. The others fail in these three ways, and were not read.
-- **Cause.** In the first, trips that a restore had withdrawn had yet to show, and the next order did not count them. The others are not traced.
-- **Tests.** `TestOrderCountsTheTripsThatARestoreHasJustFailedToStop` and `TestShiftsThatHaveFailedInALongSweep`, both expected to fail.
+| Seeds | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| 5 | 30 MW were off under an order of 16 | A restore had withdrawn trips that had yet to show, and the next order did not count them | Such a trip is awaited like any other, for 10 s |
+| 10 | A desk with a new disk showed 15 MW off where 18 were, or passed the limit | It ignored all trips of a step that today's table forbids, and trusted gateways to tell. A silent one did not | A feeder that a saved step names, and on which nobody reports, may be off whatever the table says |
+| 1 | A restarted desk called a close failed that then took | Its gateway had not had the release yet | It reads `closing` while that step is in force |
+
+- **Cost.** If the withdrawn trips never left, a shed that follows within seconds is up to 10 s late.
+- **Tests.** `TestOrderCountsTheTripsThatARestoreHasJustFailedToStop`, `TestBlankDeskCountsASilentFeederThatHasBecomeExemptAgainstTheLimit`, and the 16 seeds in `TestShiftsThatHaveFailedInALongSweep`.

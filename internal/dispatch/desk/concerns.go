@@ -95,7 +95,9 @@ func (p *planner) feederConcerns(v *qmeshv1.SheddingView) (lines []string) {
 	name("failed to open", func(f *feeder) bool { return f.state == failedToOpen })
 	name("failed to close", func(f *feeder) bool { return f.state == failedToClose })
 	name("silent", func(f *feeder) bool { return f.missed() && !f.unheard })
-	name("not heard yet, since this host has just started", (*feeder).expected)
+	name("not heard yet, since this host has just started", func(f *feeder) bool {
+		return f.expected() || f.unheard && f.state == opening && p.started.Sub(f.turn.Tripped) >= confirmWithin
+	})
 	name("off by an automatic shed or one by hand, which `qmesh restore` does not end", func(f *feeder) bool { return f.shedAside })
 	name("off for too long", p.tooLong)
 	name("off, though the table no longer lets orders shed it", func(f *feeder) bool { return f.turn.isOff() && !f.Ordered })

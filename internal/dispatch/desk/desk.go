@@ -118,15 +118,17 @@ func (d *Desk) Saved(now time.Time, steps ...*step.Motion) {
 		// Voters that check nothing could save anybody's order, which this host would then carry out in its own name.
 		if d.ledger.Add(m); d.Table.Check(m, &d.ledger) == nil {
 			d.take(m, now)
-		} else if kept := withoutTrips(*m); d.Table.Check(kept, &d.ledger) == nil {
-			d.take(kept, now) // The table may have changed since. Its order has replaced the last all the same, and gateways say what has opened.
+		} else if d.Table.Check(withTrips(*m, nil), &d.ledger) == nil {
+			// The table may have changed since. Its order has replaced the last all the same, and what no gateway reports on may have opened.
+			d.take(withTrips(*m, slices.DeleteFunc(slices.Clone(m.Open), func(at int) bool { return !d.unseen(at, now) })), now)
 		}
 	}
 	d.observe(d.Table.Feeders, now)
 }
 
-func withoutTrips(m step.Motion) *step.Motion {
-	m.Open, m.Keep = nil, m.Off()
+// withTrips returns a step that opens only some of its feeders, and keeps the others.
+func withTrips(m step.Motion, open []int) *step.Motion {
+	m.Open, m.Keep = open, slices.DeleteFunc(m.Off(), func(at int) bool { return slices.Contains(open, at) })
 	return &m
 }
 

@@ -41,6 +41,8 @@ type feeder struct {
 	counts, permit bool
 	// seen is set if a gateway says where it stands, closer if that is the one that can close it, and watchOnly if it only pretends.
 	seen, closer, watchOnly bool
+	// mayOpen is set while its trip is awaited, even if that has been taken back.
+	mayOpen bool
 	// mayClose is set if it is off, and a step in force may still close it.
 	mayClose bool
 	// Once a release has left it open, unbarred is set if another could close it. again is set if the next step is to keep it for that.
@@ -92,16 +94,19 @@ func (d *Desk) look(at int, drill bool, now time.Time) *feeder {
 	}
 	inLine := seen && d.stepOrder(s).Waits && now.Sub(t.learned) < step.ValidFor+confirmWithin
 	awaited := f.unheard || inLine || now.Sub(t.learned) < confirmWithin
+	deaf := d.live(now) && !d.couldHear(now)
 	switch {
-	case t.wanted() && t.undecided() && (awaited || d.live(now) && !d.couldHear(now)):
+	case t.wanted() && t.undecided() && (awaited || deaf):
 		f.state, f.why = opening, ""
 	case awaited && t.Held && !t.wanted() && (t.isOff() || f.unheard),
+		seen && f.mayClose && !s.knows(t.Changed, t),
 		seen && t.undecided() && !t.wanted() && now.Sub(t.learned) < TakeOverAfter: // The answer to the next renewal tells.
 		f.state, f.why = closing, ""
 	case t.Held && f.state == silent:
 		f.why += ", and it may be off"
 	}
-	if t.isOff() || f.state == opening {
+	f.mayOpen = f.state == opening || seen && t.overtaken() && (now.Sub(t.Tripped) < confirmWithin || deaf)
+	if t.isOff() || f.mayOpen {
 		f.load = cmp.Or(t.Load, d.load(at, nil))
 	}
 	f.counts = t.isOff() && (t.wanted() || seen && s.knows(t.Changed, t) && !f.mayClose) && (drill || !t.WatchOnly)

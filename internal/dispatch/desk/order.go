@@ -98,7 +98,7 @@ func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
 		line = append(line, p.line(p.worthATry)...)
 	}
 	open := p.makeUp(line)
-	willBeOff := func(f *feeder) bool { return f.counts || f.state == opening }
+	willBeOff := func(f *feeder) bool { return f.counts || f.mayOpen }
 	surplusKW := loadKW(open...) - p.shortKW()
 	restore := p.dispensable(p.longestOff((*feeder).closable), surplusKW)
 	m := moves{open: open}

@@ -58,7 +58,7 @@ func (p *planner) surplusKW() int64 {
 
 // shortKW is what will still be missing once the breakers that are awaited have opened.
 func (p *planner) shortKW() int64 {
-	return -p.surplusKW() - loadKW(where(p.feeders, func(f *feeder) bool { return f.state == opening })...)
+	return -p.surplusKW() - loadKW(where(p.feeders, func(f *feeder) bool { return f.mayOpen })...)
 }
 
 // roomKW is what the limit leaves. Unlike the voters, it also counts the feeders that have not been seen to close.

@@ -158,6 +158,15 @@ func (d *Desk) sight(at int, now time.Time) (s sight, seen bool) {
 	return s, seen
 }
 
+// unseen reports whether no gateway says where a feeder of the table stands.
+func (d *Desk) unseen(at int, now time.Time) bool {
+	if !d.Table.Lists(at) {
+		return false
+	}
+	_, seen := d.sight(at, now)
+	return !seen
+}
+
 // knows reports whether a gateway had taken a step of a turn when it spoke. It may forget one that is long over.
 func (s sight) knows(slot uint64, t *Turn) bool {
 	return s.step >= slot || s.at.Sub(t.Tripped) > step.Lapse

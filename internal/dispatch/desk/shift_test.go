@@ -21,12 +21,12 @@ func TestDrawnShiftsShedWhatWasOrderedAndShowWhatIsOff(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			newShift(t, rand.New(rand.NewPCG(seed, 1))).play()
+			newShift(t, rand.New(rand.NewPCG(seed, 2))).roughen().play()
 		})
 	}
 }
 
 func TestOrderCountsTheTripsThatARestoreHasJustFailedToStop(t *testing.T) {
-	tooltest.ExpectFailure(t, "DP6", "40 MW are off")
 	w := newWorld(t, 100, tens(4)...)
 	w.breakers[0].lag, w.breakers[1].lag = 3*time.Second, 3*time.Second
 	for _, mw := range []float64{20, 0, 20} {
@@ -36,7 +36,6 @@ func TestOrderCountsTheTripsThatARestoreHasJustFailedToStop(t *testing.T) {
 }
 
 func TestShiftsThatHaveFailedInALongSweep(t *testing.T) {
-	tooltest.ExpectFailure(t, "DP6", "MW are off")
 	for _, seed := range []uint64{
 		100273, 100581, 102779, 103452, 104052, 104441, 104633, 105442, 105823, 106235, 106434, 106504, 106810, 107309, 107835, 108886,
 	} {
@@ -50,7 +49,8 @@ const chiefMW, juniorMW, juniorAloneMW = 60, 30, 12
 // shift is a world with unequal dispatchers, which is judged from the breakers and from its own account of the orders.
 type shift struct {
 	*world
-	draw *rand.Rand
+	draw  *rand.Rand
+	rough bool
 	// standing is the last order that was given, and asked the junior's that waits for the chief.
 	standing, asked given
 	// wasOpen is where each breaker stood at the last look, and back when it came back, unless it is off again.
@@ -78,11 +78,31 @@ func newShift(t *testing.T, draw *rand.Rand) *shift {
 		s.body.Feeders[at].Group, b.lag = string("AB"[at%2]), time.Duration(draw.IntN(4))*time.Second
 	}
 	s.gateways[len(s.gateways)-1].watchOnly = draw.IntN(4) == 0
-	s.gateways[0].lie = func(r *report.Report) { // Its RTU is busy until each trip shows.
+	s.makeBusy(0)
+	s.report()
+	return s
+}
+
+// makeBusy has a gateway's RTU be busy until each trip shows.
+func (s *shift) makeBusy(gateway int) {
+	s.gateways[gateway].lie = func(r *report.Report) {
 		for i, b := range r.Breakers {
-			if b.Order != nil && b.Order.Wants == report.Open && !s.breakers[i].shows.IsZero() {
+			if b.Order != nil && b.Order.Wants == report.Open && !s.breakers[gateway*perGateway+i].shows.IsZero() {
 				r.Breakers[i].Alarm, b.Order.Waits = "missed", true
 			}
+		}
+	}
+}
+
+// roughen lets meters lag too, any RTU be busy, any gateway but the first be a pilot, and more of the table change.
+func (s *shift) roughen() *shift {
+	s.rough = true
+	for _, b := range s.breakers {
+		b.lag, b.meterLag = time.Duration(s.draw.IntN(7))*time.Second, time.Duration(s.draw.IntN(7))*time.Second
+	}
+	for i, g := range s.gateways {
+		if g.watchOnly = i > 0 && s.draw.IntN(6) == 0; s.draw.IntN(3) == 0 {
+			s.makeBusy(i)
 		}
 	}
 	s.report()
@@ -111,10 +131,11 @@ func (s *shift) play() {
 func (s *shift) strike() {
 	i, at, coin := s.draw.IntN(2), s.draw.IntN(len(s.breakers)), s.draw.IntN(3) == 0
 	b, order := s.breakers[at], func() { s.place(i, float64(8*s.draw.IntN(4)), coin) }
-	events := []struct {
+	type happening struct {
 		name string
 		do   func()
-	}{
+	}
+	events := []happening{
 		{"an order", order},
 		{"an order, and then a cut before its reports", func() {
 			s.deaf = true
@@ -139,6 +160,13 @@ func (s *shift) strike() {
 		}},
 		{"the frequency changes", func() { s.sag = coin }},
 		{"a feeder's exemption changes", func() { s.body.Feeders[max(1, at)].Ordered = !coin }},
+	}
+	if s.rough {
+		events = append(events,
+			happening{"three orders in a row", func() { order(); order(); order() }},
+			happening{"a feeder's priority changes", func() { s.body.Feeders[at].Priority++ }},
+			happening{"a feeder's group changes", func() { s.body.Feeders[at].Group = string("AB"[i]) }},
+		)
 	}
 	event := events[s.draw.IntN(len(events))]
 	s.Logf("%d: %s (d%d, %s, %v)", s.now.Unix(), event.name, i, b.Name, coin)
@@ -189,7 +217,11 @@ func (s *shift) approve() {
 
 // try puts an order on account, unless the desk refuses it or the voters hold it.
 func (s *shift) try(i int, request *qmeshv1.OrderRequest, account *given, order given) {
-	s.now = s.now.Add(time.Second)
+	if !s.rough { // Its contacts stand still meanwhile, which makes them slower yet.
+		s.now = s.now.Add(time.Second)
+	} else if s.tick() {
+		s.report()
+	}
 	first, plan, err := s.desks[i].Plan(fmt.Sprint("d", i), request, s.now)
 	if err != nil {
 		return

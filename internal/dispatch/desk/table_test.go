@@ -58,3 +58,13 @@ func TestBlankDeskShowsWhatAStepHasOpenedThatTodaysTableForbids(t *testing.T) {
 	w.desks[0], w.body.Grants[1].Groups = nil, []string{"A"}
 	w.run(time.Minute) // The voters would hold each step that left those out.
 }
+
+func TestBlankDeskCountsASilentFeederThatHasBecomeExemptAgainstTheLimit(t *testing.T) {
+	w := newWorld(t, 20, tens(6)...)
+	w.order(0, 20, 0)
+	w.run(time.Minute)
+	w.body.Feeders[0].Ordered, w.gateways[0].cut, w.desks[1] = false, true, nil
+	w.start(0, desk.Memory{})
+	w.run(3*time.Minute, w.within(20, 20))
+	w.wantConcern(0, "silent: f0, f1")
+}

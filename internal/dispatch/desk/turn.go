@@ -53,6 +53,11 @@ func (t *Turn) isOff() bool  { return !t.Off.IsZero() && t.On.IsZero() }
 // undecided reports whether its trip has been seen neither to work nor to fail.
 func (t *Turn) undecided() bool { return t.Held && t.Off.IsZero() && t.Failed == "" }
 
+// overtaken reports whether its trip was taken back before it had had its time to show.
+func (t *Turn) overtaken() bool {
+	return t.undecided() && !t.wanted() && t.Released.Sub(t.Tripped) < confirmWithin
+}
+
 // overruled reports whether a person has closed the feeder against the order, since some time.
 func (t *Turn) overruled(since time.Time) bool {
 	return t.Failed == closedByOthers && !t.WatchOnly && t.On.After(since)
@@ -103,7 +108,7 @@ func (d *Desk) followStanding(now time.Time) {
 		case releasedUnawares && (last.Changed < m.Slot || !last.isOff()): // To keep a feeder takes back no release.
 		case last.isOff():
 			last.Owed, last.Released = last.Released, time.Time{}
-		case d.Table.MayOpen(&step.Order{}, at) == nil: // The step that opened it is not known here.
+		case d.Table.MayOpen(&step.Order{}, at) == nil, d.unseen(at, now): // The step that opened it is not known here.
 			d.Turns[at] = &Turn{Slot: last.Slot, Changed: m.Slot, Tripped: m.Began(), Held: true, Load: d.load(at, nil), learned: now}
 		}
 	}

@@ -41,9 +41,9 @@ type breaker struct {
 	named bool
 	// released is when a step has first left it out since, whether or not its gateway has had that one.
 	released time.Time
-	// lag is how long its contact takes to show a trip, which the meter does at once. shows is when it will, or zero.
-	lag   time.Duration
-	shows time.Time
+	// lag is how long its contact takes to show a trip, and meterLag how long its meter takes to show any move. shows is when the contact will, or zero.
+	lag, meterLag time.Duration
+	shows         time.Time
 	// pretends is set if it only reads open, since its gateway watches.
 	pretends bool
 	// moves holds when the mesh has opened and closed it, in turn.
@@ -225,11 +225,11 @@ func (w *world) show(b *breaker) bool {
 	return true
 }
 
-// tick lets a second pass, and reports whether a contact has moved.
+// tick lets a second pass, and reports whether a contact or a meter has moved.
 func (w *world) tick() (moved bool) {
 	w.now = w.now.Add(time.Second)
 	for _, b := range w.breakers {
-		moved = w.show(b) || moved
+		moved = w.show(b) || moved || len(b.moves) > 0 && w.now.Sub(b.moves[len(b.moves)-1]) == b.meterLag
 	}
 	return moved
 }
@@ -255,7 +255,8 @@ func (w *world) report() {
 	for i, g := range w.gateways {
 		r := &report.Report{Sent: w.now, Steps: map[string]uint64{"north": g.step}, WatchOnly: g.watchOnly}
 		for _, b := range w.breakers[i*perGateway : min(len(w.breakers), (i+1)*perGateway)] {
-			if b.MW = new(b.mw); b.Position == report.Open || b.isOpen() {
+			lags := len(b.moves) > 0 && w.now.Sub(b.moves[len(b.moves)-1]) < b.meterLag
+			if b.MW = new(b.mw); (b.Position == report.Open || b.isOpen()) != lags {
 				b.MW = new(0.0)
 			}
 			told := b.Breaker
