@@ -176,6 +176,8 @@ type Actuator struct {
 	// readAt is when the last reading of the slots ended.
 	readAt                 time.Time
 	lastSurvey, nextSurvey *survey
+	// newestStep is the slot of the last saved step of a dispatcher.
+	newestStep uint64
 	// The maps are by slot.
 	waiting map[uint64]*waiting
 	// settled holds the slots, of those that may be in force, which need not be read again. Each has the time

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/client"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -58,7 +59,22 @@ func (a *Actuator) Current(ctx context.Context, since time.Time) error {
 	if age(s.began) > a.slowestAnswer() {
 		return a.noWord()
 	}
-	return a.readLatest(ctx, from)
+	if err := a.readLatest(ctx, from); err != nil {
+		return err
+	}
+	return a.crossing(s, from)
+}
+
+// crossing returns an error if a step has been saved while an earlier one's round is open. That one may yet replace its order.
+func (a *Actuator) crossing(s *survey, from uint64) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, slot := range s.openSteps {
+		if from <= slot && slot < a.newestStep && !a.knows(slot) {
+			return fmt.Errorf("the round of the step in slot %d of %q is still open", slot, a.config.Authority)
+		}
+	}
+	return nil
 }
 
 // slowestAnswer is how long the voters' word may take, and still be news. Over slow links it takes a part of what a round does.
@@ -124,7 +140,9 @@ type survey struct {
 	done  chan struct{}
 	// unknown is the newest slot whose round, if it has one, may have been saved unseen.
 	unknown uint64
-	err     error
+	// openSteps holds the slots in which a dispatcher's step is being voted on.
+	openSteps []uint64
+	err       error
 }
 
 // age takes the wall clock too, since only that counts a suspension.
@@ -169,7 +187,7 @@ func (a *Actuator) keepSurveying(ctx context.Context) {
 		if s == nil {
 			continue
 		}
-		s.unknown, s.err = a.list(ctx, s.from)
+		s.unknown, s.err = a.list(ctx, s)
 		close(s.done)
 		if slow++; !asked || age(s.began) <= a.slowestAnswer() {
 			slow = 0
@@ -187,12 +205,12 @@ func (a *Actuator) rest(slowListings int) time.Duration {
 	return rand.N(1 + min(time.Duration(crowd*slowListings)*restPerVoter, 2*longestRest))
 }
 
-// list takes what the slots from one to the present hold, and returns the newest that stays unknown.
-func (a *Actuator) list(ctx context.Context, from uint64) (unknown uint64, err error) {
+// list takes what a survey's slots hold, and returns the newest that stays unknown.
+func (a *Actuator) list(ctx context.Context, s *survey) (unknown uint64, err error) {
 	oldest, present := a.window()
 	// A host lists nothing beyond its own present, and its clock may be behind.
 	owed := a.slotAt(a.clock.Own().Add(-tally.ClockAllowance))
-	for from = max(from, oldest, 1); ; from += slotsAtOnce {
+	for from := max(s.from, oldest, 1); ; from += slotsAtOnce {
 		for a.isKnown(from) {
 			from++
 		}
@@ -203,6 +221,9 @@ func (a *Actuator) list(ctx context.Context, from uint64) (unknown uint64, err e
 		for _, r := range results {
 			if holdsNoTally(r) && r.GetSlot() <= present {
 				a.settleWithout(ctx, r)
+			}
+			if r.GetState() == client.Open && step.Is(r.GetMotion().GetBody()) {
+				s.openSteps = append(s.openSteps, r.GetSlot())
 			}
 		}
 		a.take(ctx, results)

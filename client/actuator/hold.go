@@ -75,6 +75,6 @@ func (a *Actuator) ask(ctx context.Context, q *question, within time.Duration, a
 // knowsPresent reports whether the host can account for the present slot. Earlier ones may stay unknown for as long as a voter is dead.
 func (a *Actuator) knowsPresent(ctx context.Context) bool {
 	began := time.Now()
-	unknown, err := a.list(ctx, a.slotAt(a.clock.Own().Add(-justNow)))
+	unknown, err := a.list(ctx, &survey{from: a.slotAt(a.clock.Own().Add(-justNow))})
 	return err == nil && unknown == 0 && age(began) <= a.slowestAnswer()
 }

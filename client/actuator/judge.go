@@ -182,6 +182,9 @@ func (a *Actuator) queue(outcomes []*verify.Outcome) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, o := range outcomes {
+		if _, is := o.Step(); is {
+			a.newestStep = max(a.newestStep, o.Slot)
+		}
 		_, again := a.known[o.Slot]
 		a.known[o.Slot], a.settled[o.Slot] = o.Previous, time.Time{}
 		delete(a.unjudged, o.Slot)

@@ -261,7 +261,7 @@ func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
 	if t, c := o.before.task, o.before.course; t != nil {
 		part := partOf(t)
 		part.Before, part.MWBefore, part.Took, part.Undone = c.Before, c.MW, c.Took, c.Undone
-		part.Waits = t.Kind == switchgear.Shed && o.InLine(t, g.clocks())
+		part.Waits = t.Kind == switchgear.Shed && !o.standby && o.InLine(t, g.clocks())
 		b.Order = &part
 	}
 	for _, t := range o.Tasks {

@@ -57,6 +57,9 @@ func (g *Gateway) sag() (sag bool, unread error) {
 
 // gridFor returns what the gateway's own meters say of a task that puts load back. It needs the gateway's lock.
 func (g *Gateway) gridFor(o *output, t *switchgear.Task, now switchgear.Clocks) switchgear.Grid {
+	if t.Opposed && len(g.sagQuestions()) == 0 {
+		return switchgear.Sagging
+	}
 	grid := switchgear.Calm
 	for _, q := range g.sagQuestions() {
 		if o.Level && q.name != o.subject {

@@ -1,12 +1,11 @@
-# DP1b: a step can trip while a new order's round is still open
+# DP1b: a step tripped while a new order's round was still open
 
-State: open
-
-Known issue (Dispatching): If two dispatchers' steps cross, the replaced order may switch a feeder before the new one is saved, and the next step undoes that.
+State: fixed
 
 Found by a model's reading of the manual and the journal.
 
-- **How it shows.** A restore's round is slow, and another host's step of the old order is saved in the next slot. Its feeders are off for some seconds.
-- **Cause.** A gateway that asks for newer orders takes a round that is still open for one that has saved nothing yet.
-- **Not tried.** The gateway could wait for the open rounds of earlier slots, which may take their whole deadline.
-- **Tests.** `TestStepWaitsForTheOpenRoundBeforeIt`, expected to fail.
+- **How it showed.** A restore's round is slow, and another host's step of the old order is saved in the next slot. Its feeders were off for some seconds.
+- **Cause.** A gateway that asked for newer orders took a round that was still open for one that had saved nothing.
+- **Fix.** The actuator is not current while a step's round is open in a slot before a saved step. A motion that reaches the voters only after that step is held by them, since its proposer did not know it.
+- **Cost.** A step that crosses another waits for that one's outcome, which may take its deadline. So does any close at that moment.
+- **Tests.** `TestStepWaitsForTheOpenRoundBeforeIt`, which has moved to the actuator: the gateway's bench has no open rounds. No crossing was made on real hosts.

@@ -2,10 +2,11 @@
 
 State: limit
 
-Known issue (Dispatching): Unless most voting gateways have a `shed` question with a frequency meter, an order may close feeders during a sag.
+Known issue (Dispatching): If under a third of the voters have a `shed` question with a frequency meter, a gateway with none may close for an order during a sag.
 
 Found by a model's reading of the manual and the journal.
 
-- **How it shows.** A gateway that the feeder table makes with no `shed` question votes for every close, and carries it out.
-- **Why it stays.** To such a gateway a run at 59 Hz and one at 60 Hz are the same in every reading, and they want opposite votes. To refuse the setting would end all rotation at sites with no meter. A gateway that has one never closes its own breakers in a sag.
-- **Not tried.** Where only some voters have meters, the others could heed their votes to hold. One liar could then stop every restore.
+- **How it showed.** A gateway with no `shed` question voted for every close, and carried it out unless most voters held.
+- **What is fixed.** It now sends no close for a step that a third of the voters have held, since one of those is honest. The desk tries that close again. Dead meters hold too, so they cost such a close as well.
+- **The two runs.** Of five voters, one holds. It has the only meter, and sees a sag. Or the grid is calm, and it lies. The tally and all readings here are the same. The first forbids the close, and the second wants it, or one liar would stop every restore. With no meter at all, not even a vote differs.
+- **Tests.** `TestGatewayWithNoMeterHeedsMoreHoldsThanLiarsCouldCast`. `TestGatewayWithNoMeterHeedsTheOnlyVoterThatHasOne` is expected to fail.

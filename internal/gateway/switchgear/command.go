@@ -121,8 +121,8 @@ func (o *Output) mayTrip(t *Task, v View) bool {
 		return false
 	case o.Sense == Contact && o.shows(t, r) && !o.doubtsOpen(t, v), o.Toggles && !o.mayPulse(t, v):
 		return false
-	case v.Standby:
-		return !o.Once && (r.Known || !o.Level)
+	case v.Standby: // The closer would have no permit to end a step's turn, and the dispatcher's host can take another feeder.
+		return !t.Step && !o.Once && (r.Known || !o.Level)
 	}
 	return !o.Once || !o.unrecorded(t, v)
 }

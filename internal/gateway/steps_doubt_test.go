@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+func TestStandbyTripsForNoStepSinceNoneCouldCloseAgain(t *testing.T) {
+	onTable(t, dualUse, func(b *bench) {
+		standby := b.addRemote(dualUse)
+		b.stop()
+		give := func(o *verify.Outcome) {
+			b.save(o)
+			standby.g.enter([]*verify.Outcome{o})
+		}
+		give(b.stepOf(1, []int{ours}, nil))
+		time.Sleep(5 * second)
+		standby.g.locked(func() {
+			if standby.g.report().Breakers[0].Order.Waits {
+				t.Error("it tells the dispatcher's host to wait for its trip")
+			}
+		})
+		standby.want(time.Minute, "", missed)
+		give(b.outcome("", "shed", "30"))
+		standby.want(5*second, "trip=1", "")
+	})
+}
+
+func TestRestoreThatOvertakesASlowContactClosesIfTheMeterShowedTheTrip(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile        func(*bench)
+		commands, alarms string
+	}{
+		"the load goes with the trip": {func(b *bench) { b.set("mw", 0) }, "shut=1", ""},
+		"it goes when a crew opens":   {func(*bench) {}, "", heldBack},
+		"it only dips":                {func(b *bench) { b.set("mw", 0); b.set("mw", 4) }, "", heldBack},
+		"the contact is not read":     {func(b *bench) { b.set("mw", 0); b.darken("position", second/2) }, "", heldBack},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onTable(t, tabled, func(b *bench) {
+				b.set("mw", 4)
+				b.with(func() { b.stuck = true })
+				b.rotate(ours)
+				restore := b.stepOf(2, nil, nil)
+				restore.ID = step.Notes{Withdraws: true}.MotionID("2")
+				b.give(restore)
+				c.meanwhile(b)
+				time.Sleep(4 * second)
+				b.with(func() { b.stuck, b.commands, b.values["mw"] = false, nil, 0; b.move("position", 1) })
+				time.Sleep(second)
+				b.releaseAnew(2)
+				b.want(time.Minute, c.commands, c.alarms)
+			})
+		})
+	}
+}
+
+// releaseAgainst has a step let the feeder go, though some of five voters hold it.
+func (b *bench) releaseAgainst(holds int) {
+	b.renew(ours)
+	release := b.stepOf(1, nil, nil)
+	release.Agents, release.Votes = 5, []int{5 - holds, holds}
+	b.give(release)
+}
+
+func TestGatewayWithNoMeterHeedsMoreHoldsThanLiarsCouldCast(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		b.turnOff()
+		b.releaseAgainst(2)
+		b.want(time.Minute, "", heldBack)
+		b.releaseAgainst(1)
+		b.want(time.Minute, "shut=1", "")
+	})
+	onTable(t, dualUse, func(b *bench) {
+		b.turnOff()
+		b.releaseAgainst(2)
+		b.want(time.Minute, "shut=1", "")
+	})
+}
+
+func TestGatewayWithNoMeterHeedsTheOnlyVoterThatHasOne(t *testing.T) {
+	tooltest.ExpectFailure(t, "K6", `commands "shut=1"`)
+	onTable(t, tabled, func(b *bench) {
+		b.turnOff()
+		b.releaseAgainst(1)
+		b.want(time.Minute, "", heldBack)
+	})
+}
