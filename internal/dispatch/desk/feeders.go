@@ -122,7 +122,7 @@ func (f *feeder) judgeRelease(s sight, o *report.Order) {
 	}
 	barred := o.Wants == report.Closed && o.Stage == report.Barred && (o.Slot >= t.Changed || t.Owed.IsZero())
 	// Only a report from after the step's end shows that it was not carried out at the last moment.
-	f.mayClose = !barred && (f.mayClose || s.Permit && s.sent.Before(t.Expires))
+	f.mayClose = !barred && (f.mayClose || s.Permit && !t.Withdrawn && s.sent.Before(t.Expires))
 	f.unbarred = !f.mayClose && s.closer && s.Permit && !s.LockedOut
 	f.again = f.unbarred && (!barred || step.NotesIn(o.ID).Withdraws)
 }

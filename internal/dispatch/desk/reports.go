@@ -169,7 +169,11 @@ func (d *Desk) unseen(at int, now time.Time) bool {
 
 // knows reports whether a gateway had taken a step of a turn when it spoke. It may forget one that is long over.
 func (s sight) knows(slot uint64, t *Turn) bool {
-	return s.step >= slot || s.at.Sub(t.Tripped) > step.Lapse
+	opened := t.Tripped
+	if slot != t.Slot {
+		opened = latest(opened, t.Released)
+	}
+	return s.step >= slot || s.at.Sub(opened) > step.Lapse
 }
 
 // moved dates the breaker's last change, as far as that can be believed.
@@ -248,7 +252,7 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 // stillOpen ends the outage of a feeder that reads open, if it is no longer the trip of that outage which keeps it so.
 func (d *Desk) stillOpen(at int, s sight, now time.Time) {
 	o, t := d.stepOrder(s), d.turn(at)
-	closedSince := o.Slot > t.Slot && o.Wants == report.Closed && o.Stage == report.Done && !t.Off.After(t.Released)
+	closedSince := o.Slot > t.Slot && o.Wants == report.Closed && o.Stage == report.Done && !t.Off.After(t.Released) && !t.Off.After(cmp.Or(o.Took, t.Off))
 	switch tripped := o.Slot == t.Slot && o.Wants == report.Open; {
 	case !t.wanted() && (closedSince || s.OtherShed && s.knows(t.Changed, t)):
 		d.end(at, o.Took, now)

@@ -7,6 +7,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
 func TestRestoreThatOvertakesTheContactsStillClosesWhatWasTripped(t *testing.T) {
@@ -122,4 +123,35 @@ func TestSecondGatewayThatHasSeenAFeederMoveOutranksAnOlderReport(t *testing.T) 
 	w.byHand(0, report.Closed)
 	w.run(2 * time.Second)
 	w.wantOff("f2")
+}
+
+func TestReleaseThatWasDoneBeforeTheTripShowedEndsNoOutage(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.breakers[0].lag, w.breakers[0].believed, w.sag = 3*time.Second, true, true
+	w.order(0, 10, 0)
+	w.order(0, 0, 0)
+	w.run(time.Minute)
+	w.sag, w.breakers[0].LockedOut = false, true
+	w.run(time.Minute)
+	if w.wantView(0, 0, 10, "failed to close: f0"); len(w.desks[0].Ended) > 0 {
+		t.Errorf("these outages have ended: %v", w.desks[0].Ended)
+	}
+}
+
+func TestReportFromBeforeTheEndOfALongTurnSaysNothingOfItsRelease(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.breakers[0].lag = 3 * time.Second
+	for _, mw := range []float64{10, 0, 10} {
+		w.order(0, mw, 0)
+	}
+	w.run(time.Minute)
+	w.start(0, desk.Memory{})
+	w.run(2 * step.Lapse)
+	w.deaf = true
+	w.order(0, 0, 0)
+	w.run(9*time.Second, func() {
+		if f := w.view(0).GetFeeders()[0]; f.GetState() != qmeshv1.FeederView_STATE_CLOSING {
+			t.Fatalf("it has closed, and the desk shows %v", f)
+		}
+	})
 }

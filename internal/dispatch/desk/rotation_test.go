@@ -68,3 +68,11 @@ func TestStuckBreakerIsMadeUpForInASagThoughItFillsTheLimit(t *testing.T) {
 	w.run(5 * time.Second)
 	w.wantOff("f1 f2")
 }
+
+func TestRotationThatFitsInNoMotionKeepsItsOrderAndNeedsAttention(t *testing.T) {
+	w := newWorld(t, 100, tens(6)...)
+	w.mostNamed = 3
+	w.order(0, 20, time.Minute)
+	w.run(10*time.Minute, w.within(20, 20))
+	w.wantView(0, 20, 20, "off for too long: f0, f1")
+}

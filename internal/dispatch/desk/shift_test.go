@@ -29,6 +29,7 @@ func TestDrawnShiftsShedWhatWasOrderedAndShowWhatIsOff(t *testing.T) {
 func TestOrderCountsTheTripsThatARestoreHasJustFailedToStop(t *testing.T) {
 	w := newWorld(t, 100, tens(4)...)
 	w.breakers[0].lag, w.breakers[1].lag = 3*time.Second, 3*time.Second
+	w.breakers[1].believed = true
 	for _, mw := range []float64{20, 0, 20} {
 		w.order(0, mw, 0)
 	}
@@ -99,6 +100,7 @@ func (s *shift) roughen() *shift {
 	s.rough = true
 	for _, b := range s.breakers {
 		b.lag, b.meterLag = time.Duration(s.draw.IntN(7))*time.Second, time.Duration(s.draw.IntN(7))*time.Second
+		b.believed = s.draw.IntN(2) == 0
 	}
 	for i, g := range s.gateways {
 		if g.watchOnly = i > 0 && s.draw.IntN(6) == 0; s.draw.IntN(3) == 0 {

@@ -31,6 +31,8 @@ type world struct {
 	gateways []*gateway
 	// stopped is set while there is no quorum, and deaf while no report arrives.
 	sag, stopped, deaf bool
+	// mostNamed, unless it is 0, is how many feeders fit in a motion.
+	mostNamed int
 }
 
 type breaker struct {
@@ -44,6 +46,8 @@ type breaker struct {
 	// lag is how long its contact takes to show a trip, and meterLag how long its meter takes to show any move. shows is when the contact will, or zero.
 	lag, meterLag time.Duration
 	shows         time.Time
+	// believed is set if its gateway calls a release done while the contact has yet to show the trip.
+	believed bool
 	// pretends is set if it only reads open, since its gateway watches.
 	pretends bool
 	// moves holds when the mesh has opened and closed it, in turn.
@@ -151,7 +155,7 @@ func (w *world) propose(i int, s *step.Step) {
 	}
 	if err := w.table.Vote(m, &w.ledger, false); err != nil {
 		w.Fatalf("an honest desk's step was refused: %v", err)
-	} else if w.table.Vote(m, &w.ledger, w.sag) != nil {
+	} else if w.table.Vote(m, &w.ledger, w.sag) != nil || w.mostNamed > 0 && len(m.Off()) > w.mostNamed {
 		w.desks[i].Held()
 		return
 	}
@@ -189,7 +193,7 @@ func (w *world) obey(b *breaker, m *step.Motion, action step.Action) {
 	case action == step.Release && b.named:
 		b.Order, order.Wants, b.Hold, b.Alarm = order, report.Closed, false, ""
 		switch {
-		case b.Position == report.Closed && !b.isOpen():
+		case b.Position == report.Closed && (!b.isOpen() || b.believed):
 		case !b.Permit || b.LockedOut || b.OtherShed || m.Withdraws:
 			order.Stage, order.Took = report.Barred, time.Time{}
 		case w.sag, w.now.Sub(b.released) > step.ValidFor: // The close waits, until its step expires.
