@@ -93,7 +93,7 @@ func (g *Gateway) enterStep(s savedStep) {
 		case o.feeder.of != f:
 		case refusal != nil && (action == step.Trip || o.StepHold() != nil):
 			o.noteStray(&unusable{Order: given.Order, why: "the feeder table forbids the step: " + refusal.Error()})
-		case given.Crossed:
+		case given.Crossed, action == step.Trip && s.Drill && !g.mesh.WatchOnly:
 		case action == step.Trip:
 			given.Trips = append(given.Trips, o.name)
 		case action == step.Keep:

@@ -90,3 +90,31 @@ func TestGatewayWithNoMeterHeedsTheOnlyVoterThatHasOne(t *testing.T) {
 		b.want(time.Minute, "", heldBack)
 	})
 }
+
+func TestGatewayThatSwitchesTripsForNoDrill(t *testing.T) {
+	onTable(t, tabled, func(b *bench) {
+		drill := b.stepOf(1, []int{ours}, nil)
+		drill.ID += "/drill"
+		b.give(drill)
+		b.want(time.Minute, "", "")
+		b.turnOff()
+	})
+}
+
+func TestRotationTripsThoughAnEarlierSlotStaysUnknown(t *testing.T) {
+	tooltest.ExpectFailure(t, "DP1a", `commands "" and`)
+	rotateOnceKnown(t, time.Minute)
+}
+
+func TestRotationTripsAsSoonAsTheEarlierSlotsAreKnown(t *testing.T) { rotateOnceKnown(t, 15*second) }
+
+func rotateOnceKnown(t *testing.T, unknownFor time.Duration) {
+	onTable(t, tabled, func(b *bench) {
+		b.rotate(theirs)
+		b.with(func() { b.cutOff = true })
+		b.give(b.stepAfter(b.saved[0], []int{ours}, []int{theirs}))
+		time.Sleep(unknownFor)
+		b.with(func() { b.cutOff = false })
+		b.want(2*second, "trip=1", "")
+	})
+}

@@ -74,6 +74,9 @@ func (p *planner) orderConcerns(v *qmeshv1.SheddingView) (lines []string) {
 	if p.yielded() && p.live(p.now) {
 		lines = append(lines, "somebody has closed a shed feeder while the order stood still, so it opens no more until a dispatcher orders again")
 	}
+	if p.asDrill && !v.GetWatchOnly() && p.order.KW > 0 && p.live(p.now) {
+		lines = append(lines, "the order was given as a drill, and a gateway has left the pilot since. It opens nothing until a dispatcher orders again")
+	}
 	if excess := p.excess(); len(excess) > 0 {
 		lines = append(lines, "more is off than is ordered, and this order may not close these or cannot reach them: "+names(excess))
 	}
@@ -99,6 +102,7 @@ func (p *planner) feederConcerns(v *qmeshv1.SheddingView) (lines []string) {
 		return f.expected() || f.unheard && f.state == opening && p.started.Sub(f.turn.Tripped) >= confirmWithin
 	})
 	name("off by an automatic shed or one by hand, which `qmesh restore` does not end", func(f *feeder) bool { return f.shedAside })
+	name("open again within seconds of its close, so protection may have tripped it", func(f *feeder) bool { return f.retripped })
 	name("off for too long", p.tooLong)
 	name("off, though the table no longer lets orders shed it", func(f *feeder) bool { return f.turn.isOff() && !f.Ordered })
 	for _, gateway := range v.GetDiffering() {

@@ -49,6 +49,8 @@ type feeder struct {
 	unbarred, again bool
 	// shedAside is set if it is out by a question of the gateways, or that question's restore has left it open.
 	shedAside bool
+	// retripped is set if it is out since just after a step closed it.
+	retripped bool
 	// inStep is set if the standing step names it.
 	inStep bool
 }
@@ -86,8 +88,9 @@ func (d *Desk) look(at int, drill bool, now time.Time) *feeder {
 	f.mayClose = t.isOff() && !t.wanted() && !t.Withdrawn && now.Before(t.Expires.Add(closeTakes))
 	s, seen := d.sight(at, now)
 	if seen {
-		f.load, f.permit, f.seen, f.closer, f.watchOnly = d.load(at, s.MW), s.Permit, true, s.closer, s.watchOnly
-		f.judge(s, drill)
+		f.load, f.permit, f.seen, f.closer = d.load(at, s.MW), s.Permit, true, s.closer
+		f.watchOnly = s.watchOnly && (t.WatchOnly || !t.isOff())
+		f.judge(s, d.stepOrder(s), drill)
 		f.judgeRelease(s, d.stepOrder(s))
 	} else {
 		f.state, f.why, f.unheard = silent, d.whySilent(at, now), d.unheard(at, now)
@@ -127,14 +130,15 @@ func (f *feeder) judgeRelease(s sight, o *report.Order) {
 	f.again = f.unbarred && (!barred || step.NotesIn(o.ID).Withdraws)
 }
 
-func (f *feeder) judge(s sight, drill bool) {
+func (f *feeder) judge(s sight, o *report.Order, drill bool) {
 	switch t := f.turn; {
 	case t.isOff() && t.wanted():
 		f.state = off
 	case t.isOff():
 		f.state, f.why = failedToClose, cmp.Or(s.Why, "it still reads open")
 	case s.Position == report.Open:
-		f.state = out
+		f.state, f.shedAside = out, s.OtherShed
+		f.retripped = o.Wants == report.Closed && o.Before == report.Open && o.Undone && !s.Moved.IsZero() && s.Moved.Sub(o.Took) < confirmWithin
 		if byQuestion := s.Order != nil && !strings.HasPrefix(s.Order.ID, step.IDPrefix); byQuestion && (s.Order.Wants == report.Open || s.Alarm != "") {
 			f.shedAside, f.why = true, s.Why
 		}

@@ -9,7 +9,7 @@ import (
 
 // standing returns a planner for the standing order, and the dispatcher here that has most rights in it, if any.
 func (d *Desk) standing(now time.Time) (p *planner, dispatcher string) {
-	p = &planner{Desk: d, feeders: d.survey(now), now: now}
+	p = &planner{Desk: d, feeders: d.survey(now), now: now, asDrill: d.Standing.Drill}
 	p.order, p.began = d.Table.Carried(&d.Standing), d.Standing.Began()
 	for _, agent := range d.Dispatchers {
 		rights, granted := p.rightsOf(agent)

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
@@ -32,18 +34,19 @@ func (d *Desk) readOrder(r *qmeshv1.OrderRequest, dispatcher string, g *manifest
 	kw, err := kilowatts(r.GetMw())
 	stageKW, stageErr := kilowatts(r.GetStageMw())
 	o := step.Order{
-		Given: now.UnixMilli(), KW: kw, RotateSeconds: r.GetRotateS(), Groups: r.GetGroups(),
+		Given: now.UnixMilli(), KW: kw, RotateSeconds: r.GetRotateS(), Groups: slices.Clone(r.GetGroups()),
 		StageKW: cmp.Or(stageKW, defaultStageKW), StageSeconds: cmp.Or(r.GetStageS(), defaultStageSeconds),
 		Asker: dispatcher, ApprovedKW: g.AloneKW,
 	}
-	groups := map[string]bool{}
+	groups := map[string]string{}
 	for _, at := range d.Table.Feeders {
 		if f := d.Table.Feeder(at); f.Ordered {
-			groups[f.Group] = true
+			groups[norm.NFC.String(f.Group)] = f.Group
 		}
 	}
-	for _, group := range o.Groups {
-		if !groups[group] {
+	for i, group := range o.Groups {
+		var known bool
+		if o.Groups[i], known = groups[norm.NFC.String(group)]; !known {
 			return o, fmt.Errorf("%q has no feeder to shed in the group %.60q. Its groups are %.500s", d.Table.Authority, group, fmt.Sprintf("%q", slices.Sorted(maps.Keys(groups))))
 		}
 	}
@@ -74,7 +77,7 @@ func (d *Desk) Plan(dispatcher string, r *qmeshv1.OrderRequest, now time.Time) (
 	} else if err != nil {
 		return nil, nil, err
 	}
-	p.rights = d.Table.Rights(grant, &p.order)
+	p.rights, p.asDrill = d.Table.Rights(grant, &p.order), d.drill()
 	first, plan := p.begin()
 	return first, plan, nil
 }

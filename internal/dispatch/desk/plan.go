@@ -8,6 +8,9 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 )
 
+// retryAfter is the shortest rest of a feeder whose trip has failed. With less, an order that no breaker follows would never settle.
+const retryAfter = time.Minute
+
 // planner finds the next step of an order at one moment.
 type planner struct {
 	*Desk
@@ -15,6 +18,8 @@ type planner struct {
 	rights     step.Rights
 	now, began time.Time
 	feeders    []*feeder
+	// asDrill is set if the order's plan said that nothing would be switched.
+	asDrill bool
 }
 
 // moves is what one step changes. It has only one kind, since the voters hold any release during a sag.
@@ -62,8 +67,18 @@ func (p *planner) shortKW() int64 {
 }
 
 // roomKW is what the limit leaves. Unlike the voters, it also counts the feeders that have not been seen to close.
+// One that has left the table may never be, so it counts under later orders only while it reads open.
 func (p *planner) roomKW() int64 {
-	return int64(p.rights.LimitKW) - usualKW(where(p.feeders, func(f *feeder) bool { return f.turn.Held || p.mustKeep(f) })...)
+	gone := where(p.gone(), func(f *feeder) bool { return f.seen || !p.inherited(f) })
+	return int64(p.rights.LimitKW) - usualKW(gone...) - usualKW(where(p.feeders, func(f *feeder) bool { return f.turn.Held || p.mustKeep(f) })...)
+}
+
+// gone returns the feeders that have left the table while they were off.
+func (p *planner) gone() (feeders []*feeder) {
+	for _, at := range p.unlisted() {
+		feeders = append(feeders, p.look(at, p.drill(), p.now))
+	}
+	return feeders
 }
 
 func (p *planner) tripsLeftKW() int64 { return int64(p.Table.TripsLeft(p.rights, &p.ledger, p.now)) }
@@ -95,8 +110,11 @@ func (p *planner) line(eligible func(*feeder) bool) []*feeder {
 // rested is the line of those that are fit, that no person has closed against this order, and that it has not had off within some time.
 func (p *planner) rested(rest time.Duration) []*feeder {
 	return p.line(func(f *feeder) bool {
-		over := f.turn.over()
-		return f.fit && !p.yielded() && !f.turn.overruled(p.began) && (over.Before(p.began) || p.now.Sub(over) >= rest)
+		over, rest := f.turn.over(), rest
+		if f.turn.Failed != "" {
+			rest = max(rest, retryAfter)
+		}
+		return f.fit && (f.watchOnly || !p.asDrill) && !p.yielded() && !f.turn.overruled(p.began) && (over.Before(p.began) || p.now.Sub(over) >= rest)
 	})
 }
 
@@ -150,7 +168,7 @@ func (p *planner) next() moves {
 
 // step keeps off all that is wanted and not let go.
 func (p *planner) step(m moves) *step.Step {
-	s := &step.Step{Order: p.order, After: max(p.Standing.Slot, p.ledger.Newest().Slot)}
+	s := &step.Step{Order: p.order, After: max(p.Standing.Slot, p.ledger.Newest().Slot), Notes: step.Notes{Drill: p.asDrill}}
 	for _, f := range p.feeders {
 		if slices.Contains(m.open, f) {
 			s.Open = append(s.Open, f.at)

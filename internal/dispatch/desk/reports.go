@@ -240,10 +240,11 @@ func (d *Desk) seenOpen(at int, s sight, now time.Time) {
 	byOthers := !s.Permit && (!t.On.IsZero() || t.Failed == openedByOthers || o.Wants == report.Open && (o.Undone || foundOpen))
 	switch {
 	case t.isOff(), !t.Held && !slow, !s.knows(t.Slot, t):
-	case byOthers, !t.On.IsZero() && (o.Wants != report.Open || o.Undone):
+	case byOthers, !t.On.IsZero() && (o.Wants != report.Open || o.Undone && !s.Permit):
 		t.Failed = cmp.Or(t.Failed, openedByOthers)
 		t.Held = t.wanted() || t.Held && !s.knows(t.Changed, t)
-	case !justEnded:
+	case !justEnded, s.Permit && !t.bounced:
+		t.bounced = justEnded
 		t.Held, t.Off, t.On, t.Failed, t.WatchOnly = true, s.moved(t.Tripped), time.Time{}, "", s.watchOnly
 		d.noteLoad(at, s)
 	}
@@ -276,8 +277,10 @@ func (d *Desk) end(at int, on, now time.Time) {
 		}
 	}
 	outage.On = stamp(on)
+	if stillBounces := t.bounced && now.Sub(t.ended) < time.Second; !stillBounces {
+		d.Ended = append(d.Ended, outage)
+	}
 	t.On, t.OffBy, t.ended = cmp.Or(on, latest(now, t.Off)), 0, now
-	d.Ended = append(d.Ended, outage)
 }
 
 // closedAt returns when a feeder that was off has closed, or zero. Its last move may be another's, long after that.

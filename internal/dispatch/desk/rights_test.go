@@ -82,16 +82,23 @@ func TestOrderThatNoHostCarriesOnIsCalledStalled(t *testing.T) {
 
 func TestThiefWhoBlocksClosesStaysWithinTheLimit(t *testing.T) {
 	tooltest.ExpectFailure(t, "K9", "20 MW are off")
-	swapAsAThief(t, true)
+	swapAsAThief(t, true, step.Notes{})
 }
 
-func TestThiefWhoCannotBlockClosesStaysWithinTheLimit(t *testing.T) { swapAsAThief(t, false) }
+func TestThiefWhoCallsItsTripsFailedStaysWithinTheLimit(t *testing.T) {
+	tooltest.ExpectFailure(t, "K9", "20 MW are off")
+	swapAsAThief(t, false, step.Notes{Withdraws: true})
+}
 
-func swapAsAThief(t *testing.T, blocks bool) {
+func TestThiefWhoCannotBlockClosesStaysWithinTheLimit(t *testing.T) {
+	swapAsAThief(t, false, step.Notes{})
+}
+
+func swapAsAThief(t *testing.T, blocks bool, notes step.Notes) {
 	w := newWorld(t, 10, tens(4)...)
 	w.desks[0], w.desks[1] = nil, nil
 	for at, b := range w.breakers {
-		m := w.motion(0, &step.Step{Order: step.Order{KW: 10_000}, After: w.ledger.Newest().Slot, Open: []int{at}})
+		m := w.motion(0, &step.Step{Order: step.Order{KW: 10_000}, After: w.ledger.Newest().Slot, Open: []int{at}, Notes: notes})
 		if w.table.Vote(m, &w.ledger, false) == nil {
 			w.save(m, true)
 		}

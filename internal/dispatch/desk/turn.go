@@ -40,6 +40,8 @@ type Turn struct {
 
 	// learned is when the desk learned of the step in Changed, and ended when it recorded the outage.
 	learned, ended time.Time
+	// bounced is set if it has read open again, with its permit, just after that.
+	bounced bool
 }
 
 const (
@@ -114,8 +116,12 @@ func (d *Desk) followStanding(now time.Time) {
 	}
 	for at, t := range d.Turns {
 		if t.wanted() && m.Action(at) == step.Release && t.Changed != m.Slot {
-			t.Changed, t.Released, t.learned = max(t.Changed, m.Slot), m.Opened, now
-			t.Expires, t.Withdrawn = m.Expires, m.Withdraws && d.releaseOf(at, t.Slot) == d.step(m.Slot)
+			by, release := m, d.releaseOf(at, t.Slot)
+			if before := d.step(m.After); release != nil && before != nil && before.Action(at) == step.Release && release.Slot < m.Slot {
+				by = release // The steps have come from the newest on.
+			}
+			t.Changed, t.Released, t.learned = max(t.Changed, by.Slot), by.Opened, now
+			t.Expires, t.Withdrawn = by.Expires, by.Withdraws && release == d.step(by.Slot)
 		}
 	}
 }

@@ -76,11 +76,7 @@ func (d *Desk) View(now time.Time, all bool) *qmeshv1.SheddingView {
 		Stalled: p.stalled(), ExcessMw: megawatts(loadKW(p.excess()...)), Unsure: p.clockIsSlow() || p.blind(),
 	}
 	v.Concerns = p.orderConcerns(v)
-	for _, at := range d.unlisted() {
-		if f := d.look(at, v.GetWatchOnly(), now); f.seen {
-			p.feeders = append(p.feeders, f)
-		}
-	}
+	p.feeders = append(p.feeders, p.gone()...)
 	shed := where(p.feeders, func(f *feeder) bool { return f.turn.isOff() && (v.GetWatchOnly() || !f.turn.WatchOnly) })
 	v.OffMw, v.UnseenMw = megawatts(loadKW(shed...)), megawatts(loadKW(where(shed, func(f *feeder) bool { return !f.seen })...))
 	for _, f := range p.feeders { // A failure stays in view for as long as its order stands.

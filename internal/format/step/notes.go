@@ -11,7 +11,7 @@ const (
 	// RollCall is the body of a motion that only asks the gateways for their reports. It can never be read as a step.
 	RollCall = prefix + `{"roll_call":true}`
 
-	withdrawsNote, askNote = "withdraws", "ask:"
+	withdrawsNote, drillNote, askNote = "withdraws", "drill", "ask:"
 )
 
 // Notes are the parts of a step that its motion's id carries. They only narrow what the body says.
@@ -19,6 +19,8 @@ const (
 type Notes struct {
 	// Withdraws is set if the step closes nothing. It only takes back the trips of the feeders that it drops, so it may pass in a sag.
 	Withdraws bool
+	// Drill is set if its order was given while every gateway only watched. It trips nothing at one that switches.
+	Drill bool
 	// AskKW is the most that an approval of the step's ask may cover, as its asker was told. It is 0 if that is not known.
 	AskKW uint64
 }
@@ -28,6 +30,9 @@ func (n Notes) MotionID(unique string) string {
 	id := IDPrefix + unique
 	if n.Withdraws {
 		id += "/" + withdrawsNote
+	}
+	if n.Drill {
+		id += "/" + drillNote
 	}
 	if n.AskKW > 0 {
 		id += "/" + askNote + strconv.FormatUint(n.AskKW, 10)
@@ -39,6 +44,7 @@ func (n Notes) MotionID(unique string) string {
 func NotesIn(id string) (n Notes) {
 	for part := range strings.SplitSeq(id, "/") {
 		n.Withdraws = n.Withdraws || part == withdrawsNote
+		n.Drill = n.Drill || part == drillNote
 		if digits, found := strings.CutPrefix(part, askNote); found {
 			n.AskKW, _ = strconv.ParseUint(digits, 10, 64) // What is no number says nothing.
 		}

@@ -18,8 +18,9 @@ var feederSheet = layout{
 	// A sheet that calls its exemptions something else must not pass for one that has none.
 	required: []string{"feeder", "substation", "usual MW", "exempt"},
 	decimals: []string{"usual MW", "stage MW", "load_scale"},
-	guards:   regexp.MustCompile(`exempt|exclu|critical|essential|protected|frequency|underfreq|ufls|lfdd|^uf|(no[nt]?|never|dont|can|may)(be)?(shed|trip)|shedd?able|^shed$|^(tcp|ip|rtu|dnp3?|modbus)?port(no|number)?$`),
-	marks:    []string{"exempt", "under-frequency"},
+	guards: regexp.MustCompile(`exempt|exclu|critical|essential|protected|frequency|underfreq|ufls|lfdd|^uf|(no[nt]?|never|dont|can|may)(be)?(shed|trip)|shedd?able|^shed$|^(tcp|ip|rtu|dnp3?|modbus)?port(no|number)?$` +
+		`|slave|outstation|^(modbus|mb|rtu|device)?unit(id|identifier|no|nr|number|addr|address)?$|^(modbus|mb|dnp3?|rtu|device|server|node|link|master)(id|addr|address)$`),
+	marks: []string{"exempt", "under-frequency"},
 	dashed: slices.Concat([]string{"usual MW", "group", "priority", "stage MW", "longest off", "device", "LAN", "reads_open", "reads_closed", "load_scale"},
 		deviceKeys, slices.Collect(maps.Keys(usualKinds))),
 	measured: []string{"usual MW", "stage MW", "longest off", "load"},
@@ -111,12 +112,17 @@ func (t *tables) layFeeders(path string) ([]string, error) {
 		t.body.Feeders[at].Retired = true
 	}
 	names, substations, groups, listed, wired := sheet.Spellings{}, sheet.Spellings{}, sheet.Spellings{}, map[string]bool{}, newWiring()
+	numbered := map[string]string{}
 	notes, err := feederSheet.read(path, func(r *row) {
 		if isTotal(r) {
 			return
 		}
 		f := t.feeder(r)
 		r.check(cmp.Or(names.Add(f.Name), substations.Add(f.Substation), groups.Add(f.Group)))
+		bare := leadingZeros.ReplaceAllString(f.Group, "$1$2")
+		if numbered[bare] = cmp.Or(numbered[bare], f.Group); numbered[bare] != f.Group {
+			r.fail("the groups %q and %q look like one: make them the same, or clearly different", numbered[bare], f.Group)
+		}
 		if listed[f.Name] {
 			r.fail("feeder %q is listed twice: each needs a name of its own in the whole network, such as %q", f.Name, f.Substation+" "+f.Name)
 		}
@@ -134,6 +140,8 @@ func (t *tables) layFeeders(path string) ([]string, error) {
 	}
 	return notes, err
 }
+
+var leadingZeros = regexp.MustCompile(`(^|[^\d.])0+(\d)`)
 
 var totalLabel = regexp.MustCompile(`(?i)\b((sub)?totals?|sum)\b`)
 
@@ -164,6 +172,8 @@ func (t *tables) feeder(r *row) manifest.Feeder {
 		r.fail("feeder %q is exempt, which means from every shed, and is also marked for under-frequency: keep one mark", f.Name)
 	case !f.UnderFrequency && r.kilowatts("stage MW") > 0:
 		r.fail("feeder %q has a stage, and is not marked for under-frequency", f.Name)
+	case f.UnderFrequency && r.text("stage MW") != "" && r.kilowatts("stage MW") == 0:
+		r.refuse("stage MW", errors.New("would leave the feeder out of every stage: give the amount at which it opens, or leave the cell empty"))
 	case f.UsualKW > maxUsualKW:
 		r.refuse("usual MW", fmt.Errorf("is over %d MW, which no feeder carries: if it is in kW, say so in the cell or the heading", maxUsualKW/1000))
 	case f.Ordered && f.UsualKW == 0:

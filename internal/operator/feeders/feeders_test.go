@@ -276,3 +276,25 @@ func TestNoRowColumnOrUnitIsLostInSilence(t *testing.T) {
 	tooltest.Must(layText(t, "Group", "Longest off", ",A,", ",45min,", "yes,\n", "yes\n"))
 	tooltest.Must(layText(t, "Feeder,", "Feeders,North,2027\nFeeder,", "no,\n", "no,new cable\n", ",4,,yes,", ",1.8,,yes"))
 }
+
+func TestSheetThatWouldSwitchAnotherFeederOrNoneIsRefused(t *testing.T) {
+	for want, edits := range map[string][]string{
+		`"Modbus unit" would not be read`:      {"Notes", "Modbus unit"},
+		`"Slave ID" would not be read`:         {"Notes", "Slave ID"},
+		`"Unit no." would not be read`:         {"Notes", "Unit no."},
+		`"Device ID" would not be read`:        {"Notes", "Device ID"},
+		`"Modbus address" would not be read`:   {"Notes", "Modbus address"},
+		`"Master address" would not be read`:   {"Notes", "Master address"},
+		`"trip 1" of device "rtu" is a point`:  {"10,0,0,0,8,5", "10,0,1,0,8,5", "no,\n", "no,\nMill 2,mill,dnp3,192.0.2.7,10,1,0,1,8,5,A,no,\n"},
+		`Stage MW "0" would leave the feeder`:  {"Notes", "UFLS,Stage MW", "no,\n", "no,yes,0\n", "yes,\n", "yes,,\n"},
+		`groups "block 1" and "block 01" look`: {",A,", ",block 1,", ",4,,", ",4,block 01,"},
+	} {
+		if _, err := layText(t, edits...); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+	tooltest.Must(layText(t, "Notes", "Community", "10,0,0,0,8,5", "10,0,1,0,8,5", "no,\n", "no,\nMill 2,mill,dnp3,192.0.2.7,10,2,3,1,8,5,A,no,\n"))
+	if _, err := lay(t, network(), "12.5", "12,5"); err == nil {
+		t.Error("a limit with a decimal comma and no quotes is taken")
+	}
+}

@@ -46,10 +46,15 @@ func (w wiring) add(f *manifest.Feeder, lan string) error {
 			continue
 		}
 		point := terminal{strings.ToLower(f.Point("address")), station, at}
+		index, closes := strings.CutPrefix(at, "close ")
+		if closes { // In DNP3 both are commands to one breaker.
+			point.at = "trip " + index
+		}
 		for _, other := range w.uses[point] {
 			oneGateway := slices.ContainsFunc(f.Gateways, func(id manifest.AgentID) bool { return slices.Contains(other.feeder.Gateways, id) })
 			switch {
 			case key == "lockout" && other.key == "lockout": // One relay may lock out a whole bus.
+			case closes && other.feeder == f:
 			case oneGateway:
 				return fmt.Errorf("%q of device %q is a point of feeder %q already", at, f.Device, other.feeder.Name)
 			case lan == "" || other.lan == "" || strings.EqualFold(lan, other.lan):
