@@ -125,7 +125,11 @@ func (s *story) rotationRules(at *site, place int, trip bool) map[string]bool {
 		shedInForce := func(n *verify.Outcome) bool { return automatic(n.ID) && sheds(n) && time.Now().Before(n.Expires) }
 		seesSag := !s.sagSince.IsZero() && time.Since(s.sagSince) > 200*time.Millisecond
 		rules["for a step that keeps it open"] = actionOf(o) != step.Release
-		earlier := slices.DeleteFunc(slices.Clone(s.saved[:place]), func(n *verify.Outcome) bool { return actionOf(n) == noAction })
+		earlier := slices.DeleteFunc(slices.Clone(s.saved[:place]), func(n *verify.Outcome) bool {
+			m, _ := n.Step()
+			mayHaveTripped := strings.HasSuffix(n.ID, crossedMark) && m.Action(ours) == step.Trip
+			return actionOf(n) == noAction && !mayHaveTripped
+		})
 		rules["for a step that merely leaves it out"] = len(earlier) == 0 || actionOf(earlier[len(earlier)-1]) == step.Release
 		rules["for a step, during a sag"] = seesSag || slices.ContainsFunc(known, shedInForce)
 	case !s.exempt: // A gateway that hears of a step only then sets no hold.

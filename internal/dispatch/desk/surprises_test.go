@@ -108,8 +108,17 @@ func TestOrderSettlesThoughNoBreakerOpensAndItsTurnsAreShort(t *testing.T) {
 	for _, b := range w.breakers {
 		b.stuck = true
 	}
+	for _, g := range w.gateways {
+		g.lie = func(r *report.Report) { // An alarm takes its time.
+			for i, b := range r.Breakers {
+				if b.Order != nil && uint64(w.now.Unix()) < b.Order.Slot+3 {
+					r.Breakers[i].Alarm = ""
+				}
+			}
+		}
+	}
 	w.order(0, 10, 0)
-	if w.run(25 * time.Second); !w.view(0).GetSettled() {
+	if w.run(50*time.Second, w.report); !w.view(0).GetSettled() {
 		t.Error(w.view(0))
 	}
 }
