@@ -46,7 +46,7 @@ func (g *Gateway) eventOf(subject string) (e event) {
 	e.restored = map[string]int{}
 	for _, o := range g.state.Orders {
 		q := g.questions[o.Question]
-		if q == nil || q.subject != subject || o.Authority != g.mesh.Authority || o.Void || (o.Stranger && q.takesBack(o.Winner)) {
+		if q == nil || q.subject != subject || o.Authority != g.mesh.Authority || o.Void || o.Unconfirmed || (o.Stranger && q.takesBack(o.Winner)) {
 			continue
 		}
 		e.noteShedLoad(q, o)

@@ -45,6 +45,7 @@ func TestBounceOfAContactIsInNoReportOrAlarm(t *testing.T) {
 		b.rotate(ours)
 		for _, position := range []float64{0, 1} {
 			time.Sleep(110 * time.Millisecond)
+			b.g.locked(b.g.look)
 			b.with(func() { b.values["position"] = position })
 		}
 		b.want(time.Minute, "trip=1", "")
@@ -123,8 +124,10 @@ func TestBounceThatOnePollCatchesEndsNoPermitIfTheNextComesInTime(t *testing.T) 
 		onBench(t, declared, func(b *bench) {
 			b.automatic("shed", "30")
 			time.Sleep(110 * time.Millisecond)
+			b.g.locked(b.g.look)
 			b.with(func() { b.values["position"] = 0 })
 			time.Sleep(110 * time.Millisecond)
+			b.g.locked(b.g.look)
 			b.with(func() { b.values["position"], b.commands = 1, nil })
 			b.silence("position", nextPoll)
 			time.Sleep(time.Minute)

@@ -103,3 +103,13 @@ func TestCloseByHandIsSentThoughTheCoilIsClearAlready(t *testing.T) {
 		b.want(time.Minute, "", unconfirmed)
 	})
 }
+
+func TestOtherAgentsShedIsNotCalledDoneByAnEarlierCommandOfAPlainCoil(t *testing.T) {
+	onBench(t, oldCoil, func(b *bench) {
+		b.automatic("shed", "30")
+		b.want(3*second, "a=1", "")
+		b.set("position", 0)
+		b.give(b.outcome("gateway", "shed", "30"))
+		b.want(5*second, "", heldBack)
+	})
+}

@@ -159,3 +159,13 @@ func TestOlderOrderLowersNoLevelThatANewerOneHasRaised(t *testing.T) {
 		b.want(10*second, "mw=60", "")
 	})
 }
+
+func TestSlowWriteOfASmallerShedGivesWayToANewerOne(t *testing.T) {
+	onBench(t, level, func(b *bench) {
+		b.selects.Store(int64(800 * time.Millisecond))
+		b.automatic("shed", "30")
+		time.Sleep(400 * time.Millisecond)
+		b.automatic("shed", "60")
+		b.want(5*second, "mw=60", "")
+	})
+}

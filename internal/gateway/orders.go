@@ -45,6 +45,8 @@ type order struct {
 	Courses map[string]*course `json:"courses,omitempty"`
 	// Crossed is set if it is a step whose order had been replaced in an earlier slot. It then names only what it had switched before that was known.
 	Crossed bool `json:"crossed,omitempty"`
+	// Unconfirmed is set while only the end of a handover can confirm its tally. Winner is then no more than the meter has asked for.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Cleared is set if the condition has been false for long enough while this was its subject's newest order.
 	Cleared bool `json:"cleared,omitempty"`
 	// Watched is a recent date at which its event had been seen to go on without a gap, so that a short restart is none.
@@ -56,7 +58,7 @@ type order struct {
 
 // kind is equal for two orders of which the newer says all that the older does.
 func (o *order) kind() any {
-	return [...]any{o.Authority, o.Question, o.Winner, o.Bound, o.ByHand, o.Stranger, o.Void}
+	return [...]any{o.Authority, o.Question, o.Winner, o.Bound, o.ByHand, o.Stranger, o.Void, o.Unconfirmed}
 }
 
 // unusable is a saved order that an output cannot follow.
@@ -158,6 +160,9 @@ func (g *Gateway) placeOf(given *order) (at int, found bool) {
 func (g *Gateway) add(given *order) (isNew bool) {
 	q := g.questionFor(given.Question)
 	at, found := g.placeOf(given)
+	if found && g.state.Orders[at].Unconfirmed {
+		g.confirm(g.state.Orders[at], given)
+	}
 	if found || (q == nil && !given.Step) {
 		return false
 	}
@@ -177,8 +182,8 @@ func (g *Gateway) add(given *order) (isNew bool) {
 		case q.namesBreaker && o.feeder.of == nil:
 			tookOverSince := o.since.After(g.started) && g.clocks().OpenedAt(&given.Order).Before(o.since)
 			o.NoteForeignClose(&given.Order, o.standby || tookOverSince)
-		case o.subject == q.subject && (q.lowerBound || !given.Bound):
-			o.Take(q.taskFor(o, given))
+		default:
+			q.giveTask(o, given)
 		}
 	}
 	if ours {

@@ -15,6 +15,7 @@ const tryEvery = 250 * time.Millisecond
 const (
 	fromBefore = "it is from before this gateway took the output over, so it may have been carried out already"
 	noOperator = "only an operator may order this, and its proposer is none for this output. See mesh.operators, and a dispatcher's groups"
+	sentBefore = "its coil may be a pulse, and has had one for an order that is still in force. Nothing shows whether the breaker is still open"
 	heldOpen   = "an operator's shed holds it, so this order could not close it again"
 )
 
@@ -118,6 +119,8 @@ func (o *Output) mayTrip(t *Task, v View) bool {
 	r := o.position(v)
 	switch {
 	case !o.live(t, v), o.lowers(t, r), v.Lock(t) != Lock{}:
+		return false
+	case o.Level && cmp.Or(o.shedToSend(v), t).To > t.To: // Another gateway may have written that already.
 		return false
 	case o.Sense == Contact && o.shows(t, r) && !o.doubtsOpen(t, v), o.Toggles && !o.mayPulse(t, v):
 		return false

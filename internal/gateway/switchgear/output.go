@@ -270,7 +270,12 @@ func (o *Output) inherit(t *Task, v View) {
 			continue
 		}
 		arrived := other.Accepted && (o.Level || !o.Relayed)
-		if arrived || (o.Once && (other.Stage == Sent || other.Stage == Done)) {
+		spent := o.Once && (other.Stage == Sent || other.Stage == Done)
+		if spent && t.Stranger && o.Sense == Coil {
+			t.Stage, t.Trouble = Barred, sentBefore
+			return
+		}
+		if arrived || spent {
 			t.Stage, t.Accepted, t.Trouble, t.sent = Sent, other.Accepted, other.Trouble, other.sent
 			return
 		}

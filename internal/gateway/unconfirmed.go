@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
+	"github.com/quarantine-mesh/qmesh/verify"
+)
+
+// takeUnconfirmed is given an order that the keys of former voters could have forged. Gateways' shed counts as far as this gateway's own meter asks for it.
+func (g *Gateway) takeUnconfirmed(outcome *verify.Outcome) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	given, ok := g.orderIn(outcome)
+	if !ok || !automatic(given.ID) {
+		return
+	}
+	q := g.questionFor(given.Question)
+	asked := q.asked()
+	if asked == "" || q.takesBack(asked) || q.takesBack(given.Winner) || !q.mayPropose(given.Winner) {
+		return
+	}
+	if given.Unconfirmed = true; q.depth(asked) < q.depth(given.Winner) {
+		given.Winner = asked
+	}
+	if g.add(given) {
+		g.prune()
+		g.look()
+		g.disk.ask()
+	}
+}
+
+// confirm takes more of an unconfirmed order, since the meter asks for more or the tally has been confirmed. It needs the gateway's lock.
+func (g *Gateway) confirm(known, given *order) {
+	q := g.questions[known.Question]
+	if q == nil || given.Question != known.Question || (given.Unconfirmed && q.depth(given.Winner) <= q.depth(known.Winner)) {
+		return
+	}
+	given.Seen, given.End = known.Seen, known.End
+	*known = *given
+	for _, o := range g.outputs {
+		q.giveTask(o, known)
+	}
+}
+
+// giveTask gives an output its part in an order, if it has one. An unconfirmed order gets none that could close.
+func (q *question) giveTask(o *output, given *order) {
+	if o.subject != q.subject || (given.Bound && !q.lowerBound) {
+		return
+	}
+	if t := q.taskFor(o, given); !given.Unconfirmed || (t.Kind == switchgear.Shed && !o.Once && !o.Unsigned) {
+		o.Take(t)
+	}
+}
