@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Recovering and upgrading): One bad sector of `store.db` loses every message that only that host held, unless its agent sends it again.
+Known issue (Recovering and upgrading): A bad sector among the few index pages of `store.db` loses every message that only that host held, unless its agent sends it again.
 
 Found by a model-run test of the store, on real hosts. The host restarted every 2 s and never voted, although the log's other copy was sound.
 
@@ -13,4 +13,8 @@ if another part of its file can be read; otherwise after five minutes. The file 
 
 **Tests.** `TestABadSectorCostsOnlyWhatItHeldAndItsFileIsKept`, `TestNothingIsSetAsideHoweverLongTheWholeDiskFailsItsReads`.
 
-**Not built.** Overwriting the sector would cure it, but destroys sound data if the verdict is wrong. The readable rows of a `store.db` with a bad sector are not salvaged: its loss is reported like any other damage. `TestABadSectorOfTheDatabaseCostsOnlyItsRows` is expected to fail.
+**Not built.** Overwriting the sector would cure it, but destroys sound data if the verdict is wrong.
+
+**Messages in `store.db`.** Peers refill a new file, but for the messages. Those are now copied from what can be read of the old file and its log (`store/salvage.go`), and the mailbox hears which of its tables have holes. A file whose pages are wrong is treated alike. `TestABadSectorOfTheDatabaseCostsOnlyItsMessages` shows it.
+
+**What is left.** The copy follows the tree, so it finds nothing below an unreadable root or branch. A sweep of all pages could, and was not built. `TestABadSectorAtTheTopOfTheDatabaseCostsNoMessage` is expected to fail.

@@ -177,7 +177,9 @@ func (b *base) setAside() error {
 	return os.Rename(b.path, aside)
 }
 
-func asideOf(path string) string { return fmt.Sprintf("%s.damaged-%d", path, time.Now().UnixNano()) }
+const asideInfix = ".damaged-"
+
+func asideOf(path string) string { return fmt.Sprint(path, asideInfix, time.Now().UnixNano()) }
 
 func checksum(key, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value)

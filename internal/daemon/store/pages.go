@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -66,10 +67,7 @@ func newestPages(file *os.File) (pages, error) {
 	if newest.meta != nil {
 		second = newest.size()
 	}
-	if err == nil {
-		err = take(second)
-	}
-	if err == nil && newest.meta == nil {
+	if err = cmp.Or(err, take(second)); err == nil && newest.meta == nil {
 		err = fmt.Errorf("%w: both of its roots are wrong", errDamaged)
 	}
 	return newest, err

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -91,19 +90,5 @@ func TestHeadroomEndsAtTheCeiling(t *testing.T) {
 	before := headroom(b.dir, 2<<30)
 	if b.fillWithRows(); headroom(b.dir, 2<<30) >= before || headroom(b.dir, pageBytes) != 0 {
 		t.Errorf("it went from %d to %d", before, headroom(b.dir, 2<<30))
-	}
-}
-
-func TestABadSectorOfTheDatabaseCostsOnlyItsRows(t *testing.T) {
-	tooltest.ExpectFailure(t, "FD5", "0 rows are left")
-	b := newBench(t)
-	b.fillWithRows()
-	b.close()
-	path := filepath.Join(b.dir, dbName)
-	if err := replaceUnreadable(path, asideOf(path), nil); err != nil {
-		t.Fatal(err)
-	}
-	if b.open(); len(b.rows("t", "")) < manyRows/2 {
-		t.Errorf("%d rows are left", len(b.rows("t", "")))
 	}
 }

@@ -48,23 +48,27 @@ func newTree(p pages) (t *tree, err error) {
 	if t.unused, err = p.free(); err != nil {
 		return nil, err
 	}
-	top, err := t.node(native.Uint64(p.meta[metaRoot:]))
+	return t, t.findRows()
+}
+
+func (t *tree) findRows() error {
+	top, err := t.node(native.Uint64(t.meta[metaRoot:]))
 	if err != nil || len(top.entries) == 0 {
-		return t, err
+		return err
 	}
 	switch name := top.entries[0].key; {
 	case bytes.Equal(name, layoutBucket) || bytes.Equal(name, fourthLayout):
 		t.earlier = bytes.Equal(name, fourthLayout)
 		if top, _, err = t.bucket(top, name); err != nil {
-			return nil, err
+			return err
 		}
 	case bytes.HasPrefix(name, []byte("rows-v")) && bytes.Equal(name[:len(name)/2], name[len(name)/2:]):
-		return nil, fmt.Errorf("its layout %.16q is newer than this build", name[:len(name)/2])
+		return fmt.Errorf("its layout %.16q is newer than this build", name[:len(name)/2])
 	default:
 		t.earlier = true
 	}
 	t.rows, t.epoch, err = t.bucket(top, rowsBucket)
-	return t, err
+	return err
 }
 
 // bucket opens the one bucket that a node holds.

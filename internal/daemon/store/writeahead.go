@@ -109,6 +109,15 @@ func (w *writeAhead) recover(after epoch, replay func([]byte) error, damage *dam
 	return nil
 }
 
+// names reports whether either copy of the first record has the mark of a checkpoint.
+func (w *writeAhead) names(checkpoint epoch) bool {
+	return slices.ContainsFunc([]int64{0, secondCopy}, func(at int64) bool {
+		mark := make([]byte, markBytes)
+		_, err := w.file.ReadAt(mark, at+recordHeader)
+		return err == nil && bytes.Equal(mark, checkpoint.mark())
+	})
+}
+
 // next returns one copy's record at the end of the log so far, or nil if that is not sound.
 func (w *writeAhead) next(data []byte) []byte {
 	data = data[min(w.end, int64(len(data))):]
