@@ -145,7 +145,14 @@ func (l *listener) tellMarks(m client.Message) {
 	tell(m.MayBeLate, "waited over a reboot or came by a slow path, and may have expired")
 }
 
+// loadCursor follows a link and refuses a device, since saving replaces the file.
 func (l *listener) loadCursor() ([]byte, error) {
+	if target, err := filepath.EvalSymlinks(l.cursorFile); err == nil {
+		l.cursorFile = target
+	}
+	if info, err := os.Lstat(l.cursorFile); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s cannot keep the cursor: name a plain file with --cursor", l.cursorFile)
+	}
 	cursor, err := os.ReadFile(l.cursorFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil

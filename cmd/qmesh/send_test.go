@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // mailCommands returns a function that runs a command as the agent that has its host's name.
@@ -113,6 +115,21 @@ func TestListenRepeatsNothingAfterItsHostGetsAnOldDisk(t *testing.T) {
 		restore()
 		want("a #2: close\n", "b", "listen", "--count", "1")
 	})
+}
+
+func TestListenReplacesNoLinkOrDeviceWithItsCursor(t *testing.T) {
+	dir := t.TempDir()
+	link, pipe := filepath.Join(dir, "link"), filepath.Join(dir, "pipe")
+	tooltest.Must(0, os.Symlink("kept", link))
+	tooltest.Must(0, os.WriteFile(filepath.Join(dir, "kept"), nil, 0o600))
+	l := listener{cursorFile: link}
+	if _, err := l.loadCursor(); err != nil || filepath.Base(l.cursorFile) != "kept" {
+		t.Fatalf("the cursor would replace %s: %v", l.cursorFile, err)
+	}
+	tooltest.Must(0, syscall.Mkfifo(pipe, 0o600))
+	if _, err := (&listener{cursorFile: pipe}).loadCursor(); err == nil {
+		t.Error("the cursor would replace a pipe")
+	}
 }
 
 func TestListenStopsWhenToldThoughNobodyReadsItsOutput(t *testing.T) {
