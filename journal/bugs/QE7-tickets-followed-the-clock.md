@@ -1,8 +1,8 @@
 # QE7: after a restart with a dead clock, an older receiver threw out the newer one
 
-State: partly fixed
+State: limit
 
-Known issue (Sending messages): On a host whose disk and clock have both gone back, an older receiver can displace a new one.
+Known issue (Sending messages): An older receiver can displace a new one, if their host's disk and clock have both gone back and it is restarted before it meets a neighbour.
 
 **Found by** a model-run test of clocks and disks, on real processes.
 
@@ -14,6 +14,8 @@ Known issue (Sending messages): On a host whose disk and clock have both gone ba
 
 **Test.** `TestOlderReceiverDoesNotEndTheNewerWhateverTheClocksOfTheirStarts`.
 
-**Cost.** None.
+**With the disk gone back too,** a host learns its number only from its first neighbour. So a receiver that began with the present process now beats any other ticket, and gets a higher one once the host has its number (`mailbox/ticket.go`). `TestOlderReceiverDoesNotEndTheNewerThoughDiskAndClockWentBack` shows it.
 
-**A limit.** A host whose disk and clock have both gone back learns its number from its first neighbour. A receiver that attaches before then can still lose to an older one, and is told.
+**Cost.** A row in `mail-tickets` and a sync, which nothing waits for, when such a receiver connects.
+
+**A limit.** A new process finds a low ticket on its disk, and is shown that and a high one. Either the disk is a backup and the high one is newer, or the last start had lost its number and the low one is. The disk and the calls are the same, so the high one wins, and the other is told. `TestOlderReceiverDoesNotEndOneFromAStartThatMetNobody` is expected to fail.

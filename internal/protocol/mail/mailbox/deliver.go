@@ -23,9 +23,6 @@ const (
 	maxUpdate = 128 << 10
 )
 
-// ticketBits is the part of a ticket that counts an agent's receivers within one incarnation.
-const ticketBits = 18
-
 // window is how far one sender's messages are ahead of the reader's confirms.
 type window struct {
 	bytes, messages int
@@ -101,19 +98,14 @@ func (p *Port) Resume(ticket uint64) {
 	if p.closed || b.reader == p {
 		return
 	}
-	shown := ticket != 0
-	if !shown { // The incarnation puts it above those of earlier starts, whatever the clock says.
-		ticket = max(b.ticket+bit(b.ticketShown, 1), min(p.m.env.Incarnation.Number, MaxSequence>>ticketBits-1)<<ticketBits)
-	}
-	if ticket = min(ticket, MaxSequence); ticket < b.ticket {
+	if !p.m.admitReceiver(p.agent, min(ticket, MaxSequence)) {
 		p.end(ErrReplaced)
 		return
 	}
-	b.ticket, b.ticketShown = ticket, shown
 	if b.reader != nil {
 		b.reader.end(ErrReplaced)
 	}
-	b.reader, p.box, p.resumed = p, b, shown
+	b.reader, p.box, p.resumed = p, b, ticket != 0
 	if len(p.m.in.blocking) > 0 {
 		p.m.soon()
 	}
@@ -126,15 +118,6 @@ func (p *Port) Resume(ticket uint64) {
 			lane.offer()
 		}
 	}
-}
-
-// Ticket returns the reader's place among its agent's receivers, or 0 for a port that does not read.
-func (p *Port) Ticket() uint64 {
-	if p.box == nil {
-		return 0
-	}
-	p.box.ticketShown = true
-	return p.box.ticket
 }
 
 // stopReading leaves what the reader has not confirmed to the next.

@@ -36,6 +36,9 @@ type box struct {
 	// ticket is that of its newest receiver. One that nobody has been shown serves again, so that plain calls use none up.
 	ticket      uint64
 	ticketShown bool
+	// ticketSure says that this process gave it, so any other is older. lastTicket is one that it has replaced, for the same receiver.
+	ticketSure bool
+	lastTicket uint64
 	// confirmedAt is when the agent last confirmed a message.
 	confirmedAt time.Duration
 }

@@ -155,6 +155,9 @@ func (m *Mailbox) followManifest() {
 	for _, lane := range m.in.list {
 		m.askAgain(lane)
 	}
+	for agent, b := range m.in.boxes {
+		b.ticketSure = b.ticketSure && m.local(agent) // Another host may give a newer one.
+	}
 	for _, b := range m.in.boxList {
 		if b.reader != nil && b.reader.OnManifest != nil {
 			b.reader.OnManifest()

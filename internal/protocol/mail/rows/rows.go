@@ -28,6 +28,9 @@ const Counterfoils core.Table = "mail-inbox-counterfoils"
 // Retaken has the further lives of each run of the inbox that only those put in order.
 const Retaken core.Table = "mail-inbox-retaken"
 
+// Tickets has the ticket of each agent's newest receiver, and the incarnation that vouches for that.
+const Tickets core.Table = "mail-tickets"
+
 // Starts has a Start for each that an entry names, Lines the order of the lives of each pair of the inbox, and Ages has the host's Age under AgeKey.
 const (
 	Starts core.Table = "mail-starts"
