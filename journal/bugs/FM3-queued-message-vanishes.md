@@ -1,6 +1,6 @@
 # FM3: a queued message vanished with no gap
 
-State: a limit, and marked
+State: limit
 
 Known issue (Sending messages): A queued message is lost with no gap if its agent is moved and the old host is not heard.
 
@@ -34,3 +34,5 @@ Its expected failure became `TestFormerHostThatIsCutOffLeavesAMarkAndThenAGap`.
 
 **An attempt that failed.** Neighbours kept a note of what a linked host had queued; [KW8](KW8-queued-on-a-lost-disk.md) has the design and its results. With the old host dead and the sender moved, the gap then came, but behind "close".
 And a repeat from the new host after 40 s, which arrives today, became a gap. It was taken out again.
+
+**Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

@@ -1,6 +1,6 @@
 # FM4: confirmed messages ended `undeliverable`
 
-State: a limit
+State: limit
 
 Known issue (Sending messages): A consumed message can end `undeliverable` after a lost or old disk. Ask the receiver before you send it anew.
 
@@ -30,3 +30,5 @@ Nor did we bound what a sender's host lets out ahead of the confirms. Messages p
 
 **What is left.** If the receiver's disk is lost with over 2,048 gaps that the sender's host has not heard of, the cursor alone tells of them. The messages between the oldest end `undeliverable`, with "may have arrived".
 No cursor of bounded size can do better ([mail-limits.md](../mail-limits.md#more-gaps-than-a-cursor-lists)). Its expected failure became `TestCursorAloneTellsOfTheMessagesBetweenItsLastGaps`. Version 3's library has a lower bound: [SC4](SC4-old-library-joins-gaps.md).
+
+**Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

@@ -1,6 +1,6 @@
 # KW6: wrong clocks at a restart made a message late, or ended it early
 
-State: a limit, and marked
+State: limit
 
 Known issue (Sending messages): After a reboot among wrong clocks, a message ends early, or comes late marked `may_be_late`. Put a time in each command.
 
@@ -28,3 +28,5 @@ That needs neighbours that fall behind by less than the machine was off. We firs
 With one neighbour it may not send or deliver its own copy. That ends the message if no other host has one, and its sender is told. With none, or with all clocks behind, it can be late ([mail-limits.md](../mail-limits.md)).
 
 **Not built.** Never letting neighbours lengthen a life. One fast clock would then end every waiting message at a reboot.
+
+**Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

@@ -1,6 +1,6 @@
 # KW8: a message that was only `queued` is lost with its disk, with no gap
 
-State: a limit, and marked
+State: limit
 
 Known issue (Sending messages): A message that is only `queued` is lost with its host's disk, with no gap. Keep each until its final receipt, as the Go library does.
 
@@ -38,3 +38,5 @@ Four tests of slow and full paths failed too. A signature would stop the liar, a
 Signed and stored notes with a gap at the expiry would turn some silent losses into late gaps. That was not built.
 
 The manual now says that `queued` rests on one disk. The library and `qmesh send` keep a message until its final receipt, and send it again before anything new.
+
+**Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

@@ -1,6 +1,6 @@
 # PS3: a message that is sent again after a lost disk gets a gap, though it could be delivered
 
-State: partly fixed
+State: limit
 
 Known issue (Sending messages): A message that was queued on a new disk becomes a gap if its host restarts before it meets a neighbour. Both ends are told.
 
@@ -25,3 +25,7 @@ The host has the same disk and gets the same packets in both. So the gap is the 
 **Not built.** Putting the message first where every later one is unread, unmarked and from this start. That would not cover this seed, and needs places between those that are on the disk.
 
 The check is unchanged, so it still reports such schedules.
+
+**Two runs, for what is left.** A host starts on a disk whose one life took "open" and met nobody. Its neighbours name another life, which sent "close". Either the disk came after that life, or it came before and has been put back. "open" is owed in the first run, and out of order in the second. Only a host that refused all messages after each start, until it had met a neighbour, would avoid that. It could then not even serve two of its own agents while cut off.
+
+**Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

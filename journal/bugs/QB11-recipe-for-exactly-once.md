@@ -1,6 +1,6 @@
 # QB11: the Go library's recipe for "exactly once" lost a message
 
-State: a limit
+State: limit
 
 Known issue (Sending messages): A receiver loses a message if it confirms it, and dies before storing its effect. Store first.
 
@@ -24,3 +24,5 @@ Known issue (Sending messages): A receiver loses a message if it confirms it, an
 The first is promised that a confirmed message never comes again, and the second needs it to.
 
 **Not built.** Holding confirms back until the next `Receive`, which would mend such a program unchanged. At its first confirm it looks like one that never asks for a cursor, and whose sender is waiting for `consumed`.
+
+**Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

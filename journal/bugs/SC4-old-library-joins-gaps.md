@@ -1,6 +1,6 @@
 # SC4: messages that version 3's library confirms after a restart of its host end `undeliverable`
 
-State: a limit
+State: limit
 
 Known issue (Sending messages): A message that version 3's library confirms after its host's restart ends `undeliverable`.
 
@@ -17,3 +17,5 @@ Take a second history, in which the host has given it a gap for message 2, which
 The library connects with the same cursor, is handed the same messages, drops number 2, and confirms the same joined gap. `consumed` would be false there. This was read from its source, and not run.
 
 **Test.** Its expected failure became `TestAfterARestartOnlyMessagesWithinAJoinedGapAreNotKnownToBeConsumed`. Rebuilding the program ends it.
+
+**Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

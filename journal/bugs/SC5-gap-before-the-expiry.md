@@ -1,6 +1,6 @@
 # SC5: where answers take over 2 s, a gap comes up to 1.4 s before its message's expiry
 
-State: open
+State: limit
 
 Known issue (Sending messages): Where a round trip takes over 2 s, a message is given up over 1 s early.
 
@@ -25,4 +25,4 @@ A gap must come ahead of later messages. So if one of those must be handed over 
 **Tried in version 5.** The manual lets a message be 1 s late. We spent half of that wherever the bounds on the sender's clock are over 2 s apart ([the patch](../patches/benefit-of-doubt.patch)).
 The test then passes, at its 2.2 s. But answers of 2.3 s give 6 early gaps, and most delays up to 4 s give 2 to 8. That moves the edge by 0.3 s, for messages that a relay can then have delivered after their expiry, so it was not kept.
 
-**Test.** `TestNoGapComesEarlyThoughAnswersAreSlow` is an expected failure.
+**Test.** `TestNoGapComesEarlyThoughAnswersAreSlow` is an expected failure, and `TestNoGapComesEarlyThoughAnswersTakeASecond` its control.

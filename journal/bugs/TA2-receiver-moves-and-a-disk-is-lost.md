@@ -33,3 +33,7 @@ By reading, no gap comes in these cases:
 - The old host is retired, or stays out of reach until it stops telling. That is 24 h after the expiry, or a minute for the Go library and `qmesh send`.
 - The sender is retired too, or the receiver has moved four more times.
 - The sender's host is back on a backup that has only the start of a session that its agent numbers, with a message of it confirmed. To believe a former host there would let a stolen one end a session that is in use. This one has been shown: [TA9](TA9-receiver-moves-and-a-backup-is-restored.md).
+
+**Left to try.** The sender's host could vouch for each run's payloads and deadline, so that the old host can hand the run back to it. Eight bytes in each run already broke two limits on cost, and the rest was not built.
+
+**Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

@@ -31,3 +31,5 @@ Also a session that 76b96604 or an earlier build drew. Its expected failure beca
 **Why the same rule cannot cover that.** Take a restored host whose agent has ended, with a former host that tells the truth. And take a restarted host whose agent is idle, with a former host that lies.
 The sender's host and the receiver's have the same disks and inputs in both. The gap that is owed in the first makes the agent's next messages undeliverable in the second.
 Only evidence could tell them apart: each run would carry a signature of its numbers, which the receiver's host stores. That was not built, since it changes every stored run and costs a signature for each.
+
+**Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

@@ -1,6 +1,6 @@
 # TM1: a crash took back writes that were minutes old, and a consumed message got a gap
 
-State: a limit, and marked
+State: limit
 
 Known issue (Sending messages): A consumed message can later get a gap marked `may_repeat`, after a crash that takes back old writes.
 
@@ -24,3 +24,7 @@ But one that is full or failing does not, and a host goes on delivering then. So
 **What is left.** The same at the sender's host. Its disk takes no writes for over a minute past the expiry, the receiver forgets the session, and the sender's host crashes. It then announces gaps for messages that were consumed.
 That takes a pair with over 256 sessions. Its expected failure became `TestGapThatRestsOnAFailedDiskSaysThatItsMessagesMayHaveCome`.
 No fix was built. The receiver's host would have to keep each session until the sender's says that it has synced, and so for good if that host is dead. A backup of the same age gives the same gaps even then.
+
+**Two runs.** A sender's host starts on a disk that has a message, long expired, of a session that the receiver's host and cursor do not know. In one run the message never left, and its gap is owed. In the other it was consumed, the session was forgotten, and the disk is a backup. All disks and packets are the same, so the gap comes, and `may_repeat` says that it is not known. Only a cursor with no bound could tell them apart.
+
+**Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

@@ -1,6 +1,6 @@
 # UA10: a receiver's old host came back, and made a gap of a message that was consumed
 
-State: a limit, and marked
+State: limit
 
 Known issue (Sending messages): A consumed message can later get a gap, when its receiver's old host returns.
 
@@ -21,3 +21,7 @@ On real processes no gap comes now.
 
 **What is left.** The false gap, in a pair with over 256 sessions, if the old host cannot tell how long it was down. Its clock is behind, its disk is from an earlier build, or it restarts once more before it hears of the move.
 Its expected failure became `TestGapFromAnOldHostWhoseClockMissedItsDowntimeSaysThatItsMessagesMayHaveCome`. Going by the neighbours' clocks was not tried.
+
+**Two runs.** The old host names a session that nobody else knows. Either the sender's disk was lost a moment ago and the gap is owed, or the message was consumed and forgotten, and the clocks have since gone back. Neighbours' clocks would only narrow that to [KW6](KW6-clocks-at-a-restart.md), and a backup gives [TM1](TM1-simulated-crash-takes-back-old-writes.md) with any clock.
+
+**Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

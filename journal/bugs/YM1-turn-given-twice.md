@@ -1,8 +1,8 @@
 # YM1: a cursor could name an earlier life than that of its last message
 
-State: partly fixed
+State: limit
 
-Known issue (Sending messages): Two programs of one agent that are connected at once get its messages in no order.
+Known issue (Sending messages): A receiver that holds unconfirmed messages, and does not name them in `held`, can get an older one after them if both hosts lose their disks.
 
 **Found by** reasoning about [the cursor's life](../mail-lives.md#the-cursors-life), and shown by its model and in the simulator. It was not tried on real hosts.
 
@@ -19,3 +19,7 @@ After a branch is left, a message that waited at a sender's other host is a gap.
 
 **Rejected.** Waiting for the manifest stops a pair for good after a branch is left. Waiting until the neighbours have none newer cures nothing, since the only neighbour may be the former host.
 Handing a new life's first message over alone stalls a reader that confirms in bulk. Giving every run its exact lifetime cost two bytes each, and `TestSearchesAloneClearABacklog` then failed. So only a run that is asked for again has it.
+
+**Two runs.** A host on a new disk gets a backup's "open", and a receiver whose cursor is empty. That receiver either holds a later "close" or holds nothing, and without `held` it sends the same in both. Likewise nothing tells a host in which order two programs that are connected at once sent, or acted.
+
+**Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

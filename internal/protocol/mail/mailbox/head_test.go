@@ -93,8 +93,12 @@ func TestBackupOvertakesNothingThoughAHostForgotWhatItsReceiverHeld(t *testing.T
 }
 
 func TestBackupOvertakesNoMessageThatItsReceiverStillHolds(t *testing.T) {
+	holdAMessageOverLostDisks(t, false)
+}
+
+func holdAMessageOverLostDisks(t *testing.T, untold bool) {
 	mesh := newCrowd()
-	a, h := mesh.Host("a"), &holder{host: mesh.Host("c"), names: true}
+	a, h := mesh.Host("a"), &holder{host: mesh.Host("c"), names: !untold}
 	h.connect()
 	backup := backUpQueued(t, mesh, a, toHere(1), "open")
 	restart(a, sim.NewDisk())

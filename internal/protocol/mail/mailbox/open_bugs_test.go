@@ -13,12 +13,20 @@ import (
 // Only the answers are slow, so the receiver's host knows the sender's clock to within 2.2 s.
 func TestNoGapComesEarlyThoughAnswersAreSlow(t *testing.T) {
 	tooltest.ExpectFailure(t, "SC5", "a gap came")
+	expireBehindSlowAnswers(t, 2200*time.Millisecond)
+}
+
+func TestNoGapComesEarlyThoughAnswersTakeASecond(t *testing.T) {
+	expireBehindSlowAnswers(t, time.Second)
+}
+
+func expireBehindSlowAnswers(t *testing.T, delay time.Duration) {
 	mesh := newCrowd()
 	b, c := mesh.Host("b"), mesh.Host("c")
 	env := b.Node.Env
 	for port, receive := range env.Ports {
 		if receive != nil {
-			env.Ports[port] = func(p core.Packet) { env.After(2200*time.Millisecond, func() { receive(p) }) }
+			env.Ports[port] = func(p core.Packet) { env.After(delay, func() { receive(p) }) }
 		}
 	}
 	restart(c, nil)

@@ -176,32 +176,50 @@ func TestSenderWhoseHostLosesItsDiskLaterIsStillToldWhatWasConsumed(t *testing.T
 }
 
 func TestCursorAloneTellsOfTheMessagesBetweenItsLastGaps(t *testing.T) {
+	mesh, want := confirmUnheard(t, true)
+	if got := consumedOf(mesh); len(got) < 2048 || !slices.Equal(got, want[len(want)-len(got):]) {
+		t.Errorf("%d of %d messages are called consumed", len(got), len(want))
+	}
+}
+
+// confirmUnheard has the receiver confirm messages between 3,000 gaps, while their sender's host is down.
+func confirmUnheard(t *testing.T, loseDisk bool) (*sim.Mesh, []uint64) {
+	t.Helper()
 	mesh := newCrowd()
 	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
 	want := alternate(t, mesh, 3000)
 	a.Crash()
-	k.pollFor(mesh, 10*time.Second)
-	restart(k.host, sim.NewDisk())
-	a.Start()
-	k.pollFor(mesh, 10*time.Second)
-	if got := consumedOf(mesh); len(k.texts) != len(want) || len(got) < 2048 || !slices.Equal(got, want[len(want)-len(got):]) {
-		t.Errorf("the agent got %d of %d messages, and %d are called consumed", len(k.texts), len(want), len(got))
+	if k.pollFor(mesh, 10*time.Second); loseDisk {
+		restart(k.host, sim.NewDisk())
 	}
+	a.Start()
+	if k.pollFor(mesh, 10*time.Second); len(k.texts) != len(want) {
+		t.Errorf("the agent got %d of %d messages", len(k.texts), len(want))
+	}
+	return mesh, want
 }
 
 // Version 3's library joins all but 8 gaps.
 func TestAfterARestartOnlyMessagesWithinAJoinedGapAreNotKnownToBeConsumed(t *testing.T) {
+	mesh, want := confirmAsVersion3(t, true)
+	if got := consumedOf(mesh); !slices.Equal(got, want[len(want)-8:]) {
+		t.Errorf("%d of %d confirmed messages are called consumed", len(got), len(want))
+	}
+}
+
+func confirmAsVersion3(t *testing.T, restarted bool) (*sim.Mesh, []uint64) {
+	t.Helper()
 	mesh := newCrowd()
 	want, c := alternate(t, mesh, 20), mesh.Host("c")
-	restart(c, nil)
+	if restarted {
+		restart(c, nil)
+	}
 	port := holdUnconfirmed(mesh, c)
 	mesh.Run(5 * time.Second)
 	given := port.Cursor()[0]
 	given.Mark = given.Keep(8)
 	c.Do(func(n *node.Node) { _ = n.Mailbox.Confirm([]mailbox.Position{given}) })
-	if got := consumedOf(mesh); !slices.Equal(got, want[len(want)-8:]) {
-		t.Errorf("%d of %d confirmed messages are called consumed", len(got), len(want))
-	}
+	return mesh, want
 }
 
 // The status for message 25 is on its way as the agent repeats the others, of which its host has just lost all but two.
