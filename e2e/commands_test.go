@@ -155,6 +155,6 @@ func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 		return strings.Contains(a.Qmesh(list...).Want(1, "failed", "saved: shed"), "empty")
 	})
 	a.Qmesh("prune", whole).Want(0, "deleted 0 outcomes")
-	mesh.Host("b").Qmesh("prune", whole, "--keep", "0s").Want(0, "deleted 0 outcomes", "deletes the rest by itself")
+	mesh.Host("b").Qmesh("prune", whole, "--keep", "0s").Want(0, "deleted 0 outcomes", "keeps the rest: run this again")
 	a.Qmesh("prune", whole, "--keep", "0s").Want(0, "deleted 2 outcomes") // The third is still in force.
 }

@@ -23,7 +23,8 @@ func newPruneCommand() *cobra.Command {
 damaged one ends the run. The host compares each outcome with its
 own copy, and stops at the first of its own that the archive lacks or that is still in force.
 Proofs and manifests stay. Nothing goes until over a third of the voters have been shown
-the archive, and a quorum is up. A mesh whose manifest names two archivers prunes itself.
+the archive, and a quorum is up, so run it again on a host that had to wait.
+A mesh whose manifest names two archivers prunes itself.
 
 Exit status: 0 done, 1 the archive lacks a file or something that the host holds, 2 an error.`,
 		Args: cobra.ExactArgs(1),
@@ -42,7 +43,7 @@ Exit status: 0 done, 1 the archive lacks a file or something that the host holds
 		for _, name := range slices.Sorted(maps.Keys(totals)) {
 			fmt.Fprintf(command.OutOrStdout(), "%s: deleted %d outcomes\n", printable(name), totals[name].GetDeleted())
 			if totals[name].GetWaiting() {
-				fmt.Fprintf(command.OutOrStdout(), "%s: this host deletes the rest by itself, once a quorum of the voters is up, over a third have been shown the archive, and any archivers hold it\n", printable(name))
+				fmt.Fprintf(command.OutOrStdout(), "%s: this host keeps the rest: run this again once a quorum of the voters is up, over a third have been shown the archive, and any archivers hold it\n", printable(name))
 			}
 			if slot := totals[name].GetUnarchivedSlot(); slot != 0 {
 				fmt.Fprintf(command.OutOrStdout(), "%s: kept slot %d and all after it: the archive has no outcome of it\n", printable(name), slot)

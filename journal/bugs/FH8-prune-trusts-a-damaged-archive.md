@@ -1,8 +1,6 @@
 # FH8: `prune` deleted on the word of a file that `verify` called forged
 
-State: partly fixed
-
-Known issue (Reading history): With no archivers, `prune` deletes rounds though their archive file was damaged after it was shown.
+State: fixed
 
 Found by a model-run test of pruning. One changed character in a file's manifests made it useless, and all four hosts deleted its rounds.
 
@@ -15,4 +13,6 @@ A file that no index lists is checked whole. It reads again the files of rounds 
 
 **Cost.** Each run reads every index. To verify every outcome was rejected: a host at full load has 650,000 a day, and the signed digest and the host's own copy already vouch for their bytes.
 
-**Left.** A host that has been shown a sound file deletes by itself once the voters agree, even if the file is damaged meanwhile.
+**Second fix.** A host that had been shown a sound file deleted by itself once the voters agreed, which could be days later and after the file was damaged.
+Now it deletes only what a mark covers at the end of a run of `prune`, which has just checked the files. That costs the hosts that were shown an archive first one more run.
+`TestHostDeletesOnTheOperatorsWordOnlyJustAfterTheFilesWereChecked` shows it.

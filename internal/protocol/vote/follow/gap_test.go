@@ -37,6 +37,10 @@ func (r *roamer) prune(below uint64, hosts ...string) {
 		r.Host(host).Do(func(n *node.Node) { n.Rounds.History.Prune(0, below, func(int) {}) })
 		r.Run(12 * time.Second)
 	}
+	for _, host := range hosts { // The first had to wait for the others.
+		r.Host(host).Do(func(n *node.Node) { n.Rounds.History.Prune(0, below, func(int) {}) })
+	}
+	r.Run(100 * time.Millisecond)
 	if r.Host("b").Node.Rounds.History.Log(0).Decided(below - 1) {
 		r.t.Fatal("nothing was pruned")
 	}

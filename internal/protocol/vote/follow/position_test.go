@@ -299,8 +299,8 @@ func TestFollowerIsToldOfRoundsThatWerePrunedWhileItWasAway(t *testing.T) {
 		lost := r.save(0, "lost")
 		r.save(0, "kept")
 		r.Run(time.Minute)
-		for _, voter := range r.Hosts[:4] {
-			voter.Do(func(n *node.Node) { n.Rounds.History.Prune(0, lost+1, func(int) {}) })
+		for _, voter := range []int{0, 1, 2, 3, 0} {
+			r.Hosts[voter].Do(func(n *node.Node) { n.Rounds.History.Prune(0, lost+1, func(int) {}) })
 			r.Run(10 * time.Second)
 		}
 		err := r.poll(host)

@@ -187,9 +187,9 @@ type marks struct {
 	excepted, kept Spans
 	// unnamed holds the slots that the marks call so, and those that this host has noted itself.
 	unnamed Spans
-	// shown is how far this host's operator has shown it an archive.
-	shown    uint64
-	receipts map[core.HostID]receipt
+	// shown is how far this host's operator has shown it an archive, and released how far a mark reached just after the files were checked.
+	shown, released uint64
+	receipts        map[core.HostID]receipt
 
 	certifier certifier
 }
@@ -219,7 +219,9 @@ func (l *Log) loadMarks() {
 	}
 	m.excepted, m.kept = excepted, kept
 	m.deletable, m.dropped, m.hearsay.below, m.shown = deletable, dropped, hearsay, shown
-	if !hasFloor { // The marks must be news when peers show them again.
+	m.released, _ = l.state(rowReleased)
+	m.released = min(m.released, shown) // An earlier release may have run since.
+	if !hasFloor {                      // The marks must be news when peers show them again.
 		return
 	}
 	for _, mark := range held {
@@ -245,6 +247,7 @@ func (l *Log) storeMarks() {
 	l.env.Disk.Put(stateTable, l.key(rowMarks), w)
 	l.env.Disk.Put(stateTable, l.key(rowMarkTerms), terms)
 	l.setState(rowFloor, m.taken.below)
+	l.setState(rowReleased, m.released)
 }
 
 // reach returns how far a mark counts under the present manifest. That of an ended term stops where the

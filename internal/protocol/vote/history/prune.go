@@ -26,8 +26,10 @@ const MinArchivers = 2
 type pruner struct {
 	// deleting is set during a sweep, and idle holds what waits for its end. refused is set while the archivers lack something.
 	deleting, refused bool
-	idle              []func()
-	next              core.Timer
+	// again is set if the sweep that is under way may have passed slots that the operator has just released.
+	again bool
+	idle  []func()
+	next  core.Timer
 	// deleted counts the outcomes deleted since this host started.
 	deleted int
 	// This host has seen that every tally below expiredBelow has expired. See ripeBelow.
@@ -64,13 +66,15 @@ func (h *History) Show(id manifest.AuthorityID, below uint64) uint64 {
 }
 
 // Prune is Show, and then asks the voters for a mark and deletes what that allows. It calls done with the number of outcomes
-// that it deleted. If too few voters have been shown an archive yet, this host deletes the rest by itself once they have.
+// that it deleted. If too few voters have been shown an archive yet, the rest waits for a later call: the files may be damaged by then.
 func (h *History) Prune(id manifest.AuthorityID, below uint64, done func(deleted int)) {
 	l := h.Log(id)
 	p, before := &l.pruner, l.pruner.deleted
 	h.Show(id, below)
 	l.marks.certifier.waiting = append(l.marks.certifier.waiting, func() {
-		p.idle = append(p.idle, func() { done(p.deleted - before) })
+		l.marks.released = max(l.marks.released, min(l.marks.shown, max(l.marks.deletable, l.marks.dropped)))
+		l.storeMarks()
+		p.idle, p.again = append(p.idle, func() { done(p.deleted - before) }), p.deleting
 		l.deleteSome()
 	})
 	h.env.After(0, func() { l.certify(l.claim(), false) })
@@ -95,8 +99,9 @@ func (h *History) archives() bool { return slices.Contains(h.env.Manifest().Arch
 
 // expendable returns the slot below which a voter needs no outcomes. A mark alone is not
 // enough, so each host keeps for as long as it was told to, whatever the others have signed.
-func (l *Log) expendable() uint64 {
-	below := l.marks.shown
+func (l *Log) expendable() uint64 { return l.expendableFrom(l.marks.shown) }
+
+func (l *Log) expendableFrom(below uint64) uint64 {
 	if l.hasArchivers() {
 		below = max(below, l.spec().SlotAt(l.passedUntil().Add(-l.keep())))
 	}
@@ -112,7 +117,7 @@ func (l *Log) keepsFrom() uint64 {
 }
 
 func (l *Log) deleteBelow() uint64 {
-	return min(l.keepsFrom(), max(l.marks.deletable, l.marks.dropped))
+	return min(l.keepsFrom(), l.expendableFrom(l.marks.released), max(l.marks.deletable, l.marks.dropped))
 }
 
 // deleteSoon is deleteSome after a pause. Every host hears of a mark at once, and together they would swamp the archivers' links.
@@ -148,8 +153,8 @@ func (l *Log) sweep(from uint64) {
 	// All slots of the span need the same voters' word.
 	span, run := Span{From: first[0], Below: l.deleteBelow()}, l.runOf(first[0])
 	copies := l.copiesOf(run)
-	if copies > 0 && span.From < l.marks.shown {
-		copies, span.Below = 0, min(span.Below, l.marks.shown)
+	if copies > 0 && span.From < l.marks.released {
+		copies, span.Below = 0, min(span.Below, l.marks.released)
 	} else if copies > 0 {
 		span.Below = min(span.Below, run.Below)
 	}
@@ -229,6 +234,11 @@ func (l *Log) drop(slots, gone []uint64, done func()) {
 
 func (l *Log) endSweep() {
 	p := &l.pruner
+	if p.again {
+		p.again = false
+		l.sweep(0)
+		return
+	}
 	if l.forgetIDs() {
 		l.env.Disk.Sync(func(error) { l.env.After(batchPause, l.endSweep) })
 		return

@@ -142,6 +142,7 @@ func TestNoHostDeletesUntilAQuorumHasSyncedTheMark(t *testing.T) {
 	w.wantHolders(slot, 0, 1, 2, 3)
 	w.Hosts[2].Disk.Full = false
 	w.Run(10 * time.Minute)
+	w.pruneAgain()
 	w.wantHolders(slot)
 }
 

@@ -104,7 +104,7 @@ func (l *Log) holdersOf(slot uint64) []core.HostID {
 // inShare reports whether this host keeps a slot's outcome for good. The operator's archive relieves it of that.
 func (l *Log) inShare(slot uint64) bool {
 	copies := l.copiesOf(l.runOf(slot))
-	if copies == 0 || slot < l.marks.shown {
+	if copies == 0 || slot < l.marks.released {
 		return false
 	}
 	ahead, inLine := l.before(slot)
@@ -139,7 +139,7 @@ func (l *Log) layout() uint64 {
 
 // copyShare fetches what this host may lack of its share: it has a new disk, was away, or has moved up in some lines.
 func (l *Log) copyShare() {
-	s, pass := &l.sharer, &sharePass{Span: Span{From: l.marks.shown, Below: l.floor()}, layout: l.layout()}
+	s, pass := &l.sharer, &sharePass{Span: Span{From: l.marks.released, Below: l.floor()}, layout: l.layout()}
 	if s.pass != nil && s.pass.layout == pass.layout {
 		return
 	}
@@ -161,7 +161,7 @@ func (l *Log) copyShare() {
 func (l *Log) copyShareFrom(archiver core.HostID, pass *sharePass, below uint64, misses int) {
 	switch {
 	case l.sharer.pass != pass:
-	case below <= max(pass.From, l.marks.shown):
+	case below <= max(pass.From, l.marks.released):
 		if pass.waiting--; pass.waiting == 0 {
 			var w wire.Writer
 			w.Uint(pass.layout)

@@ -49,6 +49,7 @@ const (
 	rowConflict  uint64 = 35
 	rowLate      uint64 = 40
 	rowAwaited   uint64 = 47
+	rowReleased  uint64 = 71
 	rowShared    uint64 = 70 // How far this host has copied its share, and for which layout.
 
 	rowOnlyLocked uint64 = 60
@@ -170,7 +171,7 @@ func (l *Log) keeps(slot uint64) bool { return slot >= l.keepsFrom() || l.marks.
 // It needs no sync: a quorum holds the lock, from which closers would reach the record again.
 func (l *Log) Keep(record *tally.Record, rival *tally.Motion) Result {
 	if record.Slot.Number < l.marks.shown { // The operator's archive was compared only with what this host held then.
-		l.marks.shown = record.Slot.Number
+		l.marks.shown, l.marks.released = record.Slot.Number, min(l.marks.released, record.Slot.Number)
 		l.storeMarks()
 	}
 	o := &outcome{record, l.env.Wall(), rival}

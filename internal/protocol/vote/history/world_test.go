@@ -189,8 +189,25 @@ func (w *world) want(state history.State, slot uint64, hosts ...int) {
 	}
 }
 
-// prune shows each host in turn an archive of all below a slot, and returns how many outcomes they deleted at once.
+// prune shows hosts an archive in turn, and then once more those that had to wait for the others.
 func (w *world) prune(below uint64, hosts ...int) (deleted int) {
+	w.t.Helper()
+	deleted = w.pruneOnce(below, hosts...)
+	return deleted + w.pruneAgain(hosts[len(hosts)-1])
+}
+
+// pruneAgain shows nothing new to the hosts that wait, but for some.
+func (w *world) pruneAgain(but ...int) (deleted int) {
+	w.t.Helper()
+	for host, h := range w.Hosts {
+		if h.Node != nil && h.Node.Rounds.History.Waiting(0) && !slices.Contains(but, host) {
+			deleted += w.pruneOnce(0, host)
+		}
+	}
+	return deleted
+}
+
+func (w *world) pruneOnce(below uint64, hosts ...int) (deleted int) {
 	w.t.Helper()
 	for _, host := range hosts {
 		done := false
