@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Recovering and upgrading): A relay with a very slow disk can stop the rounds that cross it for half a minute, while it reads old history.
+Known issue (Recovering and upgrading): A host relays nothing while it reads a single row that is out of memory, which takes seconds on a very slow disk.
 
 Found by a model-run test of version 5, on real hosts.
 
@@ -11,6 +11,8 @@ Found by a model-run test of version 5, on real hosts.
 - **What is right.** The reader waits, and the host relays
 - **Cause.** `store/base.go` `patientFile.ReadAt` blocks the event loop. `readStuckAfter` bounds one page, and nothing bounds an event, such as a listing of 512 slots. `api/share.go` `post` charges it 50 ms at most
 - **Fix.** A listing, a pruning or a page for a peer first reads its rows beside the loop, so only its caller waits for the disk (`store/warm.go`).
-- **What is left.** The case above still fails: 5, 11, 14 and 18 of 20 slots were saved, on an overloaded machine. A trace found the loop reading in an archiver's `settle`, in answers to surveys, in `listHeld` and in `bytesPerDay`. Each needs warming too, or cores that can wait for a row.
-- **Cost.** Each listed row is read twice. A scan takes 16 rows at a time, where it took 128.
-- **Tests.** `TestTheLoopWaitsForNoRowThatWasWarmed` and `TestTheLoopWaitsForNoneOfTheNewestRowsAfterWarming`. `TestTheLoopWaitsForNoRowAtAll` is expected to fail.
+- **Second fix.** The case still failed, with 9 of 20 slots. So an archiver's settling, surveys, lists of what is held, sweeps, the scan for tallies in force, a follower's backlog and reads of old slots now warm their rows too.
+  The sample of sizes is read at the start. Then 20 of 20 were saved and no link dropped. The loop waited for the disk 3 times, where it had waited 26.
+- **What is left.** Those three were lookups of one row. The cores read synchronously, so ending that takes cores that can wait for any row, or a relay beside the loop. Neither was tried.
+- **Cost.** Each listed row is read twice. A scan takes 16 rows at a time, where it took 128. A follower that is behind gets no motion until its page has been read.
+- **Tests.** `TestTheLoopWaitsForNoRunOfOldOutcomes`, `TestTheLoopWaitsForNoRowThatWasWarmed` and `TestTheLoopWaitsForNoneOfTheNewestRowsAfterWarming`. `TestTheLoopWaitsForNoRowAtAll` is expected to fail.

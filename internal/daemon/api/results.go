@@ -107,7 +107,22 @@ func heldResult(n *node.Node, r *qmeshv1.GetResultRequest) *qmeshv1.Result {
 }
 
 func (s agentService) GetResult(ctx context.Context, r *connect.Request[qmeshv1.GetResultRequest]) (*connect.Response[qmeshv1.Result], error) {
-	held, err := onLoop(ctx, s.Server, func(n *node.Node) (*qmeshv1.Result, error) { return heldResult(n, r.Msg), nil })
+	rows := func(l *history.Log) []core.Stretch { return l.RowsBehind(r.Msg.GetSlot(), 1) }
+	old := false
+	read := func(n *node.Node) (*qmeshv1.Result, error) {
+		id, known := n.Env.Manifest().AuthorityByName(r.Msg.GetAuthority())
+		if !old && known && r.Msg.GetSlot() != 0 && rows(n.Rounds.History.Log(id)) != nil {
+			old = true
+			return nil, nil
+		}
+		return heldResult(n, r.Msg), nil
+	}
+	held, err := onLoop(ctx, s.Server, read)
+	if err == nil && old {
+		if err = s.warm(ctx, r.Msg.GetAuthority(), rows); err == nil {
+			held, err = onLoop(ctx, s.Server, read)
+		}
+	}
 	if held != nil || err != nil {
 		return respond(held, err)
 	}

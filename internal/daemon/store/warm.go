@@ -70,3 +70,11 @@ func (s *Store) AfterWarming(stretches []core.Stretch, read func()) {
 		}
 	}()
 }
+
+// WhenWarm is AfterWarming that never gives up. Its callers each wait for one call at a time.
+func (s *Store) WhenWarm(stretches []core.Stretch, read func()) {
+	go func() {
+		s.Warm(context.Background(), stretches)
+		s.loop.Post(read)
+	}()
+}

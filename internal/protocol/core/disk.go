@@ -48,3 +48,12 @@ func (e *Env) AfterWarming(rows []Stretch, read func()) {
 		read()
 	}
 }
+
+// WhenWarm is AfterWarming for work of the host's own, which waits however long the disk takes.
+func (e *Env) WhenWarm(rows []Stretch, read func()) {
+	if disk, slow := e.Disk.(interface{ WhenWarm([]Stretch, func()) }); slow && len(rows) > 0 {
+		disk.WhenWarm(rows, read)
+	} else {
+		read()
+	}
+}

@@ -64,10 +64,32 @@ func (f *Feed) each(yield func(*Follower) bool) {
 
 // Attach sends a follower what it has missed, and then what happens.
 func (f *Feed) Attach(who *Follower) {
-	err := f.position(who)
-	if err == nil {
-		err = f.gapError(who)
+	if err := f.position(who); err != nil {
+		who.End(err)
+		return
 	}
+	var rows []core.Stretch
+	for i := range who.cursor.places {
+		if p := &who.cursor.places[i]; who.serves(p) && !f.tail(p).Empty() {
+			rows = append(rows, f.rounds.History.Log(p.authority).RowsBehind(f.tail(p).From, replayPage)...)
+		}
+	}
+	under := f.env.Manifest()
+	who.warming = true
+	f.env.WhenWarm(rows, func() {
+		if !who.warming {
+			return
+		}
+		if who.warming = false; f.env.Manifest() != under {
+			who.End(ErrResume)
+			return
+		}
+		f.catchUp(who)
+	})
+}
+
+func (f *Feed) catchUp(who *Follower) {
+	err := f.gapError(who)
 	events := &Events{}
 	if err == nil && who.Results {
 		if events.Results = f.missedResults(who); len(events.Results) == 0 {
@@ -265,7 +287,7 @@ func (f *Feed) drop(who *Follower, why error) {
 
 // Detach ends a follow without a word, and returns false if it had ended.
 func (f *Feed) Detach(who *Follower) bool {
-	if !who.attached {
+	if who.warming = false; !who.attached {
 		return false
 	}
 	at := slices.Index(f.followers, who)

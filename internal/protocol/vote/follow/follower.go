@@ -22,6 +22,8 @@ type Follower struct {
 
 	attached bool
 	cursor   cursor
+	// warming is set while what it has missed is being read beside the loop.
+	warming bool
 	// awaitsDepartures is set if this host has yet to read which authorities its agent has left.
 	awaitsDepartures bool
 }

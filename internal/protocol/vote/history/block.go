@@ -130,6 +130,9 @@ func (l *Log) LastDecided(below uint64) uint64 {
 
 // decided returns the lowest slots of a span that have an outcome on this host, up to limit.
 func (l *Log) decided(span Span, limit int) (slots []uint64) {
+	if span.Empty() {
+		return nil
+	}
 	l.env.ScanRows(outcomeTable, l.id, span.From, func(slot uint64, value []byte) bool {
 		if slot < span.Below && value != nil { // A damaged row has a key and no value.
 			slots = append(slots, slot)
@@ -153,6 +156,7 @@ func (l *Log) decided(span Span, limit int) (slots []uint64) {
 // remove deletes the outcomes of some slots. The caller sees that they are few.
 func (l *Log) remove(slots []uint64) {
 	l.packer.removals, l.packer.first = l.packer.removals+len(slots), 0
+	l.sizes = slices.DeleteFunc(l.sizes, func(s sized) bool { return slices.Contains(slots, s.slot) })
 	for len(slots) > 0 {
 		number := slots[0] / blockSlots
 		all := l.packed(number)

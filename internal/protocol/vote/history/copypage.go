@@ -3,6 +3,8 @@ package history
 import (
 	"slices"
 	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 const (
@@ -12,8 +14,16 @@ const (
 	maxWindows, maxHeld = 32, 128
 )
 
-// listHeld adds to a request what this host holds below a slot, a window at a time, and cuts it short where that gets too long. done is called at once if one window is all.
+// listHeld adds to a request what this host holds below a slot, a window at a time, and cuts it short where that gets too long.
 func (l *Log) listHeld(q pageRequest, below uint64, windows int, done func(pageRequest)) {
+	var rows []core.Stretch
+	if l.RowsBehind(q.From, 1) != nil {
+		rows = l.newestRowsIn(Span{From: q.From, Below: below}, pageSlots)
+	}
+	l.env.WhenWarm(rows, func() { l.listWindow(q, below, windows, done) })
+}
+
+func (l *Log) listWindow(q pageRequest, below uint64, windows int, done func(pageRequest)) {
 	top := l.LastDecided(below)
 	switch {
 	case top < max(q.From, 1):

@@ -141,6 +141,7 @@ func (h *History) manifestChanged() {
 	for id := range h.env.Manifest().Authorities {
 		l := h.Log(manifest.AuthorityID(id))
 		clear(l.marks.receipts)
+		l.sample()
 		l.debt.comparison.judgeSoon()
 		l.certifySoon()
 		l.deleteSoon()

@@ -145,12 +145,17 @@ func readReport(r *wire.Reader) *Report {
 	return report
 }
 
-// onSurvey tells a reader which slots are in use, and pledges those of the others that have passed.
-func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
+func readSurvey(r *wire.Reader) survey {
 	s := survey{r.Uint(), r.Uint(), r.Below(MaxSpan + 1), r.Bool(), 0}
 	if r.Left() > 0 {
 		s.Since = time.Duration(r.Uint()) * time.Millisecond
 	}
+	return s
+}
+
+// onSurvey tells a reader which slots are in use, and pledges those of the others that have passed.
+func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
+	s := readSurvey(r)
 	a, err := l.Newest()
 	if r.Finish() != nil || err != nil || s.From > endOfTime-MaxSpan {
 		return

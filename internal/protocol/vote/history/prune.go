@@ -36,6 +36,10 @@ type pruner struct {
 	expiredBelow uint64
 	scanning     bool
 	nextScan     core.Timer
+	// The batch that begins at warmFrom is taken to be in memory until warmUntil.
+	warming   bool
+	warmFrom  uint64
+	warmUntil time.Duration
 }
 
 // Unshown returns this host's oldest results, up to limit, that its operator must find in an archive before they can be pruned.
@@ -145,6 +149,10 @@ func (l *Log) deleteSome() {
 
 // sweep deletes a batch from a slot on, and goes on to the next.
 func (l *Log) sweep(from uint64) {
+	l.env.WhenWarm(l.rowsIn(Span{From: from, Below: l.deleteBelow()}, 1), func() { l.sweepFrom(from) })
+}
+
+func (l *Log) sweepFrom(from uint64) {
 	first := l.decided(Span{From: from, Below: l.deleteBelow()}, 1)
 	if len(first) == 0 {
 		l.endSweep()
@@ -158,17 +166,28 @@ func (l *Log) sweep(from uint64) {
 	} else if copies > 0 {
 		span.Below = min(span.Below, run.Below)
 	}
-	skip := func() { l.env.Later(func() { l.sweep(span.Below) }) }
 	if l.inShare(span.From) {
-		skip()
+		l.env.Later(func() { l.sweep(span.Below) })
 		return
 	}
+	under, released := l.env.Manifest(), l.marks.released
+	l.env.WhenWarm(l.rowsIn(span, batch), func() {
+		if l.env.Manifest() != under || l.marks.released != released || l.deleteBelow() < span.Below {
+			l.sweep(from)
+			return
+		}
+		l.sweepBatch(span, copies)
+	})
+}
+
+// sweepBatch deletes the first outcomes of a span, of which so many voters must keep a copy.
+func (l *Log) sweepBatch(span Span, copies int) {
 	slots := l.decided(span, batch)
 	if len(slots) == batch { // A block that is cut in two would be compressed again.
 		last := blockOf(slots[batch-1] / blockSlots)
 		slots = slices.DeleteFunc(slots, last.Has)
 	}
-	next := slices.Max(append(first, slots...)) + 1
+	next := slices.Max(append([]uint64{span.From}, slots...)) + 1
 	if slots = slices.DeleteFunc(slots, l.marks.kept.Has); len(slots) == 0 {
 		l.sweep(next)
 		return
@@ -176,7 +195,7 @@ func (l *Log) sweep(from uint64) {
 	drop := func(held []uint64) {
 		l.pruner.refused = l.pruner.refused || len(held) < len(slots)
 		if len(held) == 0 {
-			skip()
+			l.env.Later(func() { l.sweep(span.Below) })
 			return
 		}
 		l.drop(held, nil, func() {
@@ -266,6 +285,10 @@ func (q holdsRequest) Put(w *wire.Writer) {
 	q.slots.Put(w)
 }
 
+func readHoldsRequest(r *wire.Reader) holdsRequest {
+	return holdsRequest{r.Uint(), interval.ReadSet(r)}
+}
+
 func spansOf(slots []uint64) (spans Spans) {
 	for _, slot := range slots {
 		spans = append(spans, Span{From: slot, Below: slot + 1})
@@ -313,7 +336,7 @@ func (l *Log) askHolders(hosts []core.HostID, copies int, slots []uint64, done f
 
 // onHolds also fetches a page of what this host lacks from the asker, which may hold the last copy.
 func (l *Log) onHolds(asker core.HostID, r *wire.Reader, answer func([]byte)) {
-	q := holdsRequest{r.Uint(), interval.ReadSet(r)}
+	q := readHoldsRequest(r)
 	if r.Finish() != nil || len(q.slots) == 0 || q.manifest != l.env.Manifest().Number {
 		return
 	}

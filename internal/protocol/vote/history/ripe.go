@@ -35,8 +35,11 @@ func (l *Log) passedSince(from uint64) time.Time {
 // It reads one batch of outcomes at most, and sets pruner.scanning if a further call would get further.
 func (l *Log) ripeBelow(now time.Time) uint64 {
 	p, below := &l.pruner, l.spec().SlotAt(now.Add(-l.keep()))
-	slots := l.decided(Span{From: max(p.expiredBelow, l.floor()), Below: below}, batch)
-	p.scanning = false
+	span := Span{From: max(p.expiredBelow, l.floor()), Below: below}
+	if p.scanning = !span.Empty() && !l.warmedToScan(span); p.scanning {
+		return span.From
+	}
+	slots := l.decided(span, batch)
 	for _, slot := range slots {
 		record := l.Record(slot)
 		l.noteBefore(record) // An earlier release may have stored it.
@@ -52,6 +55,16 @@ func (l *Log) ripeBelow(now time.Time) uint64 {
 	}
 	p.scanning = p.expiredBelow > slots[0]
 	return slots[batch-1] + 1
+}
+
+// warmedToScan reports whether the first batch of a span has lately been read beside the loop, and else has that done.
+func (l *Log) warmedToScan(span Span) bool {
+	p := &l.pruner
+	if !p.warming && (p.warmFrom != span.From || l.env.Now() >= p.warmUntil) {
+		p.warming = true
+		l.env.WhenWarm(l.rowsIn(span, batch), func() { p.warming, p.warmFrom, p.warmUntil = false, span.From, l.env.Now()+followEvery })
+	}
+	return !p.warming
 }
 
 func (l *Log) inForce(record *tally.Record) bool {

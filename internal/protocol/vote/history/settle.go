@@ -43,6 +43,10 @@ func (l *Log) Surveyed(span Span) bool {
 
 // settle keeps the outcomes of up to MaxSpan slots, or learns from a quorum that they have none. It calls done later, with those slots.
 func (l *Log) settle(span Span, done func(settled Spans, heardQuorum bool)) {
+	l.env.WhenWarm(l.rowsIn(span, MaxSpan), func() { l.settleWarm(span, done) })
+}
+
+func (l *Log) settleWarm(span Span, done func(settled Spans, heardQuorum bool)) {
 	k := l.newLookup(span.From, int(span.Below-span.From))
 	k.forArchive = true
 	finish := func() {

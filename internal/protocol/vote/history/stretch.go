@@ -10,10 +10,38 @@ import (
 
 // Rows returns where up to limit outcomes lie, from a slot on.
 func (l *Log) Rows(from uint64, limit int) []core.Stretch {
-	return []core.Stretch{
-		{Table: outcomeTable, From: l.key(from), Below: l.key(endOfTime), Most: limit},
-		{Table: blockTable, From: l.key(from / blockSlots), Below: l.key(endOfTime), Most: limit/blockSlots + 1},
+	return l.rowsIn(Span{From: from, Below: endOfTime}, limit)
+}
+
+// rowsIn is Rows within a span. Its blocks may be nearly empty.
+func (l *Log) rowsIn(span Span, limit int) []core.Stretch {
+	if span.Empty() {
+		return nil
 	}
+	blocks := limit/minPacked + 1
+	if span.Below == endOfTime {
+		blocks = limit/blockSlots + 1
+	}
+	return []core.Stretch{
+		{Table: outcomeTable, From: l.key(span.From), Below: l.key(span.Below), Most: limit},
+		{Table: blockTable, From: l.key(span.From / blockSlots), Below: l.key(span.Below / blockSlots), Most: blocks},
+	}
+}
+
+// newestRowsIn returns where the last outcomes of a span lie.
+func (l *Log) newestRowsIn(span Span, limit int) []core.Stretch {
+	return []core.Stretch{
+		{Table: outcomeTable, From: l.key(span.From), Below: l.key(span.Below), Most: limit, Newest: true},
+		{Table: blockTable, From: l.key(span.From / blockSlots), Below: l.key(span.Below/blockSlots + 1), Most: limit / blockSlots, Newest: true},
+	}
+}
+
+// RowsBehind is Rows for a reader that is usually up to date. It returns none unless this host has kept several outcomes since.
+func (l *Log) RowsBehind(from uint64, limit int) []core.Stretch {
+	if len(l.sizes) < minPacked || l.sizes[minPacked-1].slot < from {
+		return nil
+	}
+	return l.Rows(from, limit)
 }
 
 // FirstUnshown returns the slot at which History.Unshown begins.
@@ -26,9 +54,18 @@ func (h *History) rowsFor(q query) (rows []core.Stretch) {
 		for _, part := range readBatch(r) {
 			rows = append(rows, h.rowsFor(part)...)
 		}
-	case q.kind == kindPage && int(q.authority) < len(h.env.Manifest().Authorities):
+	case int(q.authority) >= len(h.env.Manifest().Authorities):
+	case q.kind == kindPage:
 		if request := readPageRequest(r); r.Finish() == nil {
 			rows = h.Log(q.authority).rowsOfPage(request)
+		}
+	case q.kind == kindSurvey:
+		if s, l := readSurvey(r), h.Log(q.authority); l.RowsBehind(s.From, 1) != nil {
+			rows = append(l.rowsIn(Span{From: s.From, Below: s.From + uint64(s.Count)}, s.Count), l.Rows(l.floor(), 1)...)
+		}
+	case q.kind == kindHolds:
+		if slots := readHoldsRequest(r).slots; len(slots) > 0 {
+			rows = h.Log(q.authority).rowsIn(slots[0].Hull(slots[len(slots)-1]), batch)
 		}
 	}
 	return rows[:min(len(rows), 2*pageSlots)]
@@ -37,16 +74,14 @@ func (h *History) rowsFor(q query) (rows []core.Stretch) {
 // rowsOfPage returns the newest rows that the asker lacks, and one at each older gap in what it holds.
 func (l *Log) rowsOfPage(q pageRequest) (rows []core.Stretch) {
 	const filledGaps = 2
+	rows = l.newestRowsIn(q.Span, 1)
 	lacked := interval.Set{q.Span}.Minus(q.have)
 	for i, gap := range slices.Backward(lacked) {
 		most := 1
 		if i >= len(lacked)-filledGaps {
 			most = pageEntries / 2 << q.doublings
 		}
-		rows = append(rows,
-			core.Stretch{Table: outcomeTable, From: l.key(gap.From), Below: l.key(gap.Below), Most: most, Newest: true},
-			core.Stretch{Table: blockTable, From: l.key(gap.From / blockSlots), Below: l.key(gap.Below/blockSlots + 1), Newest: true},
-		)
+		rows = append(rows, l.newestRowsIn(gap, most)...)
 	}
 	return rows
 }

@@ -71,14 +71,20 @@ func (l *Log) noteSize(s sized) {
 	}
 }
 
-func (l *Log) bytesPerDay() float64 {
-	present := l.present()
-	if len(l.sizes) == 0 || l.sizes[0].slot > present || !l.Decided(l.sizes[0].slot) {
-		l.sizes = []sized{}
-		for record := l.Record(l.LastDecided(present + 1)); record != nil && len(l.sizes) < usageSample; record = l.Record(l.LastDecided(record.Slot.Number)) {
-			l.sizes = append(l.sizes, l.sizeOf(record, l.row(record.Slot.Number)))
-		}
+// sample reads the sizes, unless they are known. A start does so while the store's check has left the rows in memory.
+func (l *Log) sample() {
+	if l.sizes != nil && (len(l.sizes) == 0 || l.sizes[0].slot <= l.present()) {
+		return
 	}
+	l.sizes = []sized{}
+	for record := l.Record(l.LastDecided(l.present() + 1)); record != nil && len(l.sizes) < usageSample; record = l.Record(l.LastDecided(record.Slot.Number)) {
+		l.sizes = append(l.sizes, l.sizeOf(record, l.row(record.Slot.Number)))
+	}
+}
+
+func (l *Log) bytesPerDay() float64 {
+	l.sample()
+	present := l.present()
 	first, bytes := present+1, 0
 	for _, s := range l.sizes {
 		first, bytes = s.slot, bytes+s.bytes
