@@ -1,6 +1,6 @@
 # FR5: true tallies and archives were "cannot judge"
 
-State: partly fixed
+State: limit
 
 Known issue (Reading history): A retired authority's last tallies cannot be judged once its keys are revoked, until a later draft is cleared.
 
@@ -26,3 +26,8 @@ A revocation waits for nothing, so after one the verdict is "cannot judge" until
 The same goes for the tallies that a term saved while its successor waited, if the authority is then retired. No boundaries will ever show those, so the end is given to the newest term that has begun.
 
 **Tests.** `TestTallyOfAWaitVerifiesAfterItsAuthorityIsRetired`, `TestLastTallyOfARetiredAuthorityVerifiesAfterItsKeysAreRotated`, `TestRevocationWaitsForNoEndAndALaterOneMendsIt`, `TestNoEndIsNamedThatMayLeaveATallyOut`.
+
+**Why the rest stays.** In one run the voters save a tally between the draft of their retirement and its publishing. In another a thief makes the same bytes later, with the keys that are then revoked.
+A verifier has the same tally and manifests in both, so it says "cannot judge" until an end is signed.
+
+`TestLastTallyOfARetiredAuthorityVerifiesJustAfterItsKeysAreRevoked` is expected to fail, and `TestRevocationWaitsForNoEndAndALaterOneMendsIt` is its control.

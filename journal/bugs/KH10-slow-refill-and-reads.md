@@ -42,3 +42,6 @@ Seed 206 was run before these fixes on an overloaded machine, where 15 of 1,920 
 A read that hears no quorum still takes 6 s to say `catching up`. The wide run with seed 2 in the list of open bugs (since replaced by `ExpectFailure`) has archivers, and judges `readable`.
 
 **On real hosts,** with a dead voter, a new disk with 1,200 pruned ids could vote on a dated id after 2.1 s. One copied 4,907 rounds in 14.6, 14.6 and 9.2 s, with its start, on cores that other work filled. So 500 a second is shown only in the simulator.
+
+**Tests of what is left.** `TestReadWithNoQuorumEndsInFiveSeconds` is expected to fail, and `TestReadWithAQuorumEndsInFiveSeconds` is its control. A shorter wait would only turn slow answers into none.
+On an idle simulated ring, a failed machine alone holds up no read for that long (`TestTallyIsReadInFiveSecondsJustAfterAnyMachineFails`). The slow reads on busy hosts have no cheap test.

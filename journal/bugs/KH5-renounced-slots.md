@@ -1,8 +1,8 @@
 # KH5: after a blackout a slot was neither saved nor failed
 
-State: partly fixed
+State: limit
 
-Known issue (Reading history): Slots read `catching up`, and `archive` stops at them, for as long as a blackout of all voters lasted. Wait, or publish a manifest.
+Known issue (Reading history): The slots of a blackout of all voters read `catching up` for as long again as it lasted. Wait, or publish a manifest.
 
 Known from [empty-slots.md](../empty-slots.md). Voters that might have lost an unsynced endorsement renounced the slot, and a lock that came to light later could be neither saved nor failed.
 
@@ -17,3 +17,7 @@ It never writes them as empty. `TestArchiveGoesPastAnUnusedSlotAndComesBackForIt
 clocks are the same input to a host, so that is the true answer.
 
 **Cost.** One more sync in each round.
+
+**The two runs.** All machines were off for an hour, or they rebooted at once with clocks an hour ahead. In the first the slots are empty. In the second they are still to come, and to pledge them would bar an hour's rounds.
+
+`TestSlotOfABlackoutIsSoonEmpty` is expected to fail, and `TestSlotsThatPassedWhileTheMachinesRanAreSoonEmpty` is its control.

@@ -1,6 +1,6 @@
 # QC7: the way back from two branches lost saved tallies
 
-State: partly fixed
+State: limit
 
 Known issue (Changing the network): Two copies of the office can sign two manifests with one number, which splits the mesh until you leave one branch.
 
@@ -33,3 +33,8 @@ A voter that never held its term's own certificate must still give up `data/`. W
 **Tests.** `TestSlotThatALeftTermSavedDoesNotReadEmpty`, `TestBranchIsLeftOnlyOnceTheKeptOneNamesAllSlotsThatItsTermsMayHaveUsed`, `TestOfficeThatHasLeftABranchDraftsItsEnds`.
 
 **Cost.** An end begins an hour before its manifest's date, since a signer's clock may be that far ahead. Unused slots in it are not called empty either.
+
+**Why the split stays.** A host that is cut off is handed a manifest with enough true signatures. In one run it is the only one of its number, and in another the operators have signed a second for the other side.
+The host sees the same. It must take the first, which may be the revocation that lets it go on, and should refuse the second. Only the signers can tell, and `sign` refuses unless its key was copied without its record.
+
+`TestHostsAgreeOnManifestsThatWereSignedApart` is expected to fail, and `TestHostsAgreeOnManifestsThatWereSignedInTurn` is its control.

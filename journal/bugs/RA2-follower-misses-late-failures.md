@@ -1,6 +1,6 @@
 # RA2: a follower on a host that is no voter missed failures in slots that had read empty
 
-State: partly fixed
+State: limit
 
 Known issue (Reading history): A slot that read `empty` can later read `failed`, and a follower then gets `data_loss` though it has missed nothing.
 
@@ -43,3 +43,8 @@ A host asks the voters where rounds have failed late, and gives a follower each 
 | A follower missed a late failure with no error | It was given another before the voters had dated the first, which moved its own date on | That date stands still while its host is finding out | `TestLateFailureThatACursorCannotListIsNamedThoughAnotherIsGivenJustThen` |
 
 A host that is no voter, and never gave those failures, still cannot tell, and says that they may have been missed.
+
+**Why the rest stays.** A silent opener is dead, or is cut off with a round open. The voters see the same. Its slots must read `empty` in the first run, and that round must be marked failed in the second. Neither has a tally.
+And two followers can have one cursor, though only one was given the 65th last failure. A host that has served neither must warn both, or leave one in silence.
+
+`TestFollowerThatMovesAfterManyFailuresGetsNoErrorAtALateOne` is expected to fail, and `TestFollowerThatMovesAfterFewFailuresGetsNoErrorAtALateOne` is its control.

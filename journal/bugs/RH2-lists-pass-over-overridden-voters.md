@@ -19,3 +19,5 @@ While the overridden voters are only silent, a new archive does not begin with t
 
 **A fault of the test.** It failed in 2 of 12 runs on a loaded machine. An only voter whose neighbours start late is ready once it has asked them in vain. The test stopped them before it had asked again, so an id with no date rightly waited.
 Starting them late on purpose showed the same. The test now waits until that host has compared its history.
+
+`TestEmptySlotOfOverriddenVotersIsKnown` is expected to fail, and `TestEmptySlotOfVotersThatHandedOverIsKnown` is its control.

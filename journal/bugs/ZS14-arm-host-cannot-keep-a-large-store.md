@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Switching): A 32-bit host stops voting once its store reaches 2 GiB, so an archiver needs a 64-bit machine.
+Known issue (Switching): A 32-bit host stops voting once its store reaches 2 GiB. Give an archiver a 64-bit machine, and run `qmesh prune` on a 32-bit voter of a large authority.
 
 Found by a model-run test of version 5, on real hosts.
 
@@ -12,4 +12,6 @@ Found by a model-run test of version 5, on real hosts.
 - **Cause.** `internal/daemon/store/save.go`, `writer.open`: bbolt maps the whole file, and cannot pass 2 GiB on 32 bits. By the manual, an archiver of 40 authorities gets there in three days. No page names the limit
 - **Fix.** The days of disk that a 32-bit host has left now end at 2 GiB, so it reports its disk a week ahead. The error names the limit and the way out.
 - **What is left.** The limit itself. To lift it takes another writer than bbolt, which was not tried.
-- **Tests.** `TestHeadroomEndsAtTheCeiling`. No test runs a 32-bit store of that size.
+- **Tests.** `TestHeadroomEndsAtTheCeiling`. In a 32-bit build, `TestStoreOfOver2GiBTakesWrites` is expected to fail, and `TestStoreOf100MiBTakesWrites` is its control.
+
+A voter's [share](../shares.md) of one authority of 300 agents reaches that size in about ten months, unless `prune` is run there.

@@ -170,6 +170,17 @@ func TestRevocationWaitsForNoEndAndALaterOneMendsIt(t *testing.T) {
 	}
 }
 
+// The test above is its control.
+func TestLastTallyOfARetiredAuthorityVerifiesJustAfterItsKeysAreRevoked(t *testing.T) {
+	tooltest.ExpectFailure(t, "FR5", "the true tally")
+	w := newWorld(t)
+	late := w.lateTally()
+	w.publish(w.draft(revoke(0, 1)))
+	if err := judgedByAnExport(w.Chain, late); err != nil {
+		t.Errorf("of the true tally: %v", err)
+	}
+}
+
 func TestNoEndIsNamedThatMayLeaveATallyOut(t *testing.T) {
 	w := newWorld(t)
 	early := sim.Epoch.Add(w.Now())

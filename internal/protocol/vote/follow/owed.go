@@ -63,9 +63,13 @@ func (f *Feed) tail(p *place) interval.Span {
 	return interval.Span{From: p.gapStart(len(p.done)), Below: f.end(p)}
 }
 
-// closeSettled closes the barren gaps of which a later host could no longer tell: those under a mark, and all of a place that has an end.
+// closeSettled closes the barren gaps of which a later host could no longer tell: those under a mark, those that one would make suspects of, and all of a place that has an end.
 func (f *Feed) closeSettled(p *place) {
-	below, empty := f.rounds.History.Log(p.authority).ArchivedBelow(), f.barren(p)
+	log := f.rounds.History.Log(p.authority)
+	below, empty := log.ArchivedBelow(), f.barren(p)
+	if joined := log.Joined(); joined.Below > below {
+		p.closeBelow(joined.Below, func(gap span) bool { return gap.From > joined.From && empty(gap) })
+	}
 	if tail := f.tail(p); tail.Below != endless {
 		below = tail.Below
 		if !tail.Empty() && empty(span{Span: tail}) && p.pass(interval.Set{tail}, 0, empty) {

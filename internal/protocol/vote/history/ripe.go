@@ -57,12 +57,15 @@ func (l *Log) ripeBelow(now time.Time) uint64 {
 	return slots[batch-1] + 1
 }
 
+// staysWarm is how long rows that have been read are taken to be in memory.
+const staysWarm = 2 * time.Second
+
 // warmedToScan reports whether the first batch of a span has lately been read beside the loop, and else has that done.
 func (l *Log) warmedToScan(span Span) bool {
 	p := &l.pruner
 	if !p.warming && (p.warmFrom != span.From || l.env.Now() >= p.warmUntil) {
 		p.warming = true
-		l.env.WhenWarm(l.rowsIn(span, batch), func() { p.warming, p.warmFrom, p.warmUntil = false, span.From, l.env.Now()+followEvery })
+		l.env.WhenWarm(l.rowsIn(Span{From: span.From, Below: l.present()}, batch), func() { p.warming, p.warmFrom, p.warmUntil = false, span.From, l.env.Now()+staysWarm })
 	}
 	return !p.warming
 }

@@ -21,8 +21,9 @@ func (l *Log) Settled(span Span) bool {
 	if page := l.spec().SlotAt(l.env.Wall().Add(-2*l.spec().Deadline)) / MaxSpan; page != s.page {
 		s.page, s.tried = page, s.settled
 	}
-	if from = s.tried.Skip(from); !s.running && from < min(span.Below, s.page*MaxSpan) {
-		asked := Span{From: from, Below: from - from%MaxSpan + MaxSpan}
+	end := max(s.page*MaxSpan, l.Joined().Below) // A mark would leave those in doubt for good.
+	if from = s.tried.Skip(from); !s.running && from < min(span.Below, end) {
+		asked := Span{From: from, Below: min(from-from%MaxSpan+MaxSpan, end)}
 		s.running = true
 		l.settle(asked, func(settled Spans, heardQuorum bool) {
 			s.running, s.tried, s.settled = false, s.tried.Overstated(asked), s.settled.With(settled...).Newest()

@@ -63,3 +63,11 @@ func (l *Log) Unnamed(span Span) (maybe, surely Spans) {
 	maybe = maybe.Within(l.archived()...)
 	return maybe, surely.With().Within(maybe...)
 }
+
+// Joined returns the span in which the next mark may list empty slots among the unnamed ones.
+func (l *Log) Joined() Span {
+	if unnamed := l.marks.unnamed; len(unnamed) > maxUnnamed {
+		return Span{From: unnamed[0].From, Below: unnamed[len(unnamed)-maxUnnamed].Below}
+	}
+	return Span{}
+}
