@@ -71,6 +71,8 @@ An earlier pair of runs gave 0.8 s for both. The lab's hosts then did not wake f
 | 30 from seed 9000 | none fails or is excused. 1,025 trips and 967 closes; 14 feeders are left to a person, each stuck or behind a restarted gateway |
 | A gateway that needs no permit | passed 9 stories before that crew was added, and fails 2 of 3 since |
 | The gateway's own stories, 2,000 from seed 262412050 | one fails: a latched coil was not written for another agent's second shed. With that mended, 10,000 from seed 536949650 pass |
+| Real hosts: 12 MW in rotation, ordered under version 5, through the switch to 6 and each gateway's upgrade while its feeders were on | 12 to 24 MW off throughout, all restored, and 24 outages for 24 trips |
+| Real hosts: the leader paused for 15 s just after a trip | never over the 24 MW ordered |
 
 ## The console on 300 hosts
 

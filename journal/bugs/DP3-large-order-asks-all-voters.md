@@ -1,6 +1,6 @@
 # DP3: a step that switches at hundreds of substations is slow
 
-State: partly fixed
+State: limit
 
 Known issue (Dispatching): A step at hundreds of substations takes many seconds, and a trip that cannot leave within its 30 s is replaced.
 
@@ -14,7 +14,8 @@ Found by a model that rotated 900 MW on 300 real hosts, to try the console.
 - **What is left.** The square. That restore took 12 s.
   A rotation of ten feeders among 60 substations, seven of them dead, replaced no sound one.
   The voters could sign one statement for each step, which the opener would flood. That is a change of the protocol, and was not built.
-- **Tests.** `TestManyActuatorsThatAskAtOnceAllGetTheVotersWord`, in which 30 of 40 were never answered. `TestTripIsNotCalledFailedWhileItWaitsOrForAnOlderAlarm`. `BenchmarkOrder`, below.
+- **The two runs.** A trip has waited for its step's 30 s. The voters are merely slow, or this gateway's host will never reach them. Its reports are the same. The first run wants that feeder tried again, and the second another, or the order stays short. Only [a lack of CPU](K2-large-order-does-not-settle.md) has been seen to make the wait so long.
+- **Tests.** `TestTripThatWaitsForLongerThanItsStepIsNotReplaced` is expected to fail. `TestManyActuatorsThatAskAtOnceAllGetTheVotersWord`, in which 30 of 40 were never answered. `TestTripIsNotCalledFailedWhileItWaitsOrForAnOlderAlarm`. `BenchmarkOrder`, below.
 
 | From a restore's tally until all are known closed, on 32 cores | Before | With the rest |
 | --- | --- | --- |

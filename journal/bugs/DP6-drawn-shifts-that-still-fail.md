@@ -12,3 +12,6 @@ Found by `TestDrawnShiftsShedWhatWasOrderedAndShowWhatIsOff`, in the seeds from 
 
 - **Cost.** If the withdrawn trips never left, a shed that follows within seconds is up to 10 s late.
 - **Tests.** `TestOrderCountsTheTripsThatARestoreHasJustFailedToStop`, `TestBlankDeskCountsASilentFeederThatHasBecomeExemptAgainstTheLimit`, and the 16 seeds in `TestShiftsThatHaveFailedInALongSweep`.
+
+Each seed now plays a rougher shift too, with late meters, busy RTUs, mixed pilots, new groups and orders in a row. That found [DP7](DP7-withdrawn-trip-misleads-the-desk.md). With it mended, the 10,000 seeds from 500,000 pass.
+`.ci/check-actuator` takes out the fixes of XD1, XD2, XD5 and XD9, and the shifts find each.
