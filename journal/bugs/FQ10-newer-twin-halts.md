@@ -1,8 +1,8 @@
 # FQ10: of two processes with one key the newer halted, if it had no `data/`
 
-State: partly fixed
+State: limit
 
-Known issue (Recovering and upgrading): Of two processes with one key, the newer halts if its clock is behind the older's start.
+Known issue (Recovering and upgrading): Of two processes with one key, the newer halts if its neighbours had not heard of the older.
 
 **Found** by a model-run test of containment, which started a replacement machine while the old one still ran.
 
@@ -12,7 +12,12 @@ Known issue (Recovering and upgrading): Of two processes with one key, the newer
 Keeping the whole nonce was a wrong first try: cursors and calls take it to be new at each start.
 Halting the old process at once was rejected: a replayed announcement from a life with a fast clock would then stop an honest host.
 
-**Limit.** A newcomer whose clock is behind the old process's start, or whose neighbours have not heard of that process, still counts as the older. One of the two halts, with an alarm.
+**Limit.** Two processes meet, and neither's start names the other. In one run the lower number began first, and the newcomer's neighbours had not heard of it.
+In the other the lower began last, with its clock behind, and its neighbours had not heard of the higher. Both processes see the same statements and the same clocks in both, and each run wants the other one to halt.
+The higher halts, with an alarm, and neither is quarantined. A clock that is behind does no harm by itself: `TestOlderProcessHaltsThoughTheNewersClockIsBehindItsStart`.
+`TestOlderProcessHaltsThoughTheNewersNeighboursNeverHeardOfIt` is an expected failure.
+
+Each could say how long it has run. But the older has usually been frozen meanwhile, and a frozen machine's clocks need not count that time.
 
 **Test.** `TestOfTwoProcessesWithOneKeyTheOlderHaltsAndAllAreTold`. It used to expect the wrong one to halt.
 

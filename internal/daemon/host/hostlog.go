@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/daemon/disk"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/hostlog"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/store"
+	"github.com/quarantine-mesh/qmesh/internal/format/block"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 )
 
@@ -21,7 +22,12 @@ func (h *incarnation) keepLog(kept *store.Store) func() {
 		h.env.Log.Error("cannot open the log; until the next start, only the latest blocks are kept, in memory", "cause", err)
 		return func() {}
 	}
-	head, _ := disk.Within(kept.Patience(), func() (keys.Hash, error) { return dir.LastHead(), nil }) // Without one, the log begins anew.
+	tail, _ := disk.Within(kept.Patience(), func() ([]*block.Record, error) { return dir.Tail(), nil }) // Without one, the log begins anew.
+	var head keys.Hash
+	for _, record := range tail {
+		head = record.Header.Head()
+		h.node.Witness.Recall(record)
+	}
 	h.node.Relay.Follow(head)
 	h.node.Witness.Log, h.node.Witness.Stopwatch = ring, cpuStopwatch
 	return func() {

@@ -97,7 +97,8 @@ func TestRingKeepsTheLatestBlocksWithinItsBudget(t *testing.T) {
 	if r.Bytes > budget || r.Bytes < budget*3/4 || r.Incarnations != 2 || r.Missing+r.Torn+r.Damaged > 0 || r.Proof != nil {
 		t.Errorf("%+v", r)
 	}
-	if got := r.Latest[0].Header.Height; got != w.builder.Height || w.dir.LastHead() != w.builder.Head {
+	tail := w.dir.Tail()
+	if got := r.Latest[0].Header.Height; got != w.builder.Height || tail[len(tail)-1].Header.Head() != w.builder.Head {
 		t.Errorf("the log ends at block %d", got)
 	}
 }

@@ -1,6 +1,7 @@
 package hostlog
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/block"
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 )
 
 // Dir is the folder of a log's segments. It may be read while a host writes to it.
@@ -72,22 +72,22 @@ func readPage(segments []segment, from block.LogPosition, size int, read func(at
 	return block.Page{At: page.End, End: page.End}, nil
 }
 
-// LastHead returns the chain's head after the last intact block near the end of the log, or zero.
-func (d Dir) LastHead() (head keys.Hash) {
+// Tail returns the intact blocks near the end of the log, oldest first.
+func (d Dir) Tail() (records []*block.Record) {
 	const tail = 256 << 10
-	segments, _ := d.segments() // A log that cannot be read has no known head.
+	segments, _ := d.segments() // A log that cannot be read has no known end.
 	if len(segments) == 0 {
-		return head
+		return nil
 	}
 	last := segments[len(segments)-1]
 	page, _ := readPage(segments, block.LogPositionOf(last.number, max(0, last.size-tail)), tail, d.read)
-	var latest []byte
-	s := scanner{record: func(_ time.Time, record []byte) { latest = append(latest[:0], record...) }, damaged: func(block.LogPosition, bool) {}}
+	s := scanner{damaged: func(block.LogPosition, bool) {}, record: func(_ time.Time, data []byte) {
+		if record, err := block.DecodeRecord(bytes.Clone(data)); err == nil {
+			records = append(records, record)
+		}
+	}}
 	s.feed(page)
-	if record, err := block.DecodeRecord(latest); err == nil {
-		head = record.Header.Head()
-	}
-	return head
+	return records
 }
 
 func (d Dir) read(at block.LogPosition, size int) ([]byte, error) {

@@ -276,12 +276,16 @@ func TestForkIsProvedAfterItsNeighboursHaveBeenApartForMinutes(t *testing.T) {
 
 func TestForkIsProvedThoughTheNeighbourThatSawItRestarts(t *testing.T) {
 	for restarts := 1; restarts <= 3; restarts++ {
-		restartAfterAFork(t, 5*time.Second, restarts)
+		restartAfterAFork(t, 5*time.Second, restarts, false)
 	}
 }
 
+func TestForkIsProvedFromTheLogOfANeighbourThatRestartsAtOnce(t *testing.T) {
+	restartAfterAFork(t, 500*time.Millisecond, 1, true)
+}
+
 // restartAfterAFork has b see a fork while it cannot reach a, and restart before it can.
-func restartAfterAFork(t *testing.T, lasts time.Duration, restarts int) {
+func restartAfterAFork(t *testing.T, lasts time.Duration, restarts int, keepsLog bool) {
 	t.Helper()
 	w := newWorld(t, sim.Layout("f-a f-b a-x x-b"), 1)
 	f, b := w.Host("f"), w.Host("b")
@@ -292,10 +296,19 @@ func restartAfterAFork(t *testing.T, lasts time.Duration, restarts int) {
 	w.Run(3 * time.Second)
 	w.Partition(w.Host("x").ID)
 	rejoin := fork(f, b)
+	var log []*block.Record
+	b.Node.Relay.Built.Watch(func(built *block.Built) {
+		if keepsLog {
+			log = append(log, tooltest.Must(block.DecodeRecord(slices.Clone(built.Record))))
+		}
+	})
 	w.Run(lasts)
 	b.Crash()
 	rejoin()
 	b.Start()
+	for _, record := range log {
+		b.Node.Witness.Recall(record)
+	}
 	for range restarts - 1 {
 		w.Run(5 * time.Second)
 		b.Crash()

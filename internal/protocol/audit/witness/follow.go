@@ -45,6 +45,8 @@ type neighbour struct {
 	ends []end
 	// stored is the last of the heads on the disk, and has height 0 if there are none.
 	stored block.Header
+	// logged is the last that this host's log had before its start, or has height 0.
+	logged block.Header
 	// active says that frames which no audit caused have come since the last
 	// visit. The present run of frames with traffic began at runBegan, and its last came at runLast.
 	active            bool
@@ -85,6 +87,7 @@ func (w *Witness) accepted(frame *relay.Accepted) {
 	n.last = frame.Header
 	if before.Height == 0 {
 		w.recallUnshown(n)
+		w.recallLogged(n)
 	}
 	if before.Height == 0 || before.Incarnation != frame.Header.Incarnation {
 		n.checked = span.first()

@@ -9,5 +9,5 @@ import (
 
 func TestForkIsProvedThoughTheNeighbourThatSawItRestartsAtOnce(t *testing.T) {
 	tooltest.ExpectFailure(t, "KS7", "the fork stayed hidden")
-	restartAfterAFork(t, 500*time.Millisecond, 1)
+	restartAfterAFork(t, 500*time.Millisecond, 1, false)
 }

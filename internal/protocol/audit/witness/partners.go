@@ -111,7 +111,7 @@ func (w *Witness) ended(n *neighbour, last block.Header) {
 		return
 	}
 	defer w.charge(w.Stopwatch())
-	n.ends = append(n.ends[max(0, len(n.ends)+1-maxEnds):], end{last, w.env.Now()})
+	n.addEnd(last, w.env.Now())
 	for _, host := range w.env.Manifest().Neighbours(n.host) {
 		if len(w.pathAround(n, host)) > 1 {
 			p := n.partner(host)
@@ -123,6 +123,10 @@ func (w *Witness) ended(n *neighbour, last block.Header) {
 		}
 	}
 	w.visitWithin(n, quietPeriod)
+}
+
+func (n *neighbour) addEnd(last block.Header, now time.Duration) {
+	n.ends = append(n.ends[max(0, len(n.ends)+1-maxEnds):], end{last, now})
 }
 
 // heads returns the packet that shows a neighbour's latest header, after the ends of its recent runs.

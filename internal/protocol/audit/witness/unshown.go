@@ -52,3 +52,19 @@ func (w *Witness) recallUnshown(n *neighbour) {
 		n.ends, n.stored = append(n.ends, end{h, w.env.Now()}), h
 	}
 }
+
+// Recall takes the last blocks of this host's earlier log, in order, before Started. They have heads that no partner had time to answer.
+func (w *Witness) Recall(record *block.Record) {
+	for i := range record.Received {
+		if h := &record.Received[i].Header; w.env.Manifest().Linked(w.env.Self, h.Host) {
+			w.neighbour(h.Host).logged = *h
+		}
+	}
+}
+
+// recallLogged follows recallUnshown.
+func (w *Witness) recallLogged(n *neighbour) {
+	if n.logged.Height != 0 && n.logged != n.stored && w.genuine(&n.logged) {
+		n.addEnd(n.logged, w.env.Now())
+	}
+}
