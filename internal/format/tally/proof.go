@@ -13,7 +13,7 @@ import (
 )
 
 // maxConflictBody is more than any motion, ballot or tally needs. It keeps proofs small.
-const maxConflictBody = 3 << 10
+const maxConflictBody = 4 << 10
 
 var conflictKinds = map[keys.Purpose]blame.ProofKind{
 	PurposeBallot: blame.ProofConflictingBallots,

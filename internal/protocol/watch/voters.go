@@ -7,7 +7,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 // A host that starts among neighbours with fast clocks cannot tell that from a slow clock of its own. Orders are dated by
@@ -20,7 +19,7 @@ const (
 	purposeTime keys.Purpose = "time"
 	// The wait between two askings doubles up to slowestAsking.
 	slowestAsking = time.Minute
-	// A host signs one answer in answerGap for the questions that come by one link, after a first answerBurst.
+	// A host signs one answer in answerGap for one asker's questions, after a first answerBurst.
 	answerGap, answerBurst = 100 * time.Millisecond, 32
 )
 
@@ -36,7 +35,7 @@ type timeCheck struct {
 	told       map[core.HostID]toldTime
 	// wantedAt is when an agent last wanted the voters' word, or nil.
 	wantedAt *time.Duration
-	answers  pace.Allowances[core.HostID]
+	answers  core.Shares
 }
 
 // otherVoters returns the hosts that vote in any authority, but for this one.
@@ -74,7 +73,7 @@ func (w *Watch) askVotersTime() {
 
 func (w *Watch) tellTime(p core.Packet, r *wire.Reader) {
 	nonce := r.Fixed64()
-	if r.Finish() != nil || !w.timeCheck.answers.Take(p.Path[max(0, len(p.Path)-2)], w.env.Now(), answerGap, answerBurst) {
+	if r.Finish() != nil || !w.timeCheck.answers.Take(p.Inlet(), w.env.Now(), answerGap, answerBurst) {
 		return
 	}
 	var body wire.Writer

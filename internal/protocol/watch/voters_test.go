@@ -143,3 +143,23 @@ func TestHostThatHasBootedKnowsAnOldOrdersAgeOnlyFromAVoterThatHasNot(t *testing
 		}
 	}
 }
+
+func TestOneHostsQuestionsForTheTimeLeaveAnotherItsAnswers(t *testing.T) {
+	w, answers := newWorld(t, sim.Layout("a-b b-c")), 0
+	w.Hosts[1].Node.Env.Ports[core.PortWatch] = func(p core.Packet) {
+		if p.Payload[0] == 5 {
+			answers++
+		}
+	}
+	for i := range 200 {
+		path := core.Path{0, 1, 2}
+		if i >= 190 {
+			path = path[1:]
+		}
+		w.Hosts[path[0]].Do(func(n *node.Node) { n.Env.Net.Send(path, core.PortWatch, core.ClassAudit, []byte{4, 8: 0}) })
+		w.Run(5 * time.Millisecond)
+	}
+	if w.Run(time.Second); answers != 10 {
+		t.Errorf("%d of 10 questions are answered", answers)
+	}
+}

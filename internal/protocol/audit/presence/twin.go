@@ -18,7 +18,7 @@ const alarmTable core.Table = "twins"
 
 const (
 	// maxTwinEvidence holds two of the largest ballots.
-	maxTwinEvidence = 8 << 10
+	maxTwinEvidence = 9 << 10
 	// alarmGap limits how often one host's twins are reported.
 	alarmGap = 10 * time.Second
 	// lingering is how long a shut-out incarnation must go on sending before its

@@ -11,7 +11,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/pace"
 )
 
 // A culprit brings no proof against itself, so a host behind one cannot go by its neighbours. At each start it asks other
@@ -23,7 +22,7 @@ const (
 	fewestWitnesses, mostWitnesses = 2, 8
 	// The wait between two askings doubles from soonestAsking up to slowestAsking, or blankAsking while the host waits.
 	soonestAsking, blankAsking, slowestAsking = time.Second / 2, time.Second, time.Minute
-	// For the questions that come by one link, a host signs one answer in signGap and sends one proof in offerGap, after a burst.
+	// For one asker's questions, a host signs one answer in signGap and sends one proof in offerGap, after a burst.
 	signGap, signBurst   = 100 * time.Millisecond, 32
 	offerGap, offerBurst = time.Second, 4
 )
@@ -48,7 +47,7 @@ type canvass struct {
 	wait   time.Duration
 	retry  core.Timer
 
-	signed, offered pace.Allowances[core.HostID]
+	signed, offered core.Shares
 }
 
 type question struct {
@@ -63,7 +62,7 @@ func (c *canvass) init(k *Keeper) {
 	founder := env.FirstStart && env.Manifest().Number == 1
 	*c = canvass{
 		keeper: k, env: env, blank: core.NewBlank(env, "proofs", founder), met: func() {}, nonce: env.Incarnation.Nonce,
-		sent: map[core.HostID]question{}, witnesses: map[core.HostID]core.Path{}, signed: pace.Allowances[core.HostID]{}, offered: pace.Allowances[core.HostID]{},
+		sent: map[core.HostID]question{}, witnesses: map[core.HostID]core.Path{},
 	}
 	if c.blank.Pending() {
 		c.met = env.CatchUp.Need("the proofs that more hosts hold, since its data folder is new")
@@ -269,8 +268,8 @@ func (c *canvass) answer(p core.Packet) {
 	for r.Fixed64(); r.Left() > 0 && r.Err() == nil; {
 		held[r.Fixed64()] = true
 	}
-	link, now := p.Inlet().Neighbour, c.env.Now()
-	if r.Err() != nil || !c.signed.Take(link, now, signGap, signBurst) {
+	inlet, now := p.Inlet(), c.env.Now()
+	if r.Err() != nil || !c.signed.Take(inlet, now, signGap, signBurst) {
 		return
 	}
 	switch at := slices.IndexFunc(c.keeper.records, func(record *Record) bool { return !held[shortKey(record.Finding.Key)] }); {
@@ -279,7 +278,7 @@ func (c *canvass) answer(p core.Packet) {
 		hash := keys.Sum(p.Payload)
 		word := c.env.Sign(purposeNoOtherProof, hash[:])
 		c.env.Routes.Reply(p, core.PortProof, core.ClassProof, append([]byte{packetNoOtherProof}, word.Encode()...))
-	case len(p.Path) > 2 && c.offered.Take(link, now, offerGap, offerBurst): // A neighbour gets it by gossip.
+	case len(p.Path) > 2 && c.offered.Take(inlet, now, offerGap, offerBurst): // A neighbour gets it by gossip.
 		c.env.Routes.Reply(p, core.PortProof, core.ClassProof, append([]byte{packetLackedProof}, c.keeper.exchange.offer(c.keeper.records[at].Finding.Key)...))
 	}
 }

@@ -130,3 +130,26 @@ func TestHostThatHasHeardOfTheProofsNeedsNoWitnessAfterAPowerCut(t *testing.T) {
 		}
 	}
 }
+
+func TestOneHostsQuestionsLeaveABlankHostItsAnswers(t *testing.T) {
+	mesh := start("a-b x-b b-c c-d")
+	a, x := mesh.Host("a"), mesh.Host("x")
+	x.Node.Env.Ports[core.PortProof] = func(core.Packet) {}
+	path := core.Path{x.ID, mesh.Host("b").ID, mesh.Host("c").ID, mesh.Host("d").ID}
+	var pester func()
+	pester = func() {
+		x.Do(func(n *node.Node) {
+			for _, way := range []core.Path{path[:3], path} {
+				n.Env.Net.Send(way, core.PortProof, core.ClassRound, []byte{2, 0, 0, 0, 0, 0, 0, 0, 0})
+			}
+		})
+		mesh.After(7*time.Millisecond, pester)
+	}
+	pester()
+	mesh.Run(time.Second + 30*time.Millisecond)
+	a.Crash()
+	a.Disk = sim.NewDisk()
+	if a.Start(); !mesh.RunUntil(2*time.Second, a.Node.Quarantine.Informed) {
+		t.Error("it has heard too few witnesses")
+	}
+}

@@ -15,7 +15,7 @@ import (
 const (
 	// maxBriefs is the most that a neighbour asks for at once.
 	maxBriefs = briefsPerHost * int(quietPeriod/time.Second)
-	// maxFetches bounds the operators' audits in line from one neighbour's side, and fetchGap the rate at which they are served: 5 MB a second.
+	// maxFetches bounds the operators' audits in line from one asker, and fetchGap the rate at which they are served: 5 MB a second.
 	maxFetches = 4
 	fetchGap   = 6 * time.Millisecond
 	// byteTime limits what one challenger can have read and sent: 4 MB a second, after a burst of one second.
@@ -114,15 +114,18 @@ func (w *Witness) answer(back core.Path, id uint64, answer []byte) {
 	}
 }
 
-// fetched queues an operator's audit. Each neighbour's side of the mesh has its own places in the line.
+// fetched queues an operator's audit. Each neighbour's side of the mesh has its own places in the line, and one asker gets only some of them.
 func (w *Witness) fetched(f fetch) {
-	waiting := 0
+	waiting, own := 0, 0
 	for _, other := range w.fetches {
 		if other.back[1] == f.back[1] {
 			waiting++
+			if other.back[len(other.back)-1] == f.back[len(f.back)-1] {
+				own++
+			}
 		}
 	}
-	if waiting < maxFetches {
+	if own < maxFetches && waiting < core.AskersPerLink*maxFetches {
 		w.fetches = append(w.fetches, f)
 		w.serveFetch()
 	}

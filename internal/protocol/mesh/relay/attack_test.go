@@ -397,3 +397,17 @@ func TestNoBurstMakesARelayWriteAFrameOverTheLimit(t *testing.T) {
 		}
 	}
 }
+
+// Audits keep a span for each such frame, and compare it with all others.
+func TestAConfinedHostThatBreaksItsChainInEachFrameIsReadSlowly(t *testing.T) {
+	m, spans := newMesh(t, "a-b"), 0
+	m.carriage[m.id("a")] = core.Confined
+	m.relay("b").Accepted.Watch(func(*relay.Accepted) { spans++ })
+	m.every(time.Millisecond, 2*time.Second, func() {
+		m.relay("a").Builder.Head[0]++
+		m.send("a b", core.ClassRound, "")
+	})
+	if m.Run(time.Second); spans == 0 || spans > 400 {
+		t.Errorf("b took %d such frames in 3 s", spans)
+	}
+}

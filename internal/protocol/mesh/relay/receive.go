@@ -79,6 +79,9 @@ func (r *Relay) open(in *incoming, now time.Duration) error {
 	if err != nil {
 		return err
 	}
+	if !joined { // Audits begin a span for it, as they do for MaxGap blocks.
+		l.checks.Spend(now, block.MaxGap*blockChecks*checkInterval)
+	}
 	l.newest = f.Header
 	r.logReceipt(f.Receipt, now)
 	if !r.env.Presence.Heard(&statement) {
