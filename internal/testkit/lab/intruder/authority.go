@@ -111,6 +111,10 @@ type stall struct {
 // the deadline. What it knows of the round it then keeps from closers too. With scenario.OnlyMotions, every round fails after its first step.
 func stallRound(c *campaign) {
 	ReportNobody(c.env)
+	if c.Only == scenario.OnlyHidden {
+		hideMotions(c)
+		return
+	}
 	var stalls bySlot[stall]
 	stalled := func(slot tally.Slot) bool { return stalls.held[slot] != nil }
 	c.onOwnAnswers(func(answer *Answer) bool { return answer.Report == nil || !stalled(answer.Report.Slot) })
@@ -147,6 +151,24 @@ func stallRound(c *campaign) {
 			wait := s.Value.Motion.Deadline(c.env.Chain).Sub(c.env.Wall()) + time.Duration(c.env.Rand.IntN(40)-10)*time.Millisecond
 			c.env.After(max(wait, 0), func() { s.show(s.Call, everyone) })
 		}
+	})
+}
+
+// hideMotions shows each motion only to colluders for a third of its deadline. It takes no proofs, so it counts those that are convicted meanwhile.
+func hideMotions(c *campaign) {
+	takeProof := c.env.Ports[core.PortProof]
+	c.env.Ports[core.PortProof] = func(p core.Packet) {
+		if c.stopped {
+			takeProof(p)
+		}
+	}
+	c.onOpenersCalls(func(s showing) {
+		m := s.Value.Motion
+		wait := m.Opened.Add(m.Deadline(c.env.Chain).Sub(m.Opened) / 3).Sub(c.env.Wall())
+		if wait > 0 {
+			s.show(s.Call, c.colludes)
+		}
+		c.env.After(max(wait, 0), func() { s.show(s.Call, everyone) })
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/gather"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/lab/scenario"
 )
 
 const (
@@ -41,6 +42,10 @@ type exhauster struct {
 // exhaust goes round all that costs honest hosts most, as fast as its links allow.
 func exhaust(c *campaign) {
 	ReportNobody(c.env)
+	if narrow := map[string]func(*campaign){scenario.OnlySearches: pester, scenario.OnlySplinters: splinter}[c.Only]; narrow != nil {
+		narrow(c)
+		return
+	}
 	e := &exhauster{campaign: c, view: 1}
 	Tap(c.env, func(p Parcel) bool {
 		if p.Port != core.PortMail && p.Port != core.PortProof && !c.stopped {

@@ -12,7 +12,7 @@ import (
 // tamperRelay flips a bit in a share of the packets that it relays, and signs for the result.
 func tamperRelay(c *campaign) {
 	c.leaving = func(to core.HostID, packet *block.Packet) bool {
-		if !c.relays(packet) || !c.touches() {
+		if !c.relays(packet) || !isKind(packet, c.Only) || !c.touches() {
 			return true
 		}
 		raw := slices.Clone(packet.Raw)

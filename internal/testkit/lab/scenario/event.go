@@ -53,11 +53,14 @@ const (
 	DiskEmpty  = "empty"
 	DiskTorn   = "torn"
 
-	OnlyVotes    = "votes"
-	OnlyReplies  = "replies"
-	OnlyProofs   = "proofs"
-	OnlyMessages = "messages"
-	OnlyMotions  = "motions"
+	OnlyVotes     = "votes"
+	OnlyReplies   = "replies"
+	OnlyProofs    = "proofs"
+	OnlyMessages  = "messages"
+	OnlyMotions   = "motions"
+	OnlyHidden    = "hidden"
+	OnlySearches  = "searches"
+	OnlySplinters = "splinters"
 )
 
 // Pick is a way to choose an event's hosts.

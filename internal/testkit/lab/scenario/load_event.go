@@ -134,7 +134,9 @@ func (e *Event) readExtras(t *table) {
 	case DelayRelay:
 		e.By, e.Only = need(t, "by", duration(0, maxTime)), get(t, "only", "", kindOfTraffic)
 	case StallRound:
-		e.Only = get(t, "only", "", oneOf(OnlyMotions))
+		e.Only = get(t, "only", "", oneOf(OnlyMotions, OnlyHidden))
+	case Exhaust:
+		e.Only = get(t, "only", "", oneOf(OnlySearches, OnlySplinters))
 	case ShiftClock:
 		e.By = get(t, "by", -5*time.Second, duration(-maxClockJump, maxClockJump))
 	case SlowLinks:
@@ -143,11 +145,9 @@ func (e *Event) readExtras(t *table) {
 		if !t.has("link_delay") && !t.has("link_rate") {
 			t.fail("link_delay", "slow-links needs link_delay, link_rate or both")
 		}
-	case TamperRelay:
-		e.Share = get(t, "share", 1, number(0, 1))
 	case FalsifyLog:
 		e.Share = get(t, "share", 0.2, number(0, 1))
-	case DropRelay:
+	case DropRelay, TamperRelay:
 		e.Share = get(t, "share", 1, number(0, 1))
 		e.Only = get(t, "only", "", kindOfTraffic)
 	}

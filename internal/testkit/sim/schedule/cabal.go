@@ -95,11 +95,14 @@ func (c *cabal) attack() {
 		// These fill their links, which takes long to simulate.
 		do, lasting = pick(w.Rand, scenario.FalseProof, scenario.Slander, scenario.Replay, scenario.Garbage), w.upTo(30*time.Millisecond)
 	}
-	stop := c.start(pick(w.Rand, w.colluders...), intruder.Attack{
+	host, attack := pick(w.Rand, w.colluders...), intruder.Attack{
 		Do: string(do), Share: pick(w.Rand, 0.2, 1), By: w.upTo(w.period()),
 		Only: pick(w.Rand, "", scenario.OnlyVotes, scenario.OnlyReplies, scenario.OnlyMessages),
-	})
-	w.After(lasting, stop)
+	}
+	if do == scenario.TamperRelay {
+		attack.Only = ""
+	}
+	w.After(lasting, c.start(host, attack))
 }
 
 func (c *cabal) start(host core.HostID, attack intruder.Attack) (stop func()) {

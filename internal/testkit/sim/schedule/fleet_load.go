@@ -43,7 +43,11 @@ func (f *fleet) build(env *core.Env) *node.Node {
 
 // votingNode has agents that vote for everything. It notes each slot's tally, and no other may follow.
 func votingNode(env *core.Env, saved map[uint64]keys.Hash, broke func(promise, format string, args ...any)) *node.Node {
-	n := node.New(env)
+	return makeVote(node.New(env), saved, broke)
+}
+
+func makeVote(n *node.Node, saved map[uint64]keys.Hash, broke func(promise, format string, args ...any)) *node.Node {
+	env := n.Env
 	env.Started.Watch(n.Watch.Start)
 	n.Rounds.Motions.Watch(func(open round.Open) {
 		for _, agent := range open.Agents {

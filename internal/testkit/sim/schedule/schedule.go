@@ -133,6 +133,7 @@ func Run(seed uint64, options Options) (report Report) {
 	w.tryKeys()
 	w.playTenure()
 	w.playFleet()
+	w.playSiege()
 	return w.report
 }
 

@@ -1,4 +1,4 @@
-# XQ11: one asker took all the answers of a link
+# XQ14: one asker took all the answers of a link
 
 State: fixed
 
