@@ -60,7 +60,11 @@ func TestHostBehindCulpritsLearnsOfThemAgainAfterALostOrRestoredDisk(t *testing.
 }
 
 func TestBlankHostThatHearsOnlyCulpritsTakesNoCommandThoughItRestarts(t *testing.T) {
-	mesh, _ := behindCulprits(t)
+	hearOnlyCulprits(t, false)
+}
+
+func hearOnlyCulprits(t *testing.T, restored bool) {
+	mesh, backup := behindCulprits(t)
 	x, y := mesh.Host("x"), mesh.Host("y")
 	for _, culprit := range []*sim.Host{x, mesh.Host("w")} {
 		build := culprit.Node.Relay.Build
@@ -73,7 +77,9 @@ func TestBlankHostThatHearsOnlyCulpritsTakesNoCommandThoughItRestarts(t *testing
 			return build(draft)
 		}
 	}
-	y.Disk = sim.NewDisk()
+	if y.Disk = sim.NewDisk(); restored {
+		y.Disk = backup
+	}
 	y.Start()
 	mesh.Run(10 * time.Second)
 	y.Crash()

@@ -13,7 +13,7 @@ import (
 
 // These forms of exhaust would have an honest host spend its own allowance, or break a limit of its links.
 
-// pester floods small searches for the first authority's first host, with sound questions whose answers are flooded in two classes.
+// pester floods small searches for the first authority's first host, with a sound question whose answer is flooded.
 func pester(c *campaign) {
 	c.every(500*time.Millisecond, func() {
 		m := c.env.Manifest()
@@ -21,9 +21,6 @@ func pester(c *campaign) {
 			return
 		}
 		search := route.Search{Port: core.PortRound, Payload: quorum.Notice(c.env, &quorum.Call{Kind: quorum.CallAskTerms, Slot: tally.Slot{Term: 1}})}
-		if c.env.Rand.IntN(2) == 0 {
-			search = route.Search{Port: core.PortProof, Payload: []byte{2, 8: 0}} // A question for proofs.
-		}
 		search.To, search.Serial = m.Authorities[0].Openers[0], c.env.Rand.Uint64()
 		c.Node.Relay.Flood(nil, core.PortRoute, core.ClassRound, search.Encode())
 	})

@@ -108,11 +108,11 @@ func (s *siege) searches() {
 	}
 	s.begin(links, "a", 2*time.Second)
 	s.attack(scenario.Exhaust, scenario.OnlySearches, s.colluders...)
-	for range 12 {
-		s.Run(500 * time.Millisecond)
+	for range 24 {
+		s.Run(250 * time.Millisecond)
 		s.Host("a").Do(func(n *node.Node) {
-			for _, class := range []core.Class{core.ClassRound, core.ClassProof} {
-				if !n.Env.Net.Flood(nil, core.PortRelay, class, nil) {
+			for range 7 { // This leaves it about as few as it has in a large mesh.
+				if !n.Env.Net.Flood(nil, core.PortRelay, core.ClassRound, nil) {
 					s.w.broke("L1", "in the siege, answers to searches have used up the opener's floods")
 				}
 			}
