@@ -27,7 +27,8 @@ func (l *Log) reopens(m *Mark) bool { return len(m.Except.Within(l.archived()...
 // closable returns this host's slots that have no outcome, and may yet get one or may have had one.
 func (l *Log) closable() Spans {
 	return spansOf(slices.DeleteFunc(l.openSlots(Span{From: 0, Below: endOfTime}), func(slot uint64) bool {
-		return l.Stranded(slot) && !l.mayBeSaved(slot) && l.debt.comparison == nil
+		severalIDs := slot >= l.rememberedFrom() && len(l.rounds.IDs(slot)) > 1 // A pruned slot keeps only one.
+		return l.Stranded(slot) && !l.mayBeSaved(slot) && !severalIDs && l.debt.comparison == nil
 	})).With(l.locked()...)
 }
 

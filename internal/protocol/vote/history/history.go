@@ -25,6 +25,8 @@ type Rounds interface {
 	LastOpen(below uint64) uint64
 	// Open returns such a slot's round and what to say of it, or nil.
 	Open(slot uint64) (*tally.Value, Result)
+	// IDs returns those of all the motions that this host has heard of in such a slot.
+	IDs(slot uint64) []string
 	// Share returns what other hosts may copy of such a slot, or nil.
 	Share(slot uint64) *OpenRound
 	// Wants reports whether a peer's round, or its lock, may be news.

@@ -101,13 +101,14 @@ func (l *Log) pruneID(record *tally.Record) {
 	l.unindex(id, slot)
 }
 
-// keepLockedID remembers the id of an open slot's locked tally, as a mark takes the slot away. A saved tally may be
-// on a quorum only as a lock, so this host must go on as if it were saved.
+// keepLockedID remembers the id of an open slot as a mark takes the slot away, if it may have been saved. A saved tally may be on a quorum
+// only as a lock, and of a stranded slot's nothing but the motion may be left. So this host must go on as if it were saved.
 func (l *Log) keepLockedID(slot uint64) {
-	if slot < l.rememberedFrom() || l.Decided(slot) || !l.mayBeSaved(slot) {
+	round := l.rounds.Share(slot)
+	if round == nil || slot < l.rememberedFrom() || l.Decided(slot) || (!l.mayBeSaved(slot) && !l.Stranded(slot)) {
 		return
 	}
-	id := l.rounds.Share(slot).Motion.ID
+	id := round.Motion.ID
 	if other, taken := l.RoundOf(id); taken && (other.State == Saved || other.State == Archived) {
 		return
 	}

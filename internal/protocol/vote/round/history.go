@@ -64,6 +64,8 @@ func (o openSlots) Hear(from core.HostID, round *history.OpenRound) {
 	}
 }
 
+func (o openSlots) IDs(number uint64) []string { return o.a.idsIn(number) }
+
 func (o openSlots) Decide(record *tally.Record) { o.a.decide(record) }
 
 func (o openSlots) PromiseNoStop(slot tally.Slot, done func()) { o.a.part.PromiseNoStop(slot, done) }
