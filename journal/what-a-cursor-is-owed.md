@@ -16,4 +16,4 @@ Two first tries failed. A wish that simply went on past slots on which the archi
 A wish for "the next round" that included slots which had been read ended at once on those, and was made again without end.
 
 The simulator now brings followers back after pruning, by polls and by streams, beside others (`schedule/absentees.go`). `.ci/check-planted` has it find XH2 and XH4.
-A fetcher that forgets the wishes of polls, as in XE6 and XE8, was caught by only one of 500 schedules with a short time to keep, so those rest on their own tests.
+A fetcher that favours polls, as in XE6, was caught by only one of 500 such schedules, so each schedule with a follower and a healthy bystander also tries a stream beside pollers there. That finds it.

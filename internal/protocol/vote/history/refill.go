@@ -78,6 +78,9 @@ func (l *Log) refill(from uint64) {
 	if stored, ok := l.state(rowRefill); ok {
 		from = min(from, stored)
 	}
+	if unsettled := l.unsettled(); len(unsettled) > 0 { // On an old disk, they may have been settled and pruned since.
+		from = min(from, unsettled[0].From)
+	}
 	l.setState(rowRefill, from)
 	l.archiver.refills = nil
 	l.resumeRefill()

@@ -61,6 +61,34 @@ func (b absentees) resume(f *follower, hosts []core.HostID, owed []uint64) {
 	f.gone, other.gone = true, true
 }
 
+// streamBesidePollers has a stream resume on a host outside the electorate, where others have been polling at the present.
+func (a authority) streamBesidePollers(healthy []core.HostID) {
+	outsiders := slices.DeleteFunc(slices.Clone(healthy), func(h core.HostID) bool { return a.Hosts[h].Node.Rounds.Follows(a.id) })
+	if len(outsiders) == 0 || len(healthy) < len(a.originals()) || slices.ContainsFunc(healthy, a.faulty) || !a.owesNewTerm(healthy) {
+		return
+	}
+	h, away := a.Hosts[pick(a.Rand, outsiders...)], a.newFollower()
+	away.poll(a.Hosts[without(healthy, h.ID)[0]])
+	m := a.demandRound(healthy)
+	if m == nil {
+		return
+	}
+	a.Run(2 * (a.spec().Deadline + 2*a.spec().Period))
+	pollers := []*follower{a.newFollower(), a.newFollower(), a.newFollower()}
+	for _, poller := range pollers {
+		poller.keepFollowing(h, 0)
+		a.Run(time.Second / 6)
+	}
+	away.keepFollowing(h, followTime)
+	a.count("streams beside pollers")
+	if !a.within(followTime/2, func() bool { return away.got[placeOf(m.Slot)] }) {
+		a.broke("follow", "host %d gives a stream no backlog beside pollers, and has named %v", h.ID, away.named)
+	}
+	for _, f := range append(pollers, away) {
+		f.gone = true
+	}
+}
+
 // keepFollowing makes one follow after another, each of which stays for so long. With 0 they are polls that do not wait.
 func (f *follower) keepFollowing(h *sim.Host, stay time.Duration) {
 	if f.gone {

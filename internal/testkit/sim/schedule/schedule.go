@@ -114,6 +114,9 @@ func Run(seed uint64, options Options) (report Report) {
 	w.noteLosses()
 	healthy := w.calm()
 	follower.demand(healthy)
+	if follower != nil {
+		w.authorities()[0].streamBesidePollers(healthy)
+	}
 	if w.keepFor == shortKeep {
 		w.anyAuthority().keepHistory(healthy)
 	} else {
