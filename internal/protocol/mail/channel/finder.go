@@ -96,6 +96,18 @@ func (c *Channel) forget(which func(*way) bool) {
 	})
 }
 
+// leaveConvicts forgets the ways through quarantined hosts. One that has never answered counts as failed:
+// the router may name it again as a last resort, and each further proof would then begin its timeout anew.
+func (c *Channel) leaveConvicts() {
+	convicted := func(w *way) bool { return slices.ContainsFunc(w.path, c.set.env.Standing.Quarantined) }
+	for _, w := range c.out.ways {
+		if w.smooth == 0 && w.flying > 0 && !w.silent && convicted(w) {
+			c.giveUp(w, c.set.env.Now())
+		}
+	}
+	c.forget(convicted)
+}
+
 // lookForWays tries one more path if the router has come to prefer it, or if the ways in use are full, slow or lossy.
 func (c *Channel) lookForWays(now time.Duration) {
 	out, routes := &c.out, c.set.env.Routes

@@ -108,7 +108,7 @@ func NewSet(env *core.Env, newEnd func(*Channel) End) *Set {
 	env.StandingChanged.Watch(func() {
 		for host := range env.Manifest().Hosts {
 			if c := s.channels[core.HostID(host)]; c != nil {
-				c.forget(func(w *way) bool { return slices.ContainsFunc(w.path, env.Standing.Quarantined) })
+				c.leaveConvicts()
 			}
 		}
 	})

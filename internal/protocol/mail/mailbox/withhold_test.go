@@ -161,19 +161,23 @@ func TestWithheldReceiptComesHoweverTheHangEnds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			mesh := newCrowd()
 			a, c := mesh.Host("a"), mesh.Host("c")
-			postUntil(t, mesh, a, toHere(1), "open", long, mailbox.Acknowledged)
-			before, mend := c.Disk.Copy(), hang(c)
-			read(mesh, c, here)
-			for n := uint64(3); n < 60; n += 2 {
+			afterAGap := func(n uint64) {
 				a.Do(func(at *node.Node) {
 					_, _, _ = at.Mailbox.Send(mailbox.Batch{Stream: toHere(1), First: n, Skip: 1, Payloads: tooltest.Must(mailbox.Pack([][]byte{nil})), Expiry: long})
 				})
+			}
+			afterAGap(2)
+			mesh.Run(time.Second)
+			before, mend := c.Disk.Copy(), hang(c)
+			read(mesh, c, here)
+			for n := uint64(4); n < 60; n += 2 {
+				afterAGap(n)
 				mesh.Run(300 * time.Millisecond)
 			}
 			want := func(state mailbox.State) {
 				t.Helper()
-				if mesh.Run(10 * time.Second); statesOf(mesh, a, toHere(1), 59)[0] != state {
-					t.Fatalf("the states are %v, and the first should be %d", statesOf(mesh, a, toHere(1), 59), state)
+				if mesh.Run(10 * time.Second); statesOf(mesh, a, toHere(1), 58)[1] != state {
+					t.Fatalf("the states are %v, and the second should be %d", statesOf(mesh, a, toHere(1), 58), state)
 				}
 			}
 			want(mailbox.Acknowledged)
