@@ -42,3 +42,7 @@ A lockout that has gone unread for 10 s bars a close only if that gap reaches ov
 ## What the seeded test finds
 
 `TestNoSagHasLoadPutBackOrAReserveClosedTwice` ran on 100 seeds with one fix out at a time. It failed on 17 for XG2, 4 for XG5 and 100 for XG17. With a device that does not ask again before its operate, as in ZS2, it failed on 8.
+`.ci/check-actuator` plants those four.
+
+On the 10,000 seeds from 500,000, it and `TestBreakerIsClosedOnlyIfAShedOpenedItAndMissesNoOrderInSilence` found [CD1](bugs/CD1-slow-write-lowers-a-level.md) and [CD2](bugs/CD2-plain-coil-confirms-anothers-shed.md).
+With those mended, all four seeded tests of the gateway pass the 10,000 seeds from 600,000. The judge excuses no switching in a gap of the readings.
