@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/e2e/harness"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -203,9 +204,58 @@ func TestADamagedArchiveGivesTheTrueAnswerOrFails(t *testing.T) {
 		}
 	}
 	judge("with nothing but outcomes", [][]string{{"verify", dir}})
+	for at, path := range tooltest.Must(filepath.Glob(dir + "/*")) {
+		must(t, os.Rename(path, fmt.Sprintf("%s/tally%d.json", dir, at)))
+	}
+	judge("renamed as exports", [][]string{{"verify", dir}})
 
 	for seed := range uint64(60) {
 		dir := copied()
 		judge(fmt.Sprint("seed ", seed, damageArchive(t, rand.New(rand.NewPCG(seed, 2)), dir)), commands(dir))
+	}
+}
+
+func TestEmptiedArchiveOfAnEarlierReleasePassesForNoQuietTime(t *testing.T) {
+	eachRelease(t, func(t *testing.T, name string) {
+		r := unpackRelease(t, name)
+		dir := r.dir + "/archive"
+		harness.Qmesh(t, "verify", dir, "--network", r.Network).Want(0)
+		listed := harness.Qmesh(t, "decisions", "main", "--archive", dir, "--network", r.Network).Want(0)
+		opened := regexp.MustCompile(`(?m)^\d{4}-[^,]*`).FindAllString(listed, -1)
+		decisions := []string{"decisions", "main", "--archive", dir, "--network", r.Network, "--to", opened[len(opened)-1]}
+		harness.Qmesh(t, decisions...).Want(0)
+		for _, path := range tooltest.Must(filepath.Glob(dir + "/*.json")) {
+			if strings.HasPrefix(filepath.Base(path), "rounds-") {
+				editJSON(t, path, path, func(fields map[string]any) { delete(fields, "outcomes") })
+			} else {
+				must(t, os.Remove(path))
+			}
+		}
+		for _, command := range [][]string{decisions, decisions[:6], {"verify", dir, "--network", r.Network}} {
+			if p := harness.Qmesh(t, command...); p.Wait() == 0 {
+				t.Errorf("%s passes, and says %s", command[0], p.Output())
+			}
+		}
+	})
+}
+
+func TestNoNameChoosesAWeakerCheckOfAnIncidentsFolder(t *testing.T) {
+	t.Parallel()
+	r, out := unpackRelease(t, "fifth-release"), t.TempDir()+"/out"
+	harness.Qmesh(t, "incident", "a", "--since", "2020-01-01", "--archive", r.dir+"/archive", "--network", r.Network, "--out", out).Want(1)
+	for name, change := range map[string]func(dir string) error{
+		"no report": func(dir string) error { return os.Remove(dir + "/report.json") },
+		"capitals":  func(dir string) error { return os.WriteFile(dir+"/evidence/rounds/000009.JSON", []byte("{"), 0o600) },
+		"a linked folder": func(dir string) error {
+			return os.Symlink(filepath.Dir(writeFile(t, "bad.json", "{")), dir+"/evidence/more")
+		},
+	} {
+		dir := t.TempDir()
+		must(t, os.CopyFS(dir, os.DirFS(out)))
+		harness.Qmesh(t, "verify", dir, "--network", r.Network).Want(0)
+		must(t, change(dir))
+		if p := harness.Qmesh(t, "verify", dir, "--network", r.Network); p.Wait() == 0 {
+			t.Errorf("with %s it passes: %s", name, p.Output())
+		}
 	}
 }

@@ -191,7 +191,7 @@ func (a *archived) wantIncident(t *testing.T, dir string, want map[uint64]part) 
 		}
 	}
 	var evidence struct{ Outcomes []*verify.Outcome }
-	must(t, json.Unmarshal([]byte(a.offline(t, "verify", dir+"/evidence/rounds", "--boundaries", dir+"/evidence/host.json", "--json").Want(0)), &evidence))
+	must(t, json.Unmarshal([]byte(a.offline(t, "verify", dir+"/evidence/rounds", "--boundaries", dir+"/evidence/host.json", "--json").Want(3, "only loose tallies")), &evidence))
 	for _, o := range evidence.Outcomes {
 		proved[o.Slot] = partOfC(o)
 	}
@@ -239,4 +239,25 @@ func TestIncidentReadsTheArchivesOfEarlierReleases(t *testing.T) {
 			t.Errorf("with whole manifests it says %q, and without %q", whole, cut)
 		}
 	})
+}
+
+// The relay e has a part in no authority, so no missing round can show that the source is behind.
+func TestIncidentOfARelayLacksWhatItsSourceCannotHaveHeard(t *testing.T) {
+	t.Parallel()
+	body := sim.Layout("a-b b-c c-d d-a a-e a-f")
+	main := &body.Authorities[0]
+	main.Voters, main.Period, main.Deadline = main.Voters[:4], 100*time.Millisecond, hosttest.LongDeadline
+	body.Issued = time.Now().Add(-time.Minute)
+	a := &archived{Mesh: hosttest.Start(t, body), folder: filepath.Join(t.TempDir(), "archive")}
+	a.AwaitReady("a", "b", "c", "d", "e", "f")
+	hosttest.Eventually(t, "the archive", func() bool { return a.qmesh(t, "a", "archive", a.folder).Wait() == 0 })
+	t.Run("an archive", func(t *testing.T) {
+		a.offline(t, "incident", "e", "--since=2020-01-01", "--archive", a.folder, "--out", t.TempDir()+"/out").Want(1, "the archive's last run")
+	})
+	atF := func() int {
+		return a.qmesh(t, "f", "incident", "e", "--since=2020-01-01", "--out", t.TempDir()+"/out").Wait()
+	}
+	hosttest.Eventually(t, "a whole report", func() bool { return atF() == 0 })
+	a.Stop("a")
+	hosttest.Eventually(t, "a report that may lack a proof", func() bool { return atF() == 1 })
 }

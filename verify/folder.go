@@ -108,7 +108,7 @@ func (j *Judge) files(dir string, paths []string, demand Demand) (*Findings, err
 		}
 		found.Inventory = *inventory
 	} else if len(paths) > 0 {
-		found.Unvouched = []string{"that no round is missing: it holds only loose tallies, as `qmesh export` and `qmesh incident` write them"}
+		found.lack("an index, since the folder holds only loose tallies. If they are exports, verify each by itself")
 	}
 	if !demand.Through.IsZero() {
 		files.demandThrough(&found.Inventory, demand.Through)

@@ -123,15 +123,19 @@ func (a *Archive) Unlisted() (unlisted []*qmeshv1.SlotRange) {
 }
 
 // Unindexed reports whether signed indexes are missing: an earlier one that a later one names, or
-// all of them, although the files hold rounds that only a release which signs its indexes can have written.
+// all of them, although the files hold rounds that only a release which signs its indexes can have written,
+// or hold no outcome, so that nothing else in them is signed.
 func (a *Archive) Unindexed() bool {
 	signed, held := a.signed(), map[string]bool{"": true}
 	for _, x := range signed {
 		digest := archiveindex.Digest(x.ArchiveIndex)
 		held[string(digest[:])] = true
 	}
-	return slices.ContainsFunc(signed, func(x *index) bool { return !held[string(x.GetPrevious())] }) ||
-		(len(signed) == 0 && slices.ContainsFunc(a.files, func(c *Coverage) bool { return c.indexed }))
+	if len(signed) > 0 {
+		return slices.ContainsFunc(signed, func(x *index) bool { return !held[string(x.GetPrevious())] })
+	}
+	emptied := len(a.files) > 0 && !slices.ContainsFunc(a.files, func(c *Coverage) bool { return c.Last > 0 })
+	return emptied || slices.ContainsFunc(a.files, func(c *Coverage) bool { return c.indexed })
 }
 
 // checkSigned holds the files against the signed indexes. If only is not empty, it checks that authority's alone.

@@ -53,7 +53,7 @@ Exit status: 0 the report is whole, 1 it may lack what it names, 2 an error.`,
 		q := &incident.Inquiry{Host: args[0], Rounds: list}
 		if dir != "" {
 			q.Source, q.Read = "the archive "+dir, func() error { return list.FromArchive(io.Discard, dir) }
-			q.Dossier, err = archive.ReadDossier(dir, q.Host, list.Open)
+			q.Dossier, err = archive.ReadDossier(dir, q.Host, list.To, list.Open)
 		} else {
 			list.Open = trust.orHostsOwn()
 			err = inquireAtHost(command.Context(), host, q)
@@ -103,6 +103,7 @@ func inquireAtHost(ctx context.Context, host *target, q *incident.Inquiry) error
 	if q.Bundle = manifests.Msg; alarms != nil {
 		q.Bundle.Proofs, q.Bundle.Twins = alarms.Msg.GetProofs(), alarms.Msg.GetTwins()
 	}
+	q.Lacks = unheard(status, q.Host, len(q.Bundle.GetProofs()) > 0)
 	all, err := agent.Poll(ctx, connect.NewRequest(&qmeshv1.FollowRequest{Alarms: true}))
 	if err != nil {
 		return err
@@ -115,6 +116,24 @@ func inquireAtHost(ctx context.Context, host *target, q *incident.Inquiry) error
 	}
 	q.Read = func() error { return q.Rounds.FromHost(ctx, io.Discard, agent) }
 	return nil
+}
+
+// unheard names what a host may not have been told of another, because it does not reach the rest.
+// One that has the proof, and reaches most hosts, has no more to learn.
+func unheard(status *qmeshv1.StatusResponse, subject string, proved bool) []string {
+	if status.GetLinksUp() == 0 {
+		return []string{fmt.Sprintf("proofs and manifests, since %s has no link", status.GetHost())}
+	}
+	var lost []string
+	for _, view := range status.GetTroubled() {
+		if state := view.GetState(); view.GetName() != subject && (state == qmeshv1.HostView_STATE_DOWN || state == qmeshv1.HostView_STATE_CUT_OFF) {
+			lost = append(lost, view.GetName())
+		}
+	}
+	if len(lost) == 0 || proved && 2*len(lost) < int(status.GetHosts()) {
+		return nil
+	}
+	return []string{fmt.Sprintf("proofs and manifests of the hosts that %s does not reach: %s", status.GetHost(), someNames(lost))}
 }
 
 func writeIncident(command *cobra.Command, q *incident.Inquiry, out string) error {
@@ -140,9 +159,6 @@ func writeIncident(command *cobra.Command, q *incident.Inquiry, out string) erro
 		r.Rounds, printable(r.Host), r.Opened, r.Voted, r.Tipped, len(r.Alarms), len(r.Dependants), filepath.Join(out, "report.html"))
 	for _, lack := range r.Lacks {
 		fmt.Fprintln(command.ErrOrStderr(), "The report may lack", printable(lack))
-	}
-	for _, doubt := range r.Unvouched {
-		fmt.Fprintln(command.ErrOrStderr(), printable(doubt))
 	}
 	if len(r.Lacks) > 0 {
 		return needsAttention

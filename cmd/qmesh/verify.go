@@ -33,7 +33,8 @@ type verifier struct {
 	// through is a date, which ends at throughTime.
 	through     string
 	throughTime time.Time
-	// incidentRounds is set by checkIncident.
+	// incident and incidentRounds are set by checkIncident.
+	incident       bool
 	incidentRounds int
 }
 
@@ -77,7 +78,7 @@ Exit status: 0 the file is genuine, 1 it is not, 2 it could not be judged,
 		case err != nil:
 			return errors.New(printable(err.Error()))
 		default:
-			found.Genuine, found.Findings, found.IncidentRounds = true, *shown, v.incidentRounds
+			found.Genuine, found.Findings, found.IncidentRounds, found.incident = true, *shown, v.incidentRounds, v.incident
 			err = v.lacks(found)
 			if err != nil {
 				status = genuineButLacking
@@ -128,6 +129,7 @@ type findings struct {
 	Problem string `json:"problem,omitempty"`
 	// IncidentRounds counts those in the evidence of `qmesh incident`.
 	IncidentRounds int `json:"incidentRounds,omitempty"`
+	incident       bool
 	verify.Findings
 }
 
@@ -226,7 +228,7 @@ func (f *findings) write(w io.Writer, asJSON bool) error {
 	for _, alarm := range f.Alarms {
 		parts = append(parts, alarm.Explain())
 	}
-	if f.IncidentRounds > 0 {
+	if f.incident {
 		parts = append(parts, fmt.Sprintf("All %d rounds in the evidence are genuine. To read some, verify their file. The report's own page and tables are not checked, and no signature shows that nothing was taken out.\n", f.IncidentRounds))
 	}
 	for _, lack := range f.Lacks {

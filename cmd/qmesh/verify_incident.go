@@ -44,6 +44,6 @@ func (v *verifier) checkIncident(judge *verify.Judge, contents incident.Contents
 		}
 	}
 	lacks, err := contents.Lacks(len(found.Alarms), v.incidentRounds)
-	found.Lacks = lacks
+	found.Lacks, found.Unread, v.incident = lacks, contents.Unread, true
 	return found, err
 }

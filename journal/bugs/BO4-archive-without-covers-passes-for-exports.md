@@ -6,6 +6,6 @@ Found by a model-run test of evidence and watching.
 
 - **How it showed.** `verify` exited with 0, though a tally, a proof and the indexes were gone.
 - **Cause.** That unsigned field chose the check.
-- **Fix.** A file that is named as an archive's chooses the stricter check too. Once they are renamed as well, nothing tells them from exports or an incident's evidence, which rightly skip rounds. So the verdict now says that it cannot show that no round is missing.
-- **Cost.** None that is known.
+- **Fix.** A first fix went by the files' names too, which anybody can change. Now any folder of loose tallies lacks an index.
+- **Cost.** A folder of exports gives status 3. The manual verifies them one by one.
 - **Tests.** `TestADamagedArchiveGivesTheTrueAnswerOrFails`.

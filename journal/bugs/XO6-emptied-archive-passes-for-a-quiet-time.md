@@ -6,6 +6,6 @@ Found by a model-run test of evidence and watching.
 
 - **How it showed.** `decisions` listed nothing, and exited with 0.
 - **Cause.** Only outcomes showed that there should be an index.
-- **Fix.** The format of a file's own manifests shows it too. A network that began in format 1 or 2 has older ones to offer. Stripped to those, its files are byte for byte the true archive of a quiet network that never upgraded, which must pass. So `verify`, `decisions` and `incident` all say that nothing vouches for an archive with no signed index.
-- **Cost.** None that is known.
-- **Tests.** `TestNoAddedOrMissingFileChoosesAWeakerCheckOfAnArchive`. The case `emptied-archive-passes-for-a-quiet-time` passes.
+- **Fix.** The format of a file's own manifests shows it too. That left networks which began in format 1 or 2, where at first there was only a remark. Now an archive with neither an index nor an outcome lacks an index. With no index, a list between dates lacks all after the last outcome, since only a later motion names a round. What nothing can vouch for is such an archive's end: `verify` says so, and fails with `--through`.
+- **Cost.** A true archive of the first two releases that holds no round at all gives status 3, until `qmesh archive` runs on it.
+- **Tests.** `TestNoAddedOrMissingFileChoosesAWeakerCheckOfAnArchive`, `TestEmptiedArchiveOfAnEarlierReleasePassesForNoQuietTime`.

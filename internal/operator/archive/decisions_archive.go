@@ -135,7 +135,8 @@ func (d *Decisions) addFiles(f *folder, a *manifest.Authority) error {
 		}
 		slices.SortStableFunc(outcomes, func(x, y Round) int { return cmp.Compare(x.Slot, y.Slot) })
 		found = found || len(outcomes) > 0
-		return covered[first].From < below || (!found && from < covered[0].From), d.add(slices.CompactFunc(outcomes, func(x, y Round) bool { return x.Slot == y.Slot }))
+		unproved := f.files.LastSigned().IsZero() && covered[first].Last < below // With no index, only a later motion shows what is missing.
+		return unproved || covered[first].From < below || (!found && from < covered[0].From), d.add(slices.CompactFunc(outcomes, func(x, y Round) bool { return x.Slot == y.Slot }))
 	})
 	if err != nil {
 		return err
@@ -162,6 +163,9 @@ func (d *Decisions) addFiles(f *folder, a *manifest.Authority) error {
 	end := c.Below
 	if complete && a.Retired { // It had no later round by the last run, but may have come back since.
 		end = max(end, a.SlotAt(f.files.LastSigned()))
+	}
+	if f.files.LastSigned().IsZero() && !d.OpenEnded {
+		d.lack(a, max(c.From, c.Last+1), end, "neither a signed index nor a later motion shows that there were none")
 	}
 	if !complete || !d.OpenEnded {
 		d.lack(a, end, below, "the archive ends earlier")

@@ -24,8 +24,8 @@ type Dossier struct {
 	Lacks []string
 }
 
-// ReadDossier collects a host's from an archive.
-func ReadDossier(dir, host string, open func(manifests [][]byte) (*verify.Network, error)) (Dossier, error) {
+// ReadDossier collects a host's from an archive, which should reach to a date.
+func ReadDossier(dir, host string, until time.Time, open func(manifests [][]byte) (*verify.Network, error)) (Dossier, error) {
 	d, judge := Dossier{Bundle: &qmeshv1.Bundle{}, Convicted: map[string]time.Time{}}, verify.Judge{Open: open}
 	judge.ConsultIndexes(dir)
 	d.Bundle.Boundaries = judge.Export().GetBoundaries()
@@ -71,6 +71,11 @@ func ReadDossier(dir, host string, open func(manifests [][]byte) (*verify.Networ
 		d.noteUnlisted(alarms, bundle.GetIndex())
 	}
 	d.Lacks = indexes.LostAlarms()
+	if d.Taken.IsZero() {
+		d.Lacks = append(d.Lacks, "proofs, since the archive has no signed index that lists them")
+	} else if d.Taken.Before(until) {
+		d.Lacks = append(d.Lacks, fmt.Sprintf("all that came after the archive's last run, at %s UTC", d.Taken.UTC().Format(timeLayout)))
+	}
 	return d, nil
 }
 

@@ -2,12 +2,10 @@ package incident
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/quarantine-mesh/qmesh/internal/archivedir"
 )
@@ -16,8 +14,8 @@ const reportFile = "report.json"
 
 // Contents is the files of a report's folder that can be checked.
 type Contents struct {
-	// Evidence begins with the host's file. Others are bundles that a report does not have.
-	Evidence, Others []string
+	// Evidence begins with the host's file. Others are bundles that a report does not have, and Unread are no bundles.
+	Evidence, Others, Unread []string
 }
 
 // ContentsOf takes a report's folder, or the evidence folder of one. It finds no Evidence at any other path.
@@ -30,18 +28,30 @@ func ContentsOf(dir string) (c Contents, err error) {
 		return c, nil
 	}
 	c.Evidence = []string{host}
-	err = fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		switch path := filepath.Join(dir, name); {
-		case err != nil || !strings.HasSuffix(name, archivedir.Suffix) || strings.HasPrefix(entry.Name(), "."):
-		case slices.Contains([]string{host, filepath.Join(dir, reportFile)}, path):
+	err = c.read(filepath.Clean(dir), filepath.Join(dir, reportFile))
+	return c, err
+}
+
+// read sorts the files of a folder and of those in it, as they are found in an archive.
+func (c *Contents) read(dir, report string) error {
+	paths, err := archivedir.Files(dir)
+	for _, path := range paths {
+		switch host := c.Evidence[0]; {
+		case path == host || path == report:
 		case filepath.Dir(path) == filepath.Join(filepath.Dir(host), filepath.Base(roundsDir)):
 			c.Evidence = append(c.Evidence, path)
 		default:
 			c.Others = append(c.Others, path)
 		}
-		return err
-	})
-	return c, err
+	}
+	folders, unread, errOthers := archivedir.Others(dir)
+	if dir != filepath.Dir(report) { // The page and the tables lie beside it.
+		c.Unread = append(c.Unread, unread...)
+	}
+	for _, folder := range folders {
+		err = errors.Join(err, c.read(folder, report))
+	}
+	return errors.Join(err, errOthers)
 }
 
 func exists(path string) bool {
@@ -58,7 +68,7 @@ func (c Contents) Lacks(alarms, rounds int) (lacks []string, err error) {
 	}
 	path := filepath.Join(filepath.Dir(c.Evidence[0]), "..", reportFile)
 	if !exists(path) {
-		return nil, nil
+		return []string{"the " + reportFile + " that lists this evidence"}, nil
 	}
 	listed, err := lengthsOfLists(path)
 	if err != nil {

@@ -39,10 +39,8 @@ type Report struct {
 	Since   time.Time `json:"since"`
 	Until   time.Time `json:"until,omitzero"`
 	// Lacks names what the report may be missing.
-	Lacks []string `json:"lacks"`
-	// Unvouched says what its source can neither show nor rule out.
-	Unvouched []string        `json:"unvouched,omitempty"`
-	Alarms    []*verify.Alarm `json:"alarms"`
+	Lacks  []string        `json:"lacks"`
+	Alarms []*verify.Alarm `json:"alarms"`
 	Figures
 	Authorities []*Authority `json:"authorities"`
 	Neighbours  []string     `json:"neighbours"`
@@ -149,9 +147,6 @@ func (q *Inquiry) readRounds(ctx context.Context, r *Report, f *folder) error {
 	}
 	for _, lack := range q.Rounds.Lacks {
 		r.Lacks = append(r.Lacks, "rounds of "+lack)
-	}
-	if q.Rounds.Unvouched != "" {
-		r.Unvouched = append(r.Unvouched, q.Rounds.Unvouched)
 	}
 	for _, a := range r.Authorities {
 		a.tell(r)

@@ -69,28 +69,20 @@ func dependants(m *manifest.Manifest, host manifest.HostID, until time.Time, con
 	return names
 }
 
-// longestSigning is how long a draft usually waits for its signatures, at most.
-const longestSigning = 30 * 24 * time.Hour
-
 // doubtDrafts names the hosts that depended on this one if a manifest, drafted before the first date, was not yet in force. Nothing dates that.
-// Where it is likely, the report lacks them.
 func (r *Report) doubtDrafts(chain *manifest.Chain, m *manifest.Manifest, dependantsUnder func(*manifest.Manifest) []string) {
 	named := slices.Clone(r.Dependants)
 	for m.Number > 1 {
 		late := fmt.Sprintf("if manifest %d, drafted at %s UTC, was published only after the first date", m.Number, date(m.Issued))
 		earlier, err := chain.At(m.Number - 1)
 		if err != nil {
-			r.Unvouched = append(r.Unvouched, fmt.Sprintf("Other hosts may have depended on it, %s.", late))
+			r.Lacks = append(r.Lacks, "other dependants, "+late)
 			return
 		}
 		more := slices.DeleteFunc(dependantsUnder(earlier), func(name string) bool { return slices.Contains(named, name) })
 		slices.Sort(more)
-		switch more = slices.Compact(more); {
-		case len(more) == 0:
-		case r.Since.Sub(m.Issued) < longestSigning:
+		if more = slices.Compact(more); len(more) > 0 {
 			r.Lacks = append(r.Lacks, fmt.Sprintf("the dependants %q, %s", more, late))
-		default:
-			r.Unvouched = append(r.Unvouched, fmt.Sprintf("The hosts %q depended on it too, %s.", more, late))
 		}
 		m, named = earlier, append(named, more...)
 	}

@@ -46,8 +46,8 @@ func TestDraftThatMayNotBeInForceHidesNoDependants(t *testing.T) {
 }
 
 func TestDraftThatWaitsForMonthsHidesNoDependants(t *testing.T) {
-	r := reportAfterADraftHasWaited(t, 2*longestSigning)
-	if said := fmt.Sprintf("%q %s %s", r.Dependants, r.Lacks, r.Unvouched); !strings.Contains(said, `["e" "f" "g"]`) {
+	r := reportAfterADraftHasWaited(t, 60*24*time.Hour)
+	if said := fmt.Sprint(r.Lacks); !strings.Contains(said, `["e" "f" "g"]`) {
 		t.Errorf("the report names only %s", said)
 	}
 }

@@ -108,3 +108,16 @@ func TestKeySignsOneManifestOfEachNumber(t *testing.T) {
 		t.Errorf("it still has %v", record)
 	}
 }
+
+// An office from a backup brings back a signing that the key has since withdrawn.
+func TestWithdrawingOneOfTwoRivalsForgetsNeither(t *testing.T) {
+	w := newWorld(t)
+	b := &w.draft().Body
+	record := change.Signings{{Network: b.Network, Number: 2, Hash: [32]byte{1}}, {Network: b.Network, Number: 2, Hash: [32]byte{2}}}
+	old, published := record[0].Hash.String()[:16], record[1].Hash.String()[:16]
+	_, err := record.With(b, old)
+	w.want("with the hash "+published, err)
+	if left := tooltest.Must(record.With(b, old+","+published)); len(left) != 1 {
+		t.Errorf("it still has %v", left)
+	}
+}
