@@ -161,6 +161,12 @@ func TestRestoredFolderRevivesNoCredentialWithNoNeighbour(t *testing.T) {
 		if status, _ := hosttest.HTTP(mesh.Socket("a"), http.MethodPost, qmeshv1connect.OperatorServiceHostsProcedure, dead, "{}"); status == http.StatusOK {
 			t.Error("the replaced credential lists the hosts")
 		}
+		if _, said := hosttest.HTTP(mesh.Socket("a"), http.MethodPost, qmeshv1connect.OperatorServiceStatusProcedure, dead, "{}"); !strings.Contains(string(said), "refuses its agents") {
+			t.Errorf("its status is only %s", said)
+		}
+		if status, said := hosttest.HTTP(mesh.Socket("a"), http.MethodPost, qmeshv1connect.AdminServiceInstallManifestProcedure, dead, "{}"); status != http.StatusBadRequest {
+			t.Errorf("it does not look at a manifest: %d %s", status, said)
+		}
 		printedCredential(t, folder, "--all", "--replace")
 		renewed := printedCredential(t, folder)
 		if credentialWorks(t, mesh, dead) || !credentialWorks(t, mesh, renewed) {

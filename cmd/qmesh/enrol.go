@@ -39,7 +39,7 @@ While a next key waits for its manifest, that is the key which is enrolled.`,
 			addresses[i] = strings.TrimSpace(addresses[i])
 		}
 		address := strings.Join(addresses, ",")
-		secret, present, err := secretToEnrol(*folder, rotate)
+		secret, present, err := secretToEnrol(*folder, args[0], rotate)
 		if err != nil {
 			return err
 		}
@@ -57,8 +57,9 @@ While a next key waits for its manifest, that is the key which is enrolled.`,
 }
 
 // secretToEnrol returns the folder's key, or its next key and the present one. It makes the key first if there is none.
-func secretToEnrol(folder config.Folder, rotate bool) (secret keys.Secret, present keys.Signer, err error) {
+func secretToEnrol(folder config.Folder, name string, rotate bool) (secret keys.Secret, present keys.Signer, err error) {
 	path, fresh := folder.KeyFile(), keys.NewSecret()
+	fresh.Host = name
 	// Enrolling the present key during a rotation would call the rotation off without a word.
 	if _, err := os.Stat(folder.NextKeyFile()); rotate || err == nil {
 		held, err := keys.LoadSecret(path)

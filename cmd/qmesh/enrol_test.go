@@ -35,12 +35,12 @@ func TestANextKeyThatWasRenamedDoesNotPassForANewMachines(t *testing.T) {
 	network, folder := tooltest.Must(setup.Build(keys.Standard, keys.Seed{1}, sim.Layout("a-b"))), config.Folder(t.TempDir())
 	tooltest.Must(0, errors.Join(config.SaveKey(folder.KeyFile(), network.Secrets[0]), folder.SaveChain(network.Chain)))
 	for _, rotate := range []bool{false, true} {
-		if _, _, err := secretToEnrol(folder, rotate); err != nil {
+		if _, _, err := secretToEnrol(folder, "a", rotate); err != nil {
 			t.Fatal(err)
 		}
 	}
 	tooltest.Must(0, os.Rename(folder.NextKeyFile(), folder.KeyFile()))
-	if _, _, err := secretToEnrol(folder, false); err == nil || !strings.Contains(err.Error(), "new, empty folder") {
+	if _, _, err := secretToEnrol(folder, "a", false); err == nil || !strings.Contains(err.Error(), "new, empty folder") {
 		t.Errorf("enrolling gives %v", err)
 	}
 }

@@ -57,8 +57,21 @@ func (s *Server) heedNeighbours(n *node.Node) {
 	n.Escrow.Answered.Watch(func() { close(s.sure) })
 }
 
-// openWhileUnsure are the calls that show why no neighbour answers.
-var openWhileUnsure = []string{qmeshv1connect.OperatorServiceStatusProcedure, qmeshv1connect.OperatorServiceReadyProcedure, qmeshv1connect.OperatorServiceCountersProcedure, "/readyz", "/metrics"}
+// openWhileUnsure are the calls that show why no neighbour answers, and the one that can give the host another. A manifest has its own signatures.
+var openWhileUnsure = []string{
+	qmeshv1connect.OperatorServiceStatusProcedure, qmeshv1connect.OperatorServiceReadyProcedure, qmeshv1connect.OperatorServiceCountersProcedure, "/readyz", "/metrics",
+	qmeshv1connect.AdminServiceInstallManifestProcedure,
+}
+
+const unsureWords = "this host has booted, or its data folder is new or its key file has changed, so it refuses its agents and takes no credential until a neighbour has said " +
+	"whether any was replaced: start a neighbour, give it a new one with `qmesh manifest publish`, or end all its credentials with `qmesh credential --all --replace`"
+
+func credentialConcerns(n *node.Node) []string {
+	if n.Escrow.Sure() {
+		return nil
+	}
+	return []string{unsureWords}
+}
 
 // awaitSure refuses a call while the host has a blank or restored folder and no neighbour has answered: an old key file may have revived its credential.
 func (s *Server) awaitSure(ctx context.Context) error {
@@ -73,8 +86,7 @@ func (s *Server) awaitSure(ctx context.Context) error {
 	case <-ctx.Done():
 		return errGone
 	case <-time.After(sureWait):
-		return refuse(connect.CodeUnavailable, "this host has booted, or its data folder is new or its key file has changed, so it takes no credential until a neighbour has said "+
-			"whether any was replaced: start a neighbour, give it a new one with `qmesh manifest install`, or end all its credentials with `qmesh credential --all --replace`")
+		return refuse(connect.CodeUnavailable, unsureWords)
 	}
 }
 

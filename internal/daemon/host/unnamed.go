@@ -16,7 +16,7 @@ import (
 const askFor = time.Minute
 
 // askNeighbours is the life of a host whose key none of its manifests has ever named, as when they are restored from before
-// its rotation. Its store says which host it is. It runs only its links, whose greetings bring newer manifests.
+// its rotation. Its store, or else its key file, says which host it is. It runs only its links, whose greetings bring newer manifests.
 // It returns the refusal of any other key, and of this one if a neighbour has nothing newer.
 func (h *incarnation) askNeighbours(ctx context.Context, kept *store.Store, refusal error) (err error) {
 	if !errors.Is(refusal, config.ErrNotEnrolled) {
@@ -31,6 +31,9 @@ func (h *incarnation) askNeighbours(ctx context.Context, kept *store.Store, refu
 	}
 	refusal = fmt.Errorf("%w; if a newer manifest names it, copy that here with `qmesh manifest install`", refusal)
 	self, known := ownerOf(kept, h.Chain())
+	if named, has := h.Chain().Latest().HostByName(secret.Host); has && !known {
+		self, known = named, h.Chain().Latest().Active(named)
+	}
 	if !known {
 		return refusal
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"slices"
 )
@@ -15,6 +16,7 @@ const (
 	secretLabel = "QMESH SECRET KEY V1"
 	// checkHeader shows damage, since any bytes are a valid seed. Files of earlier releases lack it.
 	checkHeader = "Check"
+	hostHeader  = "Host"
 )
 
 // Secret is the content of a host's or an operator's key file.
@@ -22,6 +24,8 @@ type Secret struct {
 	Signing Seed
 	// Credentials is apart from Signing so that agents keep their credentials when the host's key is rotated.
 	Credentials Seed
+	// Host is the name that the key was enrolled under, if the file says. It proves nothing, and only tells a host whom to dial.
+	Host string
 }
 
 // NewSecret draws a fresh secret.
@@ -45,7 +49,11 @@ func (s Secret) token(label string) string {
 // Encode returns the content of a key file.
 func (s Secret) Encode() []byte {
 	seeds := slices.Concat(s.Signing[:], s.Credentials[:])
-	return pem.EncodeToMemory(&pem.Block{Type: secretLabel, Headers: map[string]string{checkHeader: checkOf(seeds)}, Bytes: seeds})
+	headers := map[string]string{checkHeader: checkOf(seeds)}
+	if s.Host != "" {
+		headers[hostHeader] = url.QueryEscape(s.Host)
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: secretLabel, Headers: headers, Bytes: seeds})
 }
 
 func checkOf(seeds []byte) string { return fmt.Sprintf("%.4x", sha256.Sum256(seeds)) }
@@ -59,7 +67,8 @@ func DecodeSecret(data []byte) (Secret, error) {
 	if check, has := block.Headers[checkHeader]; has && check != checkOf(block.Bytes) {
 		return Secret{}, errors.New("the key is damaged: restore the file from its backup")
 	}
-	return Secret{Signing: Seed(block.Bytes[:32]), Credentials: Seed(block.Bytes[32:])}, nil
+	host, _ := url.QueryUnescape(block.Headers[hostHeader]) // A damaged name is none.
+	return Secret{Signing: Seed(block.Bytes[:32]), Credentials: Seed(block.Bytes[32:]), Host: host}, nil
 }
 
 // LoadSecret reads a key file.

@@ -147,3 +147,17 @@ func TestFolderThatIsMovedBackWithNoBootRevivesNoCredential(t *testing.T) {
 		t.Error("the replaced credential works again")
 	}
 }
+
+func TestHostThatRestartsWhileCutOffServesItsAgents(t *testing.T) { wantServedAlone(t, 1) }
+
+func TestMachineThatBootsWhileCutOffServesItsAgents(t *testing.T) {
+	tooltest.ExpectFailure(t, "BC4", "refuses its agents")
+	wantServedAlone(t, 2)
+}
+
+// wantServedAlone starts from an image, since that is byte for byte the disk of a host on which nothing was replaced.
+func wantServedAlone(t *testing.T, boot uint64) {
+	if !sureAloneAfterAnImage(t, boot) {
+		t.Error("it refuses its agents")
+	}
+}

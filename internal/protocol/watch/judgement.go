@@ -174,9 +174,10 @@ func (j *judge) lastRounds() {
 	}
 }
 
-// mendedSince reports whether a voting host that is well now was in trouble after a round opened. That round then says little of the next.
+// mendedSince reports whether a quorum is well now, and one of its hosts was in trouble after a round opened. That round then says little of the next.
 func (j *judge) mendedSince(opened time.Time) bool {
-	return slices.ContainsFunc(j.electorate.Members, func(member manifest.Member) bool {
+	quorate := j.electorate.Spare(func(at int) bool { return j.w.CanOpen(j.electorate.Members[at].Host) }) >= 0
+	return quorate && slices.ContainsFunc(j.electorate.Members, func(member manifest.Member) bool {
 		return j.w.CanOpen(member.Host) && j.w.TroubledSince(member.Host, opened)
 	})
 }

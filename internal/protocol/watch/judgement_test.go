@@ -212,3 +212,18 @@ func TestAgentsThatStopWhileNoRoundIsHeldNeedAttention(t *testing.T) {
 		t.Error("nothing needs attention, though no agent would vote")
 	}
 }
+
+func TestOneVotersRestartIsNoReturnOfTheQuorum(t *testing.T) {
+	w := newWorld(t, sim.Layout("a-b b-c c-d d-a a-c b-d"))
+	w.rounds(1)
+	w.Host("c").Crash()
+	w.Host("d").Crash()
+	w.rounds(watch.StoppedAfter)
+	w.Host("b").Crash()
+	w.Run(20 * time.Second)
+	w.Host("b").Start()
+	w.Run(time.Minute)
+	if found := w.watches[0].Judge(0).Findings; slices.ContainsFunc(append(found, w.watches[1].Judge(0).Findings...), func(f watch.Finding) bool { return f.Kind == watch.NoneSavedYet }) {
+		t.Errorf("it says that hosts have come back: %v", found)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestHostWhoseKeySignedTheLastNumberHaltsUntilItHasANewKey(t *testing.T) {
@@ -64,5 +65,35 @@ func TestAlarmOfEachKeyOutlastsARestart(t *testing.T) {
 	mesh.Run(time.Second)
 	if held := len(a.Node.Presence.Twins()); held != 2 {
 		t.Errorf("it holds %d of 2 alarms", held)
+	}
+}
+
+func TestAlarmReturnsToAHostThatHasLostItsDisk(t *testing.T) { wantAlarmBack(t, false) }
+
+func TestAlarmOfAReplacedKeyReturnsToAHostThatHasLostItsDisk(t *testing.T) {
+	tooltest.ExpectFailure(t, "CO4", "the alarm is gone")
+	wantAlarmBack(t, true)
+}
+
+func wantAlarmBack(t *testing.T, rotated bool) {
+	mesh := start()
+	a, b := mesh.Host("a"), mesh.Host("b")
+	older := b.Node.Env.Incarnation
+	b.Crash()
+	b.Start()
+	mesh.Run(time.Second)
+	at := sim.Epoch.Add(mesh.Now() + 4*time.Second)
+	a.Do(func(n *node.Node) { n.Presence.Compare(ballot(b, older, at), ballot(b, b.Node.Env.Incarnation, at)) })
+	if mesh.Run(5 * time.Second); rotated {
+		mesh.Rekey(b, a, false)
+		b.Start()
+	}
+	mesh.Run(10 * time.Second)
+	a.Crash()
+	a.Disk.Wipe()
+	a.Start()
+	mesh.Run(time.Minute)
+	if len(a.Node.Presence.Twins()) == 0 {
+		t.Error("the alarm is gone")
 	}
 }

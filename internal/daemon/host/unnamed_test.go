@@ -13,15 +13,14 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestHostWithNoStoreAndAKeyNewerThanItsManifestsAsksItsNeighbours(t *testing.T) {
-	tooltest.ExpectFailure(t, "NO7", "bug: ")
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.New(t, sim.Layout("a-b"))
 		next := keys.NewSecret()
+		next.Host = "b"
 		must(t, os.WriteFile(m.Folder("b").KeyFile(), next.Encode(), 0o600))
 		amend(t, m, func(d *manifest.Draft) {
 			d.Hosts[1] = setup.Enrol("b", d.Hosts[1].Address, keys.Standard.NewSigner(next.Signing), len(d.Hosts[1].Seats))
@@ -30,7 +29,9 @@ func TestHostWithNoStoreAndAKeyNewerThanItsManifestsAsksItsNeighbours(t *testing
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		if err := host.Run(ctx, m.Options("b")); errors.Is(err, host.ErrHalted) {
-			t.Errorf("bug: it halts: %v", err)
+			t.Fatalf("it halts: %v", err)
 		}
+		m.Start("b")
+		awaitLink(t, m, "b", 0)
 	})
 }
