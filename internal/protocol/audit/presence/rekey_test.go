@@ -90,7 +90,7 @@ func wantAlarmBack(t *testing.T, rotated bool) {
 	}
 	mesh.Run(10 * time.Second)
 	a.Crash()
-	a.Disk.Wipe()
+	a.Disk = sim.NewDisk()
 	a.Start()
 	mesh.Run(time.Minute)
 	if len(a.Node.Presence.Twins()) == 0 {
