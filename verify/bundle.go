@@ -113,7 +113,7 @@ func (n *Network) outcomes(list [][]byte) ([]*Outcome, error) {
 	together := min(mostTogether, len(list)/runtime.GOMAXPROCS(0)+1)
 	return checkAll(list, "outcomes", together, func(some [][]byte) func(int) (*Outcome, error) {
 		all := n.checkSignatures(some)
-		return func(i int) (*Outcome, error) { return n.outcome(all[i], true) }
+		return func(i int) (*Outcome, error) { return n.outcome(all[i], n.mayPredateBoundaries) }
 	})
 }
 

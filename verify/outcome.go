@@ -21,8 +21,8 @@ type Outcome struct {
 	Slot      uint64 `json:"slot"`
 	// Manifest is the number of the manifest whose electorate decided.
 	Manifest uint64 `json:"manifest"`
-	// Unconfirmed is set if the electorate has been replaced, and nothing shows that it still held this slot. Only Bundle
-	// returns such an outcome, for a file of the first release. It is never a ground to act.
+	// Unconfirmed is set if the electorate has been replaced, and nothing shows that it still held this slot. Only Provisional
+	// returns such an outcome, and Bundle for a file of the first release. It is never a ground to act.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Saved is false if the slot failed. A quorum then vouches only for the failure: the motion and
 	// Reason are the word of the opener alone.
@@ -103,7 +103,7 @@ type Amount struct {
 
 // Outcome checks the evidence of a result. That takes a few milliseconds.
 func (n *Network) Outcome(evidence []byte) (*Outcome, error) {
-	return n.outcome(n.checkSignatures([][]byte{evidence})[0], false)
+	return n.outcome(n.checkSignatures([][]byte{evidence})[0], nil)
 }
 
 // signed is an outcome's evidence, or why it cannot be read or its signatures are not true.
@@ -134,13 +134,13 @@ func (n *Network) checkSignatures(list [][]byte) []signed {
 	return all
 }
 
-// outcome is Outcome. If lenient, it marks an outcome as unconfirmed where it would not judge its term.
-func (n *Network) outcome(s signed, lenient bool) (*Outcome, error) {
+// outcome is Outcome. If lenient is set and says so, it marks an outcome as unconfirmed where it would not judge its term.
+func (n *Network) outcome(s signed, lenient func(tally.Evidence) bool) (*Outcome, error) {
 	evidence, record, a, err := s.Evidence, s.Record, s.agreement, s.err
 	if err == nil {
 		err = n.judgeTerm(evidence)
 	}
-	unconfirmed := lenient && n.mayPredateBoundaries(evidence) && errors.Is(err, tally.ErrNoBoundary)
+	unconfirmed := lenient != nil && errors.Is(err, tally.ErrNoBoundary) && lenient(evidence)
 	if err != nil && !unconfirmed {
 		return nil, verdict("the outcome", err)
 	}

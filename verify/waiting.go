@@ -7,7 +7,7 @@ import (
 
 // Remember is for a caller that stores what Begun returns before it acts, and gives that back here each time that it opens the network.
 // Outcome then also takes the tallies of a term that votes on while its handover waits, if their quorum's keys have not been
-// replaced or revoked, and it holds a third of the newest electorate. Such a caller must keep asking for manifests and boundaries, and should raise an alarm while Waiting lasts.
+// replaced or revoked, and it is a quorum of each later electorate too. Such a caller must keep asking for manifests and boundaries, and should raise an alarm while Waiting lasts.
 func (n *Network) Remember(authority string, begun uint64) {
 	if id, ok := n.chain.Latest().AuthorityByName(authority); ok {
 		n.noteBegun(id, begun)
@@ -52,17 +52,30 @@ func (n *Network) noteBegun(id manifest.AuthorityID, term uint64) {
 	n.begun[id] = max(n.begun[id], term)
 }
 
+// Provisional is Outcome, but also returns a tally of a waiting handover that too few of the later voters have signed, marked as unconfirmed.
+// A thief of the former voters' keys could have made that. It needs Remember.
+func (n *Network) Provisional(evidence []byte) (*Outcome, error) {
+	return n.outcome(n.checkSignatures([][]byte{evidence})[0], func(e tally.Evidence) bool {
+		_, vouched := n.wordFor(e.Record)
+		return vouched
+	})
+}
+
 func (n *Network) goesOn(record *tally.Record) bool {
+	word, vouched := n.wordFor(record)
+	return vouched && word.Stands(n.chain)
+}
+
+func (n *Network) wordFor(record *tally.Record) (word tally.Word, vouched bool) {
 	n.mu.Lock()
 	begun, remembered := n.begun[record.Slot.Authority], n.remembered[record.Slot.Authority]
 	n.mu.Unlock()
 	if !remembered {
-		return false
+		return word, false
 	}
 	var b *tally.Boundaries
 	if learned, ok := n.learned.Load(record.Slot.Authority); ok {
 		b = learned.(*tally.Boundaries)
 	}
-	word, goesOn := b.GoesOn(n.chain, record, begun)
-	return goesOn && word.Stands(n.chain)
+	return b.GoesOn(n.chain, record, begun)
 }

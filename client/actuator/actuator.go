@@ -87,6 +87,9 @@ type Config struct {
 	// Stray, if set, is given each verified tally with a winner or a lower bound that is no order for this program, such as an amount with other steps.
 	// It must be safe for concurrent use.
 	Stray func(*verify.Outcome)
+	// Unconfirmed, if set, is given each order in force that only the end of a waiting handover can confirm, and again every half second while that lasts.
+	// It may be forged, so do only what the program's own readings call for. Once confirmed, it comes as any other order. It must be safe for concurrent use.
+	Unconfirmed func(*verify.Outcome)
 	// Saved, if set, has the state file written in the background, and is given the result of each write. Nothing then waits for the disk, or fails with it.
 	// So a crash may lose the record of any order, which then comes again as interrupted. It is for a program that goes by its equipment's position.
 	// Open then refuses only a file that is in use, and takes any other that it cannot use for Lost.

@@ -86,6 +86,9 @@ func (a *Actuator) judgeResult(ctx context.Context, r *client.Result) (*verify.O
 	if r.GetState() != client.Saved {
 		return nil, err
 	}
+	if errors.Is(err, verify.ErrNoBoundary) {
+		a.offerUnconfirmed(r.GetEvidence())
+	}
 	a.mu.Lock()
 	first, again := a.unjudged[r.GetSlot()]
 	if !again {
@@ -100,6 +103,23 @@ func (a *Actuator) judgeResult(ctx context.Context, r *client.Result) (*verify.O
 		a.complain(ctx, "the host's evidence is refused", err)
 	}
 	return nil, err
+}
+
+func (a *Actuator) offerUnconfirmed(evidence []byte) {
+	network := a.newest.Load()
+	if a.config.Unconfirmed == nil || network == nil {
+		return
+	}
+	o, err := network.Provisional(evidence)
+	if err != nil || !o.Unconfirmed {
+		return
+	}
+	asIfConfirmed := *o
+	asIfConfirmed.Unconfirmed = false
+	inForce := !a.clock.Own().Before(o.InForceFrom()) && !a.Ageless(o.Opened) && a.clock.Left(o.Expires, a.clock.End(o.Opened, o.Expires)) >= 0
+	if _, isOrder := a.subject(&asIfConfirmed); isOrder && inForce {
+		a.config.Unconfirmed(o)
+	}
 }
 
 // judge returns the outcome that evidence proves for the actuator's authority.

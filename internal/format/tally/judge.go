@@ -112,7 +112,7 @@ func (b *Boundaries) GoesOn(chain *manifest.Chain, r *Record, begun uint64) (Wor
 	if b.Last().Term > r.Slot.Term && b.includes(chain, r) {
 		word = Word{Slot{r.Slot.Authority, b.Last().Term, r.Slot.Number}, b.Signed.Members}
 	}
-	vouched := !Overridden(chain, word.Slot) && word.Slot.Term >= begun && !chain.Latest().Authorities[r.Slot.Authority].Retired && word.trusted(chain)
+	vouched := !Overridden(chain, word.Slot) && word.Slot.Term >= begun && !chain.Latest().Authorities[r.Slot.Authority].Retired && word.Trusted(chain)
 	return word, vouched && !r.mayBeAThiefs(chain)
 }
 
@@ -131,31 +131,51 @@ func (r *Record) mayBeAThiefs(chain *manifest.Chain) bool {
 		return false
 	}
 	end, _ := chain.EndOf(r.Slot.Authority, r.Slot.Term)
-	return !end.Holds(r.Slot.Number) && !Word{r.Slot, r.Committed.Members}.trusted(chain)
+	return !end.Holds(r.Slot.Number) && !Word{r.Slot, r.Committed.Members}.Trusted(chain)
 }
 
-// trusted reports whether a quorum gave the word with keys that no manifest has replaced or revoked.
-func (w Word) trusted(chain *manifest.Chain) bool {
+// Trusted reports whether a quorum gave the word with keys that no manifest has replaced or revoked.
+func (w Word) Trusted(chain *manifest.Chain) bool {
 	a, err := Of(chain, w.Slot)
 	return err == nil && a.IsQuorum(a.Trusted(chain, w.Members))
 }
 
-// Stands reports whether a replaced term's word is more than a thief of its keys could give alone: a quorum
-// gave it with keys that are still trusted, and an honest voter of the newest term is among them.
+// Stands reports whether a replaced term's word shows that no later term had begun, whoever holds its keys. A quorum gave it with keys that
+// are still trusted, and they are a quorum of each later term too. So an honest one of them would have signed that term's start, and then kept silent.
 func (w Word) Stands(chain *manifest.Chain) bool {
+	for later := NextTerm(chain, w.Slot.Authority, w.Slot.Term); later != 0; later = NextTerm(chain, w.Slot.Authority, later) {
+		if !w.holds(chain, later, Agreement.knowsOfAnyStart) {
+			return false
+		}
+	}
+	return w.Trusted(chain)
+}
+
+// knowsOfAnyStart reports whether some members are sure to include an honest signer of the term's start. Of under four voters, all sign it.
+func (a Agreement) knowsOfAnyStart(members wire.Bits) bool {
+	return a.IsQuorum(members) || (len(a.Members) < 4 && a.holdsThird(members))
+}
+
+// Backed reports whether a replaced term's word is more than a thief of its keys could give alone: an honest voter of the newest
+// term shares in it. That voter may have been cut off from the handover, so it is ground to show a tally, and none to act.
+func (w Word) Backed(chain *manifest.Chain) bool {
+	return w.Trusted(chain) && w.holds(chain, chain.Latest().Authorities[w.Slot.Authority].Term, Agreement.holdsThird)
+}
+
+// holds reports whether those who gave the word with trusted keys are enough of another term's voters.
+func (w Word) holds(chain *manifest.Chain, term uint64, enough func(Agreement, wire.Bits) bool) bool {
 	own, err := Of(chain, w.Slot)
-	newest, newestErr := Of(chain, Slot{Authority: w.Slot.Authority, Term: chain.Latest().Authorities[w.Slot.Authority].Term})
-	if err != nil || newestErr != nil {
+	other, otherErr := Of(chain, Slot{Authority: w.Slot.Authority, Term: term})
+	if err != nil || otherErr != nil {
 		return false
 	}
-	trusted := own.Trusted(chain, w.Members)
 	var staying wire.Bits
-	for at := range trusted.All() {
-		if member, votes := newest.Member(own.Members[at].Host); votes {
+	for at := range own.Trusted(chain, w.Members).All() {
+		if member, votes := other.Member(own.Members[at].Host); votes {
 			staying.Add(member)
 		}
 	}
-	return own.IsQuorum(trusted) && newest.holdsThird(staying)
+	return enough(other, staying)
 }
 
 // Trusted returns those of some members whose keys in this term the newest manifest still trusts.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -45,20 +46,22 @@ func (from Caller) Certify(c *Call, digest keys.Hash, onReport func(int, *Report
 }
 
 // PreferTrusted waits a little for a quorum whose word stands, since an actuator takes no other while a handover waits.
-// If there is none, it waits for one whose keys no manifest has replaced, which the other hosts of the term can read.
+// If there is none, it waits for one that any host can read, or else for one that the other hosts of the term can.
 // The wait takes at most half of the time that is left.
 func (c *Shares) PreferTrusted(left time.Duration) {
-	trusted := func(members wire.Bits) bool { return tally.Word{Slot: c.Slot, Members: members}.Stands(c.env.Chain) }
 	if tally.InOffice(c.env.Chain, c.Slot.Authority, c.Slot.Term) {
 		return
 	}
-	if !trusted(c.Everyone()) {
-		trusted = func(members wire.Bits) bool { return c.IsQuorum(c.Trusted(c.env.Chain, members)) }
+	for _, grade := range []func(tally.Word, *manifest.Chain) bool{tally.Word.Stands, tally.Word.Backed, tally.Word.Trusted} {
+		if enough := func(members wire.Bits) bool { return grade(tally.Word{Slot: c.Slot, Members: members}, c.env.Chain) }; enough(c.Everyone()) {
+			c.prefer(enough, left)
+			return
+		}
 	}
-	if !trusted(c.Everyone()) {
-		return
-	}
-	c.Enough = trusted
+}
+
+func (c *Shares) prefer(enough func(wire.Bits) bool, left time.Duration) {
+	c.Enough = enough
 	c.env.After(min(Pace(c.Agreement)/8, max(0, left/2)), func() {
 		c.Enough = c.IsQuorum
 		c.SumUp()

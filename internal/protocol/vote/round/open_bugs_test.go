@@ -38,24 +38,6 @@ func TestOrderStaysInForceThoughTheLastQueuedTermKeepsNoVoter(t *testing.T) {
 	}
 }
 
-// Hosts 2 and 3 stay in the electorate. Host 3 has not heard that the handover ended, and commits to the round of a thief who holds hosts 0 to 2.
-func TestCutOffVoterThatStaysHelpsNoFormerQuorumToAnOrder(t *testing.T) {
-	tooltest.ExpectFailure(t, "KW11", "bug: ")
-	w := handedOverWithoutHost3(t, 2, 3, 4, 5)
-	r, th := w.rogue(), w.thief()
-	th.envs[0] = r.env
-	forged := th.recordValidFor(r.Slot.Number, period)
-	shares := r.commitments(&forged.Lock, 3)
-	for _, env := range th.envs {
-		shares = append(shares, r.NewSignedShare(env.Signer, r.CommitDigest(&forged.Lock)))
-		shares[len(shares)-1].Sign(env.Sign)
-	}
-	forged.Committed = sure(r.AddSignedShares(shares))
-	if w.Hosts[3].Node.Rounds.Terms.Confirmed(forged) {
-		t.Error("bug: its actuators obey")
-	}
-}
-
 func TestOverrideGivesNoSlotTwoTalliesWhileTheOldVotersAreCutOff(t *testing.T) {
 	tooltest.ExpectFailure(t, "KW13", "bug: ")
 	w := twoElectorates(t)

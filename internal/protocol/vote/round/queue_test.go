@@ -62,12 +62,13 @@ func TestNoTermIsStoppedForOneThatCanOnlyWait(t *testing.T) {
 
 func TestOrderStaysInForceWhenAQueuedTermBeginsAndAnotherWaits(t *testing.T) {
 	tooltest.Slow(t)
-	w := queued(t, keys.Standard, func(w *world) { w.Partition(4, 5, 6, 7) }, []manifest.AgentID{4, 5, 6, 7}, []manifest.AgentID{4, 5, 8, 9})
+	w := queued(t, keys.Standard, func(w *world) { w.Partition(4, 5, 6, 7) }, []manifest.AgentID{4, 5, 6, 7}, []manifest.AgentID{4, 5, 6, 8})
 	q := question("shed")
 	q.ValidFor = 10 * time.Minute
 	w.nextSlot()
 	slot := sure(w.try(0, q)).Motion.Slot.Number
 	record := w.want(round.Saved, slot, period, 0).Record
+	w.tap = stallsTerm(2)
 	w.Heal()
 	w.Run(10 * period)
 	w.wantTerm(2)
@@ -145,8 +146,9 @@ func TestLongQueueOfTermsIsPassedInAFewSlots(t *testing.T) {
 
 func TestEvidenceOfAConfirmedTallyNeedsNoOtherBoundariesWhileTermsAreQueued(t *testing.T) {
 	tooltest.Slow(t)
-	w := queued(t, keys.Standard, func(w *world) { w.Partition(4, 5, 6, 7) }, []manifest.AgentID{4, 5, 6, 7}, []manifest.AgentID{4, 5, 8, 9})
+	w := queued(t, keys.Standard, func(w *world) { w.Partition(4, 5, 6, 7) }, []manifest.AgentID{4, 5, 6, 7}, []manifest.AgentID{4, 5, 6, 8})
 	record := w.want(round.Saved, w.propose(0), period, 0).Record
+	w.tap = stallsTerm(2)
 	w.Heal()
 	w.Run(10 * period)
 	w.wantTerm(2)

@@ -18,20 +18,42 @@ import (
 	"github.com/quarantine-mesh/qmesh/verify"
 )
 
-// growing has four voters, and a manifest that adds hosts 4 to 6, which are cut off. Host 7 has no part.
-func growing(t *testing.T, suite keys.Suite, change func(*manifest.Authority)) *world {
+// fourOfEight has four voters, and four hosts with no part.
+func fourOfEight(t *testing.T, suite keys.Suite) *world {
 	body := sim.Layout(complete(8))
 	a := &body.Authorities[0]
-	all := a.Voters
-	a.Voters, a.Openers, a.Proposers = all[:4], []manifest.HostID{0}, nil
-	w := worldOf(t, sim.Options{Body: body, Suite: suite})
+	a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{0}, nil
+	return worldOf(t, sim.Options{Body: body, Suite: suite})
+}
+
+// growing has four voters, and a manifest that adds hosts 4 to 6, which are cut off. Host 7 has no part.
+func growing(t *testing.T, suite keys.Suite, change func(*manifest.Authority)) *world {
+	w := fourOfEight(t, suite)
 	w.Partition(4, 5, 6)
 	w.publish(1, func(b *manifest.Body) {
-		b.Authorities[0].Voters = all[:7]
+		b.Authorities[0].Voters = []manifest.AgentID{0, 1, 2, 3, 4, 5, 6}
 		change(&b.Authorities[0])
 	})
 	w.Run(2 * period)
 	return w
+}
+
+// stalled has four voters, and a manifest with new rules. Its handover waits until the tap is taken off.
+func stalled(t *testing.T, change func(*manifest.Authority)) *world {
+	w := fourOfEight(t, keys.Standard)
+	w.tap = stallsTerm(1)
+	w.publish(1, func(b *manifest.Body) {
+		changeRules(b)
+		change(&b.Authorities[0])
+	})
+	w.Run(2 * period)
+	return w
+}
+
+func stallsTerm(term uint64) func(core.HostID, *quorum.Call) bool {
+	return func(_ core.HostID, call *quorum.Call) bool {
+		return call.Kind != quorum.CallMayStop || call.Slot.Term != term
+	}
 }
 
 func nothingElse(*manifest.Authority) {}
@@ -56,7 +78,7 @@ func (w *world) allows(network *verify.Network, evidence []byte) error {
 
 func TestTallyOfAWaitIsAnOrderUntilALaterTermIsSeenToBegin(t *testing.T) {
 	tooltest.Slow(t)
-	w := growing(t, keys.Standard, nothingElse)
+	w := stalled(t, nothingElse)
 	record := w.want(round.Saved, w.propose(0), period, 0).Record
 	evidence, actuator := w.Hosts[0].Node.Rounds.Terms.Evidence(record), w.verifier(0)
 	if err := w.allows(actuator, evidence); !errors.Is(err, verify.ErrNoBoundary) {
@@ -67,7 +89,7 @@ func TestTallyOfAWaitIsAnOrderUntilALaterTermIsSeenToBegin(t *testing.T) {
 		t.Fatalf("the tally is no order (%v), or the wait is not seen", err)
 	}
 
-	w.Heal()
+	w.tap = nil
 	w.Run(5 * period)
 	w.wantTerm(2)
 	w.Hosts[7].Do(func(n *node.Node) { n.Rounds.Terms.Boundaries() })
@@ -120,13 +142,75 @@ func TestFormerQuorumMakesNoOrderWhereTheHandoverIsNotSeen(t *testing.T) {
 	}
 }
 
-// Hosts 4 and 5 are cut off, so the handover waits. Hosts 0 to 2 are a quorum, and host 3 is the last to commit.
+// Hosts 2 and 3 stay in the electorate. Host 3 has not heard that the handover ended, and commits to the round of a thief who holds hosts 0 to 2.
+func TestCutOffVoterThatStaysHelpsNoFormerQuorumToAnOrder(t *testing.T) {
+	w := handedOverWithoutHost3(t, 2, 3, 4, 5)
+	r, th := w.rogue(), w.thief()
+	th.envs[0] = r.env
+	forged := th.recordValidFor(r.Slot.Number, period)
+	shares := r.commitments(&forged.Lock, 3)
+	for _, env := range th.envs {
+		shares = append(shares, r.NewSignedShare(env.Signer, r.CommitDigest(&forged.Lock)))
+		shares[len(shares)-1].Sign(env.Sign)
+	}
+	forged.Committed = sure(r.AddSignedShares(shares))
+	if w.Hosts[3].Node.Rounds.Terms.Confirmed(forged) {
+		t.Error("the host calls it confirmed")
+	}
+	actuator := w.verifier(3)
+	actuator.Remember("main", 1)
+	if err := w.allows(actuator, forged.Encode()); !errors.Is(err, verify.ErrNoBoundary) {
+		t.Errorf("its actuator says %v", err)
+	}
+	if o, err := actuator.Provisional(forged.Encode()); err != nil || !o.Unconfirmed {
+		t.Errorf("it is not offered as unconfirmed: %v", err)
+	}
+}
+
+// Host 3 signs the next term's start, and hears neither the call to stop nor that the start was certified.
+func TestVoterThatHasSignedAStartCommitsToNothingLaterInTheOldTerm(t *testing.T) {
+	w := newWorld(t, 4)
+	signed := false
+	w.tap = func(host core.HostID, call *quorum.Call) bool {
+		signed = signed || (host == 3 && call.Kind == quorum.CallStart)
+		return host != 3 || call.Kind <= quorum.CallOverdue || (call.Kind == quorum.CallStart && call.Boundaries == nil)
+	}
+	w.publish(3, changeRules)
+	ports := &w.Hosts[3].Node.Env.Ports
+	ports[core.PortRound], ports[core.PortHistory] = func(core.Packet) {}, func(core.Packet) {}
+	w.Run(5 * period)
+	if !signed || len(w.Hosts[3].Node.Rounds.Terms.Boundaries()) > 0 {
+		t.Fatal("host 3 was not asked to start, or has heard the end")
+	}
+	r, th := w.rogue(), w.thief()
+	th.envs[0] = r.env
+	if forged := th.recordValidFor(r.Slot.Number, period); len(r.commitments(&forged.Lock, 3)) > 0 {
+		t.Error("it commits")
+	}
+}
+
+// The second term may have begun on hosts 4 to 7, of which the voters of the first and the third know nothing.
+func TestTallyOfAWaitIsNoOrderIfATermInBetweenHasOtherVoters(t *testing.T) {
+	w := queued(t, sim.Cheap, func(w *world) { w.Partition(4, 5, 6, 7) }, []manifest.AgentID{4, 5, 6, 7}, []manifest.AgentID{0, 1, 2, 3})
+	if w.Hosts[0].Node.Rounds.Terms.Confirmed(w.want(round.Saved, w.propose(0), period, 0).Record) {
+		t.Error("it is confirmed")
+	}
+}
+
+// Hosts 0 to 2 are a quorum, and host 3 is the last to commit.
 func TestOpenerOfAWaitCollectsTheVotersThatStay(t *testing.T) {
-	w := growing(t, keys.Standard, func(a *manifest.Authority) { a.Voters = []manifest.AgentID{2, 3, 4, 5} })
+	w := stalled(t, func(a *manifest.Authority) { a.Voters = []manifest.AgentID{1, 2, 3, 4} })
 	w.Hosts[3].SyncTime = 50 * time.Millisecond
 	if record := w.want(round.Saved, w.propose(0), period, 0).Record; !w.Hosts[0].Node.Rounds.Terms.Confirmed(record) {
 		t.Errorf("the tally is no order, with commitments of %v", record.Committed.Members)
 	}
+}
+
+// Too few voters stay for an order, and enough for any host to read the tally.
+func TestOpenerOfAWaitCollectsTheVotersThatMakeItsTallyReadable(t *testing.T) {
+	w := growing(t, sim.Cheap, func(a *manifest.Authority) { a.Voters = []manifest.AgentID{2, 3, 4, 5} })
+	w.Hosts[3].SyncTime = 50 * time.Millisecond
+	wantStates(t, w.slots(7, w.want(round.Saved, w.propose(0), period, 0).Slot, 1), round.Saved)
 }
 
 func TestOnlyVoterGivesOrdersWhileItWaitsForASecond(t *testing.T) {
@@ -145,7 +229,7 @@ func TestOnlyVoterGivesOrdersWhileItWaitsForASecond(t *testing.T) {
 
 func TestReplacedKeysMakeNoOrderWhileAHandoverWaits(t *testing.T) {
 	tooltest.Slow(t)
-	w := growing(t, keys.Standard, nothingElse)
+	w := stalled(t, nothingElse)
 	w.rekey(3, true, 1)
 	w.Run(5 * period)
 	actuator := w.verifier(3)
@@ -164,7 +248,7 @@ func TestReplacedKeysMakeNoOrderWhileAHandoverWaits(t *testing.T) {
 	if rounds.Terms.Confirmed(record) || !rounds.Status()[0].Unconfirmed {
 		t.Error("with two of four keys replaced, the host does not say that no actuator may act")
 	}
-	w.Heal()
+	w.tap = nil
 	w.Run(10 * period)
 	if !rounds.Terms.Confirmed(record) || rounds.Status()[0].Unconfirmed {
 		t.Error("the handover has not confirmed the tally")
@@ -278,7 +362,7 @@ func TestVoterThatWasDownWhenTheManifestCameVotesWhileTheHandoverWaits(t *testin
 func TestIncomingOpenerOpensWhileAHandoverWaits(t *testing.T) {
 	tooltest.Slow(t)
 	for _, opener := range []int{1, 7} {
-		w := growing(t, keys.Standard, func(a *manifest.Authority) { a.Openers = []manifest.HostID{manifest.HostID(opener)} })
+		w := stalled(t, func(a *manifest.Authority) { a.Openers = []manifest.HostID{manifest.HostID(opener)} })
 		w.Hosts[0].Crash()
 		w.Run(10 * period)
 		record := w.want(round.Saved, w.propose(opener), period, opener, 2).Record

@@ -27,7 +27,7 @@ func (t *Terms) Admits(record *tally.Record) error {
 		return nil
 	}
 	word, ok := t.certified.GoesOn(t.env.Chain, record, t.certified.Last().Term)
-	if ok && (word.Stands(t.env.Chain) || (p != nil && p.TakesPartIn(word.Slot))) {
+	if ok && (word.Backed(t.env.Chain) || (p != nil && p.TakesPartIn(word.Slot))) {
 		return nil
 	}
 	t.unjudged = t.unjudged.Overstated(history.Span{From: number, Below: number + 1})

@@ -89,7 +89,17 @@ func (p *Part) StoppedAt(slot tally.Slot) bool {
 	}
 	// A host that has signed in a later slot of the term has not stopped before that, whatever it has forgotten since.
 	signedLater := slot.Number <= p.promises.signed && p.terms.From(p.promises.signed) == slot.Term
-	return p.HasStopped(slot) || (p.mayHaveStopped(slot.Term) && !signedLater)
+	return p.HasStopped(slot) || p.hasStartedLater(slot) || (p.mayHaveStopped(slot.Term) && !signedLater)
+}
+
+// hasStartedLater reports whether this host has signed the start of a later term at or before a slot. Actuators rely on its silence there.
+func (p *Part) hasStartedLater(slot tally.Slot) bool {
+	for term, signed := range p.promises.starts {
+		if term > slot.Term && signed.first <= slot.Number {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *Part) startedAt() time.Time { return p.env.Wall().Add(-p.env.Now()) }
