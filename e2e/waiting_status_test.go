@@ -26,11 +26,11 @@ func TestStatusCallsNoAuthorityStoppedThatVotesOnWhileItsHandoverWaits(t *testin
 	}
 	a.AwaitReady("a", "b", "c")
 	hosttest.KeepVoting(t, a.Agent("a"), a.Agent("b"), a.Agent("c"))
-	a.publish(t, time.Now(), func(b *manifest.Body) { b.Authorities[0].Voters = all })
+	a.publish(t, time.Now(), func(b *manifest.Body) { b.Authorities[0].Voters = []manifest.AgentID{0, 1, 3} })
 	hosttest.WinAtLast(t, a.Agent("a"), &client.Proposal{Authority: "main", Id: "shed", Options: []string{"shed", "hold"}, ValidForMs: 600_000})
 	hosttest.Eventually(t, "the status to name the absent, and no stop", func() bool {
 		status := a.qmesh(t, "a", "status")
-		return status.Wait() == 1 && strings.Contains(status.Output(), "too few of its 5") && !strings.Contains(status.Output(), "VOTING HAS STOPPED")
+		return status.Wait() == 1 && strings.Contains(status.Output(), "too few of its 3") && !strings.Contains(status.Output(), "VOTING HAS STOPPED")
 	})
 	a.Stop("c")
 	hosttest.Eventually(t, "a stop once the old voters are no quorum", func() bool {

@@ -1,8 +1,8 @@
 # KH4: a slot that stays overdue stops archiving and pruning
 
-State: partly fixed
+State: limit
 
-Known issue (Voting): While a third of the voters are dead, a reboot of another can leave its round overdue. Among over 16 voters of uneven weight, that can be a round which the dead opener had just called saved.
+Known issue (Voting): While a third of the voters are dead, a reboot of another can leave its round overdue, if no host had called it saved.
 
 Found by a reading of the code, and shown by model-run tests of rounds and of the client record. A voter with over a third of the agents restarts in a round, or one of four is dead and another restarts.
 
@@ -29,7 +29,7 @@ A model-made review then showed that it needs no blackout (KH4a). The opener say
 A holder that hears no outcome does the same in its turn, which needs no referees. [KH4c](KH4c-fourth-trip.md) has the cost.
 `TestTallyThatOneHostHasCalledSavedOutlastsThatHostAndABlackout` fails without it, with four voters and with seven.
 
-**What that leaves.** Over 16 voters of uneven weight, unless they are 3f+1, skip the step. Their tally can be stranded if the opener and others with almost a third of the agents are lost for good, before any of the rest has synced the record, and a heavy voter restarts too.
-`TestSavedTallyOutlastsAThirdOfManyVotersOfUnevenWeight` shows it. A lying opener can skip the step anywhere.
+At first, over 16 voters of uneven weight skipped that step, to keep their deadlines. A saved tally could be stranded there too, so the exception is gone:
+`TestSavedTallyOutlastsAThirdOfManyVotersOfUnevenWeight`. A lying opener can skip the step anywhere.
 
 **Third fix.** A restart with a [voucher](../vouchers.md) leaves no slot overdue (KH4b): `TestVoterDoesWithoutRefereesOnlyIfEachOfItsStartsWasVouchedFor`.

@@ -50,12 +50,16 @@ func (r *Report) splitDeadlines(n *network, given Given) budgets {
 		disk, sync := n.slowestDisk(id, given)
 		step := times(2*detour, oneWay) + n.bundleGap
 		paths, syncs := repliesPerRound*step+times(2*timeoutTrips, oneWay), syncsPerRound*sync
+		ending := lastSteps*step + lastSyncs*sync
+		if n.keeps(id) {
+			paths, syncs, ending = paths+step, syncs+sync, ending+step+sync
+		}
 		left := a.Deadline - paths - syncs - given.Think
 		r.Authorities = append(r.Authorities, Authority{
 			Name: a.Name, Deadline: a.Deadline.Milliseconds(), Paths: paths.Milliseconds(), Syncs: syncs.Milliseconds(),
 			Thinking: given.Think.Milliseconds(), Left: left.Milliseconds(),
 		})
-		if needs := max(times(1/usable, a.Deadline-left), times(1/lastPart, lastSteps*step+lastSyncs*sync)); needs > a.Deadline {
+		if needs := max(times(1/usable, a.Deadline-left), times(1/lastPart, ending)); needs > a.Deadline {
 			problem := fmt.Sprintf("authority %s has a deadline of %v, and needs at least %v: %s is %v from its host %s",
 				a.Name, a.Deadline, needs.Round(time.Millisecond), n.Hosts[voter].Name, oneWay.Round(time.Millisecond), n.Hosts[opener].Name)
 			if sync >= time.Millisecond {

@@ -7,8 +7,10 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/graph"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/agreement"
 )
 
 // network is what a manifest's body means for the ways that calls and replies take.
@@ -46,6 +48,11 @@ func newNetwork(body *manifest.Body) *network {
 		n.voters, n.scopes = append(n.voters, voters), append(n.scopes, n.between(takesPart.Has))
 	}
 	return n
+}
+
+// keeps reports whether an authority's rounds take one more trip, in which voters sync the record.
+func (n *network) keeps(id int) bool {
+	return len(n.voters[id]) > 0 && !agreement.EveryQuorumReferees(tally.Agreement{Electorate: n.Outline(manifest.AuthorityID(id))})
 }
 
 // between marks all hosts but the dead ends that lead to none of the given ones.

@@ -22,15 +22,6 @@ type keeping struct {
 	asking  *quorum.Inquiry
 }
 
-// manyVoters is the number above which uneven weights alone do not bring that step. Nearly all large electorates have those, and
-// their close votes would miss the deadline: see journal/bugs/KH4c-fourth-trip.md.
-const manyVoters = 16
-
-func (sl *slot) needsKeeping() bool {
-	voters := len(sl.Members)
-	return !agreement.EveryQuorumReferees(sl.Agreement) && (voters <= manyVoters || voters%3 == 1)
-}
-
 // publish is step 4, for the opener and for closers.
 func (sl *slot) publish(from quorum.Caller, record *tally.Record) {
 	tell := func() {
@@ -40,7 +31,7 @@ func (sl *slot) publish(from quorum.Caller, record *tally.Record) {
 			sl.env.Disk.Sync(func(error) {})
 		}
 	}
-	if sl.gone || !record.Saved() || !sl.needsKeeping() {
+	if sl.gone || !record.Saved() || agreement.EveryQuorumReferees(sl.Agreement) {
 		tell()
 		return
 	}

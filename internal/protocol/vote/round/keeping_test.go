@@ -25,7 +25,6 @@ func TestTallyThatOneHostHasCalledSavedOutlastsThatHostAndABlackout(t *testing.T
 
 func TestSavedTallyOutlastsAThirdOfManyVotersOfUnevenWeight(t *testing.T) {
 	tooltest.Slow(t)
-	tooltest.ExpectFailure(t, "KH4", "is overdue")
 	body := sim.Layout(complete(17))
 	for _, host := range []int{0, 15, 16} {
 		second := body.Agents[host]
