@@ -116,7 +116,7 @@ func (a *Actuator) offerUnconfirmed(evidence []byte) {
 	}
 	asIfConfirmed := *o
 	asIfConfirmed.Unconfirmed = false
-	inForce := !a.clock.Own().Before(o.InForceFrom()) && !a.Ageless(o.Opened) && a.clock.Left(o.Expires, a.clock.End(o.Opened, o.Expires)) >= 0
+	inForce := !a.clock.Own().Before(o.InForceFrom()) && !a.Ageless(o.Opened) && !a.clock.Latest().After(a.Expires(o))
 	if _, isOrder := a.subject(&asIfConfirmed); isOrder && inForce {
 		a.config.Unconfirmed(o)
 	}

@@ -171,11 +171,9 @@ func TestPlanCountsTheFourthTripOfFourVoters(t *testing.T) {
 	for _, voters := range []int{4, 5} {
 		body := sim.Layout("a-b a-c a-d a-e")
 		body.Authorities[0].Voters = body.Authorities[0].Voters[:voters]
-		g := given(body, 10_000_000)
-		for i := range g.Links {
-			g.Links[i].Delay = 50 * time.Millisecond
-		}
-		paths[voters] = Estimate(body, g).Authorities[0].Paths
+		g := given(&body, 10_000_000)
+		g.Delay = 50 * time.Millisecond
+		paths[voters] = New(&body, g).Authorities[0].Paths
 	}
 	if paths[4] < paths[5]+100 {
 		t.Errorf("four voters' trips take %d ms, and five voters' %d", paths[4], paths[5])
