@@ -14,7 +14,7 @@ const (
 	// Shared is the file system in memory that Linux gives to all users.
 	Shared = "/dev/shm"
 	// fileSize never changes, so that a full file system refuses no later write. The first byte is the content's length.
-	fileSize = 64
+	fileSize = 255
 	// staleAfter is far longer than a running host leaves its file alone.
 	staleAfter = 10 * time.Minute
 )

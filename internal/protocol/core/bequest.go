@@ -26,5 +26,6 @@ func (e *Env) Bequest(table Table, row []byte) (number uint64, ok bool) {
 	r.Fill(key[:])
 	number = r.Uint()
 	rotated := slices.ContainsFunc(e.OldSigners, func(old keys.Signer) bool { return old.Public() == key })
-	return number, r.Finish() == nil && incarnation != 0 && (incarnation == e.Continues || (rotated && incarnation == e.Replaces))
+	vouched := e.Continues != 0 && incarnation >= e.Continues && incarnation < e.Incarnation.Number
+	return number, r.Finish() == nil && incarnation != 0 && (vouched || (rotated && incarnation == e.Replaces))
 }

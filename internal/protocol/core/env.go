@@ -35,7 +35,7 @@ type Env struct {
 	NoStore bool
 	// Replaces is the number of the incarnation that a Restart ended, or 0. An old disk would name another.
 	Replaces uint64
-	// Continues is the number of the last incarnation, if a voucher shows that the disk has all that it promised. Otherwise it is 0.
+	// Continues is the number of the last incarnation that synced, if a voucher shows that the disk has all that it promised. Otherwise it is 0.
 	Continues uint64
 	Boot      Boot
 	// Memory holds that voucher. It may be nil.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -21,33 +22,72 @@ const (
 	// VouchedFor is how long a voucher outlives its process. After that the host's folder may have run on another machine.
 	VouchedFor = time.Minute
 	renewEvery = 10 * time.Second
+	// maxFalseStarts is how many incarnations in a row may end before their first sync, and leave the voucher good.
+	maxFalseStarts = 24
 
 	// syncTable has one row: the incarnation's nonce, and its count of syncs. Without it the next start doubts the disk.
 	syncTable Table  = "vouched-syncs"
 	syncRow   string = "last"
 )
 
-type vouching struct {
-	on            bool
-	asked, synced uint64
+// voucher names an incarnation, and the count of its last sync.
+type voucher struct {
+	Incarnation
+	synced uint64
+	// later holds the nonces of the starts since. None of them has made a promise, since each rests on a sync.
+	later []uint64
 }
 
-// TakeVoucher sets Continues, if the disk has all the vouched syncs of the host's last incarnation. Then it begins to vouch for this one's.
+type vouching struct {
+	on    bool
+	asked uint64
+	// taken is the voucher that this start found, if that was good, and held the one that it renews.
+	taken, held voucher
+}
+
+// TakeVoucher sets Continues, if the disk has all the vouched syncs of the host's earlier incarnations. Then it begins to vouch for this one's.
+// A start with no store can promise nothing, and passes the voucher on unused.
 func (e *Env) TakeVoucher(last Incarnation) {
 	if e.Memory == nil {
 		return
 	}
-	voucher, row := wire.NewReader(e.Memory.Read()), wire.NewReader(e.Disk.Get(syncTable, []byte(syncRow)))
-	boot, renewed := voucher.Fixed64(), time.Duration(voucher.Fixed64())
-	fresh := boot == e.Boot.ID && renewed <= e.uptime() && e.uptime()-renewed <= VouchedFor
-	whole := voucher.Fixed64() == last.Nonce && row.Fixed64() == last.Nonce && row.Fixed64() >= voucher.Fixed64()
-	if fresh && whole && voucher.Finish() == nil && row.Finish() == nil {
-		e.Continues = last.Number
+	v := &e.vouching
+	if found, fresh := e.readVoucher(); fresh && (e.NoStore || e.holdsAllOf(found, last)) {
+		if !e.NoStore {
+			e.Continues = found.Number
+		}
+		found.later = append(found.later, e.Incarnation.Nonce)
+		v.taken, v.held = found, found
 	}
-	e.Memory.Write(nil)
-	e.vouching.on = e.Boot.ID != 0
+	if v.on = e.Boot.ID != 0; !v.on || v.held.synced == 0 {
+		e.Memory.Write(nil)
+	}
+	e.writeVoucher()
 	e.RowsLost.Watch(func(Table) { e.DoubtDisk() })
 	e.Started.Watch(e.renewVoucher)
+}
+
+func (e *Env) readVoucher() (v voucher, fresh bool) {
+	r := wire.NewReader(e.Memory.Read())
+	boot, renewed := r.Fixed64(), time.Duration(r.Fixed64())
+	v.Number, v.Nonce, v.synced = r.Fixed64(), r.Fixed64(), r.Fixed64()
+	for r.Err() == nil && r.Left() > 0 && len(v.later) < maxFalseStarts {
+		v.later = append(v.later, r.Fixed64())
+	}
+	return v, r.Finish() == nil && boot == e.Boot.ID && renewed <= e.uptime() && e.uptime()-renewed <= VouchedFor
+}
+
+// holdsAllOf reports whether the disk has a voucher's last sync, and no start that it does not name. A later start wrote only to a disk that had.
+func (e *Env) holdsAllOf(v voucher, last Incarnation) bool {
+	row := wire.NewReader(e.Disk.Get(syncTable, []byte(syncRow)))
+	writer, count := row.Fixed64(), row.Fixed64()
+	reached := (writer == v.Nonce && count >= v.synced) || slices.Contains(v.later, writer)
+	return row.Finish() == nil && reached && (last.Nonce == v.Nonce || slices.Contains(v.later, last.Nonce))
+}
+
+// PromisedNothing reports whether the voucher names an earlier incarnation as one that ended on this machine before its first sync.
+func (e *Env) PromisedNothing(earlier Incarnation) bool {
+	return slices.Contains(e.vouching.taken.later, earlier.Nonce)
 }
 
 // DoubtDisk withdraws the word of this incarnation's voucher, and of the last one's.
@@ -73,7 +113,7 @@ func (e *Env) SyncVouched(done func(error)) {
 	e.Disk.Put(syncTable, []byte(syncRow), fixed(e.Incarnation.Nonce, count))
 	e.Disk.Sync(func(err error) {
 		if err == nil {
-			v.synced = count
+			v.held = voucher{Incarnation: e.Incarnation, synced: count}
 			e.writeVoucher()
 		}
 		done(err)
@@ -86,8 +126,8 @@ func (e *Env) renewVoucher() {
 }
 
 func (e *Env) writeVoucher() {
-	if v := &e.vouching; v.on && v.synced > 0 {
-		e.Memory.Write(fixed(e.Boot.ID, uint64(e.uptime()), e.Incarnation.Nonce, v.synced))
+	if v := e.vouching.held; e.vouching.on && v.synced > 0 {
+		e.Memory.Write(append(fixed(e.Boot.ID, uint64(e.uptime()), v.Number, v.Nonce, v.synced), fixed(v.later...)...))
 	}
 }
 

@@ -97,7 +97,7 @@ func (p *Presence) nonceMovedWith() (uint64, bool) {
 func (p *Presence) noteEarlier(a *incarnation.Announcement, afford func() bool) {
 	if a.Incarnation.Compare(p.earlier) > 0 && a.Incarnation.Compare(p.env.Incarnation) < 0 && afford() && a.VerifyCurrent(p.env.Chain) == nil {
 		p.earlier, p.earlierUnknown = a.Incarnation, true
-		if p.env.Continues != 0 && !p.leaving {
+		if p.env.Continues != 0 && !p.leaving && !p.env.PromisedNothing(a.Incarnation) {
 			p.leaving = true
 			p.env.DoubtDisk()
 			p.env.After(0, func() { p.env.Restart("this host has run elsewhere since it last used this disk") })

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
@@ -74,9 +75,8 @@ func (l *Log) copyRest(a asking, q pageRequest, style pageStyle, done func(*page
 		for _, round := range p.open {
 			if l.rounds != nil {
 				l.rounds.Hear(a.to, round)
-				// A lock may be all that is left of a saved tally.
 				slot := round.Slot.Number
-				kept = kept && (round.Lock == nil || l.LastUsed(slot+1) == slot || l.Archived(slot) || slot > l.present())
+				kept = kept && (!l.mustKeep(round) || l.LastUsed(slot+1) == slot || l.Archived(slot) || slot > l.present())
 			}
 		}
 		// A page must end at a slot that is in use, or a liar could turn pages for ever.
@@ -86,6 +86,12 @@ func (l *Log) copyRest(a asking, q pageRequest, style pageStyle, done func(*page
 		}
 		done(p)
 	})
+}
+
+// mustKeep reports whether a page counts only if this host has taken up an open round that it shows.
+// A lock may be all that is left of a saved tally, and other voters may yet save the id of theirs.
+func (l *Log) mustKeep(round *OpenRound) bool {
+	return round.Lock != nil || (round.Slot.Number >= l.rememberedFrom() && l.AmongOthers(round.Slot, tally.Slot{Term: l.spec().Term}))
 }
 
 // fitPages sizes a peer's next page by the time that the last one took.

@@ -27,7 +27,11 @@ func (a *authority) due(term uint64) (count int) {
 }
 
 // reload takes up each term's newest slots that wait on disk, those that have begun first.
+// Before all come those with a kept record, which may have been called saved, and can end though no other can.
 func (a *authority) reload() {
+	for number := a.lastKept(a.currentSlot() + 1); number > 0 && a.keptInMemory() < maxLive/4; number = a.lastKept(number) {
+		a.slot(number)
+	}
 	for number := a.lastPending(a.id, a.currentSlot()+1); number > 0 && len(a.overdue()) < 3*maxLive/2; number = a.lastPending(a.id, number) {
 		if a.due(a.terms.At(number)) < maxLive/2 {
 			a.slot(number)
@@ -39,6 +43,17 @@ func (a *authority) reload() {
 	for number := a.lastPending(a.id, endOfTime); number > 0 && len(a.slots) < maxLive/2; number = a.lastPending(a.id, number) {
 		a.slot(number)
 	}
+}
+
+func (a *authority) lastKept(below uint64) uint64 {
+	number, _, _ := a.env.LastRow(keptTable, a.id, below)
+	return number
+}
+
+func (sl *slot) keepsRecord() bool { return sl.keeping.record != nil }
+
+func (a *authority) keptInMemory() int {
+	return len(a.slots) - len(slices.DeleteFunc(a.live(), (*slot).keepsRecord))
 }
 
 // makeRoom drops an overdue slot if there are too many: the one furthest ahead of the clock, or else the oldest.

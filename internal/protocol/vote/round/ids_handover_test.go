@@ -57,3 +57,32 @@ func TestNewVotersLeaveAnIDToTheOldTermsOpenRoundUntilThatFails(t *testing.T) {
 		})
 	}
 }
+
+// The first voters are cut off with an open round. Only the second can show it to the third.
+func TestIDOfAnOpenRoundStaysTakenThroughTwoHandovers(t *testing.T) {
+	body := sim.Layout(complete(12))
+	a := &body.Authorities[0]
+	a.Voters, a.Openers, a.Proposers, a.Deadline = a.Voters[:4], []manifest.HostID{0}, nil, 30*period
+	w := worldOf(t, sim.Options{Body: body})
+	w.rogue().count()
+	moveTo := func(first manifest.AgentID) {
+		w.publish(4, func(b *manifest.Body) {
+			b.Authorities[0].Voters = []manifest.AgentID{first, first + 1, first + 2, first + 3}
+			b.Authorities[0].Openers = []manifest.HostID{manifest.HostID(first)}
+		})
+		w.Run(10 * period)
+	}
+	moveTo(4)
+	w.Partition(0, 1, 2, 3)
+	moveTo(8)
+	if term := w.savesIn(8); term != 3 {
+		t.Fatalf("a new id is saved in term %d", term)
+	}
+	w.nextSlot()
+	slot := w.slot()
+	_, _ = w.try(8, question("shed-7"))
+	w.Run(period)
+	if w.known(8, slot).State == round.Saved {
+		t.Error("the third voters save an id that the first may save too")
+	}
+}

@@ -123,6 +123,8 @@ func (sl *slot) publishKept(turn uint64) {
 		case sl.gone || k.record != record || errors.Is(err, manifest.ErrCannotJudge):
 		case err != nil:
 			k.record = nil
+			sl.env.Disk.Delete(keptTable, core.RowKey(sl.auth.id, sl.Slot.Number))
+			sl.auth.reload()
 		case sl.auth.terms.Admits(record) == nil:
 			k.checked = true
 			sl.publish(sl.auth.desk.NewCaller(sl.Agreement, quorum.Pace(sl.Agreement)), record)

@@ -62,6 +62,35 @@ func outlast(w *world, byCloser bool) {
 	w.want(round.Saved, slot, time.Minute)
 }
 
+func TestSavedTallyIsFoundAgainBehindManySlotsThatCannotClose(t *testing.T) {
+	body := sim.Layout(complete(4))
+	body.Authorities[0].Period, body.Authorities[0].Deadline = period/4, 15*period
+	w := worldOf(t, sim.Options{Body: body})
+	slot := w.propose(0)
+	w.tap = func(_ core.HostID, c *quorum.Call) bool {
+		return c.Kind == quorum.CallMotion || (c.Slot.Number == slot && c.Kind != quorum.CallOutcome)
+	}
+	for _, h := range w.Hosts[1:] {
+		h.Node.Env.Ports[core.PortHistory] = func(core.Packet) {}
+	}
+	for i := range 40 {
+		w.Run(period / 4)
+		sure(w.try(0, question(fmt.Sprint("later ", i))))
+	}
+	if w.want(round.Saved, slot, 0, 0); w.known(1, slot).Record != nil {
+		t.Fatal("another host has heard the outcome")
+	}
+	for _, h := range w.Hosts {
+		h.Crash()
+	}
+	w.tap = nil
+	w.Run(time.Minute)
+	for _, h := range w.Hosts[1:] {
+		h.Start()
+	}
+	w.want(round.Saved, slot, time.Minute)
+}
+
 func TestFalseRecordThatAVoterKeepsIsNeverCalledSaved(t *testing.T) {
 	r := newWorld(t, 4).rogue()
 	lock := r.invent(r.motion("invented"))

@@ -133,3 +133,38 @@ func TestOnlyVoterClosesTheRoundInWhichItsProcessDied(t *testing.T) {
 	w.restart(0, nil)
 	w.want(round.Failed, slot, 10*period, 0)
 }
+
+func TestStartThatPromisesNothingCostsNoVoucher(t *testing.T) {
+	for _, lasts := range []time.Duration{0, 5 * time.Millisecond, 150 * time.Millisecond} {
+		for _, restored := range []bool{false, true} {
+			w := poweredWorld(t, 4)
+			h := w.Hosts[1]
+			closes := closesBesideADeadVoter(w, func(backup *sim.Disk) {
+				h.Crash()
+				h.SyncTime = 200 * time.Millisecond
+				h.Start()
+				w.Run(lasts)
+				if h.Crash(); restored {
+					h.Disk = backup
+				}
+				h.SyncTime = time.Millisecond
+				w.Run(10 * time.Millisecond)
+				h.Start()
+			})
+			if closes == restored {
+				t.Errorf("after a start of %v, with an old disk: %v, the slot closes: %v", lasts, restored, closes)
+			}
+		}
+	}
+}
+
+func TestStartWithNoStorePassesItsVoucherOn(t *testing.T) {
+	w := poweredWorld(t, 4)
+	if !closesBesideADeadVoter(w, func(*sim.Disk) {
+		w.Hosts[1].StartWithoutStore()
+		w.Run(2 * period)
+		w.Hosts[1].RegainStore()
+	}) {
+		t.Error("the slot is overdue")
+	}
+}

@@ -107,3 +107,13 @@ func (t *Terms) Concerned(term uint64) (hosts []core.HostID) {
 	}
 	return hosts
 }
+
+// ServedSince reports whether a host votes or opens in a term, or in any later one.
+func (t *Terms) ServedSince(term uint64, host core.HostID) bool {
+	for ; term != 0; term = t.Next(term) {
+		if slices.Contains(t.Concerned(term), host) {
+			return true
+		}
+	}
+	return false
+}
