@@ -237,7 +237,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		}
 		orders, err := actuator.Open(actuator.Config{
 			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
-			Subject: g.subject, Steps: g.steps, AtLeast: true, Seen: g.enter, Stray: g.noteStray, Missed: func(actuator.Order) {},
+			Subject: g.subject, Steps: g.steps, AtLeast: true, Seen: g.enter, Unconfirmed: g.takeUnconfirmed, Stray: g.noteStray, Missed: func(actuator.Order) {},
 			Earlier: earlier, LostSeen: g.lacksPast(), CaughtUp: func() { g.unread.Add(-1) }, Saved: func(err error) { g.disk.note(file, err) }, Log: g.log,
 		})
 		if err != nil {

@@ -11,7 +11,7 @@ Known from the threat model. A model-made review showed that it has a fix.
 **Fix.** The word stands only if it holds a quorum of each later term, so it shares an honest voter with whoever signed that term's start. Such a voter now signs nothing more in the old term, even if it missed the stop.
 A third is still enough to *show* the tally, marked `unconfirmed`. `actuator.Config.Unconfirmed` hands those over, so that a gateway can make a shed that its own meter asks for.
 
-**Tests.** `TestCutOffVoterThatStaysHelpsNoFormerQuorumToAnOrder`, `TestVoterThatHasSignedAStartCommitsToNothingLaterInTheOldTerm` and `TestTallyOfAWaitIsNoOrderIfATermInBetweenHasOtherVoters`.
+**Tests.** `TestCutOffVoterThatStaysHelpsNoFormerQuorumToAnOrder`, `TestVoterThatHasSignedAStartCommitsToNothingLaterInTheOldTerm` and `TestTallyOfAWaitIsNoOrderIfATermInBetweenHasOtherVoters`. The gateway's part is `TestUnconfirmedOrderShedsOnlyWhatTheOwnMeterAsksForAndClosesNothing`.
 
 **Cost.** While a handover waits for new voters that are away, its tallies are no orders, and hosts page: [PA2](PA2-order-loses-force-in-a-queue.md). Six tests of orders in a wait now use a wait in which the voters stay.
 The opener waits an eighth of a period for the voters that stay, and half of the time left at most.

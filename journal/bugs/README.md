@@ -17,7 +17,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [FH5](FH5-retired-authority.md) | A retired authority's tallies vanish as disks are replaced | fixed |
 | [FH6](FH6-archiver-does-not-refill.md) | A replaced or damaged archiver does not refill | fixed |
 | [FH7](FH7-rotated-voter-counts-as-gone.md) | A rotated voter counts as gone, so pruning destroys a saved tally | fixed |
-| [FH8](FH8-prune-trusts-a-damaged-archive.md) | `prune` deleted on the word of a file that `verify` called forged | partly fixed |
+| [FH8](FH8-prune-trusts-a-damaged-archive.md) | `prune` deleted on the word of a file that `verify` called forged | fixed |
 | [FH9](FH9-cursor-skips-an-authority.md) | A cursor silently skipped an authority that was new, or that its host did not know | fixed |
 | [FH10](FH10-one-id-in-two-slots.md) | One id was saved in two slots | fixed |
 | [FH11](FH11-id-saved-again-while-copying.md) | An id is saved again by voters that lack it | fixed |
@@ -47,7 +47,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [FQ7](FQ7-key-file-without-newline.md) | `credential --replace` spoilt a key file that had no last newline | fixed |
 | [FQ8](FQ8-readmitted-host-gets-no-messages.md) | A host that was readmitted with no further key got messages only from its neighbours | fixed |
 | [FQ9](FQ9-retyped-name.md) | Retyping `north` as `North` retired the authority | fixed |
-| [FQ10](FQ10-newer-twin-halts.md) | Of two processes with one key the newer halted, if it had no `data/` | partly fixed |
+| [FQ10](FQ10-newer-twin-halts.md) | Of two processes with one key the newer halted, if it had no `data/` | limit |
 | [FQ11](FQ11-replaced-operator-commands.md) | A replaced operator's key opened a breaker | fixed |
 | [FQ12](FQ12-quiet-gateway-obeys-old-keys.md) | A gateway obeyed replaced voters' keys until the next round | fixed |
 | [FQ13](FQ13-revoked-host-returns.md) | A revoked host voted again with no `--readmit` | fixed |
@@ -77,7 +77,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [FG15](FG15-actuator-panics.md) | The actuator panicked if its host answered late at a start | fixed |
 | [FG16](FG16-wrong-pages.md) | A failed order did not page, and a good restore did | fixed |
 | [FG17](FG17-control-character-in-id.md) | A carriage return in an id kept its order from MQTT devices | fixed |
-| [FG18](FG18-slow-clock-revives.md) | A clock that was set back, dead or slow revived an order | partly fixed |
+| [FG18](FG18-slow-clock-revives.md) | A clock that was set back, dead or slow revived an order | limit |
 | [FG19](FG19-fast-clock-drops.md) | A clock that was ahead for a moment dropped an order, or held back all new ones | fixed |
 | [FG20](FG20-refused-manifests-raise-no-alarm.md) | One wrong bit in an old manifest stopped all orders, with no alarm | fixed |
 | [FG21](FG21-year-one-date.md) | A reading dated 0001-01-01 counted as fresh | fixed |
@@ -88,7 +88,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [FG26](FG26-conflict-unseen.md) | Conflicting orders raised no alarm, or did not page | fixed |
 | [FG27](FG27-dead-units-starve.md) | Dead units behind a converter made a sound meter stale | fixed |
 | [FG28](FG28-proposes-for-nothing.md) | A gateway proposed while its reading asked for nothing | fixed |
-| [GV1](GV1-old-row-of-unknown-direction-is-not-shed.md) | An old row that sheds under an unknown name is held back after the upgrade | partly fixed |
+| [GV1](GV1-old-row-of-unknown-direction-is-not-shed.md) | An old row that sheds under an unknown name is held back after the upgrade | limit |
 
 ## Handovers, open slots, and voting that stopped
 
@@ -98,7 +98,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [FR2](FR2-no-recovery-after-a-stall.md) | After a pause of 3 s the mesh never recovered | partly fixed |
 | [FR3](FR3-rounds-of-a-wait-unreadable.md) | Hosts that missed a round of a waiting handover could not read it | partly fixed |
 | [FR4](FR4-new-opener-stops-rounds.md) | A manifest that moved the proposer stopped all rounds while its handover waited | fixed |
-| [FR5](FR5-true-tallies-cannot-be-judged.md) | True tallies and archives were "cannot judge" | partly fixed |
+| [FR5](FR5-true-tallies-cannot-be-judged.md) | True tallies and archives were "cannot judge" | limit |
 | [FR6](FR6-late-failure-stops-pruning.md) | A slot that was archived as empty failed later, and pruning stopped there for good | fixed |
 | [FR7](FR7-restart-of-a-large-host.md) | A clean restart of a host with over a third of the agents stops archiving | fixed |
 | [FR8](FR8-open-slots-crowd-out-others.md) | Past 64 stranded slots, or 128 running rounds, rounds stayed overdue | fixed |
@@ -114,8 +114,8 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | --- | --- | --- |
 | [FM1](FM1-empty-batches-freeze-the-host.md) | Empty batches on `Exchange` froze the whole host | fixed |
 | [FM2](FM2-three-calls-run-a-host-out-of-memory.md) | Three calls within the limits ran a host out of memory | fixed |
-| [FM3](FM3-queued-message-vanishes.md) | A queued message vanished with no gap | a limit, and marked |
-| [FM4](FM4-confirmed-messages-undeliverable.md) | Confirmed messages ended `undeliverable` | a limit |
+| [FM3](FM3-queued-message-vanishes.md) | A queued message vanished with no gap | limit |
+| [FM4](FM4-confirmed-messages-undeliverable.md) | Confirmed messages ended `undeliverable` | limit |
 | [FM5](FM5-moved-agent-gets-an-old-message.md) | An agent that was moved back got a consumed message again, unmarked | fixed |
 | [FM6](FM6-handed-over-late.md) | A message behind a full socket was handed over after its expiry | fixed |
 | [FM7](FM7-fresh-messages-dropped-as-expired.md) | Fresh messages were dropped as expired | fixed |
@@ -179,14 +179,14 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [KW1](KW1-state-without-stamp.md) | A state folder that was restored without its stamp repeated an order | fixed |
 | [KW2](KW2-snapshot-repeats.md) | Orders ran again after a snapshot was restored or the state was lost | fixed |
 | [KW3](KW3-merged-records.md) | Merged records and a lost host gave wrong marks | fixed |
-| [KW4](KW4-order-missed-in-wide-runs.md) | An actuator missed an order in 6 of 10 wide outside runs | partly fixed |
+| [KW4](KW4-order-missed-in-wide-runs.md) | An actuator missed an order in 6 of 10 wide outside runs | limit |
 | [KW5](KW5-unwritten-message-given-up.md) | A message with 12 h to live ended `undeliverable` within 4 s | fixed |
-| [KW6](KW6-clocks-at-a-restart.md) | Wrong clocks at a restart made a message late, or ended it early | a limit, and marked |
+| [KW6](KW6-clocks-at-a-restart.md) | Wrong clocks at a restart made a message late, or ended it early | limit |
 | [KW7](KW7-restart-undoes-confirms.md) | A restart of the receiver's host made consumed messages `undeliverable` | fixed |
-| [KW8](KW8-queued-on-a-lost-disk.md) | A message that was only `queued` is lost with its disk, with no gap | a limit, and marked |
+| [KW8](KW8-queued-on-a-lost-disk.md) | A message that was only `queued` is lost with its disk, with no gap | limit |
 | [KW9](KW9-only-voter-fails-a-saved-slot.md) | An only voter that was restored from a backup failed a slot that it had saved | fixed |
 | [KW10](KW10-stop-before-a-far-tally.md) | A voter that had lost its disk signed a stop before a slot that it had endorsed | fixed |
-| [KW11](KW11-forged-round-in-a-wait.md) | A host that could not know that a handover had ended called a forged round saved | a limit |
+| [KW11](KW11-forged-round-in-a-wait.md) | A host that could not know that a handover had ended called a forged round saved | fixed |
 | [KW12](KW12-recovery-without-a-dead-voter.md) | Recovery did without a replaced voter, and failed a saved slot | fixed |
 | [KW13](KW13-override-voids-tallies.md) | A forced handover voided tallies, or gave a slot two | a limit |
 | [KW14](KW14-two-archivers-suffice.md) | Hosts delete once two archivers hold a round, however many are named | fixed |
@@ -207,7 +207,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [KS5](KS5-connecting-without-pause.md) | A process that connected without pause kept the operator out | fixed |
 | [KS6](KS6-seat-keys-in-variable-time.md) | Seat keys signed in variable time | fixed |
 | [KS7](KS7-false-shares.md) | A false share convicts nobody | open |
-| [KS7](KS7-forks-that-are-never-proved.md) | Some forks that have ended were never proved | partly fixed |
+| [KS7](KS7-forks-that-are-never-proved.md) | Some forks that have ended were never proved | limit |
 | [KS8](KS8-false-signatures.md) | A false signature on a round was charged to nobody | fixed |
 | [KS8](KS8-shares-of-a-relay.md) | A neighbour could claim 16 shares of a link, and any number of an overloaded host's bytes | partly fixed |
 
@@ -219,8 +219,8 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [RS1](RS1-restart-in-a-handover-beside-a-dead-voter.md) | With one of four voters dead, a restart during a handover stops all rounds | partly fixed |
 | [KH2](KH2-voter-that-missed-the-manifest.md) | A voter that was down when the manifest came never voted in the waiting term again | partly fixed |
 | [KH3](KH3-clocks-ahead-hold-up-a-handover.md) | A round under clocks that were hours ahead keeps its term from ending | partly fixed |
-| [KH4](KH4-open-slot-stops-pruning.md) | A slot that stays overdue stops archiving and pruning | partly fixed |
-| [KH5](KH5-renounced-slots.md) | After a blackout a slot was neither saved nor failed | partly fixed |
+| [KH4](KH4-open-slot-stops-pruning.md) | A slot that stays overdue stops archiving and pruning | limit |
+| [KH5](KH5-renounced-slots.md) | After a blackout a slot was neither saved nor failed | limit |
 | [KH6](KH6-liar-withholds-its-stop.md) | A liar that withholds its stop halts an authority while a voter has a far slot | open |
 | [KH7](KH7-large-voter-never-recovers.md) | Pruning stalled although every voter was shown the archive | fixed |
 | [KH8](KH8-loop-of-pages.md) | A loop among the store's pages could end the process at every start | fixed |
@@ -301,7 +301,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [NO4](NO4-archive-during-a-draft-cannot-be-judged.md) | One `archive` run while a draft waited made the whole archive "cannot judge" | fixed |
 | [NO5](NO5-archive-in-another-networks-folder.md) | `archive` went on in another network's folder | fixed |
 | [NO6](NO6-draft-passes-a-lost-manifest.md) | With a file lost from the office, `draft` began a second branch and undid a revocation | fixed |
-| [NO7](NO7-restored-folder-with-newest-key.md) | A host restored from before its rotation halted as if revoked | partly fixed |
+| [NO7](NO7-restored-folder-with-newest-key.md) | A host restored from before its rotation halted as if revoked | fixed |
 | [NO8](NO8-lone-difference-calls-true-files-forged.md) | `verify` called true files forged when the trusted manifest was a lone difference | fixed |
 | [NO9](NO9-inventory-misread.md) | `draft` took three inventories with another meaning, and said nothing | fixed |
 | [NR1](NR1-message-lost-with-a-retired-host.md) | A queued message is lost with no gap when its sender moves and its host is retired | fixed |
@@ -313,7 +313,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [PA4](PA4-pruned-tally-reads-archived.md) | A pruned tally read `archived`, though an archiver had said that it held it | fixed |
 | [PB1](PB1-new-host-spreads-a-refused-manifest.md) | A new host spread a manifest that every running host had refused | fixed |
 | [PB2](PB2-archive-stops-at-a-middle-term.md) | After old voters were retired, `archive` stopped for good at an empty slot of a later term | fixed |
-| [PB3](PB3-rollback-forgets.md) | Rolling an upgrade back forgets the tallies that were saved since | a limit |
+| [PB3](PB3-rollback-forgets.md) | Rolling an upgrade back forgets the tallies that were saved since | limit |
 | [PB4](PB4-former-archivers-are-retired-too-soon.md) | `publish` retired former archivers that held the only copies | fixed |
 | [PB5](PB5-returning-authority-spoils-its-archive.md) | The first tallies of an authority that came back could not be judged later | fixed |
 | [PB6](PB6-large-first-manifest-bars-listing.md) | A full-size network that version 1 set up could not list its archive | fixed |
@@ -347,7 +347,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [PF7](PF7-fast-relays-stop-a-shed.md) | Two relays with fast clocks made a gateway drop every shed | limit |
 | [PH1](PH1-archive-ends-before-a-retired-authoritys-last-round.md) | The archive of a retired authority ended before its last rounds, and exited with 0 | fixed |
 | [PS2](PS2-tally-that-only-its-opener-holds.md) | A saved tally stayed overdue at every voter, though its opener held it | fixed |
-| [PS3](PS3-message-sent-again-gets-a-gap.md) | A message that is sent again after a lost disk gets a gap, though it could be delivered | partly fixed |
+| [PS3](PS3-message-sent-again-gets-a-gap.md) | A message that is sent again after a lost disk gets a gap, though it could be delivered | limit |
 | [PS4](PS4-queue-of-manifests-delays-rounds.md) | After restarts, a queue of manifests keeps rounds away for over 6 s | partly fixed |
 | [QA1](QA1-pruned-ids-are-lost-in-a-move.md) | New voters forgot what was pruned after their manifest was drafted | fixed |
 | [QA2](QA2-restored-only-voter-saves-an-id-again.md) | A restored only voter voted without its standby | fixed |
@@ -370,7 +370,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [QB8](QB8-cleared-lockout-frees-a-late-restore.md) | Clearing a lockout let a late restore close the breaker | fixed |
 | [QB9](QB9-standby-pages-for-a-sent-order.md) | A standby paged for every order to an output with no read-back | fixed |
 | [QB10](QB10-new-state-restores-an-operators-shed.md) | A gateway with a new state folder restored an operator's shed | fixed |
-| [QB11](QB11-recipe-for-exactly-once.md) | The Go library's recipe for "exactly once" lost a message | a limit |
+| [QB11](QB11-recipe-for-exactly-once.md) | The Go library's recipe for "exactly once" lost a message | limit |
 | [QB12](QB12-partial-restore-frees-the-rest.md) | After an operator restored part of an amount, gateways restored the rest | fixed |
 | [QB13](QB13-standby-lowers-an-amount.md) | A standby that was down for one order lowered an operator's amount | fixed |
 | [QB14](QB14-example-authority-denies-an-order.md) | The example authority failed on an order that was obeyed | fixed |
@@ -380,7 +380,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [QC4](QC4-left-branch-forgets-holders.md) | A left branch took queued messages and pruned rounds along | fixed |
 | [QC5](QC5-deploy-fails-to-replace-a-machine.md) | `deploy.yml` did not start a new machine when the same manifest retired another | fixed |
 | [QC6](QC6-deploy-passes-an-office-that-is-behind.md) | `deploy.yml` exited with 0 for an office that lacked the newest manifest | fixed |
-| [QC7](QC7-left-branch-forgets-tallies.md) | The way back from two branches lost saved tallies | partly fixed |
+| [QC7](QC7-left-branch-forgets-tallies.md) | The way back from two branches lost saved tallies | limit |
 | [QC8](QC8-deploy-starts-a-stolen-host.md) | `deploy.yml` started the stolen host that it was about to revoke | fixed |
 | [QC9](QC9-archive-ends-a-retired-authority-early.md) | `archive` on a host that never voted ended a retired authority early | fixed |
 | [QC10](QC10-ditto-marks-drop-rows.md) | Ditto marks in a CSV file dropped every second row | fixed |
@@ -391,7 +391,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [QE4](QE4-readmission-with-the-guilty-key.md) | `--readmit` succeeded with no new key, for a host that had ever been rotated | fixed |
 | [QE5](QE5-slow-clock-winds-a-cursor-back.md) | A clock that was behind for a moment wound a follower's cursor back | fixed |
 | [QE6](QE6-full-disk-keeps-the-store-shut.md) | After a failed read on a full disk, a host never opened its store again | fixed |
-| [QE7](QE7-tickets-followed-the-clock.md) | After a restart with a dead clock, an older receiver threw out the newer one | partly fixed |
+| [QE7](QE7-tickets-followed-the-clock.md) | After a restart with a dead clock, an older receiver threw out the newer one | limit |
 | [QE8](QE8-low-disk-makes-a-suspect.md) | An honest host whose disk was low stayed suspect | fixed |
 | [QF1](QF1-restored-only-voter-hands-over-again.md) | A restored only voter handed over to itself again, and saved an id twice | fixed |
 | [QF2](QF2-forced-voters-restart-and-never-vote.md) | The voters of a forced term never voted if they restarted before they had the ids | fixed |
@@ -414,12 +414,12 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [GW3](GW3-late-reading-earns-a-permit.md) | A crew's opening earned a permit, if the gateway had been blind since its trip | fixed |
 | [GW4](GW4-damaged-state-stops-all-trips.md) | A gateway with a damaged state file never started again, and missed every shed | fixed |
 | [GW5](GW5-old-state-revives-a-permit.md) | A state of some seconds ago brought back a permit that a crew's switching had ended | fixed |
-| [GW6](GW6-restart-ignores-the-counter.md) | A permit outlasts a brief restart, though the operations counter has moved | partly fixed |
+| [GW6](GW6-restart-ignores-the-counter.md) | A permit outlasts a brief restart, though the operations counter has moved | limit |
 | [GW7](GW7-pause-just-before-an-operate.md) | A gateway that is frozen just before an operate still sends it | limit |
 | [GW8](GW8-close-just-before-a-shed.md) | A breaker that is closed just before a shed is not tripped | fixed |
 | [DP1](DP1-step-crosses-a-restore.md) | A step of a replaced order was saved after the restore | fixed |
 | [DP2](DP2-commands-that-say-too-little.md) | Commands that say too little, or raise a false alarm | fixed |
-| [DP3](DP3-large-order-asks-all-voters.md) | A step that switches at hundreds of substations is slow | partly fixed |
+| [DP3](DP3-large-order-asks-all-voters.md) | A step that switches at hundreds of substations is slow | limit |
 | [GW2](GW2-false-pages.md) | Three false pages of a gateway | fixed |
 | [QH5](QH5-new-gateway-holds-its-first-amount-back.md) | A new gateway holds an amount back because of an operator's order of any age | fixed |
 | [QH6](QH6-retired-operators-restore-is-forgotten.md) | A new state forgets the restore of an operator who has since been retired | fixed |
@@ -432,7 +432,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [QZ1](QZ1-former-archivers-are-not-read.md) | A pruned tally read `archived` until new archivers had copied it | fixed |
 | [QZ2](QZ2-only-voter-loses-its-terms-start.md) | An only voter of a later term never voted again after it lost its disk | fixed |
 | [RA1](RA1-older-export-hides-a-lowered-cap.md) | `verify --allows` took an order that a lowered cap had ended, if the file lacked that manifest | fixed |
-| [RA2](RA2-follower-misses-late-failures.md) | A follower on a host that is no voter missed failures in slots that had read empty | partly fixed |
+| [RA2](RA2-follower-misses-late-failures.md) | A follower on a host that is no voter missed failures in slots that had read empty | limit |
 | [RA3](RA3-restored-voter-hides-a-passed-term.md) | A restored voter and one that had missed a move hid a term, and `publish` retired its only copies | fixed |
 | [RA4](RA4-gap-forgets-earlier-rounds.md) | After a `data_loss`, a follower could miss earlier tallies in silence | fixed |
 | [RA5](RA5-follower-on-a-joining-host.md) | While a handover waited, a follower on a joining host got none of its orders in time | fixed |
@@ -468,7 +468,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [RH3](RH3-cut-off-voter-never-learns-a-pruned-id.md) | A voter that was cut off through a round and its pruning never learned its id | fixed |
 | [RL1](RL1-revoked-host-is-counted-in-a-wait.md) | Voters endorsed a tally that counted a revoked host | fixed |
 | [RM1](RM1-copy-hides-a-later-life.md) | A restored "open" followed "close", if a copy of "close" waited behind it | fixed |
-| [YM1](YM1-turn-given-twice.md) | A cursor can name an earlier life than that of its last message | partly fixed |
+| [YM1](YM1-turn-given-twice.md) | A cursor could name an earlier life than that of its last message | limit |
 | [RM2](RM2-raised-life-in-a-backup.md) | A backup from a start among fast clocks overtook later messages | fixed |
 | [RW1](RW1-order-expires-while-it-is-logged.md) | An actuator could hand over an order that had just expired | fixed |
 | [RW2](RW2-new-follower-on-a-host-that-is-cut-off.md) | A follower that began while its host was cut off missed a round that was then overdue | fixed |
@@ -483,8 +483,8 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [SC1](SC1-cut-off-host-moves-a-receiver.md) | A host that was cut off moved a receiver, and an acknowledged message vanished | fixed |
 | [SC2](SC2-log-of-a-left-branch.md) | After `--leave-branch`, `qmesh log` called a sound log damaged | fixed |
 | [SC3](SC3-id-of-a-left-term-is-saved-again.md) | An id that a left branch's term had saved was saved again | fixed |
-| [SC4](SC4-old-library-joins-gaps.md) | Messages that version 3's library confirms after a restart of its host end `undeliverable` | a limit |
-| [SC5](SC5-gap-before-the-expiry.md) | Where answers take over 2 s, a gap comes up to 1.4 s before its message's expiry | open |
+| [SC4](SC4-old-library-joins-gaps.md) | Messages that version 3's library confirms after a restart of its host end `undeliverable` | limit |
+| [SC5](SC5-gap-before-the-expiry.md) | Where answers take over 2 s, a gap comes up to 1.4 s before its message's expiry | limit |
 | [SC6](SC6-forced-left-term-cannot-be-archived.md) | A side that had forced a handover on its own branch could not leave it by the manual | fixed |
 | [SC7](SC7-left-id-is-forgotten-in-a-shared-slot.md) | A host that had left a branch forgot an id, if the kept branch had used the same slot | fixed |
 | [SD1](SD1-proposed-close-is-never-sent.md) | No close that gateways proposed was sent until an operator had ordered on its question | fixed |
@@ -516,7 +516,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [TC5](TC5-archive-never-gets-its-first-rounds.md) | An archive never got the rounds from before its first file | fixed |
 | [TC6](TC6-readmitted-host-loses-its-messages.md) | A running host that got a new machine lost its queued messages, with no gap | fixed |
 | [TG1](TG1-new-state-pages-for-an-undone-order.md) | A gateway with a new state paged for an operator's close that a later shed had undone | fixed |
-| [TM1](TM1-simulated-crash-takes-back-old-writes.md) | A crash took back writes that were minutes old, and a consumed message got a gap | a limit, and marked |
+| [TM1](TM1-simulated-crash-takes-back-old-writes.md) | A crash took back writes that were minutes old, and a consumed message got a gap | limit |
 | [TO1](TO1-rotation-by-hand-frees-a-culprit.md) | A rotation that one host had got by hand freed a proved cheat | partly fixed |
 | [TO2](TO2-deploy-starts-a-stolen-host-of-another-branch.md) | `deploy.yml` started a revoked host that held another manifest of that number | fixed |
 | [TR1](TR1-only-voter-leaves-a-ceded-slot-open.md) | A slot that was ceded to an only voter stayed overdue for good | fixed |
@@ -525,7 +525,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [UA3](UA3-repeat-overtakes-a-gap.md) | After damage to the outbox, a repeat came ahead of the gap of an older session | fixed |
 | [UA4](UA4-acknowledged-on-no-disk.md) | A message that no disk had was called `acknowledged` | fixed |
 | [UA9](UA9-next-message-ends-the-wait.md) | After damage to the outbox, an agent's next message made gaps of its queued ones | fixed |
-| [UA10](UA10-late-old-host-makes-a-false-gap.md) | A receiver's old host came back, and made a gap of a message that was consumed | a limit, and marked |
+| [UA10](UA10-late-old-host-makes-a-false-gap.md) | A receiver's old host came back, and made a gap of a message that was consumed | limit |
 | [UB1](UB1-shed-pruned-within-the-cap.md) | Gateways closed a feeder that an operator had tripped, if that round was pruned while younger than the cap on validity | fixed |
 | [UB2](UB2-reserve-close-is-confirmed-unsent.md) | Gateways' second close of a reserve feeder was confirmed with no command, after one "device busy" | fixed |
 | [UB3](UB3-standby-confirms-a-refused-shed.md) | A standby confirmed a repeated shed that the device had refused, and sent nothing after the takeover | fixed |
@@ -543,7 +543,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [UH4](UH4-upgraded-voters-refuse-to-prune.md) | After the upgrade, one dead voter made all the others refuse `prune` | fixed |
 | [UH5](UH5-lagging-archiver-vouches.md) | `publish` retired the only archiver with a retired authority's last tallies | fixed |
 | [UH6](UH6-rotated-hosts-never-prune.md) | A retired authority is never pruned once its hosts have rotated their keys | fixed |
-| [UH7](UH7-last-standby-is-retired.md) | `publish` retired the last holder of saved tallies, if it was a standby or the others had lost their disks | partly fixed |
+| [UH7](UH7-last-standby-is-retired.md) | `publish` retired the last holder of saved tallies, if it was a standby or the others had lost their disks | limit |
 | [UM1](UM1-new-records-under-an-old-link-version.md) | Two builds with different records took each other's links | fixed |
 | [UM2](UM2-simulated-restart-drops-a-proof.md) | A simulated restart within the process dropped a proof that a real one keeps | fixed |
 | [UO1](UO1-ready-without-the-saved-ids.md) | A voter said that it was able to vote before it had the saved ids | fixed |
@@ -559,7 +559,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [VG1](VG1-standby-believes-a-refused-amount.md) | A standby took a refused amount for the output's value, and lowered the true one in a sag | fixed |
 | [VS1](VS1-listing-is-judged-too-late.md) | The simulator blames a listing for a tally that was saved after it | fixed |
 | [WA1](WA1-new-archivers-hold-up-a-retirement.md) | A retired authority's last hosts cannot be retired once both archivers have had new disks | fixed |
-| [WA2](WA2-both-disks-take-a-message.md) | An `acknowledged` message is lost with no gap if both hosts lose their disks | a limit, and marked |
+| [WA2](WA2-both-disks-take-a-message.md) | An `acknowledged` message is lost with no gap if both hosts lose their disks | limit |
 | [ZP1](ZP1-paused-host-panics.md) | A host that was paused while it sent a request for history crashed | fixed |
 | [ZP2](ZP2-listings-of-pruned-slots-never-complete.md) | Under stalls, a long listing of pruned slots stays incomplete | fixed |
 | [ZM1](ZM1-message-passes-a-gap-unmarked.md) | After two restores, a message came ahead of a gap, with no mark | fixed |
@@ -589,11 +589,11 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [AC12](AC12-lowered-limit-stops-the-order-unsaid.md) | A lowered limit stopped the order, unsaid | fixed |
 | [AC13](AC13-replaced-order-with-other-groups-exits-0.md) | `shed` exited 0 though an order for other groups had replaced its own | fixed |
 | [AC14](AC14-lost-dispatch-folder-says-0-mw-off.md) | A host that had lost its folder `dispatch` said that 0 MW were off | fixed |
-| [AC15](AC15-standby-trip-strands-a-feeder.md) | Standby trip strands a feeder | open |
+| [AC15](AC15-standby-trip-strands-a-feeder.md) | A second gateway's trip stranded a feeder | fixed |
 | [AC16](AC16-old-alarm-makes-a-sound-trip-a-failure.md) | An older shed's alarm made a sound trip a failure | fixed |
 | [K1](K1-opening-just-after-a-trip.md) | A crew's opening just after a trip earns a permit | limit |
 | [K4](K4-old-answer-passes-for-fresh.md) | An RTU's old answer passed for fresh, and hid a lockout | fixed |
-| [K5](K5-two-closers-on-two-machines.md) | Two gateways on two machines both close a breaker | open |
+| [K5](K5-two-closers-on-two-machines.md) | Two gateways on two machines both close a breaker | limit |
 | [K8](K8-closes-with-no-permit.md) | A reserve is closed whoever opened it | limit |
 | [K45](K45-report-judges-one-host.md) | A report judges one host alone | open |
 | [XD1](XD1-meter-ahead-of-the-contact-doubles-the-shed.md) | A meter that showed a trip before the contact doubled the shed | fixed |
@@ -635,7 +635,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [XE6](XE6-stream-never-gets-its-backlog-beside-pollers.md) | A stream never gets its backlog beside pollers | fixed |
 | [XE7](XE7-stream-on-an-archiver-skips-tallies.md) | A stream on an archiver skips tallies | fixed |
 | [XE8](XE8-poll-gets-no-backlog-beside-a-stream.md) | A poll gets no backlog beside a stream | fixed |
-| [XE9](XE9-earlier-message-arrives-after-a-later-one.md) | Earlier message arrives after a later one | partly fixed |
+| [XE9](XE9-earlier-message-arrives-after-a-later-one.md) | Earlier message arrives after a later one | fixed |
 | [XE10](XE10-host-that-misses-a-rotation-never-returns.md) | Host that misses a rotation never returns | fixed |
 | [XG1](XG1-fast-proposer-recloses-a-reserve.md) | One fast clock closed a reserve onto a fault 11 times | fixed |
 | [XG2](XG2-blind-proposer-recloses-a-reserve.md) | A proposer that had lost its meter had a reserve closed again | fixed |
@@ -679,7 +679,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [XH8](XH8-repeat-of-a-pruned-id-is-called-another-question.md) | Repeat of a pruned id is called another question | fixed |
 | [XH9](XH9-follower-gets-data-loss-for-empty-slots-after-a-partition.md) | A follower gets `data_loss` for empty slots after a partition | fixed |
 | [XH10](XH10-short-overload-lasts-for-periods-of-the-slowest-authority.md) | Short overload lasts for periods of the slowest authority | fixed |
-| [XM1](XM1-consumed-message-comes-again-after-a-clean-restart.md) | Consumed message comes again after a clean restart | partly fixed |
+| [XM1](XM1-consumed-message-comes-again-after-a-clean-restart.md) | Consumed message comes again after a clean restart | fixed |
 | [XM2](XM2-unanswered-proposal-opens-after-its-last-slot.md) | Unanswered proposal opens after its last slot | fixed |
 | [XM3](XM3-acknowledged-message-expires-early-after-a-pause.md) | Acknowledged message expires early after a pause | fixed |
 | [XM4](XM4-acknowledged-order-is-dropped-behind-expired-ones.md) | Acknowledged order is dropped behind expired ones | fixed |
@@ -718,7 +718,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [XQ4](XQ4-one-fast-clock-and-a-liar-stop-voting.md) | One fast clock and a liar stop voting | fixed |
 | [XQ5](XQ5-fifty-members-fill-a-hosts-memory.md) | Fifty members fill a hosts memory | fixed |
 | [XQ6](XQ6-culprit-is-counted-long-after-its-proof.md) | Culprit is counted long after its proof | fixed |
-| [XQ7](XQ7-parcels-stall-a-junction.md) | Parcels stall a junction | partly fixed |
+| [XQ7](XQ7-parcels-stall-a-junction.md) | Parcels stall a junction | fixed |
 | [XQ8](XQ8-replaced-key-excuses-a-forger.md) | Replaced key excuses a forger | fixed |
 | [XQ9](XQ9-changed-votes-leave-no-proof.md) | Changed votes leave no proof | fixed |
 | [XS1](XS1-reading-history-on-a-slow-disk-stops-relaying.md) | Reading history on a slow disk stops relaying | partly fixed |
@@ -792,13 +792,13 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [ZS15](ZS15-outstation-shows-feeder-mw-without-a-quorum.md) | The outstation showed feeders' megawatts with no quorum | fixed |
 | [ZS16](ZS16-token-key-from-new-opensc-is-refused.md) | A token's key in DER was refused | fixed |
 | [BC1](BC1-slow-upload-is-taken-for-abandoned.md) | Over TLS, a slow upload was taken for an abandoned one | fixed |
-| [BC2](BC2-withheld-confirm-ends-later-messages.md) | With a hung disk, one withheld confirm made later messages undeliverable | partly fixed |
-| [BC4](BC4-booted-host-refuses-the-operator.md) | A host that boots while it is cut off refuses every call | partly fixed |
-| [BC5](BC5-message-consumed-on-a-read-only-disk-comes-again.md) | A message that is consumed on a read-only disk comes again | open |
+| [BC2](BC2-withheld-confirm-ends-later-messages.md) | With a hung disk, one withheld confirm made later messages undeliverable | fixed |
+| [BC4](BC4-booted-host-refuses-the-operator.md) | A host that boots while it is cut off refuses every call | limit |
+| [BC5](BC5-message-consumed-on-a-read-only-disk-comes-again.md) | A message that is consumed on a read-only disk comes again | fixed |
 | [BG1](BG1-waiting-close-follows-a-trip.md) | A close that waited followed a trip by protection | fixed |
 | [BG2](BG2-staged-restore-passes-in-a-sag.md) | A restore that is an amount passed in a sag | fixed |
 | [BG3](BG3-meter-events-starve-a-close.md) | A meter's events withdrew every close | fixed |
-| [BG4](BG4-dip-strands-a-restore.md) | A dip of 0.3 s left a feeder off | partly fixed |
+| [BG4](BG4-dip-strands-a-restore.md) | A dip of 0.3 s left a feeder off | limit |
 | [BG5](BG5-gap-forgets-a-calm.md) | A gap in the meter erased a whole calm | fixed |
 | [BG6](BG6-close-of-a-closed-breaker-stays-armed.md) | A close of a closed breaker answered its next trip | fixed |
 | [BG7](BG7-stuck-contact-pumps-a-toggle.md) | A stuck contact had a coil pulsed again and again | fixed |
@@ -822,34 +822,34 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [BR5](BR5-first-archive-on-a-read-only-archiver-lacks-tallies.md) | A first archive on an archiver that lacks its history exits with 0 | fixed |
 | [BR6](BR6-follower-silently-skips-tallies-of-read-only-voters.md) | A follower skips the tallies of voters without their stores | fixed |
 | [BR7](BR7-read-only-neighbour-revives-a-replaced-credential.md) | A neighbour without its store revives a replaced credential | fixed |
-| [BS1](BS1-dead-sensor-blocks-restores.md) | A dead sensor at the voters blocks every restore | open |
+| [BS1](BS1-dead-sensor-blocks-restores.md) | A dead sensor at the voters blocks every restore | limit |
 | [BS2](BS2-restart-of-an-rtu-bars-a-reserve.md) | An RTU's restart barred its reserve for a sag | fixed |
-| [BS3](BS3-lost-pulse-stops-later-sheds.md) | One lost pulse stops the later sheds of a toggling coil | open |
-| [BS4](BS4-takeover-pulses-again.md) | A takeover pulsed a toggling coil again | partly fixed |
-| [DP1b](DP1b-replaced-order-trips-once-more.md) | A step can trip while a new order's round is still open | open |
+| [BS3](BS3-lost-pulse-stops-later-sheds.md) | One lost pulse stops the later sheds of a toggling coil | limit |
+| [BS4](BS4-takeover-pulses-again.md) | A takeover pulsed a toggling coil again | limit |
+| [DP1b](DP1b-replaced-order-trips-once-more.md) | A step tripped while a new order's round was still open | fixed |
 | [DP1a](DP1a-unknown-slot-holds-up-a-rotation.md) | A slot with no known outcome holds up a rotation | limit |
 | [DP4](DP4-blank-desk-skips-a-pause.md) | A desk that had lost its memory skipped a pause between stages | fixed |
 | [DP5](DP5-blank-desk-hides-what-the-table-forbids.md) | A desk that had lost its memory hid feeders after a change of the table | fixed |
-| [DP6](DP6-drawn-shifts-that-still-fail.md) | 16 of 10,000 drawn shifts shed too much, or show too little | open |
-| [K2](K2-large-order-does-not-settle.md) | A very large order did not settle | open |
-| [K3](K3-two-clocks-ahead-lose-an-order.md) | Two clocks that are ahead from the start lose an order | open |
+| [DP6](DP6-drawn-shifts-that-still-fail.md) | 16 of 10,000 drawn shifts shed too much, or showed too little | fixed |
+| [K2](K2-large-order-does-not-settle.md) | A very large order did not settle | limit |
+| [K3](K3-two-clocks-ahead-lose-an-order.md) | Two clocks that are ahead from the start lose an order | limit |
 | [K6](K6-gateway-with-no-meter-sees-no-sag.md) | A gateway with no frequency meter sees no sag | limit |
 | [K7](K7-returning-mesh-fights-scada.md) | A returning mesh replaced each feeder that SCADA had closed | fixed |
-| [K9](K9-blocked-closes-pass-the-limit.md) | A thief who can block closes passes the limit | open |
-| [K10](K10-gateway-knows-manifests-only-from-its-host.md) | A gateway knows manifests only from its host | open |
-| [K11](K11-field-commands-are-not-authenticated.md) | Field commands are not authenticated | open |
+| [K9](K9-blocked-closes-pass-the-limit.md) | A thief whose dropped feeders stay open passes the limit | limit |
+| [K10](K10-gateway-knows-manifests-only-from-its-host.md) | A gateway knows manifests only from its host | limit |
+| [K11](K11-field-commands-are-not-authenticated.md) | Field commands are not authenticated | limit |
 | [K12](K12-id-is-saved-twice-after-clocks-and-a-disk-go-back.md) | An id is saved twice after clocks and a disk go back | open |
 | [K13](K13-second-lost-disk-counts-as-a-liar.md) | A second lost disk counts as a liar | open |
-| [K14](K14-stolen-old-keys-forge-old-tallies.md) | Stolen old keys forge old tallies | open |
-| [K15](K15-stolen-archivers-have-history-deleted.md) | Stolen archivers have history deleted | open |
+| [K14](K14-stolen-old-keys-forge-old-tallies.md) | Stolen old keys forge old tallies | limit |
+| [K15](K15-stolen-archivers-have-history-deleted.md) | Stolen archivers had history deleted | fixed |
 | [K16](K16-opener-leaves-ballots-out.md) | An opener leaves ballots out | open |
-| [K17](K17-resumed-snapshot-is-quarantined.md) | A host that is resumed from a snapshot is quarantined | partly fixed |
+| [K17](K17-resumed-snapshot-is-quarantined.md) | A host that is resumed from a snapshot is quarantined | limit |
 | [K18](K18-colluding-junctions-forge-bundles.md) | Colluding junctions pass off forged bundles | fixed |
 | [K20](K20-cheat-with-full-links-is-proved-late.md) | A cheat with full links is proved late | open |
 | [K21](K21-signing-code-has-had-no-audit.md) | The signing code has had no audit | open |
 | [K22](K22-restart-forgets-a-repeat.md) | A restart of the receiver's host forgot the repeat that put a message in order | fixed |
 | [K23](K23-lost-message-was-never-traced.md) | A lost message was never traced | open |
-| [K24](K24-receiver-with-no-cursor-gets-repeats.md) | A receiver with no cursor gets repeats | open |
+| [K24](K24-receiver-with-no-cursor-gets-repeats.md) | A receiver with no cursor gets repeats | limit |
 | [K25](K25-load-near-the-capacity-misses-rounds.md) | A load near the capacity misses rounds | open |
 | [K26](K26-fast-openers-see-no-overload.md) | Fast openers see no overload | open |
 | [K27](K27-standbys-claim-costs-a-round.md) | A standby's claim costs a round | open |
@@ -867,9 +867,9 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [K39](K39-proposal-in-the-instant-of-a-switch-waits.md) | A proposal in the instant of a switch waits | open |
 | [K40](K40-failing-build-with-no-way-back.md) | A failing build with no way back | limit |
 | [K41](K41-switch-is-not-measured-on-small-machines.md) | A switch is not measured on small machines | open |
-| [KH4c](KH4c-fourth-trip.md) | A round of 3f+1 voters takes a fourth trip | a limit |
+| [KH4c](KH4c-fourth-trip.md) | A round of 3f+1 voters takes a fourth trip | limit |
 | [KL9](KL9-signed-floods-fill-the-processors.md) | Floods in signed frames fill processors that used to carry them | open |
-| [LS7](LS7-two-archivers-are-fewer-than-the-faults.md) | A pruned tally can have fewer copies than its electorate tolerates faults | open |
+| [LS7](LS7-two-archivers-are-fewer-than-the-faults.md) | A pruned tally had fewer copies than its electorate tolerates faults | fixed |
 | [XM18](XM18-unwritten-message-repeats-unmarked.md) | A message that left unwritten comes again with no mark | fixed |
 | [XM19](XM19-late-repeat-reorders-an-acknowledged-message.md) | A late repeat took an acknowledged message behind a later one | fixed |
 | [XM20](XM20-bulk-starves-other-receivers.md) | Bulk for one receiver kept a Go sender's other messages from its host | fixed |
@@ -883,3 +883,38 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [XV8](XV8-lapsed-order-rotates.md) | The console said that a lapsed order rotates | fixed |
 | [XV12](XV12-feeders-off-are-out-of-sight.md) | The feeders that were off lay out of sight | fixed |
 | [BT1](BT1-opener-passes-over-a-doubting-voter.md) | A close vote ended without a vote that was called counted | fixed |
+| [CD1](CD1-slow-write-lowers-a-level.md) | A slow write lowered a level that a second gateway had raised | fixed |
+| [CD2](CD2-plain-coil-confirms-anothers-shed.md) | A plain coil confirmed another agent's shed | fixed |
+| [CG1](CG1-converter-takes-a-reserve-for-a-trip.md) | The converter took a reserve's close for a trip | fixed |
+| [CG2](CG2-reserve-closes-though-its-count-has-moved.md) | A reserve was closed though its count had moved | fixed |
+| [CG3](CG3-hint-lets-a-toggle-be-pulsed-again.md) | A hint let a toggling coil be pulsed again | fixed |
+| [CG4](CG4-bounce-doubles-a-shed.md) | A contact's bounce doubled a shed | fixed |
+| [CG5](CG5-restart-forgets-a-lockout.md) | A restart forgot a lockout | fixed |
+| [CG6](CG6-stages-differ-in-silence.md) | A file's stages differed from the table's in silence | fixed |
+| [CG7](CG7-returning-sag-sheds-nothing.md) | A sag that returned after a close by name shed nothing | fixed |
+| [CG8](CG8-feeder-of-two-sheds-stays-off-unsaid.md) | A feeder that an order and a sag had shed stayed off, unsaid | fixed |
+| [CG9](CG9-clean-restart-stops-a-toggle.md) | A clean restart stopped a toggling coil's sheds | fixed |
+| [CG10](CG10-drill-sheds-for-real.md) | A drill shed load once a gateway left the pilot | fixed |
+| [CG11](CG11-restored-feeder-trips-again-unsaid.md) | A restore exited 0 though protection had tripped a feeder again | fixed |
+| [CG12](CG12-close-waits-in-the-broker.md) | A close waited in the broker | fixed |
+| [CG13](CG13-unit-column-is-dropped.md) | A column of Modbus units was dropped, and the hospital shed | fixed |
+| [CG14](CG14-edit-during-a-shed-misleads.md) | An edit during a shed made the screens wrong | fixed |
+| [CH1](CH1-old-archiver-skips-its-unsettled-slots.md) | An archiver with an old disk ended its refill without a tally | fixed |
+| [CO1](CO1-withdrawing-one-manifest-forgot-another.md) | Withdrawing one manifest forgot another with its number | fixed |
+| [CO2](CO2-stale-archive-clears-a-relay.md) | A stale archive cleared a host that was then a relay | fixed |
+| [CO3](CO3-cut-off-host-clears-a-relay.md) | A host that was cut off cleared a relay | fixed |
+| [CO4](CO4-twin-alarm-of-a-replaced-key-does-not-return.md) | A twin alarm about a replaced key does not return to a recovered host | open |
+| [CO5](CO5-incidents-folder-is-read-less-strictly.md) | An incident's folder was read less strictly than an archive | fixed |
+| [CR1](CR1-id-saved-twice-after-two-handovers.md) | An id was saved twice after two handovers | fixed |
+| [CR2](CR2-saved-tally-behind-open-slots.md) | A saved tally stayed overdue behind 32 open slots | fixed |
+| [CR3](CR3-false-start-loses-the-voucher.md) | A start that ended at once lost the voucher | fixed |
+| [CR4](CR4-pruning-a-stranded-slot-frees-its-id.md) | Pruning a stranded slot freed its id | fixed |
+| [CR5](CR5-former-voters-follower-is-late.md) | A former voter's follower got a tally only after its deadline | fixed |
+| [DP7](DP7-withdrawn-trip-misleads-the-desk.md) | A trip that took after its withdrawal misled the desk later | fixed |
+| [DP8](DP8-order-cannot-be-typed-or-never-settles.md) | A group could not be typed, and an order never settled | fixed |
+| [OF1](OF1-status-says-that-hosts-came-back.md) | The status said that hosts had come back while they were down | fixed |
+| [XM22](XM22-listen-replaces-a-link-or-device.md) | `listen` replaced a link or a device with its cursor | fixed |
+| [XM23](XM23-proofs-hold-a-flow-on-a-dead-path.md) | Proofs that kept coming held a flow on a dead path | fixed |
+| [XQ12](XQ12-broken-chains-fill-the-window.md) | A confined host filled its neighbour's window of spans | fixed |
+| [XQ13](XQ13-large-ballots-make-no-proof.md) | Two large ballots made no proof | fixed |
+| [XQ14](XQ14-one-asker-takes-a-links-answers.md) | One asker took all the answers of a link | fixed |
