@@ -107,11 +107,14 @@ func (s *siege) searches() {
 		links += fmt.Sprintf("%s-x%d ", pick(s.random, "a", "b", "c", "d"), i)
 	}
 	s.begin(links, "a", 2*time.Second)
-	s.attack(scenario.Exhaust, scenario.OnlySearches, s.colluders...)
+	for _, host := range s.colluders {
+		s.attack(scenario.Exhaust, scenario.OnlySearches, host)
+		s.Run(upTo(s.random, 100*time.Millisecond))
+	}
 	for range 24 {
 		s.Run(250 * time.Millisecond)
 		s.Host("a").Do(func(n *node.Node) {
-			for range 7 { // This leaves it about as few as it has in a large mesh.
+			for range 8 { // That is just within its allowance.
 				if !n.Env.Net.Flood(nil, core.PortRelay, core.ClassRound, nil) {
 					s.w.broke("L1", "in the siege, answers to searches have used up the opener's floods")
 				}
