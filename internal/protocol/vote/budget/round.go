@@ -50,9 +50,12 @@ func (r *Round) Reach(stage Stage) {
 }
 
 // End notes that a round's record has come, or that the host has no more to do for it.
-func (r *Round) End() {
+func (r *Round) End() { r.EndedAgo(0) }
+
+// EndedAgo is End for a record that has waited for its check.
+func (r *Round) EndedAgo(ago time.Duration) {
 	if r != nil && !r.ended() {
-		r.took, r.movedAt = max(r.age(), 1), r.clock.Now()
+		r.took, r.movedAt = max(r.age()-ago, 1), r.clock.Now()-ago
 	}
 }
 
