@@ -22,6 +22,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | How does an electorate hand over? | [term-boundaries](term-boundaries.md), [signed-readiness](signed-readiness.md), [round-handover](round-handover.md), [waits-of-terms](waits-of-terms.md) | |
 | Which limits of rounds can be lifted? | [what-rounds-cannot-have](what-rounds-cannot-have.md) | |
 | What could one faulty host do between the parts? | [one-faulty-host](one-faulty-host.md) | |
+| What may a peer's packet cost, and change? | [handlers](handlers.md) | |
 
 ## The path of a vote
 

@@ -72,3 +72,5 @@ We also made overloaded hosts wait longer for history's answers, and took that b
 With [that mended](../budget.md), other machines saved 542, and 924 with no stall. Slots were still left out 18 periods after the stall.
 Since [a stall cuts nothing](../sparing-cuts.md), one run on 128 cores saved 878, and all 40 in the second period after it. With no stall it saved 963.
 That run missed 35 owed rounds in eight periods. In those that we read, trees had lost nothing but took 0.5 to 1 s a step, and up to 15 calls a period were flooded.
+
+**Played on 30 hosts,** a stall of 3 s costs no owed round where they are 3 times slow. At 24 times it costs 12, and all are saved again after 6 periods. `TestSlowHostsSaveWhatFastOnesDo` has this as an expected failure, and its control.

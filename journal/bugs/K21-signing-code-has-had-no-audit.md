@@ -4,4 +4,6 @@ State: open
 
 Known issue (Dealing with an intruder): The code that signs shares has had no outside audit, and its constant time was checked on one processor only.
 
-Found by a model-run review of version 5's manual, journal and tests. It has not been run again since, no fix has been tried, and no test shows it.
+Found by a model-run review of version 5's manual, journal and tests.
+
+No fault is known. It needs an outside audit and other processors, so no test shows it.

@@ -4,4 +4,7 @@ State: open
 
 Known issue (Recovering and upgrading): On busy hosts, catching up after a new disk or a blackout takes over a minute.
 
-Found by a model-run review of version 5's manual, journal and tests. It has not been run again since, no fix has been tried, and no test shows it.
+Found by a model-run review of version 5's manual, journal and tests.
+
+- **Cause, by reading.** [Background work](../background.md) gives way to rounds on purpose: bulletins come a quarter as fast beside them, and slower still while slots are left out.
+- **Not reproduced.** `BenchmarkBlackout` was run once on 30 hosts with 40 authorities, all reporting full processors. The last had compared after 5 s. The slow cases had 800 hosts, or real cores full of other work, so no test shows it.

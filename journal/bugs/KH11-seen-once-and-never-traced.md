@@ -11,3 +11,5 @@ Since that fix, each of the two has passed 5 runs of 5 on a busy machine. The ot
 
 In a [later check](../outside-check-5.md), a paused gateway died of SIGHUP. Its sender is not known.
 Twice there, `publish` refused a sound rotation for want of answers, just after one of the rotated hosts had died. The one that was tried again went through.
+
+None of the three has been reproduced, so no test shows them.

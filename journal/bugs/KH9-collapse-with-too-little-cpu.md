@@ -16,3 +16,6 @@ Found by a model-run test of `scenarios/too-few-cores.toml`.
 **Tests.** Those of package `budget`, `round/admission_test.go` and `TestMeshThatIsTooSlowForAllItsRoundsSavesSome`.
 
 **Cost.** Proposals wait, or are refused, while the processors are full.
+
+**Played with syncs of 200 ms,** 30 hosts that are 3 times slow save all 8 rounds a period. At 40 times they miss 9 owed rounds, 8 of them in the warm-up, and save 1.9. So that disk alone is not taken for overload.
+`TestSlowHostsSaveWhatFastOnesDo` has this as an expected failure, and its control. The collapse on a shared real disk has not been traced.

@@ -11,7 +11,7 @@ No fix was aimed at it, and none is shown to be impossible. The runs point to a 
 
 A fix cannot be tested without a run of that size. The fixes of [KL1](KL1-slow-steps.md) and [KL7](KL7-plan-accepts-too-little.md) have not been run at that size.
 
-Its expected failure is that real run, which needs 320 cores, so CI leaves it out. We found no simulated one that CI can afford. Each of these was stopped unfinished, and had no messages:
+That real run needs 320 cores, so CI leaves it out. We found no simulated one of its size that CI can afford. Each of these was stopped unfinished, and had no messages:
 
 | Played | Simulated time asked for | Stopped after |
 | --- | --- | --- |
@@ -27,3 +27,5 @@ Its expected failure is that real run, which needs 320 cores, so CI leaves it ou
 | Messages delivered | 99.9% | 94.3% | over 99.9% | 97.7% | 95.4% |
 
 **After the speed work of version 5,** none of the five attacks missed an owed round at a server's speed. [Slow hosts](../slow-hosts-at-full-size.md) still miss 1 to 13 of 660.
+
+**On 30 played hosts,** two central droppers cost no round where hosts are 3 times slow, and 12 of 49 owed ones at 20 times. With no attack, hosts 24 times slow save all. `TestSlowHostsSaveWhatFastOnesDo` has this as an expected failure, and its control.

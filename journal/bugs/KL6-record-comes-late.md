@@ -1,8 +1,8 @@
 # KL6: a relay that dropped only records made voters learn a tally late
 
-State: partly fixed
+State: limit
 
-Known issue (Voting): A relay that drops only records makes voters learn a tally late. Revoke hosts that stay suspect.
+Known issue (Voting): Voters behind droppers keep flooding their replies for an opener that never gets a quorum. Revoke hosts that stay suspect.
 
 Known from [outside-check.md](../outside-check.md). A voter that had committed asked for the record only at the deadline.
 
@@ -11,7 +11,7 @@ Known from [outside-check.md](../outside-check.md). A voter that had committed a
 
 An opener to which floods bring no quorum now orders none in advance: see [FR2](FR2-no-recovery-after-a-stall.md), and `TestOpenerThatNoFloodCanHelpKeepsNoVoterFlooding`.
 
-**Still open.** Each of its rounds still lists the missing, and those that hear a list flood their replies.
+**The limit.** Each of its rounds still lists the missing, and those that hear a list flood their replies.
 `TestVotersStopFloodingForAnOpenerThatNeverGetsAQuorum` shows it.
 
 No rule can end that and keep the promise that a reply arrives if any honest path exists. The test's one flooding voter has no other way past its relays, so its reply costs a flood in each round.

@@ -1,6 +1,6 @@
 # KS2: a proved cheat voted again under a rotated key
 
-State: partly fixed
+State: limit
 
 Known issue (Dealing with an intruder): A proved cheat votes under a new key if its rotation was signed before the office had the proof. Revoke it.
 
@@ -31,3 +31,6 @@ The outside check broke that with one culprit, at a cut vertex, that dropped onl
 The old term votes on without the cheat until the operator readmits or revokes it. No new key is quarantined, and a voter that has stopped already goes on. `TestProvedCheatGetsNoVoteByARotationUntilItIsReadmitted`.
 
 That costs a wait for every later change of that authority. The new key can still send messages, vote where the old one had no seat, and vote after a forced handover or a proof that comes too late.
+
+**The limit's test.** `TestCulpritStaysOutAfterARotationThatOvertookItsProof` is an expected failure, and `TestCulpritThatWasProvedBehindAPartitionIsOutOnceThatHeals` its control.
+Only a wait for every host could end it, and one dead host would then bar every rotation.

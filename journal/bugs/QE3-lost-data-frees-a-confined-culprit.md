@@ -1,8 +1,8 @@
 # QE3: a host behind a confined culprit forgot the quarantine with its `data/`
 
-State: partly fixed
+State: limit
 
-Known issue (Dealing with an intruder): A host on an empty or restored disk takes a culprit for sound until it hears the proof.
+Known issue (Dealing with an intruder): A host on a restored disk takes a culprit for sound until it hears the proof. So does one on an empty disk whose witnesses all collude.
 
 Found by a model-run test of containment, on real hosts.
 
@@ -18,3 +18,7 @@ Found by a model-run test of containment, on real hosts.
 
 **With the whole disk lost,** the host sees just what it would had no proof ever been found. So it now waits for the signed word of hosts beyond its neighbours: see [blank-hosts](../blank-hosts.md).
 `TestHostBehindCulpritsLearnsOfThemAgainAfterALostOrRestoredDisk`, `TestBlankHostThatHearsOnlyCulpritsTakesNoCommandThoughItRestarts`.
+
+**The limit.** In one run a host starts after a power cut. Its neighbour is honest, the rest are cut off, and the neighbour's message must arrive. In the other it starts on a copy of that same disk.
+The neighbour has been convicted since, and drops all that it should relay. Disk and packets are the same in both. A blank host whose witnesses all lie likewise sees a mesh with no proof.
+`TestRestoredHostThatHearsOnlyCulpritsTakesNoCommand` is an expected failure, and the last test above is its control.

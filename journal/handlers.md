@@ -1,0 +1,40 @@
+# What may a peer's packet cost, and change?
+
+**Problem.** XQ1 to XQ7 each broke one of two rules. A peer's packet must spend only that peer's share. And nothing unverified may change lasting state, end a poll or steer the budget.
+
+Each port's entry point was read against them. The functions behind those of history, mail, claims and upgrades were not read again.
+A flood is signed by its origin. A routed packet's origin is only its relays' word, which two colluders can forge.
+
+| Handler | Packets | Bound on a peer | Checked before it counts |
+| --- | --- | --- | --- |
+| `link` | hellos, manifests | 64 greetings, and 1 MiB for a stranger's manifest | TLS, the operator's signature, and the host's own on a reminder. A clock holds back only its own link |
+| `relay` | frames, floods | checks for each link, and floods for each origin and class | the frame's signature, and each run's inclusion proof |
+| `junction` | parcels | waiting bytes for each way, which forgeries mute | each bundle's signature |
+| `route` | searches, answers | answers have their own allowance, shared among askers | nothing, but a trail is only a hint |
+| `gather` | calls, replies | held calls for each caller | a call's flood, and a reply's MAC or flood |
+| `round` | notices, claims | waiting records for each sender, and a charge for a false one | a record's certificate |
+| `history` | requests, answers, marks, bulletins | an allowance for each peer | an answer needs the asker's id. Marks and bulletins must be flooded |
+| `gossip` | proofs, announcements, twin alarms, summaries | neighbours only, and one summary each | proofs and alarms at once, and announcements [when they matter](incarnations.md) |
+| `quarantine` | questions for proofs, and their answers | `core.Shares`, and one check for each question asked | a signature on the question's hash |
+| `witness` | heads, checkpoints, challenges, fetches | packets for each inlet, and bytes and places for each asker | a header's signature, before it is kept or reported |
+| `watch` | heartbeats, reports, summaries, the time | one report for each host, and `core.Shares` | the flood, or a signature on the nonce. Summaries only from openers |
+| `channel` | messages | one channel for each host | the seal |
+| `lives`, `escrow` | copies for a neighbour | neighbours only, and one copy each | the link |
+| `upgrade` | words, questions, answers | words from neighbours only, and questions by flood | the link, or the flood |
+
+## The leads that were left
+
+| Lead | Result |
+| --- | --- |
+| Questions share one allowance for each link | True: [XQ14](bugs/XQ14-one-asker-takes-a-links-answers.md) |
+| XQ1 on messages | The test of [XQ1](bugs/XQ1-searches-silence-an-opener.md) uses that class |
+| Many searchers silence a busy host | True: [XQ10](bugs/XQ10-colluders-silence-searches.md) |
+| The budget counts unverified records | True: [XQ15](bugs/XQ15-false-record-steers-the-budget.md) |
+| A window of spans has no bound | True: [XQ12](bugs/XQ12-broken-chains-fill-the-window.md) |
+| Waiting parcels keep their frames | Mended with [XQ7](bugs/XQ7-parcels-stall-a-junction.md) |
+| `qmesh audit` of a liar does not end | True by reading, and left: a liar can claim a long log and serve it slowly, as an honest host on a slow link does |
+| A log lists invented packets | Mended with [XQ9](bugs/XQ9-changed-votes-leave-no-proof.md) |
+| Large ballots make no proof | True: [XQ13](bugs/XQ13-large-ballots-make-no-proof.md) |
+
+The intruder has XQ1, XQ2, XQ6 and XQ9 as forms of its older attacks, chosen by `only`. New actions would have changed what each seed of `qmesh-lab draw` means.
+One schedule in seven ends with one of them (`schedule/siege.go`), and each has a planted bug.
