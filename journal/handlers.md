@@ -38,3 +38,15 @@ A flood is signed by its origin. A routed packet's origin is only its relays' wo
 
 The intruder has XQ1, XQ2, XQ6 and XQ9 as forms of its older attacks, chosen by `only`. New actions would have changed what each seed of `qmesh-lab draw` means.
 One schedule in seven ends with one of them (`schedule/siege.go`), and each has a planted bug.
+
+## At full size
+
+Each ran once with 800 hosts under `--dilate`, on 20 cores that much other work shared. The first build had none of XQ12 to XQ15, and the second lacked XQ15.
+
+| Scenario | Slowed | Culprits proved; honest hosts | Slowest proof; its spread | Owed rounds missed | Median round | Waits for a core, to work |
+| --- | --: | --- | --- | --- | --- | --: |
+| `fifty-colluders` | 32 | 25 of 25; 0 | 69 ms; 275 ms | 0 of 792 | 441 ms | 0.85 |
+| `thirty-quarantined` | 18 | 30 of 30; 0 | 140 ms; 197 ms | 2 of 797 | 629 ms | 3.3 |
+
+Both missed their goal for the 99th percentile, with 755 and 1,884 ms. The two misses were of one slot, 24 s after the proofs, and were saved 142 and 172 ms late.
+The machine's load was over 500 at about that time, which points to a lack of CPU. They were not traced hop by hop.

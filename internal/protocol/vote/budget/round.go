@@ -40,6 +40,8 @@ type Round struct {
 	stage         Stage
 	// took is 0 until the round has its outcome. movedAt is when it last got further.
 	took, movedAt time.Duration
+	// presumed says that took rests on a record which is being checked, and deceived that one has been false.
+	presumed, deceived bool
 }
 
 // Reach notes a round's progress.
@@ -54,8 +56,23 @@ func (r *Round) End() { r.EndedAgo(0) }
 
 // EndedAgo is End for a record that has waited for its check.
 func (r *Round) EndedAgo(ago time.Duration) {
-	if r != nil && !r.ended() {
-		r.took, r.movedAt = max(r.age()-ago, 1), r.clock.Now()-ago
+	if r != nil && (!r.ended() || r.presumed) {
+		r.took, r.movedAt, r.presumed = max(r.age()-ago, 1), r.clock.Now()-ago, false
+	}
+}
+
+// Presume ends a round until its record has been checked, so that a review meanwhile takes it for no miss.
+func (r *Round) Presume() {
+	if r != nil && !r.ended() && !r.deceived {
+		r.End()
+		r.presumed = true
+	}
+}
+
+// Refute notes that a record was false.
+func (r *Round) Refute() {
+	if r != nil && r.presumed {
+		r.took, r.presumed, r.deceived = 0, false, true
 	}
 }
 

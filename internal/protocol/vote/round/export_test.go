@@ -1,8 +1,9 @@
 package round
 
 import (
+	"reflect"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/budget"
 )
 
 // ShowLock makes a voter report a lock in the view change, as a liar that had kept it hidden could.
@@ -11,7 +12,7 @@ func (s *Service) ShowLock(lock *tally.Lock) {
 	sl.Lock = lock
 }
 
-// Counted returns what the budget knows of an open slot's round.
-func (s *Service) Counted(slot tally.Slot) budget.Round {
-	return *s.authorities[slot.Authority].slots[slot.Number].counted
+// CountsAsEnded reports whether the budget takes an open slot's round for ended.
+func (s *Service) CountsAsEnded(slot tally.Slot) bool {
+	return !reflect.ValueOf(*s.authorities[slot.Authority].slots[slot.Number].counted).FieldByName("took").IsZero()
 }
