@@ -18,6 +18,7 @@ import (
 var ErrGap = errors.New("the follower has a gap")
 
 // Follow yields the events of interest in batches, each event once, across the host's restarts.
+// An opener's giving up is an event of its own: a failed result with no evidence, before the slot's outcome.
 // The first batch comes as soon as the host is reached, and may hold only a cursor. An agent that
 // stores a batch's cursor after handling it can resume there after its own restart.
 // The sequence ends after an error, which is the context's or a refusal. Only after ErrGap, which names

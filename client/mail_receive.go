@@ -24,7 +24,7 @@ type Message struct {
 	Sequence uint64
 	Payload  []byte
 	// Gap, if not 0, says that this is no message: that many, ending at Sequence, will never come.
-	// Their sender has been told, or will be, that they are undeliverable.
+	// Their sender has been told, or will be, that they are undeliverable, unless the agent has consumed them already.
 	Gap uint64
 	// MayRepeat says that the agent may have had this message before this Mail began.
 	// An agent that has always kept its cursor can ignore it. On a gap, it says that the agent may have had the messages.

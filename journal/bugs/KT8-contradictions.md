@@ -26,6 +26,16 @@ Found by a model that listed the manual's promises.
 
 **Cost.** With a period under 2 s a voter stores more ids, and a new disk copies more before it votes: twice as many at 1 s.
 
+## Version 5 had 26 more
+
+| The manual said | Now |
+| --- | --- |
+| A hung disk stops no relaying, a closing feeder counts as off, and a shed trips unless the breaker reads open | The product was mended: [RC9](RC9-rotation-on-a-hung-disk-stops-relaying.md), [XV5](XV5-closing-counts-as-on.md), [GW8](GW8-close-just-before-a-shed.md) |
+| Two things of the time to keep, disk writes, a convicted host's vote, what an agent may read, the time to `down`, what to report, counters, the manifest for `verify`, and `refused` | The wrong or unclear one was corrected |
+| Each outcome comes once, a proposal that is given up never opens, and a gap's sender is told | Kept. Each place now says what a program also meets, or must send |
+| Version 5 ends wrong closes and ids that are saved twice, and those are rare | Those claims are gone |
+| No result changes, no honest host is quarantined, old keys decide nothing, each cheat leaves a proof, a restart costs only a round, and a replaced credential stays so | The promises stand. Each exception is a hard limit beside them, or a known issue |
+
 ## What cannot be kept
 
 | The stronger promise | Why not |

@@ -26,7 +26,7 @@ type Standing interface {
 	// Convicted returns the proof held against a key and since when, on
 	// Loop.Now's clock; a proof that was read from disk has been held since long before 0.
 	Convicted(key keys.Public) (proof Proof, since time.Duration, ok bool)
-	// Quarantined reports whether a proof is held against the host's present key, or it awaits readmission: one was held against an earlier key before the operator rotated that.
+	// Quarantined reports whether a proof is held against the host's present key.
 	Quarantined(host HostID) bool
 	// Informed is false while a host with a blank store has yet to hear of the others' proofs. It then hands agents no message of another host's. ProofsHeard fires when that ends.
 	Informed() bool

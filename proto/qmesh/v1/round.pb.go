@@ -156,7 +156,7 @@ type Alarm_Kind int32
 
 const (
 	Alarm_KIND_UNSPECIFIED Alarm_Kind = 0
-	// The key is convicted. Unless the alarm is past, the host is quarantined, or has another key and awaits readmission.
+	// The key is convicted. Unless the alarm is past, the host is quarantined, or votes under another key until the operator readmits or revokes it.
 	Alarm_KIND_PROOF Alarm_Kind = 1
 	// Two processes use the host's key. The older is shut out; nobody is quarantined.
 	Alarm_KIND_TWIN Alarm_Kind = 2
