@@ -10,6 +10,6 @@ Found by a model-run test of the gateway, on real hosts.
 - **Cause.** A gateway knew only of its own pulses, and a lockout barred only what was meant to close.
 - **Fix.** A shed that is in force at a takeover, or at a start after a crash, counts as pulsed. A lockout that is set bars every pulse of such a coil.
 - **Cost.** Such a gateway pages, and does not shed that breaker until its contact has moved.
-- **Tests.** `TestCoilThatTripsAndClosesGetsNoPulseAfterAnothersOrUnderALockout`.
+- **Tests.** `TestCoilThatTripsAndClosesGetsNoPulseAfterAnothersOrUnderALockout`. It fails without either half of the fix.
 - **What is left.** A gateway with a new disk finds the contact closed, and an expired shed in the history. The breaker is closed, since it was restored or never tripped. Or it is open behind a stuck contact.
   The first must be pulsed in the next sag, and the second not. `TestToggleWithAStuckContactGetsNoSecondPulseFromANewDisk` is expected to fail.

@@ -49,4 +49,5 @@ The grid's sheds last 1 s, and the guide's first vote has one try. Each needs a 
 
 **Cost.** Tests with longer deadlines no longer show that their rounds are quick, and a test that hangs takes longer to fail. [Changed tests](../changed-tests.md) lists what each lost.
 
-`TestAnAgentWhoseBallotTheTallyLacksIsNamedAndNotSaidToHaveTakenPart` timed out once, and in none of 70 further runs. It did not know the words for a host that refuses the motion, and now does. That cause is a guess, so the test also logs the panel.
+`TestAnAgentWhoseBallotTheTallyLacksIsNamedAndNotSaidToHaveTakenPart` timed out once, and in none of 70 further runs. Our first guess was a host that refuses the motion.
+But if a voter is 3 s late, the tally has the silent agent's ballot, and the panel rightly names nobody as lacking. Holding up one host showed that in both of two tries. The test now waits for a round without that ballot.

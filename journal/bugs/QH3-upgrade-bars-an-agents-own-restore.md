@@ -10,6 +10,6 @@ Found by a model's reading of the gateway's fixes, and shown in a test. Its scri
 
 **Fix.** Any order by hand may undo a shed whose proposer is not known.
 
-**Test.** Its test went with closing by hand by other agents than operators.
+**Test.** Its test went with closing by hand by other agents than operators. `TestStateOfVersion3KeepsAnOperatorsShed` has what is left.
 
 **Cost.** Such a shed lacks the guard of [NA10](NA10-any-proposer-is-an-operator.md), as it did in version 3.

@@ -8,6 +8,6 @@ Found by a model-run test of the fix of [RC2](RC2-lagging-host-refuses-what-the-
 
 **Fix.** A link over which a noted manifest would go is ended, and dialled again.
 
-**Test.** Its test went with the note `by-hand`.
+**Test.** Its test went with the note `by-hand`. `TestMemberIsGivenByHandOnlyWhatNeedsNoJudgeOrWhatItCannotDoWithout` has the rule that replaced it.
 
 **Cost.** Such a manifest takes a greeting and a check for each hop.

@@ -8,7 +8,7 @@ Found by a model-run test of failing disks, on real hosts. It lasted 37 s, and o
 
 **Fix.** Between two incarnations a host waits 3 s for its disk. Once a wait has been in vain, each later one gets 0.1 s. The old files are closed in the background, and the store is not opened again before that has ended.
 
-**Test.** `TestHostOnAHungDiskRelaysAgainSoonAfterARotation`.
+**Test.** `TestHostOnAHungDiskRelaysAgainSoonAfterARotation`. It fails without the fix.
 
 **Cost.** A disk that takes over 3 s has the host relay without its store, and then start once more. It may lose the end of its log.
 

@@ -10,6 +10,6 @@ Found by reading, in a model-run test of the gateway.
 
 **Fix.** The name is enough, if the manifest has it on the host that opened the round.
 
-**Test.** Its test went with closing by hand by other agents than operators.
+**Test.** Its test went with closing by hand by other agents than operators. `TestOnlyAnOperatorClosesByHand` has the rule of today.
 
 **Cost.** None.

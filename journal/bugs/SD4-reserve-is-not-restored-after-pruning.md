@@ -10,6 +10,6 @@ Found by a model-run test of the fix of [SB3](SB3-pruned-shed-is-closed.md), on 
 
 **Fix.** For a row that restores, every other value of the question that it restores counts.
 
-**Test.** Its test went with the reading of all history, which permits replace.
+**Test.** Its test went with the reading of all history, which permits replace. The nearest is `TestProposerWithANewStateRestoresAShedOfLongAgo`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by reading, in a model-run review of the gateway.
 
 **Fix.** It also takes the gateways' proposals of the last two hours.
 
-**Test.** Its test went with the reading of all history, which permits replace.
+**Test.** Its test went with the reading of all history, which permits replace. The nearest is `TestNoOldOrderPassesForANewOne`.
 
 **Cost.** None.

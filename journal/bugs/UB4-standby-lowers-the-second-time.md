@@ -10,6 +10,6 @@ Found by a model-run test of the gateway, on real hosts.
 
 **Fix.** That correction is gone. A standby keeps apart the commands of which it has no word from the writer, and takes the output to have the most that may stand. At a takeover it drops those that never left.
 
-**Test.** Its test went with the marks that gateways shared.
+**Test.** Its test went with the marks that gateways shared. `TestStandbyLowersNoAmountThatItsWriterLeftUnsent` has this behaviour.
 
 **Cost.** None.

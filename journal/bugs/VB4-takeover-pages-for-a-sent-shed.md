@@ -10,6 +10,6 @@ Found by a model-run test of the gateway, on real hosts.
 
 **Fix.** The mark of [VB1](VB1-restarted-standby-forgets-a-lower-amount.md) tells it that the command was accepted, and it records that as the writer does. Without the mark the command may have failed, so it still pages.
 
-**Test.** Its test went with the marks that gateways shared.
+**Test.** Its test went with the marks that gateways shared. `TestOnlyAStandbyOnTheSameMachineTakesOverTheClosing` has the takeover of today.
 
 **Cost.** None.

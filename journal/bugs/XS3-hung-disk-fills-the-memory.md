@@ -10,4 +10,4 @@ Found by a model-run test of version 5, on real hosts.
 - **Cause.** `store/store.go` checks `maxUnwritten` only in `finish`, which a hung job never reaches. `put` and `Sync` go on adding to `recent`, `unlogged` and `waiters`
 - **Fix.** Once a write has hung for 10 s, the store says so in the log, and checks its bound after each batch of events. Syncs that wait count too. Past the bound the host begins a new incarnation, and relays with no store.
 - **Cost.** The host's links and agents connect again, once. In the case above its memory reached 177 MiB.
-- **Tests.** `TestWhatWaitsForAHungWriteIsBounded`.
+- **Tests.** `TestWhatWaitsForAHungWriteIsBounded`. It fails without the fix.

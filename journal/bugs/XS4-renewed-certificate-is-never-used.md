@@ -10,4 +10,4 @@ Found by a model-run test of version 5, on real hosts.
 - **Cause.** `api/certificate.go` `refresh` notes the files' times before the load, and so never tries a failed one again. `get` drops the error
 - **Fix.** The files' times are noted only after a load that has worked, so each connection tries again until one does.
 - **Cost.** Two small reads for each connection, while the files are bad.
-- **Tests.** `TestACertificateThatFailedToLoadIsTriedAgain`.
+- **Tests.** `TestACertificateThatFailedToLoadIsTriedAgain`. It fails without the fix.

@@ -9,4 +9,4 @@ Found by a model-run test of version 5, on real hosts.
 - **What is right.** `publish` refuses or warns, or voting goes on
 - **Cause.** All voters restart at once, and then lack referees. `change/release.go` `stoppedWithOnly` asks only for a quorum
 - **Fix.** A switch restarts only processes, so each voter finds its [voucher](../vouchers.md) and needs no referees. A switch from a release that leaves none still waits.
-- **Tests.** `TestIDWithNoDateIsSavedOnceThoughABareQuorumRestartsTogether`.
+- **Tests.** `TestIDWithNoDateIsSavedOnceThoughABareQuorumRestartsTogether`. It fails without the fix.

@@ -9,4 +9,4 @@ Found by a model-run test of version 5, on real hosts.
 - **What is right.** The new build runs, or the playbook fails
 - **Cause.** Only the launcher is replaced, which starts the manifest's release. `roles/qmesh/tasks/ask.yml` compares only `MainPID`'s program
 - **Fix.** `enrol.yml` fails, before it restarts anything, for a host that a manifest holds to another build. Where none does, a package that was only staged now counts as not in use, and is adopted.
-- **Tests.** `.ci/check-fleet`.
+- **Tests.** `.ci/check-fleet`. It fails without the fix.

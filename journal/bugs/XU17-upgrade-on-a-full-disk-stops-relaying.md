@@ -10,4 +10,4 @@ Found by a model-run test of version 5, on real hosts.
 - **Cause.** `oldrows.Convert` rewrites all messages in one event. That is over `maxUnwritten`, so `store.go` `finish` restarts the host, which converts again
 - **Fix.** What a host writes as it starts does not count towards the bound, since the next start would write it again.
 - **Cost.** Those rows stay in memory until the disk takes them.
-- **Tests.** `TestAStartThatWritesMuchToAFullDiskIsNotRepeatedForIt`.
+- **Tests.** `TestAStartThatWritesMuchToAFullDiskIsNotRepeatedForIt`. It fails without the fix.

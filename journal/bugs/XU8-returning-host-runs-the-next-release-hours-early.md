@@ -9,4 +9,4 @@ Found by a model-run test of version 5, on real hosts.
 - **What is right.** It runs the old release until that time
 - **Cause.** It learns both manifests in a row. After the first, `Wanted` is still `From`, so `record.go` `Learn` sets `Stays` for the second
 - **Fix.** A second try no longer counts as undoing the way back, since that is marked (XU6). So it sets no `Stays`.
-- **Tests.** `TestHostThatMissedTheWayBackTakesItAlthoughAnotherTryIsPublished`.
+- **Tests.** `TestHostThatMissedTheWayBackTakesItAlthoughAnotherTryIsPublished`. It fails without the fix.

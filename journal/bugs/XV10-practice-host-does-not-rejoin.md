@@ -8,4 +8,4 @@ Found by a model-run test of the console.
 - **Cause.** The lab's shaped links begin with a preamble that a plain host neither sends nor takes.
 - **Fix.** The practice grid has plain links.
 - **Cost.** None that is known.
-- **Tests.** `TestHostOfThePracticeGridRejoinsWhenItIsStartedByHand`.
+- **Tests.** `TestHostOfThePracticeGridRejoinsWhenItIsStartedByHand`. It fails without the fix.

@@ -8,4 +8,4 @@ Found by a model-run test of the console.
 - **Cause.** The columns were too narrow.
 - **Fix.** They are wider.
 - **Cost.** The bars have less room.
-- **Tests.** `TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive`, in a browser.
+- **Tests.** `TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive`, in a browser. It fails without the fix.

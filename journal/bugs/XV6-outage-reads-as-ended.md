@@ -8,4 +8,4 @@ Found by a model-run test of the console.
 - **Cause.** An outage ended at its last round.
 - **Fix.** One that no round has followed says that nothing has been decided since. It still begins with the first round that failed.
 - **Cost.** None that is known.
-- **Tests.** `TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped`.
+- **Tests.** `TestAnIdleAuthorityWhoseHostsAreBackIsNotCalledStopped`. It fails without the fix.

@@ -8,4 +8,4 @@ Found by a model-run test of the console.
 - **Cause.** Both went by hosts only.
 - **Fix.** Spare is 0 once too few agents vote. A host's panel names its stopped agents. A round's panel says that its list is of hosts with no ballot; silent agents have a list of their own.
 - **Cost.** None that is known.
-- **Tests.** `TestVotingHasStoppedOnceTooFewAgentsVoteThoughTheirHostsRunOn`, `TestAHostsPanelNamesItsStoppedAgent`.
+- **Tests.** `TestVotingHasStoppedOnceTooFewAgentsVoteThoughTheirHostsRunOn`, `TestAHostsPanelNamesItsStoppedAgent`. Each fails without its part of the fix.

@@ -8,4 +8,4 @@ Found by a model-run test of the console.
 - **Cause.** It lay below the header.
 - **Fix.** It lies at the foot.
 - **Cost.** It covers the legend.
-- **Tests.** `TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive`, in a browser.
+- **Tests.** `TestConsoleShowsRoundsProofsAndDependantsAndNeverPassesAnOldViewForLive`, in a browser. It fails without the fix.

@@ -8,4 +8,4 @@ Found by a model-run test of the gateway.
 - **Cause.** 59.3 was widened to 59.299999.
 - **Fix.** It is read as its shortest decimal.
 - **Cost.** None known.
-- **Tests.** `TestAnOldAnswerIsNoReadingHoweverLongTheLineWasDead`. It was written after the fix, and not run without it.
+- **Tests.** `TestAnOldAnswerIsNoReadingHoweverLongTheLineWasDead`. It fails without the fix.

@@ -8,4 +8,4 @@ Found by a model-run test of the gateway.
 - **Cause.** Any error or overflow led to a read of all classes, which held the line for seconds.
 - **Fix.** That read is gone, since every poll reads present values anyway.
 - **Cost.** An RTU that ignores ranges in silence is read after three timeouts.
-- **Tests.** `TestAFlagThatSticksIsNewsOnceAndCostsNoFurtherRequest`. It was written after the fix, and not run without it.
+- **Tests.** `TestAFlagThatSticksIsNewsOnceAndCostsNoFurtherRequest`. It fails without the fix.

@@ -8,4 +8,4 @@ Found by a model-run test of the gateway.
 - **Cause.** After 15 lost polls the number came round, and the RTU took the poll for a retry.
 - **Fix.** After a silence the master asks for events alone, under one number, until that is answered.
 - **Cost.** One more request after a silence.
-- **Tests.** `TestAnOldAnswerIsNoReadingHoweverLongTheLineWasDead`. It was written after the fix, and not run without it.
+- **Tests.** `TestAnOldAnswerIsNoReadingHoweverLongTheLineWasDead`. It fails without the fix.

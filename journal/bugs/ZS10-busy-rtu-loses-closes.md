@@ -8,4 +8,4 @@ Found by a model-run test of the gateway.
 - **Cause.** Statuses 11, 13, 15, 16 and 17 were not known as refusals.
 - **Fix.** They are.
 - **Cost.** None known.
-- **Tests.** `TestAFailedCommandSaysWhatItMayHaveDoneAndIsNeverSentAgain`. It was written after the fix, and not run without it.
+- **Tests.** `TestAFailedCommandSaysWhatItMayHaveDoneAndIsNeverSentAgain`. It fails without the fix.

@@ -8,4 +8,4 @@ Found by a model-run test of the gateway.
 - **Cause.** Its fragment was neither used nor confirmed.
 - **Fix.** What precedes it is used, it is confirmed, and hidden points are read without the events.
 - **Cost.** One more request.
-- **Tests.** `TestAnUnknownObjectBlindsNoPoint`. It was written after the fix, and not run without it.
+- **Tests.** `TestAnUnknownObjectBlindsNoPoint`. It fails without the fix.

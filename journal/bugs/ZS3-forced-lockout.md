@@ -8,4 +8,4 @@ Found by a model-run test of the gateway.
 - **Cause.** The driver dropped flagged values.
 - **Fix.** A flagged 1 counts as set.
 - **Cost.** None known.
-- **Tests.** `TestWhateverHintsAtAMoveOrALockoutIsReported`. It was written after the fix, and not run without it.
+- **Tests.** `TestWhateverHintsAtAMoveOrALockoutIsReported`. It passed without the fix, since an event gave the hint too. Its case with no event fails.

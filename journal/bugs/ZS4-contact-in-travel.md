@@ -8,4 +8,4 @@ Found by a model-run test of the gateway.
 - **Cause.** A state in travel counted only as no reading.
 - **Fix.** It counts as a move, as does any event but that of a change already read.
 - **Cost.** A chattering contact loses its permit.
-- **Tests.** `TestWhateverHintsAtAMoveOrALockoutIsReported`. It was written after the fix, and not run without it.
+- **Tests.** `TestWhateverHintsAtAMoveOrALockoutIsReported`. Only its case with no event fails without the fix of the polls.

@@ -8,4 +8,4 @@ Found by a model-run test of the gateway.
 - **Cause.** The restart flag never reached the gateway.
 - **Fix.** It counts as a move of every point.
 - **Cost.** After an RTU restarts, its shed breakers are closed by hand.
-- **Tests.** `TestWhateverHintsAtAMoveOrALockoutIsReported`. It was written after the fix, and not run without it.
+- **Tests.** `TestWhateverHintsAtAMoveOrALockoutIsReported`. It fails without the fix.

@@ -8,4 +8,4 @@ Found by a model-run test of the gateway.
 - **Cause.** A retry got newer events under the old number.
 - **Fix.** It gets the same answer until that is confirmed.
 - **Cost.** None known.
-- **Tests.** `TestRetriedPollLosesNoEvent`. It was written after the fix, and not run without it.
+- **Tests.** `TestRetriedPollLosesNoEvent`. It fails without the fix.

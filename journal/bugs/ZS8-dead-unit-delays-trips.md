@@ -8,4 +8,4 @@ Found by a model-run test of the gateway.
 - **Cause.** Each of its commands held the line for a timeout.
 - **Fix.** Dead units get one request at a time, with a rest after it.
 - **Cost.** Their own trips are tried less often.
-- **Tests.** `TestTripsToADeadUnitHoldUpItsNeighboursForOneTimeoutAtMost`. It was written after the fix, and not run without it.
+- **Tests.** `TestTripsToADeadUnitHoldUpItsNeighboursForOneTimeoutAtMost`. It fails without the fix.

@@ -12,6 +12,15 @@ import (
 func TestWhateverHintsAtAMoveOrALockoutIsReported(t *testing.T) {
 	const report = "\xf3\x82"
 	contact, lockout := dnp3.Point{Kind: dnp3.Double}, dnp3.Point{Kind: dnp3.Binary}
+	polled := func(objects string) func(*rig) {
+		return func(r *rig) {
+			r.tamper(func(p *passage) {
+				if p.answers(dnp3.Read) {
+					p.replace("\x00\x00" + objects)
+				}
+			})
+		}
+	}
 	for _, c := range []struct {
 		name, at, want string
 		story          func(*rig)
@@ -21,6 +30,8 @@ func TestWhateverHintsAtAMoveOrALockoutIsReported(t *testing.T) {
 		{"travel between polls", "double 0", "moved", func(r *rig) { r.Set(contact, dnp3.InTravel); r.Set(contact, dnp3.Off) }},
 		{"an event of the same value", "binary 0", "moved", func(r *rig) { r.inject(report + "\x00\x00\x02\x01\x17\x01\x00\x01") }},
 		{"a forced 1", "binary 0", "gap moved set", func(r *rig) { r.SetFlagged(lockout, 1, dnp3.Online|dnp3.LocalForced) }},
+		{"a forced 1 with no event", "binary 0", "gap moved set", polled("\x01\x02\x00\x00\x00\x91")},
+		{"travel with no event", "double 0", "gap moved", polled("\x03\x02\x00\x00\x00\x01")},
 		{"a restart", "counter 0", "moved", func(r *rig) { r.inject(report + "\x80\x00") }},
 		{"lost events", "binary 0", "gap", func(r *rig) { r.inject(report + "\x00\x08") }},
 	} {

@@ -209,14 +209,21 @@ func TestATripAndItsCloseAreApartAndALatchOverlapsBoth(t *testing.T) {
 
 func TestALockoutThatComesWithTheSelectsAnswerStopsTheOperate(t *testing.T) {
 	play(t, func(t *testing.T, r *rig) {
-		closing := tooltest.Must(r.device(10, "poll = '1h'", "binary 7").Output(field.Address{At: "close 0"}))
+		d := r.device(10, "poll = '1h'", "binary 7")
+		closing := tooltest.Must(d.Output(field.Address{At: "close 0"}))
+		// An event of this point comes first, so the answer is acted on before the lockout is.
+		tooltest.Must(0, d.Input(field.Address{At: "binary 6"}, func(s field.Sample) {
+			if s.Moved {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}))
 		r.run()
 		r.take("10 binary 7")
 		r.tamper(func(p *passage) {
 			if p.answers(dnp3.Select) {
 				_, _ = p.conn.Write(p.Append(nil))
 				p.lost = true
-				r.inject("\xf3\x82\x00\x00\x02\x01\x17\x01\x07\x81")
+				r.inject("\xf3\x82\x00\x00\x02\x01\x17\x02\x06\x81\x07\x81")
 			}
 		})
 		command := order(1)
