@@ -288,7 +288,7 @@ func TestSlotThatCannotCloseHoldsUpNoPruning(t *testing.T) {
 		stranded, reason := w.strand(), ""
 		later := w.save()
 		w.age()
-		w.wantHolders(later, 7, 8)
+		w.wantHolders(later, 4, 7, 8) // Its run of slots began under seven voters.
 		w.want(history.Archived, stranded)
 		w.Hosts[0].Do(func(n *node.Node) {
 			_ = n.Rounds.Read(0, stranded, func(r history.Result) { reason = r.Reason }) // An error leaves no reason.
