@@ -42,13 +42,6 @@ func (g *Gateway) closeTask(o *output, given *order) *switchgear.Task {
 	return &switchgear.Task{Order: &given.Order, Kind: switchgear.Close, Reserve: subject != nil && subject.closesAsReserve(o), Refused: !given.ByHand || given.Stranger}
 }
 
-// noteCloseByName takes such an order for any gateway's breaker. It needs the gateway's lock.
-func (g *Gateway) noteCloseByName(given *order) {
-	if g.questionFor(given.Question).namesBreaker && given.ByHand && given.Opened.After(g.closedByName) && !g.meshClocks().Early(&given.Order) {
-		g.closedByName = given.Opened
-	}
-}
-
 // voteOnClose agrees unless the gateway's own reading asks for a shed. If the file does not show which question sheds, any that gateways put may.
 func (g *Gateway) voteOnClose() (string, error) {
 	metered := g.sagQuestions()
@@ -68,8 +61,8 @@ func (g *Gateway) noteProposer(given *order, outcome *verify.Outcome) {
 	given.ByHand, given.Stranger = maybe, !surely
 }
 
-// refuseForeignCloses holds a dispatcher to its groups in its orders by hand too. It needs the gateway's lock.
-func (o *output) refuseForeignCloses() {
+// refuseForeignCloses holds a dispatcher to its authority and groups in its orders by hand too. It needs the gateway's lock.
+func (g *Gateway) refuseForeignCloses(o *output) {
 	if o.feeder.of == nil {
 		return
 	}
@@ -78,7 +71,8 @@ func (o *output) refuseForeignCloses() {
 		closes := t.Kind == switchgear.Close || t.Kind == switchgear.Restore
 		if unsent := t.Stage == switchgear.Due || t.Stage == switchgear.Barred; closes && unsent && t.InPerson() && !t.Refused {
 			grant, err := table.Grant(t.Proposer)
-			t.Refused = err == nil && !step.Among(grant.Groups, table.Feeder(o.feeder.at).Group)
+			its := g.feeders[t.Authority]
+			t.Refused = (err == nil && !step.Among(grant.Groups, table.Feeder(o.feeder.at).Group)) || (err != nil && its.dispatches(t.Proposer))
 		}
 	}
 }

@@ -65,6 +65,15 @@ func (g *Gateway) eventOf(subject string) (e event) {
 	return e
 }
 
+// notePutBack takes an order that may close though no event has it: a close by name at any gateway, or another authority's restore.
+// It needs the gateway's lock.
+func (g *Gateway) notePutBack(q *question, given *order) {
+	closes := (q.namesBreaker && given.ByHand) || (given.Authority != g.mesh.Authority && !given.Stranger && q.takesBack(given.Winner))
+	if closes && given.Opened.After(g.putBack) && !g.meshClocks().Early(&given.Order) {
+		g.putBack = given.Opened
+	}
+}
+
 // noteShedLoad takes the next order into account for what gateways have to restore.
 func (e *event) noteShedLoad(q *question, o *order) {
 	switch {
@@ -188,7 +197,7 @@ func (g *Gateway) needOf(q *question) need {
 		if e.awaitsRestore(q, option, now) || g.dipOutlasted(q, e.newest, now) {
 			return n
 		}
-	case !lasts, q.shedsLoad() && e.newest.Opened.Before(g.closedByName):
+	case !lasts, q.shedsLoad() && e.newest.Opened.Before(g.putBack):
 		return n
 	case now.Left(&e.newest.Order) == 0 && !q.watchedSince(e.newest): // It may have missed the calm between two events.
 		return n

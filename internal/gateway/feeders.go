@@ -28,6 +28,11 @@ type feeders struct {
 	refusal     error
 }
 
+// dispatches reports whether the table gives an agent rights. It may be nil.
+func (f *feeders) dispatches(agent string) bool {
+	return f != nil && f.table != nil && slices.Contains(f.table.Dispatchers(), agent)
+}
+
 // feeder is a breaker's row in a table. It is zero if there is none.
 type feeder struct {
 	of *feeders

@@ -69,8 +69,8 @@ type Gateway struct {
 	// feeders is by authority, and differs says how the file differs from their tables.
 	feeders map[string]*feeders
 	differs []string
-	// closedByName is the date of the newest close by hand of any breaker, after which no earlier shed is whole.
-	closedByName time.Time
+	// putBack is the date of the newest close outside the events, after which no earlier shed is whole.
+	putBack time.Time
 	// newSteps have been verified, and not entered yet.
 	newSteps []savedStep
 	// rollCalled is set while a dispatcher's host waits for a report.

@@ -159,7 +159,8 @@ func (a *attempt) run(ctx context.Context, wait time.Duration) error {
 		}
 	}
 	command := field.Command{
-		Value: value, Order: a.ID, Expires: expires, Closes: a.Closes || a.o.Toggles, Sending: func(peer string) error { return a.leave(ctx, to, peer) },
+		Value: value, Order: a.ID, Expires: expires, Closes: a.Closes || a.o.Toggles, Repeats: a.o.Sense == switchgear.Contact && !a.o.Once,
+		Sending: func(peer string) error { return a.leave(ctx, to, peer) },
 		Left: func() (left time.Duration) {
 			a.locked(func() { left = a.clocks().Left(a.Order) })
 			return left

@@ -140,7 +140,9 @@ func (g *Gateway) enter(outcomes []*verify.Outcome) {
 		}
 		g.noteProposer(given, outcome)
 		g.oweAnswer(outcome)
-		g.noteCloseByName(given)
+		q := g.questionFor(given.Question)
+		given.Opposed = q.namesBreaker && opposed(outcome, q.otherwise)
+		g.notePutBack(q, given)
 		given.watchedFrom = time.Now().Add(min(0, given.Opened.Sub(g.meshClocks().Own)))
 		if g.add(given) {
 			g.voidFarOrders(given)
@@ -239,7 +241,7 @@ func (g *Gateway) prune() {
 func (g *Gateway) age() {
 	g.followTables()
 	for _, o := range g.outputs {
-		o.refuseForeignCloses()
+		g.refuseForeignCloses(o)
 	}
 	for _, o := range g.state.Orders {
 		if o.Over = o.Over || time.Now().After(o.End); o.Over || !slices.Contains(g.authorities, o.Authority) {

@@ -136,7 +136,7 @@ func (g *Gateway) clocks() switchgear.Clocks {
 
 // view needs the gateway's lock.
 func (g *Gateway) view(o *output) switchgear.View {
-	v := switchgear.View{Clocks: g.clocks(), Position: o.reading(), Load: o.megawatts(), Standby: o.standby, Since: o.since}
+	v := switchgear.View{Clocks: g.clocks(), Position: o.reading(), Standby: o.standby, Since: o.since}
 	if q := g.questions[o.subject]; q != nil {
 		v.Meter, v.Recovered = q.meter, slices.ContainsFunc(q.restoredBy, func(restore *question) bool { return restore.overdueFor(o) })
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
+	"github.com/quarantine-mesh/qmesh/verify"
 )
 
 // shedsLoad reports whether a question opens a breaker here, or is an amount that may elsewhere. One for a transformer's fans is neither.
@@ -53,6 +54,15 @@ func (g *Gateway) sag() (sag bool, unread error) {
 		sag = sag || (q.shedsLoad() && (q.meter.InEvent() || slices.ContainsFunc(g.state.Orders, inForce)))
 	}
 	return sag, unread
+}
+
+// opposed reports whether a third of the voters may have held a close. A tally ends at a quorum, so one hold may stand for those left out too.
+func opposed(o *verify.Outcome, hold string) bool {
+	at, uncounted := slices.Index(o.Options, hold), o.Agents
+	for _, votes := range o.Votes {
+		uncounted -= votes
+	}
+	return at < len(o.Votes) && o.Votes[at] > 0 && 3*(o.Votes[at]+uncounted) >= o.Agents
 }
 
 // gridFor returns what the gateway's own meters say of a task that puts load back. It needs the gateway's lock.

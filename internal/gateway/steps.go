@@ -67,16 +67,10 @@ type savedStep struct {
 	outcome *verify.Outcome
 }
 
-// opposed reports whether a third of the voters or more have held the step, and so at least one that is honest.
-func (s savedStep) opposed() bool {
-	holds := slices.Index(s.outcome.Options, step.Hold)
-	return holds < len(s.outcome.Votes) && 3*s.outcome.Votes[holds] >= s.outcome.Agents
-}
-
 func (g *Gateway) enterStep(s savedStep) {
 	f, given := g.feeders[s.outcome.Authority], orderOf(s.outcome, stepQuestion)
 	given.ByHand, given.Step, given.Plan, given.Began = true, true, s.Order.Given, s.Began()
-	given.After, given.Opposed = s.After, s.opposed()
+	given.After, given.Opposed = s.After, opposed(s.outcome, step.Hold)
 	if _, known := g.placeOf(given); known {
 		return
 	}

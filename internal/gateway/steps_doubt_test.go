@@ -30,15 +30,12 @@ func TestStandbyTripsForNoStepSinceNoneCouldCloseAgain(t *testing.T) {
 	})
 }
 
-func TestRestoreThatOvertakesASlowContactClosesIfTheMeterShowedTheTrip(t *testing.T) {
-	for name, c := range map[string]struct {
-		meanwhile        func(*bench)
-		commands, alarms string
-	}{
-		"the load goes with the trip": {func(b *bench) { b.set("mw", 0) }, "shut=1", ""},
-		"it goes when a crew opens":   {func(*bench) {}, "", heldBack},
-		"it only dips":                {func(b *bench) { b.set("mw", 0); b.set("mw", 4) }, "", heldBack},
-		"the contact is not read":     {func(b *bench) { b.set("mw", 0); b.darken("position", second/2) }, "", heldBack},
+func TestLoadThatGoesEarnsAStuckBreakerNoPermit(t *testing.T) {
+	for name, meanwhile := range map[string]func(*bench){
+		"the load goes with the trip": func(b *bench) { b.set("mw", 0) },
+		"it goes when a crew opens":   func(*bench) {},
+		"it only dips":                func(b *bench) { b.set("mw", 0); b.set("mw", 4) },
+		"the contact is not read":     func(b *bench) { b.set("mw", 0); b.darken("position", second/2) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			onTable(t, tabled, func(b *bench) {
@@ -48,12 +45,12 @@ func TestRestoreThatOvertakesASlowContactClosesIfTheMeterShowedTheTrip(t *testin
 				restore := b.stepOf(2, nil, nil)
 				restore.ID = step.Notes{Withdraws: true}.MotionID("2")
 				b.give(restore)
-				c.meanwhile(b)
+				meanwhile(b)
 				time.Sleep(4 * second)
 				b.with(func() { b.stuck, b.commands, b.values["mw"] = false, nil, 0; b.move("position", 1) })
 				time.Sleep(second)
 				b.releaseAnew(2)
-				b.want(time.Minute, c.commands, c.alarms)
+				b.want(time.Minute, "", heldBack)
 			})
 		})
 	}
@@ -117,4 +114,34 @@ func rotateOnceKnown(t *testing.T, unknownFor time.Duration) {
 		b.with(func() { b.cutOff = false })
 		b.want(2*second, "trip=1", "")
 	})
+}
+
+func TestStepHoldsUpNoAutomaticTripOfAStandby(t *testing.T) {
+	onTable(t, dualUse, func(b *bench) {
+		standby := b.addRemote(dualUse)
+		b.stop()
+		b.save(b.outcome("", "shed", "30"))
+		b.save(b.stepOf(1, []int{ours}, nil))
+		standby.g.enter(b.saved)
+		standby.want(5*second, "trip=1", "")
+	})
+}
+
+func TestGatewayWithNoMeterHeedsOneHoldIfTheVotesNotCountedCouldMakeAThird(t *testing.T) {
+	for holds, closes := range map[int]int{0: 1, 1: 0} {
+		for _, byName := range []bool{false, true} {
+			onTable(t, tabled, func(b *bench) {
+				b.turnOff()
+				o := b.stepOf(1, nil, nil)
+				if byName {
+					o = b.outcome("dispatcher", "close site/feeder", "close")
+				}
+				o.Agents, o.Votes = 5, []int{4 - holds, holds}
+				b.give(o)
+				if time.Sleep(time.Minute); len(b.sent()) != closes {
+					t.Errorf("for %s, with the votes %v of 5, it has sent %q", o.ID, o.Votes, b.sent())
+				}
+			})
+		}
+	}
 }

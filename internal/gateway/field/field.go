@@ -97,6 +97,8 @@ type Command struct {
 	Expires time.Time
 	// Closes is set if it puts load back. It must then not wait on its way, where no lockout stops it.
 	Closes bool
+	// Repeats is set if it is sent again until it shows. It then need not wait on its way, where no newer order stops it.
+	Repeats bool
 	// Left, if set, gives the time until then in place of the wall clock, which may have been set back.
 	Left func() time.Duration
 	// Sending, if set, is called just before each packet that can move the point, with the numeric address that it goes to:

@@ -76,10 +76,13 @@ func (o *Output) live(t *Task, v View) bool {
 	return !t.elsewhere() && !t.Refused && (t.Stage == Due || t.Stage == Sent) && v.InForce(t.Order) && !o.overtaken(t)
 }
 
-// shedToSend returns the task in force that asks for most, of those that would raise the output.
-func (o *Output) shedToSend(v View) (most *Task) {
+// shedToSend leaves a step to the closer, which would have no permit to end that turn. The dispatcher's host can take another feeder.
+func (o *Output) shedToSend(v View) *Task { return o.shedInForce(v, !v.Standby) }
+
+// shedInForce returns the task that asks for most, of those that would raise the output.
+func (o *Output) shedInForce(v View, withSteps bool) (most *Task) {
 	for _, t := range o.Tasks {
-		if o.live(t, v) && !t.Lowered && !o.lowers(t, o.position(v)) && (most == nil || t.To >= most.To) {
+		if (withSteps || !t.Step) && o.live(t, v) && !t.Lowered && !o.lowers(t, o.position(v)) && (most == nil || t.To >= most.To) {
 			most = t
 		}
 	}
@@ -124,8 +127,8 @@ func (o *Output) mayTrip(t *Task, v View) bool {
 		return false
 	case o.Sense == Contact && o.shows(t, r) && !o.doubtsOpen(t, v), o.Toggles && !o.mayPulse(t, v):
 		return false
-	case v.Standby: // The closer would have no permit to end a step's turn, and the dispatcher's host can take another feeder.
-		return !t.Step && !o.Once && (r.Known || !o.Level)
+	case v.Standby:
+		return !o.Once && (r.Known || !o.Level)
 	}
 	return !o.Once || !o.unrecorded(t, v)
 }

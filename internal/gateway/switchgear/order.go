@@ -41,7 +41,7 @@ type Order struct {
 	// Step is set if it is one of a dispatcher's steps, which are by hand too. All steps of one order of theirs have one Plan.
 	Step bool  `json:"step,omitempty"`
 	Plan int64 `json:"plan,omitempty"`
-	// Opposed is set if it is a step that more voters have held than could be liars.
+	// Opposed is set if it is a step or a close by name that more voters may have held than could be liars.
 	Opposed bool `json:"opposed,omitempty"`
 	// Began is when the first step of a step's order was opened.
 	Began time.Time `json:"began,omitzero"`

@@ -72,9 +72,7 @@ type Lock struct {
 type View struct {
 	Clocks
 	Position Reading
-	// Load is the breaker's in MW, or nil.
-	Load *float64
-	Lock func(*Task) Lock
+	Lock     func(*Task) Lock
 	// LockedOut is when its lockout may last have been set, as far as this process has seen.
 	LockedOut time.Time
 	// Standby is set while another gateway is the output's closer. Since is when this one started, or last stood by.

@@ -1,7 +1,6 @@
 package switchgear
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -15,8 +14,6 @@ const (
 	bounceFor = 250 * time.Millisecond
 	// mostCounted is how far one shed may move a count of operations: by its trip, and by a close just before that had not been counted yet.
 	mostCounted = 2
-	// leftOver is the most of its load that an open breaker's meter may show.
-	leftOver = 0.05
 )
 
 // Permit is the evidence that a shed of the mesh has opened a breaker, and that nobody has moved it since.
@@ -47,9 +44,6 @@ type Permit struct {
 	// vouched is when the count last did, and countChanged when it took its value. pinned is set once it may move no more.
 	vouched, countChanged time.Time
 	pinned                bool
-	// load is what the breaker carried before its trip. unloaded is set if that went in time, and has stayed away while the contact was watched.
-	load     float64
-	unloaded bool
 }
 
 // arm notes a trip that leaves while the output reads Rest. An older reading of a breaker may hide a crew's opening.
@@ -60,13 +54,7 @@ func (o *Output) arm(t *Task, v View) {
 	case o.Level && o.Permit != nil:
 		o.Permit.Level, o.Permit.sent = max(o.Permit.Level, t.To), v.Now
 	case atRest && o.Sense == Contact, o.Level && !r.Known && !o.lowers(&Task{Kind: Shed, To: o.Rest}, r):
-		last := o.armed
 		o.armed = &Permit{Shed: t.Opened, Level: t.To, Seen: v.Up, sent: v.Now}
-		if last != nil && last.unloaded {
-			o.armed.load, o.armed.unloaded = last.load, true
-		} else if v.Load != nil {
-			o.armed.load = math.Abs(*v.Load)
-		}
 		if !r.Counted.IsZero() {
 			o.armed.Untripped = &r.Operations
 		}
@@ -76,16 +64,14 @@ func (o *Output) arm(t *Task, v View) {
 // followPermit grants the permit when the breaker opens, and ends it on any sign of another hand.
 func (o *Output) followPermit(v View) {
 	r := v.Position
-	if t := o.shedToSend(v); v.Standby && t != nil && t.Stage == Due && v.Now.Sub(t.Seen) < o.Within && o.Sense == Contact {
+	if t := o.shedInForce(v, true); v.Standby && t != nil && t.Stage == Due && v.Now.Sub(t.Seen) < o.Within && o.Sense == Contact {
 		o.arm(t, v) // The closer's trip is on its way.
 	}
 	if p := o.armed; p != nil {
 		// The time counts from when the trip left until now. A device's answer, or a reading, may have waited through a pause.
-		inTime := v.Up-p.Seen <= o.earnsWithin()
-		switch p.followLoad(v, inTime); {
-		case o.Sense == Blind && o.command == nil, r.Known && r.Level > o.Rest && (inTime || p.unloaded):
+		switch inTime := v.Up-p.Seen <= o.earnsWithin(); {
+		case o.Sense == Blind && o.command == nil, r.Known && r.Level > o.Rest && inTime:
 			o.Permit, o.armed, p.earned, p.Seen, p.watched = p, nil, v.Now, v.Up, v.Up
-		case p.unloaded:
 		case !inTime, r.Known && o.command == nil && r.Taken.Sub(p.sent) > o.Within+tryEvery:
 			o.armed = nil
 		}
@@ -105,15 +91,6 @@ func (o *Output) LockedOutSince(moment time.Time, v View) bool {
 		return false
 	}
 	return v.Now.Add(p.LockedOut + seenEvery + BlindFor - v.Up).After(moment)
-}
-
-// followLoad lets a meter that has shown the trip in time vouch for a slow contact, for up to BlindFor.
-func (p *Permit) followLoad(v View, inTime bool) {
-	if !v.Position.Known {
-		p.load = 0
-	}
-	gone := v.Load != nil && math.Abs(*v.Load) < leftOver*p.load
-	p.unloaded = gone && (inTime || p.unloaded) && v.Up-p.Seen <= BlindFor
 }
 
 // earnsWithin is how soon after its trip an output must be seen to have moved. A breaker that is seen open later may have stuck, and been opened by a crew.

@@ -18,12 +18,18 @@ import (
 // expiryMargin is taken off a command's life, since a broker counts it in whole seconds of its own clock.
 const expiryMargin = time.Second
 
-// closeLife is how long a broker may keep a close. With less, one that is read at the end of a second could be dropped at once.
-const closeLife = 2 * time.Second
+// briefLife is how long a broker may keep a command that must not wait. With less, one that is read at the end of a second could be dropped at once.
+const briefLife = 2 * time.Second
+
+// closeWithin is how long a device that checks the expiry may take a close. That leaves room for its clock.
+const closeWithin = 5 * time.Second
 
 // publish retains nothing, so that a device which subscribes later gets no old command.
 func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJSON bool) error {
 	s := b.live.Load()
+	if soon := time.Now().Add(closeWithin); c.Closes && soon.Before(c.Expires) {
+		c.Expires = soon
+	}
 	payload, err := encode(c, asJSON)
 	if s == nil || err != nil {
 		return field.NotSent(cmp.Or(err, b.fault(), errNoBroker))
@@ -54,8 +60,8 @@ func (b *broker) publish(ctx context.Context, topic string, c field.Command, asJ
 	}
 	// The broker counts from when it reads the command, which may be at the end of the attempt.
 	life := left - expiryMargin - limit
-	if c.Closes {
-		life = min(life, closeLife)
+	if c.Closes || c.Repeats {
+		life = min(life, briefLife)
 	}
 	*message.Properties.MessageExpiry = uint32(life / time.Second)
 	if err := field.GiveUpAfter(s.socket, limit); err != nil {

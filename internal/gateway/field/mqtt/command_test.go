@@ -25,3 +25,16 @@ func TestBrokerKeepsATripWhileItsOrderLastsAndACloseForTwoSeconds(t *testing.T) 
 		}
 	})
 }
+
+func TestOnlyACloseTellsItsDeviceToTakeItSoonOrNever(t *testing.T) {
+	onStage(t, field.Settings{}, func(*stage) {}, func(s *stage) {
+		ends := time.Now().Add(time.Minute)
+		for i, expires := range []time.Time{ends, time.Now().Add(closeWithin)} {
+			tooltest.Must(0, s.trip.Write(s.t.Context(), field.Command{Order: "x", Repeats: i == 0, Closes: i == 1, Expires: ends}))
+			sent := heardOf[*packets.Publish](s)[i].Properties
+			if *sent.MessageExpiry != 2 || !slices.Contains(sent.User, packets.User{Key: "expires", Value: stamp(expires)}) {
+				t.Errorf("command %d is kept for %d s, and says %v", i, *sent.MessageExpiry, sent.User)
+			}
+		}
+	})
+}
