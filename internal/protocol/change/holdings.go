@@ -43,6 +43,9 @@ func (h *hearing) judgeRisk(risk history.Risk, outlives bool) error {
 	case risk.Handover:
 		return refuse("the manifest retires or replaces hosts without which the voters that %q had under manifest %d cannot hand over, "+
 			"and no host has said that they have: keep them until `qmesh status` shows no handover waiting. If they are lost, draft it with --force-handover", name, risk.Term)
+	case risk.Shares:
+		return refuse("the manifest retires hosts that keep needed copies of the pruned rounds of %q: keep them until an archiver is up and no longer refilling. "+
+			"If too few voters stay to take those over, run `qmesh prune` on them, or name more archivers"+otherwise, name)
 	case risk.Term == 0:
 		return refuse("the manifest retires or replaces hosts that may hold the last copies of the pruned rounds of %q: "+
 			"keep them until an archiver that stays is up and no longer refilling"+otherwise, name)

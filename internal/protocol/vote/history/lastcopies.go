@@ -21,7 +21,9 @@ type Risk struct {
 	Handover bool
 	// Final is set if that term would be left with no quorum, which it needs to turn a lock on a tally into its record.
 	Final bool
-	// keepers holds the present and former archivers that are retired, if Term is 0.
+	// Shares is set if the pruned rounds are those that voters keep.
+	Shares bool
+	// keepers holds the present and former archivers that are retired, or else those voters, if Term is 0.
 	keepers []core.HostID
 }
 
@@ -54,6 +56,13 @@ func Risks(chain *manifest.Chain, next *manifest.Manifest, displaced ...core.Hos
 		if len(keepers) > 0 {
 			risks = append(risks, Risk{Authority: id, keepers: keepers})
 		}
+		sharers, err := retiredSharers(chain, id, func(host core.HostID) bool { return leaves(host) && retired(host) }) // A new machine copies its share.
+		if err != nil {
+			return nil, err
+		}
+		if len(sharers) > 0 {
+			risks = append(risks, Risk{Authority: id, Shares: true, keepers: sharers})
+		}
 		if spec := &next.Authorities[id]; spec.Term == next.Number && spec.ForcedFrom != 0 {
 			continue
 		}
@@ -77,6 +86,24 @@ func Risks(chain *manifest.Chain, next *manifest.Manifest, displaced ...core.Hos
 		}
 	}
 	return risks, nil
+}
+
+// retiredSharers returns the retired hosts that have voted since the archivers were first too few for an electorate.
+func retiredSharers(chain *manifest.Chain, id manifest.AuthorityID, retired func(core.HostID) bool) (hosts []core.HostID, _ error) {
+	archivers, shared := chain.Latest().Archivers, false
+	for _, term := range chain.Terms(id) {
+		a, err := tally.Of(chain, tally.Slot{Authority: id, Term: term})
+		if err != nil {
+			return nil, err
+		}
+		shared = shared || (len(archivers) >= MinArchivers && VotersCopies(len(a.Members), len(archivers)) > 0)
+		for _, host := range a.HostIDs() {
+			if shared && retired(host) && !slices.Contains(archivers, host) && !slices.Contains(hosts, host) {
+				hosts = append(hosts, host)
+			}
+		}
+	}
+	return hosts, nil
 }
 
 // stayers returns the members of a term whose machines of that time are still in the mesh under the next manifest.
@@ -106,6 +133,8 @@ type holdings struct {
 	shown uint64
 	// undecided is its oldest slot that may hold a tally whose record it lacks, or endOfTime.
 	undecided uint64
+	// keepsPruned is set if it holds an outcome that others may have deleted.
+	keepsPruned bool
 }
 
 func (h holdings) Put(w *wire.Writer) {
@@ -115,10 +144,11 @@ func (h holdings) Put(w *wire.Writer) {
 	w.Bool(h.refilled)
 	w.Uint(h.shown)
 	w.Uint(h.undecided)
+	w.Bool(h.keepsPruned)
 }
 
 func readHoldings(r *wire.Reader) holdings {
-	return holdings{readStanding(r), r.Uint(), r.Uint(), r.Bool(), r.Uint(), r.Uint()}
+	return holdings{readStanding(r), r.Uint(), r.Uint(), r.Bool(), r.Uint(), r.Uint(), r.Bool()}
 }
 
 // onHoldings answers once all that it tells of is on disk, since other holders may leave on its word.
@@ -133,6 +163,7 @@ func (l *Log) onHoldings(answer func([]byte)) {
 
 func (l *Log) holdings() holdings {
 	h := holdings{standing: l.standing(false), lastUsed: l.LastUsed(endOfTime), shown: l.marks.shown, undecided: endOfTime}
+	h.keepsPruned = l.LastDecided(l.archivedBelow()) != 0
 	// A start that is certified may lie ahead. Until then the old voters have slots to seal, and the new ones need them for that.
 	if !l.spec().Retired {
 		h.term = l.judge.TermAt(l.id, l.present())
@@ -244,6 +275,9 @@ func (l *Log) outlives(risk Risk, next *manifest.Manifest, answers map[core.Host
 		if stays(archiver) {
 			archived = max(archived, answers[archiver].archived)
 		}
+	}
+	if risk.Shares {
+		return l.sharesOutlive(risk.keepers, next, archived, answers)
 	}
 	term := risk.Term
 	if term == 0 { // The marks came with the answers.

@@ -97,6 +97,8 @@ type Report struct {
 	Unstopped wire.Bits
 	// late holds all slots that have failed after the host pledged them, and perhaps others.
 	late lateRuns
+	// refilling is set on an archiver that may yet get pruned outcomes from others.
+	refilling bool
 	// Unused holds the slots that the host cannot pledge, though they have ended on its clock and it would know of a round there.
 	Unused wire.Bits
 }
@@ -128,6 +130,7 @@ func (r *Report) Put(w *wire.Writer) {
 	wire.PutList(w, r.Awaited, (*wire.Writer).Uint)
 	w.Bytes(r.Unstopped)
 	r.late.Put(w)
+	w.Bool(r.refilling)
 	if r.Unused.Count() > 0 {
 		w.Bytes(r.Unused)
 	}
@@ -137,7 +140,7 @@ func readReport(r *wire.Reader) *Report {
 	report := &Report{
 		wire.ID[manifest.AuthorityID](r), r.Uint(), r.Bits(MaxSpan), r.Bits(MaxSpan), r.Uint(),
 		wire.List(r, MaxSpan, func(r *wire.Reader) termStart { return termStart{r.Uint(), r.Below(MaxSpan)} }),
-		r.Uint(), r.Bool(), wire.List(r, maxAwaited, (*wire.Reader).Uint), r.Bits(MaxSpan), readLateRuns(r), nil,
+		r.Uint(), r.Bool(), wire.List(r, maxAwaited, (*wire.Reader).Uint), r.Bits(MaxSpan), readLateRuns(r), r.Bool(), nil,
 	}
 	if r.Left() > 0 {
 		report.Unused = r.Bits(MaxSpan)
@@ -162,7 +165,7 @@ func (l *Log) onSurvey(r *wire.Reader, answer func([]byte)) {
 	}
 	// A reader that has missed a manifest must not take an old term's word for a slot of the next.
 	if s.Term != a.Slot.Term {
-		answer(tally.Encode(&Report{Authority: l.id, From: s.From, Used: l.used(s), OtherTerm: true}))
+		answer(tally.Encode(&Report{Authority: l.id, From: s.From, Used: l.used(s), OtherTerm: true, refilling: l.refilling()}))
 		return
 	}
 	reply := func() {
@@ -226,7 +229,7 @@ func (l *Log) used(s survey) (offsets wire.Bits) {
 }
 
 func (l *Log) report(s survey) *Report {
-	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn(), Used: l.used(s), Unstopped: l.unstopped(s), late: l.reportLate()}
+	report := &Report{Authority: l.id, From: s.From, Started: l.startedIn(), Used: l.used(s), Unstopped: l.unstopped(s), late: l.reportLate(), refilling: l.refilling()}
 	synced, doubtful := l.pledges.synced, l.pledges.unnoted
 	archived, caughtUp := l.archived(), l.rounds != nil && !l.CatchingUp()
 	running := l.spec().SlotAt(l.env.Wall().Add(-l.deadline()))

@@ -131,7 +131,7 @@ func (l *Log) resumeRefill() {
 	whole := func(host core.HostID) bool { return draws[host] != nil && !draws[host].unfinished }
 	copies, silent := l.copiesOf(Span{From: from, Below: endOfTime}), 0
 	if copies > 0 && from < l.archivedBelow() && !slices.ContainsFunc(l.trustedArchivers(), whole) {
-		for _, voter := range l.thoseInMesh(l.sharers()) {
+		for _, voter := range l.thoseInMesh(l.allSharers()) {
 			if draws[voter] == nil {
 				begin(voter)
 			}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -60,7 +61,31 @@ func (l *Log) sharers() []core.HostID {
 	if err != nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(newest.HostIDs()), func(host core.HostID) bool { return slices.Contains(l.env.Manifest().Archivers, host) })
+	return l.butArchivers(newest.HostIDs())
+}
+
+// allSharers also returns the former ones, which keep their shares until others have taken them.
+func (l *Log) allSharers() (hosts []core.HostID) {
+	for _, term := range l.terms() {
+		if a, err := l.term(term); err == nil {
+			hosts = append(hosts, a.HostIDs()...)
+		}
+	}
+	return l.butArchivers(slices.Compact(slices.Sorted(slices.Values(hosts))))
+}
+
+func (h *History) butArchivers(hosts []core.HostID) []core.HostID {
+	return slices.DeleteFunc(slices.Clone(hosts), func(host core.HostID) bool { return slices.Contains(h.env.Manifest().Archivers, host) })
+}
+
+// sharesOutlive reports whether some hosts keep no pruned outcome, or else enough voters stay to copy their shares from an archiver that has all below a slot.
+func (l *Log) sharesOutlive(leaving []core.HostID, next *manifest.Manifest, archived uint64, answers map[core.HostID]holdings) bool {
+	mayKeep := func(host core.HostID) bool {
+		said, answered := answers[host]
+		return !answered || said.keepsPruned
+	}
+	staying := slices.DeleteFunc(l.thoseInMesh(l.sharers()), func(host core.HostID) bool { return !next.Active(host) })
+	return !slices.ContainsFunc(leaving, mayKeep) || (archived >= max(l.archivedBelow(), 1) && len(staying) >= l.copiesOf(Span{From: 0, Below: endOfTime}))
 }
 
 // line returns the order for a slot. A voter that comes or goes changes no other's place among the rest.

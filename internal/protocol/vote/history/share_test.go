@@ -141,3 +141,51 @@ func TestOperatorsArchiveRelievesAVoterOfItsShare(t *testing.T) {
 	w.Run(time.Minute)
 	w.wantHolders(slot, 7, 8)
 }
+
+func TestFormerVoterIsNotRetiredWithTheLastCopyOfItsShare(t *testing.T) {
+	w, slot, keeper := sharedOut(t)
+	w.Hosts[7].Crash()
+	w.Hosts[8].Crash()
+	w.amend(func(b *manifest.Body) {
+		b.Authorities[0].Voters = append(slices.Delete(slices.Clone(b.Authorities[0].Voters), keeper, keeper+1), 9)
+	})
+	if w.Run(30 * time.Second); w.mayRetire(0, false, manifest.HostID(keeper)) {
+		t.Fatal("it may go while the archivers are down")
+	}
+	w.Hosts[keeper].Crash()
+	w.restart(7, sim.NewDisk())
+	w.restart(8, sim.NewDisk())
+	if w.Run(time.Minute); !w.refilling(7) {
+		t.Fatal("an archiver ended its refill without it")
+	}
+	w.Hosts[keeper].Start()
+	if w.Run(3 * time.Minute); !w.mayRetire(0, false, manifest.HostID(keeper)) || len(w.holders(slot)) != 3 {
+		t.Fatalf("it must stay, and hosts %v hold the tally", w.holders(slot))
+	}
+}
+
+func TestLastVotersOfARetiredAuthorityStayWhileTheyKeepShares(t *testing.T) {
+	w, slot, keeper := sharedOut(t)
+	w.amend(func(b *manifest.Body) { b.Authorities[0].Retired = true })
+	if w.Run(time.Minute); w.mayRetire(9, false, 0, 1, 2, 3, 4, 5, 6) {
+		t.Fatal("they may go, and leave two copies")
+	}
+	w.prune(slot+1, keeper)
+	if w.Run(time.Minute); !w.mayRetire(9, false, 0, 1, 2, 3, 4, 5, 6) {
+		t.Fatal("they must stay, though the operator's archive has the tally")
+	}
+}
+
+func TestNoLossIsDeclaredWhileAllArchiversRefillFromASilentKeeper(t *testing.T) {
+	w, slot, keeper := sharedOut(t)
+	w.Hosts[keeper].Crash()
+	if got := w.read(9, slot-1); !got.Unheld {
+		t.Errorf("beside whole archivers, an empty slot reads %+v", got)
+	}
+	w.Hosts[8].Crash()
+	w.restart(7, sim.NewDisk())
+	w.restart(8, sim.NewDisk())
+	if w.Run(20 * time.Second); w.read(9, slot).Unheld {
+		t.Error("the tally is said to be on no host")
+	}
+}
