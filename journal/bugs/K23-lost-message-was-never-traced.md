@@ -4,4 +4,6 @@ State: open
 
 Known issue (Sending messages): In an earlier batch of simulated schedules one message never arrived, and that was not traced.
 
-Found by a model-run review of version 5's manual, journal and tests. It has not been run again since, no fix has been tried, and no test shows it.
+Found by a model-run review of version 5's manual, journal and tests.
+
+Its seed was drawn anew before anybody traced it, so no test can show it. [K22](K22-restart-forgets-a-repeat.md) and [PS3](PS3-message-sent-again-gets-a-gap.md) fail the same check. After the fix of K22, seeds 1 to 10,000 broke no promise.

@@ -19,3 +19,5 @@ Found by model-run checks of clients' records, on real hosts, in runs that wiped
 **Test.** Its expected failure became `TestLossThatLeavesNoGapMarksTheNextMessage`.
 
 **Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.
+
+Of five further seeds of `post` on disks that fail, 5715 shows it too: both hosts were wiped within 0.2 s.
