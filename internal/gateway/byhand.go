@@ -44,9 +44,9 @@ func (g *Gateway) closeTask(o *output, given *order) *switchgear.Task {
 
 // voteOnClose agrees unless the gateway's own reading asks for a shed. If the file does not show which question sheds, any that gateways put may.
 func (g *Gateway) voteOnClose() (string, error) {
-	metered := g.sagQuestions()
+	metered := g.sagQuestions("")
 	if len(metered) == 0 {
-		metered = slices.DeleteFunc(slices.Collect(maps.Values(g.questions)), func(q *question) bool { return q.propose == nil || q.restoring() })
+		metered = slices.DeleteFunc(slices.Collect(maps.Values(g.questions)), func(q *question) bool { return q.propose == nil || q.restoring() || q.local })
 	}
 	return unlessSag(metered, "close", "hold")
 }

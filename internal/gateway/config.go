@@ -82,6 +82,7 @@ type questionConfig struct {
 	Propose    *proposeConfig `toml:"propose"`
 	LowerBound *bool          `toml:"lower_bound"`
 	Reserve    bool           `toml:"reserve"`
+	Local      bool           `toml:"local"`
 	Restores   string         `toml:"restores"`
 	ByHand     bool           `toml:"by_hand"`
 	Open       []rowConfig    `toml:"open"`

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -104,6 +105,22 @@ func TestVoterWithADeadOilSensorPassesTheRestoreOfASag(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDeadSensorOfALocalQuestionHoldsBackOnlyItsOwnRestore(t *testing.T) {
+	onBench(t, strings.Replace(otherRestores, "question.hot = {", "question.hot = { local = true,", 1)+declared, func(b *bench) {
+		b.with(func() { b.dark = "a" })
+		b.shed("trip=1")
+		b.wantVoteByHand("staged", "100")
+		b.order("restore", "restore")
+		b.want(5*second, "shut=1", "")
+		b.darken("", 0)
+		b.set("a", 95)
+		b.wantVoteByHand("cool", "hold")
+		b.set("a", 60)
+		b.set("frequency", 48.8)
+		b.wantVoteByHand("cool", "hold")
+	})
 }
 
 func TestBlindSpellEndsNoMismatchInASag(t *testing.T) {

@@ -216,7 +216,7 @@ func (g *Gateway) needOf(q *question) need {
 // dipOutlasted reports whether gateways' restore has expired while a dip, too brief for a shed, held closes back. It needs the gateway's lock.
 func (g *Gateway) dipOutlasted(restore *question, o *order, now switchgear.Clocks) bool {
 	return o != nil && o.Question == restore.name && !o.ByHand && now.Left(&o.Order) == 0 &&
-		slices.ContainsFunc(g.sagQuestions(), func(q *question) bool { return q.meter.Outlasted(&o.Order) })
+		slices.ContainsFunc(g.sagQuestions(restore.subject), func(q *question) bool { return q.meter.Outlasted(&o.Order) })
 }
 
 // calmFor returns the date up to which orders are of earlier events than a proposal that is made now.

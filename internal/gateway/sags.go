@@ -23,10 +23,10 @@ func (q *question) asksToShed(value float64) bool {
 	return err == nil && passes && option != q.otherwise && (callsReserve || !q.takesBack(option))
 }
 
-// sagQuestions returns those whose readings show whether load should be shed.
-func (g *Gateway) sagQuestions() (metered []*question) {
+// sagQuestions returns those whose readings show whether load should be shed. A local one counts only for its own subject.
+func (g *Gateway) sagQuestions(subject string) (metered []*question) {
 	for _, q := range g.questions {
-		if q.point != nil && q.shedsLoad() {
+		if q.point != nil && q.shedsLoad() && (!q.local || q.name == subject) {
 			metered = append(metered, q)
 		}
 	}
@@ -46,12 +46,12 @@ func readSag(questions []*question) (sag bool, unread error) {
 // It also returns why such a reading is missing. It needs the gateway's lock.
 func (g *Gateway) sag() (sag bool, unread error) {
 	now := g.clocks()
-	sag, unread = readSag(g.sagQuestions())
+	sag, unread = readSag(g.sagQuestions(""))
 	for _, q := range g.questions {
 		inForce := func(o *order) bool {
 			return o.Question == q.name && !o.ByHand && !o.Void && !q.takesBack(o.Winner) && now.Left(&o.Order) > 0
 		}
-		sag = sag || (q.shedsLoad() && (q.meter.InEvent() || slices.ContainsFunc(g.state.Orders, inForce)))
+		sag = sag || (q.shedsLoad() && !q.local && (q.meter.InEvent() || slices.ContainsFunc(g.state.Orders, inForce)))
 	}
 	return sag, unread
 }
@@ -67,11 +67,11 @@ func opposed(o *verify.Outcome, hold string) bool {
 
 // gridFor returns what the gateway's own meters say of a task that puts load back. It needs the gateway's lock.
 func (g *Gateway) gridFor(o *output, t *switchgear.Task, now switchgear.Clocks) switchgear.Grid {
-	if t.Opposed && len(g.sagQuestions()) == 0 {
+	if t.Opposed && len(g.sagQuestions("")) == 0 {
 		return switchgear.Sagging
 	}
 	grid := switchgear.Calm
-	for _, q := range g.sagQuestions() {
+	for _, q := range g.sagQuestions(o.subject) {
 		if o.Level && q.name != o.subject {
 			continue
 		}

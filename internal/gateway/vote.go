@@ -84,7 +84,7 @@ func (g *Gateway) choose(m *client.Motion) (string, error) {
 		return q.otherwise, nil
 	}
 	if err == nil && (q.restoring() || (q.takesBack(option) && !q.reserve)) {
-		return unlessSag(g.sagQuestions(), option, q.otherwise)
+		return unlessSag(g.sagQuestions(q.subject), option, q.otherwise)
 	}
 	return option, err
 }

@@ -1,6 +1,6 @@
 # BG4: a dip of 0.3 s left a feeder off
 
-State: limit
+State: partly fixed
 
 Known issue (Switching): A sag or a dead line that outlasts a restore leaves a feeder off, and pages, if its gateway is no proposer and no proposer saw it. Restore by hand.
 
@@ -14,3 +14,5 @@ Found by a model-run test of the gateway, on real hosts.
 - **Not chosen.** A message to the proposer. An agent has one receiver, so the gateway would take the messages of any program that receives as it.
   Or to repeat each restore for an hour. A breaker that has paged would then close at any time, with a crew on its way.
 - **Tests.** `TestOnlyADipThatCouldBeASagOutlastsARestore` and `TestRestoreThatABriefDipHasOutlastedIsProposedAgain`. `TestFeederComesBackAfterASagThatOnlyItsGatewaySaw` is expected to fail.
+
+**Not yet tried.** A second reading names a further fix: to tell a proposer by another channel than its agent's messages.

@@ -1,6 +1,6 @@
 # K3: two clocks that are ahead from the start lose an order
 
-State: limit
+State: partly fixed
 
 Known issue (Switching): If an actuator's clock and its host's are both ahead from the start, an order that is seen before the voters have told the time is reported as missed, and does not come when the clocks are put right.
 
@@ -14,3 +14,5 @@ Found by a model's reading of the reference, which called it a limit.
 - **What is left.** Until the voters have answered, the two runs above look the same.
 - **Tests.** `TestOrderComesOnceBothClocksThatBeganAheadAreRight` and `TestShedComesOnceBothClocksThatBeganAheadAreRight` fail without the fix. `TestClockIsCalledAheadOnlyByMoreVotersThanMayLie` is the host's part.
   `TestOrderComesOnceBothClocksAreRightThoughNoVoterHadToldTheTime` is expected to fail.
+
+**Not yet tried.** A second reading names a further fix: to work an order's end out again when the voters' answer comes after it.

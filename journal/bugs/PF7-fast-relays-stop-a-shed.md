@@ -1,6 +1,6 @@
 # PF7: two relays with fast clocks made a gateway drop every shed
 
-State: limit
+State: partly fixed
 
 Known issue (Switching): If a gateway's host boots among neighbours with fast clocks, and the voters have booted too, it may page and obey no shed until the clocks agree.
 
@@ -23,3 +23,5 @@ Test: `TestOutsiderAmongFastRelaysIsBorneOutByOneAuthorityThatHasNotBootedWithIt
 
 The two runs: this host and the voters boot with true clocks, and its neighbours are an hour ahead. Or those clocks stood for an hour, and the neighbours are right. All dates and uptimes are the same, and an order from just before the boot is in force only in the first.
 `TestOutsiderAmongFastRelaysKeepsItsTrueTimeThoughTheVotersHaveBooted` is expected to fail.
+
+**Not yet tried.** A second reading names a further fix: to obey an order whose slot is above the newest that a quorum has named since the boot.
