@@ -18,3 +18,5 @@ The opener waits an eighth of a period for the voters that stay, and half of the
 
 **Failed attempts.** The first rule of [FR1](FR1-no-order-while-a-handover-waits.md) wanted only trusted keys, and the second a third of the newest electorate.
 The review's rule, a quorum of the newest, misses a term in between that has other voters.
+
+`publish` refuses a manifest whose new term has no quorum without the hosts that it adds, since that wait would now stop orders: `TestHostsThatAManifestAddsTakeOverNoAuthorityByIt`.

@@ -1,6 +1,6 @@
 # RS1: with one of four voters dead, a restart during a handover stops all rounds
 
-State: partly fixed
+State: limit
 
 Known issue (Voting): With f of 3f+1 voters dead, a reboot or a stop of over a minute of another, during a handover, stops all rounds until a dead one returns or is revoked.
 
@@ -14,7 +14,9 @@ A voter that was merely down when the manifest came is in the same place.
 
 **Why the rest stays.** After a reboot, a stop of over a minute or on a new disk, nothing shows the voter what it has signed. The same hosts see the same when voting on would void a tally. [waits-of-terms.md](../waits-of-terms.md) has that history, and the cures that were built.
 
-**What averts it.** `publish` refuses a new term while a voter is down beside the dead one, if its host reaches most of the mesh: `TestNoTermChangesWhileItsVotersAreTooFewToHandOver`. Nothing averts a restart after the manifest.
+**What averts it.** `publish` refuses a new term while a voter is down beside the dead one, if its host reaches most of the mesh: `TestNoTermChangesWhileItsVotersAreTooFewToHandOver`.
+A voter that lacks its referees says so in its report. `publish` then refuses too, and if the manifest is out, `status` names the hosts that are waited for, while `QmeshHandoverWaits` pages: `TestNoTermChangesWhileARebootedVoterLacksItsReferees`.
+Nothing averts a restart after the manifest.
 
 **What ends it.** The dead voter comes back, is revoked, or the handover is forced. It takes 3f+1 voters with f of them dead, so 4, 7, 10 and 13 have it, and 5 and 8 do not.
 

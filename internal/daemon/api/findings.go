@@ -48,6 +48,8 @@ func (v authorityView) words(f watch.Finding) string {
 		return "no actuator may act on its tallies until the handover ends, since too few of the old voters keep their keys and stay in the new electorate"
 	case watch.HandoverWaits:
 		return "a new electorate waits for the old one to hand over"
+	case watch.AwaitsReferees:
+		return "voters that have restarted cannot hand over without " + some(hosts) + ": start those, or revoke them"
 	case watch.TooFewAgents:
 		return fmt.Sprintf("only %d of its %d agents are left, too few for any option to have the winning share", f.Count, agents)
 	case watch.WentWithout:

@@ -3,6 +3,7 @@ package change_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/watch"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
 
@@ -67,14 +69,15 @@ func TestNoTermChangesWhileItsVotersAreTooFewToHandOver(t *testing.T) {
 	w := newWorld(t, voters(0, 1, 2, 3))
 	w.each((*sim.Host).Crash, 1, 2)
 	w.want("too few voters", w.timely(voters(0, 1, 2, 3, 4)))
-	w.each((*sim.Host).Start, 1)
+	w.each((*sim.Host).Start, 1, 2)
 	w.want("", w.timely(voters(0, 1, 2, 3, 4)))
 }
 
 func TestHostsThatAManifestAddsTakeOverNoAuthorityByIt(t *testing.T) {
 	w := newWorld(t)
 	w.want("let one manifest add them", w.timely(newVoters(4, 0)))
-	w.want("", w.timely(newVoters(4, 0, 1, 2, 3, 4)))
+	w.want("let one manifest add them", w.timely(newVoters(4, 0, 1, 2, 3, 4)))
+	w.want("", w.timely(newVoters(2, 0, 1, 2, 3, 4)))
 }
 
 func TestHostThatIsCutOffTakesAQueueOfManifests(t *testing.T) {
@@ -82,4 +85,24 @@ func TestHostThatIsCutOffTakesAQueueOfManifests(t *testing.T) {
 	w.each((*sim.Host).Crash, 0, 1, 2, 3, 4, 5)
 	w.publish(w.draft(voters(0, 1, 2, 3)))
 	w.want("", w.timely(voters(0, 1, 2, 3, 4)))
+}
+
+func TestNoTermChangesWhileARebootedVoterLacksItsReferees(t *testing.T) {
+	w := newWorld(t, voters(0, 1, 2, 3))
+	w.each((*sim.Host).Crash, 1, 2)
+	w.Hosts[1].Boot++
+	w.each((*sim.Host).Start, 1)
+	w.Run(time.Minute)
+	w.want("cannot hand over without "+w.Hosts[0].Chain.Latest().HostNames([]core.HostID{2}), w.timely(voters(0, 1, 2, 3, 4)))
+
+	w.publish(w.draft(voters(0, 1, 2, 3, 4)))
+	w.Run(time.Minute)
+	named := func(f watch.Finding) bool {
+		return f.Kind == watch.AwaitsReferees && slices.Equal(f.Hosts, []core.HostID{2})
+	}
+	for _, host := range []int{0, 1} {
+		if found := w.Hosts[host].Node.Watch.Judge(0).Findings; !slices.ContainsFunc(found, named) {
+			t.Errorf("host %d does not name the dead voter: %+v", host, found)
+		}
+	}
 }

@@ -74,8 +74,9 @@ const (
 	BallotLeftOut // By its host, from so many tallies.
 	Unconfirmed
 	HandoverWaits
-	TooFewAgents // So many are left.
-	WentWithout  // The last rounds did, without its hosts.
+	AwaitsReferees // Its hosts are the absent.
+	TooFewAgents   // So many are left.
+	WentWithout    // The last rounds did, without its hosts.
 	AgentsSilent
 	OldVotersLost   // Of so many.
 	OldVotersUnseen // The same, but they may have handed over.
@@ -103,6 +104,11 @@ func (w *Watch) Judge(id manifest.AuthorityID) Judgement {
 	j.openers()
 	j.lastRounds()
 	j.ownPart()
+	if w.rounds.Terms.HandoverWaits(id) {
+		if absent := w.AwaitedReferees(id); len(absent) > 0 {
+			j.note(Concern, AwaitsReferees, 0, absent...)
+		}
+	}
 	j.voters()
 	j.margin()
 	return j.Judgement

@@ -104,7 +104,7 @@ func TestHostThatVotesInSpiteOfTheFaultThatItReportsLeavesNoFalseStop(t *testing
 	w.Hosts[3].Crash()
 	w.Run(10 * time.Second)
 	w.Hosts[1].Do(func(n *node.Node) {
-		n.Env.Net.Flood(nil, core.PortWatch, core.ClassAudit, []byte{2, 100, byte(watch.WrongClock), 1, 3, 0, 0, 0})
+		n.Env.Net.Flood(nil, core.PortWatch, core.ClassAudit, []byte{2, 100, byte(watch.WrongClock), 1, 3, 0, 0, 0, 0})
 	})
 	w.Run(5 * time.Second)
 	w.wantGrave(0, watch.Stop, watch.NoQuorum)

@@ -49,6 +49,8 @@ type Report struct {
 	Silent       []round.Voter
 	// Conflicts holds, for each authority that has one, the slot of a tally that is void or whose id was saved twice.
 	Conflicts []tally.Slot
+	// Doubting lists the authorities in which it cannot hand over, since it doubts its disk and a referee is away.
+	Doubting []manifest.AuthorityID
 }
 
 type heldReport struct {
@@ -67,7 +69,7 @@ func (h *heldReport) replace(next *Report, now time.Time) {
 }
 
 func (r *Report) empty() bool {
-	return r.Faults == 0 && len(r.Lost)+len(r.Skewed)+len(r.Silent)+len(r.Conflicts) == 0
+	return r.Faults == 0 && len(r.Lost)+len(r.Skewed)+len(r.Silent)+len(r.Conflicts)+len(r.Doubting) == 0
 }
 
 // Put appends the report.
@@ -80,6 +82,7 @@ func (r *Report) Put(w *wire.Writer) {
 		wire.PutID(w, v.Agent)
 	})
 	wire.PutList(w, r.Conflicts[:min(len(r.Conflicts), maxListed)], func(w *wire.Writer, slot tally.Slot) { slot.Put(w) })
+	wire.PutList(w, r.Doubting[:min(len(r.Doubting), maxListed)], wire.PutID)
 }
 
 func readReport(r *wire.Reader) *Report {
@@ -88,7 +91,7 @@ func readReport(r *wire.Reader) *Report {
 		Silent: wire.List(r, maxListed, func(r *wire.Reader) round.Voter {
 			return round.Voter{Authority: wire.ID[manifest.AuthorityID](r), Agent: wire.ID[manifest.AgentID](r)}
 		}),
-		Conflicts: wire.List(r, maxListed, tally.ReadSlot),
+		Conflicts: wire.List(r, maxListed, tally.ReadSlot), Doubting: wire.List(r, maxListed, wire.ID[manifest.AuthorityID]),
 	}
 }
 
@@ -113,6 +116,9 @@ func (w *Watch) Own() *Report {
 	for id := range manifest.AuthorityID(len(w.env.Manifest().Authorities)) {
 		if c, found := w.rounds.History.Log(id).Conflict(); found {
 			own.Conflicts = append(own.Conflicts, tally.Slot{Authority: id, Number: c.Slot})
+		}
+		if w.rounds.AwaitsReferees(id) && len(w.absentVoters(id)) > 0 {
+			own.Doubting = append(own.Doubting, id)
 		}
 	}
 	note := func(fault Faults, present bool) {

@@ -70,6 +70,16 @@ func (a *authority) offerDate(id string) string {
 	return fmt.Sprintf("if the question is new, ask it under a dated id, such as %q", tally.Dated(name, a.currentSlot()+1))
 }
 
+// AwaitsReferees reports whether this host votes in an authority's term in force, and could sign no stop there for want of its referees.
+func (s *Service) AwaitsReferees(id manifest.AuthorityID) bool {
+	a := s.authorities[id]
+	if a == nil || a.spec().Retired || a.history.Refereed(a.currentSlot()) {
+		return false
+	}
+	inForce, err := a.terms.Agreement(a.currentSlot())
+	return err == nil && inForce.Manifest.VotesIn(s.env.Self, id)
+}
+
 // Hindrance returns what keeps this host from opening one id, as against any other, or nil.
 func (s *Service) Hindrance(id manifest.AuthorityID, motion string) error {
 	a := s.authorities[id]
