@@ -10,6 +10,8 @@ Found by a model-run test of the clients' record, on 15 real hosts.
 
 **Fix.** Hosts of any term since may bring the round. And whatever makes a host drop a recent round of other voters, that page does not count as copied.
 
+A page shows one motion of a slot. So a host that knows of several ids in an earlier term's open slot does not answer for that term, and its own voters must be heard.
+
 **Cost.** With over 64 such rounds open, new voters wait until some close before they judge undated ids.
 
 **Tests.** `TestIDOfAnOpenRoundStaysTakenThroughTwoHandovers`.

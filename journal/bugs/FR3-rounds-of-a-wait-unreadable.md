@@ -1,6 +1,6 @@
 # FR3: hosts that missed a round of a waiting handover could not read it
 
-State: partly fixed
+State: limit
 
 Known issue (Changing the network): Hosts that missed a round cannot read it while its handover waits. Start the new voters.
 
@@ -14,3 +14,5 @@ It sees the same bytes as when a former quorum has been stolen and it has not he
 **Cost.** See FR1.
 
 **Tried again.** See [waits-of-terms.md](../waits-of-terms.md).
+
+`TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.

@@ -1,6 +1,6 @@
 # KH2: a voter that was down when the manifest came never voted in the waiting term again
 
-State: partly fixed
+State: limit
 
 Known issue (Changing the network): No round is saved while a handover waits, if half of the voters started with clocks minutes behind. Set the clocks, and restart those hosts.
 
@@ -13,3 +13,5 @@ Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md). A restar
 **Cost.** One request to each voter, if a wait outlasts a restart.
 
 **Tried again.** See [waits-of-terms.md](../waits-of-terms.md).
+
+`TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.

@@ -1,6 +1,6 @@
 # KH3: a round under clocks that were hours ahead keeps its term from ending
 
-State: partly fixed
+State: limit
 
 Known issue (Changing the network): A handover waits for hours, after a round under clocks that were that far ahead. Forcing it voids that round.
 
@@ -15,3 +15,7 @@ The old term's orders are obeyed during the wait ([FR1](FR1-no-order-while-a-han
 (`TestTermThatSavedUnderClocksThatWereAheadVotesOnUntilItCanStop`). It was not kept: had the handover ended, it would have voided the far tally.
 
 **Cost.** See FH10.
+
+**The two runs.** The far tally is saved, on hosts that are now silent, and an earlier stop would void it. Or nobody saved it. Its endorser sees the same. [The attempt](../patches/kept-slots.patch) to leave such slots to the old term failed.
+
+`TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.

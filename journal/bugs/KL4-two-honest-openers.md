@@ -1,6 +1,6 @@
 # KL4: two honest hosts open one slot when a partition heals just as it begins
 
-State: partly fixed
+State: limit
 
 Known issue (Voting): A slot fails if a partition heals just as two hosts open it.
 
@@ -21,3 +21,7 @@ A rogue gains nothing: the claimant's round would have failed anyway. A voter se
 
 **Tried, for the owed slot that an opener leaves unopened after a hidden claim.** An opener that had lost a round to a rival went on opening any free slot, and not only those that it owns.
 In `TestHiddenClaimsCannotSpoilEveryRetry` it then saved nothing in 6 slots, since each retry fell in a slot that the rogue had claimed unseen. It was not kept: one unopened slot is the lesser loss.
+
+Once both have opened, each side has shown its agents one motion, and a second would let an agent vote twice in a slot.
+
+`TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.

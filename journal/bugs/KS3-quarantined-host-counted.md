@@ -1,6 +1,6 @@
 # KS3: a rogue opener could count a quarantined host for 10 s
 
-State: partly fixed
+State: limit
 
 Known issue (Dealing with an intruder): A compromised opener can count a culprit's votes while the proof spreads.
 
@@ -9,3 +9,8 @@ Found by reading the manual against itself. A proof takes up to 5 s to reach a v
 **Fix.** A voter refuses a tally that counts a host whose proof it held before the round opened. `TestOnlyProofsFromBeforeTheOpeningStopATally` shows it.
 
 **Cost.** An honest opener that gets a proof a whole round trip after a third of its voters loses that one round, and the refusals bring it the proof.
+
+**The two runs.** A voter has no proof yet. In one run there is none, and it must endorse. In the other one is on its way. It sees the same.
+For 2 s after a proof has come, an opener that ignores it also looks like an honest one that has yet to get it.
+
+`TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.

@@ -49,3 +49,10 @@ Found by a model that listed the manual's promises.
 
 A model that wrote none of them read `history/copier.go`, `round/claims.go` and `round/waiting.go` as they now are, and found no fault. It ran nothing but the simulator.
 The copier still ends a pass on few answers. That lifts only its own wait. After a start, a new disk or a new term, a host also waits for a [comparison](FH1-moved-authority-leaves-its-history.md).
+
+## What is left
+
+The opener's `failed` names its motion and has no evidence, and the Go library, the actuator and the archive all take it for that round's alone. A stranded slot's result says `stranded`.
+A review proposed to tell only the proposer so, and to read the slot as `overdue`. That was not built: programs that poll the slot would no longer learn of a failure by the deadline, which the API promises them.
+
+`TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.

@@ -1,6 +1,6 @@
 # KW13: a forced handover voided tallies, or gave a slot two
 
-State: a limit
+State: limit
 
 Known issue (Changing the network): A slot gets two tallies if you force a handover while the old voters are alive and cut off. Make sure that they are off.
 
@@ -13,3 +13,5 @@ what the override is for. So both terms can save in a slot after the new start. 
 
 **A model-made second reading** tried a wait for the old voters, which never ends if they are dead, and a lease that the office must renew. The lease would end it, but would stop a joined quorum that is cut off from the office, and that must keep voting.
 So the limit holds. The voided tally is marked, and `QmeshTallyInConflict` pages with its slot: `TestOldVotersNameTheTallyThatAnOverrideHasVoided`.
+
+`TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.

@@ -1,6 +1,6 @@
 # OV1: the oldest of several decisions was saved last
 
-State: partly fixed
+State: limit
 
 Known issue (Voting): A proposal whose round is overdue is overtaken by the same agent's later ones.
 
@@ -13,3 +13,7 @@ Found by a model-run stress test of version 4. Twelve decisions waited on one ho
 **Limit.** A round that stays overdue for longer is overtaken, and so is one that overlaps the next. To wait for those would stop the queue behind a slot that cannot close.
 
 **Tests.** `TestProposalsAreSavedInTheirOrderThoughRoundsFail` and `TestRetryOvertakesNoOtherAgent`.
+`TestProposalsAreSavedInTheirOrderThoughARoundIsOverdue` is an expected failure, and the first of those its control.
+
+**The two runs.** The slot closes a second later, and the next proposal should have waited. Or it [never closes](KH4-open-slot-stops-pruning.md), and the next must go on, since a quorum can save it. The opener sees the same until it must choose.
+A program that needs the order proposes each decision once the last has its outcome.

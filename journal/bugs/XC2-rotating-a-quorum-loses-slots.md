@@ -1,6 +1,6 @@
 # XC2: rotating all voters' keys at once loses slots
 
-State: partly fixed
+State: open
 
 Known issue (Changing the network): One slot is lost when a third of the voters get new keys at once. Rotate fewer at a time.
 
@@ -23,3 +23,7 @@ A model-run test of real hosts showed it. The store now writes them: `TestRotate
 | Change the key without a new incarnation | The links' certificates, the log's chain and every proof rest on one key for each incarnation. It would save the last slot too, and was not tried |
 
 **Test.** `TestRotatingAllVotersAtOnceLosesNoSlot`. As an expected failure it had crashed the hosts, which is a blackout and no rotation.
+
+Not tried: `publish` could release such a manifest just after the running rounds end.
+
+`TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.

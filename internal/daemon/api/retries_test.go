@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -23,6 +25,21 @@ func queued(t *testing.T, agent manifest.AgentID, id string) *proposal {
 
 // The proposer tries again a moment after each failure, as Decide does.
 func TestProposalsAreSavedInTheirOrderThoughRoundsFail(t *testing.T) {
+	saveInOrder(t, func(mesh *sim.Mesh) { mesh.Run(3800 * time.Millisecond) })
+}
+
+// The voters stop between their ballots and their endorsements, so the opener cannot call the round failed.
+func TestProposalsAreSavedInTheirOrderThoughARoundIsOverdue(t *testing.T) {
+	tooltest.ExpectFailure(t, "OV1", "[1-9] rounds failed")
+	saveInOrder(t, func(mesh *sim.Mesh) {
+		rounds := mesh.Hosts[0].Node.Rounds
+		mesh.RunUntil(time.Minute, func() bool {
+			return mesh.Hosts[0].Disk.Get("endorsed-ids", append(core.RowPrefix(0), "step 1"...)) != nil || len(rounds.Known(0, 1, 2)) > 1
+		})
+	})
+}
+
+func saveInOrder(t *testing.T, untilThePause func(*sim.Mesh)) {
 	mesh := sim.New(sim.Options{Body: sim.Layout("a-b a-c a-d b-c c-d"), Seed: 1})
 	mesh.Run(6 * time.Second)
 	var asked, saved []string
@@ -42,7 +59,7 @@ func TestProposalsAreSavedInTheirOrderThoughRoundsFail(t *testing.T) {
 			q.add(queued(t, 0, asked[step]))
 		}
 	})
-	mesh.Run(3800 * time.Millisecond)
+	untilThePause(mesh)
 	for _, h := range mesh.Hosts[1:] {
 		h.Pause()
 	}

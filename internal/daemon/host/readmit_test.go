@@ -40,10 +40,14 @@ func rotateB(t *testing.T, m *hosttest.Mesh) []byte {
 }
 
 func publish(t *testing.T, m *hosttest.Mesh, at string, file []byte) error {
+	return install(t, m, at, &qmeshv1.InstallManifestRequest{File: file})
+}
+
+func install(t *testing.T, m *hosttest.Mesh, at string, request *qmeshv1.InstallManifestRequest) error {
 	id, _ := m.Chain.Latest().HostByName(at)
 	conn, _ := m.Dial(at)
 	admin := client.Service(conn, m.Secrets[id].OperatorCredential(), qmeshv1connect.NewAdminServiceClient)
-	_, err := admin.InstallManifest(hosttest.Context(t), connect.NewRequest(&qmeshv1.InstallManifestRequest{File: file}))
+	_, err := admin.InstallManifest(hosttest.Context(t), connect.NewRequest(request))
 	return err
 }
 

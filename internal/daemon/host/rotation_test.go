@@ -101,7 +101,7 @@ func TestRotatedHostVotesInTheVeryNextSlot(t *testing.T) {
 			}
 		}
 		saveNext()
-		must(t, publish(t, m, "a", file))
+		must(t, install(t, m, "a", &qmeshv1.InstallManifestRequest{File: file, Anyway: true}))
 		saveNext()
 	})
 }

@@ -27,6 +27,8 @@ type Rounds interface {
 	Open(slot uint64) (*tally.Value, Result)
 	// IDs returns those of all the motions that this host has heard of in such a slot.
 	IDs(slot uint64) []string
+	// Contested reports whether some such slot of a span has motions with several ids. Share gives only one.
+	Contested(slots Span) bool
 	// Share returns what other hosts may copy of such a slot, or nil.
 	Share(slot uint64) *OpenRound
 	// Wants reports whether a peer's round, or its lock, may be news.

@@ -39,6 +39,31 @@ func TestClocksThatAreCorrectedAfterARestoreFreeNoDatedID(t *testing.T) {
 	}
 }
 
+// Host 1 is restored once more after the correction, so it has not seen the step.
+func restoreAfterTheClocksGoBack(t *testing.T, voters int) {
+	w := newWorld(t, layout(voters, voters))
+	w.save()
+	w.Run(time.Minute)
+	hiding, backup := w.Hosts[0].Disk.Copy(), w.Hosts[1].Disk.Copy()
+	w.setClocks(10 * time.Minute)
+	w.dated = true
+	slot, id := hiddenTally(w, false)
+	w.setClocks(0)
+	w.restart(0, hiding)
+	w.restart(1, backup)
+	w.Run(11 * time.Minute)
+	w.wantNotSavedAgain(0, id, slot)
+}
+
+func TestClocksThatGoBackBeforeARestoreFreeNoDatedID(t *testing.T) {
+	tooltest.ExpectFailure(t, "K12", "and again in")
+	restoreAfterTheClocksGoBack(t, 4)
+}
+
+func TestClocksThatGoBackBeforeARestoreFreeNoDatedIDAmongFive(t *testing.T) {
+	restoreAfterTheClocksGoBack(t, 5)
+}
+
 // Host 3 is installed late. Host 0 then poses as new, host 1 gets a new disk, and host 2 is cut off.
 func TestVoterThatStartsLateHelpsToNoSecondFirstStart(t *testing.T) {
 	tooltest.Slow(t)

@@ -28,6 +28,15 @@ func (o openSlots) Open(number uint64) (*tally.Value, Result) {
 	return nil, Result{}
 }
 
+func (o openSlots) Contested(slots history.Span) bool {
+	for number := range o.a.rivalIDs {
+		if slots.Has(number) {
+			return true
+		}
+	}
+	return false
+}
+
 func (o openSlots) Share(number uint64) *history.OpenRound {
 	state := o.state(number)
 	switch sl := o.a.slots[number]; {

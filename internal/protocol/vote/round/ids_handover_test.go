@@ -60,21 +60,36 @@ func TestNewVotersLeaveAnIDToTheOldTermsOpenRoundUntilThatFails(t *testing.T) {
 
 // The first voters are cut off with an open round. Only the second can show it to the third.
 func TestIDOfAnOpenRoundStaysTakenThroughTwoHandovers(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { moveTwiceBesideAnOpenRound(t, false) })
+	t.Run("behind a rival", func(t *testing.T) { moveTwiceBesideAnOpenRound(t, true) })
+}
+
+func moveTwiceBesideAnOpenRound(t *testing.T, rival bool) {
 	body := sim.Layout(complete(12))
 	a := &body.Authorities[0]
-	a.Voters, a.Openers, a.Proposers, a.Deadline = a.Voters[:4], []manifest.HostID{0}, nil, 30*period
+	a.Voters, a.Openers, a.Proposers, a.Deadline = a.Voters[:4], []manifest.HostID{0, 1}, nil, 30*period
 	w := worldOf(t, sim.Options{Body: body})
-	w.rogue().count()
+	old := w.rogue()
+	old.count()
 	moveTo := func(first manifest.AgentID) {
 		w.publish(4, func(b *manifest.Body) {
 			b.Authorities[0].Voters = []manifest.AgentID{first, first + 1, first + 2, first + 3}
 			b.Authorities[0].Openers = []manifest.HostID{manifest.HostID(first)}
 		})
-		w.Run(10 * period)
 	}
-	moveTo(4)
+	if moveTo(4); rival {
+		m := &tally.Motion{Slot: old.Slot, Question: question("rival"), Opened: old.Start(), VoteWithin: old.Deadline / 2}
+		m.Sign(w.Hosts[1].Node.Env.Sign)
+		for _, h := range w.Hosts[5:8] {
+			h.Install(w.Hosts[4].Chain)
+		}
+		old.ballots(m, 4, 5, 6, 7)
+	}
+	w.Run(10 * period)
 	w.Partition(0, 1, 2, 3)
 	moveTo(8)
+	w.Run(10 * period)
+	w.dated = true
 	if term := w.savesIn(8); term != 3 {
 		t.Fatalf("a new id is saved in term %d", term)
 	}

@@ -374,6 +374,17 @@ func TestIncomingOpenerOpensWhileAHandoverWaits(t *testing.T) {
 	}
 }
 
+func TestIncomingOpenerSavesUnconfirmedTalliesWhileTheNewVotersAreAway(t *testing.T) {
+	for _, opener := range []int{1, 7} {
+		w := growing(t, sim.Cheap, func(a *manifest.Authority) { a.Openers = []manifest.HostID{manifest.HostID(opener)} })
+		w.Hosts[0].Crash()
+		w.Run(10 * period)
+		if record := w.want(round.Saved, w.propose(opener), period, opener, 2).Record; w.Hosts[2].Node.Rounds.Terms.Confirmed(record) {
+			t.Errorf("host %d's tally is confirmed", opener)
+		}
+	}
+}
+
 func TestOutgoingOpenerGoesOnWhileAHandoverWaits(t *testing.T) {
 	w := growing(t, sim.Cheap, func(a *manifest.Authority) { a.Openers = []manifest.HostID{4} })
 	w.want(round.Saved, w.propose(0), period, 0)

@@ -81,6 +81,15 @@ func TestSlotsOfALostPeriodAreClosedAFewAtATimeWhileRoundsGoOnAmongFive(t *testi
 	closeALostPeriodWhileRoundsGoOn(t, 5)
 }
 
+func TestClosersAmongFourBusyVotersBeginWhileRoundsGoOn(t *testing.T) {
+	for lost, within := range map[int]time.Duration{1: 3 * time.Second, crowd: 11 * time.Second} {
+		m := loseRounds(t, 4, lost)
+		if m.openAll(7); len(m.began) < lost || slices.Max(slices.Collect(maps.Values(m.began))) > within {
+			t.Errorf("the closers of %d slots began after %v", lost, m.began)
+		}
+	}
+}
+
 func closeALostPeriodWhileRoundsGoOn(t *testing.T, voters int) {
 	m := loseRounds(t, voters, crowd)
 	m.openAll(7)
