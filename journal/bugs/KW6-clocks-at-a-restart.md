@@ -1,6 +1,6 @@
 # KW6: wrong clocks at a restart made a message late, or ended it early
 
-State: limit
+State: partly fixed
 
 Known issue (Sending messages): After a reboot among wrong clocks, a message ends early, or comes late marked `may_be_late`. Put a time in each command.
 
@@ -30,3 +30,5 @@ With one neighbour it may not send or deliver its own copy. That ends the messag
 **Not built.** Never letting neighbours lengthen a life. One fast clock would then end every waiting message at a reboot.
 
 **Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.
+
+**Left to try.** A receiver's host whose own clock calls a message expired could ask the sender's host for it again, as it does at an even split. Slow neighbours alone would then make nothing late.

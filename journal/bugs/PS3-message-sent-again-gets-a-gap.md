@@ -1,6 +1,6 @@
 # PS3: a message that is sent again after a lost disk gets a gap, though it could be delivered
 
-State: limit
+State: partly fixed
 
 Known issue (Sending messages): A message that was queued on a new disk becomes a gap if its host restarts before it meets a neighbour. Both ends are told.
 
@@ -29,3 +29,5 @@ The check is unchanged, so it still reports such schedules.
 **Two runs, for what is left.** A host starts on a disk whose one life took "open" and met nobody. Its neighbours name another life, which sent "close". Either the disk came after that life, or it came before and has been put back. "open" is owed in the first run, and out of order in the second. Only a host that refused all messages after each start, until it had met a neighbour, would avoid that. It could then not even serve two of its own agents while cut off.
 
 **Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.
+
+**Left to try.** A host whose store began empty knows that, and could refuse messages for other hosts until it has met a neighbour. The form with a backup would stay.

@@ -1,6 +1,6 @@
 # UA10: a receiver's old host came back, and made a gap of a message that was consumed
 
-State: limit
+State: partly fixed
 
 Known issue (Sending messages): A consumed message can later get a gap, when its receiver's old host returns.
 
@@ -25,3 +25,5 @@ Its expected failure became `TestGapFromAnOldHostWhoseClockMissedItsDowntimeSays
 **Two runs.** The old host names a session that nobody else knows. Either the sender's disk was lost a moment ago and the gap is owed, or the message was consumed and forgotten, and the clocks have since gone back. Neighbours' clocks would only narrow that to [KW6](KW6-clocks-at-a-restart.md), and a backup gives [TM1](TM1-simulated-crash-takes-back-old-writes.md) with any clock.
 
 **Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.
+
+**Left to try.** The time for which the old host was down is kept only in memory, so a second restart forgets it though every clock is right. Storing it would end that form.

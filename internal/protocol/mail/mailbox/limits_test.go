@@ -132,11 +132,12 @@ func loseBothDisks(t *testing.T, both bool) {
 func queueInALifeThatMeetsNobody(t *testing.T, alone bool) {
 	mesh := newCrowd()
 	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	backup := a.Disk.Copy()
 	mustPost(t, a, toHere(1), 1, "hello")
 	if k.pollFor(mesh, 4*time.Second); alone {
 		mesh.Partition(a.ID)
 	}
-	restart(a, sim.NewDisk())
+	restart(a, backup)
 	mesh.Run(time.Second)
 	postUntil(t, mesh, a, toHere(2), "open", long, mailbox.Queued)
 	restart(a, nil)

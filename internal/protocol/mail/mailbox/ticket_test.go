@@ -64,10 +64,13 @@ func outliveAnOlderReceiver(t *testing.T, event func(*sim.Mesh, func())) {
 	c := mesh.Host("c")
 	attach := attacher(c)
 	var old, ticket uint64
+	backup := c.Disk.Copy()
+	restart(c, nil)
+	mesh.Run(time.Second)
 	attach(0, &old)
 	mesh.Partition(c.ID)
 	c.ClockError = to1970
-	restart(c, sim.NewDisk())
+	restart(c, backup)
 	attach(0, &ticket)
 	event(mesh, func() { attach(ticket, &ticket) })
 	newer, older := attach(ticket, nil), attach(old, nil)
