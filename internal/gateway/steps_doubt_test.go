@@ -25,6 +25,11 @@ func TestStandbyTripsForNoStepSinceNoneCouldCloseAgain(t *testing.T) {
 			}
 		})
 		standby.want(time.Minute, "", missed)
+		standby.g.locked(func() {
+			if why := standby.g.report().Breakers[0].Why; why != "it was left to the first gateway, and has not been seen to take" {
+				t.Errorf("its reason is that %s", why)
+			}
+		})
 		give(b.outcome("", "shed", "30"))
 		standby.want(5*second, "trip=1", "")
 	})

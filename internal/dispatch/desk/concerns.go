@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,6 +35,37 @@ func (p *planner) excess() []*feeder {
 	coming := p.unneeded()
 	stuck := where(p.feeders, func(f *feeder) bool { return f.counts && f.turn.wanted() && (!f.closable() || !p.mayRelease(f)) })
 	return spare(stuck, p.surplusKW()-loadKW(coming...))
+}
+
+// overshotKW returns the surplus if the order's last trips have proved needless, as when those that they made up for took after all.
+// A plan stops once it has enough, so its own surplus is less than one of the feeders that it opens.
+func (p *planner) overshotKW() int64 {
+	staying := where(p.feeders, func(f *feeder) bool { return f.counts && f.turn.wanted() && f.turn.Owed.IsZero() && !p.due(f) })
+	own := where(staying, func(f *feeder) bool { return !p.inherited(f) && f.turn.Changed == f.turn.Slot })
+	if len(own) == 0 || !p.live(p.now) {
+		return 0
+	}
+	last := slices.MaxFunc(own, func(a, b *feeder) int {
+		return cmp.Or(cmp.Compare(a.turn.Slot, b.turn.Slot), cmp.Compare(a.load.KW, b.load.KW))
+	})
+	if surplus := loadKW(staying...) - int64(p.order.KW); surplus >= loadKW(last) {
+		return surplus
+	}
+	return 0
+}
+
+// noteRetrips marks the feeders that have opened again within seconds of a step's close, or while its order was still bringing load back.
+// The mark is stored, since a gateway that restarts no longer knows when a breaker moved.
+func (p *planner) noteRetrips() {
+	for _, f := range where(p.feeders, func(f *feeder) bool { return !f.reopened.IsZero() && !f.turn.Retripped }) {
+		later := func(other *feeder) bool {
+			return p.inherited(other) && f.reopened.Sub(other.turn.Released) < confirmWithin
+		}
+		inStages := p.inherited(f) && !f.restored.Before(p.began) && (p.descending() || slices.ContainsFunc(p.feeders, later))
+		if inStages || f.reopened.Sub(f.restored) < confirmWithin {
+			f.turn.Retripped, p.Turns[f.at] = true, f.turn
+		}
+	}
 }
 
 // narrowed says why the order cannot be carried out as it was given, if it cannot.
@@ -79,6 +111,8 @@ func (p *planner) orderConcerns(v *qmeshv1.SheddingView) (lines []string) {
 	}
 	if excess := p.excess(); len(excess) > 0 {
 		lines = append(lines, "more is off than is ordered, and this order may not close these or cannot reach them: "+names(excess))
+	} else if kw := p.overshotKW(); kw > 0 {
+		lines = append(lines, fmt.Sprintf("more is off than is ordered, by %v MW. What can be spared comes back in stages, once it has been off for %v", megawatts(kw), p.rights.Rotation))
 	}
 	if ask := p.asked(p.now); ask != nil {
 		lines = append(lines, fmt.Sprintf("%s asks for %s MW off, which one of %q must approve", ask.Asker, step.MW(ask.KW), p.Table.Approvers(ask.Asker)))
@@ -102,7 +136,7 @@ func (p *planner) feederConcerns(v *qmeshv1.SheddingView) (lines []string) {
 		return f.expected() || f.unheard && f.state == opening && p.started.Sub(f.turn.Tripped) >= confirmWithin
 	})
 	name("off by an automatic shed or one by hand, which `qmesh restore` does not end", func(f *feeder) bool { return f.shedAside })
-	name("open again within seconds of its close, so protection may have tripped it", func(f *feeder) bool { return f.retripped })
+	name("open again soon after its close, so protection may have tripped it", func(f *feeder) bool { return f.turn.Retripped && f.state == out })
 	name("off for too long", p.tooLong)
 	name("off, though the table no longer lets orders shed it", func(f *feeder) bool { return f.turn.isOff() && !f.Ordered })
 	for _, gateway := range v.GetDiffering() {

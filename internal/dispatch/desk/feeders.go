@@ -49,8 +49,8 @@ type feeder struct {
 	unbarred, again bool
 	// shedAside is set if it is out by a question of the gateways, or that question's restore has left it open.
 	shedAside bool
-	// retripped is set if it is out since just after a step closed it.
-	retripped bool
+	// If it is out since a known time after a step closed it, restored and reopened date those two moves.
+	restored, reopened time.Time
 	// inStep is set if the standing step names it.
 	inStep bool
 }
@@ -138,7 +138,9 @@ func (f *feeder) judge(s sight, o *report.Order, drill bool) {
 		f.state, f.why = failedToClose, cmp.Or(s.Why, "it still reads open")
 	case s.Position == report.Open:
 		f.state, f.shedAside = out, s.OtherShed
-		f.retripped = o.Wants == report.Closed && o.Before == report.Open && o.Undone && !s.Moved.IsZero() && s.Moved.Sub(o.Took) < confirmWithin
+		if o.Wants == report.Closed && o.Before == report.Open && o.Undone {
+			f.restored, f.reopened = o.Took, s.Moved
+		}
 		if byQuestion := s.Order != nil && !strings.HasPrefix(s.Order.ID, step.IDPrefix); byQuestion && (s.Order.Wants == report.Open || s.Alarm != "") {
 			f.shedAside, f.why = true, s.Why
 		}

@@ -20,6 +20,7 @@ func (d *Desk) standing(now time.Time) (p *planner, dispatcher string) {
 	if slices.ContainsFunc(p.feeders, func(f *feeder) bool { return f.turn.overruled(p.began) && d.stoodStill(f.turn.On) }) {
 		d.Yielded = p.began
 	}
+	p.noteRetrips()
 	return p, dispatcher
 }
 

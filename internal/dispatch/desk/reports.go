@@ -16,6 +16,8 @@ const (
 	credible = 2
 	// longestText bounds each of a gateway's reasons.
 	longestText = 300
+	// openShare is the share of its load below which a feeder's meter shows a trip.
+	openShare = 0.05
 )
 
 // heard is what a gateway has last said of the feeders that are its own.
@@ -136,7 +138,7 @@ func (d *Desk) listening(now time.Time) bool {
 	return d.answered(now).slot == 0 && now.Sub(d.started) < report.Every+confirmWithin
 }
 
-// sight is where a feeder stands, by the first of its gateways that says, unless another has seen it move since.
+// sight is where a feeder stands, by the first of its gateways that says, unless another has seen it move since, or reads it open while the first only pretends.
 type sight struct {
 	*heard
 	*report.Breaker
@@ -148,8 +150,9 @@ func (d *Desk) sight(at int, now time.Time) (s sight, seen bool) {
 	for i, gateway := range d.Table.Gateways(at) {
 		if h := d.reports[gateway]; !d.silent(h, now) {
 			if b := h.breakers[at]; b != nil && (b.Position == report.Open || b.Position == report.Closed) {
+				trulyOpen := seen && s.watchOnly && !h.watchOnly && b.Position == report.Open
 				// The first may have died since it spoke.
-				if !seen || b.Position != s.Position && h.watchOnly == s.watchOnly && h.at.After(s.at) && b.Moved.After(s.sent) {
+				if !seen || trulyOpen || b.Position != s.Position && h.watchOnly == s.watchOnly && h.at.After(s.at) && b.Moved.After(s.sent) {
 					s, seen = sight{h, b, i == 0}, true
 				}
 			}
@@ -300,6 +303,7 @@ func (d *Desk) closedAt(t *Turn, s sight) time.Time {
 
 func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 	o, t := d.stepOrder(s), d.turn(at)
+	t.Retripped = false
 	if !t.Held || t.isOff() && !s.knows(t.Slot, t) && t.OffBy == 0 { // The second is a report from before the trip.
 		return
 	}
@@ -316,6 +320,9 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 		t.Failed = closedByOthers
 	case t.On.IsZero() && d.missedTrip(t, s):
 		t.Failed = cmp.Or(s.refused, s.Why, "it still reads closed")
+		if !s.closer {
+			t.Failed = cmp.Or(s.refused, "it still reads closed, and "+d.whySilent(at, now))
+		}
 	case t.On.IsZero() && o.Slot == t.Slot:
 		d.noteLoad(at, s)
 	}
@@ -323,10 +330,12 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 
 // missedTrip reports whether a report of a closed breaker shows that its trip has failed. An old one shows nothing, however long ago it came.
 // A trip that waits for the voters has not failed: that of any other feeder would wait as well.
+// One that the meter shows has all its time, though its gateway already misses the contact.
 func (d *Desk) missedTrip(t *Turn, s sight) bool {
 	o := d.stepOrder(s)
 	alarmed := s.Alarm != "" && o.Slot == t.Slot && (s.Alarm != "mismatched" || o.Stage == report.Done) // Until then it is an older shed's.
+	unloaded := o.Stage == report.Sent && s.MW != nil && o.MWBefore != nil && math.Abs(*s.MW) < openShare*math.Abs(*o.MWBefore)
 	overdue := s.at.Sub(t.learned) >= confirmWithin && s.sent.Sub(t.Tripped) >= confirmWithin
 	onlyKept := t.Changed != t.Slot && o.Wants != report.Open
-	return s.refused != "" || onlyKept || !o.Waits && (alarmed || overdue)
+	return s.refused != "" || onlyKept || !o.Waits && (alarmed && !unloaded || overdue)
 }

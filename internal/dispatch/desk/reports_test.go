@@ -1,6 +1,7 @@
 package desk_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -113,10 +114,7 @@ func TestOrderPassesOverAFeederThatAnOperatorsShedWouldKeepOpen(t *testing.T) {
 
 func TestSecondGatewayThatHasSeenAFeederMoveOutranksAnOlderReport(t *testing.T) {
 	w := newWorld(t, 100, tens(4)...)
-	f := w.body.Feeders
-	f[0].Gateways, f[1].Ordered = append(f[0].Gateways, f[2].Gateways...), false
-	w.publish()
-	w.gateways[1].lie = func(r *report.Report) { r.Breakers = append(r.Breakers, w.breakers[0].Breaker) }
+	w.addStandby(func() report.Breaker { return w.breakers[0].Breaker })
 	w.order(0, 10, 0)
 	w.gateways[0].cut = true
 	w.run(2 * time.Second)
@@ -154,4 +152,106 @@ func TestReportFromBeforeTheEndOfALongTurnSaysNothingOfItsRelease(t *testing.T) 
 			t.Fatalf("it has closed, and the desk shows %v", f)
 		}
 	})
+}
+
+// alarmOnSlowTrips has gateways call a trip missed for as long as its contact has not shown it.
+func (w *world) alarmOnSlowTrips() {
+	for _, g := range w.gateways {
+		g.lie = func(r *report.Report) {
+			for i, b := range r.Breakers {
+				if b.Order != nil && b.Order.Stage == report.Sent {
+					r.Breakers[i].Alarm = "missed"
+				}
+			}
+		}
+	}
+}
+
+func TestTripThatItsMeterShowsIsNotReplacedForItsGatewaysAlarm(t *testing.T) {
+	w := newWorld(t, 100, tens(6)...)
+	for _, b := range w.breakers {
+		b.lag = 6 * time.Second
+	}
+	w.alarmOnSlowTrips()
+	w.order(0, 20, 0)
+	w.run(time.Minute, w.within(20, 20))
+	w.wantView(0, 20, 20)
+}
+
+func TestStuckBreakerWhoseLoadHasGoneIsStillReplaced(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.breakers[0].stuck = true
+	w.gateways[0].lie = func(r *report.Report) { r.Breakers[0].MW = new(0.0) }
+	w.order(0, 10, 0)
+	w.run(11 * time.Second)
+	w.wantOff("f1")
+}
+
+func TestTripsThatTakeAfterTheyWereMadeUpForNeedAttentionUntilTheSurplusIsBack(t *testing.T) {
+	w := newWorld(t, 100, tens(6)...)
+	for _, b := range w.breakers[:2] {
+		b.lag, b.meterLag = 2*time.Second, 2*time.Second
+	}
+	w.alarmOnSlowTrips()
+	w.order(0, 20, 0)
+	w.run(5 * time.Second)
+	w.wantOff("f0 f1 f2 f3")
+	w.run(3*time.Minute, func() {
+		if _, mw := w.off(); mw > 20 {
+			w.wantView(1, 20, mw, "more is off than is ordered")
+		}
+	})
+	w.wantView(1, 20, 20)
+}
+
+func TestFeederThatOpensAgainWhileStagesGoOnNeedsAttentionUntilItIsClosed(t *testing.T) {
+	for _, mw := range []float64{0, 10} {
+		w := newWorld(t, 100, tens(4)...)
+		w.order(0, 20+mw, 0)
+		w.order(0, mw, 0)
+		w.run(12 * time.Second)
+		w.byHand(0, report.Open)
+		w.run(time.Minute)
+		w.wantView(0, mw, mw, "open again")
+
+		w.breakers[0].Moved = time.Time{} // Its gateway has restarted.
+		w.start(0, w.desks[0].Memory)
+		w.run(2 * time.Minute)
+		w.wantView(0, mw, mw, "open again")
+
+		w.byHand(0, report.Closed)
+		w.byHand(0, report.Open)
+		w.wantView(0, mw, mw)
+	}
+}
+
+// addStandby makes the second gateway a standby for f0, of which it says what it is told.
+func (w *world) addStandby(says func() report.Breaker) {
+	f := w.body.Feeders
+	f[0].Gateways, f[1].Ordered = append(f[0].Gateways, f[2].Gateways...), false
+	w.publish()
+	w.gateways[1].lie = func(r *report.Report) { r.Breakers = append(r.Breakers, says()) }
+}
+
+func TestTrueTripOfAStandbyIsNotShownAsPretended(t *testing.T) {
+	for _, pretended := range []report.Position{report.Open, report.Closed} {
+		w := newWorld(t, 100, tens(4)...)
+		w.addStandby(func() report.Breaker { return report.Breaker{Name: "f0", Position: report.Open, OtherShed: true} })
+		w.gateways[0].watchOnly, w.breakers[0].Position = true, pretended
+		w.report()
+		if f := w.desks[0].View(w.now, true).GetFeeders()[0]; f.GetWatchOnly() || f.GetState() != qmeshv1.FeederView_STATE_OUT {
+			t.Errorf("it is open, and the desk shows %v", f)
+		}
+	}
+}
+
+func TestTripThatADeadGatewayHasMissedNamesThatGateway(t *testing.T) {
+	w := newWorld(t, 100, tens(4)...)
+	w.addStandby(func() report.Breaker { return w.breakers[0].Breaker })
+	w.gateways[0].cut = true
+	w.order(0, 10, 0)
+	w.run(time.Minute)
+	if f := w.view(0).GetFeeders()[0]; !strings.Contains(f.GetWhy(), "gateway g0 does not report") {
+		t.Errorf("the desk shows %v", f)
+	}
 }

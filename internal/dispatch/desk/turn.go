@@ -37,6 +37,8 @@ type Turn struct {
 	WatchOnly bool `json:"watchOnly,omitempty"`
 	// Failed is why it did not open, or did not stay open.
 	Failed string `json:"failed,omitempty"`
+	// Retripped is set if it has opened again after its close, as protection would make it, and has not been seen closed since.
+	Retripped bool `json:"retripped,omitempty"`
 
 	// learned is when the desk learned of the step in Changed, and ended when it recorded the outage.
 	learned, ended time.Time

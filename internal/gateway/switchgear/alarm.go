@@ -97,6 +97,8 @@ func (o *Output) trouble(t *Task, v View) (kind, why string) {
 		return o.closeTrouble(t, v)
 	case v.Lock(t).Unread != "":
 		return HeldBack, "its lockout " + v.Lock(t).Unread + " cannot be read"
+	case v.Standby && o.inLine(t) && (over || v.Now.Sub(t.Seen) >= stepWait):
+		return Missed, "it was left to the first gateway, and has not been seen to take"
 	case over:
 		return Missed, cmp.Or(t.Trouble, "it expired before it could be sent")
 	case o.inLine(t) && v.Now.Sub(t.Seen) < stepWait:

@@ -155,6 +155,21 @@ func TestGatewaysFileJoinsTheOfficesSettingsToTheTable(t *testing.T) {
 	}
 }
 
+func TestGatewaysFileNamesEachAuthorityWithFeedersInWhichItVotes(t *testing.T) {
+	body := network()
+	tooltest.Must(lay(t, body))
+	body.Authorities[0].Voters = []manifest.AgentID{0, 1}
+	for _, hasFeeders := range []bool{false, true} {
+		if hasFeeders {
+			body.Feeders[0].Authority = 0
+		}
+		file := string(tooltest.Must(feeders.GatewayFile(body, "id", 1)))
+		if !strings.Contains(file, "authority = 'north'") || strings.Contains(file, "other_authorities = ['south']") != hasFeeders {
+			t.Errorf("south has feeders: %t\n%s", hasFeeders, file)
+		}
+	}
+}
+
 func TestStandbyGetsItsOwnMasterAddressAndClosesNothing(t *testing.T) {
 	body := network()
 	tooltest.Must(lay(t, body))

@@ -57,7 +57,7 @@ func GatewayFile(b *manifest.Body, network string, agent manifest.AgentID, own .
 	}
 	mesh := table(file, "mesh")
 	mesh["network"], mesh["standby"] = network, roles[true] != ""
-	addAuthorities(mesh, authorities)
+	addAuthorities(mesh, append(authorities, votesIn(b, agent)...))
 	equipment := step.NewTable(b, "").Equipment(b.Agents[agent].Name, feeders)
 	for kind, tables := range map[string]map[string]step.Keys{"device": equipment.Devices, "point": equipment.Points, "breaker": equipment.Breakers} {
 		for name, keys := range tables {
@@ -66,6 +66,16 @@ func GatewayFile(b *manifest.Body, network string, agent manifest.AgentID, own .
 	}
 	text, err := toml.Marshal(file)
 	return append([]byte(madeFile), text...), err
+}
+
+// votesIn names the authorities with feeders that count on an agent's vote. A gateway abstains in any that its file leaves out.
+func votesIn(b *manifest.Body, agent manifest.AgentID) (names []string) {
+	for i := range b.Authorities {
+		if a := &b.Authorities[i]; !a.Retired && slices.Contains(a.Voters, agent) && len(step.NewTable(b, a.Name).Feeders) > 0 {
+			names = append(names, a.Name)
+		}
+	}
+	return names
 }
 
 // addAuthorities keeps those that the operator has named.
