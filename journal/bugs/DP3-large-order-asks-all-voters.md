@@ -1,6 +1,6 @@
 # DP3: a step that switches at hundreds of substations is slow
 
-State: limit
+State: open
 
 Known issue (Dispatching): A step at hundreds of substations takes many seconds, and a trip that cannot leave within its 30 s is replaced.
 

@@ -1,6 +1,6 @@
 # K2: a very large order did not settle
 
-State: limit
+State: open
 
 Known issue (Dispatching): Where hosts and gateways lack CPU, a very large order is late or falls short, and says so.
 

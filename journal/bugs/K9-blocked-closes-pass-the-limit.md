@@ -1,6 +1,6 @@
 # K9: a thief whose dropped feeders stay open passes the limit
 
-State: limit
+State: open
 
 Known issue (Dispatching): An intruder with a dispatcher's host, who blocks closes or takes trips back as if they had failed, adds twice the limit in each shortest rotation.
 
@@ -11,6 +11,30 @@ Found by a model's reading of the manual and the journal.
 - **Cause.** Voters count what steps name. None hears of another substation's breakers.
 - **The two runs.** A step withdraws a feeder's trip, and the next opens another. The breaker was stuck, and an honest desk makes up for it. Or it is open, and a thief adds to it. All voters but one see the same. The first run wants their votes, and the second not.
 - **Tests.** `TestThiefWhoBlocksClosesStaysWithinTheLimit` and `TestThiefWhoCallsItsTripsFailedStaysWithinTheLimit`, both expected to fail.
+
+## Two attempts
+
+In [this patch](../patches/voters-count-withdrawn-trips.patch), a voter that sees no sag counts a withdrawn trip until a step that may close has released it.
+A desk that lacks the room keeps the feeder once more and releases it. If that is held, it takes a sag for granted and opens the next.
+It was run in the desk's tests, with slots of 1 s, and not on real hosts.
+
+| Case | Without | With |
+| --- | --- | --- |
+| A thief withdraws a trip each minute, under a limit of 10 MW | Passes the limit | Stays within it |
+| It waits 65 minutes, by when voters have forgotten the step | Passes the limit | Passes the limit |
+| The tests of XD2 and XD23, and 150 seeds | Pass | Pass |
+| A stuck breaker fills the limit. None, all or two of five voters see a sag | Made up for in 2 s | In 4 s |
+| The same with one voter down, and two of the other four see a sag | Made up for in 2 s | 10 of 20 MW are off after 50 s |
+| `TestThiefWhoKeepsAnExemptFeederUsesUpNoLimit` | Passes | Voters refuse an honest step |
+
+It was rejected for the split vote. Two voters hold the release and the other two hold the trip, so an honest shed stops after ordinary faults, with no intruder.
+By its design it also leaves the thief free in a sag.
+
+In [a second patch](../patches/withdrawals-only-in-a-sag.patch), a voter that sees no sag holds any step that only withdraws, and the desk withdraws only once a release has been held.
+It stops the thief outside a sag, however long that waits. It fails on the same split vote, on one of 50 drawn shifts, and on three tests in which a restore overtakes a trip.
+
+Still to try: the first patch, with withdrawn trips on disk, and with voters that agree to their release even in a sag.
+That needs an answer for the gateway that refuses such a close in a sag while the voters count it as done.
 
 | Option, on paper | Why not |
 | --- | --- |
