@@ -42,6 +42,8 @@ type effect struct {
 	held          bool
 	// byStandby is set until its closer answers, which may run as the same agent.
 	byStandby bool
+	// levelOf names the gateway of a level, which reports it only until it is set.
+	levelOf string
 }
 
 // awaitAnswers confirms no message, so the agent's usual receiver still gets them all.
@@ -146,6 +148,12 @@ func (a *answers) note(gateway string, r *report.Report, order *client.Result) {
 		name := gateway + "/" + b.Name
 		if known, is := a.effects[name]; !r.WatchOnly && (!is || known.byStandby || !b.Standby) {
 			a.effects[name] = effectOf(&b, order)
+		}
+	}
+	maps.DeleteFunc(a.effects, func(_ string, its effect) bool { return its.levelOf == gateway })
+	for _, level := range r.Unset {
+		if level.Authority == order.GetAuthority() && !r.WatchOnly {
+			a.effects[gateway+"/"+level.Name] = effect{levelOf: gateway, moving: level.Stage != report.Barred, unmet: "is not seen at its level: its command is " + string(level.Stage)}
 		}
 	}
 	a.owed, a.answered[gateway] = true, true

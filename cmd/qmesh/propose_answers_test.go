@@ -181,3 +181,14 @@ func TestOrderByHandSucceedsOnlyIfItsBreakersStandAsOrdered(t *testing.T) {
 		})
 	}
 }
+
+func TestOrderByHandSucceedsOnlyOnceItsLevelsAreSet(t *testing.T) {
+	a, order := answers{answered: map[string]bool{}, effects: map[string]effect{}}, &client.Result{Authority: "main"}
+	a.note("b", &report.Report{Unset: []report.Level{{Name: "mw", Authority: "main", Stage: report.Sent}}}, order)
+	if !a.lacking() || !a.unsettled() {
+		t.Error("it does not wait for the level, or succeeds without it")
+	}
+	if a.note("b", &report.Report{}, order); a.lacking() || a.unsettled() {
+		t.Errorf("the level is set, and it says %q", a.unmet())
+	}
+}

@@ -239,9 +239,26 @@ func (g *Gateway) report() *report.Report {
 	for _, o := range g.outputs {
 		if !o.Level {
 			r.Breakers = append(r.Breakers, g.reportOn(o, r.Sent))
+		} else {
+			r.Unset = append(r.Unset, g.unsetParts(o)...)
 		}
 	}
 	return r
+}
+
+// owesPart reports whether an operator waits to hear how a task has gone.
+func (g *Gateway) owesPart(t *switchgear.Task) bool {
+	a, owed := g.answers[t.Authority]
+	return owed && a.slot == t.Slot && t.Kind != switchgear.ShedsOthers && t.Kind != switchgear.RestoresOthers
+}
+
+func (g *Gateway) unsetParts(level *output) (parts []report.Level) {
+	for _, t := range level.Tasks {
+		if g.owesPart(t) && t.Stage != switchgear.Done {
+			parts = append(parts, report.Level{Name: level.name, Authority: t.Authority, Stage: partOf(t).Stage})
+		}
+	}
+	return parts
 }
 
 func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
@@ -265,8 +282,7 @@ func (g *Gateway) reportOn(o *output, now time.Time) report.Breaker {
 		b.Order = &part
 	}
 	for _, t := range o.Tasks {
-		a, owed := g.answers[t.Authority]
-		if owed && a.slot == t.Slot && t != o.before.task && t.Kind != switchgear.ShedsOthers && t.Kind != switchgear.RestoresOthers {
+		if g.owesPart(t) && t != o.before.task {
 			b.ByHand = append(b.ByHand, partOf(t))
 		}
 	}

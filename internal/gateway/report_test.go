@@ -95,3 +95,18 @@ func TestOperatorLearnsOfAStuckBreakerThoughANewerOrderHasCome(t *testing.T) {
 		}
 	})
 }
+
+func TestOperatorLearnsOfALevelThatIsHeldBack(t *testing.T) {
+	onBench(t, level, func(b *bench) {
+		b.order("shed", "60")
+		b.want(3*second, "mw=60", "")
+		if unset := b.lastReport("dispatcher").Unset; len(unset) > 0 {
+			t.Errorf("it is set, and reported as %v", unset)
+		}
+		b.set("lockout", 1)
+		b.order("shed", "10")
+		if time.Sleep(3 * second); len(b.lastReport("dispatcher").Unset) != 1 {
+			t.Error("the report does not name it")
+		}
+	})
+}

@@ -60,6 +60,15 @@ type Report struct {
 	// Orders holds the slot of each authority's newest order by hand that the gateway has on its disk, other than steps.
 	Orders   map[string]uint64 `json:"orders,omitempty"`
 	Breakers []Breaker         `json:"breakers"`
+	// Unset holds the levels that have yet to stand as one of those orders asks.
+	Unset []Level `json:"unset,omitempty"`
+}
+
+// Level is a level's part in an order by hand.
+type Level struct {
+	Name      string `json:"name"`
+	Authority string `json:"authority"`
+	Stage     Stage  `json:"stage"`
 }
 
 // Breaker is named as in the gateway's file, and so as in the feeder table.
