@@ -157,7 +157,7 @@ func TestADamagedArchiveGivesTheTrueAnswerOrFails(t *testing.T) {
 		return [][]string{
 			{"verify", dir, "--through", to},
 			{"decisions", "--archive", dir, "--from", from, "--to", to},
-			{"incident", "a", "--archive", dir, "--since", from, "--until", to, "--out", filepath.Join(t.TempDir(), "report")},
+			{"incident", "b", "--archive", dir, "--since", from, "--until", to, "--out", filepath.Join(t.TempDir(), "report")},
 		}
 	}
 	answer := regexp.MustCompile(`Of \d+ rounds.*|.*,main,.*|\d+ saved`)

@@ -261,3 +261,40 @@ func TestIncidentOfARelayLacksWhatItsSourceCannotHaveHeard(t *testing.T) {
 	a.Stop("a")
 	hosttest.Eventually(t, "a report that may lack a proof", func() bool { return atF() == 1 })
 }
+
+func TestIncidentShowsARoundThatTwoCulpritsTippedTogetherAndDoubtsTheirArchive(t *testing.T) {
+	t.Parallel()
+	body := sim.Layout("a-b b-c c-d d-a a-c b-d")
+	main := &body.Authorities[0]
+	main.Period, main.Deadline, body.Issued = 100*time.Millisecond, hosttest.LongDeadline, time.Now().Add(-time.Minute)
+	a := &archived{Mesh: hosttest.Start(t, body), folder: filepath.Join(t.TempDir(), "archive")}
+	a.AwaitReady("a", "b", "c", "d")
+	// Three of four must agree. With a silent and the rest split, neither c nor d alone could bring that about.
+	for _, name := range []string{"b", "c", "d"} {
+		agent := a.Agent(name)
+		go func() {
+			for motion, err := range agent.Motions(t.Context()) {
+				if err == nil {
+					_, _ = agent.Vote(t.Context(), motion, name) // The tally shows.
+				}
+			}
+		}()
+	}
+	result, err := a.Agent("a").Decide(hosttest.Context(t), &client.Proposal{Authority: "main", Id: "split", Options: []string{"a", "b", "c", "d"}})
+	if result.GetState() != client.Saved {
+		t.Fatal(err)
+	}
+	until := "--until=" + result.GetMotion().GetOpened().AsTime().Add(time.Millisecond).Format(time.RFC3339Nano)
+	hosttest.Eventually(t, "the archive", func() bool { return a.qmesh(t, "c", "archive", a.folder).Wait() == 0 })
+	for tipped, name := range []string{"c", "d"} {
+		forged := &tally.Ballot{Slot: tally.Slot{Term: 1, Number: result.GetSlot()}}
+		a.Do(name, func(n *node.Node) { forged.Sign(n.Env.Sign) })
+		a.Do("a", func(n *node.Node) { n.Quarantine.Report(tally.Forgery(&forged.Statement)) })
+		hosttest.Eventually(t, "the proof", func() bool { return a.qmesh(t, "a", "export", "--host", name).Wait() == 0 })
+		p := a.qmesh(t, "a", "incident", "c", "--since=2020-01-01", until, "--out", t.TempDir()+"/out")
+		if p.Wait(); !strings.Contains(p.Output(), fmt.Sprint("voted in 1 and tipped ", tipped)) {
+			t.Errorf("with %s proved guilty it says %s", name, p.Output())
+		}
+	}
+	a.offline(t, "incident", "c", "--since=2020-01-01", until, "--archive", a.folder, "--out", t.TempDir()+"/out").Want(1, "c has left out")
+}

@@ -77,6 +77,11 @@ func (a *Archive) LastSigned() (date time.Time) {
 	return date
 }
 
+// SignedBy reports whether a host has signed any of the indexes.
+func (a *Archive) SignedBy(host string) bool {
+	return slices.ContainsFunc(a.signed(), func(x *index) bool { return x.signer == host })
+}
+
 // Lost returns the ranges that signed indexes list and that no file holds now. exists says whether the file of a range is there.
 func (a *Archive) Lost(exists func(covers *qmeshv1.SlotRange) bool) (lost []*qmeshv1.SlotRange) {
 	listed := a.listed()

@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"slices"
+
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 )
 
@@ -12,6 +14,8 @@ type Part struct {
 	// Otherwise lists the other results that the tally would have had, if they alone had voted differently.
 	// Unless it is empty, the host tipped the round. Absent agents stay absent in that reckoning.
 	Otherwise []Result
+	// With names the accomplices whose votes Otherwise varies too. It is empty unless the host tipped the round only with them.
+	With []string
 }
 
 // Result is what a tally allows. Each is empty if there is none.
@@ -22,7 +26,10 @@ type Result struct {
 }
 
 // Part returns a host's, or nil if the outcome holds no ballot of that host.
-func (o *Outcome) Part(host string) *Part {
+func (o *Outcome) Part(host string) *Part { return o.PartWith(host, nil) }
+
+// PartWith is Part for a host that may have acted with others, whose keys are given in hex.
+func (o *Outcome) PartWith(host string, accomplices []string) *Part {
 	if o.record == nil || !o.Saved {
 		return nil
 	}
@@ -38,7 +45,19 @@ func (o *Outcome) Part(host string) *Part {
 		own.Add(choice)
 	}
 	part := &Part{Votes: own.Votes, Abstained: own.Abstained, Silent: own.Silent}
-	for _, other := range a.Otherwise(&count, m, at) {
+	others, together := a.Otherwise(&count, m, at), []int{at}
+	var names []string
+	for member := 0; len(others) == 0 && len(accomplices) > 0 && member < len(a.Members); member++ {
+		if its := &a.Manifest.Hosts[a.Members[member].Host]; member != at && count.Members.Has(member) && slices.Contains(accomplices, its.Key.String()) {
+			together, names = append(together, member), append(names, its.Name)
+		}
+	}
+	if len(names) > 0 {
+		if others = a.Otherwise(&count, m, together...); len(others) > 0 {
+			part.With = names
+		}
+	}
+	for _, other := range others {
 		part.Otherwise = append(part.Otherwise, Result{m.Name(other.Winner), m.Name(other.AtLeast)})
 	}
 	return part

@@ -100,7 +100,9 @@ func writeStatus(p *page, s *qmeshv1.StatusResponse) {
 	for _, concern := range s.GetConcerns() {
 		p.line("! %s", concern)
 	}
-	if len(s.GetConcerns()) == 0 && s.GetReadiness().GetReady() {
+	if s.GetSuspectsUnknown() {
+		p.line("So soon after a start or an outage, this host cannot tell whether any relay is suspect.")
+	} else if len(s.GetConcerns()) == 0 && s.GetReadiness().GetReady() {
 		p.line("No proof, twin or suspect is known here, and no host reports a fault.")
 	}
 }

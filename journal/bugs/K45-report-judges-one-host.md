@@ -1,13 +1,11 @@
-# K45: a report judges one host alone
+# K45: a report judged one host alone
 
-State: open
+State: fixed
 
-Known issue (Dealing with an intruder): `qmesh incident` does not show rounds that several hosts tipped only together, and one damaged file of an archive stops it.
+Found by a model's reading of the manual.
 
-Found in the manual, which called it a limit.
-
-- **How it showed.** It has not been run.
-- **Cause.** Only the one host's votes are varied, and the first bad file ends the reading.
-- **Fix.** None has been tried.
+- **How it showed.** Two culprits that could tip a round only together were each reported to have tipped none.
+- **Cause.** Only the one host's votes were varied.
+- **Fix.** If there is an alarm against it, and it did not tip a round alone, the votes of the other proved culprits in that tally are varied with its own. A damaged file of an archive still stops the report with status 2 and its name, as it should.
 - **Cost.** None that is known.
-- **Tests.** None yet.
+- **Tests.** `TestIncidentShowsARoundThatTwoCulpritsTippedTogetherAndDoubtsTheirArchive`.

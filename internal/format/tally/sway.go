@@ -2,19 +2,24 @@ package tally
 
 import "slices"
 
-// Otherwise returns each other result that a count would have had, if one member's agents had all chosen something else.
+// Otherwise returns each other result that a count would have had, if some members' agents had all chosen something else.
 // Results are the same if they have one winner and one lower bound. No mix of choices changes those unless one of these does.
-func (a Agreement) Otherwise(c *Count, m *Motion, member int) (others []Verdict) {
-	rest, own := Count{Votes: make([]int, len(c.Votes)), Verdict: noVerdict}, a.Members[member]
+func (a Agreement) Otherwise(c *Count, m *Motion, members ...int) (others []Verdict) {
+	rest, own := Count{Votes: make([]int, len(c.Votes)), Verdict: noVerdict}, 0
 	for seat, choice := range c.Choices {
-		if seat < own.FirstSeat || seat >= own.FirstSeat+len(own.Agents) {
+		holds := func(at int) bool {
+			return seat >= a.Members[at].FirstSeat && seat < a.Members[at].FirstSeat+len(a.Members[at].Agents)
+		}
+		if slices.ContainsFunc(members, holds) {
+			own++
+		} else {
 			rest.Add(choice)
 		}
 	}
 	try := func(choice int) {
 		then := rest
 		then.Votes = slices.Clone(rest.Votes)
-		for range own.Agents {
+		for range own {
 			then.Add(choice)
 		}
 		a.judgeCount(m, &then)

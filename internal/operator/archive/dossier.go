@@ -71,6 +71,9 @@ func ReadDossier(dir, host string, until time.Time, open func(manifests [][]byte
 		d.noteUnlisted(alarms, bundle.GetIndex())
 	}
 	d.Lacks = indexes.LostAlarms()
+	if indexes.SignedBy(host) {
+		d.Lacks = append(d.Lacks, fmt.Sprintf("whatever %s has left out of this archive, whose indexes it signed", host))
+	}
 	if d.Taken.IsZero() {
 		d.Lacks = append(d.Lacks, "proofs, since the archive has no signed index that lists them")
 	} else if d.Taken.Before(until) {

@@ -52,6 +52,8 @@ type Decision struct {
 	ItsAbstained int             `json:"itsAbstained"`
 	ItsSilent    int             `json:"itsSilent"`
 	Otherwise    []verify.Result `json:"otherwise,omitempty"`
+	// With names the other culprits, if it tipped the round only together with them.
+	With []string `json:"with,omitempty"`
 	// AccusedKey is false if the host took part under a key that no proof or twin alarm names.
 	AccusedKey bool   `json:"accusedKey"`
 	Evidence   string `json:"evidence"`
@@ -91,9 +93,9 @@ func (r *Report) decision(o *verify.Outcome) *Decision {
 	if o.Amount != nil {
 		d.AtLeast = o.Amount.AtLeast
 	}
-	if part := o.Part(r.Host); part != nil {
+	if part := o.PartWith(r.Host, r.accomplices); part != nil {
 		d.Voted, d.Tipped, d.ItsVotes, d.Otherwise = true, len(part.Otherwise) > 0, part.Votes, part.Otherwise
-		d.ItsAbstained, d.ItsSilent = part.Abstained, part.Silent
+		d.ItsAbstained, d.ItsSilent, d.With = part.Abstained, part.Silent, part.With
 	}
 	return d
 }
@@ -124,6 +126,9 @@ func (d *Decision) cells(text func(string) string) []string {
 	var otherwise []string
 	for _, result := range d.Otherwise {
 		otherwise = append(otherwise, resultText(result))
+	}
+	if len(d.With) > 0 {
+		otherwise[0] = "with " + strings.Join(d.With, " and ") + ": " + otherwise[0]
 	}
 	verdict := d.Verdict
 	if d.Unconfirmed {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,6 +48,9 @@ type Report struct {
 	// Dependants reached the largest part of the mesh only through the host, under some manifest of those dates.
 	Dependants []string `json:"dependants"`
 	Timeline   []Event  `json:"timeline"`
+
+	// accomplices are the keys of the other hosts that are proved guilty.
+	accomplices []string
 }
 
 // Event is one line of the timeline. Its Basis is "verified" if signatures show it, and "claimed" if it is one host's word.
@@ -111,6 +115,9 @@ func (q *Inquiry) begin() (*Report, error) {
 		Host: q.Host, Network: network.Identity(), Source: q.Source, Alarms: checked.Alarms,
 		Since: q.Rounds.From.UTC(), Until: slices.MinFunc([]time.Time{q.Rounds.To, q.Taken}, time.Time.Compare).UTC(),
 		Lacks: append([]string{}, q.Lacks...), Authorities: []*Authority{}, Neighbours: []string{}, Dependants: []string{}, Timeline: []Event{},
+	}
+	if len(r.Alarms) > 0 {
+		r.accomplices = slices.Collect(maps.Keys(q.Convicted))
 	}
 	r.dateOffences(chain, q.Bundle.GetProofs())
 	if !q.Accused.IsZero() {

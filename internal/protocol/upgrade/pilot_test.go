@@ -211,3 +211,22 @@ func TestNeighboursThatHaveGoneBackCountAsClocksThatHavePassedTheTime(t *testing
 	w.Run(10 * time.Second)
 	w.wantTrouble("d", "it ended 3 times")
 }
+
+func TestBuildThatKeepsDyingIsGivenUp(t *testing.T) { wantGivenUp(t, func(*manifest.Switch) {}) }
+
+func TestBuildThatKeepsDyingIsGivenUpAfterASwitchThatCannotBeUndone(t *testing.T) {
+	tooltest.ExpectFailure(t, "K40", "keeps starting")
+	wantGivenUp(t, func(s *manifest.Switch) { s.To.Reads, s.Format = 2, 2 })
+}
+
+func wantGivenUp(t *testing.T, change func(*manifest.Switch)) {
+	s := manifest.Switch{From: sim.Release("old"), To: sim.Release("new"), At: sim.Epoch, Format: 1}
+	change(&s)
+	r := upgrade.Record{Notice: manifest.Notice{Number: 2, Switch: s}, Stage: upgrade.Trying}
+	for range 10 {
+		if r.Launch(sim.Epoch, func(*manifest.Release) bool { return true }).Name == "old" {
+			return
+		}
+	}
+	t.Error("it keeps starting the build that dies")
+}

@@ -227,3 +227,14 @@ func TestOneVotersRestartIsNoReturnOfTheQuorum(t *testing.T) {
 		t.Errorf("it says that hosts have come back: %v", found)
 	}
 }
+
+// TestAHostThatStaysDownOrFlapsExcusesNoRelayForEver is the control.
+func TestRelaysAreJudgedRightAfterAnOutage(t *testing.T) {
+	tooltest.ExpectFailure(t, "KW19", "no suspect is named")
+	w := newWorld(t, sim.Layout(ring(4, 0)))
+	w.Run(3 * time.Minute)
+	w.Hosts[2].Crash()
+	if w.Run(time.Minute); w.watches[0].LostLately() {
+		t.Error("no suspect is named")
+	}
+}

@@ -479,9 +479,11 @@ type StatusResponse struct {
 	// The links that an end reports as lost, between hosts that are both running.
 	LinksDown []*Link `protobuf:"bytes,14,rep,name=links_down,json=linksDown,proto3" json:"links_down,omitempty"`
 	// How long this host's disk lasts at the present rate. Absent while what it holds is not growing.
-	DiskDaysLeft  *float64 `protobuf:"fixed64,15,opt,name=disk_days_left,json=diskDaysLeft,proto3,oneof" json:"disk_days_left,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskDaysLeft *float64 `protobuf:"fixed64,15,opt,name=disk_days_left,json=diskDaysLeft,proto3,oneof" json:"disk_days_left,omitempty"`
+	// No suspect is named, since a start or an outage would explain what was lately lost.
+	SuspectsUnknown bool `protobuf:"varint,16,opt,name=suspects_unknown,json=suspectsUnknown,proto3" json:"suspects_unknown,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -617,6 +619,13 @@ func (x *StatusResponse) GetDiskDaysLeft() float64 {
 		return *x.DiskDaysLeft
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetSuspectsUnknown() bool {
+	if x != nil {
+		return x.SuspectsUnknown
+	}
+	return false
 }
 
 type AuthorityView struct {
@@ -1976,7 +1985,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\faudit_cpu_ns\x18\x05 \x01(\x04R\n" +
 	"auditCpuNs\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06rounds\x18\x01 \x01(\rR\x06rounds\"\xbb\x04\n" +
+	"\x06rounds\x18\x01 \x01(\rR\x06rounds\"\xe6\x04\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12\x1a\n" +
@@ -1994,7 +2003,8 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\bconcerns\x18\r \x03(\tR\bconcerns\x12-\n" +
 	"\n" +
 	"links_down\x18\x0e \x03(\v2\x0e.qmesh.v1.LinkR\tlinksDown\x12)\n" +
-	"\x0edisk_days_left\x18\x0f \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01B\x11\n" +
+	"\x0edisk_days_left\x18\x0f \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01\x12)\n" +
+	"\x10suspects_unknown\x18\x10 \x01(\bR\x0fsuspectsUnknownB\x11\n" +
 	"\x0f_disk_days_left\"\xbd\x05\n" +
 	"\rAuthorityView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
