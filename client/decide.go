@@ -43,8 +43,8 @@ func InForce(r *Result, now time.Time) error {
 
 // Decide proposes a motion and returns its saved result, with evidence. It proposes the motion again only when
 // the last attempt can never be saved, so its attempts never save two tallies. Voters refuse a saved id, within spec/limits.md.
-// While a round is overdue, its fate is unknown, or its tally is unconfirmed and has not expired, Decide waits, so give it a context that ends. A tally that is not in force, such as that of an id
-// which was saved long ago, comes with ErrNotInForce.
+// While a round is overdue, its fate is unknown, or its tally is unconfirmed and has not expired, Decide waits, so give it a context that ends.
+// A tally that is not in force, such as that of an id which was saved long ago, comes with ErrNotInForce.
 func (a *Agent) Decide(ctx context.Context, p *Proposal) (*Result, error) {
 	result, err := a.decide(ctx, p)
 	timedOut := result == nil && errors.Is(ctx.Err(), context.DeadlineExceeded)

@@ -39,7 +39,7 @@ func TestTheOperatorsGuideWorksAsWrittenAndMissesNoRound(t *testing.T) {
 	r := rehearsal{t, dir, filepath.Join(dir, "bin")}
 	r.install(r.bin)
 	r.install(filepath.Join(dir, "next"), "-ldflags", "-s") // Another binary of the same protocol.
-	run := r.shell()
+	run, stalls := r.shell(), tooltest.WatchStalls(t)
 
 	ctx, stopLoad := context.WithCancel(t.Context())
 	defer stopLoad()
@@ -47,7 +47,7 @@ func TestTheOperatorsGuideWorksAsWrittenAndMissesNoRound(t *testing.T) {
 	var printed strings.Builder
 	for _, block := range guideBlocks(t) {
 		if strings.Contains(block, "qmesh archive") {
-			r.checkRounds(openings())
+			r.checkRounds(openings(), stalls)
 		}
 		printed.WriteString(run(block))
 		if strings.Contains(block, "qmesh propose") {
@@ -205,9 +205,9 @@ func (r rehearsal) keepProposing(ctx context.Context) func() []*client.Opening {
 }
 
 // checkRounds wants every round won, but for those that were open when their own opener was stopped for its upgrade.
-// On a machine that may be busy, a round need only be closed.
+// A round in a measured stall, or just after one, need only be closed. So does one in eight on a machine that may be busy.
 // TestTheStepsOfTheOperatorsGuideMissNoRound wants them all won on a simulated clock.
-func (r rehearsal) checkRounds(openings []*client.Opening) {
+func (r rehearsal) checkRounds(openings []*client.Opening, stalls *tooltest.Stalls) {
 	conn, agent, err := r.agent(1)
 	if err != nil {
 		r.t.Fatal(err)
@@ -224,6 +224,7 @@ func (r rehearsal) checkRounds(openings []*client.Opening) {
 		}
 	}
 	var result *client.Result
+	var missed []string
 	defer func() { r.t.Logf("the last slot that was read is %v: %s", result.GetState(), result.GetReason()) }()
 	for _, opening := range openings {
 		deadline := opening.GetDeadline().AsTime()
@@ -234,9 +235,12 @@ func (r rehearsal) checkRounds(openings []*client.Opening) {
 			unheard := result.GetState() == client.Empty && opening == lastBeforeRestart
 			return len(result.GetEvidence()) > 0 || unheard
 		})
-		if !interrupted && tooltest.Idle() && (result.GetWinner() != "yes" || result.GetLate()) {
-			r.t.Errorf("slot %d: %v, late %v: %s", opening.GetSlot(), result.GetState(), result.GetLate(), result.GetReason())
+		if !interrupted && !stalls.Excuse(opened.Add(-tooltest.Aftermath), deadline) && (result.GetWinner() != "yes" || result.GetLate()) {
+			missed = append(missed, fmt.Sprintf("slot %d: %v, late %v: %s", opening.GetSlot(), result.GetState(), result.GetLate(), result.GetReason()))
 		}
 	}
-	r.t.Logf("%d rounds in %d slots", len(openings), openings[len(openings)-1].GetSlot()-openings[0].GetSlot()+1)
+	if len(missed) > len(openings)/8 || len(missed) > 0 && tooltest.Idle() {
+		r.t.Fail()
+	}
+	r.t.Logf("%d rounds in %d slots; missed with no stall: %q", len(openings), openings[len(openings)-1].GetSlot()-openings[0].GetSlot()+1, missed)
 }

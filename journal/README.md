@@ -129,7 +129,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | Which warnings became defaults? | [defaults](defaults.md) |
 | What did an intruder tip? | [incident](incident.md) |
 | How is an upgrade tested? | [upgrade-test](upgrade-test.md) |
-| Which tests were changed after they failed, and why? | [changed-tests](changed-tests.md), [steady-tests](steady-tests.md) |
+| Which tests were changed after they failed, and why? | [changed-tests](changed-tests.md), [steady-tests](steady-tests.md), [tests-without-their-fixes](tests-without-their-fixes.md) |
 
 ## Figures of earlier commits
 

@@ -279,7 +279,7 @@ KS4 is no hard limit, since a wait would end two of its three cases. The README 
 | --- | --- |
 | `TestRotationBeforeAHostsFirstBlockLeavesItsLogSound` | As strict. In ten runs the host signed no block under its old key |
 | 976f78c7 | Weaker, and since undone. An old row that might close was sent, and half of a fault test's kills became clean stops |
-| b4e897c3 | Weaker without `--idle`. The guide could lose any number of rounds, and a demonstration that showed nothing ran again. 8c16b49b demanded a measured stall for both, and 2d2cfaa3 undid that: [a busy machine](ci.md#a-machine-with-a-load-of-500) also fails rounds without one |
+| b4e897c3 | Weaker without `--idle`. The guide could lose any number of rounds, and a demonstration that showed nothing ran again. 8c16b49b demanded a measured stall for both, and 2d2cfaa3 undid that. [Both are bounded again](tests-without-their-fixes.md#checks-that-were-loose) |
 | a1c3d373 | Weaker than 28cbe3b6. Any run with no samples of CPU has its refusals excused, and not only a played one |
 | The others of DNP3, the actuator, messages, history, overload, upgrades and the excuses | As strict, by reading alone |
 

@@ -105,4 +105,4 @@ Spin's `COLLAPSE` made that worse: 73 s and 2.8 GB. The price is that the reduct
 Both came in 30,000 fresh schedules of 3bcdd310.
 
 - Seed 72007111 called a tally lost that the last survivor had pruned 100 ms before both dead archivers were revoked. The check now looks at the moment of the revocation, and demands that a dead host had it.
-- In seed 72019802 the operator publishes at a host that restarts just then, for a switch of releases, and takes that for a refusal. That is by a reading of the trace, and is not mended.
+- In seed 72019802 the operator publishes at a host that restarts just then, for a switch of releases, and takes that for a refusal. That is by a reading of the trace. It now tries again after a restart.

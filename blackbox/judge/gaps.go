@@ -26,6 +26,7 @@ func (r *run) pruningExplains(gap record.Gap) bool {
 }
 
 // failuresExplain reports whether a follower's gap names a round that has failed, behind more failures than its cursor lists.
+// That is no excuse for a voter that has run all along, which knows when each failure came.
 func (r *run) failuresExplain(gap record.Gap) bool {
 	const listed = 64
 	named, failed := false, map[uint64]bool{}
@@ -34,7 +35,12 @@ func (r *run) failuresExplain(gap record.Gap) bool {
 			named, failed[result.Number] = named || result.Number <= gap.Last.Number, true
 		}
 	}
-	return gap.LateFailures && named && len(failed) > listed
+	if !gap.LateFailures || !named || len(failed) <= listed {
+		return false
+	}
+	a := r.site.Authority(gap.Last.Authority)
+	votes := slices.Contains(a.Voters, gap.Host) && slices.Contains(r.site.Under(a, r.site.Newest()).Voters, gap.Host)
+	return !votes || !r.running(gap.Host, 0, gap.At)
 }
 
 // trips holds, for each message of a pair that was consumed, the time from its sending to that receipt.

@@ -68,21 +68,25 @@ func wantVerdict(t *testing.T, cmd *exec.Cmd, dir string) string {
 }
 
 // longEnough makes a run of some duration in a new folder. On a busy machine, hosts may stall or leave slots out for all of a short
-// run, which then shows nothing. So there a run that lacks a tally or its culprits is followed by a longer one. Each must pass wantVerdict.
+// run, which then shows nothing. So a run that lacks a tally or its culprits is followed by a longer one, if it had a stall or missed a round.
+// Each must pass wantVerdict.
 func longEnough(t *testing.T, duration time.Duration, hosts, guilty int, run func(dir, duration string)) (dir string) {
 	t.Helper()
+	stalls := tooltest.WatchStalls(t)
 	for longest := 16 * duration; ; duration *= 2 {
+		began := time.Now()
 		dir = t.TempDir()
 		run(dir, duration.String())
 		var result struct {
 			Hosts      int
-			Rounds     struct{ Saved, Verified int } // The first counts only those in time.
+			Rounds     struct{ Saved, Verified, Due int } // The first counts only those in time.
 			Quarantine struct{ Guilty int }
 		}
 		text := tooltest.Must(os.ReadFile(filepath.Join(dir, "result.json")))
 		tooltest.Must(0, json.Unmarshal(text, &result))
 		showsEnough := (result.Rounds.Saved > 0 || !tooltest.Idle()) && result.Rounds.Verified > 0 && result.Quarantine.Guilty == guilty
-		mayGoOn := !tooltest.Idle() && duration < longest
+		hindered := stalls.Excuse(began, time.Now()) || result.Rounds.Saved < max(1, result.Rounds.Due)
+		mayGoOn := hindered && !tooltest.Idle() && duration < longest
 		if result.Hosts != hosts || result.Quarantine.Guilty > guilty || !showsEnough && !mayGoOn {
 			t.Fatalf("got %s", text)
 		}

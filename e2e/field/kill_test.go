@@ -202,6 +202,9 @@ func TestKillsAtRandomMissNoOrderAndFinishNoneTwice(t *testing.T) {
 			patient, cancel := context.WithTimeout(ctx, patience)
 			name := fmt.Sprint(coil)
 			id, _ := proposer.Dated(patient, "main", name) // Decide fails too if the host is gone for good.
+			if coil%4 == 0 {
+				id = name
+			}
 			result, err := proposer.Decide(patient, &client.Proposal{Authority: "main", Id: id, Body: []byte(name), Options: []string{"shed", "hold"}, ValidForMs: 3_600_000})
 			cancel()
 			if err != nil {

@@ -199,7 +199,7 @@ func TestOneAgentUsesUpOnlyItsOwnShareAndTheOperatorStillGetsAnAnswer(t *testing
 	for name := range abuses {
 		body.Agents = append(body.Agents, manifest.Agent{Name: name})
 	}
-	mesh := hosttest.Start(t, body)
+	mesh, stalls := hosttest.Start(t, body), tooltest.WatchStalls(t)
 	mesh.AwaitReady(fourHosts...)
 	keepQuorumVoting(t, mesh)
 	for name, abuse := range abuses {
@@ -211,7 +211,8 @@ func TestOneAgentUsesUpOnlyItsOwnShareAndTheOperatorStillGetsAnAnswer(t *testing
 			// Each request must get its answer. All hosts share this process, so after a stall that may truly be that the neighbours are silent.
 			hosttest.Eventually(t, "the host to be ready", func() bool {
 				status, page := hosttest.HTTP(mesh.Socket("a"), http.MethodGet, "/readyz", mesh.Secrets[0].OperatorCredential(), "")
-				stalled := status == http.StatusServiceUnavailable && string(page) == "no neighbour is connected\n" && !tooltest.Idle()
+				stalled := status == http.StatusServiceUnavailable && string(page) == "no neighbour is connected\n" &&
+					stalls.Excuse(time.Now().Add(-tooltest.Aftermath), time.Now())
 				if status != http.StatusOK && !stalled {
 					t.Fatalf("the operator got %d %s", status, page)
 				}

@@ -1,6 +1,8 @@
 package tooltest
 
 import (
+	"errors"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -10,9 +12,13 @@ import (
 // shortestStall is far longer than a busy machine keeps a sleeper waiting.
 const shortestStall = 500 * time.Millisecond
 
-// Stalls holds the times for which this process did not run, as when the whole machine is frozen.
+// Aftermath is how long hosts may take after a stall to have their links and paths again.
+const Aftermath = 15 * time.Second
+
+// Stalls holds the times for which this process did not run, as when the whole machine is frozen, or the disk of the tests' folders took no write.
 type Stalls struct {
-	mu    sync.Mutex
+	mu sync.Mutex
+	// ran is when a write last ended.
 	ran   time.Time
 	spans [][2]time.Time
 }
@@ -20,9 +26,14 @@ type Stalls struct {
 // WatchStalls measures them until the test ends.
 func WatchStalls(t testing.TB) *Stalls {
 	s, ctx := &Stalls{ran: time.Now()}, t.Context()
+	probe := Must(os.CreateTemp("", "stalls"))
+	Must(0, os.Remove(probe.Name()))
 	go func() {
-		for ; ctx.Err() == nil; time.Sleep(shortestStall / 25) {
-			s.runsAt(time.Now())
+		defer func() { _ = probe.Close() }()
+		for ; ctx.Err() == nil; time.Sleep(shortestStall / 10) {
+			if _, err := probe.WriteAt([]byte{1}, 0); errors.Join(err, probe.Sync()) == nil {
+				s.runsAt(time.Now())
+			}
 		}
 	}()
 	return s
@@ -31,10 +42,15 @@ func WatchStalls(t testing.TB) *Stalls {
 func (s *Stalls) runsAt(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if now.Sub(s.ran) >= shortestStall {
-		s.spans = append(s.spans, [2]time.Time{s.ran, now})
+	s.spans, s.ran = s.upTo(now), now
+}
+
+// upTo includes a stall that still lasts.
+func (s *Stalls) upTo(now time.Time) [][2]time.Time {
+	if now.Sub(s.ran) < shortestStall {
+		return s.spans
 	}
-	s.ran = now
+	return append(s.spans, [2]time.Time{s.ran, now})
 }
 
 // Excused returns the start and end of each stall so far. On an idle machine none is an excuse.
@@ -42,10 +58,9 @@ func (s *Stalls) Excused() [][2]time.Time {
 	if Idle() {
 		return nil
 	}
-	s.runsAt(time.Now())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Clone(s.spans)
+	return slices.Clone(s.upTo(time.Now()))
 }
 
 // Excuse reports whether one of those has overlapped a stretch of time.

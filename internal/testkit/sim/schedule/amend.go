@@ -52,6 +52,8 @@ func (w *world) amend() {
 		if w.oneIn(2) {
 			w.cabal.straddle(a, last.Authorities[a.id].Term)
 		}
+	} else if change == "key" {
+		w.keysWithdrawn = append(w.keysWithdrawn, h)
 	}
 }
 

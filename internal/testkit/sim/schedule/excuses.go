@@ -42,6 +42,7 @@ var refusals = []struct {
 	{"moves refused", "agents moved", 18},
 	{"rotations refused", "plain rotations", 25},
 	{"manifests withdrawn among mishaps", "manifests published among mishaps", 15},
+	{"withdrawn keys refused in the calm", "withdrawn keys taken in the calm", 2},
 	{"manifests withdrawn: key", "manifests: key", 55},
 	{"manifests withdrawn: culprit's key", "manifests: culprit's key", 5},
 	{"manifests withdrawn: electorate", "manifests: electorate", 5},

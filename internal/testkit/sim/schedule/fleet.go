@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -92,6 +93,10 @@ func (f *fleet) publish(at *sim.Host, lead time.Duration) {
 	draft.Switch = manifest.Switch{From: sim.Release(f.from), To: sim.Release(f.to), At: sim.Epoch.Add(f.at), Format: 1}
 	longer, err := f.Sign(f.Chain, draft, nil)
 	if err == nil {
+		err = at.Publish(longer)
+	}
+	if errors.Is(err, sim.ErrNotRunning) { // A restart is no refusal, and the operator tries again.
+		f.Run(settleTime)
 		err = at.Publish(longer)
 	}
 	if err != nil {

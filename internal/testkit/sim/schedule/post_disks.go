@@ -40,6 +40,8 @@ type mishaps struct {
 	backups map[*sim.Host][]*sim.Disk
 	// damaged lists the tables of which the next host to start has lost rows.
 	damaged []core.Table
+	// refused has the changes that were not published.
+	refused []func(*manifest.Draft)
 }
 
 // inboxTap sees which payloads a host writes to its inbox.
@@ -94,6 +96,7 @@ func (w *world) playMishaps() {
 		m.step(steps, time.Millisecond<<m.Rand.IntN(13))
 	}
 	m.settle()
+	w.retryAll(m.Mesh, m.refused)
 }
 
 func (m *mishaps) step(steps []func(), pause time.Duration) {
@@ -200,9 +203,11 @@ func (m *mishaps) move() {
 }
 
 func (m *mishaps) rotate() {
-	h, next := m.either(), sim.Cheap.NewSigner(keys.Seed{9, byte(m.Chain.Latest().Number)})
-	h.NextKey = next.Public()
+	var next keys.Signer
+	h := m.either()
 	longer := m.judged(func(draft *manifest.Draft) {
+		next = sim.Cheap.NewSigner(keys.Seed{9, byte(m.Chain.Latest().Number)})
+		h.NextKey = next.Public()
 		draft.Hosts[h.ID] = setup.Enrol(h.Name, draft.Hosts[h.ID].Address, next, len(draft.Hosts[h.ID].Seats))
 		draft.SetRotations(m.Chain.Latest())
 	})
@@ -226,6 +231,7 @@ func (m *mishaps) judged(change func(*manifest.Draft)) *manifest.Chain {
 	if err := at.Judge(longer); err != nil {
 		m.tell("host %d does not publish manifest %d: %v", at.ID, draft.Number, err)
 		m.w.count("manifests withdrawn among mishaps")
+		m.refused = append(m.refused, change)
 		return nil
 	}
 	m.w.count("manifests published among mishaps")

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -32,6 +33,8 @@ type removals struct {
 	session  *session
 	sessions []*session
 	moves    [2]int
+	// refused has the moves that were not published.
+	refused []func(*manifest.Draft)
 
 	// cursors has the reader's for each machine, unless it carries one along. It joins gaps as old programs do, if coarse.
 	cursors         map[core.HostID][]mailbox.Position
@@ -81,6 +84,7 @@ func (w *world) playRemovals() {
 		r.ask()
 	}
 	r.settle()
+	w.retryAll(r.Mesh, r.refused)
 }
 
 func (r *removals) broke(promise, format string, args ...any) {
@@ -147,6 +151,7 @@ func (r *removals) moveTo(agent mailbox.AgentID, to core.HostID) {
 	if err != nil {
 		r.w.tell("%v: host %d refuses to move agent %d: %v", r.Now(), at.ID, agent, err)
 		r.w.count("moves refused")
+		r.refused = append(r.refused, func(draft *manifest.Draft) { draft.Agents[agent].Host = to })
 		return
 	}
 	r.w.tell("%v: agent %d moves to host %d", r.Now(), agent, draft.Agents[agent].Host)

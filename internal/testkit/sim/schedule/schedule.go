@@ -93,6 +93,8 @@ type world struct {
 	// keepFor is the hosts' setting. archiversNamed is set once any manifest has had archivers.
 	keepFor        time.Duration
 	archiversNamed bool
+	// keysWithdrawn has the hosts whose new key was not published.
+	keysWithdrawn []*sim.Host
 }
 
 // Run runs the schedule of one seed. The same seed gives the same report.
@@ -137,6 +139,7 @@ func Run(seed uint64, options Options) (report Report) {
 	w.playTenure()
 	w.playFleet()
 	w.playSiege()
+	w.retryKeys()
 	return w.report
 }
 

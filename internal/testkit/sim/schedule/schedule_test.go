@@ -28,7 +28,7 @@ func TestNoScheduleBreaksAPromise(t *testing.T) {
 		"tallies pruned", "slots listed as archived", "disks replaced in turn", "motion ids repeated",
 		"tallies moved to new archivers", "archivers stolen", "last rounds of a term", "returns of former voters", "disks replaced after a move", "motion ids repeated after a move",
 		"motions rigged", "amounts won", "amounts with only a lower bound", "tallies inconclusive", "tallies undecided",
-		"plain rotations", "rotations refused", "old keys stolen", "forked manifests",
+		"plain rotations", "rotations refused", "old keys stolen", "forked manifests", "refused manifests taken in the calm",
 		"messages sent again", "gaps delivered", "mail packets held", "restores under a new key", "possible repeats marked", "messages refused by a full table",
 		"agents moved", "sessions left to age", "updates turned down", "mailboxes restored", "rows of mailboxes damaged", "losses told by a mark",
 		"retirements of hosts", "forced handovers", "manifests installed by hand", "steps refused in a tenure",
