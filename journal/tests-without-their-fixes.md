@@ -1,6 +1,6 @@
 # Tests without their fixes
 
-**Problem.** The tests of 38 fixes had never been seen to fail. We took each fix out with `go test -overlay`, or in a copy, and ran its test. Each bug's file has the result.
+**Problem.** The tests of 39 fixes had never been seen to fail. We took each fix out with `go test -overlay`, or in a copy, and ran its test. Each bug's file has the result.
 
 Four still passed with a part of the fix out: ZS2, ZS3, ZS4 and XS5. Each of those fixes has two paths, and its test needed only one. They now cover both.
 
@@ -8,7 +8,7 @@ Four still passed with a part of the fix out: ZS2, ZS3, ZS4 and XS5. Each of tho
 
 | Check | It allowed | Now |
 | --- | --- | --- |
-| The operator's guide | every round to be lost | one in eight, besides those of a measured stall. With none allowed it passed 11 of 11 runs, at a load of 100 to 500. The slack is for what so few runs cannot show |
+| The operator's guide | every round to be lost | one in eight, besides those of a measured stall. With none allowed it passed 12 of 12 runs, at a load of 100 to 500. The slack is for what so few runs cannot show |
 | A lab whose cheat was not caught | up to four longer runs | those only after a stall or a missed round |
 | The API's shares | "no neighbour" at any time | only within 15 s of a stall |
 | Stalls | were those of the process | also those of the disk |
