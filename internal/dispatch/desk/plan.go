@@ -136,7 +136,7 @@ func (p *planner) makeUp(line []*feeder) []*feeder {
 // failed returns the feeders whose trips are wanted in vain.
 func (p *planner) failed() []*feeder {
 	return where(p.feeders, func(f *feeder) bool {
-		return p.mayRelease(f) && !f.turn.isOff() && (f.state != opening || p.order.KW == 0 && !f.unheard)
+		return p.mayRelease(f) && !f.turn.isOff() && (f.state != opening || f.turn.doubt != "" || p.order.KW == 0 && !f.unheard)
 	})
 }
 

@@ -316,26 +316,37 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 	case !s.knows(t.Changed, t):
 	case !t.wanted(): // A trip that has left cannot be taken back, and the contact may be slow to show it.
 		t.Held = t.undecided() && s.sent.Sub(t.Tripped) < confirmWithin && s.at.Sub(t.Tripped) < confirmWithin
+		if !t.Held && t.Off.IsZero() {
+			t.Failed = cmp.Or(t.Failed, t.doubt)
+		}
 	case !t.On.IsZero() && s.step <= d.Standing.Slot:
 		t.Failed = closedByOthers
 	case t.On.IsZero() && d.missedTrip(t, s):
-		t.Failed = cmp.Or(s.refused, s.Why, "it still reads closed")
+		why := cmp.Or(s.refused, s.Why, "it still reads closed")
 		if !s.closer {
-			t.Failed = cmp.Or(s.refused, "it still reads closed, and "+d.whySilent(at, now))
+			why = cmp.Or(s.refused, "it still reads closed, and "+d.whySilent(at, now))
+		}
+		if s.unloadedBy(o) && s.at.Sub(t.Tripped) < confirmWithin {
+			t.doubt = why
+		} else {
+			t.Failed = why
 		}
 	case t.On.IsZero() && o.Slot == t.Slot:
 		d.noteLoad(at, s)
 	}
 }
 
+// unloadedBy reports whether the feeder's load has gone since a trip was sent.
+func (s sight) unloadedBy(o *report.Order) bool {
+	return o.Stage == report.Sent && s.MW != nil && o.MWBefore != nil && math.Abs(*s.MW) < openShare*math.Abs(*o.MWBefore)
+}
+
 // missedTrip reports whether a report of a closed breaker shows that its trip has failed. An old one shows nothing, however long ago it came.
 // A trip that waits for the voters has not failed: that of any other feeder would wait as well.
-// One that the meter shows has all its time, though its gateway already misses the contact.
 func (d *Desk) missedTrip(t *Turn, s sight) bool {
 	o := d.stepOrder(s)
 	alarmed := s.Alarm != "" && o.Slot == t.Slot && (s.Alarm != "mismatched" || o.Stage == report.Done) // Until then it is an older shed's.
-	unloaded := o.Stage == report.Sent && s.MW != nil && o.MWBefore != nil && math.Abs(*s.MW) < openShare*math.Abs(*o.MWBefore)
 	overdue := s.at.Sub(t.learned) >= confirmWithin && s.sent.Sub(t.Tripped) >= confirmWithin
 	onlyKept := t.Changed != t.Slot && o.Wants != report.Open
-	return s.refused != "" || onlyKept || !o.Waits && (alarmed && !unloaded || overdue)
+	return s.refused != "" || onlyKept || !o.Waits && (alarmed || overdue)
 }

@@ -178,13 +178,17 @@ func TestTripThatItsMeterShowsIsNotReplacedForItsGatewaysAlarm(t *testing.T) {
 	w.wantView(0, 20, 20)
 }
 
-func TestStuckBreakerWhoseLoadHasGoneIsStillReplaced(t *testing.T) {
+func TestStuckBreakerWhoseLoadHasGoneIsStillWithdrawnAndReplaced(t *testing.T) {
 	w := newWorld(t, 100, tens(4)...)
 	w.breakers[0].stuck = true
 	w.gateways[0].lie = func(r *report.Report) { r.Breakers[0].MW = new(0.0) }
 	w.order(0, 10, 0)
-	w.run(11 * time.Second)
+	if w.run(2 * time.Second); w.breakers[0].named {
+		t.Error("its trip is still in force, so a crew's opening would earn a permit")
+	}
+	w.run(9 * time.Second)
 	w.wantOff("f1")
+	w.wantView(0, 10, 10, "failed to open: f0")
 }
 
 func TestTripsThatTakeAfterTheyWereMadeUpForNeedAttentionUntilTheSurplusIsBack(t *testing.T) {

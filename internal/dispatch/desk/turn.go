@@ -44,6 +44,9 @@ type Turn struct {
 	learned, ended time.Time
 	// bounced is set if it has read open again, with its permit, just after that.
 	bounced bool
+	// doubt is why its gateway has missed a trip that the meter shows. That trip is withdrawn at once, since each repeat
+	// would let a crew's opening earn a permit, but no other feeder takes its place until it has had its time.
+	doubt string
 }
 
 const (
