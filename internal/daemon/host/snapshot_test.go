@@ -44,6 +44,7 @@ func (r resumption) play(t *testing.T) {
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		m := hosttest.New(t, sim.Layout("a-b"))
+		m.KeepVouchers = true
 		var resumed atomic.Bool
 		for i, step := range []time.Duration{r.own, r.neighbours} {
 			m.Wall = func() time.Time {
@@ -86,6 +87,9 @@ func (r resumption) play(t *testing.T) {
 			}
 		})
 		m.Do("a", func(n *node.Node) {
+			if n.Env.Continues != 0 {
+				t.Error("a trusts a disk that went back with its voucher")
+			}
 			if !r.rewound && n.Env.Incarnation != first {
 				t.Error("a has started again for nothing")
 			}

@@ -90,6 +90,7 @@ func (l *Links) heedClocks(c *connection, shown core.Incarnation) bool {
 		return true
 	}
 	if len(l.connections) == 0 && p.beats >= d.firstRefusal+trialBeats {
+		l.env.DoubtDisk()
 		l.env.Restart("time has passed without this host, and its neighbours cannot show that it was not resumed from a snapshot")
 	}
 	return false
