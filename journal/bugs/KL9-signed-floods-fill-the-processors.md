@@ -31,5 +31,5 @@ Other seeds lose more on four cores. 8e88a440 saved all 48 with each of these. O
 
 **Why it stays.** Without those signatures a relay can change votes and leave no proof. Cheaper floods were not tried, and real hosts were not measured.
 
-**Tests.** `TestAttackThatFillsFourCoresCostsNoOwedRoundAndNoSlot` is an expected failure, with the same load, seed and limits. A broken promise is not its symptom, and still fails it.
+**Tests.** `TestAttackThatFillsFourCoresCostsNoOwedRoundAndNoSlot` is an expected failure, with seeds 4 and 5, since which of them loses a round changes with the build. Over 4 refused rounds, over 3 missed owed ones, or any other broken promise still fails it.
 Its control is `TestDroppersOnFiveCoresCostNoOwedRoundAndNoSlot`. Its other scenario still passes, as `TestLateRepliesOnFourCoresCostNoOwedRoundAndNoSlot`.

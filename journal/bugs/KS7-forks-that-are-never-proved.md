@@ -1,8 +1,8 @@
 # KS7: some forks that have ended were never proved
 
-State: limit
+State: partly fixed
 
-Known issue (Dealing with an intruder): A twin that runs for a second, or a second log whose witness crashes at once, can leave no proof.
+Known issue (Dealing with an intruder): A twin that runs for a second, or a second log whose witness crashes at once or whose witnesses both restart, can leave no proof.
 
 **Found** by reading, and recorded in [guilt-and-keys.md](../guilt-and-keys.md). None of these gives a wrong answer or blames an honest host. The false shares of this row have an account of their own.
 
@@ -13,7 +13,7 @@ Known issue (Dealing with an intruder): A twin that runs for a second, or a seco
 | if a neighbour restarted before it had compared | Its window is in memory | Fixed, but for a crash. While a partner is silent, a neighbour writes its heads to disk, and shows them after its next start. It also shows the last head of each neighbour that the last 256 KiB of its own log has |
 
 A kill loses up to 2 s of that log, and a power cut up to 30 s. The witness then starts with the same disk as in a run with no fork, where it must accuse nobody.
-Only a sync before each frame is used would keep the half, and a host with a slow or full disk could then relay nothing. A fork can also escape if both witnesses restart, since each keeps heads and not the chain between them.
+Only a sync before each frame is used would keep the half, and a host with a slow or full disk could then relay nothing. A fork can also escape if both witnesses restart, since each keeps heads and not the chain between them. Storing that chain would end this case, and has not been tried.
 
 A twin that lives about a second can still go without an alarm. Its frames then look like those that are in flight at an honest restart, which must raise none.
 

@@ -89,17 +89,30 @@ func wantEveryOwedRoundAndSlot(t *testing.T, name string, sharedCores uint) {
 	}
 }
 
+// Which of the seeds loses a round changes with the build.
+func wantDroppersToCostNothing(t *testing.T, sharedCores uint) {
+	t.Helper()
+	var refused, missed, broken int
+	for _, seed := range []string{"seed=4", "seed=5"} {
+		r := playFile(t, "overload-attack", sharedCores, seed, "duration=16s")
+		refused, missed, broken = refused+int(r.Figures["rounds.refused"]), missed+int(r.Figures["rounds.owed_missed"]), broken+len(r.Violations)
+	}
+	if refused+broken > 0 {
+		t.Errorf("the two had %d rounds refused, %d owed ones missed, and %d other violations", refused, missed, broken-missed)
+	}
+}
+
 func TestAttackThatFillsFourCoresCostsNoOwedRoundAndNoSlot(t *testing.T) {
 	tooltest.Heavy(t)
 	t.Parallel()
-	tooltest.ExpectFailure(t, "KL9", `rounds refused, and the violations \[\]`)
-	wantEveryOwedRoundAndSlot(t, "overload-attack", 4)
+	tooltest.ExpectFailure(t, "KL9", `had [0-4] rounds refused, [0-3] owed ones missed, and 0 other violations`)
+	wantDroppersToCostNothing(t, 4)
 }
 
 func TestDroppersOnFiveCoresCostNoOwedRoundAndNoSlot(t *testing.T) {
 	tooltest.Heavy(t)
 	t.Parallel()
-	wantEveryOwedRoundAndSlot(t, "overload-attack", 5)
+	wantDroppersToCostNothing(t, 5)
 }
 
 func TestLateRepliesOnFourCoresCostNoOwedRoundAndNoSlot(t *testing.T) {
