@@ -10,4 +10,4 @@ Known from [guilt-and-keys.md](../guilt-and-keys.md).
 with it, which proves nothing either. As it is, a false share costs its receiver one search in a term, and then counts as silence, which the liar could have had for nothing.
 
 In one run a liar sends unsigned noise. In the other its receiver invents the same noise, and the sender is honest. Every other host sees the same in both, and in the second must convict nobody.
-`TestFalseShareConvictsItsSender` is an expected failure.
+`TestFalseShareConvictsItsSender` is an expected failure. Its control is step 1 of `TestBadShareIsFoundWithoutCostingTheRound`, where the same liar's signed ballot convicts it.

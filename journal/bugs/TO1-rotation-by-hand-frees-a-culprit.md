@@ -25,4 +25,4 @@ A host that was the culprit's neighbour is still given the rotation by hand, sin
 So the limit holds as far as [KS2](KS2-rotated-cheat-votes.md)'s does.
 
 Since the third fix of KS2, such a rotation gives the culprit no vote among voters that held the proof first, unless the handover is forced.
-`TestCulpritStaysOutAfterARotationThatTheToolsNeverSaw` is an expected failure, with the control of KS2.
+`TestCheatThatWasRotatedByHandHasNoVoteAfterAForcedHandover` is an expected failure, and `TestCheatThatWasRotatedByHandHasNoVoteAfterAPlainManifest` its control.
