@@ -8,7 +8,7 @@ Found by a model-run test of the upgrade. After the backups were restored, a sav
 
 **Why it has no fix.** All disks go back at once, so no host holds a trace of the tally. The earlier release cannot be changed to read newer folders, and must refuse them, or it would delete messages. The changelog now says what is lost, and what to do first.
 
-**Test.** `TestSavedSlotOutlastsTheRestoreOfEveryDisk`, an expected failure.
+**Test.** `TestSavedSlotOutlastsTheRestoreOfEveryDisk`, an expected failure. `TestSavedSlotOutlastsABlackoutAndTheRestoreOfOneDisk` is its control.
 
 **A model-made second reading** found no trace by which a host could tell the restore of all disks from a blackout, so that half holds.
 The other half needs more faults than are allowed, but comes from the rule that a first quorum begins without the silent. A wait for all voters would end it, and dated ids could be saved meanwhile.

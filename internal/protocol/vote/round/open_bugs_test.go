@@ -42,6 +42,12 @@ func TestFalseShareConvictsItsSender(t *testing.T) {
 
 func TestSavedSlotOutlastsTheRestoreOfEveryDisk(t *testing.T) {
 	tooltest.ExpectFailure(t, "PB3", "bug: ")
+	restoreDisksAfterASave(t, 4)
+}
+
+func TestSavedSlotOutlastsABlackoutAndTheRestoreOfOneDisk(t *testing.T) { restoreDisksAfterASave(t, 1) }
+
+func restoreDisksAfterASave(t *testing.T, disks int) {
 	w := newWorld(t, 4)
 	var backups []*sim.Disk
 	for _, h := range w.Hosts {
@@ -52,6 +58,9 @@ func TestSavedSlotOutlastsTheRestoreOfEveryDisk(t *testing.T) {
 		h.Crash()
 	}
 	for host, backup := range backups {
+		if host >= disks {
+			backup = nil
+		}
 		w.restart(host, backup)
 	}
 	w.Run(time.Minute)
