@@ -12,6 +12,8 @@ Found by a model-run test of the clients' record, on 15 real hosts.
 
 A page shows one motion of a slot. So a host that knows of several ids in an earlier term's open slot does not answer for that term, and its own voters must be heard.
 
+**Failed attempt.** Waiting so for stranded slots, which never close, hid all older tallies from the new voters: `TestStrandedSlotsHideNoOlderTallyFromNewVoters`. A host that drops one of those now doubts the ids of that time.
+
 **Cost.** With over 64 such rounds open, new voters wait until some close before they judge undated ids.
 
 **Tests.** `TestIDOfAnOpenRoundStaysTakenThroughTwoHandovers`.

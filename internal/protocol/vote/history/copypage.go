@@ -75,8 +75,7 @@ func (l *Log) copyRest(a asking, q pageRequest, style pageStyle, done func(*page
 		for _, round := range p.open {
 			if l.rounds != nil {
 				l.rounds.Hear(a.to, round)
-				slot := round.Slot.Number
-				kept = kept && (!l.mustKeep(round) || l.LastUsed(slot+1) == slot || l.Archived(slot) || slot > l.present())
+				kept = l.accountFor(round) && kept
 			}
 		}
 		// A page must end at a slot that is in use, or a liar could turn pages for ever.
@@ -88,10 +87,22 @@ func (l *Log) copyRest(a asking, q pageRequest, style pageStyle, done func(*page
 	})
 }
 
-// mustKeep reports whether a page counts only if this host has taken up an open round that it shows.
-// A lock may be all that is left of a saved tally, and other voters may yet save the id of theirs.
-func (l *Log) mustKeep(round *OpenRound) bool {
-	return round.Lock != nil || (round.Slot.Number >= l.rememberedFrom() && l.AmongOthers(round.Slot, tally.Slot{Term: l.spec().Term}))
+// accountFor reports whether a page may count that shows an open round, which this host may have had no room for.
+// A lock may be all that is left of a saved tally, and other voters may yet save the id of theirs, so it waits for those.
+// No wait closes a slot whose voters are lost, so it then doubts all ids of that time.
+func (l *Log) accountFor(round *OpenRound) bool {
+	switch slot := round.Slot.Number; {
+	case l.LastUsed(slot+1) == slot, l.Archived(slot), slot > l.present():
+		return true
+	case round.Lock != nil:
+		return false
+	case slot < l.rememberedFrom(), !l.AmongOthers(round.Slot, tally.Slot{Term: l.spec().Term}):
+		return true
+	case l.Stranded(slot), tally.Overridden(l.env.Chain, tally.Slot{Authority: l.id, Term: round.Slot.Term, Number: endOfTime}):
+		l.setState(rowUnvouched, max(l.unvouchedBelow(), slot+1))
+		return true
+	}
+	return false
 }
 
 // fitPages sizes a peer's next page by the time that the last one took.
