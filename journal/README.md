@@ -130,6 +130,7 @@ The [manual](../README.md#manual) says what the product does today. Where a desi
 | What did an intruder tip? | [incident](incident.md) |
 | How is an upgrade tested? | [upgrade-test](upgrade-test.md) |
 | Which tests were changed after they failed, and why? | [changed-tests](changed-tests.md), [steady-tests](steady-tests.md), [tests-without-their-fixes](tests-without-their-fixes.md) |
+| Which limits hold, by a second reading? | [limits](limits.md) |
 
 ## Figures of earlier commits
 

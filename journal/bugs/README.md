@@ -96,7 +96,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | --- | --- | --- |
 | [FR1](FR1-no-order-while-a-handover-waits.md) | No order was obeyed while a handover waited | fixed |
 | [FR2](FR2-no-recovery-after-a-stall.md) | After a pause of 3 s the mesh never recovered | partly fixed |
-| [FR3](FR3-rounds-of-a-wait-unreadable.md) | Hosts that missed a round of a waiting handover could not read it | partly fixed |
+| [FR3](FR3-rounds-of-a-wait-unreadable.md) | Hosts that missed a round of a waiting handover could not read it | limit |
 | [FR4](FR4-new-opener-stops-rounds.md) | A manifest that moved the proposer stopped all rounds while its handover waited | fixed |
 | [FR5](FR5-true-tallies-cannot-be-judged.md) | True tallies and archives were "cannot judge" | limit |
 | [FR6](FR6-late-failure-stops-pruning.md) | A slot that was archived as empty failed later, and pruning stopped there for good | fixed |
@@ -106,7 +106,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [FR10](FR10-review-misses-a-lost-handover.md) | The review did not say that a manifest would stop an authority | fixed |
 | [FR11](FR11-export-expires-at-a-handover.md) | Any change of term made an export expire at its deadline | fixed |
 | [FR12](FR12-rounds-in-the-past.md) | A round in 1970 stopped pruning, and one saved years ago hung `archive` and `decisions` | fixed |
-| [XC2](XC2-rotating-a-quorum-loses-slots.md) | Rotating all voters' keys at once loses slots | partly fixed |
+| [XC2](XC2-rotating-a-quorum-loses-slots.md) | Rotating all voters' keys at once loses slots | open |
 
 ## Messages
 
@@ -181,14 +181,14 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [KW3](KW3-merged-records.md) | Merged records and a lost host gave wrong marks | fixed |
 | [KW4](KW4-order-missed-in-wide-runs.md) | An actuator missed an order in 6 of 10 wide outside runs | limit |
 | [KW5](KW5-unwritten-message-given-up.md) | A message with 12 h to live ended `undeliverable` within 4 s | fixed |
-| [KW6](KW6-clocks-at-a-restart.md) | Wrong clocks at a restart made a message late, or ended it early | limit |
+| [KW6](KW6-clocks-at-a-restart.md) | Wrong clocks at a restart made a message late, or ended it early | partly fixed |
 | [KW7](KW7-restart-undoes-confirms.md) | A restart of the receiver's host made consumed messages `undeliverable` | fixed |
 | [KW8](KW8-queued-on-a-lost-disk.md) | A message that was only `queued` is lost with its disk, with no gap | limit |
 | [KW9](KW9-only-voter-fails-a-saved-slot.md) | An only voter that was restored from a backup failed a slot that it had saved | fixed |
 | [KW10](KW10-stop-before-a-far-tally.md) | A voter that had lost its disk signed a stop before a slot that it had endorsed | fixed |
 | [KW11](KW11-forged-round-in-a-wait.md) | A host that could not know that a handover had ended called a forged round saved | fixed |
 | [KW12](KW12-recovery-without-a-dead-voter.md) | Recovery did without a replaced voter, and failed a saved slot | fixed |
-| [KW13](KW13-override-voids-tallies.md) | A forced handover voided tallies, or gave a slot two | a limit |
+| [KW13](KW13-override-voids-tallies.md) | A forced handover voided tallies, or gave a slot two | limit |
 | [KW14](KW14-two-archivers-suffice.md) | Hosts delete once two archivers hold a round, however many are named | fixed |
 | [KW15](KW15-sample-of-twelve.md) | A starting voter calls itself caught up on a sample | fixed |
 | [KW16](KW16-full-cursor-passes-unsettled-slots.md) | A full cursor took a quorum's plain answers, and could silently miss a saved round | fixed |
@@ -201,13 +201,13 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | | What happened | State |
 | --- | --- | --- |
 | [KS1](KS1-thief-of-a-retired-key.md) | The thief of a retired key shut out its honest successor | fixed |
-| [KS2](KS2-rotated-cheat-votes.md) | A proved cheat voted again under a rotated key | partly fixed |
-| [KS3](KS3-quarantined-host-counted.md) | A rogue opener could count a quarantined host for 10 s | partly fixed |
+| [KS2](KS2-rotated-cheat-votes.md) | A proved cheat voted again under a rotated key | limit |
+| [KS3](KS3-quarantined-host-counted.md) | A rogue opener could count a quarantined host for 10 s | limit |
 | [KS4](KS4-restored-key-file.md) | Restoring a copy of the key file revived a credential that was replaced | partly fixed |
 | [KS5](KS5-connecting-without-pause.md) | A process that connected without pause kept the operator out | fixed |
 | [KS6](KS6-seat-keys-in-variable-time.md) | Seat keys signed in variable time | fixed |
-| [KS7](KS7-false-shares.md) | A false share convicts nobody | open |
-| [KS7](KS7-forks-that-are-never-proved.md) | Some forks that have ended were never proved | limit |
+| [KS7](KS7-false-shares.md) | A false share convicts nobody | limit |
+| [KS7](KS7-forks-that-are-never-proved.md) | Some forks that have ended were never proved | partly fixed |
 | [KS8](KS8-false-signatures.md) | A false signature on a round was charged to nobody | fixed |
 | [KS8](KS8-shares-of-a-relay.md) | A neighbour could claim 16 shares of a link, and any number of an overloaded host's bytes | partly fixed |
 
@@ -216,16 +216,16 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | | What happened | State |
 | --- | --- | --- |
 | [KH1](KH1-rotation-while-a-handover-waits.md) | A host that was rotated during a waiting handover neither opened nor voted | fixed |
-| [RS1](RS1-restart-in-a-handover-beside-a-dead-voter.md) | With one of four voters dead, a restart during a handover stops all rounds | partly fixed |
-| [KH2](KH2-voter-that-missed-the-manifest.md) | A voter that was down when the manifest came never voted in the waiting term again | partly fixed |
-| [KH3](KH3-clocks-ahead-hold-up-a-handover.md) | A round under clocks that were hours ahead keeps its term from ending | partly fixed |
+| [RS1](RS1-restart-in-a-handover-beside-a-dead-voter.md) | With one of four voters dead, a restart during a handover stops all rounds | limit |
+| [KH2](KH2-voter-that-missed-the-manifest.md) | A voter that was down when the manifest came never voted in the waiting term again | limit |
+| [KH3](KH3-clocks-ahead-hold-up-a-handover.md) | A round under clocks that were hours ahead keeps its term from ending | limit |
 | [KH4](KH4-open-slot-stops-pruning.md) | A slot that stays overdue stops archiving and pruning | limit |
 | [KH5](KH5-renounced-slots.md) | After a blackout a slot was neither saved nor failed | limit |
-| [KH6](KH6-liar-withholds-its-stop.md) | A liar that withholds its stop halts an authority while a voter has a far slot | open |
+| [KH6](KH6-liar-withholds-its-stop.md) | A liar that withholds its stop halts an authority while a voter has a far slot | limit |
 | [KH7](KH7-large-voter-never-recovers.md) | Pruning stalled although every voter was shown the archive | fixed |
 | [KH8](KH8-loop-of-pages.md) | A loop among the store's pages could end the process at every start | fixed |
 | [KH9](KH9-collapse-with-too-little-cpu.md) | With too little CPU the mesh collapses | partly fixed |
-| [OV1](OV1-retry-goes-to-the-back.md) | The oldest of several decisions was saved last | partly fixed |
+| [OV1](OV1-retry-goes-to-the-back.md) | The oldest of several decisions was saved last | limit |
 | [OV2](OV2-refusal-waits-for-the-slot.md) | A proposer that named a slot was refused only when that slot ended | fixed |
 | [KH10](KH10-slow-refill-and-reads.md) | An archiver refilled slowly, and reads took over 5 s after a machine failed | partly fixed |
 | [KH11](KH11-seen-once-and-never-traced.md) | Three failures that were each seen once | open |
@@ -237,9 +237,9 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [KL1](KL1-slow-steps.md) | Where a step takes over 0.3 s, owed rounds are late | partly fixed |
 | [KL2](KL2-messages-refused-with-room.md) | Messages are refused, or expire, although a path has room | partly fixed |
 | [KL3](KL3-slow-past-droppers.md) | A flow needs over 5 s to get past droppers that pass floods | partly fixed |
-| [KL4](KL4-two-honest-openers.md) | Two honest hosts open one slot when a partition heals just as it begins | partly fixed |
+| [KL4](KL4-two-honest-openers.md) | Two honest hosts open one slot when a partition heals just as it begins | limit |
 | [KL5](KL5-missed-rounds-at-full-size.md) | Owed rounds are missed under attack at 800 hosts | open |
-| [KL6](KL6-record-comes-late.md) | A relay that dropped only records made voters learn a tally late | partly fixed |
+| [KL6](KL6-record-comes-late.md) | A relay that dropped only records made voters learn a tally late | limit |
 | [KL7](KL7-plan-accepts-too-little.md) | `plan` accepted a network that missed a round | fixed |
 
 ## Checks that hid bugs
@@ -308,7 +308,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [NR2](NR2-follower-misses-an-open-slot.md) | A new follower never gets the outcome of a round that was overdue | fixed |
 | [NR3](NR3-archive-on-the-opener-stops.md) | `archive` on a round's opener never goes past a slot that cannot close | fixed |
 | [PA1](PA1-queued-term-takes-over-and-cannot-vote.md) | A working term handed over to a queued one whose voters gave no votes | fixed |
-| [PA2](PA2-order-loses-force-in-a-queue.md) | An order lost its force when a queued term began and another still waited | partly fixed |
+| [PA2](PA2-order-loses-force-in-a-queue.md) | An order lost its force when a queued term began and another still waited | limit |
 | [PA3](PA3-steady-follower-misses-a-pruned-failure.md) | A follower that never stopped polling missed a pruned failure, with no `data_loss` | fixed |
 | [PA4](PA4-pruned-tally-reads-archived.md) | A pruned tally read `archived`, though an archiver had said that it held it | fixed |
 | [PB1](PB1-new-host-spreads-a-refused-manifest.md) | A new host spread a manifest that every running host had refused | fixed |
@@ -344,10 +344,10 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [PF4](PF4-short-restart-repeats-a-pulse.md) | A short restart repeated a pulse within one event | fixed |
 | [PF5](PF5-order-with-no-row-pages.md) | An order with no row at a gateway left a false page | fixed |
 | [PF6](PF6-standby-of-an-old-writer.md) | An upgraded standby repeated the pulse of a writer of version 3 | fixed |
-| [PF7](PF7-fast-relays-stop-a-shed.md) | Two relays with fast clocks made a gateway drop every shed | limit |
+| [PF7](PF7-fast-relays-stop-a-shed.md) | Two relays with fast clocks made a gateway drop every shed | partly fixed |
 | [PH1](PH1-archive-ends-before-a-retired-authoritys-last-round.md) | The archive of a retired authority ended before its last rounds, and exited with 0 | fixed |
 | [PS2](PS2-tally-that-only-its-opener-holds.md) | A saved tally stayed overdue at every voter, though its opener held it | fixed |
-| [PS3](PS3-message-sent-again-gets-a-gap.md) | A message that is sent again after a lost disk gets a gap, though it could be delivered | limit |
+| [PS3](PS3-message-sent-again-gets-a-gap.md) | A message that is sent again after a lost disk gets a gap, though it could be delivered | partly fixed |
 | [PS4](PS4-queue-of-manifests-delays-rounds.md) | After restarts, a queue of manifests keeps rounds away for over 6 s | partly fixed |
 | [QA1](QA1-pruned-ids-are-lost-in-a-move.md) | New voters forgot what was pruned after their manifest was drafted | fixed |
 | [QA2](QA2-restored-only-voter-saves-an-id-again.md) | A restored only voter voted without its standby | fixed |
@@ -387,7 +387,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [QD2](QD2-slow-host-blames-other-clocks.md) | A host with a slow clock called a good order not in force, and blamed the other clocks | fixed |
 | [QE1](QE1-restart-behind-a-slow-link-is-a-twin.md) | A restart behind a slow link raised a twin alarm | fixed |
 | [QE2](QE2-rotated-culprit-is-counted-in-a-wait.md) | Voters endorsed tallies that counted a quarantined host whose key had been rotated | fixed |
-| [QE3](QE3-lost-data-frees-a-confined-culprit.md) | A host behind a confined culprit forgot the quarantine with its `data/` | partly fixed |
+| [QE3](QE3-lost-data-frees-a-confined-culprit.md) | A host behind a confined culprit forgot the quarantine with its `data/` | limit |
 | [QE4](QE4-readmission-with-the-guilty-key.md) | `--readmit` succeeded with no new key, for a host that had ever been rotated | fixed |
 | [QE5](QE5-slow-clock-winds-a-cursor-back.md) | A clock that was behind for a moment wound a follower's cursor back | fixed |
 | [QE6](QE6-full-disk-keeps-the-store-shut.md) | After a failed read on a full disk, a host never opened its store again | fixed |
@@ -419,7 +419,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [GW8](GW8-close-just-before-a-shed.md) | A breaker that is closed just before a shed is not tripped | fixed |
 | [DP1](DP1-step-crosses-a-restore.md) | A step of a replaced order was saved after the restore | fixed |
 | [DP2](DP2-commands-that-say-too-little.md) | Commands that say too little, or raise a false alarm | fixed |
-| [DP3](DP3-large-order-asks-all-voters.md) | A step that switches at hundreds of substations is slow | limit |
+| [DP3](DP3-large-order-asks-all-voters.md) | A step that switches at hundreds of substations is slow | open |
 | [GW2](GW2-false-pages.md) | Three false pages of a gateway | fixed |
 | [QH5](QH5-new-gateway-holds-its-first-amount-back.md) | A new gateway holds an amount back because of an operator's order of any age | fixed |
 | [QH6](QH6-retired-operators-restore-is-forgotten.md) | A new state forgets the restore of an operator who has since been retired | fixed |
@@ -517,7 +517,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [TC6](TC6-readmitted-host-loses-its-messages.md) | A running host that got a new machine lost its queued messages, with no gap | fixed |
 | [TG1](TG1-new-state-pages-for-an-undone-order.md) | A gateway with a new state paged for an operator's close that a later shed had undone | fixed |
 | [TM1](TM1-simulated-crash-takes-back-old-writes.md) | A crash took back writes that were minutes old, and a consumed message got a gap | limit |
-| [TO1](TO1-rotation-by-hand-frees-a-culprit.md) | A rotation that one host had got by hand freed a proved cheat | partly fixed |
+| [TO1](TO1-rotation-by-hand-frees-a-culprit.md) | A rotation that one host had got by hand freed a proved cheat | limit |
 | [TO2](TO2-deploy-starts-a-stolen-host-of-another-branch.md) | `deploy.yml` started a revoked host that held another manifest of that number | fixed |
 | [TR1](TR1-only-voter-leaves-a-ceded-slot-open.md) | A slot that was ceded to an only voter stayed overdue for good | fixed |
 | [UA1](UA1-dropped-messages-leave-no-gap.md) | What a damaged inbox had dropped left no gap, if its sender's host was retired or its receiver moved | fixed |
@@ -525,7 +525,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [UA3](UA3-repeat-overtakes-a-gap.md) | After damage to the outbox, a repeat came ahead of the gap of an older session | fixed |
 | [UA4](UA4-acknowledged-on-no-disk.md) | A message that no disk had was called `acknowledged` | fixed |
 | [UA9](UA9-next-message-ends-the-wait.md) | After damage to the outbox, an agent's next message made gaps of its queued ones | fixed |
-| [UA10](UA10-late-old-host-makes-a-false-gap.md) | A receiver's old host came back, and made a gap of a message that was consumed | limit |
+| [UA10](UA10-late-old-host-makes-a-false-gap.md) | A receiver's old host came back, and made a gap of a message that was consumed | partly fixed |
 | [UB1](UB1-shed-pruned-within-the-cap.md) | Gateways closed a feeder that an operator had tripped, if that round was pruned while younger than the cap on validity | fixed |
 | [UB2](UB2-reserve-close-is-confirmed-unsent.md) | Gateways' second close of a reserve feeder was confirmed with no command, after one "device busy" | fixed |
 | [UB3](UB3-standby-confirms-a-refused-shed.md) | A standby confirmed a repeated shed that the device had refused, and sent nothing after the takeover | fixed |
@@ -595,7 +595,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [K4](K4-old-answer-passes-for-fresh.md) | An RTU's old answer passed for fresh, and hid a lockout | fixed |
 | [K5](K5-two-closers-on-two-machines.md) | Two gateways on two machines both close a breaker | limit |
 | [K8](K8-closes-with-no-permit.md) | A reserve is closed whoever opened it | limit |
-| [K45](K45-report-judges-one-host.md) | A report judges one host alone | open |
+| [K45](K45-report-judges-one-host.md) | A report judged one host alone | fixed |
 | [XD1](XD1-meter-ahead-of-the-contact-doubles-the-shed.md) | A meter that showed a trip before the contact doubled the shed | fixed |
 | [XD2](XD2-short-cut-of-the-leader-closes-all-that-it-shed.md) | A short cut of the leader closed all that it had shed | fixed |
 | [XD3](XD3-short-cut-of-the-leader-replaces-sound-feeders.md) | A short cut of the leader replaced sound feeders | fixed |
@@ -798,7 +798,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [BG1](BG1-waiting-close-follows-a-trip.md) | A close that waited followed a trip by protection | fixed |
 | [BG2](BG2-staged-restore-passes-in-a-sag.md) | A restore that is an amount passed in a sag | fixed |
 | [BG3](BG3-meter-events-starve-a-close.md) | A meter's events withdrew every close | fixed |
-| [BG4](BG4-dip-strands-a-restore.md) | A dip of 0.3 s left a feeder off | limit |
+| [BG4](BG4-dip-strands-a-restore.md) | A dip of 0.3 s left a feeder off | partly fixed |
 | [BG5](BG5-gap-forgets-a-calm.md) | A gap in the meter erased a whole calm | fixed |
 | [BG6](BG6-close-of-a-closed-breaker-stays-armed.md) | A close of a closed breaker answered its next trip | fixed |
 | [BG7](BG7-stuck-contact-pumps-a-toggle.md) | A stuck contact had a coil pulsed again and again | fixed |
@@ -831,37 +831,37 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [DP4](DP4-blank-desk-skips-a-pause.md) | A desk that had lost its memory skipped a pause between stages | fixed |
 | [DP5](DP5-blank-desk-hides-what-the-table-forbids.md) | A desk that had lost its memory hid feeders after a change of the table | fixed |
 | [DP6](DP6-drawn-shifts-that-still-fail.md) | 16 of 10,000 drawn shifts shed too much, or showed too little | fixed |
-| [K2](K2-large-order-does-not-settle.md) | A very large order did not settle | limit |
-| [K3](K3-two-clocks-ahead-lose-an-order.md) | Two clocks that are ahead from the start lose an order | limit |
+| [K2](K2-large-order-does-not-settle.md) | A very large order did not settle | open |
+| [K3](K3-two-clocks-ahead-lose-an-order.md) | Two clocks that are ahead from the start lose an order | partly fixed |
 | [K6](K6-gateway-with-no-meter-sees-no-sag.md) | A gateway with no frequency meter sees no sag | limit |
 | [K7](K7-returning-mesh-fights-scada.md) | A returning mesh replaced each feeder that SCADA had closed | fixed |
-| [K9](K9-blocked-closes-pass-the-limit.md) | A thief whose dropped feeders stay open passes the limit | limit |
-| [K10](K10-gateway-knows-manifests-only-from-its-host.md) | A gateway knows manifests only from its host | limit |
-| [K11](K11-field-commands-are-not-authenticated.md) | Field commands are not authenticated | limit |
-| [K12](K12-id-is-saved-twice-after-clocks-and-a-disk-go-back.md) | An id is saved twice after clocks and a disk go back | open |
-| [K13](K13-second-lost-disk-counts-as-a-liar.md) | A second lost disk counts as a liar | open |
+| [K9](K9-blocked-closes-pass-the-limit.md) | A thief whose dropped feeders stay open passes the limit | open |
+| [K10](K10-gateway-knows-manifests-only-from-its-host.md) | A gateway knows manifests only from its host | open |
+| [K11](K11-field-commands-are-not-authenticated.md) | Field commands are not authenticated | open |
+| [K12](K12-id-is-saved-twice-after-clocks-and-a-disk-go-back.md) | An id is saved twice after clocks and a disk go back | limit |
+| [K13](K13-second-lost-disk-counts-as-a-liar.md) | A second lost disk counts as a liar | limit |
 | [K14](K14-stolen-old-keys-forge-old-tallies.md) | Stolen old keys forge old tallies | limit |
 | [K15](K15-stolen-archivers-have-history-deleted.md) | Stolen archivers had history deleted | fixed |
-| [K16](K16-opener-leaves-ballots-out.md) | An opener leaves ballots out | open |
+| [K16](K16-opener-leaves-ballots-out.md) | An opener leaves ballots out | limit |
 | [K17](K17-resumed-snapshot-is-quarantined.md) | A host that is resumed from a snapshot is quarantined | limit |
 | [K18](K18-colluding-junctions-forge-bundles.md) | Colluding junctions pass off forged bundles | fixed |
-| [K20](K20-cheat-with-full-links-is-proved-late.md) | A cheat with full links is proved late | open |
+| [K20](K20-cheat-with-full-links-is-proved-late.md) | A cheat with full links is proved late | limit |
 | [K21](K21-signing-code-has-had-no-audit.md) | The signing code has had no audit | open |
 | [K22](K22-restart-forgets-a-repeat.md) | A restart of the receiver's host forgot the repeat that put a message in order | fixed |
 | [K23](K23-lost-message-was-never-traced.md) | A lost message was never traced | open |
 | [K24](K24-receiver-with-no-cursor-gets-repeats.md) | A receiver with no cursor gets repeats | limit |
 | [K25](K25-load-near-the-capacity-misses-rounds.md) | A load near the capacity misses rounds | open |
-| [K26](K26-fast-openers-see-no-overload.md) | Fast openers see no overload | open |
+| [K26](K26-fast-openers-see-no-overload.md) | Fast openers see no overload | limit |
 | [K27](K27-standbys-claim-costs-a-round.md) | A standby's claim costs a round | open |
 | [K28](K28-wide-runs-miss-their-times.md) | The wide runs miss their times | open |
-| [K29](K29-id-with-no-date-waits.md) | An id with no date waits | open |
+| [K29](K29-id-with-no-date-waits.md) | An id with no date waits | limit |
 | [K30](K30-agents-were-silent-for-no-known-reason.md) | Agents were silent for no known reason | open |
 | [K31](K31-catching-up-is-slow-on-busy-hosts.md) | Catching up is slow on busy hosts | open |
-| [K32](K32-fast-clocks-use-up-slots.md) | Fast clocks use up slots | open |
-| [K33](K33-new-disk-in-a-handover-gives-no-votes.md) | A new disk in a handover gives no votes | open |
-| [K34](K34-outcome-comes-after-the-deadline.md) | An outcome comes after the deadline | open |
-| [K35](K35-one-relay-silences-the-hosts-behind-it.md) | One relay silences the hosts behind it | open |
-| [K36](K36-new-disk-waits-for-other-hosts.md) | A new disk waits for other hosts | open |
+| [K32](K32-fast-clocks-use-up-slots.md) | Fast clocks use up slots | limit |
+| [K33](K33-new-disk-in-a-handover-gives-no-votes.md) | A new disk in a handover gives no votes | limit |
+| [K34](K34-outcome-comes-after-the-deadline.md) | An outcome comes after the deadline | limit |
+| [K35](K35-one-relay-silences-the-hosts-behind-it.md) | One relay silences the hosts behind it | limit |
+| [K36](K36-new-disk-waits-for-other-hosts.md) | A new disk waits for other hosts | limit |
 | [K37](K37-one-host-sets-off-a-switch-early.md) | One host sets off a switch early | fixed |
 | [K38](K38-outage-in-the-trial-sends-all-back.md) | An outage in the trial sends all hosts back | fixed |
 | [K39](K39-proposal-in-the-instant-of-a-switch-waits.md) | A proposal in the instant of a switch waits | open |
@@ -918,3 +918,17 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [XQ12](XQ12-broken-chains-fill-the-window.md) | A confined host filled its neighbour's window of spans | fixed |
 | [XQ13](XQ13-large-ballots-make-no-proof.md) | Two large ballots made no proof | fixed |
 | [XQ14](XQ14-one-asker-takes-a-links-answers.md) | One asker took all the answers of a link | fixed |
+| [CF1](CF1-retirement-takes-a-share.md) | A cleared retirement took the last copy of a voter's share | fixed |
+| [CF2](CF2-false-loss-while-a-keeper-is-silent.md) | A follower got `data_loss` while a share's keeper was silent | fixed |
+| [CS1](CS1-lost-load-earns-a-permit.md) | A lost load earned a stuck breaker a permit | fixed |
+| [CS2](CS2-step-holds-up-a-standbys-trip.md) | A step held up a standby's automatic trip | fixed |
+| [CS4](CS4-restore-of-another-authority-hides-a-sag.md) | Another authority's restore hid a returning sag | fixed |
+| [CS5](CS5-dispatcher-closes-another-authoritys-feeder.md) | A dispatcher closed another authority's feeder | fixed |
+| [CS6](CS6-close-waits-behind-the-broker.md) | A close waited behind the broker, and its expiry let it | fixed |
+| [CS7](CS7-slow-contacts-double-an-order.md) | An order shed two or three times its amount when contacts were slow | fixed |
+| [CS8](CS8-broker-keeps-a-shed-and-drops-its-restore.md) | A broker kept a shed, and dropped its restore | fixed |
+| [CS9](CS9-gateways-file-lacks-an-authority.md) | A gateway's file left out an authority in which it only votes | fixed |
+| [CS10](CS10-four-wrong-screens.md) | Screens missed a second trip, and misread a standby | fixed |
+| [OF2](OF2-order-by-hand-does-not-judge-levels.md) | An order by hand did not judge its levels | fixed |
+| [OF3](OF3-report-trusts-the-culprits-archive.md) | A report trusted the accused's own archive | fixed |
+| [XQ15](XQ15-false-record-steers-the-budget.md) | A false record steered the budget | fixed |
