@@ -8,4 +8,4 @@ Found on real hosts, with three of ten voters out: see [upgrading](../upgrading.
 
 - **Cause.** The call loses its connection, so `Decide` must learn the fate of that slot. All voters have just restarted, and need referees for that.
 - **Fix.** None was tried. The host answers the proposals that wait before it leaves, which leaves only the instant of the close.
-- **Tests.** None yet.
+- **Tests.** `TestFateOfTheSlotOfASwitchIsSoonKnownWithThreeOfTenOut` is the expected failure.
