@@ -52,30 +52,28 @@ func (n *Network) noteBegun(id manifest.AuthorityID, term uint64) {
 	n.begun[id] = max(n.begun[id], term)
 }
 
-// Provisional is Outcome, but also returns a tally of a waiting handover that too few of the later voters have signed, marked as unconfirmed.
+// Provisional is Outcome, but also returns a tally of a waiting handover that too few of the later voters have signed with trusted keys, marked as unconfirmed.
 // A thief of the former voters' keys could have made that. It needs Remember.
 func (n *Network) Provisional(evidence []byte) (*Outcome, error) {
 	return n.outcome(n.checkSignatures([][]byte{evidence})[0], func(e tally.Evidence) bool {
-		_, vouched := n.wordFor(e.Record)
-		return vouched
+		slot := e.Record.Slot
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return n.remembered[slot.Authority] && slot.Term >= n.begun[slot.Authority]
 	})
 }
 
 func (n *Network) goesOn(record *tally.Record) bool {
-	word, vouched := n.wordFor(record)
-	return vouched && word.Stands(n.chain)
-}
-
-func (n *Network) wordFor(record *tally.Record) (word tally.Word, vouched bool) {
 	n.mu.Lock()
 	begun, remembered := n.begun[record.Slot.Authority], n.remembered[record.Slot.Authority]
 	n.mu.Unlock()
 	if !remembered {
-		return word, false
+		return false
 	}
 	var b *tally.Boundaries
 	if learned, ok := n.learned.Load(record.Slot.Authority); ok {
 		b = learned.(*tally.Boundaries)
 	}
-	return b.GoesOn(n.chain, record, begun)
+	word, goesOn := b.GoesOn(n.chain, record, begun)
+	return goesOn && word.Stands(n.chain)
 }

@@ -14,8 +14,11 @@ func (g *Gateway) takeUnconfirmed(outcome *verify.Outcome) {
 		return
 	}
 	q := g.questionFor(given.Question)
-	asked := q.asked()
+	asked := q.shedAsked()
 	if asked == "" || q.takesBack(asked) || q.takesBack(given.Winner) || !q.mayPropose(given.Winner) {
+		return
+	}
+	if asked != given.Winner && q.depth(asked) == q.depth(given.Winner) { // Nothing shows which sheds more.
 		return
 	}
 	if given.Unconfirmed = true; q.depth(asked) < q.depth(given.Winner) {
@@ -26,6 +29,19 @@ func (g *Gateway) takeUnconfirmed(outcome *verify.Outcome) {
 		g.look()
 		g.disk.ask()
 	}
+}
+
+// shedAsked returns the option that the present reading asks for, if it asks for a shed.
+func (q *question) shedAsked() string {
+	if q.point == nil {
+		return ""
+	}
+	value, err := q.point.read()
+	if err != nil || !q.asksToShed(value) {
+		return ""
+	}
+	option, _ := q.vote(value) // It asks for a shed.
+	return option
 }
 
 // confirm takes more of an unconfirmed order, since the meter asks for more or the tally has been confirmed. It needs the gateway's lock.

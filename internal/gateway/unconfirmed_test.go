@@ -37,3 +37,11 @@ func TestUnconfirmedOrderShedsOnlyWhatTheOwnMeterAsksForAndClosesNothing(t *test
 		wantSent("")
 	})
 }
+
+func TestUnconfirmedShedNeedsAMeterAndNoProposeTable(t *testing.T) {
+	onBench(t, strings.ReplaceAll(declared, "propose =", "#"), func(b *bench) {
+		b.set("frequency", 49.3)
+		b.g.takeUnconfirmed(b.outcome("", "shed", "30"))
+		b.want(3*second, "trip=1", "")
+	})
+}

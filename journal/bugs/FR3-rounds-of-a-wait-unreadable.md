@@ -1,8 +1,8 @@
 # FR3: hosts that missed a round of a waiting handover could not read it
 
-State: limit
+State: partly fixed
 
-Known issue (Changing the network): Hosts that missed a round cannot read it while its handover waits. Start the new voters.
+Known issue (Changing the network): Hosts that missed a round cannot read it while a handover to mostly other hosts waits, so gateways on hosts that do not vote shed nothing. Start the new voters.
 
 Found by model-run tests of rounds and of the record. A host took a replaced term's record only if it had followed the round.
 
@@ -16,3 +16,5 @@ It sees the same bytes as when a former quorum has been stolen and it has not he
 **Tried again.** See [waits-of-terms.md](../waits-of-terms.md).
 
 `TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.
+
+**For gateways.** A model-run test (CT2) showed that such a host's gateway makes no automatic shed either, and pages only `handover_waits`. The host could pass the tally on as unconfirmed, without storing it. That has not been tried.

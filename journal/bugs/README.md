@@ -96,7 +96,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | --- | --- | --- |
 | [FR1](FR1-no-order-while-a-handover-waits.md) | No order was obeyed while a handover waited | fixed |
 | [FR2](FR2-no-recovery-after-a-stall.md) | After a pause of 3 s the mesh never recovered | partly fixed |
-| [FR3](FR3-rounds-of-a-wait-unreadable.md) | Hosts that missed a round of a waiting handover could not read it | limit |
+| [FR3](FR3-rounds-of-a-wait-unreadable.md) | Hosts that missed a round of a waiting handover could not read it | partly fixed |
 | [FR4](FR4-new-opener-stops-rounds.md) | A manifest that moved the proposer stopped all rounds while its handover waited | fixed |
 | [FR5](FR5-true-tallies-cannot-be-judged.md) | True tallies and archives were "cannot judge" | limit |
 | [FR6](FR6-late-failure-stops-pruning.md) | A slot that was archived as empty failed later, and pruning stopped there for good | fixed |
@@ -932,3 +932,5 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [OF2](OF2-order-by-hand-does-not-judge-levels.md) | An order by hand did not judge its levels | fixed |
 | [OF3](OF3-report-trusts-the-culprits-archive.md) | A report trusted the accused's own archive | fixed |
 | [XQ15](XQ15-false-record-steers-the-budget.md) | A false record steered the budget | fixed |
+| [CT1](CT1-rotation-in-a-wait-stops-sheds.md) | No gateway shed in a wait whose manifest also replaced keys | fixed |
+| [CT3](CT3-unconfirmed-shed-needs-a-propose-table.md) | An unconfirmed shed needed a propose table | fixed |

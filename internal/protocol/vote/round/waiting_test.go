@@ -248,6 +248,11 @@ func TestReplacedKeysMakeNoOrderWhileAHandoverWaits(t *testing.T) {
 	if rounds.Terms.Confirmed(record) || !rounds.Status()[0].Unconfirmed {
 		t.Error("with two of four keys replaced, the host does not say that no actuator may act")
 	}
+	actuator = w.verifier(0)
+	actuator.Remember("main", 1)
+	if o, err := actuator.Provisional(record.Encode()); err != nil || !o.Unconfirmed {
+		t.Errorf("no gateway may shed by it, whatever its meter says: %v", err)
+	}
 	w.tap = nil
 	w.Run(10 * period)
 	if !rounds.Terms.Confirmed(record) || rounds.Status()[0].Unconfirmed {
