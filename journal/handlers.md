@@ -50,3 +50,20 @@ Each ran once with 800 hosts under `--dilate`, on 20 cores that much other work 
 
 Both missed their goal for the 99th percentile, with 755 and 1,884 ms. The two misses were of one slot, 24 s after the proofs, and were saved 142 and 172 ms late.
 The machine's load was over 500 at about that time, which points to a lack of CPU. They were not traced hop by hop.
+
+## What the fixes cost
+
+`half-droppers` ran with 800 hosts and `--dilate 11` on 32 cores that had no other work, old and new in turn. It had a warm-up of 4 s, lasted 10 s, and its droppers began at 2 s.
+The new build has every fix since version 5, so **no fix has a figure of its own here.** No run missed an owed round or a message.
+
+| Build | Saved of 200; late; failed | Round, ms: median; p99 | Core a host; busiest | kB a second to disk | The machine's worst period |
+| --- | --- | --- | --- | --: | --: |
+| e7738002 | 182; 5; 13 | 681; 1,184 | 0.188; 0.77 | 392 | 0.56 |
+| e1ac3723 | 180; 2; 18 | 721; 1,230 | 0.217; 0.83 | 564 | 0.72 |
+| e7738002 | 181; 5; 14 | 678; 1,177 | 0.188; 0.71 | 390 | 0.57 |
+| e1ac3723 | 185; 3; 12 | 692; 1,254 | 0.204; 0.82 | 537 | 0.64 |
+| e7738002 | 178; 9; 13 | 689; 1,179 | 0.179; 0.71 | 386 | 0.50 |
+| e1ac3723 | 178; 8; 14 | 851; 1,245 | 0.236; 0.91 | 556 | 0.75 |
+
+By the medians, a host uses 15% more CPU and writes 43% more, and a round takes 6% longer. The new build's runs were over the 0.6 that the lab advises.
+In the last, the virtual cores also waited 412 s for real ones, against 15 to 31 s in the others.
