@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
@@ -153,4 +154,29 @@ func TestLockoutStopsACloseThatFrozeBeforeItsLastCheck(t *testing.T) {
 func TestLockoutStopsACloseThatFrozeAfterItsLastCheck(t *testing.T) {
 	tooltest.ExpectFailure(t, "GW7", `commands "shut=1"`)
 	lockOutDuringAFreeze(t, func(b *bench) *atomic.Int64 { return &b.takes })
+}
+
+func restoreBehindASlowContact(t *testing.T, lag time.Duration) {
+	onTable(t, tabled, func(b *bench) {
+		b.with(func() { b.stuck = true })
+		b.rotate(ours)
+		withdrawal := b.stepOf(2, nil, nil)
+		withdrawal.ID = step.Notes{Withdraws: true}.MotionID("2")
+		b.give(withdrawal)
+		time.Sleep(lag)
+		b.with(func() { b.stuck = false })
+		b.set("position", 1)
+		time.Sleep(second)
+		b.releaseAnew(2)
+		b.want(time.Minute, "trip=1 shut=1", "")
+	})
+}
+
+func TestFeederIsRestoredBehindAContactThatLagsASecond(t *testing.T) {
+	restoreBehindASlowContact(t, second)
+}
+
+func TestFeederIsRestoredBehindAContactThatLagsFourSeconds(t *testing.T) {
+	tooltest.ExpectFailure(t, "BO6", `commands "trip=1" and alarms "held_back"`)
+	restoreBehindASlowContact(t, 4*second)
 }

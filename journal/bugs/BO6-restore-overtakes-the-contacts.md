@@ -1,6 +1,8 @@
 # BO6: a restore that overtook the contacts left feeders off, unseen
 
-State: fixed
+State: limit
+
+Known issue (Dispatching): A feeder whose contact is slower than `confirm_within` may need a close by hand, and pages. Raise that time.
 
 Found by a model-run test of a dispatcher's shift, on real hosts.
 
@@ -10,3 +12,4 @@ Found by a model-run test of a dispatcher's shift, on real hosts.
   A contact that is slower than `confirm_within` looks like [one that a crew has opened](K1-opening-just-after-a-trip.md), so it stays off, needs attention and is on record. To let the meter vouch for it [closed a crew's breaker](CS1-lost-load-earns-a-permit.md).
 - **Cost.** A restore of a trip that never left settles up to 20 s later.
 - **Tests.** `TestRestoreThatOvertakesTheContactsStillClosesWhatWasTripped`.
+  `TestFeederIsRestoredBehindAContactThatLagsFourSeconds` is expected to fail.

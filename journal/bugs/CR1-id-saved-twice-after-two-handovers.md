@@ -17,3 +17,5 @@ A page shows one motion of a slot. So a host that knows of several ids in an ear
 **Cost.** With over 64 such rounds open, new voters wait until some close before they judge undated ids.
 
 **Tests.** `TestIDOfAnOpenRoundStaysTakenThroughTwoHandovers`.
+
+While a slot with two rival motions stays open, the newest voters save no id that has no date.

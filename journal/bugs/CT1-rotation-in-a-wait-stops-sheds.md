@@ -8,3 +8,4 @@ Found by a model-run test of gateways during a handover, on real hosts.
 - **Cause.** A tally was offered as unconfirmed only if its quorum's keys were still trusted.
 - **Fix.** It is offered until a later term is seen to begin. The gateway's meter vouches for the shed, and not the keys.
 - **Tests.** `TestReplacedKeysMakeNoOrderWhileAHandoverWaits`.
+  On real hosts the three gateways on voting hosts now shed. The fourth does not, which is [FR3](FR3-rounds-of-a-wait-unreadable.md).

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Changing the network): Hosts that missed a round cannot read it while a handover to mostly other hosts waits, so gateways on hosts that do not vote shed nothing. Start the new voters.
+Known issue (Changing the network): Hosts that missed a round cannot read it while a handover to mostly other hosts or keys waits, so gateways on hosts that do not vote shed nothing. Start the new voters.
 
 Found by model-run tests of rounds and of the record. A host took a replaced term's record only if it had followed the round.
 

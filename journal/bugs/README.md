@@ -811,7 +811,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [BO3](BO3-stretched-file-hides-a-lost-run.md) | A file that claimed more slots hid a deleted run | fixed |
 | [BO4](BO4-archive-without-covers-passes-for-exports.md) | An archive without `covers` passed for loose exports | fixed |
 | [BO5](BO5-verify-passes-over-subfolders.md) | `verify` passed over subfolders | fixed |
-| [BO6](BO6-restore-overtakes-the-contacts.md) | A restore that overtook the contacts left feeders off, unseen | fixed |
+| [BO6](BO6-restore-overtakes-the-contacts.md) | A restore that overtook the contacts left feeders off, unseen | limit |
 | [BO7](BO7-why-drops-leading-zeros.md) | `why` and `export` of `feeder/007` gave the round of `feeder/7` | fixed |
 | [BO8](BO8-thousands-point-in-a-time.md) | `1.800` seconds were read as 1.8 | fixed |
 | [BO9](BO9-why-forgets-a-withdrawn-round.md) | `why` knew nothing of a round that the status called failed | fixed |
@@ -934,3 +934,5 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [XQ15](XQ15-false-record-steers-the-budget.md) | A false record steered the budget | fixed |
 | [CT1](CT1-rotation-in-a-wait-stops-sheds.md) | No gateway shed in a wait whose manifest also replaced keys | fixed |
 | [CT3](CT3-unconfirmed-shed-needs-a-propose-table.md) | An unconfirmed shed needed a propose table | fixed |
+| [CU1](CU1-ceded-slot-stops-a-refill.md) | A slot that no term can close keeps a new disk catching up | open |
+| [CU2](CU2-publish-asks-through-a-dead-relay.md) | Publish asks a host through a dead relay | open |

@@ -1,7 +1,6 @@
 package tooltest
 
 import (
-	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -31,9 +30,9 @@ func WatchStalls(t testing.TB) *Stalls {
 	go func() {
 		defer func() { _ = probe.Close() }()
 		for ; ctx.Err() == nil; time.Sleep(shortestStall / 10) {
-			if _, err := probe.WriteAt([]byte{1}, 0); errors.Join(err, probe.Sync()) == nil {
-				s.runsAt(time.Now())
-			}
+			_, _ = probe.WriteAt([]byte{1}, 0) // Only the time that these take is a stall, and no failure is.
+			_ = probe.Sync()
+			s.runsAt(time.Now())
 		}
 	}()
 	return s

@@ -60,6 +60,12 @@ func attacher(c *sim.Host) func(ticket uint64, shown *uint64) *error {
 // outliveAnOlderReceiver attaches a new one to a host that is cut off, and whose disk and clock have gone back. Both come back after some event.
 func outliveAnOlderReceiver(t *testing.T, event func(*sim.Mesh, func())) {
 	t.Helper()
+	outliveOnAnotherDisk(t, false, event)
+	outliveOnAnotherDisk(t, true, event)
+}
+
+func outliveOnAnotherDisk(t *testing.T, newDisk bool, event func(*sim.Mesh, func())) {
+	t.Helper()
 	mesh := newCrowd()
 	c := mesh.Host("c")
 	attach := attacher(c)
@@ -69,7 +75,9 @@ func outliveAnOlderReceiver(t *testing.T, event func(*sim.Mesh, func())) {
 	mesh.Run(time.Second)
 	attach(0, &old)
 	mesh.Partition(c.ID)
-	c.ClockError = to1970
+	if c.ClockError = to1970; newDisk {
+		backup = sim.NewDisk()
+	}
 	restart(c, backup)
 	attach(0, &ticket)
 	event(mesh, func() { attach(ticket, &ticket) })

@@ -89,7 +89,7 @@ func moveTwiceBesideAnOpenRound(t *testing.T, rival bool) {
 	w.Partition(0, 1, 2, 3)
 	moveTo(8)
 	w.Run(10 * period)
-	w.dated = true
+	w.dated = rival // Behind a contested slot, an id with no date waits.
 	if term := w.savesIn(8); term != 3 {
 		t.Fatalf("a new id is saved in term %d", term)
 	}
