@@ -223,7 +223,12 @@ func TestArchiveHoldsTheLastRoundsOfARetiredAuthority(t *testing.T) {
 	a.amend(t, func(b *manifest.Body) { b.Authorities[1].Retired = true })
 	hosttest.Eventually(t, "the archive to hold the last round", func() bool {
 		a.qmesh(t, "a", "archive", a.folder).Wait()
-		return strings.Contains(a.offline(t, "decisions", "east", "--archive", a.folder).Want(0), "tuesday")
+		list := a.offline(t, "decisions", "east", "--archive", a.folder)
+		if list.Wait() != 0 { // A later run must settle those slots.
+			list.Want(1, "still open at the last run")
+			return false
+		}
+		return strings.Contains(list.Want(0), "tuesday")
 	})
 	// It may have come back since the last run.
 	a.offline(t, "decisions", "east", "--archive", a.folder, "--from", "2000-01-01").Want(1, "the archive ends earlier")

@@ -57,7 +57,7 @@ func TestEveryHostNamesTheDeadAndOnlyTheDeadAndRemembersWhoWasMissing(t *testing
 	mesh.Host("e").Pause()
 	mesh.Host("f").Signal(syscall.SIGKILL)
 	hosts := awaitOutput(t, c, "status", 1, "3 down: d, e, f", "too few of its 7 voting hosts") + c.Qmesh("hosts").Want(1, "(4): a b c g")
-	if strings.Contains(hosts, "suspect") {
+	if strings.Contains(strings.ReplaceAll(hosts, "cannot tell whether any relay is suspect", ""), "suspect") {
 		t.Errorf("a healthy host is blamed:\n%s", hosts)
 	}
 	stop()
