@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -12,6 +13,10 @@ import (
 
 func TestOrderThatOnlyAHandoverCanConfirmIsOfferedWhileInForceAndNeverHandedOver(t *testing.T) {
 	t.Parallel()
+	hosttest.Test(t, offerWhileAHandoverWaits)
+}
+
+func offerWhileAHandoverWaits(t *testing.T) {
 	m := startMesh(t, 2*time.Second)
 	began := time.Now().Add(-time.Second)
 	brief, lasting := decide(t, m, "main", "brief", "feeder 1", time.Second), decide(t, m, "main", "lasting", "feeder 2", 4*time.Minute)
