@@ -934,5 +934,5 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [XQ15](XQ15-false-record-steers-the-budget.md) | A false record steered the budget | fixed |
 | [CT1](CT1-rotation-in-a-wait-stops-sheds.md) | No gateway shed in a wait whose manifest also replaced keys | fixed |
 | [CT3](CT3-unconfirmed-shed-needs-a-propose-table.md) | An unconfirmed shed needed a propose table | fixed |
-| [CU1](CU1-ceded-slot-stops-a-refill.md) | A slot that no term can close keeps a new disk catching up | open |
-| [CU2](CU2-publish-asks-through-a-dead-relay.md) | Publish asks a host through a dead relay | open |
+| [CU1](CU1-ceded-slot-stops-a-refill.md) | A slot that no term can close keeps a new disk catching up | fixed |
+| [CU2](CU2-publish-asks-through-a-dead-relay.md) | Publish asks a host through a dead relay | fixed |

@@ -25,6 +25,8 @@ const (
 	// For one asker's questions, a host signs one answer in signGap and sends one proof in offerGap, after a burst.
 	signGap, signBurst   = 100 * time.Millisecond, 32
 	offerGap, offerBurst = time.Second, 4
+	// After lostAfter without an answer, the router is told, or it would keep a path through a dead relay.
+	lostAfter = time.Second
 )
 
 type canvass struct {
@@ -230,9 +232,17 @@ func (k *Keeper) AskAfresh() func(hosts []core.HostID) (silent []core.HostID) {
 	c := &k.canvass
 	c.nonce, c.afresh = c.env.Rand.Uint64(), nil
 	clear(c.sent)
+	lostAt := c.env.Now() + lostAfter
 	return func(hosts []core.HostID) []core.HostID {
 		hosts = slices.DeleteFunc(hosts, func(host core.HostID) bool { return !c.counts(host) || c.afresh.Has(int(host)) })
+		overdue := c.env.Now() >= lostAt
+		if overdue {
+			lostAt = c.env.Now() + lostAfter
+		}
 		for _, host := range hosts {
+			if q, awaited := c.sent[host]; awaited && overdue {
+				c.env.Routes.Lost(q.path)
+			}
 			if path := c.env.Routes.Path(host); path != nil {
 				c.ask(path)
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 )
@@ -29,5 +30,20 @@ func TestBlankHostAsksNobodyThroughAWitnessThatIsConvicted(t *testing.T) {
 		if mesh.Run(3 * time.Second); !c.Node.Env.CatchUp.Complete() {
 			t.Errorf("seed %d: it still waits for %v", seed, c.Node.Env.CatchUp.Pending())
 		}
+	}
+}
+
+func TestQuestionForProofsGoesRoundADeadRelay(t *testing.T) {
+	mesh := start("a-b b-c c-d d-e e-f f-g g-a")
+	a, d := mesh.Host("a"), mesh.Host("d")
+	mesh.Run(5 * time.Second)
+	mesh.Hosts[a.Node.Env.Routes.Path(d.ID)[2]].Crash()
+	ask, silent := a.Node.Quarantine.AskAfresh(), []core.HostID{d.ID}
+	for range 20 {
+		a.Do(func(*node.Node) { silent = ask(silent) })
+		mesh.Run(time.Second / 4)
+	}
+	if len(silent) > 0 {
+		t.Error("it has no answer from a host that runs")
 	}
 }

@@ -94,6 +94,8 @@ func (l *Log) accountFor(round *OpenRound) bool {
 	switch slot := round.Slot.Number; {
 	case l.LastUsed(slot+1) == slot, l.Archived(slot), slot > l.present():
 		return true
+	case round.Slot.Term > round.Motion.Slot.Term: // A round that has passed to a later term can only fail.
+		return true
 	case round.Lock != nil:
 		return false
 	case slot < l.rememberedFrom(), !l.AmongOthers(round.Slot, tally.Slot{Term: l.spec().Term}):
