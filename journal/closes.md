@@ -37,7 +37,8 @@ With no counter, a failed poll, a restart or silence ends a permit. Silence coun
 
 Moves in the first 0.25 s after the contact opens are bounce. All of `confirm_within` was rejected for that, since a recloser can close onto a fault and trip again within it.
 
-A lockout that has gone unread for 10 s bars a close only if that gap reaches over 1 s past the order's opening. Counting earlier gaps would undo what a counter is for.
+A lockout that has been set, or unread for 10 s, since the shed bars every restore that no person has ordered since.
+A wrong guess was that counting gaps before a step would undo what a counter is for. A counter vouches for the breaker, and says nothing of its lockout ([CD3](bugs/CD3-rotation-closes-after-an-unread-lockout.md)).
 
 ## What the seeded test finds
 

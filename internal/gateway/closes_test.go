@@ -152,8 +152,13 @@ func TestOnlyACountOfOperationsCarriesAPermitOverABriefGapOrRestart(t *testing.T
 }
 
 func TestCountOfOperationsCarriesAPermitOverALongGap(t *testing.T) {
+	wantPermitAfterALongGap(t, counted, (*bench).order)
+	wantPermitAfterALongGap(t, strings.Replace(counted, `lockout = "lockout"`, "", 1), (*bench).automatic)
+}
+
+func wantPermitAfterALongGap(t *testing.T, tables string, give func(b *bench, question, winner string)) {
 	for moved, want := range map[bool][2]string{false: {"shut=1", ""}, true: {"", heldBack}} {
-		onBench(t, counted, func(b *bench) {
+		onBench(t, tables, func(b *bench) {
 			b.shed("trip=1")
 			b.with(func() { b.dark = "all" })
 			if time.Sleep(time.Minute); moved {
@@ -161,7 +166,7 @@ func TestCountOfOperationsCarriesAPermitOverALongGap(t *testing.T) {
 				b.set("position", 1)
 			}
 			b.with(func() { b.dark = "" })
-			b.automatic("restore", "restore")
+			give(b, "restore", "restore")
 			b.want(5*second, want[0], want[1])
 		})
 	}

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/field"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestLockoutThatGoesUnreadForTenSecondsBarsTheClose(t *testing.T) {
@@ -104,6 +106,56 @@ func TestLaterStepClosesNothingThatWasLockedOutSinceItsOrderWasGiven(t *testing.
 			b.set("lockout", 0)
 			b.give(b.stepAfter(unheard, nil, nil))
 			b.want(5*second, want[0], want[1])
+		})
+	}
+}
+
+func TestLockoutThatWasSetOrUnreadSinceTheShedLeavesTheCloseToAPerson(t *testing.T) {
+	tooltest.Slow(t)
+	tables := `point."feeder/operations" = { device = "cabinet", at = "count" }` +
+		strings.Replace(dualUse, "[breaker.feeder]", "[breaker.feeder]\noperations = 'feeder/operations'", 1)
+	for name, c := range map[string]struct {
+		meanwhile func(*bench)
+		bars      bool
+	}{
+		"a short gap":           {func(b *bench) { b.darken("all", 8*second) }, false},
+		"a short restart":       {func(b *bench) { b.restart(3 * second) }, false},
+		"a dead line":           {func(b *bench) { b.darken("all", 26*second) }, true},
+		"a silent lockout":      {func(b *bench) { b.silence("lockout", 11*second) }, true},
+		"a gap, then a restart": {func(b *bench) { b.darken("lockout", 26*second); time.Sleep(5 * second); b.restart(second) }, true},
+		"a gap around a restart": {func(b *bench) {
+			b.with(func() { b.dark = "lockout" })
+			time.Sleep(6 * second)
+			b.restart(second)
+			b.darken("lockout", 6*second)
+		}, true},
+		"set and cleared": {func(b *bench) { b.set("lockout", 1); b.set("lockout", 0) }, true},
+	} {
+		story := func(b *bench, unattended, inPerson func()) {
+			c.meanwhile(b)
+			time.Sleep(20 * second)
+			if unattended(); c.bars {
+				b.want(time.Minute, "", heldBack)
+				inPerson()
+			}
+			b.want(5*second, "shut=1", "")
+		}
+		t.Run(name+"/rotation", func(t *testing.T) {
+			onBench(t, tables, func(b *bench) {
+				b.sign(func(f *manifest.Feeder) {
+					f.Points = append(f.Points, manifest.Point{Key: "operations", Value: "count"})
+				})
+				first := b.stepOf(1, []int{ours}, nil)
+				b.give(first)
+				b.want(time.Minute, "trip=1", "")
+				story(b, func() { b.give(b.stepAfter(first, nil, nil)) }, func() { b.releaseAnew(2) })
+			})
+		})
+		t.Run(name+"/gateways", func(t *testing.T) {
+			onBench(t, counted, func(b *bench) {
+				b.shed("trip=1")
+				story(b, func() { b.automatic("restore", "restore") }, func() { b.order("restore", "restore") })
+			})
 		})
 	}
 }

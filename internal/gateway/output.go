@@ -141,7 +141,7 @@ func (g *Gateway) view(o *output) switchgear.View {
 		v.Meter, v.Recovered = q.meter, slices.ContainsFunc(q.restoredBy, func(restore *question) bool { return restore.overdueFor(o) })
 	}
 	if o.lockout != nil {
-		v.LockedOut = o.lockout.lastSet()
+		v.Lockout = &switchgear.Lockout{Set: o.lockout.lastSet(), Read: o.lockout.seen().read}
 	}
 	v.Grid = func(t *switchgear.Task) switchgear.Grid { return g.gridFor(o, t, v.Clocks) }
 	v.Lock = func(t *switchgear.Task) switchgear.Lock { return g.lockOf(o, t, v) }

@@ -12,9 +12,9 @@ import (
 
 // sight is what a point's gaps may have hidden. The point's lock guards it.
 type sight struct {
-	// good is its last valid reading, and failed when it last could not be read.
-	good   field.Sample
-	failed time.Time
+	// good is its last valid reading, or is dated at the start. read is zero until there is one, and failed is when it last could not be read.
+	good         field.Sample
+	read, failed time.Time
 	// switched is when it last had an event or another reading, and turned when either last gave another value.
 	switched, turned time.Time
 	// interval lay between its last two valid readings.
@@ -42,7 +42,7 @@ func (p *point) noteSight(s field.Sample) {
 	if last.Value != 0 && (gap > defaultMaxAge || p.sight.failed.After(last.Taken)) {
 		p.sight.setUntil = s.Taken
 	}
-	p.sight.good = s
+	p.sight.good, p.sight.read = s, s.Taken
 }
 
 func (p *point) seen() sight {
@@ -69,7 +69,7 @@ func (p *point) barsClose(lock *switchgear.Lock, o *output, t *switchgear.Task, 
 	switch {
 	case seen.good.Value != 0, p.lastSet().After(chosen), o.LockedOutSince(chosen, v):
 		lock.Set = p.name
-	case seen.blindUntil.Sub(opened) > justNow: // The first poll after a gap may be on its way.
+	case seen.blindUntil.Sub(opened) > justNow, o.UnreadSince(chosen.Add(justNow), v): // The first poll after a gap may be on its way.
 		lock.Unseen = p.name
 	case s.Err != nil || !o.Fresh(s.Taken, now):
 		lock.Unread = p.name

@@ -1,9 +1,6 @@
 package switchgear
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 // Why a close must wait, or can never go.
 const (
@@ -98,16 +95,6 @@ func (o *Output) lacksRight(t *Task, v View) string {
 		return manualOnly
 	}
 	return ""
-}
-
-// ChosenAt returns the moment since which a close needs its lockout to have been clear. For a step that is when its order was given,
-// or when that shed the breaker: the gateway may have missed the step that first let it go.
-func (o *Output) ChosenAt(t *Task, c Clocks) time.Time {
-	opened := c.OpenedAt(t.Order)
-	if !t.Step || o.Permit == nil {
-		return opened
-	}
-	return opened.Add(-max(0, min(t.Opened.Sub(t.Began), t.Opened.Sub(o.Permit.Shed))))
 }
 
 // outbid reports whether a newer order sheds more of the output than a task leaves.

@@ -73,8 +73,8 @@ type View struct {
 	Clocks
 	Position Reading
 	Lock     func(*Task) Lock
-	// LockedOut is when its lockout may last have been set, as far as this process has seen.
-	LockedOut time.Time
+	// Lockout is nil if the output has none.
+	Lockout *Lockout
 	// Standby is set while another gateway is the output's closer. Since is when this one started, or last stood by.
 	Standby bool
 	Since   time.Time

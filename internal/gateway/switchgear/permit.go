@@ -28,6 +28,9 @@ type Permit struct {
 	HeldBack time.Time `json:"heldBack,omitzero"`
 	// LockedOut is about when, since the machine's boot, its lockout was last set, or 0.
 	LockedOut time.Duration `json:"lockedOut,omitempty"`
+	// LockoutRead is a recent such time at which its lockout was read, and Unread the end of the last long gap in those readings, or 0.
+	LockoutRead time.Duration `json:"lockoutRead,omitempty"`
+	Unread      time.Duration `json:"unread,omitempty"`
 	// Operations is the breaker's count of them, as far as it was watched while it counted the trip. Untripped is its count before that.
 	Operations *float64 `json:"operations,omitempty"`
 	Untripped  *float64 `json:"untripped,omitempty"`
@@ -37,8 +40,8 @@ type Permit struct {
 	// bouncing is set while its last reading is of a bounce, and rested is when the next showed the end of that.
 	bouncing bool
 	rested   time.Time
-	// watched is exactly when it last read open, since the machine's boot.
-	watched time.Duration
+	// watched is exactly when it last read open, since the machine's boot, and lockoutWatched when its lockout was last read.
+	watched, lockoutWatched time.Duration
 	// unseen is the end of a gap in the watch for which the count has yet to vouch, or zero.
 	unseen time.Time
 	// vouched is when the count last did, and countChanged when it took its value. pinned is set once it may move no more.
@@ -79,18 +82,9 @@ func (o *Output) followPermit(v View) {
 	if o.Permit != nil && !o.keepsPermit(v) {
 		o.Permit, o.Forfeited = nil, true
 	}
-	if p, set := o.Permit, v.Up-v.Now.Sub(v.LockedOut); p != nil && !v.LockedOut.IsZero() && set-p.LockedOut >= seenEvery {
-		p.LockedOut, o.Forfeited = set, o.Forfeited || set-p.LockedOut > BlindFor
+	if o.Permit != nil && v.Lockout != nil {
+		o.followLockout(v)
 	}
-}
-
-// LockedOutSince reports whether a process before this one may have seen the lockout set after a moment.
-func (o *Output) LockedOutSince(moment time.Time, v View) bool {
-	p := o.Permit
-	if p == nil || p.LockedOut == 0 || moment.After(v.Since) {
-		return false
-	}
-	return v.Now.Add(p.LockedOut + seenEvery + BlindFor - v.Up).After(moment)
 }
 
 // earnsWithin is how soon after its trip an output must be seen to have moved. A breaker that is seen open later may have stuck, and been opened by a crew.
