@@ -21,6 +21,8 @@ const (
 	uncounted = 1 << 62
 	// censusKey is in no table.
 	censusKey = "\x00census"
+	// epochEntry is the name of no table. Under it a stored census repeats its checkpoint's epoch, as if that were a table which was never counted.
+	epochEntry = "\x00epoch"
 )
 
 // A census says which keys each table has. A row's checksum cannot show that damage to a page has hidden the row.
@@ -47,7 +49,13 @@ func (s keySet) with(key []byte, added bool) keySet {
 // belies reports whether what was found is not what was counted.
 func (s keySet) belies(counted keySet) bool { return counted.rows < uncounted/2 && s != counted }
 
-func (c census) encode() []byte {
+func (c census) epoch() epoch {
+	return epoch(c[epochEntry].rows&^uncounted)<<32 | epoch(c[epochEntry].sum)
+}
+
+func (c census) encode(of epoch) []byte {
+	c = maps.Collect(maps.All(c))
+	c[epochEntry] = keySet{uncounted + uint64(of.count()), of.salt()}
 	var w wire.Writer
 	wire.PutList(&w, slices.Sorted(maps.Keys(c)), func(w *wire.Writer, table string) {
 		w.Text(table)

@@ -42,6 +42,8 @@ type pages struct {
 	path string
 	// meta is the transaction's root, as the file has it.
 	meta []byte
+	// alone says that the file's other root is not sound.
+	alone bool
 }
 
 func (p pages) size() int64   { return int64(native.Uint32(p.meta[metaPageSize:])) }
@@ -58,7 +60,10 @@ func newestPages(file *os.File) (pages, error) {
 		}
 		sum, found := fnv.New64a(), pages{meta: meta}
 		_, _ = sum.Write(meta[pageHeader:metaChecksum]) // It never fails.
-		if sum.Sum64() == native.Uint64(meta[metaChecksum:]) && (newest.meta == nil || found.tx() > newest.tx()) {
+		if sum.Sum64() != native.Uint64(meta[metaChecksum:]) {
+			return nil
+		}
+		if newest.alone = newest.meta == nil; newest.alone || found.tx() > newest.tx() {
 			newest.meta = meta
 		}
 		return nil

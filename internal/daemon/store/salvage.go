@@ -1,48 +1,40 @@
 package store
 
 import (
-	"bytes"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 )
 
-// Peers refill a store.db that has been set aside, but for its unshared tables. Those are taken from what can still be read of it.
+// Peers refill a store.db that has been set aside, or has fallen back to its older root, but for its unshared tables.
+// Those are taken from what can still be read of the checkpoint that the log follows.
 
-// salvage is for a new store.db. The file that it replaces is the one from which the log follows, and the first checkpoint ends that.
+// salvage is for a store.db that the log does not follow. The first checkpoint begins a new log, which ends the use of the old file.
 func (s *Store) salvage() {
 	entries, _ := os.ReadDir(s.files.Dir) // What cannot be read is lost, and that has been reported.
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), dbName+asideInfix) {
+		replaced := strings.HasPrefix(entry.Name(), dbName+asideInfix) && s.files.base.epoch.count() == 0
+		if replaced || entry.Name() == dbName && s.files.base.tree.alone {
 			s.salvageFrom(filepath.Join(s.files.Dir, entry.Name()))
 		}
 	}
 }
 
 func (s *Store) salvageFrom(path string) {
-	file, err := os.Open(path)
-	if err != nil {
-		return
-	}
-	defer func() { _ = file.Close() }() // It was only read.
-	newest, _ := newestPages(file)      // One root will do, if the log follows from it.
-	old := &tree{pages: newest, nodes: map[uint64]*node{}}
-	if newest.meta == nil || old.findRows() != nil || old.rows == nil || !s.files.log.names(old.epoch) {
+	old := remainsOf(path, s.files.log.names)
+	if old == nil || old.holed && old.counted == nil { // The cores must hear which tables have holes.
 		return
 	}
 	logged, log := newStore(Options{Log: slog.New(slog.DiscardHandler)}), writeAhead{path: s.files.logPath(), file: s.files.log.file}
 	if log.recover(old.epoch, logged.replay, logged.damage) != nil || log.end == 0 {
 		return
 	}
-	rows, whole := old.readable(place{node: old.rows}, []byte(unsharedPrefix))
-	listed, _, _ := old.get([]byte(censusKey))
-	stored, known := decodeCensus(listed)
-	if !whole && !known { // The cores must hear which tables have holes.
-		return
+	for _, stale := range s.files.base.tree.remains().rows {
+		s.recent.Set(row{key: stale.key})
 	}
 	found := census{}
-	for _, r := range rows {
+	for _, r := range old.rows {
 		found[tableOf(r.key)] = found[tableOf(r.key)].with([]byte(r.key), true)
 		s.recent.Set(r)
 	}
@@ -52,33 +44,10 @@ func (s *Store) salvageFrom(path string) {
 		}
 		return true
 	})
-	for table, set := range stored {
+	for table, set := range old.counted {
 		if strings.HasPrefix(table, unsharedPrefix) && found[table].belies(set) {
 			s.damage.rowsMissing(table)
 		}
 	}
-	s.log.Warn("the waiting messages that could be read were taken from the damaged store", "file", path, "all", whole)
-}
-
-// readable returns the sound rows with a prefix, and whether there can be no others.
-func (t *tree) readable(at place, prefix []byte) (rows []row, whole bool) {
-	first, _ := at.search(prefix)
-	whole = true
-	for i := max(first, 0); i < len(at.entries) && (i == first || bytes.HasPrefix(at.entries[i].key, prefix)); i++ {
-		if e := at.entries[i]; at.leaf {
-			if !bytes.HasPrefix(e.key, prefix) {
-				continue
-			}
-			if value, _ := t.row(at.node, e); value != nil {
-				rows = append(rows, row{string(e.key), value})
-				continue
-			}
-		} else if child, err := t.child(at, i); err == nil {
-			more, all := t.readable(child, prefix)
-			rows, whole = append(rows, more...), whole && all
-			continue
-		}
-		whole = false
-	}
-	return rows, whole
+	s.log.Warn("the waiting messages that could be read were taken from the damaged store", "file", path, "rows", len(old.rows))
 }

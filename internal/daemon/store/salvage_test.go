@@ -73,8 +73,54 @@ func TestABadSectorOfTheDatabaseCostsOnlyItsMessages(t *testing.T) {
 }
 
 func TestABadSectorAtTheTopOfTheDatabaseCostsNoMessage(t *testing.T) {
-	tooltest.ExpectFailure(t, "FD5", "0 rows are left")
 	if left, _ := loseSector(t, func(t *tree) int64 { return t.rows.start }); len(left) < waitingRows {
 		t.Errorf("%d rows are left", len(left))
+	}
+}
+
+// The tree has several levels, and its free pages hold rows that have since been deleted or replaced.
+func TestNoPageButItsOwnCostsAMessageOrBringsOneBack(t *testing.T) {
+	tooltest.Slow(t)
+	b := newBench(t)
+	key := func(i int) []byte { return append(numbered(i), make([]byte, 600)...) }
+	for turn := range 4 {
+		for i := turn * 6; i < 24+turn; i++ {
+			for _, table := range []core.Table{"a", waiting, "t"} {
+				b.Put(table, key(i), numbered(turn))
+			}
+		}
+		if b.Delete(waiting, key(turn*5)); turn < 3 {
+			b.checkpoint()
+		}
+	}
+	b.mustSync()
+	want, db, log, tree := b.rows(waiting, ""), b.file(dbName), b.file(logName), b.files.base.tree
+	own := map[int64]bool{}
+	for i := range 30 {
+		leaf, found, _ := tree.find([]byte(rowKey(waiting, key(i))), nil)
+		for at := leaf.start; found != nil && at < leaf.start+leaf.length; at += tree.size() {
+			own[at] = true
+		}
+	}
+	for at := int64(0); at < int64(tree.count())*tree.size(); at += tree.size() {
+		for _, unreadable := range []bool{true, false} {
+			b.close()
+			tooltest.Must(0, os.RemoveAll(b.dir))
+			b.dir = t.TempDir()
+			path, spoilt := filepath.Join(b.dir, dbName), bytes.Clone(db)
+			clear(spoilt[at:][:tree.size()])
+			tooltest.Must(0, os.WriteFile(path, spoilt, 0o600))
+			tooltest.Must(0, os.WriteFile(filepath.Join(b.dir, logName), log, 0o600))
+			if unreadable {
+				tooltest.Must(0, replaceUnreadable(path, asideOf(path), nil))
+			}
+			b.open()
+			got, reported := b.rows(waiting, ""), false
+			b.OnRowsLost(func(table core.Table) { reported = reported || table == waiting })
+			stale := slices.ContainsFunc(got, func(row string) bool { return !slices.Contains(want, row) })
+			if lost := len(got) < len(want); stale || lost && !reported || (lost || reported) && !own[at] {
+				t.Errorf("page %d, unreadable %v: %d of %d rows are left, stale %v, reported %v", at/tree.size(), unreadable, len(got), len(want), stale, reported)
+			}
+		}
 	}
 }

@@ -177,7 +177,7 @@ func (b *base) write(tx *bolt.Tx, rows *btree.BTreeG[row], counted census, next 
 		return err == nil
 	})
 	key := []byte(censusKey)
-	return cmp.Or(err, bucket.Put(key, withChecksum(key, counted.encode())), bucket.SetSequence(uint64(next)))
+	return cmp.Or(err, bucket.Put(key, withChecksum(key, counted.encode(next))), bucket.SetSequence(uint64(next)))
 }
 
 // roots returns the file's first two pages, which say where its trees begin.

@@ -189,7 +189,7 @@ func (s *Store) open(options Options) (err error) {
 	if err != nil {
 		return errors.Join(err, s.files.close())
 	}
-	if s.files.base.epoch.count() == 0 && s.damage.first != "" {
+	if s.files.log.end == 0 && s.damage.first != "" {
 		s.salvage()
 	}
 	// Nobody knows whether the last process's writes reached the disk, so a store that has any begins with a checkpoint.

@@ -83,8 +83,8 @@ func (t *tree) bucket(in *node, name []byte) (*node, epoch, error) {
 	root := &node{head: value[bucketHeader:], length: int64(len(value) - bucketHeader)}
 	if id := native.Uint64(value); id != 0 {
 		root, err = t.node(id)
-	} else {
-		_, err = t.decode(root)
+	} else if _, err = t.decode(root); err != nil {
+		root = nil
 	}
 	return root, epoch(native.Uint64(value[8:])), err
 }
