@@ -37,7 +37,7 @@ A model that wrote none of them read each at ce2fd801. No fix below was built or
 | KH4c | holds | The two runs stand for a bare quorum's commitments, though nothing shows that a round to which all have committed needs the fourth trip. |
 | KL6 | holds | A voter behind droppers is promised that its reply arrives, and nobody knows beforehand that no quorum will come. |
 | KS2 | holds | A proof that comes after the rotation may be a thief's, and must not quarantine an honest successor. |
-| KS7, forks | holds | Only a sync before each frame would outlast the witness's crash; the escape when both witnesses restart has no such argument, and storing the chain would end it. |
+| KS7, forks | holds | Only a sync before each frame would outlast the witness's crash. The escape when both witnesses restart had no such argument, and storing the chain has since ended it. |
 | PB3 | holds | A quorum's folders from before their first start are a new mesh with one silent voter, which must work. |
 | QC7 | holds | A host that is cut off cannot know of a second signed manifest, and must take a revocation. |
 | QE3 | holds | A wait for witnesses after every power cut would stop messages on an honest path. |

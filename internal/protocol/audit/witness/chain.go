@@ -53,6 +53,8 @@ func (s *Span) fork(h *block.Header) *core.Proof {
 type window struct {
 	spans []Span // In order of arrival, each as long as a proof allows.
 	begun []time.Duration
+	// dropped counts those that have left, and so is the number of the first.
+	dropped uint64
 	// heldUntil is set while a partner is out of reach, and may yet show a header from before the idlePeriod.
 	heldUntil time.Duration
 }
@@ -73,7 +75,7 @@ func (w *window) add(s *Span, now time.Duration) *core.Proof {
 		kept = heldBlocks / block.MaxGap
 	}
 	for len(w.spans) > kept+1 && now-w.begun[kept+1] > idlePeriod {
-		w.spans, w.begun = w.spans[1:], w.begun[1:]
+		w.spans, w.begun, w.dropped = w.spans[1:], w.begun[1:], w.dropped+1
 	}
 	return proof
 }

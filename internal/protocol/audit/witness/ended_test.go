@@ -320,6 +320,63 @@ func restartAfterAFork(t *testing.T, lasts time.Duration, restarts int, keepsLog
 	}
 }
 
+// Only a's chain, far below its last head, contradicts what b has seen.
+func TestForkIsProvedThoughBothNeighboursRestart(t *testing.T) {
+	for _, c := range []struct {
+		restarts int
+		leaves   bool
+	}{{1, false}, {3, false}, {1, true}} {
+		w := newWorld(t, sim.Layout("f-a f-b a-x x-b"), 1)
+		f, a, b := w.Host("f"), w.Host("a"), w.Host("b")
+		w.attack(f.ID, "refuse-audit", 1)
+		w.dropsFrom(f, a)
+		w.dropsFrom(f, b)
+		w.chatter(20*time.Millisecond, f.ID)
+		w.Run(3 * time.Second)
+		w.Partition(w.Host("x").ID)
+		rejoin := fork(f, b)
+		w.Run(100 * time.Millisecond)
+		f.Do(func(n *node.Node) { n.Env.Links.Reset(b.ID) })
+		rejoin()
+		for range c.restarts {
+			w.Run(8 * time.Second)
+			for _, host := range []*sim.Host{a, b} {
+				host.Crash()
+				host.Start()
+			}
+		}
+		if c.leaves {
+			f.Pause()
+		}
+		if w.proved(f.ID)() {
+			t.Fatal("the neighbours were not apart")
+		}
+		w.Heal()
+		if !w.RunUntil(time.Minute, w.proved(f.ID)) {
+			t.Errorf("%+v: the fork stayed hidden", c)
+		}
+	}
+}
+
+func TestStoredChainStaysBoundedThroughRestarts(t *testing.T) {
+	tooltest.Slow(t)
+	w := newWorld(t, sim.Layout("f-a f-b a-x x-b"), 1)
+	f, b := w.Host("f"), w.Host("b")
+	w.Host("a").Pause()
+	w.chatter(2*time.Millisecond, f.ID)
+	const held = 1 << 16
+	for f.Node.Relay.Builder.Height < held*3/2 {
+		w.Run(20 * time.Second)
+		b.Crash()
+		b.Start()
+	}
+	rows := 0
+	b.Disk.Scan("unshown", nil, func(_, _ []byte) bool { rows++; return true })
+	if blocks := rows * block.MaxGap; blocks < held || blocks > held*5/4 {
+		t.Errorf("%d spans are stored", rows)
+	}
+}
+
 func TestHeadsAreStoredOnlyWhileAPartnerIsSilent(t *testing.T) {
 	tooltest.Slow(t)
 	w := newWorld(t, sim.Layout("f-a f-b a-x x-b"), 1)

@@ -45,6 +45,8 @@ type neighbour struct {
 	ends []end
 	// stored is the last of the heads on the disk, and has height 0 if there are none.
 	stored block.Header
+	// The spans on the disk have the numbers from storedFrom to below storedTo.
+	storedFrom, storedTo uint64
 	// logged is the last that this host's log had before its start, or has height 0.
 	logged block.Header
 	// active says that frames which no audit caused have come since the last
@@ -86,7 +88,6 @@ func (w *Witness) accepted(frame *relay.Accepted) {
 	before := n.last
 	n.last = frame.Header
 	if before.Height == 0 {
-		w.recallUnshown(n)
 		w.recallLogged(n)
 	}
 	if before.Height == 0 || before.Incarnation != frame.Header.Incarnation {

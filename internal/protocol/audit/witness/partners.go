@@ -137,7 +137,10 @@ func (w *Witness) heads(n *neighbour, p *partner) []byte {
 			heads = append(heads, e.header)
 		}
 	}
-	return EncodeHeads(append(heads, n.last)...)
+	if n.last.Height != 0 {
+		heads = append(heads, n.last)
+	}
+	return EncodeHeads(heads...)
 }
 
 func (n *neighbour) partner(host core.HostID) *partner {
@@ -219,7 +222,7 @@ func (w *Witness) shownHeads(packet core.Packet, heads []block.Header) {
 		p.found = back
 	}
 	p.awaited, p.misses, p.heardAt = 0, 0, w.env.Now()
-	if n.last.Height != 0 && (packet.Flooded || w.env.Now()-p.sentAt >= replyGap) {
+	if (n.last.Height != 0 || len(n.ends) > 0) && (packet.Flooded || w.env.Now()-p.sentAt >= replyGap) {
 		w.showHeads(n, p, back)
 		if packet.Flooded && packet.Payload[0] == PacketLastSearch {
 			w.flood(n, p, PacketHead, manifest.MaxHosts)

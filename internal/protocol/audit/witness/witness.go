@@ -99,6 +99,8 @@ func New(env *core.Env, r *relay.Relay) *Witness {
 		w.forget()
 	})
 	env.StandingChanged.Watch(w.forget)
+	env.OnNewKey(w.dropUnshown)
+	env.Started.Watch(w.recallUnshown)
 	return w
 }
 
