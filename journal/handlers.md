@@ -32,7 +32,7 @@ A flood is signed by its origin. A routed packet's origin is only its relays' wo
 | The budget counts unverified records | True: [XQ15](bugs/XQ15-false-record-steers-the-budget.md) |
 | A window of spans has no bound | True: [XQ12](bugs/XQ12-broken-chains-fill-the-window.md) |
 | Waiting parcels keep their frames | Mended with [XQ7](bugs/XQ7-parcels-stall-a-junction.md) |
-| `qmesh audit` of a liar does not end | True by reading, and left: a liar can claim a long log and serve it slowly, as an honest host on a slow link does |
+| `qmesh audit` of a liar does not end | True: [EA1](bugs/EA1-liar-stalls-its-audit.md) |
 | A log lists invented packets | Mended with [XQ9](bugs/XQ9-changed-votes-leave-no-proof.md) |
 | Large ballots make no proof | True: [XQ13](bugs/XQ13-large-ballots-make-no-proof.md) |
 

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -24,27 +26,31 @@ func newAuditCommand() *cobra.Command {
 		Short: "Fetch all that a host keeps of its log through the mesh, and replay it",
 		Long: `Fetch all that a host keeps of its log through the mesh, and replay it.
 
-The checks are those of "qmesh log". A proof that the replay finds is given to the mesh,
+The checks are those of "qmesh log". The first proof ends the replay and is given to the mesh,
 which quarantines the host. A host that does not answer, or whose log is damaged, is not guilty.
 
-Exit status: 0 the log is sound, 1 it is damaged or shows an offence, 2 no answer, or some blocks cannot be checked from here.`,
+Exit status: 0 the log is sound, 1 it is damaged or shows an offence, 2 no answer, no end within --timeout,
+or some blocks cannot be checked from here.`,
 		Args: cobra.ExactArgs(1),
 	}
 	host, view := targetFlags(command), logViewFlags(command)
 	view.remote = true
+	timeout := command.Flags().Duration("timeout", time.Hour, "how long the host has to give its whole log")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		conn, credential, err := host.connect("")
 		if err != nil {
 			return err
 		}
 		defer conn.Close()
-		return audit(command.Context(), client.Service(conn, credential, qmeshv1connect.NewAuditServiceClient), args[0], view)
+		return audit(command.Context(), client.Service(conn, credential, qmeshv1connect.NewAuditServiceClient), args[0], view, *timeout)
 	}
 	return command
 }
 
-func audit(ctx context.Context, service qmeshv1connect.AuditServiceClient, name string, view *logView) error {
-	first, err := readLog(ctx, service, name, 0)
+func audit(ctx context.Context, service qmeshv1connect.AuditServiceClient, name string, view *logView, timeout time.Duration) error {
+	reading, cancel := context.WithTimeout(ctx, timeout) // Only the host says how long its log is, and how fast it comes.
+	defer cancel()
+	first, err := readLog(reading, service, name, 0)
 	if err != nil {
 		return err
 	}
@@ -56,11 +62,13 @@ func audit(ctx context.Context, service qmeshv1connect.AuditServiceClient, name 
 	report, err := view.replay(chain, host, func(from block.LogPosition) (_ block.Page, err error) {
 		page := first
 		if from != 0 {
-			page, err = readLog(ctx, service, name, from)
+			page, err = readLog(reading, service, name, from)
 		}
 		return block.Page{At: block.LogPosition(page.GetPosition()), Data: page.GetData(), End: block.LogPosition(page.GetEnd())}, err
 	})
-	if err != nil {
+	if err != nil && errors.Is(reading.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("no verdict: the log of host %q has not ended within %v; the host may be stalling, so run `qmesh log` on it, or raise --timeout", name, timeout)
+	} else if err != nil {
 		return err
 	}
 	if report.GetProof() != nil {

@@ -207,7 +207,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [KS5](KS5-connecting-without-pause.md) | A process that connected without pause kept the operator out | fixed |
 | [KS6](KS6-seat-keys-in-variable-time.md) | Seat keys signed in variable time | fixed |
 | [KS7](KS7-false-shares.md) | A false share convicts nobody | limit |
-| [KS7](KS7-forks-that-are-never-proved.md) | Some forks that have ended were never proved | partly fixed |
+| [KS7](KS7-forks-that-are-never-proved.md) | Some forks that have ended were never proved | limit |
 | [KS8](KS8-false-signatures.md) | A false signature on a round was charged to nobody | fixed |
 | [KS8](KS8-shares-of-a-relay.md) | A neighbour could claim 16 shares of a link, and any number of an overloaded host's bytes | partly fixed |
 
@@ -721,6 +721,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [XQ7](XQ7-parcels-stall-a-junction.md) | Parcels stall a junction | fixed |
 | [XQ8](XQ8-replaced-key-excuses-a-forger.md) | Replaced key excuses a forger | fixed |
 | [XQ9](XQ9-changed-votes-leave-no-proof.md) | Changed votes leave no proof | fixed |
+| [EA1](EA1-liar-stalls-its-audit.md) | A lying host stalled its audit for good | fixed |
 | [XS1](XS1-reading-history-on-a-slow-disk-stops-relaying.md) | Reading history on a slow disk stops relaying | partly fixed |
 | [XS2](XS2-disk-filled-by-messages-never-votes-again.md) | Disk filled by messages never votes again | fixed |
 | [XS3](XS3-hung-disk-fills-the-memory.md) | Hung disk fills the memory | fixed |

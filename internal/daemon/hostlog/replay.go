@@ -86,7 +86,7 @@ func (p *Replay) Run(read func(from block.LogPosition) (block.Page, error)) erro
 	for first := true; first || from < end; first = false {
 		page, err := read(from)
 		if err != nil && p.Proof != nil {
-			return nil // A culprit cannot take a proof back by falling silent.
+			return nil // A log that cannot be read further takes no proof back.
 		} else if err != nil {
 			return err
 		}
@@ -102,7 +102,9 @@ func (p *Replay) Run(read func(from block.LogPosition) (block.Page, error)) erro
 		page.Data = page.Data[:min(block.LogPosition(len(page.Data)), end-page.At)]
 		p.Bytes, from = p.Bytes+int64(len(page.Data)), page.At+block.LogPosition(len(page.Data))
 		s.feed(page)
-		p.awaitChecks()
+		if p.awaitChecks(); p.Remote && p.Proof != nil {
+			return nil // Or the culprit could hold it back, by claiming ever more log.
+		}
 	}
 	if s.end(); p.Remote && p.hearsay { // One that answers cannot be of version 5.
 		p.note("the running incarnation lists packets that no neighbour has signed for")

@@ -156,6 +156,24 @@ func TestReplayProvesAForkWithinTheLog(t *testing.T) {
 	}
 }
 
+func TestCulpritCannotHoldItsProofBackByClaimingMoreLog(t *testing.T) {
+	w := newWriter(t, disk.OS{}, 1<<20)
+	w.build(3)
+	w.builder.Head[0]++
+	w.build(3)
+	replay, filler := hostlog.Replay{Chain: w.mesh.Chain, Remote: true}, 0
+	err := replay.Run(func(from block.LogPosition) (block.Page, error) {
+		page, err := w.Page(from, 1<<10)
+		if page.End += 1000; len(page.Data) == 0 {
+			page.At, page.Data, filler = from, []byte{0}, filler+1
+		}
+		return page, err
+	})
+	if err != nil || replay.Proof == nil || filler > 0 {
+		t.Errorf("after %d more pages: %+v, %v", filler, replay.Report, err)
+	}
+}
+
 type fillable struct {
 	disk.OS
 	full *atomic.Bool
