@@ -7,12 +7,13 @@
 | The sender's host signs each run's numbers | a signature and 64 bytes a run | Not built. It would outlast a new key |
 | It adds a keyed hash to each run | one SHA-256 and 8 bytes a run | Built. `TestSearchesAloneClearABacklog` failed, since the backlog grew by 4% |
 | One keyed hash covers all that it has taken of the stream | nothing more for a backlog, but a busy flow still had one in each run | Built. `TestAMessageCostsLittle` measured 774 bytes against 770 |
-| The same, but only once the run is on its sender's disk | about 10 bytes and one small row for each written batch | Chosen |
+| The same, but only once the run is on its sender's disk | about 10 bytes and one small row for each written batch | Built. A new key or a move of the sender made it void |
+| A signature in place of that hash | one signature, about 70 bytes and one small row for each written batch | Chosen. In `TestAMessageCostsLittle` a busy message sends 734 bytes, and a lone one costs 37 signatures in the whole mesh |
 
-Nobody but the sender's host has to be convinced, since its word on its own streams counts anyway. The hash's key comes from the host's key, so no disk matters. The receiver's host stores the last counterfoil with the run, before it acknowledges.
+Nobody but the sender's host has to be convinced, since its word on its own streams counts anyway. It takes the signature of any host that the sender has been on, under any of its keys that is not convicted. A false claim so needs both such a key and a former host of the receiver. The receiver's host stores the last counterfoil with the run, before it acknowledges.
 
 **Order.** The new host asks the former ones as a pair's first run comes, and holds deliveries for up to 3 s. If the sender's host owns to a loss, they wait up to 10 s more for the agent's repeat. No message waits over half of its time.
 
 **What failed.** Holding messages for a claim with no counterfoil kept one back for 13 s where both agents had moved, and would give that power to a stolen host. Asking only after the wait for the sender's former hosts added the two waits up.
 
-**Kept.** A closed session still needs no counterfoil. Runs that version 5 stored have none, and a new key voids the old ones.
+**Kept.** A closed session still needs no counterfoil. Runs that version 5 stored have none.

@@ -502,7 +502,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [TA6](TA6-third-host-cannot-be-retired.md) | `publish` refused for good to retire a retired authority's third host | fixed |
 | [TA7](TA7-retirement-stops-a-waiting-handover.md) | Retiring old voters while their handover waited stopped the authority for good | fixed |
 | [TA8](TA8-retired-host-leaves-gaps.md) | Retiring a sender's host makes gaps of its acknowledged messages | fixed |
-| [TA9](TA9-receiver-moves-and-a-backup-is-restored.md) | After its receiver had moved, a restore at the sender took an `acknowledged` message with no gap | partly fixed |
+| [TA9](TA9-receiver-moves-and-a-backup-is-restored.md) | After its receiver had moved, a restore at the sender took an `acknowledged` message with no gap | fixed |
 | [TA10](TA10-dropped-messages-forgotten.md) | A damaged inbox dropped sound messages, and a restart forgot their gap | fixed |
 | [TA11](TA11-joined-mark-after-damage.md) | After damage to the outbox, confirmed messages between many gaps ended `undeliverable` | fixed |
 | [TB1](TB1-repeat-is-confirmed-after-a-fault.md) | A repeated shed that was refused, lost or overtaken was confirmed, with no command and no alarm | fixed |

@@ -7,7 +7,7 @@ Known issue (Sending messages): If a receiver has moved and its sender's disk is
 **The fix.** The new host asks the former ones before it hands over a pair's first message, and the gap goes ahead of those that wait. See [mail-counterfoils](../mail-counterfoils.md), with its cost.
 `TestGapBehindAMovedReceiverComesAheadOfLaterMessages` shows it, and `TestCounterfoilLetsAFormerHostEndOnlyWhatItCovers` guards the other side.
 
-**What remains.** If the old host is silent for 3 s, or the sender has also moved or has a new key, the gap can still come behind a later message. That message has `after_start`. The payload on the old host's disk is not delivered, since nothing shows it to be authentic.
+**What remains.** If the old host is silent for 3 s, the gap can still come behind a later message. That message has `after_start`. The payload on the old host's disk is not delivered, since nothing shows it to be authentic.
 
 **In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestLossBehindAMovedReceiverMarksTheNextMessage`. The rest of this page tells of version 4.
 

@@ -1,13 +1,12 @@
 # TA9: after its receiver had moved, a restore at the sender took an `acknowledged` message with no gap
 
-State: partly fixed
-
-Known issue (Sending messages): If a receiver has moved, and its sender's host is both restored and given a new key, only `after_start` tells of a lost acknowledged message.
+State: fixed
 
 **The fix.** The old host shows a counterfoil that only the sender's host can have made. That host then owns to the loss, whatever its disk says, and the gap comes ahead of later messages. See [mail-counterfoils](../mail-counterfoils.md), with its cost.
 `TestGapBehindAMovedReceiverComesAheadOfLaterMessages` shows it, and `TestCounterfoilLetsAFormerHostEndOnlyWhatItCovers` guards the other side.
 
-**What remains.** A counterfoil is void once the sender has moved or its host has a new key, and a message that version 5 stored has none. Then only `after_start` tells of the loss.
+**After a new key, or a move of the sender.** The counterfoil was first a keyed hash, which both made void. It is now a signature, which the sender's present host checks against the manifests.
+`TestCounterfoilOutlastsANewKeyAndAMoveOfTheSender` failed in both forms before. A message that version 5 stored gets its counterfoil when the two hosts next meet. That the message becomes a gap at all is [TA2](TA2-receiver-moves-and-a-disk-is-lost.md).
 
 **In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestLossBehindAMovedReceiverMarksTheNextMessage`. The rest of this page tells of version 4.
 
@@ -31,5 +30,3 @@ Also a session that 76b96604 or an earlier build drew. Its expected failure beca
 **Why the same rule cannot cover that.** Take a restored host whose agent has ended, with a former host that tells the truth. And take a restarted host whose agent is idle, with a former host that lies.
 The sender's host and the receiver's have the same disks and inputs in both. The gap that is owed in the first makes the agent's next messages undeliverable in the second.
 Only evidence could tell them apart: each run would carry a signature of its numbers, which the receiver's host stores. That was not built, since it changes every stored run and costs a signature for each.
-
-**Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

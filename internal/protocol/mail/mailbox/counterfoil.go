@@ -1,11 +1,13 @@
 package mailbox
 
 import (
-	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
+	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
@@ -14,23 +16,60 @@ const purposeCounterfoil = keys.Purpose("mail counterfoil")
 // maxCovered bounds the sessions whose counterfoils one record brings.
 const maxCovered = 64
 
-// counterfoil shows a sender's host, whatever its disk says, that it once took a stream up to some number.
-// Only that host can make or check one, so it costs a hash and no signature. The zero value is none.
-type counterfoil struct{ last, code uint64 }
+// One host can have checkBurst counterfoils checked at once, and then one in each checkGap.
+const checkBurst, checkGap = 256, 10 * time.Millisecond
+
+// counterfoil shows that a sender's host once took a stream up to some number. It outlasts that host's disk and key,
+// and a move of the sender. The zero value is none.
+type counterfoil struct {
+	last uint64
+	// The signature is under the key that host has in some manifest.
+	host      core.HostID
+	manifest  uint64
+	signature keys.Signature
+}
 
 func (m *Mailbox) counterfoilOf(s Stream, last uint64) counterfoil {
-	if m.counterfoilKey == (keys.Hash{}) {
-		secret := m.env.Signer.Sign(keys.Digest(m.env.Manifest().NetworkID(), 0, purposeCounterfoil, nil)) // It is never shown.
-		m.counterfoilKey = keys.Sum(secret[:])
-	}
+	return counterfoil{last, m.env.Self, m.env.Manifest().Number, m.env.Signer.Sign(m.counterfoilDigest(s, last))}
+}
+
+func (m *Mailbox) counterfoilDigest(s Stream, last uint64) keys.Hash {
 	w := wire.Borrow()
 	defer w.Return()
-	w.Raw(m.counterfoilKey[:])
 	s.put(w)
 	w.Uint(last)
-	sum := keys.Sum(*w)
-	return counterfoil{last, binary.BigEndian.Uint64(sum[:])}
+	return keys.Digest(m.env.Manifest().NetworkID(), 0, purposeCounterfoil, *w)
 }
+
+// believes reports whether a counterfoil is from a present or former host of the sender, under a key that is not convicted.
+// The thief of a replaced one knows only sessions that he could have ended while it was valid.
+func (m *Mailbox) believes(s Stream, c counterfoil) bool {
+	key, _, err := m.env.Chain.KeyAt(c.manifest, c.host)
+	if host, placed := m.hostOf(s.From); err != nil || !placed || c.host != host && !slices.Contains(m.formerHosts(s.From), c.host) {
+		return false
+	}
+	_, _, convicted := m.env.Standing.Convicted(key)
+	return !convicted && m.env.Manifest().Suite.Verify(key, m.counterfoilDigest(s, c.last), c.signature)
+}
+
+// answerAsk says what the outbox has of a stream. A question that is passed over comes again with the next word of a former host.
+func (p *peer) answerAsk(stream Stream, s *outStream, shown counterfoil) {
+	said, accepted := word{}, uint64(0)
+	if s != nil {
+		said, accepted = word{known: s.consumed.Keep(mark.FewGaps), unfinished: len(s.runs) > 0, closed: s.closed()}, s.accepted
+	}
+	if shown.last > accepted {
+		if !p.mayCheck() {
+			return
+		}
+		if p.m.believes(stream, shown) {
+			said.kept, said.taken = accepted, shown.last
+		}
+	}
+	p.say(kindWord, stream, said.put)
+}
+
+func (p *peer) mayCheck() bool { return p.checks.Take(p.m.env.Now(), checkGap, checkBurst) }
 
 // counterfoilFor is for a run that is about to leave. One covers all that wait behind it.
 func (m *Mailbox) counterfoilFor(r *outRun) counterfoil {
@@ -75,10 +114,16 @@ func (s *inStream) keepCounterfoil(brought counterfoil) {
 
 func (c counterfoil) put(w *wire.Writer) {
 	w.Uint(c.last)
-	w.Fixed64(c.code)
+	wire.PutID(w, c.host)
+	w.Uint(c.manifest)
+	w.Raw(c.signature[:])
 }
 
-func readCounterfoil(r *wire.Reader) counterfoil { return counterfoil{rows.ReadNumber(r), r.Fixed64()} }
+func readCounterfoil(r *wire.Reader) counterfoil {
+	c := counterfoil{last: rows.ReadNumber(r), host: wire.ID[core.HostID](r), manifest: r.Uint()}
+	r.Fill(c.signature[:])
+	return c
+}
 
 // writeCounterfoil keeps a stream's last one on the disk for as long as anything that it covers is unconfirmed there.
 func (m *Mailbox) writeCounterfoil(s *inStream) {

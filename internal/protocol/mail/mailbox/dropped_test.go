@@ -192,3 +192,36 @@ func TestCounterfoilLetsAFormerHostEndOnlyWhatItCovers(t *testing.T) {
 	mesh.Run(2 * time.Second)
 	r.want(t, "gap", "three")
 }
+
+func TestCounterfoilOutlastsANewKeyAndAMoveOfTheSender(t *testing.T) {
+	for name, change := range map[string]func(*testing.T, *sim.Mesh, *sim.Host) *sim.Host{
+		"neither": func(_ *testing.T, _ *sim.Mesh, a *sim.Host) *sim.Host { return a },
+		"a new key": func(t *testing.T, mesh *sim.Mesh, a *sim.Host) *sim.Host {
+			rotate(t, mesh, a)
+			a.Start()
+			return a
+		},
+		"a move": func(t *testing.T, mesh *sim.Mesh, _ *sim.Host) *sim.Host {
+			move(t, mesh, there, mesh.Host("c"))
+			return mesh.Host("c")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh := newCrowd()
+			a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+			move(t, mesh, there, a)
+			mustPost(t, a, fromThere(1), 1, "hello")
+			k.pollFor(mesh, 2*time.Second)
+			backup := a.Disk.Copy()
+			mustPost(t, a, fromThere(1), 2, "open")
+			mesh.Run(5 * time.Second)
+			restart(a, backup)
+			from := change(t, mesh, a)
+			k.host = mesh.Host("b")
+			move(t, mesh, here, k.host)
+			mustPost(t, from, fromThere(2), 1, "close")
+			k.pollFor(mesh, 40*time.Second)
+			k.want(t, "hello", "gap", "close")
+		})
+	}
+}

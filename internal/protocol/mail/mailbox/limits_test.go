@@ -27,7 +27,6 @@ func TestKnownIssuesShowOnlyWithTheirFaults(t *testing.T) {
 		{"QB11", `got \[\]`, dieBeforeStoring},
 		{"SC4", "are called consumed", confirmWithJoinedGaps},
 		{"TA2", `got \["gap"\]`, loseADiskBehindAMovedReceiver},
-		{"TA9", `got \["hello" "close"\]`, restoreBehindAMovedReceiver},
 		{"TM1", "a gap followed", crashWithOldWrites},
 		{"UA10", `got \["gap"\]`, bringTheOldHostBack},
 		{"WA2", `got \["close"\]`, loseBothDisks},
@@ -161,25 +160,6 @@ func loseADiskBehindAMovedReceiver(t *testing.T, lost bool) {
 	k.host.Start()
 	k.pollFor(mesh, 40*time.Second)
 	k.wantTexts(t, "open")
-}
-
-func restoreBehindAMovedReceiver(t *testing.T, newKey bool) {
-	mesh := newCrowd()
-	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
-	mustPost(t, a, toHere(1), 1, "hello")
-	k.pollFor(mesh, 2*time.Second)
-	backup := a.Disk.Copy()
-	mustPost(t, a, toHere(1), 2, "open")
-	mesh.Run(5 * time.Second)
-	if restart(a, backup); newKey {
-		rotate(t, mesh, a)
-		a.Start()
-	}
-	k.host = mesh.Host("b")
-	move(t, mesh, here, k.host)
-	mustPost(t, a, toHere(2), 1, "close")
-	k.pollFor(mesh, 40*time.Second)
-	k.want(t, "hello", "gap", "close")
 }
 
 func crashWithOldWrites(t *testing.T, atSender bool) {

@@ -12,7 +12,6 @@ package mailbox
 import (
 	"time"
 
-	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/channel"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/expiry"
@@ -57,8 +56,6 @@ type Mailbox struct {
 	undated  bool
 	calendar *expiry.Calendar
 	lives    *lives.Lives
-	// counterfoilKey is derived on first use.
-	counterfoilKey keys.Hash
 	// eras remembers those of senders under the present manifest.
 	eras map[AgentID]uint64
 	// formers does the same for the hosts that they have left.

@@ -40,6 +40,7 @@ type peer struct {
 	toldLives int
 	toldAll   bool
 	inquiries pace.Allowance
+	checks    pace.Allowance
 
 	// As the sender's host.
 	lanes   []*outLane
@@ -376,14 +377,7 @@ func (p *peer) receiveStatus(stream Stream, told status) {
 		p.m.forgetGoneOn(s)
 	}
 	if told.flags&flagAsks != 0 { // The receiver may be back on that host, by a manifest that has yet to come here.
-		said, accepted := word{}, uint64(0)
-		if s != nil {
-			said, accepted = word{known: s.consumed.Keep(mark.FewGaps), unfinished: len(s.runs) > 0, closed: s.closed()}, s.accepted
-		}
-		if told.shown.last > accepted && told.shown == p.m.counterfoilOf(stream, told.shown.last) {
-			said.kept, said.taken = accepted, told.shown.last
-		}
-		p.say(kindWord, stream, said.put)
+		p.answerAsk(stream, s, told.shown)
 	}
 }
 
