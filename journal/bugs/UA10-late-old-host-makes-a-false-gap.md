@@ -2,7 +2,11 @@
 
 State: partly fixed
 
-Known issue (Sending messages): A consumed message can later get a gap, when its receiver's old host returns.
+Known issue (Sending messages): A consumed message can later get a gap marked `may_repeat`, if its receiver's old host returns after most clocks have gone back.
+
+**The fix.** The downtime was only in memory, and went by the host's own clock. At a start, each unfinished stream now gets the date at which others may forget it (`mailbox/downtime.go`). That is stored, and read by the clocks of the host and its neighbours.
+`TestOldHostRemembersItsDowntimeOverAnotherRestart` and `TestOldHostWhoseClockAloneMissedItsDowntimeMakesNoGap` failed before. It costs a small row for each such stream, which version 5 passes over.
+Only clocks that go back together are left, for the two runs below.
 
 **In version 5.** Such a gap has `may_repeat`. See `TestGapFromAnOldHostWhoseClockMissedItsDowntimeSaysThatItsMessagesMayHaveCome`. The rest of this page tells of version 4.
 
@@ -25,5 +29,3 @@ Its expected failure became `TestGapFromAnOldHostWhoseClockMissedItsDowntimeSays
 **Two runs.** The old host names a session that nobody else knows. Either the sender's disk was lost a moment ago and the gap is owed, or the message was consumed and forgotten, and the clocks have since gone back. Neighbours' clocks would only narrow that to [KW6](KW6-clocks-at-a-restart.md), and a backup gives [TM1](TM1-simulated-crash-takes-back-old-writes.md) with any clock.
 
 **Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.
-
-**Left to try.** The time for which the old host was down is kept only in memory, so a second restart forgets it though every clock is right. Storing it would end that form.

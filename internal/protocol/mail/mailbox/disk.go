@@ -34,7 +34,7 @@ func (m *Mailbox) write(outRuns []*outRun, inRuns []*inRun) {
 		m.saveIn(r.stream)
 	}
 	if len(u.outStreams)+len(u.inStreams) > 0 {
-		rows.Age{Ran: m.age(m.env.Now()), Wall: m.env.Wall().UnixMilli()}.Write(disk)
+		rows.Age{Ran: m.age(m.env.Now()), Date: m.env.DateIn(0)}.Write(disk)
 	}
 	for _, key := range u.outStreams {
 		if s := m.out.streams[key]; s == nil {
@@ -103,6 +103,7 @@ func (m *Mailbox) writeIn(s *inStream) {
 		}
 	}
 	m.writeCounterfoil(s)
+	m.deleteDate(s)
 	encoded := row.Encode()
 	m.env.Disk.Put(rows.In.Streams, s.row(), encoded)
 	if len(row.Blanks) > 0 {

@@ -67,10 +67,6 @@ func (m *Mailbox) tellDropped() {
 	idle := map[*peer]bool{}
 	for _, lane := range m.in.list {
 		for _, s := range lane.streams {
-			if s.overstay > 0 && s.have > s.consumed.Sequence && !m.local(s.To) { // Their time has run on.
-				s.keepUntil, s.overstay = s.keepUntil-s.overstay, 0
-				m.saveIn(s)
-			}
 			if !m.owesDropped(s) {
 				continue
 			}
@@ -91,6 +87,9 @@ func (m *Mailbox) owesDropped(s *inStream) bool {
 }
 
 func (p *peer) sayDropped(s *inStream) {
+	if p.m.mayBeForgotten(s) {
+		return
+	}
 	p.say(kindDropped, s.Stream, func(w *wire.Writer) {
 		w.Uint(s.consumed.Sequence)
 		w.Uint(s.have)

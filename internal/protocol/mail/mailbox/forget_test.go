@@ -10,6 +10,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 // postInBriefSession sends "open" in a brief session. A failing disk refuses it.
@@ -121,4 +122,36 @@ func TestOldHostThatIsBackLateMakesNoGapOfAConsumedMessage(t *testing.T) {
 		mesh.Run(40 * time.Second)
 		r.want(t)
 	}
+}
+
+// The old host has not heard of the move, and writes to its disk between its two starts.
+func TestOldHostRemembersItsDowntimeOverAnotherRestart(t *testing.T) {
+	mesh, b, r := consumeWhileTheOldHostIsDown(t)
+	mesh.Partition(b.ID)
+	b.Chain = tooltest.Must(mesh.Chain.UpTo(1))
+	b.Start()
+	mustPost(t, b, mailbox.Stream{From: 1, To: 1, Session: 1}, 1, "a note")
+	mesh.Run(5 * time.Second)
+	restart(b, nil)
+	mesh.Heal()
+	b.Install(mesh.Chain)
+	mesh.Run(40 * time.Second)
+	r.want(t)
+}
+
+func TestOldHostWhoseClockAloneMissedItsDowntimeMakesNoGap(t *testing.T) {
+	bringTheOldHostBack(t, "b").want(t)
+}
+
+// bringTheOldHostBack starts it once the clocks of some hosts have gone back by nearly all of its downtime.
+func bringTheOldHostBack(t *testing.T, slow ...string) *reader {
+	t.Helper()
+	mesh, b, r := consumeWhileTheOldHostIsDown(t)
+	for _, name := range slow {
+		mesh.Host(name).ClockError = -220 * time.Second
+	}
+	r.marks = nil
+	b.Start()
+	mesh.Run(40 * time.Second)
+	return r
 }

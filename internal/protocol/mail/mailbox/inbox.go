@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/lives"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
@@ -119,10 +120,11 @@ type inStream struct {
 	era, passed, passedAt uint64
 	// unanswered counts confirmed bytes up to fullBytes.
 	unanswered int
-	// keepUntil is the age until which it is remembered.
+	// keepUntil is the age at which this host may forget it.
 	keepUntil time.Duration
-	// overstay is how much longer that is than at other hosts, because of this start.
-	overstay time.Duration
+	// forgotten is when other hosts may do so, if this one has been down since its last run came. It is zero otherwise.
+	forgotten       core.Date
+	forgottenStored bool
 
 	// given says that this start has handed a message over. placeKnown says that one was new, or that the agent showed its place before any.
 	given, placeKnown bool
@@ -238,7 +240,7 @@ func (m *Mailbox) takeRun(p *peer, h *runHeader, r *inRun) bool {
 func (m *Mailbox) appendRun(p *peer, r *inRun) {
 	s, lane := r.stream, r.stream.lane
 	m.keep(r)
-	s.overstay = 0
+	s.forgotten = core.Date{}
 	s.have, s.runs = r.last(), append(s.runs, r)
 	if lane.box.reader != nil {
 		lane.waiting = append(lane.waiting, r)

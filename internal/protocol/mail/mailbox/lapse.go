@@ -117,6 +117,7 @@ func (m *Mailbox) followClocks() {
 	if m.undated && m.calendar.KnowsTime() {
 		m.undated = false
 		m.expire()
+		m.tellDropped()
 	}
 	if m.out.held.Runs+m.in.held.Runs > 0 {
 		m.calendar.Follow()

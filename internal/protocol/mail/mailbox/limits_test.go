@@ -28,7 +28,7 @@ func TestKnownIssuesShowOnlyWithTheirFaults(t *testing.T) {
 		{"SC4", "are called consumed", confirmWithJoinedGaps},
 		{"TA2", `got \["gap"\]`, loseADiskBehindAMovedReceiver},
 		{"TM1", "a gap followed", crashWithOldWrites},
-		{"UA10", `got \["gap"\]`, bringTheOldHostBack},
+		{"UA10", `got \["gap"\]`, returnAmongSlowClocks},
 		{"WA2", `got \["close"\]`, loseBothDisks},
 		{"YM1", `got \["close" "open\?"\]`, holdAMessageOverLostDisks},
 	} {
@@ -168,12 +168,6 @@ func crashWithOldWrites(t *testing.T, atSender bool) {
 	}
 }
 
-func bringTheOldHostBack(t *testing.T, slowClock bool) {
-	mesh, b, r := consumeWhileTheOldHostIsDown(t)
-	if slowClock {
-		b.ClockError = -time.Hour
-	}
-	b.Start()
-	mesh.Run(40 * time.Second)
-	r.want(t)
+func returnAmongSlowClocks(t *testing.T, slow bool) {
+	bringTheOldHostBack(t, map[bool][]string{true: {"a", "b", "c"}}[slow]...).want(t)
 }

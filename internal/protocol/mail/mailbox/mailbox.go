@@ -17,6 +17,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/expiry"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/lives"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/spare"
 )
 
@@ -43,10 +44,8 @@ type Mailbox struct {
 	lastID   uint64
 	// agents counts those on this host.
 	agents int
-	// ageAtStart is how long the host had run on this disk before this start.
-	ageAtStart time.Duration
-	// wasDown is how long its age stood still before this start, by its own wall clock.
-	wasDown time.Duration
+	// lastAge is how long the host had run on this disk before this start.
+	lastAge rows.Age
 	// starting holds for the batch of events in which the disk is read.
 	starting bool
 	// damaged has the tables that have lost rows, and listMended says that the inbox's runs have made up for what its list has.
@@ -111,7 +110,7 @@ func (m *Mailbox) Usage() Usage { return Usage{m.out.held.Runs, m.in.held.Runs} 
 
 // age converts a time on Loop.Now's clock to one that goes on across restarts. It stands still while
 // the host is down, so no wall clock can make the host forget a session early.
-func (m *Mailbox) age(at time.Duration) time.Duration { return m.ageAtStart + at }
+func (m *Mailbox) age(at time.Duration) time.Duration { return m.lastAge.Ran + at }
 
 // hostOf returns where an agent is now, if it is part of the network.
 func (m *Mailbox) hostOf(agent AgentID) (core.HostID, bool) {

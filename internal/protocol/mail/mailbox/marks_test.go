@@ -110,11 +110,7 @@ func TestGapThatRestsOnAFailedDiskSaysThatItsMessagesMayHaveCome(t *testing.T) {
 }
 
 func TestGapFromAnOldHostWhoseClockMissedItsDowntimeSaysThatItsMessagesMayHaveCome(t *testing.T) {
-	mesh, b, r := consumeWhileTheOldHostIsDown(t)
-	r.marks, b.ClockError = nil, -time.Hour
-	b.Start()
-	mesh.Run(40 * time.Second)
-	r.wantMarks(t, "gap?")
+	bringTheOldHostBack(t, "a", "b", "c").wantMarks(t, "gap?")
 }
 
 func TestGapOfAMessageThatHasJustExpiredIsNotMarked(t *testing.T) {

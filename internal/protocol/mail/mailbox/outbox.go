@@ -385,7 +385,7 @@ func (s *outStream) sendAgainFrom(first uint64) {
 }
 
 func (s *outStream) latestDeadline(m *Mailbox) time.Duration {
-	return s.keepUntil - retention(s.brief) - m.ageAtStart
+	return s.keepUntil - retention(s.brief) - m.lastAge.Ran
 }
 
 // unheld returns the runs that the receiver's host is not known to hold, and the gaps that its agent has not confirmed, in order.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/mark"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
@@ -19,10 +18,7 @@ func (m *Mailbox) restore() {
 	m.countAgents()
 	m.starting = true
 	damaged := oldrows.Convert(m.env)
-	age := rows.ReadAge(m.env.Disk)
-	if m.ageAtStart = age.Ran; age.Wall != 0 {
-		m.wasDown = max(m.env.Wall().Sub(time.UnixMilli(age.Wall))-m.env.Now(), 0)
-	}
+	m.lastAge = rows.ReadAge(m.env.Disk)
 	m.calendar.Open(startGrace)
 	rows.Scan(m.env.Disk, rows.Out.Streams, m.restoreOutStream)
 	m.restoreEntries(rows.Out, m.restoreOutRun)
@@ -31,6 +27,7 @@ func (m *Mailbox) restore() {
 	m.listMended = m.restoreEntries(rows.In, m.restoreInRun)
 	rows.Scan(m.env.Disk, rows.Counterfoils, m.restoreCounterfoil)
 	rows.Scan(m.env.Disk, rows.Retaken, m.restoreRetaken)
+	m.restoreDates()
 	m.calendar.ForgetStarts()
 	for _, lane := range m.out.list {
 		for _, s := range lane.streams {
@@ -190,7 +187,7 @@ func (m *Mailbox) restoreStream(stream Stream, row rows.Had) *inStream {
 	s := m.addInStream(stream, m.ownerOf(stream))
 	s.charged.AddSessions(gapsCost(row.Consumed))
 	s.consumed, s.handed, s.have, s.keepUntil = row.Consumed, Mark{Sequence: row.Consumed.Sequence}, row.Consumed.Sequence, max(s.keepUntil, row.KeepUntil)
-	s.overstay = s.keepUntil - row.KeepUntil + min(m.wasDown, row.KeepUntil)
+	s.forgotten = m.lastAge.DateAt(row.KeepUntil)
 	s.setListed(row.Listed)
 	s.pass(row.Passed, row.PassedAt)
 	m.lastID = max(m.lastID, row.PassedAt)

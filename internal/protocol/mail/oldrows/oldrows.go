@@ -71,7 +71,7 @@ func (c *converter) life(key, r *wire.Reader) func() {
 		r.Uint()
 	}
 	if r.Left() > 0 {
-		c.age.Wall = r.Int()
+		c.age.Date.Own = r.Int()
 	}
 	return func() { c.age.Write(c.Disk) }
 }

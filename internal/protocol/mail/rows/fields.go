@@ -64,7 +64,8 @@ func ReadMillis(r *wire.Reader) time.Duration {
 	return time.Duration(min(r.Uint(), maxMillis)) * time.Millisecond
 }
 
-func putDate(w *wire.Writer, date core.Date) {
+// PutDate appends a moment by wall clocks.
+func PutDate(w *wire.Writer, date core.Date) {
 	w.Int(date.Own)
 	w.Int(date.Near)
 	w.Int(date.Far)

@@ -25,6 +25,9 @@ var (
 // Counterfoils has a row for each stream of the inbox with messages that wait.
 const Counterfoils core.Table = "mail-inbox-counterfoils"
 
+// Dates says when other hosts may forget each stream of the inbox that was unfinished at a start.
+const Dates core.Table = "mail-inbox-dates"
+
 // Retaken has the further lives of each run of the inbox that only those put in order.
 const Retaken core.Table = "mail-inbox-retaken"
 
@@ -121,7 +124,7 @@ func (e *Entry) put(w *wire.Writer) {
 		w.Uint(number)
 	}
 	PutTags(w, e.Follows)
-	putDate(w, e.Date)
+	PutDate(w, e.Date)
 	PutMillis(w, e.Left)
 	w.Fixed64(e.Start)
 	PutMillis(w, e.At)
@@ -248,7 +251,7 @@ type Start struct {
 // Encode returns the row.
 func (s Start) Encode() []byte {
 	var w wire.Writer
-	putDate(&w, s.Date)
+	PutDate(&w, s.Date)
 	w.Fixed64(s.Boot.ID)
 	PutMillis(&w, s.Boot.Uptime)
 	return w
@@ -259,24 +262,32 @@ func ReadStart(r *wire.Reader) Start {
 	return Start{ReadDate(r), core.Boot{ID: r.Fixed64(), Uptime: ReadMillis(r)}}
 }
 
-// Age is how long a host had run on its disk by some time of its wall clock, in Unix milliseconds. That is 0 if it is not known.
+// Age is how long a host had run on its disk by some date. That is zero if it is not known.
 type Age struct {
 	Ran  time.Duration
-	Wall int64
+	Date core.Date
+}
+
+// DateAt returns when the host would have reached another age, had it never stopped, or zero.
+func (a Age) DateAt(age time.Duration) core.Date {
+	if a.Date.Own != 0 {
+		a.Date.Own += (age - a.Ran).Milliseconds()
+	}
+	return a.Date
 }
 
 // Write stores it.
 func (a Age) Write(disk core.Disk) {
 	var w wire.Writer
 	PutMillis(&w, a.Ran)
-	w.Int(a.Wall)
+	PutDate(&w, a.Date)
 	disk.Put(Ages, []byte(AgeKey), w)
 }
 
-// ReadAge returns what was stored, or zero.
+// ReadAge returns what was stored, or zero. Version 5 wrote, and reads, only the host's own clock.
 func ReadAge(disk core.Disk) Age {
 	r := wire.NewReader(disk.Get(Ages, []byte(AgeKey)))
-	return Age{ReadMillis(r), r.Int()}
+	return Age{ReadMillis(r), ReadDate(r)}
 }
 
 // Scan visits a table's rows, and deletes those for which keep returns false.
