@@ -559,7 +559,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [VG1](VG1-standby-believes-a-refused-amount.md) | A standby took a refused amount for the output's value, and lowered the true one in a sag | fixed |
 | [VS1](VS1-listing-is-judged-too-late.md) | The simulator blames a listing for a tally that was saved after it | fixed |
 | [WA1](WA1-new-archivers-hold-up-a-retirement.md) | A retired authority's last hosts cannot be retired once both archivers have had new disks | fixed |
-| [WA2](WA2-both-disks-take-a-message.md) | An `acknowledged` message is lost with no gap if both hosts lose their disks | limit |
+| [WA2](WA2-both-disks-take-a-message.md) | An `acknowledged` message is lost with no gap if both hosts lose their disks | partly fixed |
 | [ZP1](ZP1-paused-host-panics.md) | A host that was paused while it sent a request for history crashed | fixed |
 | [ZP2](ZP2-listings-of-pruned-slots-never-complete.md) | Under stalls, a long listing of pruned slots stays incomplete | fixed |
 | [ZM1](ZM1-message-passes-a-gap-unmarked.md) | After two restores, a message came ahead of a gap, with no mark | fixed |

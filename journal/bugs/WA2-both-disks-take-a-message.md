@@ -1,12 +1,20 @@
 # WA2: an `acknowledged` message is lost with no gap if both hosts lose their disks
 
-State: limit
+State: partly fixed
 
-Known issue (Sending messages): An acknowledged message is lost with no gap if both hosts lose their disks.
+Known issue (Sending messages): An acknowledged message is lost if both hosts lose their disks. It leaves no gap if they were not in touch for some seconds between the two losses.
+
+**The fix.** A second after a channel has begun, the receiver's host hands back the [counterfoil](../mail-counterfoils.md) of each waiting stream that the sender's host has not sent again (`mailbox/orphans.go`).
+That stores it until the receiver confirms. It tells of it as a former host of the receiver would: ahead of the pair's next message, or at the expiry. So a later second loss leaves a marked gap, and until then the agent's repeat is delivered as before.
+`TestMessageThatTwoDisksLoseInTurnLeavesAGap` and `TestOrphanWithNothingBehindItIsAGapOnlyAtItsExpiry` failed before. `TestOrphanThatIsConsumedLeavesNoGap` guards the other side.
+
+**Cost.** After a lost disk, one record and one row for each such stream, 16 a second. A host keeps 4,096, and 512 of a pair. After both losses the pair's next message waits up to 11 s for a repeat.
+
+**Not built.** Handing the payloads back too: see [TA2](TA2-receiver-moves-and-a-disk-is-lost.md).
 
 **In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestLossThatLeavesNoGapMarksTheNextMessage`.
 
-**Seed 9102** of the outside check `post` shows it. In a traced run, three messages were acknowledged 0.3 s after a backup of the sender's host, and their program ended. That backup was restored 0.9 s later, and an older disk at the receiver's host 2.9 s after that, before its slow agent had taken them. The next message had `after_start`. The receiver's host does not refill the sender's, so the two losses need not be close together.
+**Seed 9102** of the outside check `post` shows it. In a traced run, three messages were acknowledged 0.3 s after a backup of the sender's host, and their program ended. That backup was restored 0.9 s later, and an older disk at the receiver's host 2.9 s after that, before its slow agent had taken them. The next message had `after_start`.
 
 The rest of this page tells of version 4.
 

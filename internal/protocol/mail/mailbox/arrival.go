@@ -8,6 +8,7 @@ import (
 )
 
 // arrival holds a lane back after its receiver has come to this host, so that the gaps which only its former hosts know of come first.
+// It does the same for those of orphans.
 type arrival struct {
 	// silent lists the former hosts that have yet to answer. They and the sender's host have until some time.
 	silent []*peer
@@ -23,9 +24,24 @@ func (m *Mailbox) askFormerInboxes(agents pair) {
 	if handedHere := lane.passedAt > 0 && !lane.returned; lane.since == 0 || lane.arrival != nil || handedHere {
 		return
 	}
-	until := m.env.Now() + formerGrace
-	lane.arrival = &arrival{silent: m.askFormer(lane.To, kindArrived, lane.pair), until: until, ends: until}
-	lane.arrival.alarm = core.NewAlarm(m.env, func() { m.endHold(lane) })
+	m.beginHold(lane).silent = m.askFormer(lane.To, kindArrived, lane.pair)
+}
+
+// holdForGaps is for a lane whose sender's host tells of orphans.
+func (m *Mailbox) holdForGaps(lane *inLane) {
+	if m.askFormerInboxes(lane.pair); lane.arrival == nil || lane.arrival.until <= m.env.Now() || lane.arrival.ends == 0 {
+		m.beginHold(lane)
+	}
+}
+
+func (m *Mailbox) beginHold(lane *inLane) *arrival {
+	if lane.arrival == nil {
+		lane.arrival = &arrival{alarm: core.NewAlarm(m.env, func() { m.endHold(lane) })}
+	}
+	a := lane.arrival
+	a.silent, a.until = nil, m.env.Now()+formerGrace
+	a.ends = max(a.ends, a.until)
+	return a
 }
 
 func (p *peer) answerArrived(agents pair) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/expiry"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
 )
 
 // An inbox drops acknowledged messages when their receiver moves. Their sender's host sends them again, unless it has lost them.
@@ -65,19 +66,26 @@ func (m *Mailbox) giveUpDropped(s *inStream) {
 func (m *Mailbox) tellDropped() {
 	now := m.env.Now()
 	idle := map[*peer]bool{}
+	ready := func(to AgentID) bool {
+		p := m.peerOf(to)
+		if p == nil {
+			return false
+		}
+		m.retell.By(now + resendGrace)
+		idle[p] = idle[p] || len(p.early) == 0 // Or they would pile up for a host that is down.
+		return idle[p]
+	}
 	for _, lane := range m.in.list {
 		for _, s := range lane.streams {
-			if !m.owesDropped(s) {
-				continue
+			if m.owesDropped(s) && ready(s.To) {
+				m.peerOf(s.To).sayDropped(s)
 			}
-			p := m.peerOf(s.To)
-			if p == nil {
-				continue
-			}
-			m.retell.By(now + resendGrace)
-			if idle[p] = idle[p] || len(p.early) == 0; idle[p] { // Or they would pile up for a host that is down.
-				p.sayDropped(s)
-			}
+		}
+	}
+	m.dropOrphans(m.isOver)
+	for _, o := range m.out.orphans {
+		if ready(o.To) && (o.toldOn.current() || o.expires <= now) {
+			m.peerOf(o.To).tellOrphan(o)
 		}
 	}
 }
@@ -87,20 +95,36 @@ func (m *Mailbox) owesDropped(s *inStream) bool {
 }
 
 func (p *peer) sayDropped(s *inStream) {
-	if p.m.mayBeForgotten(s) {
-		return
+	if !p.m.mayBeForgotten(s) {
+		p.say(kindDropped, s.Stream, s.unconfirmed().put)
 	}
-	p.say(kindDropped, s.Stream, func(w *wire.Writer) {
-		w.Uint(s.consumed.Sequence)
-		w.Uint(s.have)
-		s.counterfoil.put(w)
-	})
+}
+
+func (s *inStream) unconfirmed() dropped {
+	return dropped{above: s.consumed.Sequence, last: s.have, shown: s.counterfoil}
+}
+
+func readDropped(r *wire.Reader) dropped {
+	return dropped{above: rows.ReadNumber(r), last: rows.ReadNumber(r), shown: readCounterfoil(r)}
+}
+
+func (d dropped) put(w *wire.Writer) {
+	w.Uint(d.above)
+	w.Uint(d.last)
+	d.shown.put(w)
+}
+
+func (p *peer) takeMovedOn(key Stream, last uint64) {
+	if s := p.m.in.streams[key]; s != nil && p.m.peerOf(s.To) == p {
+		s.movedOn = last
+	}
+	p.confirmOrphan(key, last)
 }
 
 // takeDropped takes that word. One that comes before the manifest, or finds no room, comes again.
 func (p *peer) takeDropped(key Stream, claim dropped) {
-	m, last := p.m, claim.last
-	if claim.above >= last || !m.local(key.To) || !p.wasHostOf(key.To) || m.peerOf(key.From) == nil {
+	m, last, orphaned := p.m, claim.last, p.maySend(key.pair())
+	if claim.above >= last || !m.local(key.To) || !orphaned && !p.wasHostOf(key.To) && !p.wasHostOf(key.From) || m.peerOf(key.From) == nil {
 		return
 	}
 	switch s := m.admitLeft(p, key, last); {
@@ -109,7 +133,9 @@ func (p *peer) takeDropped(key Stream, claim dropped) {
 		p.say(kindMovedOn, key, func(w *wire.Writer) { w.Uint(last) })
 	case s.have < last:
 		if s.dropped.last <= s.have {
-			s.dropped = claim
+			if s.dropped = claim; orphaned {
+				m.holdForGaps(s.lane)
+			}
 		}
 		s.ask(m.peerOf(key.From))
 	}

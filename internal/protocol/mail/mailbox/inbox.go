@@ -105,6 +105,8 @@ type inStream struct {
 	// counterfoil is the latest that covers all that has come, and counterfoilStored the number of that on the disk.
 	counterfoil       counterfoil
 	counterfoilStored uint64
+	// handedBackOn is the channel that has taken it back to a sender's host which had lost the stream.
+	handedBackOn spell
 	// heldThrough is how far the present reader has it from an earlier connection.
 	heldThrough uint64
 	// lasting is how far a sweep has made sure that the disk has it as consumed.

@@ -54,6 +54,10 @@ type voucher struct {
 	through uint64
 }
 
+func (v voucher) covers(p *peer, last uint64) bool {
+	return v.peer == p && v.epoch == p.epoch && v.through >= last
+}
+
 func (s *inStream) vouch(p *peer, through uint64) {
 	if v := s.voucher; v.peer == nil || v.epoch != v.peer.epoch || through >= v.through {
 		s.voucher = voucher{p, p.epoch, through}
@@ -68,7 +72,7 @@ func (m *Mailbox) orphaned(s *inStream, upTo uint64, leaving wire.Bits) bool {
 		return unconfirmed
 	}
 	host := v.peer.channel.Host
-	return v.epoch != v.peer.epoch || v.through < last || leaving.Has(int(host)) || !m.env.Manifest().Active(host) ||
+	return !v.covers(v.peer, last) || leaving.Has(int(host)) || !m.env.Manifest().Active(host) ||
 		m.env.Standing.Quarantined(host) || !v.peer.livedAt(upTo)
 }
 

@@ -22,8 +22,7 @@ func TestKnownIssuesShowOnlyWithTheirFaults(t *testing.T) {
 		{"K24", `got \["open\?"\]`, comeBackWithNoCursor},
 		{"KW6", `got \["open\?"\]`, expireOverAReboot},
 		{"KW8", `got \["close"\]`, loseTheOnlyDisk},
-		{"PS3", `got \["hello" "gap"\]`, func(t *testing.T, alone bool) { queueInALifeThatMeetsNobody(t, alone, false) }},
-		{"PS3", `got \["hello" "gap"\]`, func(t *testing.T, alone bool) { queueInALifeThatMeetsNobody(t, alone, true) }},
+		{"PS3", `got \["hello" "gap"\]`, queueInALifeThatMeetsNobody},
 		{"QB11", `got \[\]`, dieBeforeStoring},
 		{"SC4", "are called consumed", confirmWithJoinedGaps},
 		{"TA2", `got \["gap"\]`, loseADiskBehindAMovedReceiver},
@@ -129,16 +128,13 @@ func loseBothDisks(t *testing.T, both bool) {
 	wantOpenOrItsGap(t, mesh, map[string]bool{"a": true, "c": both})
 }
 
-func queueInALifeThatMeetsNobody(t *testing.T, alone, newDisk bool) {
+func queueInALifeThatMeetsNobody(t *testing.T, alone bool) {
 	mesh := newCrowd()
 	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
 	backup := a.Disk.Copy()
 	mustPost(t, a, toHere(1), 1, "hello")
 	if k.pollFor(mesh, 4*time.Second); alone {
 		mesh.Partition(a.ID)
-	}
-	if newDisk {
-		backup = sim.NewDisk()
 	}
 	restart(a, backup)
 	mesh.Run(time.Second)

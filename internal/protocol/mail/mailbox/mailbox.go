@@ -71,8 +71,8 @@ type Mailbox struct {
 	duePorts []*Port
 
 	// wanted asks for work on the next tick, and due for work after this batch of events.
-	wanted, due                   bool
-	alarm, rested, expiry, retell *core.Alarm
+	wanted, due                            bool
+	alarm, rested, expiry, retell, handing *core.Alarm
 }
 
 // New returns the host's mailbox, which reads its disk when the host has started.
@@ -93,6 +93,7 @@ func New(env *core.Env) *Mailbox {
 	m.channels = channel.NewSet(env, func(c *channel.Channel) channel.End { return newPeer(m, c) })
 	m.expiry = core.NewAlarm(env, func() { env.Later(m.expire) })
 	m.retell = core.NewAlarm(env, m.tellDropped)
+	m.handing = core.NewAlarm(env, m.handBack)
 	env.Started.Watch(m.restore)
 	env.RowsLost.Watch(m.rowsLost)
 	env.ManifestChanged.Watch(m.followManifest)

@@ -103,7 +103,9 @@ func (p *peer) Reset() {
 			for _, s := range lane.streams {
 				s.lacks, s.told = false, 0 // All is about to come again.
 			}
-			p.m.askAgain(lane)
+			if p.m.askAgain(lane); lane.held.Runs > 0 || lane.missing > 0 {
+				p.m.handing.By(p.m.env.Now() + orphanStep)
+			}
 		} else if slices.Contains(lane.move.silent, p) {
 			p.sayOfPair(kindLeft, lane.pair)
 		}
@@ -189,7 +191,7 @@ func (p *peer) fillLane(w *wire.Writer, lane *outLane, size int) {
 	}
 	if start := len(*w); lane.rest == nil {
 		r := lane.unsent[0]
-		if p.tellLives(w, r.life != p.m.lifeOf(lane.From)) {
+		if p.tellOrphans(r.stream.Stream) || p.tellLives(w, r.life != p.m.lifeOf(lane.From)) {
 			return
 		}
 		lane.unsent, lane.inLine = dropFirst(lane.unsent), false
@@ -346,14 +348,15 @@ func (p *peer) Record(record []byte) error {
 	case kindLeftovers:
 		p.receiveLeftovers(r)
 	case kindDropped:
-		if stream, claim := readStream(r), (dropped{above: rows.ReadNumber(r), last: rows.ReadNumber(r), shown: readCounterfoil(r)}); r.Finish() == nil {
+		if stream, claim := readStream(r), readDropped(r); r.Finish() == nil {
 			p.takeDropped(stream, claim)
 		}
 	case kindMovedOn:
-		stream, last := readStream(r), rows.ReadNumber(r)
-		if s := p.m.in.streams[stream]; r.Finish() == nil && s != nil && p.m.peerOf(s.To) == p {
-			s.movedOn = last
+		if stream, last := readStream(r), rows.ReadNumber(r); r.Finish() == nil {
+			p.takeMovedOn(stream, last)
 		}
+	case kindOrphan:
+		p.receiveOrphan(r)
 	default:
 		r.Fail("unknown kind %d", kind)
 	}
@@ -368,6 +371,7 @@ func ofPair(r *wire.Reader, take func(pair)) {
 }
 
 func (p *peer) receiveStatus(stream Stream, told status) {
+	p.confirmOrphan(stream, told.consumed.Sequence)
 	s := p.m.out.streams[stream]
 	switch {
 	case s == nil || s.lane.peer != p:

@@ -46,7 +46,7 @@ const (
 	kindInquiry
 	// The answer: the receivers that have yet to confirm something.
 	kindLeftovers
-	// From a host that the receiver has left: the messages that it had, and the receiver had yet to confirm.
+	// From a host that the receiver has left, or that keeps orphans: the messages that it had, and the receiver had yet to confirm.
 	kindDropped
 	// The answer, once it has confirmed them or their gap.
 	kindMovedOn
@@ -56,6 +56,8 @@ const (
 	kindArrived
 	// The answer, behind that word.
 	kindAllTold
+	// From the receiver's host: the counterfoil of waiting messages that the sender's has not sent again.
+	kindOrphan
 )
 
 // The flags of a run's record.

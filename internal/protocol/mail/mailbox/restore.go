@@ -27,6 +27,7 @@ func (m *Mailbox) restore() {
 	m.listMended = m.restoreEntries(rows.In, m.restoreInRun)
 	rows.Scan(m.env.Disk, rows.Counterfoils, m.restoreCounterfoil)
 	rows.Scan(m.env.Disk, rows.Retaken, m.restoreRetaken)
+	rows.Scan(m.env.Disk, rows.Orphans, m.restoreOrphan)
 	m.restoreDates()
 	m.calendar.ForgetStarts()
 	for _, lane := range m.out.list {

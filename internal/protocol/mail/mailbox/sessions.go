@@ -126,8 +126,12 @@ func (m *Mailbox) forgetOut(s *outStream) {
 
 // owesGaps reports whether a receiver has yet to confirm the end of a stream. One that is retired never will.
 func (m *Mailbox) owesGaps(s *outStream) bool {
+	return s.consumed.Sequence < s.accepted && !m.retired(s.To)
+}
+
+func (m *Mailbox) retired(agent AgentID) bool {
 	agents := m.env.Manifest().Agents
-	return s.consumed.Sequence < s.accepted && (int(s.To) >= len(agents) || !agents[s.To].Retired)
+	return int(agent) < len(agents) && agents[agent].Retired
 }
 
 func (m *Mailbox) sweepIn() {

@@ -28,6 +28,9 @@ const Counterfoils core.Table = "mail-inbox-counterfoils"
 // Dates says when other hosts may forget each stream of the inbox that was unfinished at a start.
 const Dates core.Table = "mail-inbox-dates"
 
+// Orphans has the streams that the outbox has lost, and that a receiver's host has told it of.
+const Orphans core.Table = "mail-outbox-orphans"
+
 // Retaken has the further lives of each run of the inbox that only those put in order.
 const Retaken core.Table = "mail-inbox-retaken"
 

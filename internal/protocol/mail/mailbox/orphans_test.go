@@ -1,0 +1,79 @@
+package mailbox_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+)
+
+// orphanOpen has "open" acknowledged at c, and then lost with the disk of a.
+func orphanOpen(t *testing.T, expiry time.Duration) (*sim.Mesh, *sim.Host, *keeper) {
+	t.Helper()
+	mesh := newCrowd()
+	a := mesh.Host("a")
+	postUntil(t, mesh, a, toHere(1), "open", expiry, mailbox.Acknowledged)
+	restart(a, sim.NewDisk())
+	mesh.Run(5 * time.Second)
+	return mesh, a, &keeper{host: mesh.Host("c")}
+}
+
+func wantNoOrphans(t *testing.T, h *sim.Host) {
+	t.Helper()
+	h.Disk.Scan(rows.Orphans, nil, func(key, _ []byte) bool {
+		t.Errorf("the disk still has the row %x", key)
+		return true
+	})
+}
+
+func TestMessageThatTwoDisksLoseInTurnLeavesAGap(t *testing.T) {
+	for name, between := range map[string]func(*testing.T, *sim.Mesh, *keeper){
+		"the receiver's host loses its disk": func(_ *testing.T, _ *sim.Mesh, k *keeper) { restart(k.host, sim.NewDisk()) },
+		"and the sender's restarts": func(_ *testing.T, mesh *sim.Mesh, k *keeper) {
+			restart(k.host, sim.NewDisk())
+			restart(mesh.Host("a"), nil)
+		},
+		"the receiver is moved from a dead host": func(t *testing.T, mesh *sim.Mesh, k *keeper) {
+			k.host.Crash()
+			k.host = mesh.Host("b")
+			move(t, mesh, here, k.host)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh, a, k := orphanOpen(t, long)
+			between(t, mesh, k)
+			mustPost(t, a, toHere(2), 1, "close")
+			k.pollFor(mesh, 30*time.Second)
+			k.wantMarks(t, "gap?", "^close")
+			wantNoOrphans(t, a)
+		})
+	}
+}
+
+func TestOrphanWithNothingBehindItIsAGapOnlyAtItsExpiry(t *testing.T) {
+	for want, repeated := range map[string]bool{"gap": false, "open": true} {
+		mesh, a, k := orphanOpen(t, time.Minute)
+		restart(k.host, sim.NewDisk())
+		k.pollFor(mesh, 45*time.Second)
+		if k.want(t); repeated {
+			mustPost(t, a, toHere(1), 1, "open")
+		}
+		k.pollFor(mesh, 50*time.Second)
+		k.want(t, want)
+		wantNoOrphans(t, a)
+	}
+}
+
+func TestOrphanThatIsConsumedLeavesNoGap(t *testing.T) {
+	mesh, a, k := orphanOpen(t, long)
+	k.pollFor(mesh, 2*time.Second)
+	k.want(t, "open")
+	restart(k.host, sim.NewDisk())
+	cursorless := read(mesh, k.host, here)
+	mustPost(t, a, toHere(2), 1, "close")
+	mesh.Run(5 * time.Second)
+	cursorless.wantMarks(t, "^close")
+	wantNoOrphans(t, a)
+}
