@@ -2,7 +2,11 @@
 
 State: partly fixed
 
-Known issue (Sending messages): A message that was queued on a new disk becomes a gap if its host restarts before it meets a neighbour. Both ends are told.
+Known issue (Sending messages): A message that was queued on a restored backup becomes a gap if its host restarts before it meets a neighbour. Both ends are told.
+
+**The fix, for a new disk.** Such a host already refused its agents until a neighbour had answered ([BC4](BC4-booted-host-refuses-the-operator.md)), but the list of its lives could come later, or be lost.
+It now asks for that list each second, and calls no message for another host `queued` until it has stored one. A plain call fails with `unavailable` after 3 s, so its agent repeats it.
+`TestNewDiskCallsNoMessageQueuedUntilANeighbourHasNamedItsEarlierLives` failed before. Only a backup that the host does not notice is left, for the two runs below.
 
 **In version 5.** A repeat counts as new until its gap is handed over, so the story below ends in a delivery ([mail-lives.md](../mail-lives.md)). `TestMessageFromALifeThatMetNobodyComesIfItIsSentAgain` shows that.
 A repeat goes ahead of a later message that waits, if that one's life is known to follow its first: `TestRepeatBehindALaterMessageThatStillWaitsComes`.
@@ -29,5 +33,3 @@ The check is unchanged, so it still reports such schedules.
 **Two runs, for what is left.** A host starts on a disk whose one life took "open" and met nobody. Its neighbours name another life, which sent "close". Either the disk came after that life, or it came before and has been put back. "open" is owed in the first run, and out of order in the second. Only a host that refused all messages after each start, until it had met a neighbour, would avoid that. It could then not even serve two of its own agents while cut off.
 
 **Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.
-
-**Left to try.** A host whose store began empty knows that, and could refuse messages for other hosts until it has met a neighbour. The form with a backup would stay.

@@ -23,33 +23,58 @@ const (
 	remembered = 256
 	// A neighbour can have this host write its row writeBurst times at once, and then once a second.
 	writeBurst = 16
+	// askEvery spaces the questions of a host that is adrift.
+	askEvery = time.Second
 )
 
 // Lives is one host's list.
 type Lives struct {
 	// Changes counts those of the list.
 	Changes int
+	// Moored fires when the host is no longer adrift.
+	Moored core.Signal
 
-	env *core.Env
+	env   *core.Env
+	blank *core.Blank
 	// all ends with the present life. Each of the host's own is later than all that stand before it.
 	all []uint32
 	// ofProcess counts those at its end that this process has had, with no other between them.
 	ofProcess int
 	kept      map[uint32]bool
 	// strays counts those at its start that Keep has put there.
-	strays int
-	used   bool
-	heard  map[core.HostID]bool
-	writes pace.Allowances[core.HostID]
+	strays          int
+	used            bool
+	heard           map[core.HostID]bool
+	writes, answers pace.Allowances[core.HostID]
 }
 
 // New takes the present life from the random part of the incarnation, and takes over the port for lives.
 func New(env *core.Env) *Lives {
-	l := &Lives{env: env, all: []uint32{uint32(env.Incarnation.Nonce)}, ofProcess: 1, kept: map[uint32]bool{}, heard: map[core.HostID]bool{}, writes: pace.Allowances[core.HostID]{}}
+	l := &Lives{
+		env: env, all: []uint32{uint32(env.Incarnation.Nonce)}, ofProcess: 1, kept: map[uint32]bool{}, heard: map[core.HostID]bool{},
+		writes: pace.Allowances[core.HostID]{}, answers: pace.Allowances[core.HostID]{},
+	}
+	l.blank = core.NewBlank(env, "lives", env.FirstStart)
 	env.Started.Watch(l.restore)
+	env.Started.Watch(l.ask)
 	env.LinkUp.Watch(l.greet)
 	env.Ports[core.PortLives] = l.receive
 	return l
+}
+
+// Adrift reports whether the store began empty, and no neighbour has named the earlier lives since.
+// After a restart, a message of this life would pass for one from a backup.
+func (l *Lives) Adrift() bool { return l.blank.Pending() }
+
+// ask makes up for greetings that are lost.
+func (l *Lives) ask() {
+	if !l.Adrift() {
+		return
+	}
+	for _, neighbour := range l.env.Manifest().Neighbours(l.env.Self) {
+		l.send(neighbour, false, nil)
+	}
+	l.env.After(askEvery, l.ask)
 }
 
 // All returns the tags, which the caller must not change. The last is the present one.
@@ -122,22 +147,25 @@ func (l *Lives) save() {
 }
 
 func (l *Lives) greet(neighbour core.HostID) {
-	l.send(neighbour, true, l.copyOf(neighbour))
+	if theirs := l.copyOf(neighbour); len(theirs) > 0 {
+		l.send(neighbour, true, theirs)
+	}
 	if l.used {
 		l.send(neighbour, false, l.all)
-	} else {
+	} else if len(l.all) > 1 {
 		l.send(neighbour, false, l.all[:len(l.all)-1])
+	}
+	if l.Adrift() {
+		l.send(neighbour, false, nil)
 	}
 }
 
-// send names the lives of this host, or those of the neighbour.
+// send names the lives of the neighbour, or those of this host. With none of its own, it asks for them.
 func (l *Lives) send(neighbour core.HostID, theirs bool, tags []uint32) {
-	if len(tags) > 0 {
-		var w wire.Writer
-		w.Bool(theirs)
-		rows.PutTags(&w, last(tags))
-		l.env.Net.Send(core.Path{l.env.Self, neighbour}, core.PortLives, core.ClassMessage, w)
-	}
+	var w wire.Writer
+	w.Bool(theirs)
+	rows.PutTags(&w, last(tags))
+	l.env.Net.Send(core.Path{l.env.Self, neighbour}, core.PortLives, core.ClassMessage, w)
 }
 
 func (l *Lives) receive(p core.Packet) {
@@ -147,8 +175,10 @@ func (l *Lives) receive(p core.Packet) {
 	case p.Flooded || len(p.Path) != 2 || r.Finish() != nil:
 	case ours:
 		l.hear(p.Origin, tags)
-	default:
+	case len(tags) > 0:
 		l.keepCopy(p.Origin, tags)
+	case !l.env.NoStore && l.answers.Take(p.Origin, l.env.Now(), askEvery/2, writeBurst):
+		l.send(p.Origin, true, l.copyOf(p.Origin))
 	}
 }
 
@@ -158,8 +188,15 @@ func (l *Lives) hear(neighbour core.HostID, tags []uint32) {
 	if len(news) > 0 && !l.heard[neighbour] {
 		l.heard[neighbour], l.all = true, slices.Insert(slices.Clone(l.all), len(l.all)-l.ofProcess, news...)
 		l.save()
-		l.env.Disk.Sync(func(error) {})
+	} else if !l.Adrift() || !l.answers.Take(neighbour, l.env.Now(), askEvery/2, writeBurst) {
+		return
 	}
+	l.env.Disk.Sync(func(err error) {
+		if err == nil && l.Adrift() {
+			l.blank.Filled()
+			l.Moored.Fire()
+		}
+	})
 }
 
 // keepCopy adds to what it has: a neighbour on a new disk knows less.

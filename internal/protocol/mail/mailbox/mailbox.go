@@ -94,6 +94,7 @@ func New(env *core.Env) *Mailbox {
 	m.expiry = core.NewAlarm(env, func() { env.Later(m.expire) })
 	m.retell = core.NewAlarm(env, m.tellDropped)
 	m.handing = core.NewAlarm(env, m.handBack)
+	m.lives.Moored.Watch(m.tellQueued)
 	env.Started.Watch(m.restore)
 	env.RowsLost.Watch(m.rowsLost)
 	env.ManifestChanged.Watch(m.followManifest)

@@ -150,7 +150,7 @@ func (p *Port) gatherReceipts() {
 			if !r.synced {
 				break
 			}
-			if state := r.state(); state > r.told {
+			if state := r.state(); state > r.told && (state > Queued || p.m.vouchesForQueued(s.Stream)) {
 				r.told = state
 				p.update.Receipts = appendReceipt(p.update.Receipts, s.receipt(r.first, r.last(), state))
 			}

@@ -2,11 +2,14 @@ package mailbox
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/room"
 )
+
+var errAdrift = errors.New("this host is on a new disk and has yet to hear from a neighbour, so keep the messages and send them again")
 
 // outcome is the final state of consecutive messages.
 type outcome struct {
@@ -35,7 +38,30 @@ func (m *Mailbox) answerOnDisk(stream Stream, done func([]Receipt, error), descr
 	if s := m.out.streams[stream]; s != nil {
 		receipts = slices.DeleteFunc(describe(s), func(r Receipt) bool { return r.State == unknown })
 	}
-	m.Sync(func(err error) { done(receipts, err) })
+	queued, until := slices.ContainsFunc(receipts, func(r Receipt) bool { return r.State == Queued }), m.env.Now()+startGrace
+	var answer func(error)
+	answer = func(err error) {
+		switch {
+		case err != nil || !queued || m.vouchesForQueued(stream):
+			done(receipts, err)
+		case m.env.Now() >= until:
+			done(nil, errAdrift)
+		default:
+			m.env.After(retryPause, func() { answer(nil) })
+		}
+	}
+	m.Sync(answer)
+}
+
+// vouchesForQueued reports whether a message on this host's disk would still be delivered after a restart.
+func (m *Mailbox) vouchesForQueued(s Stream) bool { return !m.lives.Adrift() || m.local(s.To) }
+
+func (m *Mailbox) tellQueued() {
+	for _, lane := range m.out.list {
+		for _, s := range lane.streams {
+			s.tell()
+		}
+	}
 }
 
 func (s *outStream) describe(first, last uint64) []Receipt {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/mailbox"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -206,5 +207,42 @@ func TestLateRepeatTakesNoAcknowledgedMessageBehindALaterOne(t *testing.T) {
 	k.pollFor(mesh, time.Minute)
 	if got := slices.DeleteFunc(k.texts, func(text string) bool { return text == "old" }); !slices.Equal(got, []string{"hello", "open", "close"}) {
 		t.Errorf("the agent got %q", k.story)
+	}
+}
+
+// A restart would make a gap of the message, so its agent must keep it.
+func TestNewDiskCallsNoMessageQueuedUntilANeighbourHasNamedItsEarlierLives(t *testing.T) {
+	for _, hasSent := range []bool{true, false} {
+		mesh := newCrowd()
+		a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+		if hasSent {
+			mustPost(t, a, toHere(1), 1, "hello")
+			k.pollFor(mesh, 4*time.Second)
+			k.texts = nil
+		}
+		k.host.Crash()
+		restart(a, sim.NewDisk())
+		hear := a.Node.Env.Ports[core.PortLives]
+		a.Node.Env.Ports[core.PortLives] = func(core.Packet) {}
+		var told []mailbox.Receipt
+		var failure error
+		a.Do(func(n *node.Node) {
+			n.Mailbox.Attach(0, func(u mailbox.Update) bool {
+				told = append(told, u.Receipts...)
+				return true
+			}, func(error) {}).Send(mailbox.Batch{Stream: toHere(2), First: 1, Payloads: tooltest.Must(mailbox.Pack([][]byte{[]byte("open")})), Expiry: long})
+			n.Mailbox.BatchReceipts(toHere(2), 1, 1, func(_ []mailbox.Receipt, err error) { failure = err })
+		})
+		if mesh.Run(5 * time.Second); len(told) > 0 || failure == nil {
+			t.Fatalf("before a neighbour was heard, the port was told %+v, and a call %v", told, failure)
+		}
+		a.Node.Env.Ports[core.PortLives] = hear
+		if !mesh.RunUntil(2*time.Second, func() bool { return len(told) > 0 }) {
+			t.Fatal("no receipt has come")
+		}
+		restart(a, nil)
+		k.host.Start()
+		k.pollFor(mesh, 20*time.Second)
+		k.wantTexts(t, "open")
 	}
 }
