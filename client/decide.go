@@ -162,7 +162,7 @@ func (t *attempt) await(ctx context.Context, f *follower) (*Result, error) {
 			case r.GetState() == Archived:
 				return nil, fmt.Errorf("slot %d has been archived", r.GetSlot())
 			// A failure without evidence is only of the round that this host opened.
-			case r.GetState() == Saved, r.GetState() == Empty, r.GetState() == Failed && (ours || len(r.GetEvidence()) > 0):
+			case r.GetState() == Saved, r.GetState() == Empty, r.GetState() == Failed && (ours || len(r.GetEvidence()) > 0), r.GetGivenUp() && ours:
 				if t.first++; ours {
 					t.failure = fmt.Errorf("its round in slot %d failed: %s", r.GetSlot(), r.GetReason())
 				}

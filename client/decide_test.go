@@ -156,6 +156,8 @@ func TestDecideProposesAgainOnlyWhenItsRoundCanNeverBeSaved(t *testing.T) {
 	cutOff := func(results ...*client.Result) answer { return answer{results: results, present: 6, unknown: true} }
 	longAgo, uncertified := in(3, client.Failed, "m"), in(5, client.Failed, "other")
 	uncertified.Evidence = nil
+	givenUp, otherGivenUp := in(5, client.Overdue, "m"), in(5, client.Overdue, "other")
+	givenUp.GivenUp, otherGivenUp.GivenUp = true, true
 	otherBody, otherOptions, otherKind := in(5, client.Saved, "m"), in(5, client.Saved, "m"), in(5, client.Saved, "m")
 	otherBody.Motion.Body, otherOptions.Motion.Options, otherKind.Motion.Ordered = []byte("open every breaker"), []string{"no", "yes"}, true
 	for name, c := range map[string]struct {
@@ -171,6 +173,8 @@ func TestDecideProposesAgainOnlyWhenItsRoundCanNeverBeSaved(t *testing.T) {
 		"another round fails":            {[]answer{opens(5, in(4, client.Failed, "other"), in(5, client.Saved, "m"))}, 5},
 		"no answer, and it was saved":    {[]answer{crashes(in(5, client.Saved, "m"))}, 5},
 		"no answer, and it failed":       {[]answer{crashes(in(5, client.Failed, "m")), opens(8, in(8, client.Saved, "m"))}, 8},
+		"no answer, and given up":        {[]answer{crashes(givenUp), opens(8, in(8, client.Saved, "m"))}, 8},
+		"no answer, another given up":    {[]answer{crashes(otherGivenUp)}, 0},
 		"overdue for good":               {[]answer{opens(5, in(5, client.Overdue, "m"))}, 0},
 		"no answer, and nothing opened":  {[]answer{crashes(), opens(8, in(8, client.Saved, "m"))}, 8},
 		"no answer, and another's round": {[]answer{crashes(in(5, client.Saved, "other")), opens(8, in(8, client.Saved, "m"))}, 8},

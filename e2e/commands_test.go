@@ -114,7 +114,7 @@ func TestFailedRoundIsExplainedArchivedAndOnlyThenPruned(t *testing.T) {
 			return done(result)
 		})
 	}
-	awaitResult("the round to fail", func(r *client.Result) bool { return r.GetState() == client.Failed })
+	awaitResult("the round to fail", func(r *client.Result) bool { return r.GetState() == client.Overdue && r.GetGivenUp() })
 	round := fmt.Sprint("main/", opened.GetSlot())
 	a.Qmesh("why", round).Want(1, round+": failed", "2 of the voting hosts (c, d)")
 	awaitOutput(t, a, "status", 1, "too few of its 4 voting hosts")

@@ -110,6 +110,9 @@ func word(value fmt.Stringer, prefix string) string {
 // verdictOf says in a word or three what a result is.
 func verdictOf(r *qmeshv1.Result) string {
 	text := word(r.GetState(), "STATE_")
+	if r.GetGivenUp() {
+		text = "failed here (the slot is overdue)"
+	}
 	if r.GetUnconfirmed() {
 		text += " (UNCONFIRMED)"
 	}

@@ -102,7 +102,7 @@ func (p *post) decide(ctx context.Context, dispatcher string, s *step.Step, stan
 			return nil, errors.Join(client.ErrUncertain, err)
 		case r.GetState() == client.Saved && r.GetMotion().GetId() == id && bytes.Equal(r.GetMotion().GetBody(), s.Body()):
 			return r, nil
-		case r.GetState() == client.Saved, r.GetState() == client.Failed, r.GetState() == client.Empty:
+		case r.GetState() == client.Saved, r.GetState() == client.Failed, r.GetState() == client.Empty, r.GetGivenUp():
 			return nil, fmt.Errorf("%w in slot %d: %s", errRoundFailed, slot, r.GetReason())
 		}
 	}

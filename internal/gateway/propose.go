@@ -54,7 +54,7 @@ func (g *Gateway) awaitRound(ctx context.Context, host proposer, opening *client
 	brief, cancel := context.WithTimeout(ctx, min(max(time.Until(opening.GetDeadline().AsTime()), 0), time.Minute)+defaultRetry)
 	defer cancel()
 	for field.Sleep(brief, 2*lookEvery) {
-		if r, err := host.Result(brief, g.mesh.Authority, opening.GetSlot()); err == nil && r.GetState() != client.Open && r.GetState() != client.Overdue {
+		if r, err := host.Result(brief, g.mesh.Authority, opening.GetSlot()); err == nil && r.GetState() != client.Open && (r.GetState() != client.Overdue || r.GetGivenUp()) {
 			return r.GetState() == client.Saved && r.GetMotion().GetId() == id
 		}
 	}

@@ -1,8 +1,6 @@
 # KT8: the manual contradicted itself in 15 places, and three changes had no review
 
-State: partly fixed
-
-Known issue (Voting): A cut-off opener calls its round failed while a standby saves another in that slot. Go by the signed outcome.
+State: fixed
 
 Found by a model that listed the manual's promises.
 
@@ -40,7 +38,6 @@ Found by a model that listed the manual's promises.
 
 | The stronger promise | Why not |
 | --- | --- |
-| A slot that one host calls `failed` is never saved | An opener that is cut off knows that its round has failed, since it signed no tally. It sees the same whether or not a standby saves another round in that slot. It could say `overdue`, but the brief wants the round marked failed by its deadline, and only that lets a proposer try again. A result with evidence speaks for the whole slot |
 | Each `archived` slot has its outcome in an archive | A stranded slot has no outcome that any host can know: [the two histories](../what-rounds-cannot-have.md#not-to-be-had). Its result says `stranded` |
 | A restart never leaves a slot overdue | The restarted voter may have forgotten a lock that only a dead one shares. Closing the slot failed a saved tally: [KW12](KW12-recovery-without-a-dead-voter.md) |
 | A standby gets a slot within 2k on overloaded hosts | A host that needs more than a period of CPU for each round cannot finish one in every slot. The rounds that it opens anyway fail, and cost the others. Leaving more out raised those saved from 84 to 112 of 200: [FR2](FR2-no-recovery-after-a-stall.md) |
@@ -50,9 +47,11 @@ Found by a model that listed the manual's promises.
 A model that wrote none of them read `history/copier.go`, `round/claims.go` and `round/waiting.go` as they now are, and found no fault. It ran nothing but the simulator.
 The copier still ends a pass on few answers. That lifts only its own wait. After a start, a new disk or a new term, a host also waits for a [comparison](FH1-moved-authority-leaves-its-history.md).
 
-## What is left
+## A cut-off opener called a saved slot failed
 
-The opener's `failed` names its motion and has no evidence, and the Go library, the actuator and the archive all take it for that round's alone. A stranded slot's result says `stranded`.
-A review proposed to tell only the proposer so, and to read the slot as `overdue`. That was not built: programs that poll the slot would no longer learn of a failure by the deadline, which the API promises them.
+It knows that its round has failed, since it signed no tally. It sees the same whether or not a standby saves another round in that slot, and gave its round's state as the slot's.
 
-`TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.
+- **Fix.** Every read and listing says `overdue` until the slot has a record, and marks the motion `given_up`. That holds for a sole opener too, since a manifest that it has missed may name another.
+- **Kept.** Followers on that host still get the round as `FAILED`, now with that mark. The brief wants a round marked failed by its deadline.
+- **Cost.** A program that polls the slot, and does not know the mark, learns of the failure only once a quorum has certified it.
+- **Test.** `TestOpenerThatGaveItsRoundUpCallsTheSlotOverdueUntilItIsCertified`.

@@ -253,7 +253,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [KT5](KT5-excuses-of-the-outside-check.md) | The outside check excused what the brief does not | fixed |
 | [KT6](KT6-tests-that-were-dropped.md) | Tests of overload were deleted, and two tests were changed to avoid a real sequence | fixed |
 | [KT7](KT7-tests-that-fail-by-chance.md) | Tests failed now and then | fixed |
-| [KT8](KT8-contradictions.md) | The manual contradicted itself in 15 places, and three changes had no review | partly fixed |
+| [KT8](KT8-contradictions.md) | The manual contradicted itself in 15 places, and three changes had no review | fixed |
 
 ## Found while the others were being fixed
 

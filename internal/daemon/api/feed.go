@@ -110,7 +110,7 @@ func (f *feed) eventsMessage(events *follow.Events, evidence bool) *qmeshv1.Even
 			clear(f.last.messages)
 		}
 		if f.last.messages[evidence] == nil {
-			f.last.messages[evidence] = resultMessage(f.node, result, evidence)
+			f.last.messages[evidence] = eventMessage(f.node, result, evidence)
 		}
 		message.Results = append(message.Results, f.last.messages[evidence])
 	}

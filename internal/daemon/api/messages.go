@@ -66,6 +66,9 @@ func resultMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result
 		Late:      r.Late,
 		Unused:    r.Unused,
 	}
+	if r.State == round.Failed && r.Record == nil { // An opener speaks only for its own round.
+		message.State, message.GivenUp = qmeshv1.State_STATE_OVERDUE, true
+	}
 	if r.Motion != nil {
 		message.Electorate, message.Expires = uint32(len(r.Electorate.Voters)), timestamppb.New(r.Expires)
 		message.InForceFrom = timestamppb.New(r.Motion.InForceFrom())
@@ -91,6 +94,13 @@ func resultMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result
 	if evidence && r.Record != nil {
 		message.Evidence = n.Rounds.Terms.Evidence(r.Record)
 	}
+	return message
+}
+
+// eventMessage is resultMessage for a follower, who is told of rounds, and not only of slots.
+func eventMessage(n *node.Node, r *round.Result, evidence bool) *qmeshv1.Result {
+	message := resultMessage(n, r, evidence)
+	message.State = states[r.State]
 	return message
 }
 

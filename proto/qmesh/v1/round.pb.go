@@ -86,8 +86,7 @@ const (
 	State_STATE_UNSPECIFIED State = 0
 	// A quorum holds the tally on disk.
 	State_STATE_SAVED State = 1
-	// The round will never be saved. With evidence, neither will any other in its slot. Only the host
-	// that opened the round knows this before there is evidence; it then reports the slot once more.
+	// No round of the slot will ever be saved. But an event with given_up is of its own round alone.
 	State_STATE_FAILED State = 2
 	// The deadline has passed and the host knows no outcome yet. Do not act.
 	State_STATE_OVERDUE State = 3
@@ -477,7 +476,10 @@ type Result struct {
 	Unconfirmed bool `protobuf:"varint,20,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The state is CATCHING_UP, but a quorum that has caught up knows of no round in the slot. Unlike EMPTY that is
 	// no promise: the slot may be still to come, if clocks have jumped, and a liar could hide what a restored voter has lost.
-	Unused        bool `protobuf:"varint,21,opt,name=unused,proto3" json:"unused,omitempty"`
+	Unused bool `protobuf:"varint,21,opt,name=unused,proto3" json:"unused,omitempty"`
+	// This host opened the motion and gave it up, so it may be proposed again. Another host's round may yet be saved in the slot,
+	// which reads OVERDUE until it is certified. Followers get the round as FAILED, and then the slot's outcome.
+	GivenUp       bool `protobuf:"varint,22,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +657,13 @@ func (x *Result) GetUnconfirmed() bool {
 func (x *Result) GetUnused() bool {
 	if x != nil {
 		return x.Unused
+	}
+	return false
+}
+
+func (x *Result) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
 	}
 	return false
 }
@@ -1130,7 +1139,7 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\aat_most\x18\x05 \x01(\tR\x06atMost\x12\x16\n" +
 	"\x06median\x18\x01 \x01(\tR\x06median\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\tR\x03low\x12\x12\n" +
-	"\x04high\x18\x03 \x01(\tR\x04high\"\xd8\x05\n" +
+	"\x04high\x18\x03 \x01(\tR\x04high\"\xf3\x05\n" +
 	"\x06Result\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\tR\tauthority\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12%\n" +
@@ -1155,7 +1164,8 @@ const file_qmesh_v1_round_proto_rawDesc = "" +
 	"\x06silent\x18\x12 \x01(\rR\x06silent\x12\x1a\n" +
 	"\bstranded\x18\x13 \x01(\bR\bstranded\x12 \n" +
 	"\vunconfirmed\x18\x14 \x01(\bR\vunconfirmed\x12\x16\n" +
-	"\x06unused\x18\x15 \x01(\bR\x06unused\"\x80\x02\n" +
+	"\x06unused\x18\x15 \x01(\bR\x06unused\x12\x19\n" +
+	"\bgiven_up\x18\x16 \x01(\bR\agivenUp\"\x80\x02\n" +
 	"\x05Alarm\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.qmesh.v1.Alarm.KindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +

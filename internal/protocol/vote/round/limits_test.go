@@ -15,7 +15,7 @@ import (
 func TestKnownIssuesOfRoundsAndTerms(t *testing.T) {
 	for bug, story := range map[string]func(t *testing.T, fault bool) bool{
 		"FR3": outsiderReadsATallyOfAWait, "PA2": orderStaysInForceInAQueue, "KW13": overrideLeavesOneTermSaving,
-		"KH2": oldTermVotesOnAfterAStart, "KH3": termEndsAfterItsRound, "KT8": openerAndStandbyAgree, "KL4": slotIsSavedAsAPartitionHeals,
+		"KH2": oldTermVotesOnAfterAStart, "KH3": termEndsAfterItsRound, "KL4": slotIsSavedAsAPartitionHeals,
 		"XC2": roundOutlastsARotation, "KS3": culpritIsNotCounted, "K13": tallyOutlastsOldDisks, "K16": endorsedTallyHasItsWinner,
 		"K29": idIsSavedBesideADeadVoter, "K32": slotTakesARoundInItsTime, "K33": voterVotesOnInAWait, "K34": voterKnowsByTheDeadline,
 		"K35": roundPassesASilentRelay, "K36": hostIsInformedWhileMostAreDown,
@@ -120,25 +120,6 @@ func slotTakesARoundInItsTime(t *testing.T, fault bool) bool {
 		w.nextSlot()
 	}
 	return w.savesIn(0) != 0
-}
-
-// The fault is that the acting host is cut off.
-func openerAndStandbyAgree(t *testing.T, fault bool) bool {
-	w := worldWithOpeners(t, 0, 1)
-	if fault {
-		w.Partition(0)
-	}
-	for range 6 {
-		w.nextSlot()
-		slot := w.slot()
-		for host := range 2 {
-			_, _ = w.try(host, question(w.Hosts[host].Name+w.Now().String()))
-		}
-		if w.Run(period / 2); w.known(0, slot-1).State == round.Failed && w.known(1, slot-1).State == round.Saved {
-			return false
-		}
-	}
-	return true
 }
 
 // The fault is that the standby has opened the slot too, on its side.
