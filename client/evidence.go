@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
@@ -19,6 +20,13 @@ func (a *Agent) HeldSlots(ctx context.Context, authority string, from uint64, li
 	request := &qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: from, Limit: limit, Evidence: true, Held: true}
 	list, err := read(ctx, a, qmeshv1connect.AgentServiceClient.ListSlots, request)
 	return list.GetSlots(), err
+}
+
+// Unjudged returns the evidence of recent tallies that the host cannot judge until a handover has ended. They are no ground to act.
+func (a *Agent) Unjudged(ctx context.Context, authority string) ([][]byte, error) {
+	request := &qmeshv1.ListSlotsRequest{Authority: authority, FromSlot: math.MaxInt64, Limit: 1, Evidence: true, Held: true}
+	list, err := read(ctx, a, qmeshv1connect.AgentServiceClient.ListSlots, request)
+	return list.GetUnjudged(), err
 }
 
 // OldestSlot asks the voters where an authority's history begins. No outcome before that slot can be read on this host.

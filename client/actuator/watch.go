@@ -37,7 +37,7 @@ func (a *Actuator) watch(ctx context.Context) error {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for _, task := range []func(context.Context){a.follow, a.lookAhead, a.fillGaps, a.keepUp, a.keepSurveying, a.judgeAgain, a.sweep, a.recall, a.keepBacklog, a.readEarlier, a.readBehind} {
+	for _, task := range []func(context.Context){a.follow, a.lookAhead, a.fillGaps, a.keepUp, a.keepSurveying, a.judgeAgain, a.askForUnjudged, a.sweep, a.recall, a.keepBacklog, a.readEarlier, a.readBehind} {
 		tasks.Go(func() { task(ctx) })
 	}
 	// The slots up to the one in which the stream was attached are owed to the reading, which goes on until all are settled.

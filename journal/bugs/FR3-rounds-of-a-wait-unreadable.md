@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Changing the network): Hosts that missed a round cannot read it while a handover to mostly other hosts or keys waits, so gateways on hosts that do not vote shed nothing. Start the new voters.
+Known issue (Changing the network): Hosts that missed a round cannot read it while a handover to mostly other hosts or keys waits. Start the new voters.
 
 Found by model-run tests of rounds and of the record. A host took a replaced term's record only if it had followed the round.
 
@@ -17,4 +17,7 @@ It sees the same bytes as when a former quorum has been stolen and it has not he
 
 `TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.
 
-**For gateways.** A model-run test (CT2) showed that such a host's gateway makes no automatic shed either, and pages only `handover_waits`. The host could pass the tally on as unconfirmed, without storing it. That has not been tried.
+**For gateways.** A model-run test (CT2) showed that such a host's gateway made no automatic shed either.
+The host now keeps the 16 newest such tallies in memory, and passes them on beside a held listing, as no outcome. Its gateway sheds as far as its own meter asks, as on a voter.
+That alone took up to 4.7 s on the fake clock, since each read waited 6 s for the new voters. So during a wait a new read of the running slots begins each second.
+`TestOrderOfAWaitingHandoverIsOfferedInTimeOnAHostThatMissedItsRound` fails without either. They cost up to eight more of the host's 64 lookups.

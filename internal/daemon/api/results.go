@@ -181,6 +181,9 @@ func heldSlots(n *node.Node, r *qmeshv1.ListSlotsRequest, count int) (*qmeshv1.L
 	for _, result := range n.Rounds.Known(id, r.GetFromSlot(), count) {
 		list.Slots = append(list.Slots, readMessage(n, &result, r.GetEvidence()))
 	}
+	if r.GetEvidence() {
+		list.Unjudged = n.Rounds.Terms.Of(id).Unjudged()
+	}
 	return list, nil
 }
 

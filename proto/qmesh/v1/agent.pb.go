@@ -947,6 +947,9 @@ type ListSlotsResponse struct {
 	// If the extent was asked for: no outcome before oldest_slot can be read on this host, and those below archived_below may have been pruned.
 	OldestSlot    uint64 `protobuf:"varint,2,opt,name=oldest_slot,json=oldestSlot,proto3" json:"oldest_slot,omitempty"`
 	ArchivedBelow uint64 `protobuf:"varint,3,opt,name=archived_below,json=archivedBelow,proto3" json:"archived_below,omitempty"`
+	// In a held listing with evidence: the newest unexpired tallies that this host has been shown, and cannot judge until a handover
+	// has ended. They are no outcomes, since a thief of former voters' keys could have made them.
+	Unjudged      [][]byte `protobuf:"bytes,4,rep,name=unjudged,proto3" json:"unjudged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1003,13 @@ func (x *ListSlotsResponse) GetArchivedBelow() uint64 {
 		return x.ArchivedBelow
 	}
 	return 0
+}
+
+func (x *ListSlotsResponse) GetUnjudged() [][]byte {
+	if x != nil {
+		return x.Unjudged
+	}
+	return nil
 }
 
 type ExportRequest struct {
@@ -1602,12 +1612,13 @@ const file_qmesh_v1_agent_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bevidence\x18\x04 \x01(\bR\bevidence\x12\x16\n" +
 	"\x06extent\x18\x05 \x01(\bR\x06extent\x12\x12\n" +
-	"\x04held\x18\x06 \x01(\bR\x04held\"\x83\x01\n" +
+	"\x04held\x18\x06 \x01(\bR\x04held\"\x9f\x01\n" +
 	"\x11ListSlotsResponse\x12&\n" +
 	"\x05slots\x18\x01 \x03(\v2\x10.qmesh.v1.ResultR\x05slots\x12\x1f\n" +
 	"\voldest_slot\x18\x02 \x01(\x04R\n" +
 	"oldestSlot\x12%\n" +
-	"\x0earchived_below\x18\x03 \x01(\x04R\rarchivedBelow\"a\n" +
+	"\x0earchived_below\x18\x03 \x01(\x04R\rarchivedBelow\x12\x1a\n" +
+	"\bunjudged\x18\x04 \x03(\fR\bunjudged\"a\n" +
 	"\rExportRequest\x122\n" +
 	"\x05round\x18\x01 \x01(\v2\x1a.qmesh.v1.GetResultRequestH\x00R\x05round\x12\x14\n" +
 	"\x04host\x18\x02 \x01(\tH\x00R\x04hostB\x06\n" +

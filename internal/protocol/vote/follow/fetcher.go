@@ -36,7 +36,8 @@ type fetcher struct {
 
 	authorities map[manifest.AuthorityID]*fetched
 	queue       []manifest.AuthorityID
-	glances     int
+	// glances counts those that began while their authority had none, and extraGlances the others.
+	glances, extraGlances int
 }
 
 // fetched is what has been read of one authority.
@@ -53,7 +54,7 @@ type fetched struct {
 	// glance is set while its read waits or runs, and glanceUntil is when its followers can no longer be taken to be near the present.
 	glance      core.Timer
 	glanceUntil time.Duration
-	glancing    bool
+	glancing    int
 	// oldest is a slot before which there is nothing to read, or 0 if the voters have not said.
 	oldest uint64
 	// askedAt is when they were asked. They could not speak of the slots that were then still to come.
@@ -173,18 +174,25 @@ func (f *fetcher) enqueue(id manifest.AuthorityID) {
 func (f *fetcher) glanceAt(id manifest.AuthorityID) {
 	env, a := f.env, f.of(id)
 	a.glance = env.After(fetchPause, func() { f.glanceAt(id) })
-	if a.glancing || f.glances >= maxGlances || env.Now() >= a.glanceUntil {
+	running := &f.glances
+	if a.glancing > 0 {
+		if !f.rounds.Terms.Of(id).Uncertified() {
+			return
+		}
+		running = &f.extraGlances // Each waits for the absent new voters, while the old ones go on saving rounds.
+	}
+	if *running >= maxGlances || env.Now() >= a.glanceUntil {
 		return
 	}
 	spec := &env.Manifest().Authorities[id]
 	end := spec.SlotAt(env.Wall()) + 1
 	count := min(fetchSlots, end-spec.SlotAt(env.Wall().Add(-spec.Deadline)))
 	err := f.rounds.Slots(id, end-count, int(count), func(results []round.Result) {
-		a.glancing, f.glances = false, f.glances-1
+		a.glancing, *running = a.glancing-1, *running-1
 		f.keepOutcomes(id, results)
 	})
 	if err == nil {
-		a.glancing, f.glances = true, f.glances+1
+		a.glancing, *running = a.glancing+1, *running+1
 	}
 }
 

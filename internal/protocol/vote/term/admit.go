@@ -7,7 +7,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
-	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/quorum"
 )
 
@@ -30,7 +29,7 @@ func (t *Terms) Admits(record *tally.Record) error {
 	if ok && (word.Backed(t.env.Chain) || (p != nil && p.TakesPartIn(word.Slot))) {
 		return nil
 	}
-	t.unjudged = t.unjudged.Overstated(history.Span{From: number, Below: number + 1})
+	t.noteUnjudged(record)
 	return err
 }
 
@@ -106,6 +105,3 @@ func (t *Terms) askFromOutside() {
 		t.desk.Notify(newest.Members[t.env.Rand.IntN(len(newest.Members))].Host, t.News(quorum.CallAskTerms, 0))
 	}
 }
-
-// CannotJudgeYet reports whether this host has been shown a slot's outcome that only the end of a handover can show to be true.
-func (t *Terms) CannotJudgeYet(slot uint64) bool { return t.unjudged.Has(slot) && t.Uncertified() }

@@ -30,9 +30,8 @@ type Terms struct {
 	overrides []tally.Agreement
 	looked    uint64
 	// starts adds the terms that the first release began to certified. It is not signed.
-	starts *tally.Boundaries
-	// unjudged holds the slots of verified records that only the end of a handover can show to be true.
-	unjudged history.Spans
+	starts   *tally.Boundaries
+	unjudged unjudged
 	// mayAskAt paces the questions of a host that takes no part in the rounds.
 	mayAskAt time.Duration
 }
