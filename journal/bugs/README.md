@@ -865,7 +865,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [K36](K36-new-disk-waits-for-other-hosts.md) | A new disk waits for other hosts | limit |
 | [K37](K37-one-host-sets-off-a-switch-early.md) | One host sets off a switch early | fixed |
 | [K38](K38-outage-in-the-trial-sends-all-back.md) | An outage in the trial sends all hosts back | fixed |
-| [K39](K39-proposal-in-the-instant-of-a-switch-waits.md) | A proposal in the instant of a switch waits | open |
+| [K39](K39-proposal-in-the-instant-of-a-switch-waits.md) | A proposal in the instant of a switch waits | partly fixed |
 | [K40](K40-failing-build-with-no-way-back.md) | A failing build with no way back | limit |
 | [K41](K41-switch-is-not-measured-on-small-machines.md) | A switch is not measured on small machines | open |
 | [KH4c](KH4c-fourth-trip.md) | A round of 3f+1 voters takes a fourth trip | limit |

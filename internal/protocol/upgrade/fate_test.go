@@ -9,16 +9,20 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-func TestFateOfTheSlotOfASwitchIsSoonKnown(t *testing.T) { wantFateOfTheLastSlot(t) }
+func TestFateOfTheSlotOfASwitchIsSoonKnown(t *testing.T) { wantFateOfTheLastSlot(t, 0) }
+
+func TestFateOfTheSlotOfASwitchIsSoonKnownWithThreeOfTenOutWithVouchers(t *testing.T) {
+	wantFateOfTheLastSlot(t, 1, "h", "i", "j")
+}
 
 func TestFateOfTheSlotOfASwitchIsSoonKnownWithThreeOfTenOut(t *testing.T) {
 	tooltest.ExpectFailure(t, "K39", "still waits")
-	wantFateOfTheLastSlot(t, "h", "i", "j")
+	wantFateOfTheLastSlot(t, 0, "h", "i", "j")
 }
 
 // wantFateOfTheLastSlot asks what a proposer must know, once a switch has ended its call.
-func wantFateOfTheLastSlot(t *testing.T, out ...string) {
-	w := newWorld(t, square+" a-e b-e b-f c-f c-g d-g a-h b-h b-i c-i c-j d-j")
+func wantFateOfTheLastSlot(t *testing.T, boot uint64, out ...string) {
+	w := worldOnBoot(t, square+" a-e b-e b-f c-f c-g d-g a-h b-h b-i c-i c-j d-j", boot)
 	w.Run(time.Minute)
 	w.publish(w.sign("old", "new", 10*time.Second))
 	slot := w.Chain.Latest().Authorities[0].SlotAt(sim.Epoch.Add(w.Now() + 10*time.Second))

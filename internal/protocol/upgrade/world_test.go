@@ -27,10 +27,13 @@ type world struct {
 	mute string
 }
 
-func newWorld(t *testing.T, links string) *world {
+func newWorld(t *testing.T, links string) *world { return worldOnBoot(t, links, 0) }
+
+// worldOnBoot has machines that keep vouchers, unless boot is 0.
+func worldOnBoot(t *testing.T, links string, boot uint64) *world {
 	w, body := &world{t: t}, sim.Layout(links)
 	body.Issued = sim.Epoch
-	w.Mesh = sim.New(sim.Options{Body: body, Seed: 1, Stopped: true, Build: w.build})
+	w.Mesh = sim.New(sim.Options{Body: body, Seed: 1, Boot: boot, Stopped: true, Build: w.build})
 	for _, h := range w.Hosts {
 		h.Launcher = &sim.Launcher{Staged: []string{"old", "new"}, Flaws: map[string]sim.Flaw{}}
 		h.Start()

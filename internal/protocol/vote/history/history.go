@@ -41,6 +41,8 @@ type Rounds interface {
 	PromiseNoStop(slot tally.Slot, done func())
 	// GoesOn reports whether this host takes part in a slot's term, and knows that it has not stopped there.
 	GoesOn(slot tally.Slot) bool
+	// SoundFrom returns the slot from which vouchers show that restarts have cost this host no promise, or the end of time.
+	SoundFrom() uint64
 	// Forget drops the open slots of a span, which are archived or empty.
 	Forget(slots Span)
 }

@@ -83,7 +83,7 @@ type Report struct {
 	From      uint64
 	// Used holds the slots with a round, and Pledged those that have none and never will with this host's help.
 	Used, Pledged wire.Bits
-	// Started is the slot in which the host started.
+	// Started is the slot in which the host started. A start with a voucher does not count.
 	Started uint64
 	// terms holds the terms that hold the slots, in rising order. The last holds all from its first slot on.
 	terms []termStart
@@ -245,6 +245,7 @@ func (l *Log) report(s survey) *Report {
 	if l.rounds == nil {
 		return report
 	}
+	report.Started = min(report.Started, l.rounds.SoundFrom()-1)
 	report.Awaited = l.reportAwaited(s)
 	for i, last := 0, uint64(0); i < s.Count && last != s.Term; i++ {
 		if term := l.judge.TermAt(l.id, s.From+uint64(i)); term != last {
