@@ -222,7 +222,11 @@ func (g *Gateway) readers() []string {
 // report needs the gateway's lock.
 func (g *Gateway) report() *report.Report {
 	r := &report.Report{Sent: g.clock.Own(), WatchOnly: g.mesh.WatchOnly, Differs: g.differs, Steps: map[string]uint64{}, Orders: map[string]uint64{}}
+	r.Unreleased = map[string][]int{}
 	for authority, f := range g.feeders {
+		if feeders := f.ledger.Unreleased(); len(feeders) > 0 {
+			r.Unreleased[authority] = feeders[:min(len(feeders), report.MostUnreleased)]
+		}
 		if slot := f.ledger.Newest().Slot; slot > 0 {
 			r.Steps[authority] = slot
 		}

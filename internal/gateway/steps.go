@@ -144,9 +144,8 @@ func (g *Gateway) release(o *output) {
 	}
 }
 
-// knew reports whether a step's proposer knew an earlier one, or has crossed it. A host with a new disk may know nothing of a lapsed order.
 func (given *order) knew(earlier *order) bool {
-	return given.After >= earlier.Slot || given.Opened.Before(earlier.Expires)
+	return step.Knew(given.After, given.Opened, earlier.Slot, earlier.Expires)
 }
 
 func (given *order) names(o *output) bool {

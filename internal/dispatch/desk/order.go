@@ -104,7 +104,7 @@ func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
 	willBeOff := func(f *feeder) bool { return f.counts || f.mayOpen }
 	surplusKW := loadKW(open...) - p.shortKW()
 	restore := p.dispensable(p.longestOff((*feeder).closable), surplusKW)
-	m := moves{open: open}
+	m := p.afford(moves{open: open})
 	if len(open) == 0 {
 		if m.withdraw = p.failed(); m.none() {
 			m.release = p.stage(spare(restore, p.surplusKW()))
@@ -123,17 +123,17 @@ func (p *planner) begin() (*step.Step, *qmeshv1.OrderResponse) {
 	first := p.step(m)
 	return first, &qmeshv1.OrderResponse{
 		Open: p.views(open), Keep: p.views(keep), Restore: p.views(restore), Waiting: p.views(waiting),
-		ExpectedMw: megawatts(loadKW(open...) + loadKW(keep...)), Warnings: p.warnings(open, keep, waiting), Digest: p.digest(*first, keep),
+		ExpectedMw: megawatts(loadKW(open...) + loadKW(keep...)), Warnings: p.warnings(open, keep, waiting), Digest: p.digest(*first, slices.Concat(open, keep)),
 		OrderedMw: megawatts(int64(p.order.KW)), RotateS: p.order.RotateSeconds, Asker: asker, OrderId: p.order.Given,
 		StageMw: megawatts(int64(p.order.StageKW)), StageS: p.order.StageSeconds,
 	}
 }
 
 // digest stays the same while the standing order is merely renewed.
-func (d *Desk) digest(first step.Step, keep []*feeder) string {
+func (d *Desk) digest(first step.Step, off []*feeder) string {
 	first.After, first.Order.Given = 0, d.Standing.Order.Given
 	shown := fmt.Append(first.Body(), d.drill())
-	for _, f := range keep {
+	for _, f := range off {
 		shown = fmt.Append(shown, " ", f.at)
 	}
 	return fmt.Sprintf("%.8x", sha256.Sum256(shown))

@@ -29,9 +29,13 @@ type moves struct {
 	withdraw []*feeder
 	// names is set if the step keeps a feeder that the standing one does not name. Only then can a later step release it.
 	names bool
+	// recall holds unreleased feeders that are not off. The step keeps them, so that the next can release them.
+	recall []*feeder
 }
 
-func (m moves) none() bool { return len(m.open)+len(m.release)+len(m.withdraw) == 0 && !m.names }
+func (m moves) none() bool {
+	return len(m.open)+len(m.release)+len(m.withdraw)+len(m.recall) == 0 && !m.names
+}
 
 // due reports whether a feeder that is wanted off has had its turn, or is one that the order may no longer shed.
 func (p *planner) due(f *feeder) bool {
@@ -70,7 +74,9 @@ func (p *planner) shortKW() int64 {
 // One that has left the table may never be, so it counts under later orders only while it reads open.
 func (p *planner) roomKW() int64 {
 	gone := where(p.gone(), func(f *feeder) bool { return f.seen || !p.inherited(f) })
-	return int64(p.rights.LimitKW) - usualKW(gone...) - usualKW(where(p.feeders, func(f *feeder) bool { return f.turn.Held || p.mustKeep(f) })...)
+	held := where(p.feeders, func(f *feeder) bool { return f.turn.Held || p.mustKeep(f) })
+	_, unreleased := p.charged()
+	return int64(p.rights.LimitKW) - usualKW(slices.Concat(gone, held, unreleased)...)
 }
 
 // gone returns the feeders that have left the table while they were off.
@@ -142,11 +148,12 @@ func (p *planner) failed() []*feeder {
 
 // next returns what to switch now.
 func (p *planner) next() moves {
-	if open := p.makeUp(p.rested(p.rights.Rotation / 2)); len(open) > 0 {
-		return moves{open: open}
-	}
-	if failed := p.failed(); len(failed) > 0 {
+	makeUp := p.afford(moves{open: p.makeUp(p.rested(p.rights.Rotation / 2))})
+	if failed := p.failed(); len(failed) > 0 && len(makeUp.open) == 0 {
 		return moves{withdraw: failed}
+	}
+	if !makeUp.none() {
+		return makeUp
 	}
 	if slices.ContainsFunc(p.feeders, func(f *feeder) bool { return f.kept() && !p.named(f) }) {
 		return moves{names: true}
@@ -163,7 +170,7 @@ func (p *planner) next() moves {
 	if release = append(release, pretended...); len(release) > 0 || len(due) == 0 {
 		return moves{release: release}
 	}
-	return p.relieve(due)
+	return p.afford(p.relieve(due))
 }
 
 // step keeps off all that is wanted and not let go.
@@ -172,7 +179,7 @@ func (p *planner) step(m moves) *step.Step {
 	for _, f := range p.feeders {
 		if slices.Contains(m.open, f) {
 			s.Open = append(s.Open, f.at)
-		} else if p.mustKeep(f) || f.kept() && !slices.Contains(m.release, f) && !slices.Contains(m.withdraw, f) {
+		} else if p.mustKeep(f) || slices.Contains(m.recall, f) || f.kept() && !slices.Contains(m.release, f) && !slices.Contains(m.withdraw, f) {
 			s.Keep = append(s.Keep, f.at)
 		}
 	}

@@ -28,6 +28,7 @@ type heard struct {
 	watchOnly        bool
 	refused, differs string
 	breakers         map[int]*report.Breaker
+	unreleased       []int
 }
 
 // Load is a feeder's, as it was measured or as the table gives it.
@@ -71,6 +72,8 @@ func (d *Desk) Reported(from string, r *report.Report, now time.Time) {
 		at: now, sent: r.Sent, step: r.Steps[d.Table.Authority], watchOnly: r.WatchOnly,
 		differs: clip(strings.Join(r.Differs, "; ")), breakers: map[int]*report.Breaker{},
 	}
+	unreleased := r.Unreleased[d.Table.Authority]
+	h.unreleased = slices.Compact(slices.Sorted(slices.Values(unreleased[:min(len(unreleased), report.MostUnreleased)])))
 	if len(r.RefusedIn) == 0 || slices.Contains(r.RefusedIn, d.Table.Authority) {
 		h.refused = clip(r.Refused)
 	}

@@ -86,7 +86,6 @@ func TestThiefWhoBlocksClosesStaysWithinTheLimit(t *testing.T) {
 }
 
 func TestThiefWhoCallsItsTripsFailedStaysWithinTheLimit(t *testing.T) {
-	tooltest.ExpectFailure(t, "K9", "20 MW are off")
 	swapAsAThief(t, false, step.Notes{Withdraws: true})
 }
 

@@ -3,6 +3,7 @@ package desk
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
@@ -106,7 +107,7 @@ func (d *Desk) beginTurn(at int, m *step.Motion, now time.Time) {
 
 // followStanding makes the turns agree with the standing step.
 func (d *Desk) followStanding(now time.Time) {
-	m := &d.Standing
+	m, unreleased := &d.Standing, sync.OnceValue(d.unreleased)
 	for _, at := range m.Keep {
 		last := d.turn(at)
 		releasedUnawares := !last.Released.IsZero() && last.Changed > m.After
@@ -115,6 +116,7 @@ func (d *Desk) followStanding(now time.Time) {
 		case releasedUnawares && (last.Changed < m.Slot || !last.isOff()): // To keep a feeder takes back no release.
 		case last.isOff():
 			last.Owed, last.Released = last.Released, time.Time{}
+		case unreleased()[at] && d.releaseIsIdle(at, now): // It is kept only to be released.
 		case d.Table.MayOpen(&step.Order{}, at) == nil, d.unseen(at, now): // The step that opened it is not known here.
 			d.Turns[at] = &Turn{Slot: last.Slot, Changed: m.Slot, Tripped: m.Began(), Held: true, Load: d.load(at, nil), learned: now}
 		}

@@ -33,6 +33,10 @@ type world struct {
 	sag, stopped, deaf bool
 	// mostNamed, unless it is 0, is how many feeders fit in a motion.
 	mostNamed int
+	// split is set while so few voters are up that a step needs both those that see a sag and those that do not.
+	split bool
+	// held is set if a step has been held since the last was saved.
+	held bool
 }
 
 type breaker struct {
@@ -57,6 +61,7 @@ type breaker struct {
 type gateway struct {
 	cut, watchOnly bool
 	step           uint64
+	unreleased     []int
 	lie            func(*report.Report)
 }
 
@@ -153,9 +158,11 @@ func (w *world) propose(i int, s *step.Step) {
 	if w.stopped {
 		return
 	}
-	if err := w.table.Vote(m, &w.ledger, false); err != nil {
+	allowsForASag := w.held && w.table.Vote(m, &w.ledger, true) == nil
+	if err := w.table.Vote(m, &w.ledger, false); err != nil && !allowsForASag {
 		w.Fatalf("an honest desk's step was refused: %v", err)
-	} else if w.table.Vote(m, &w.ledger, w.sag) != nil || w.mostNamed > 0 && len(m.Off()) > w.mostNamed {
+	} else if w.table.Vote(m, &w.ledger, w.sag) != nil || w.split && err != nil || w.mostNamed > 0 && len(m.Off()) > w.mostNamed {
+		w.held = true
 		w.desks[i].Held()
 		return
 	}
@@ -164,7 +171,7 @@ func (w *world) propose(i int, s *step.Step) {
 
 func (w *world) save(m *step.Motion, obeyed bool) {
 	w.ledger.Add(m)
-	w.saved = append(w.saved, m)
+	w.saved, w.held = append(w.saved, m), false
 	for _, d := range w.running() {
 		d.Saved(w.now, m)
 	}
@@ -175,6 +182,7 @@ func (w *world) save(m *step.Motion, obeyed bool) {
 			b.released = w.now
 		}
 		if g := w.gateways[at/perGateway]; !g.cut {
+			g.unreleased = w.ledger.Unreleased()
 			if g.step = w.ledger.Newest().Slot; obeyed && (b.Order == nil || b.Order.Slot != m.Slot+1) && w.table.Lists(at) {
 				b.pretends = g.watchOnly
 				w.obey(b, m, m.Action(at))
@@ -258,6 +266,7 @@ func (w *world) running() []*desk.Desk {
 func (w *world) report() {
 	for i, g := range w.gateways {
 		r := &report.Report{Sent: w.now, Steps: map[string]uint64{"north": g.step}, WatchOnly: g.watchOnly}
+		r.Unreleased = map[string][]int{"north": g.unreleased}
 		for _, b := range w.breakers[i*perGateway : min(len(w.breakers), (i+1)*perGateway)] {
 			lags := len(b.moves) > 0 && w.now.Sub(b.moves[len(b.moves)-1]) < b.meterLag
 			if b.MW = new(b.mw); (b.Position == report.Open || b.isOpen()) != lags {

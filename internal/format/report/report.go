@@ -14,6 +14,9 @@ import (
 // Every is the longest that a gateway goes without a report. It also sends one at each change.
 const Every = time.Minute
 
+// MostUnreleased bounds an authority's list in Report.Unreleased.
+const MostUnreleased = 256
+
 // kind tells a report from an agent's other messages.
 const kind = "qmesh-gateway/1"
 
@@ -57,6 +60,8 @@ type Report struct {
 	Refused string            `json:"refused,omitempty"`
 	// RefusedIn names the authorities whose newest step it does not obey.
 	RefusedIn []string `json:"refusedIn,omitempty"`
+	// Unreleased holds each authority's feeders that the gateway counts against a limit until a step has released them.
+	Unreleased map[string][]int `json:"unreleased,omitempty"`
 	// Orders holds the slot of each authority's newest order by hand that the gateway has on its disk, other than steps.
 	Orders   map[string]uint64 `json:"orders,omitempty"`
 	Breakers []Breaker         `json:"breakers"`

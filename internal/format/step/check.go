@@ -1,7 +1,6 @@
 package step
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,45 +14,6 @@ const turnover = 2
 
 // ErrSag is why a voter holds a step that would put load back while its own reading asks for a shed.
 var ErrSag = errors.New("the step would close feeders during a sag")
-
-// Ledger holds an authority's recent saved steps. The zero value is empty. It is for one goroutine at a time.
-type Ledger struct{ steps []*Motion }
-
-// Add takes a saved step that Switch has won, expired or not, in any order and any number of times.
-func (l *Ledger) Add(m *Motion) {
-	at, found := slices.BinarySearchFunc(l.steps, m, func(a, b *Motion) int { return cmp.Compare(a.Slot, b.Slot) })
-	if found {
-		return
-	}
-	l.steps = slices.Insert(l.steps, at, m)
-	newest, highest := l.Newest(), l.highest()
-	l.steps = slices.DeleteFunc(l.steps, func(old *Motion) bool {
-		return old != newest && old != highest && (len(old.Open) == 0 || newest.Opened.Sub(old.Opened) > manifest.MaxRotation)
-	})
-}
-
-// Newest returns the last step. With none it returns an empty one, in slot 0.
-func (l *Ledger) Newest() *Motion {
-	if len(l.steps) == 0 {
-		return &Motion{}
-	}
-	return l.steps[len(l.steps)-1]
-}
-
-func (l *Ledger) highest() *Motion {
-	highest := l.Newest()
-	for _, m := range l.steps {
-		if m.Outranks(highest) {
-			highest = m
-		}
-	}
-	return highest
-}
-
-// DropFrom forgets the steps from a slot on, which were saved while all clocks ran ahead.
-func (l *Ledger) DropFrom(slot uint64) {
-	l.steps = slices.DeleteFunc(l.steps, func(m *Motion) bool { return m.Slot >= slot })
-}
 
 // TripsLeft returns how many kW may still be tripped at a time. Every dispatcher's trips count.
 func (t *Table) TripsLeft(r Rights, l *Ledger, now time.Time) uint64 {
@@ -137,7 +97,16 @@ func (t *Table) Vote(m *Motion, l *Ledger, sag bool) error {
 			return fmt.Errorf("the dispatcher may not restore feeder %q", f.Name)
 		}
 	}
+	unreleased := slices.DeleteFunc(m.leaves(last, l.Unreleased()), func(at int) bool { return !t.Charges(rights, at) })
+	if most := rights.MostOffKW(sag); len(m.Open) > 0 && t.UsualKW(union(t.listed(m.Off()), unreleased)) > most {
+		return fmt.Errorf("over %s MW may be off, with the feeders %v, which steps have dropped and not released", MW(most), unreleased)
+	}
 	return nil
+}
+
+// Charges reports whether an unreleased feeder counts against the limit of some rights.
+func (t *Table) Charges(r Rights, at int) bool {
+	return t.Lists(at) && t.Feeder(at).Ordered && r.MaySwitch(t.Feeder(at).Group)
 }
 
 // checkClaims lets a step claim only what the last one did, or what its own proposer adds: an order, an ask or an approval.

@@ -138,6 +138,12 @@ func (m *Motion) Outranks(other *Motion) bool {
 	return cmp.Or(m.Began().Compare(other.Began()), cmp.Compare(m.Slot, other.Slot)) > 0
 }
 
+// Knew reports whether a step's proposer knew an earlier one, or has crossed it. Otherwise it releases nothing that the earlier one names:
+// a host with a new disk may know nothing of a lapsed order.
+func Knew(after uint64, opened time.Time, earlierSlot uint64, earlierExpires time.Time) bool {
+	return after >= earlierSlot || opened.Before(earlierExpires)
+}
+
 // Read decodes a motion. A step has one spelling, so that no two readers can take it differently.
 func Read(round Round, body []byte, options []string, ordered bool) (*Motion, error) {
 	m := &Motion{Round: round, Step: Step{Notes: NotesIn(round.ID)}}

@@ -1,0 +1,105 @@
+package desk_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// theft is how a thief with a limit of 10 MW drops each feeder as it opens the next.
+type theft struct {
+	pause                    time.Duration
+	withdraws, forgets, sags bool
+}
+
+func (c theft) wantAtMost(t *testing.T, mw float64) {
+	w := newWorld(t, 10, tens(4)...)
+	w.desks[0], w.desks[1], w.sag = nil, nil, c.sags
+	for at := range w.breakers {
+		s := &step.Step{Order: step.Order{Given: w.now.UnixMilli(), KW: 10_000}, Open: []int{at}, Notes: step.Notes{Withdraws: c.withdraws}}
+		if !c.forgets {
+			s.After = w.ledger.Newest().Slot
+		}
+		if m := w.motion(0, s); w.table.Vote(m, &w.ledger, w.sag) == nil {
+			for _, b := range w.breakers {
+				b.named = b.named && !c.forgets
+			}
+			w.save(m, true)
+		}
+		w.run(c.pause, w.within(10, mw))
+	}
+}
+
+func TestThiefWhoReleasesNothingStaysWithinTheLimitHoweverLongItWaits(t *testing.T) {
+	for name, c := range map[string]theft{
+		"it outwaits the ledger":        {pause: 65 * time.Minute, withdraws: true},
+		"it feigns to know of no order": {pause: step.Lapse, forgets: true},
+	} {
+		t.Run(name, func(t *testing.T) { c.wantAtMost(t, 10) })
+	}
+}
+
+func TestThiefInASagStaysWithinTwiceTheLimit(t *testing.T) {
+	theft{pause: time.Minute, withdraws: true, sags: true}.wantAtMost(t, 20)
+}
+
+func TestThiefInASagStaysWithinTheLimit(t *testing.T) {
+	tooltest.ExpectFailure(t, "K9", "20 MW are off")
+	theft{pause: time.Minute, withdraws: true, sags: true}.wantAtMost(t, 10)
+}
+
+// withdrawnLongAgo has f0 unreleased by steps that no host reads any more, and a limit of one feeder.
+func withdrawnLongAgo(t *testing.T) *world {
+	w := newWorld(t, 10, tens(4)...)
+	w.desks[0], w.desks[1], w.breakers[0].stuck = nil, nil, true
+	w.propose(0, &step.Step{Order: step.Order{KW: 10_000}, Open: []int{0}})
+	for given := range int64(3) {
+		w.now = w.now.Add(2 * time.Hour)
+		w.propose(0, &step.Step{Order: step.Order{Given: given + 1}, After: w.ledger.Newest().Slot, Notes: step.Notes{Withdraws: given == 0}})
+	}
+	return w
+}
+
+func TestVotersCountAWithdrawalLongAfterItsStep(t *testing.T) {
+	w := withdrawnLongAgo(t)
+	w.run(time.Second)
+	m := w.motion(0, &step.Step{Order: step.Order{Given: 9, KW: 10_000}, After: w.ledger.Newest().Slot, Open: []int{1}})
+	if w.table.Vote(m, &w.ledger, false) == nil {
+		t.Error("they let a second feeder open")
+	}
+}
+
+func TestDeskOnANewDiskReleasesWhatOnlyTheVotersRemember(t *testing.T) {
+	w := withdrawnLongAgo(t)
+	w.breakers[0].LockedOut = true
+	w.start(0, desk.Memory{})
+	w.report()
+	w.order(0, 10, 0)
+	w.run(2 * time.Second)
+	w.wantOff("f1")
+}
+
+func TestStuckBreakerThatFillsTheLimitIsMadeUpForOnceTheVotersAgreeOnTheSag(t *testing.T) {
+	for _, sags := range []bool{false, true} {
+		w := newWorld(t, 20, tens(4)...)
+		w.sag, w.split, w.breakers[0].stuck = true, true, true
+		w.order(0, 20, 0)
+		w.run(10*time.Minute, w.within(10, 10))
+		w.sag, w.split = sags, false
+		w.run(desk.RenewEvery + 5*time.Second)
+		w.wantOff("f1 f2")
+	}
+}
+
+func TestGatewayThatCallsAllFeedersUnreleasedStopsNoShed(t *testing.T) {
+	w := newWorld(t, 10, tens(4)...)
+	w.gateways[1].lie = func(r *report.Report) { r.Unreleased["north"] = []int{-1, 0, 1, 2, 3, 3, 99} }
+	w.report()
+	w.order(0, 10, 0)
+	w.run(2 * time.Second)
+	w.wantOff("f0")
+}
