@@ -8,7 +8,7 @@ Found by `BenchmarkOrder`.
 
 - **How it shows.** One order at 300 gateways had not settled after 45 s, and one of 1,000 breakers not after 90 s. Those two runs left no trace.
 - **Cause.** In a run that was starved on purpose, trips missed the second in which they need no word from the voters. That word then came too slowly to be news, as in [DP3](DP3-large-order-asks-all-voters.md).
-- **Tests.** That bug's expected failure shows the desk's side. The order at 300 gateways was not run again.
+- **Tests.** `TestOrderIsMetWithinItsFirstStepThoughTheVotersWordIsTooSlow` is expected to fail. The order at 300 gateways was not run again.
 
 | 1,000 breakers at 100 substations, on a busy machine | Result |
 | --- | --- |

@@ -419,7 +419,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [GW8](GW8-close-just-before-a-shed.md) | A breaker that is closed just before a shed is not tripped | fixed |
 | [DP1](DP1-step-crosses-a-restore.md) | A step of a replaced order was saved after the restore | fixed |
 | [DP2](DP2-commands-that-say-too-little.md) | Commands that say too little, or raise a false alarm | fixed |
-| [DP3](DP3-large-order-asks-all-voters.md) | A step that switches at hundreds of substations is slow | open |
+| [DP3](DP3-large-order-asks-all-voters.md) | A slow step at hundreds of substations opened the wrong feeders | fixed |
 | [GW2](GW2-false-pages.md) | Three false pages of a gateway | fixed |
 | [QH5](QH5-new-gateway-holds-its-first-amount-back.md) | A new gateway holds an amount back because of an operator's order of any age | fixed |
 | [QH6](QH6-retired-operators-restore-is-forgotten.md) | A new state forgets the restore of an operator who has since been retired | fixed |

@@ -130,6 +130,9 @@ func (p *planner) feederConcerns(v *qmeshv1.SheddingView) (lines []string) {
 		}
 	}
 	name("failed to open", func(f *feeder) bool { return f.state == failedToOpen })
+	name("not tripped yet, since the voters' word is slow to come", func(f *feeder) bool {
+		return f.unsent || f.turn.retried && f.state == opening
+	})
 	name("failed to close", func(f *feeder) bool { return f.state == failedToClose })
 	name("silent", func(f *feeder) bool { return f.missed() && !f.unheard })
 	name("not heard yet, since this host has just started", func(f *feeder) bool {

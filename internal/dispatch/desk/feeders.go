@@ -43,6 +43,8 @@ type feeder struct {
 	seen, closer, watchOnly bool
 	// mayOpen is set while its trip is awaited, even if that has been taken back.
 	mayOpen bool
+	// unsent is set if that trip was still in line when its step expired.
+	unsent bool
 	// mayClose is set if it is off, and a step in force may still close it.
 	mayClose bool
 	// Once a release has left it open, unbarred is set if another could close it. again is set if the next step is to keep it for that.
@@ -96,7 +98,8 @@ func (d *Desk) look(at int, drill bool, now time.Time) *feeder {
 		f.state, f.why, f.unheard = silent, d.whySilent(at, now), d.unheard(at, now)
 	}
 	inLine := seen && d.stepOrder(s).Waits && now.Sub(t.learned) < step.ValidFor+confirmWithin
-	awaited := f.unheard || inLine || now.Sub(t.learned) < confirmWithin
+	f.unsent = seen && t.inLine() && !inLine && d.live(now)
+	awaited := f.unheard || inLine || f.unsent || now.Sub(t.learned) < confirmWithin
 	deaf := d.live(now) && !d.couldHear(now)
 	switch {
 	case t.wanted() && t.undecided() && (awaited || deaf):

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -139,16 +140,39 @@ func (p *planner) makeUp(line []*feeder) []*feeder {
 	return pick(line, p.shortKW(), min(p.roomKW(), p.tripsLeftKW()))
 }
 
+// retries returns the unsent trips that are to be ordered again. Those of other feeders would wait as long, unless the fault is
+// one gateway's own. So a gateway that waits alone gets one more try, if that leaves enough trips to make up for it.
+func (p *planner) retries() []*feeder {
+	unsent := where(p.feeders, func(f *feeder) bool {
+		return f.unsent && p.rights.MaySwitch(f.Group) && p.Table.MayOpen(&p.order, f.at) == nil
+	})
+	if len(unsent) == 0 || p.yielded() || p.roomKW() < 0 {
+		return nil
+	}
+	gateway := p.Table.Gateways(unsent[0].at)[0]
+	alone := !slices.ContainsFunc(p.feeders, func(f *feeder) bool { return f.turn.inLine() && p.Table.Gateways(f.at)[0] != gateway })
+	if spare := p.tripsLeftKW() >= 2*usualKW(unsent...); alone {
+		unsent = where(unsent, func(f *feeder) bool { return spare && !f.turn.retried })
+	}
+	return pick(unsent, p.shortKW()+loadKW(unsent...), math.MaxInt64)
+}
+
 // failed returns the feeders whose trips are wanted in vain.
 func (p *planner) failed() []*feeder {
+	retries := p.retries()
 	return where(p.feeders, func(f *feeder) bool {
-		return p.mayRelease(f) && !f.turn.isOff() && (f.state != opening || f.turn.doubt != "" || p.order.KW == 0 && !f.unheard)
+		givenUp := f.turn.doubt != "" || f.unsent && !slices.Contains(retries, f)
+		return p.mayRelease(f) && !f.turn.isOff() && (f.state != opening || givenUp || p.order.KW == 0 && !f.unheard)
 	})
 }
 
 // next returns what to switch now.
 func (p *planner) next() moves {
-	makeUp := p.afford(moves{open: p.makeUp(p.rested(p.rights.Rotation / 2))})
+	open := pick(p.retries(), math.MaxInt64, p.tripsLeftKW())
+	if len(open) == 0 {
+		open = p.makeUp(p.rested(p.rights.Rotation / 2))
+	}
+	makeUp := p.afford(moves{open: open})
 	if failed := p.failed(); len(failed) > 0 && len(makeUp.open) == 0 {
 		return moves{withdraw: failed}
 	}

@@ -315,10 +315,16 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 			t.Off, t.On, t.ended, t.learned = time.Time{}, time.Time{}, time.Time{}, now
 		}
 	}
+	if o.Slot == t.Slot {
+		t.waits = o.Waits || t.waits && o.Stage == report.Due && s.sent.Sub(t.Tripped) >= step.ValidFor
+	}
 	switch {
 	case !s.knows(t.Changed, t):
 	case !t.wanted(): // A trip that has left cannot be taken back, and the contact may be slow to show it.
 		t.Held = t.undecided() && s.sent.Sub(t.Tripped) < confirmWithin && s.at.Sub(t.Tripped) < confirmWithin
+		if t.waits && t.Released.Sub(t.Tripped) >= step.ValidFor {
+			t.doubt = waitedInVain
+		}
 		if !t.Held && t.Off.IsZero() {
 			t.Failed = cmp.Or(t.Failed, t.doubt)
 		}
@@ -351,5 +357,5 @@ func (d *Desk) missedTrip(t *Turn, s sight) bool {
 	alarmed := s.Alarm != "" && o.Slot == t.Slot && (s.Alarm != "mismatched" || o.Stage == report.Done) // Until then it is an older shed's.
 	overdue := s.at.Sub(t.learned) >= confirmWithin && s.sent.Sub(t.Tripped) >= confirmWithin
 	onlyKept := t.Changed != t.Slot && o.Wants != report.Open
-	return s.refused != "" || onlyKept || !o.Waits && (alarmed || overdue)
+	return s.refused != "" || onlyKept || !o.Waits && !t.waits && (alarmed || overdue)
 }

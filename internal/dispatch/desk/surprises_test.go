@@ -7,7 +7,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/dispatch/desk"
 	"github.com/quarantine-mesh/qmesh/internal/format/report"
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -125,7 +124,6 @@ func TestOrderSettlesThoughNoBreakerOpensAndItsTurnsAreShort(t *testing.T) {
 
 // TestTripIsNotCalledFailedWhileItWaitsOrForAnOlderAlarm is its control.
 func TestTripThatWaitsForLongerThanItsStepIsNotReplaced(t *testing.T) {
-	tooltest.ExpectFailure(t, "DP3", "the mesh has switched f1")
 	w := newWorld(t, 100, tens(4)...)
 	w.breakers[0].stuck = true
 	w.gateways[0].lie = func(r *report.Report) {

@@ -48,11 +48,14 @@ type Turn struct {
 	// doubt is why its gateway has missed a trip that the meter shows. That trip is withdrawn at once, since each repeat
 	// would let a crew's opening earn a permit, but no other feeder takes its place until it has had its time.
 	doubt string
+	// waits is set while its gateway has the trip in line, and if its step has expired so. retried is set if the one before had.
+	waits, retried bool
 }
 
 const (
 	closedByOthers = "it had opened, and somebody has closed it"
 	openedByOthers = "somebody else had opened it"
+	waitedInVain   = "its trip has waited in vain for the voters' word, or behind other commands"
 )
 
 func (t *Turn) wanted() bool { return t.Held && t.Released.IsZero() }
@@ -60,6 +63,9 @@ func (t *Turn) isOff() bool  { return !t.Off.IsZero() && t.On.IsZero() }
 
 // undecided reports whether its trip has been seen neither to work nor to fail.
 func (t *Turn) undecided() bool { return t.Held && t.Off.IsZero() && t.Failed == "" }
+
+// inLine reports whether its trip is wanted, and nothing but a wait has kept it from leaving.
+func (t *Turn) inLine() bool { return t.waits && t.wanted() && t.undecided() }
 
 // overtaken reports whether its trip was taken back before it had had its time to show.
 func (t *Turn) overtaken() bool {
@@ -100,7 +106,7 @@ func (d *Desk) beginTurn(at int, m *step.Motion, now time.Time) {
 	default:
 		d.Turns[at] = &Turn{
 			Slot: m.Slot, Changed: m.Slot, Tripped: m.Opened, Earlier: last.spent(m.Opened, m.Order.Rotation()),
-			Held: true, Load: d.loadBefore(at, m.Slot, now), learned: now,
+			Held: true, Load: d.loadBefore(at, m.Slot, now), learned: now, retried: last.inLine(),
 		}
 	}
 }

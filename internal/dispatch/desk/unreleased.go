@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -68,8 +67,16 @@ func (p *planner) afford(m moves) moves {
 	idle, _ := p.charged()
 	fitting := func(sag bool) []*feeder {
 		roomKW := p.roomKW() - usualKW(idle...) + int64(p.rights.MostOffKW(sag)-p.rights.LimitKW)
-		again := where(m.open, func(f *feeder) bool { return slices.Contains(idle, f) && roomKW >= 0 })
-		return append(again, pick(where(m.open, func(f *feeder) bool { return !slices.Contains(idle, f) }), math.MaxInt64, roomKW)...)
+		return where(m.open, func(f *feeder) bool {
+			if f.turn.Held || slices.Contains(idle, f) { // It is counted already.
+				return roomKW >= 0
+			}
+			fits := usualKW(f) <= roomKW
+			if fits {
+				roomKW -= usualKW(f)
+			}
+			return fits
+		})
 	}
 	batch := idle[:min(len(idle), mostRecalled)]
 	switch open := fitting(false); {

@@ -1,0 +1,84 @@
+package desk_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/report"
+	"github.com/quarantine-mesh/qmesh/internal/format/step"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+)
+
+// starve has the first gateways get no word from the voters, until the returned function is called.
+func (w *world) starve(gateways int) (feed func()) {
+	starved := w.breakers[:gateways*perGateway]
+	for at, b := range starved {
+		b.stuck = true
+		w.gateways[at/perGateway].lie = func(r *report.Report) {
+			for _, b := range r.Breakers {
+				if o := b.Order; o != nil && o.Stage == report.Sent {
+					o.Stage, o.Waits = report.Due, w.now.Sub(time.Unix(int64(o.Slot), 0)) < step.ValidFor
+				}
+			}
+		}
+	}
+	return func() {
+		for _, b := range starved {
+			b.stuck = false
+		}
+	}
+}
+
+func TestSlowStepOpensNoFeederButThoseOfItsPlan(t *testing.T) {
+	for _, limit := range []uint64{40, 100} {
+		w := newWorld(t, limit, tens(8)...)
+		feed := w.starve(2)
+		w.order(0, 40, 0)
+		w.run(4*time.Minute, w.report, w.within(0, 0))
+		w.wantConcern(0, "not tripped yet")
+		feed()
+		w.run(time.Minute+time.Second, w.report)
+		w.wantOff("f0 f1 f2 f3")
+		w.wantView(1, 40, 40)
+	}
+}
+
+func TestUnsentTripIsNotOrderedAgainOnceLessIsWanted(t *testing.T) {
+	for mw, want := range map[float64]string{0: "", 10: "f0"} {
+		w := newWorld(t, 100, tens(8)...)
+		feed := w.starve(2)
+		w.order(0, 40, 0)
+		w.run(10*time.Second, w.report)
+		w.order(0, mw, 0)
+		feed()
+		w.run(2*time.Minute, w.report, w.within(0, mw))
+		w.wantOff(want)
+	}
+}
+
+func TestGatewayThatAloneGetsNoWordFromTheVotersIsMadeUpFor(t *testing.T) {
+	for limit, tries := range map[uint64]time.Duration{10: 1, 100: 2} {
+		w := newWorld(t, limit, 10, 0, 10)
+		w.starve(1)
+		w.order(0, 10, 0)
+		w.run(tries*step.ValidFor, w.report, w.within(0, 0))
+		w.run(6*time.Second, w.report)
+		w.wantOff("f2")
+		w.wantConcern(0, "failed to open: f0")
+	}
+}
+
+func wantOrderMetInTime(t *testing.T, starved int) {
+	w := newWorld(t, 100, tens(4)...)
+	w.starve(starved)
+	w.order(0, 40, 0)
+	w.run(step.ValidFor, w.report)
+	w.wantOff("f0 f1 f2 f3")
+}
+
+func TestOrderIsMetWithinItsFirstStep(t *testing.T) { wantOrderMetInTime(t, 0) }
+
+func TestOrderIsMetWithinItsFirstStepThoughTheVotersWordIsTooSlow(t *testing.T) {
+	tooltest.ExpectFailure(t, "K2", `"" are open`)
+	wantOrderMetInTime(t, 2)
+}
