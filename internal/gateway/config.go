@@ -52,11 +52,19 @@ type meshConfig struct {
 	Network              string   `toml:"network"`
 	Authority            string   `toml:"authority"`
 	OtherAuthorities     []string `toml:"other_authorities"`
+	VotesOnly            []string `toml:"votes_only"`
 	Operators            []string `toml:"operators"`
 	Standby              bool     `toml:"standby"`
 	WatchOnly            bool     `toml:"watch_only"`
 	ReportTo             []string `toml:"report_to"`
 	State                string   `toml:"state"`
+}
+
+// obeyed names the authorities whose orders count.
+func (c meshConfig) obeyed() []string { return append([]string{c.Authority}, c.OtherAuthorities...) }
+
+func (c meshConfig) onlyVotesIn(authority string) bool {
+	return slices.Contains(c.VotesOnly, authority)
 }
 
 // place is a point on a device.

@@ -107,7 +107,7 @@ func (g *Gateway) mayCommand(o *output, c *command, peer string) error {
 // becomeCloser takes cells from the other gateways on this machine. It stops at the first that it cannot have, so that two never each hold a part.
 func (g *Gateway) becomeCloser(cells []string) error {
 	for _, cell := range cells {
-		if !g.machine.hold(cell, slices.Sorted(slices.Values(g.authorities))) {
+		if !g.machine.hold(cell, slices.Sorted(slices.Values(g.mesh.obeyed()))) {
 			return errStandby
 		}
 		if !g.machine.hold(cell) {

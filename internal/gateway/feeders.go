@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/step"
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
@@ -26,6 +27,8 @@ type feeders struct {
 	// refusal is why the table forbids the newest saved step that it does.
 	refusedSlot uint64
 	refusal     error
+	// unread is set until the earlier steps have been read, if the gateway only votes in the authority.
+	unread atomic.Bool
 }
 
 // dispatches reports whether the table gives an agent rights. It may be nil.
@@ -84,6 +87,9 @@ func (g *Gateway) matchFeeder(f *feeders, at int) (differs []string) {
 				differs = append(differs, fmt.Sprintf("%s.%s: %s", kind, name, differing))
 			}
 		}
+	}
+	if g.mesh.onlyVotesIn(f.table.Authority) {
+		return append(differs, fmt.Sprintf("mesh.votes_only: the gateway has feeders of %q", f.table.Authority))
 	}
 	o := g.outputNamed(row.Name)
 	if o == nil || o.Level {

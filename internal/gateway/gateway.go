@@ -106,7 +106,7 @@ func loadWith(path string, log *slog.Logger, known map[string]func(field.Setting
 		return nil, err
 	}
 	g := &Gateway{
-		log: log, mesh: c.Mesh, authorities: append([]string{c.Mesh.Authority}, c.Mesh.OtherAuthorities...),
+		log: log, mesh: c.Mesh, authorities: slices.Concat(c.Mesh.obeyed(), c.Mesh.VotesOnly),
 		config: c, machine: thisMachine(), disk: newDisk(c.Mesh.statePath()), wall: time.Now, metrics: c.Metrics.Address, devices: map[string]field.Device{},
 		points: map[string]*point{}, questions: map[string]*question{}, health: map[string]field.Output{}, owners: owners{of: map[string]owner{}},
 	}
@@ -168,7 +168,7 @@ func (g *Gateway) connect() (err error) {
 		return err
 	}
 	if names := slices.Compact(slices.Sorted(slices.Values(g.authorities))); len(names) < len(g.authorities) || names[0] == "" {
-		return errors.New("other_authorities: name each once, and leave out authority")
+		return errors.New("other_authorities: name each once, and leave out authority and those of votes_only")
 	}
 	if err := new(keys.Hash).UnmarshalText([]byte(strings.TrimSpace(g.mesh.Network))); err != nil {
 		return under("network: the identity is 64 hex digits: ", err)
@@ -235,22 +235,28 @@ func (g *Gateway) Run(ctx context.Context) error {
 		if i > 0 {
 			file = "orders-" + url.QueryEscape(authority) + ".state"
 		}
-		orders, err := actuator.Open(actuator.Config{
+		config := actuator.Config{
 			Host: g.agent, Network: g.mesh.Network, Authority: authority, State: filepath.Join(g.mesh.State, file),
 			Subject: g.subject, Steps: g.steps, AtLeast: true, Seen: g.enter, Unconfirmed: g.takeUnconfirmed, Stray: g.noteStray, Missed: func(actuator.Order) {},
 			Earlier: earlier, LostSeen: g.lacksPast(), CaughtUp: func() { g.unread.Add(-1) }, Saved: func(err error) { g.disk.note(file, err) }, Log: g.log,
-		})
+		}
+		obeys := !g.mesh.onlyVotesIn(authority)
+		if f := g.feeders[authority]; !obeys { // Only its own steps wait for it.
+			f.unread.Store(true)
+			config.Stray, config.Earlier, config.LostSeen, config.CaughtUp = nil, nil, false, func() { f.unread.Store(false) }
+		}
+		orders, err := actuator.Open(config)
 		if err != nil {
 			return err
 		}
 		defer func() { _ = orders.Close() }() // The lock ends with the process anyway.
-		if lost := orders.Lost(); lost != nil {
+		if lost := orders.Lost(); lost != nil && obeys {
 			g.endPermits(lost)
 		}
 		actuators, g.sources = append(actuators, orders), append(g.sources, orders)
 	}
 	g.disk.owned = actuators[0].Locked
-	g.unread.Store(int32(len(actuators)))
+	g.unread.Store(int32(len(g.obeyedSources())))
 	defer g.machine.release()
 	if err := g.excludeOthers(); err != nil {
 		return err

@@ -73,7 +73,7 @@ func (g *Gateway) showHealth(ctx context.Context) {
 			values["bad_points"] += flag(p.review(g.log))
 		}
 		values["bad_disk"] = flag(g.diskFails(ctx))
-		values["handover_waits"] = flag(slices.ContainsFunc(g.sources, func(s source) bool { return s.HandoverWaits() > longHandover }))
+		values["handover_waits"] = flag(slices.ContainsFunc(g.obeyedSources(), func(s source) bool { return s.HandoverWaits() > longHandover }))
 		g.shown.Store(&values)
 		for name, value := range values {
 			select {

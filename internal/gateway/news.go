@@ -38,7 +38,7 @@ func (g *Gateway) askForNewer(ctx context.Context, since time.Time, limit time.D
 
 func (g *Gateway) askSources(ctx context.Context, since time.Time) error {
 	var all errgroup.Group
-	for _, s := range g.sources {
+	for _, s := range g.obeyedSources() {
 		all.Go(func() error {
 			err := s.Current(ctx, since)
 			if err == nil && s.PrunedBefore().After(since) {

@@ -71,6 +71,11 @@ func (g *Gateway) sourceOf(authority string) source {
 	return g.sources[slices.Index(g.authorities, authority)]
 }
 
+// obeyedSources leaves out the authorities in which the gateway only votes.
+func (g *Gateway) obeyedSources() []source {
+	return g.sources[:min(len(g.sources), len(g.mesh.obeyed()))]
+}
+
 func orderOf(o *verify.Outcome, question string) *order {
 	return &order{Order: switchgear.Order{
 		Authority: o.Authority, Slot: o.Slot, Previous: o.Previous, Term: o.Manifest, ID: o.ID, Question: question, Winner: o.Winner,
@@ -82,7 +87,7 @@ func orderOf(o *verify.Outcome, question string) *order {
 // real order, unless somebody has asked for it on purpose and it has something to switch.
 func (g *Gateway) orderIn(o *verify.Outcome) (given *order, ok bool) {
 	q := g.questionFor(string(o.Body))
-	if q == nil || !q.asks(o.Options, o.Ordered) {
+	if q == nil || !q.asks(o.Options, o.Ordered) || g.mesh.onlyVotesIn(o.Authority) {
 		return nil, false
 	}
 	given = orderOf(o, q.name)
@@ -287,7 +292,7 @@ func (o *output) noteStray(stray *unusable) {
 // noteTrouble tells each output of a saved order for it that cannot be verified, and returns why the host's manifests are refused, if they are.
 func (g *Gateway) noteTrouble() (refusal error) {
 	var results []*client.Result
-	for _, s := range g.sources {
+	for _, s := range g.obeyedSources() {
 		unjudged, err := s.Trouble()
 		results, refusal = append(results, unjudged...), cmp.Or(refusal, err)
 	}

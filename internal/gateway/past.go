@@ -53,7 +53,7 @@ func (g *Gateway) recall(outcomes []*verify.Outcome) {
 
 // readPast ends the outputs' wait for the orders from before the start. Rounds that were pruned unread may have ordered anything.
 func (g *Gateway) readPast(ctx context.Context) {
-	for _, s := range g.sources {
+	for _, s := range g.obeyedSources() {
 		for s.ReadPast(ctx, time.Time{}, g.clock.Began()) != nil {
 			if !field.Sleep(ctx, readEvery) {
 				return
@@ -63,7 +63,7 @@ func (g *Gateway) readPast(ctx context.Context) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, o := range g.outputs {
-		for _, s := range g.sources {
+		for _, s := range g.obeyedSources() {
 			pruned := s.PrunedBefore()
 			o.Recall(&switchgear.Task{Order: &switchgear.Order{Opened: pruned, Expires: pruned}, To: o.Top})
 		}

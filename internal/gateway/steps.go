@@ -32,7 +32,7 @@ func (g *Gateway) chooseOnStep(m *client.Motion) (string, error) {
 	defer g.mu.Unlock()
 	g.followTables()
 	f := g.feeders[m.GetAuthority()]
-	if f == nil || f.table == nil || g.unread.Load() > 0 {
+	if f == nil || f.table == nil || g.unread.Load() > 0 || f.unread.Load() {
 		return "", fmt.Errorf("the feeder table and the earlier steps of %q have not been read", m.GetAuthority())
 	}
 	sag, unread := g.sag()

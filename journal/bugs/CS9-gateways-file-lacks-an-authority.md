@@ -8,5 +8,5 @@ Found by a model-run test of switching and dispatching, on real hosts.
 - **How it showed.** Every screen was green. An order in south then failed, since only two voters agreed.
 - **Cause.** `qmesh gateways` took a gateway's authorities from its own feeders. A gateway abstains in any other.
 - **Fix.** The file also names each authority with feeders in which the gateway votes. That of its own feeders still comes first.
-- **Cost.** Such a gateway also obeys that authority's automatic sheds, as one with feeders in both does.
+- **Cost.** At first such a gateway obeyed that authority too, which was [EG1](EG1-anothers-control-room-closes.md).
 - **Tests.** `TestGatewaysFileNamesEachAuthorityWithFeedersInWhichItVotes`.

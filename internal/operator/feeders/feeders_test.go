@@ -164,7 +164,7 @@ func TestGatewaysFileNamesEachAuthorityWithFeedersInWhichItVotes(t *testing.T) {
 			body.Feeders[0].Authority = 0
 		}
 		file := string(tooltest.Must(feeders.GatewayFile(body, "id", 1)))
-		if !strings.Contains(file, "authority = 'north'") || strings.Contains(file, "other_authorities = ['south']") != hasFeeders {
+		if !strings.Contains(file, "authority = 'north'") || strings.Contains(file, "other_authorities") || strings.Contains(file, "votes_only = ['south']") != hasFeeders {
 			t.Errorf("south has feeders: %t\n%s", hasFeeders, file)
 		}
 	}
@@ -312,4 +312,24 @@ func TestSheetThatWouldSwitchAnotherFeederOrNoneIsRefused(t *testing.T) {
 	if _, err := lay(t, network(), "12.5", "12,5"); err == nil {
 		t.Error("a limit with a decimal comma and no quotes is taken")
 	}
+}
+
+func TestNumberThatMayBeAModbusUnitIsRefusedUnderAnyHeading(t *testing.T) {
+	layWith := func(headings, cells string) error {
+		path := filepath.Join(t.TempDir(), "feeders.csv")
+		tooltest.Must(0, os.WriteFile(path, []byte("Feeder,Substation,Usual MW,Exempt,Protocol,Address,Trip,Close,Position,Lockout,"+headings+
+			"\nMill 1,mill,5,no,modbus,192.0.2.8,coil 1,coil 2,discrete 0,discrete 1,"+cells+"\n"), 0o600))
+		_, err := feeders.Sheets{Feeders: path}.Lay(network())
+		return err
+	}
+	for _, heading := range []string{"Modbus device ID", "Modbus TCP unit ID", "Station address", "UID", "Node", "Device (Modbus unit)", "RTU #"} {
+		for _, cell := range []string{"2", "09", "2.0", "0x0A"} {
+			if err := layWith(heading, cell); err == nil || !strings.Contains(err.Error(), "may be the Modbus unit") {
+				t.Errorf("%s under %q gives %v", cell, heading, err)
+			}
+		}
+		tooltest.Must(0, layWith(heading+",Unit", "2,2"))
+		tooltest.Must(0, layWith(heading, "east"))
+	}
+	tooltest.Must(0, layWith("Customers,Notes", "1200,2"))
 }

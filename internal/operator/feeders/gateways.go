@@ -57,7 +57,8 @@ func GatewayFile(b *manifest.Body, network string, agent manifest.AgentID, own .
 	}
 	mesh := table(file, "mesh")
 	mesh["network"], mesh["standby"] = network, roles[true] != ""
-	addAuthorities(mesh, append(authorities, votesIn(b, agent)...))
+	addAuthorities(mesh, "other_authorities", authorities)
+	addAuthorities(mesh, "votes_only", votesIn(b, agent))
 	equipment := step.NewTable(b, "").Equipment(b.Agents[agent].Name, feeders)
 	for kind, tables := range map[string]map[string]step.Keys{"device": equipment.Devices, "point": equipment.Points, "breaker": equipment.Breakers} {
 		for name, keys := range tables {
@@ -79,11 +80,12 @@ func votesIn(b *manifest.Body, agent manifest.AgentID) (names []string) {
 }
 
 // addAuthorities keeps those that the operator has named.
-func addAuthorities(mesh step.Keys, names []string) {
+func addAuthorities(mesh step.Keys, key string, names []string) {
 	for _, name := range names {
 		others, _ := mesh["other_authorities"].([]any)
-		if mesh["authority"] = cmp.Or[any](mesh["authority"], name); mesh["authority"] != name && !slices.Contains(others, any(name)) {
-			appendRow(mesh, "other_authorities", name)
+		listed, _ := mesh[key].([]any)
+		if mesh["authority"] = cmp.Or[any](mesh["authority"], name); mesh["authority"] != name && !slices.Contains(slices.Concat(others, listed), any(name)) {
+			appendRow(mesh, key, name)
 		}
 	}
 }

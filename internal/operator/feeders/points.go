@@ -66,8 +66,21 @@ func deviceValues(r *row) map[string]string {
 		r.refuse("protocol", errors.New(`is not "dnp3" or "modbus"`))
 	} else if protocol == "dnp3" {
 		r.need("DNP3 needs that link address", "outstation")
+	} else if r.text("unit") == "" {
+		refuseStrayUnit(r)
 	}
 	return map[string]string{"protocol": protocol, "address": deviceAddress(r, usualPorts[protocol])}
+}
+
+// refuseStrayUnit lets the unit default only in a row that has no other number which could be meant for it, whatever the heading.
+func refuseStrayUnit(r *row) {
+	for _, column := range append(slices.Clip(r.unread), r.columns["device"]) {
+		cell := r.cells.Cell(column)
+		_, notWhole := strconv.ParseUint(cell, 0, 8)
+		if q, err := sheet.ReadQuantity(cell, ""); notWhole == nil || cell != "" && err == nil && q == (sheet.Quantity{Number: float64(uint8(q.Number))}) {
+			r.fail(`the %s under %q may be the Modbus unit: give that in a column "Unit", even if it is 1`, cell, column.Text)
+		}
+	}
 }
 
 // hostName has a letter at the start of its last part, so that a mistyped number does not pass for one.

@@ -124,7 +124,7 @@ func (l *layout) parse(text string, visit func(*row)) (notes []string, err error
 		}
 	}
 	return sheet.Unread(others), table.Each(func(cells sheet.Row) error {
-		r := &row{cells: cells, columns: columns, dashed: l.dashed}
+		r := &row{cells: cells, columns: columns, unread: others, dashed: l.dashed}
 		visit(r)
 		return r.err
 	})
@@ -134,6 +134,7 @@ func (l *layout) parse(text string, visit func(*row)) (notes []string, err error
 type row struct {
 	cells   sheet.Row
 	columns map[string]sheet.Column
+	unread  []sheet.Column
 	dashed  []string
 	err     error
 }
