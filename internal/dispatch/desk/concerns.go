@@ -131,7 +131,7 @@ func (p *planner) feederConcerns(v *qmeshv1.SheddingView) (lines []string) {
 	}
 	name("failed to open", func(f *feeder) bool { return f.state == failedToOpen })
 	name("not tripped yet, since the voters' word is slow to come", func(f *feeder) bool {
-		return f.unsent || f.turn.retried && f.state == opening
+		return f.state == opening && (f.turn.retried || f.turn.inLine() && p.now.Sub(f.turn.Tripped) >= step.ValidFor)
 	})
 	name("failed to close", func(f *feeder) bool { return f.state == failedToClose })
 	name("silent", func(f *feeder) bool { return f.missed() && !f.unheard })

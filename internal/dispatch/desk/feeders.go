@@ -98,8 +98,9 @@ func (d *Desk) look(at int, drill bool, now time.Time) *feeder {
 		f.state, f.why, f.unheard = silent, d.whySilent(at, now), d.unheard(at, now)
 	}
 	inLine := seen && d.stepOrder(s).Waits && now.Sub(t.learned) < step.ValidFor+confirmWithin
-	f.unsent = seen && t.inLine() && !inLine && d.live(now)
-	awaited := f.unheard || inLine || f.unsent || now.Sub(t.learned) < confirmWithin
+	waited := seen && t.inLine() && d.live(now)
+	f.unsent = waited && !inLine && s.sent.Sub(t.Tripped) >= step.ValidFor
+	awaited := f.unheard || inLine || waited || now.Sub(t.learned) < confirmWithin
 	deaf := d.live(now) && !d.couldHear(now)
 	switch {
 	case t.wanted() && t.undecided() && (awaited || deaf):

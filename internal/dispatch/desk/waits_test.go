@@ -57,11 +57,11 @@ func TestUnsentTripIsNotOrderedAgainOnceLessIsWanted(t *testing.T) {
 }
 
 func TestGatewayThatAloneGetsNoWordFromTheVotersIsMadeUpFor(t *testing.T) {
-	for limit, tries := range map[uint64]time.Duration{10: 1, 100: 2} {
+	for limit, waits := range map[uint64]time.Duration{10: step.ValidFor, 100: 2 * step.ValidFor} {
 		w := newWorld(t, limit, 10, 0, 10)
 		w.starve(1)
 		w.order(0, 10, 0)
-		w.run(tries*step.ValidFor, w.report, w.within(0, 0))
+		w.run(waits, w.report, w.within(0, 0))
 		w.run(6*time.Second, w.report)
 		w.wantOff("f2")
 		w.wantConcern(0, "failed to open: f0")

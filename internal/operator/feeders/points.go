@@ -62,11 +62,12 @@ func points(r *row) (list []manifest.Point) {
 
 func deviceValues(r *row) map[string]string {
 	protocol := protocolNames[strings.TrimSuffix(sheet.ReadHeading(r.text("protocol")).Name, "tcp")]
-	if usualPorts[protocol] == "" {
+	switch {
+	case usualPorts[protocol] == "":
 		r.refuse("protocol", errors.New(`is not "dnp3" or "modbus"`))
-	} else if protocol == "dnp3" {
+	case protocol == "dnp3":
 		r.need("DNP3 needs that link address", "outstation")
-	} else if r.text("unit") == "" {
+	case r.text("unit") == "":
 		refuseStrayUnit(r)
 	}
 	return map[string]string{"protocol": protocol, "address": deviceAddress(r, usualPorts[protocol])}
