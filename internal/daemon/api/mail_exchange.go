@@ -71,7 +71,7 @@ func (s mailService) exchange(ctx context.Context, open *openExchange, stream ex
 	defer s.loop.Do(func(*node.Node) { e.port.Close() })
 	e.post(ctx, func(n *node.Node) {
 		e.port = n.Mailbox.Attach(e.agent, func(update mailbox.Update) bool { return e.offer(n, &update) }, e.fail)
-		if e.over() {
+		if e.over() || first.GetReceive() && e.succeeded() {
 			e.end(errOvertaken)
 			return
 		}

@@ -388,7 +388,7 @@ func (p *loopPipe) endRequest() {
 	}
 	if err := p.node.Mailbox.Confirm(p.cursor); err != nil {
 		p.fail(err)
-	} else if first && p.open.passed.Load() {
+	} else if first && (p.open.passed.Load() || p.receive && p.open.succeeded()) {
 		p.sayLast(errOvertaken)
 	} else if first && p.receive {
 		p.mailReader.begin()

@@ -97,8 +97,8 @@ type exchanges struct {
 type openExchange struct {
 	call
 	closed chan struct{}
-	// passed says that a later call has stopped waiting for it.
-	passed atomic.Bool
+	// followed says that its agent has opened a later one, and passed that a later call has stopped waiting for it.
+	followed, passed atomic.Bool
 	// sending says that it has brought a batch. It belongs to whoever reads the exchange.
 	sending bool
 }
@@ -114,12 +114,18 @@ func (e *openExchange) noteSending(all *senders) {
 // over reports whether the exchange may neither send nor begin to receive.
 func (e *openExchange) over() bool { return e.passed.Load() || e.cancelled() }
 
+// succeeded reports whether the exchange has been left for a later one, whose place as the receiver it must not take.
+func (e *openExchange) succeeded() bool { return e.followed.Load() && e.conn.hungUp() }
+
 // add lists an exchange, after those that its agent has left. The caller must remove it.
 func (all *exchanges) add(c call) *openExchange {
 	all.awaitDeparted(c.agent)
 	e := &openExchange{call: c, closed: make(chan struct{})}
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	for _, earlier := range all.open[c.agent] {
+		earlier.followed.Store(true)
+	}
 	all.open[c.agent] = append(all.open[c.agent], e)
 	return e
 }
