@@ -68,8 +68,7 @@ func (r *run) neverDenied(v *Verdict) {
 		if !ok || result.Source == record.Followed || result.Called < saved {
 			continue
 		}
-		lostRival := result.State == client.Failed && result.Evidence == 0 // failedStaysFailed judges that.
-		denied := result.State == client.Empty || result.State == client.Archived && !r.mayBePruned(result.Slot, result.At) || result.State == client.Failed && !lostRival
+		denied := result.State == client.Empty || result.State == client.Archived && !r.mayBePruned(result.Slot, result.At) || result.State == client.Failed
 		v.want(!denied, "%v was saved at %v, but %s said %v", result.Slot, saved, r.name(result.Host), what(result))
 	}
 }
