@@ -172,6 +172,24 @@ func TestReceiverResumesFromItsCursor(t *testing.T) {
 	})
 }
 
+// Their stored networks have no cursor, as those of the later releases do. These have the fields that the two knew.
+func TestCursorsOfTheFirstTwoReleasesAreTaken(t *testing.T) {
+	t.Parallel()
+	for _, life := range []string{"", `,"life":"1893456012897"`} {
+		hosttest.Test(t, func(t *testing.T) {
+			mesh := hosttest.Start(t, sim.Layout("a-b"))
+			from, to := newSender(t, mesh.Agent("a")), startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true})
+			for n := range uint64(3) {
+				from.send("b", numbered(n+1), time.Hour)
+			}
+			cursor := fmt.Appendf(nil, `{"cursor":[{"from":"a","session":"%d","sequence":"2"%s}]}`, receive(t, to, 3)[0].Session, life)
+			to.Close()
+			wantNumbered(t, receive(t, startMail(t, mesh.Agent("b"), client.MailOptions{Receive: true, Cursor: cursor}), 1), 3, 3)
+			from.await(client.MessageConsumed, 1, 2)
+		})
+	}
+}
+
 func TestReceiverThatStoresItsCursorBeforeItConfirmsLosesAndRepeatsNothing(t *testing.T) {
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {

@@ -283,6 +283,8 @@ func (u *upgraded) wantArchiveToGoOn() {
 // Since the third, each release also left a listener's cursor, and the state of an actuator and of a gateway on host f, which obey "side".
 func TestClientsOfTheThirdReleaseGoOnWhereTheyWere(t *testing.T) { resumeClients(t, "third-release") }
 
+func TestClientsOfTheFourthReleaseGoOnWhereTheyWere(t *testing.T) { resumeClients(t, "fourth-release") }
+
 func TestClientsOfTheFifthReleaseGoOnWhereTheyWere(t *testing.T) { resumeClients(t, "fifth-release") }
 
 func resumeClients(t *testing.T, release string) {

@@ -31,4 +31,6 @@ With one neighbour it may not send or deliver its own copy. That ends the messag
 
 **Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.
 
-**Left to try.** A receiver's host whose own clock calls a message expired could ask the sender's host for it again, as it does at an even split. Slow neighbours alone would then make nothing late.
+**Tried.** A receiver's host whose own clock calls a message expired asked the sender's host for it again, as at an even split ([the patch](../patches/own-clock-ends-a-message.patch)). Slow neighbours then made nothing late.
+But one fast clock then withheld an acknowledged message whose sender's host had lost it, and three tests failed. A sender's host that is in reach settles the matter without that rule.
+`TestSendersHostSettlesADisputeOfClocksAndIsNotNeededForIt` has both runs. With no such host they look the same, and the marked delivery is the smaller harm.

@@ -635,7 +635,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [XE6](XE6-stream-never-gets-its-backlog-beside-pollers.md) | A stream never gets its backlog beside pollers | fixed |
 | [XE7](XE7-stream-on-an-archiver-skips-tallies.md) | A stream on an archiver skips tallies | fixed |
 | [XE8](XE8-poll-gets-no-backlog-beside-a-stream.md) | A poll gets no backlog beside a stream | fixed |
-| [XE9](XE9-earlier-message-arrives-after-a-later-one.md) | Earlier message arrives after a later one | fixed |
+| [XE9](XE9-earlier-message-arrives-after-a-later-one.md) | Earlier message arrives after a later one | partly fixed |
 | [XE10](XE10-host-that-misses-a-rotation-never-returns.md) | Host that misses a rotation never returns | fixed |
 | [XG1](XG1-fast-proposer-recloses-a-reserve.md) | One fast clock closed a reserve onto a fault 11 times | fixed |
 | [XG2](XG2-blind-proposer-recloses-a-reserve.md) | A proposer that had lost its meter had a reserve closed again | fixed |

@@ -1,6 +1,8 @@
 # XE9: earlier message arrives after a later one
 
-State: fixed
+State: partly fixed
+
+Known issue (Sending messages): Behind a proxy that holds up a program's last message and keeps its dead connection open, that message can follow its successor's.
 
 Found by a model-run test of version 5, on real hosts.
 
@@ -12,4 +14,6 @@ Found by a model-run test of version 5, on real hosts.
 - **Tests.** `TestSendOrReceiveThatWasGivenUpInAStallTakesNoEffect`, and `TestProgramsThatGiveUpTheirSendsOnSharedConnectionsKeepTheirOrder`, which draws connections, credentials and sizes.
 - **Over TLS** a network can hold the call up and hide the close. If the agent has meanwhile begun to send on another connection, the host first has the caller's machine acknowledge a new byte (`api/knock.go`). `TestSendThatANetworkHeldUpDoesNotFollowItsSuccessors` and `TestOvertakenSendIsTakenOnlyFromALivingCallerThoughClosesAreLost` show it.
 - **Cost.** Such a send waits 20 ms, a round trip and the caller's delayed acknowledgement. An agent that spreads plain `Send` calls over several TLS connections pays that for most of them.
-- **Bounds.** A proxy that keeps an ended program's connection open is a program that is still connected: [YM1](YM1-turn-given-twice.md).
+- **What is left.** A proxy acknowledges that byte itself. If it passes on no close, the host gets the same bytes as from a living program on a slow line, whose batch must be taken. Dropping such batches was built, and caused [BC1](BC1-slow-upload-is-taken-for-abandoned.md). Only an answer from the program itself could tell the two apart. The API has no such question, and a plain call could not answer one.
+- **Expected failure.** `TestSendThatAProxyHeldUpDoesNotFollowItsSuccessors`.
+- **Without the fix,** the test that draws connections failed 5 of 5 times.

@@ -11,3 +11,4 @@ Found by a model-run test of version 5, on real hosts.
 - **Fix.** A run is written, and so acknowledged, only once the two bounds on its deadline are within a second of each other. Until then the channel asks for a fresh echo (`Channel.SettleClock`). Two echoes that leave them wider show a slow path, and no pause. The later bound outlives the channel, so no copy that was dated by a loose one shortens a deadline.
 - **Cost.** One or two more round trips before `acknowledged`, after a pause.
 - **Tests.** `TestMessageThatIsAcknowledgedAfterAPauseKeepsItsExpiry`.
+- **Without the fix,** 1 of the 20 seeds of `TestAcknowledgedMessagesOutlastDrawnRestartsAndPauses` fails.

@@ -11,3 +11,4 @@ Found by a model-run test of version 5, on real hosts.
 - **Fix.** Each pair keeps the order of all its sender's lives since the last confirm (`lives.Line`), in the table `mail-inbox-lives`. At 1,024 lives the runs of a further one wait at their sender's host, unacknowledged.
 - **Cost.** One row for each pair with messages of several lives. Version 5 passes over it, and a missing row is rebuilt from the runs.
 - **Tests.** `TestAcknowledgedMessageFollowsAnEarlierOneAcrossManyLivesThatExpired`.
+- **Without the fix,** 4 of the 20 seeds of `TestAcknowledgedMessagesOutlastDrawnRestartsAndPauses` fail.

@@ -183,6 +183,17 @@ func TestBatchOnASlowLineIsTakenThoughItsAgentHasSentAnotherMeanwhile(t *testing
 // The network holds "open" up until the next program has sent "close", and lets the end of its connection follow.
 func TestSendThatANetworkHeldUpDoesNotFollowItsSuccessors(t *testing.T) {
 	t.Parallel()
+	holdUpASend(t, 10*time.Millisecond)
+}
+
+// The proxy acknowledges the host's knock in place of the program that has ended.
+func TestSendThatAProxyHeldUpDoesNotFollowItsSuccessors(t *testing.T) {
+	t.Parallel()
+	tooltest.ExpectFailure(t, "XE9", `got 2 messages, and "open" last`)
+	holdUpASend(t, time.Second)
+}
+
+func holdUpASend(t *testing.T, closeLag time.Duration) {
 	source := certified()
 	hosttest.Test(t, func(t *testing.T) {
 		body := squareBody()
@@ -213,7 +224,7 @@ func TestSendThatANetworkHeldUpDoesNotFollowItsSuccessors(t *testing.T) {
 			checked(successor.Send("b", []byte("close"), time.Minute))(t)
 			time.Sleep(time.Second)
 			arrive()
-			time.Sleep(10 * time.Millisecond)
+			time.Sleep(closeLag)
 			_ = held.Close()
 			time.Sleep(time.Second)
 			successor.Close()

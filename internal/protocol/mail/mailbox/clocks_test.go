@@ -424,3 +424,23 @@ func TestTwoRestoresOfARaisedLifeKeepOrder(t *testing.T) {
 	k.pollFor(mesh, 10*time.Second+mailbox.ResendGrace)
 	k.want(t, "hello", "close", "gap")
 }
+
+// To the receiver's host the clocks read the same in both.
+func TestSendersHostSettlesADisputeOfClocksAndIsNotNeededForIt(t *testing.T) {
+	for want, expired := range map[string]bool{"gap": true, "open?": false} {
+		mesh, a, c := newWatchedRing()
+		postUntil(t, mesh, a, toHere(1), "open", 20*time.Second, mailbox.Acknowledged)
+		c.Crash()
+		if mesh.Run(10 * time.Second); expired {
+			mesh.Run(110 * time.Second)
+			a.ClockError, mesh.Host("b").ClockError = -110*time.Second, -110*time.Second
+		} else {
+			c.ClockError = 110 * time.Second
+			restart(a, sim.NewDisk())
+		}
+		c.Start()
+		r := read(mesh, c, here)
+		mesh.Run(5 * time.Second)
+		r.want(t, want)
+	}
+}
