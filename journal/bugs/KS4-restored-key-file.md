@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Dealing with an intruder): A replaced credential works again if a moved folder or a snapshot is put back with no boot, or the first neighbour to answer has missed the replacement or cannot open its store, until a neighbour that knows of the replacement answers.
+Known issue (Dealing with an intruder): A restored host takes a replaced credential again while every neighbour that knows of the replacement is out of reach, or takes over 10 s to answer.
 
 **Found** in the manual's own table of restores, and shown on real hosts by a model-run test of access.
 
@@ -20,18 +20,19 @@ The host goes by all of them, and appends to the key file what that lacks. A cop
 **With both restored,** the folder is byte for byte one in which nothing was replaced. That was long taken for a hard limit. But no program that restores a file can set its ctime back.
 The store notes the key file's ctime while the host runs. If it differs at a start, the host waits as with a blank store. `--all --replace` ends that wait on a host that is cut off. `TestRestoredFolderRevivesNoCredentialWithNoNeighbour`.
 
-**The first neighbour to answer** may have missed the replacement. The host waits for all, or for 1 s after the first. `TestRestoredFolderHearsTheNeighbourThatAnswersSecond`.
+**The first neighbour to answer** may have missed the replacement, or have no store. The host waits for each other one that is linked, or that the watch does not call out of reach, for up to 10 s.
+One whose link is down is asked through the mesh. A relay could forge "none", so such an answer adds replacements and ends no wait. `TestRestoredHostAwaitsEachNeighbourThatCanBeHeard` and `TestNoNeighbourHoldsUpARestoredHostForLong`.
 
 **During the wait** a replaced credential could still make every call of a viewer, as the outside check found. Only status, readiness and metrics stay open now.
 
 **After a boot** the host waits too, since an image keeps the ctime. A neighbour with no store may end that wait, or a blackout and one bad disk would keep a gateway from shedding. The cost: a machine that boots while it is cut off refuses its agents until it has a link. `TestMachineThatHasBootedTakesNoCredentialUntilANeighbourHasAnswered`.
 
-**What stays.** `TestFolderThatIsMovedBackWithNoBootRevivesNoCredential` is the expected failure.
+**With no boot,** a snapshot or a folder that was moved aside keeps the ctime too. But a replacement now moves [the voucher](../vouchers.md) on, so such a disk is behind the machine's memory, and the host waits as after a boot. `TestFolderThatIsMovedBackWithNoBootRevivesNoCredential`.
+A start with no fresh voucher, as in a new container or after a minute's stop, has no sign either way. It waits for the neighbours that can be heard, and serves its agents after 2 s if there is none.
 
-| Case | The only cure | Why not |
-| --- | --- | --- |
-| A snapshot or a folder that was moved aside is put back with no boot, or an image from before stores noted the boot | Wait for a neighbour at every start | A substation that restarts while it is cut off would refuse its own agents. They could not queue a message, read a tally or hear `overdue`, all of which is promised |
-| Every neighbour that has the copy is silent, and another answers | Wait for all | One dead or lying neighbour would keep an honest host from voting |
-| No neighbour heard of the replacement | None: no disk records it | |
+**Failed attempt.** Treating every start with no fresh voucher as a boot. A host that had been stopped and came back alone then refused its agents, which broke `TestReceiverGetsAGapForWhatExpiredWhileItsHostWasDown` and `TestTallySavedUnderClocksThatRanAheadIsNotInForce`.
 
-The first two are choices between two promises, and not impossibilities.
+**Cost of the waits.** At such a start a dead neighbour holds up the host's agents for 1 s, or until the mesh reports it down. One that is mute, or whose link alone is down, holds them up for 10 s. A restart within a minute waits for nobody.
+
+**What stays.** In one run a neighbour that knows of a replacement is down or very slow. In the other nothing was replaced, and that neighbour is dead for good, or stolen and mute. The disk and all that is heard are the same.
+The first wants the credential refused. The second wants it taken, or one bad host would keep all its neighbours from voting after a blackout. `TestRestoredHostRevivesNoCredentialWhileAllWhoKnowAreDown` is the expected failure.

@@ -63,7 +63,7 @@ var openWhileUnsure = []string{
 	qmeshv1connect.AdminServiceInstallManifestProcedure,
 }
 
-const unsureWords = "this host has booted, or its data folder is new or its key file has changed, so it refuses its agents and takes no credential until a neighbour has said " +
+const unsureWords = "this host has booted, or its data folder is new or old or its key file has changed, so it refuses its agents and takes no credential until a neighbour has said " +
 	"whether any was replaced: start a neighbour, give it a new one with `qmesh manifest publish`, or end all its credentials with `qmesh credential --all --replace`"
 
 func credentialConcerns(n *node.Node) []string {

@@ -37,7 +37,9 @@ type Env struct {
 	Replaces uint64
 	// Continues is the number of the last incarnation that synced, if a voucher shows that the disk has all that it promised. Otherwise it is 0.
 	Continues uint64
-	Boot      Boot
+	// OldDisk says that the disk lacks what a voucher of this run of the machine names, however old that is.
+	OldDisk bool
+	Boot    Boot
 	// Memory holds that voucher. It may be nil.
 	Memory Memory
 	// Chain is replaced by a longer one just before ManifestChanged.

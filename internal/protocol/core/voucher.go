@@ -52,7 +52,9 @@ func (e *Env) TakeVoucher(last Incarnation) {
 		return
 	}
 	v := &e.vouching
-	if found, fresh := e.readVoucher(); fresh && (e.NoStore || e.holdsAllOf(found, last)) {
+	found, age, sound := e.readVoucher()
+	e.OldDisk = sound && !e.NoStore && !e.holdsAllOf(found, last)
+	if sound && age <= VouchedFor && !e.OldDisk {
 		if !e.NoStore {
 			e.Continues = found.Number
 		}
@@ -67,14 +69,14 @@ func (e *Env) TakeVoucher(last Incarnation) {
 	e.Started.Watch(e.renewVoucher)
 }
 
-func (e *Env) readVoucher() (v voucher, fresh bool) {
+func (e *Env) readVoucher() (v voucher, age time.Duration, sound bool) {
 	r := wire.NewReader(e.Memory.Read())
 	boot, renewed := r.Fixed64(), time.Duration(r.Fixed64())
 	v.Number, v.Nonce, v.synced = r.Fixed64(), r.Fixed64(), r.Fixed64()
 	for r.Err() == nil && r.Left() > 0 && len(v.later) < maxFalseStarts {
 		v.later = append(v.later, r.Fixed64())
 	}
-	return v, r.Finish() == nil && boot == e.Boot.ID && renewed <= e.uptime() && e.uptime()-renewed <= VouchedFor
+	return v, e.uptime() - renewed, r.Finish() == nil && boot == e.Boot.ID && renewed <= e.uptime()
 }
 
 // holdsAllOf reports whether the disk has a voucher's last sync, and no start that it does not name. A later start wrote only to a disk that had.

@@ -21,7 +21,7 @@ const Header = 2 * len(keys.Hash{})
 const (
 	// copiesTable maps a neighbour to its copy.
 	copiesTable core.Table = "replaced-copies"
-	// stampTable has two rows: when the host last saw its record's file change, and the last run of the machine in which it was sure.
+	// stampTable has two rows: when the host last saw its record's file change, and the run of the machine in which it became sure. A doubt follows that.
 	stampTable core.Table = "replaced-stamp"
 	// repeatEvery makes up for packets that were lost, and askEvery does while a blank store waits.
 	repeatEvery, askEvery = 30 * time.Second, time.Second
@@ -29,8 +29,9 @@ const (
 	keepBurst = 16
 	// copyWait is how long a replacement waits for a neighbour to hand it back.
 	copyWait = 3 * time.Second
-	// othersWait is how long the other neighbours have to answer after the first, which may have missed a replacement.
-	othersWait = time.Second
+	// The first neighbour to answer may have missed a replacement. The others have othersWait to come within reach, and are then awaited
+	// while they are, which is looked at in each lookEvery. One that has said nothing after withheldAfter could as well have lied.
+	othersWait, lookEvery, withheldAfter = time.Second, 100 * time.Millisecond, 10 * time.Second
 )
 
 // The first byte of a packet.
@@ -42,6 +43,17 @@ const (
 
 var stampKey, bootKey = []byte("key file"), []byte("boot")
 
+// doubt says why a folder may be an image, a snapshot or one that was moved aside, in which even the stamp is as it was. The numbers are stored.
+type doubt byte
+
+const (
+	noDoubt doubt = iota
+	// unvouched is a start with no sign either way. It waits only for the neighbours that can be heard.
+	unvouched
+	// suspected is a boot, or a disk that its voucher refutes. It also waits for a first answer.
+	suspected
+)
+
 // Escrow exchanges copies with a host's neighbours.
 type Escrow struct {
 	// Returned fires for each copy that a neighbour hands back as this host's. Nothing has checked it.
@@ -51,13 +63,14 @@ type Escrow struct {
 
 	env   *core.Env
 	blank *core.Blank
-	// booted is set while the machine may have started from an image, in which even the stamp is as it was.
-	booted bool
-	// answered holds the neighbours that have said what they keep.
+	doubt doubt
+	// answered holds the neighbours that have said what they keep, and linked those that are connected.
 	answered map[core.HostID]bool
+	linked   wire.Bits
 	// own is nil until it has been shared.
-	own    []byte
-	chores pace.Allowances[core.HostID]
+	own     []byte
+	chores  pace.Allowances[core.HostID]
+	relayed core.Shares
 	// kept is the last version of own that a neighbour has handed back, and waiters wait for that.
 	kept    []byte
 	waiters []func()
@@ -67,13 +80,17 @@ type Escrow struct {
 func New(env *core.Env) *Escrow {
 	e := &Escrow{env: env, blank: core.NewBlank(env, "replaced", env.FirstStart), answered: map[core.HostID]bool{}, chores: pace.Allowances[core.HostID]{}}
 	env.Ports[core.PortCredentials] = e.receive
-	env.LinkUp.Watch(func(neighbour core.HostID) { e.tell(neighbour) })
+	env.LinkUp.Watch(func(neighbour core.HostID) {
+		e.linked.Add(int(neighbour))
+		e.tell(neighbour)
+	})
+	env.LinkDown.Watch(func(neighbour core.HostID) { e.linked.Remove(int(neighbour)) })
 	return e
 }
 
 // Sure is false while the store is blank or the folder may have been restored, until neighbours have said what they keep.
 // Any credential may then be one that was replaced.
-func (e *Escrow) Sure() bool { return !e.blank.Pending() && !e.booted }
+func (e *Escrow) Sure() bool { return !e.blank.Pending() && e.doubt == noDoubt }
 
 // Found takes the stamp of the record's file at a start. A file that has changed while the host was off may be an old copy.
 func (e *Escrow) Found(stamp []byte) {
@@ -82,9 +99,24 @@ func (e *Escrow) Found(stamp []byte) {
 	}
 	e.Saw(stamp)
 	seen := e.env.Disk.Get(stampTable, bootKey)
-	if e.booted = seen != nil && !bytes.Equal(seen, e.boot()); !e.booted {
-		e.note(bootKey, e.boot())
+	switch earlier, sameRun := bytes.CutPrefix(seen, e.boot()); {
+	case e.env.OldDisk || seen != nil && !sameRun || bytes.Equal(earlier, []byte{byte(suspected)}):
+		e.setDoubt(suspected)
+	case len(earlier) > 0 || !e.env.FirstStart && e.env.Memory != nil && e.env.Continues == 0:
+		if e.setDoubt(unvouched); !e.blank.Pending() {
+			e.awaitOthers(2 * othersWait)
+		}
+	default:
+		e.setDoubt(noDoubt)
 	}
+}
+
+func (e *Escrow) setDoubt(d doubt) {
+	row := e.boot()
+	if e.doubt = d; d != noDoubt {
+		row = append(row, byte(d))
+	}
+	e.note(bootKey, row)
 }
 
 func (e *Escrow) boot() []byte { return binary.BigEndian.AppendUint64(nil, e.env.Boot.ID) }
@@ -110,6 +142,7 @@ func (e *Escrow) Share(own []byte) {
 	if was == nil {
 		e.repeat()
 	} else {
+		e.env.SyncVouched(func(error) {}) // No copy of the disk from before it passes for this one.
 		e.tellAll()
 	}
 }
@@ -119,6 +152,7 @@ func (e *Escrow) repeat() {
 		e.BecomeSure()
 	}
 	e.tellAll()
+	e.askThroughOthers()
 	if e.Sure() {
 		e.env.After(repeatEvery, e.repeat)
 	} else {
@@ -126,19 +160,47 @@ func (e *Escrow) repeat() {
 	}
 }
 
-// allHaveAnswered leaves out culprits, whose packets are dropped.
-func (e *Escrow) allHaveAnswered() bool {
-	return !slices.ContainsFunc(e.env.Manifest().Neighbours(e.env.Self), func(host core.HostID) bool {
-		return !e.answered[host] && !e.env.Standing.Quarantined(host)
+// awaited returns the neighbours that have yet to answer. It leaves out culprits, whose packets are dropped.
+func (e *Escrow) awaited() []core.HostID {
+	return slices.DeleteFunc(slices.Clone(e.env.Manifest().Neighbours(e.env.Self)), func(host core.HostID) bool {
+		return e.answered[host] || e.env.Standing.Quarantined(host)
 	})
+}
+
+func (e *Escrow) allHaveAnswered() bool { return len(e.awaited()) == 0 }
+
+func (e *Escrow) withinReach(host core.HostID) bool {
+	return e.linked.Has(int(host)) || !e.env.Outages.Hosts.Has(int(host))
+}
+
+// awaitOthers ends the wait once no neighbour that can be heard has yet to answer.
+func (e *Escrow) awaitOthers(atLeast time.Duration) {
+	until := e.env.Now() + withheldAfter
+	var look func()
+	look = func() {
+		if e.env.Now() < until && slices.ContainsFunc(e.awaited(), e.withinReach) {
+			e.env.After(lookEvery, look)
+		} else {
+			e.BecomeSure()
+		}
+	}
+	e.env.After(atLeast, look)
+}
+
+// askThroughOthers asks the neighbours whose links are down, once another has answered.
+func (e *Escrow) askThroughOthers() {
+	for _, host := range e.awaited() {
+		if !e.Sure() && len(e.answered) > 0 && !e.linked.Has(int(host)) {
+			e.env.Routes.Send(host, core.PortCredentials, core.ClassProof, []byte{askForCopy})
+		}
+	}
 }
 
 // BecomeSure ends the wait for neighbours. Call it when all credentials have been replaced anew.
 func (e *Escrow) BecomeSure() {
 	if !e.Sure() {
 		e.blank.Filled()
-		e.booted = false
-		e.note(bootKey, e.boot())
+		e.setDoubt(noDoubt)
 		e.Answered.Fire()
 	}
 }
@@ -168,7 +230,7 @@ func (e *Escrow) tell(neighbour core.HostID) bool {
 	}
 	if e.own != nil && !e.Sure() {
 		var question wire.Writer
-		question.Bool(e.env.NoStore || !e.blank.Pending())
+		question.Bool(e.env.NoStore || !e.blank.Pending() && !e.env.OldDisk)
 		e.sendAs(core.ClassProof, neighbour, askForCopy, question)
 	}
 	return len(e.own) > Header && e.send(neighbour, sendersCopy, e.own)
@@ -184,10 +246,12 @@ func (e *Escrow) sendAs(class core.Class, to core.HostID, kind byte, copied []by
 }
 
 func (e *Escrow) receive(p core.Packet) {
-	if p.Flooded || len(p.Path) != 2 || len(p.Payload) == 0 {
+	if p.Flooded || len(p.Payload) == 0 {
 		return
 	}
 	switch kind, copied := p.Payload[0], p.Payload[1:]; {
+	case len(p.Path) != 2:
+		e.receiveRelayed(p, kind, copied)
 	case kind == sendersCopy && len(copied) > Header:
 		e.keep(p.Origin, copied)
 	case kind == receiversCopy && e.own != nil:
@@ -197,7 +261,19 @@ func (e *Escrow) receive(p core.Packet) {
 	}
 }
 
-// mayAnswer lets a host with no store answer only another such, or one that has merely booted. Those have no sign of a loss, and must serve their gateways.
+// receiveRelayed takes what a relay could have forged or replayed. So a copy may add replacements, but ends no wait.
+func (e *Escrow) receiveRelayed(p core.Packet, kind byte, copied []byte) {
+	switch {
+	case kind == receiversCopy && e.own != nil && len(copied) > Header:
+		e.Returned.Fire(copied)
+	case kind == askForCopy && slices.Contains(e.env.Manifest().Neighbours(e.env.Self), p.Origin) && e.relayed.Take(p.Inlet(), e.env.Now(), askEvery, 2):
+		if kept := e.keptFor(p.Origin); kept != nil {
+			e.env.Routes.Reply(p, core.PortCredentials, core.ClassProof, append([]byte{receiversCopy}, kept...))
+		}
+	}
+}
+
+// mayAnswer lets a host with no store answer only another such, or one whose store is neither blank nor known to be old. Those have no sign of a loss, and must serve their gateways.
 func (e *Escrow) mayAnswer(question []byte) bool {
 	return !e.env.NoStore || wire.NewReader(question).Bool()
 }
@@ -210,7 +286,8 @@ func (e *Escrow) takeBack(from core.HostID, copied []byte) {
 	if e.answered[from] = true; e.allHaveAnswered() {
 		e.BecomeSure()
 	} else if first && !e.Sure() {
-		e.env.After(othersWait, e.BecomeSure)
+		e.askThroughOthers()
+		e.awaitOthers(othersWait)
 	}
 	if bytes.Equal(copied, e.own) {
 		for _, done := range e.waiters {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/escrow"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -142,22 +143,106 @@ func TestMachineThatHasBootedTakesNoCredentialUntilANeighbourHasAnswered(t *test
 }
 
 func TestFolderThatIsMovedBackWithNoBootRevivesNoCredential(t *testing.T) {
-	tooltest.ExpectFailure(t, "KS4", "works again")
 	if sureAloneAfterAnImage(t, 1) {
 		t.Error("the replaced credential works again")
 	}
 }
 
-func TestHostThatRestartsWhileCutOffServesItsAgents(t *testing.T) { wantServedAlone(t, 1) }
+func TestHostThatRestartsWhileCutOffServesItsAgents(t *testing.T) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b"), Stopped: true})
+	a := mesh.Host("a")
+	a.Boot = 1
+	for _, record := range [][]byte{nothing, replaced, replaced} {
+		a.Start()
+		a.Do(func(n *node.Node) {
+			n.Escrow.Found([]byte("stamp"))
+			n.Escrow.Share(record)
+			n.Escrow.Share(replaced)
+		})
+		if !a.Node.Escrow.Sure() {
+			t.Fatal("it refuses its agents")
+		}
+		mesh.Run(5 * time.Second)
+		a.Crash()
+	}
+}
 
 func TestMachineThatBootsWhileCutOffServesItsAgents(t *testing.T) {
 	tooltest.ExpectFailure(t, "BC4", "refuses its agents")
-	wantServedAlone(t, 2)
+	if !sureAloneAfterAnImage(t, 2) { // An image is byte for byte the disk of a host on which nothing was replaced.
+		t.Error("it refuses its agents")
+	}
 }
 
-// wantServedAlone starts from an image, since that is byte for byte the disk of a host on which nothing was replaced.
-func wantServedAlone(t *testing.T, boot uint64) {
-	if !sureAloneAfterAnImage(t, boot) {
-		t.Error("it refuses its agents")
+// restoreBeside restores a after a replacement that b has missed and c knows of. It returns how long a then waits, and whether it has learned of it by then.
+func restoreBeside(t *testing.T, trouble func(mesh *sim.Mesh, a, b, c *sim.Host)) (waited time.Duration, learned bool) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b a-c b-c"), Build: func(env *core.Env) *node.Node {
+		n := node.New(env)
+		env.Started.Watch(n.Watch.Start)
+		return n
+	}})
+	a, b, c := mesh.Host("a"), mesh.Host("b"), mesh.Host("c")
+	a.Crash()
+	a.Boot = 1
+	a.Start()
+	memory := a.Node.Env.Memory
+	a.Do(func(n *node.Node) {
+		n.Escrow.Found([]byte("stamp"))
+		n.Escrow.Share(nothing)
+	})
+	mesh.Run(5 * time.Second)
+	image := a.Disk.Copy()
+	b.Crash()
+	a.Do(func(n *node.Node) { n.Escrow.Share(replaced) })
+	mesh.Run(5 * time.Second)
+	a.Crash()
+	b.Start()
+	memory.Write(nil) // As in a new container: nothing shows the restore.
+	trouble(mesh, a, b, c)
+	mesh.Run(10 * time.Second)
+	a.Disk = image
+	a.Start()
+	a.Do(func(n *node.Node) {
+		n.Escrow.Found([]byte("stamp"))
+		n.Escrow.Returned.Watch(func(copied []byte) { learned = bytes.Equal(copied, replaced) })
+		n.Escrow.Share(nothing)
+	})
+	began := mesh.Now()
+	if !mesh.RunUntil(11*time.Second, a.Node.Escrow.Sure) {
+		t.Fatal("one neighbour keeps it from serving its agents")
+	}
+	return mesh.Now() - began, learned
+}
+
+func TestRestoredHostAwaitsEachNeighbourThatCanBeHeard(t *testing.T) {
+	slow := func(mesh *sim.Mesh, a, b, c *sim.Host) {
+		mesh.Link(a.ID, c.ID).Delay, mesh.Link(b.ID, c.ID).Delay = 2*time.Second, 2*time.Second
+	}
+	for name, trouble := range map[string]func(mesh *sim.Mesh, a, b, c *sim.Host){
+		"its links are slow":           slow,
+		"its link to the host is down": func(mesh *sim.Mesh, a, _, c *sim.Host) { mesh.Silence(a.ID, c.ID, true) },
+		"the first to answer has no store": func(mesh *sim.Mesh, a, b, c *sim.Host) {
+			slow(mesh, a, b, c)
+			a.Boot++
+			b.StartWithoutStore()
+		},
+	} {
+		if _, learned := restoreBeside(t, trouble); !learned {
+			t.Errorf("%s: the replaced credential works again", name)
+		}
+	}
+}
+
+func TestNoNeighbourHoldsUpARestoredHostForLong(t *testing.T) {
+	restoreBeside(t, func(_ *sim.Mesh, _, _, c *sim.Host) { c.Node.Env.Ports[core.PortCredentials] = func(core.Packet) {} })
+	if waited, _ := restoreBeside(t, func(_ *sim.Mesh, _, _, c *sim.Host) { c.Crash() }); waited > 2500*time.Millisecond {
+		t.Errorf("it waits %v for a dead one", waited)
+	}
+}
+
+func TestRestoredHostRevivesNoCredentialWhileAllWhoKnowAreDown(t *testing.T) {
+	tooltest.ExpectFailure(t, "KS4", "works again")
+	if _, learned := restoreBeside(t, func(_ *sim.Mesh, _, _, c *sim.Host) { c.Crash() }); !learned {
+		t.Error("the replaced credential works again")
 	}
 }
