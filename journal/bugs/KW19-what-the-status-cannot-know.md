@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Watching): `status` cannot name suspects for up to four minutes after a start or an outage, which the console does not say, and a lasting outage can make a healthy relay look suspect.
+Known issue (Watching): `status` cannot name suspects for up to four minutes after a start or an outage, and a lasting outage can make a healthy relay look suspect.
 
 Found by a model's reading of the journal. While any host was down, no suspect was shown. An opener could make others say that voting had stopped. "Ready" did not mean a path to a quorum.
 
@@ -23,6 +23,6 @@ And agents that had all stopped still counted towards the winning share. See `wa
 **A false stop that the simulator found,** in 2 of 8,000 schedules: a host reported a fault and voted all the same, so an opener that had just saved a round counted no quorum. A host in the last tally now counts, unless its fault came later.
 `TestHostThatVotesInSpiteOfTheFaultThatItReportsLeavesNoFalseStop`.
 
-**While suspects are hidden** `status` says that it cannot tell, where it said that none is known: `TestStatusSaysWhenItCannotJudgeSuspects`. A relay that drops a packet and one whose next hop has just died look the same to the sender. `TestRelaysAreJudgedRightAfterAnOutage` is the expected failure.
+**While suspects are hidden** `status` and the console say that the host cannot tell, where they said that none is known: `TestStatusSaysWhenItCannotJudgeSuspects`, and in a browser `TestAHostThatHasJustStartedSaysThatItCannotJudgeSuspects`. A relay that drops a packet and one whose next hop has just died look the same to the sender. `TestRelaysAreJudgedRightAfterAnOutage` is the expected failure.
 
 **Cost.** A lasting outage can make a healthy relay look suspect.

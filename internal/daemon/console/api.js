@@ -14,7 +14,7 @@
  *   periodNs: string, offsetNs: string, marks: MarkView[], incidents: IncidentView[], missing: string[], concerns: string[]}} AuthorityView
  * @typedef {{a: string, b: string}} LinkView
  * @typedef {{host: string, network: string, manifest: string, hosts: number, linksUp: number, uptimeS: string, taken: string, readiness: {ready: boolean, reasons: string[]},
- *   troubled: HostView[], linksDown: LinkView[], authorities: AuthorityView[], concerns: string[]}} StatusView
+ *   troubled: HostView[], linksDown: LinkView[], authorities: AuthorityView[], concerns: string[], suspectsUnknown: boolean}} StatusView
  * @typedef {{result: RoundView, findings: {text: string, basis: string}[], seats: SeatView[], missing: string[], missingKnown: boolean, certified: boolean}} WhyView
  */
 

@@ -81,7 +81,7 @@ class MeshConsole {
     map.paint(map.graph.hosts.map((name) => states.get(name) ?? "ok"), status.authorities.flatMap((a) => index.get(a.acting) ?? []),
       status.linksDown.map(({ a, b }) => ({ a: index.get(a) ?? 0, b: index.get(b) ?? 0, state: "down" })));
     this.showHeader(status);
-    fill(element("#concerns"), [status.troubled, status.concerns], () => attentionLines(status, this.open));
+    fill(element("#concerns"), [status.troubled, status.concerns, status.suspectsUnknown], () => attentionLines(status, this.open));
     element("#shedding").hidden = orders.length + elsewhere.length === 0;
     fill(element("#shedding"), [orders, elsewhere], () => [...orders.flatMap((view) => sheddingPanel(view, this.open)), ...elsewhere.map(unseenOrders)]);
     this.showAuthorities(status);

@@ -125,6 +125,7 @@ function attentionLines(status, open) {
     if (hosts.length) lines.push(make("p", "", badge(state === "down" ? "BASIS_CLAIMED" : hosts[0].basis), ` ${hosts.length} ${state}: `, ...hostLinks(hosts.map((h) => h.name), open)));
   }
   lines.push(...status.concerns.filter((text) => !STATE_CONCERN.test(text)).map((text) => make("p", "", text)));
+  if (status.suspectsUnknown) lines.push(make("p", "hint", "So soon after a start or an outage, this host cannot tell whether any relay is suspect."));
   if (!lines.length) lines.push(make("p", "hint", "No host is quarantined, a twin or a suspect here, and none reports a fault."));
   const revoked = status.troubled.filter((host) => host.state === "STATE_RETIRED" && host.evidence).map((host) => host.name);
   return revoked.length ? [...lines, make("p", "hint", "Revoked, with evidence against them: ", ...hostLinks(revoked, open))] : lines;

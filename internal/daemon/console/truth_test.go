@@ -221,3 +221,16 @@ func TestTheConsoleOutlastsAHugeCredentialAndAnotherNetworkAtItsAddress(t *testi
 		t.Errorf("the map shows %q", names)
 	}
 }
+
+func TestAHostThatHasJustStartedSaysThatItCannotJudgeSuspects(t *testing.T) {
+	tooltest.Slow(t)
+	t.Parallel()
+	mesh, page := watched(t, sim.Layout("a-b b-c c-d d-a"), "b", "c", "d")
+	page.Await("#ready", "is able to vote")
+	mesh.Stop("a") // The browser may have taken long to start.
+	mesh.Start("a")
+	page.Await("#attention", "cannot tell whether any relay is suspect")
+	if text := page.MustElement("#attention").MustText(); strings.Contains(text, "or a suspect here") {
+		t.Error(text)
+	}
+}
