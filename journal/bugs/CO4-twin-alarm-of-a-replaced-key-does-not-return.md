@@ -1,12 +1,11 @@
 # CO4: a twin alarm about a replaced key does not return to a recovered host
 
-State: open
-
-Known issue (Dealing with an intruder): A host that has lost its data does not get back twin alarms about keys that were replaced, and `incident` there counts none.
+State: fixed
 
 Found by a model-run test of the operator's tools.
 
 - **How it showed.** After a twin, a rotation and the loss of an archiver's disk, its report had no alarm, and exited with 0. Other hosts had the alarm.
-- **Cause.** Hosts pass on, and take, only alarms about a present key.
-- **Fix.** None has been tried. Whoever holds a replaced key could make such an alarm at any later time, so one that is handed back must not page.
-- **Tests.** `TestAlarmOfAReplacedKeyReturnsToAHostThatHasLostItsDisk` is the expected failure.
+- **Cause.** Hosts passed on, and took, only alarms about a present key.
+- **Fix.** Hosts also keep and pass on one conclusive alarm for each key that was replaced or revoked. Whoever holds such a key could make one at any later time, so it is listed and exported, but raises no event and no page.
+- **Cost.** One row of up to 9 kB for each such key. Agents that follow alarms get these too.
+- **Tests.** `TestAlarmOfAReplacedKeyReturnsToAHostThatHasLostItsDisk`.

@@ -908,7 +908,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [CO1](CO1-withdrawing-one-manifest-forgot-another.md) | Withdrawing one manifest forgot another with its number | fixed |
 | [CO2](CO2-stale-archive-clears-a-relay.md) | A stale archive cleared a host that was then a relay | fixed |
 | [CO3](CO3-cut-off-host-clears-a-relay.md) | A host that was cut off cleared a relay | fixed |
-| [CO4](CO4-twin-alarm-of-a-replaced-key-does-not-return.md) | A twin alarm about a replaced key does not return to a recovered host | open |
+| [CO4](CO4-twin-alarm-of-a-replaced-key-does-not-return.md) | A twin alarm about a replaced key does not return to a recovered host | fixed |
 | [CO5](CO5-incidents-folder-is-read-less-strictly.md) | An incident's folder was read less strictly than an archive | fixed |
 | [CR1](CR1-id-saved-twice-after-two-handovers.md) | An id was saved twice after two handovers | fixed |
 | [CR2](CR2-saved-tally-behind-open-slots.md) | A saved tally stayed overdue behind 32 open slots | fixed |

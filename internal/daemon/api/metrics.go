@@ -176,8 +176,10 @@ func (r *readings) addFaults(hosts survey) {
 	}
 	r.add("hosts_unsettled", "Hosts whose earlier key is proved guilty, and that have been neither readmitted nor revoked since.", float64(len(hosts.unsettled())))
 	twinAge := math.Inf(1)
-	if twins := hosts.node.Presence.Twins(); len(twins) > 0 {
-		twinAge = hosts.node.Env.Wall().Sub(twins[len(twins)-1].Received).Seconds()
+	for _, twin := range hosts.node.Presence.Twins() {
+		if !twin.Bygone {
+			twinAge = hosts.node.Env.Wall().Sub(twin.Received).Seconds()
+		}
 	}
 	r.add("twin_alarm_age_seconds", "How long ago this host learned of its newest twin alarm.", twinAge)
 	r.add("mesh_clocks_apart", "Pairs of neighbours whose clocks differ, with neither outvoted.", float64(len(hosts.watch.ClocksApart())))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/incarnation"
+	"github.com/quarantine-mesh/qmesh/internal/format/keys"
 	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/audit/gossip"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
@@ -39,13 +40,19 @@ const (
 	itemFirstAlarm
 	itemLatestAlarm
 	numItems
+	// itemFormerAlarm is about a key that the host no longer uses.
+	itemFormerAlarm
 )
 
 // keyOf ends with a part of the host's key, so that a new key's items have an allowance of their own.
-func (x *exchange) keyOf(host core.HostID, what item) (key gossip.Key) {
+func (x *exchange) keyOf(host core.HostID, what item) gossip.Key {
+	return itemKey(host, what, x.env.Manifest().Hosts[host].Key)
+}
+
+func itemKey(host core.HostID, what item, public keys.Public) (key gossip.Key) {
 	binary.LittleEndian.PutUint32(key[:], uint32(host))
 	key[4] = byte(what)
-	copy(key[5:], x.env.Manifest().Hosts[host].Key[:])
+	copy(key[5:], public[:])
 	return key
 }
 
@@ -93,7 +100,7 @@ func (x *exchange) held(host core.HostID, what item) []byte {
 	return nil
 }
 
-// items leaves out quarantined hosts, which have no claim on other hosts' links.
+// items leaves out the present keys of quarantined hosts, which have no claim on other hosts' links.
 func (x *exchange) items(yield func(gossip.Key, []byte) bool) {
 	for host := range core.HostID(len(x.env.Manifest().Hosts)) {
 		for what := range numItems {
@@ -103,10 +110,22 @@ func (x *exchange) items(yield func(gossip.Key, []byte) bool) {
 			}
 		}
 	}
+	for twin := range x.presence.formerAlarms {
+		if !yield(itemKey(twin.Host, itemFormerAlarm, twin.Key), twin.Key[:]) { // Any about that key is as good.
+			return
+		}
+	}
 }
 
 func (x *exchange) packet(key gossip.Key) []byte {
 	what := item(key[4])
+	if what == itemFormerAlarm {
+		for twin := range x.presence.formerAlarms {
+			if key == itemKey(twin.Host, what, twin.Key) {
+				return EncodeAlarm(twin.Evidence)
+			}
+		}
+	}
 	held := x.held(core.HostID(binary.LittleEndian.Uint32(key[:])), what)
 	switch {
 	case held == nil:

@@ -15,8 +15,8 @@ import (
 
 // Presence implements core.Presence.
 type Presence struct {
-	// Alarmed fires for each new twin alarm.
-	Alarmed core.Event[*Twin]
+	// Alarmed fires for each new twin alarm about a key in use, and Recalled for one about any other.
+	Alarmed, Recalled core.Event[*Twin]
 
 	env       *core.Env
 	hosts     []*entry // By host. The manifest bounds it.

@@ -11,7 +11,6 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
-	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
 func TestHostWhoseKeySignedTheLastNumberHaltsUntilItHasANewKey(t *testing.T) {
@@ -71,7 +70,6 @@ func TestAlarmOfEachKeyOutlastsARestart(t *testing.T) {
 func TestAlarmReturnsToAHostThatHasLostItsDisk(t *testing.T) { wantAlarmBack(t, false) }
 
 func TestAlarmOfAReplacedKeyReturnsToAHostThatHasLostItsDisk(t *testing.T) {
-	tooltest.ExpectFailure(t, "CO4", "the alarm is gone")
 	wantAlarmBack(t, true)
 }
 
@@ -91,9 +89,17 @@ func wantAlarmBack(t *testing.T, rotated bool) {
 	mesh.Run(10 * time.Second)
 	a.Crash()
 	a.Disk = sim.NewDisk()
-	a.Start()
-	mesh.Run(time.Minute)
-	if len(a.Node.Presence.Twins()) == 0 {
-		t.Error("the alarm is gone")
+	for range 2 {
+		a.Start()
+		mesh.Run(time.Minute)
+		twins := a.Node.Presence.Twins()
+		if len(twins) != 1 || len(a.Node.Feed.Alarms()) != 1 {
+			t.Fatal("the alarm is gone")
+		}
+		if twins[0].Bygone != rotated {
+			t.Errorf("it is bygone: %v", twins[0].Bygone)
+		}
+		a.Crash()
+		mesh.Partition(a.ID)
 	}
 }

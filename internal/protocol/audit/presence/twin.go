@@ -43,6 +43,8 @@ type Twin struct {
 	incarnation.Twin
 	// Received is when this host learned of it, by its own wall clock.
 	Received time.Time
+	// Bygone says that its key was out of use when this incarnation learned of it.
+	Bygone bool
 }
 
 // Compare implements core.Presence.
@@ -85,7 +87,7 @@ func (p *Presence) loadAlarms() {
 		r := wire.NewReader(value)
 		received := time.UnixMilli(r.Int())
 		if twin, err := incarnation.VerifyTwin(p.env.Chain, r.Rest()); err == nil {
-			p.hold(&Twin{*twin, received})
+			p.hold(&Twin{*twin, received, !p.env.Manifest().Trusts(twin.Host, twin.Key)})
 		}
 		return true
 	})
@@ -100,8 +102,12 @@ func (p *Presence) hold(twin *Twin) {
 	if e.twin == nil || present && (e.first == nil || conclusive && twin.Newer.Compare(e.twin.Newer) > 0) {
 		p.twins = append(slices.DeleteFunc(p.twins, sameKey), twin)
 		e.twin = twin
-	} else if !slices.ContainsFunc(p.twins, sameKey) {
+	} else if at := slices.IndexFunc(p.twins, sameKey); at < 0 {
 		p.twins = append(p.twins, twin)
+	} else if twin.Kind.Conclusive() && !p.twins[at].Kind.Conclusive() {
+		if p.twins[at] = twin; sameKey(e.twin) {
+			e.twin = twin
+		}
 	}
 	if conclusive && (e.first == nil || twin.Newer.Compare(e.first.Newer) < 0) {
 		e.first = twin
@@ -112,11 +118,16 @@ func (p *Presence) hold(twin *Twin) {
 func (p *Presence) wantsAlarm(evidence []byte) bool {
 	r := wire.NewReader(evidence)
 	kind, older, newer := incarnation.TwinKind(r.Byte()), core.ReadStatement(r, ""), core.ReadStatement(r, "")
-	if r.Finish() != nil || len(evidence) > maxTwinEvidence || !p.current(&newer) || p.env.Standing.Quarantined(newer.Host) {
+	if r.Finish() != nil || len(evidence) > maxTwinEvidence {
 		return false
+	}
+	if !p.current(&newer) {
+		return kind.Conclusive() && p.lacksFormerAlarm(&newer)
 	}
 	e := p.entry(newer.Host)
 	switch {
+	case p.env.Standing.Quarantined(newer.Host):
+		return false
 	case e.twin == nil || e.twin.Key != p.env.Manifest().Hosts[newer.Host].Key || e.first == nil && kind.Conclusive():
 		return true
 	case e.first != nil && !kind.Conclusive():
@@ -136,9 +147,13 @@ func (p *Presence) raise(evidence []byte) {
 	if err != nil {
 		return
 	}
-	twin := &Twin{*verified, p.env.Wall()}
+	if !p.env.Manifest().Trusts(verified.Host, verified.Key) {
+		p.keepFormerAlarm(verified)
+		return
+	}
+	twin := &Twin{Twin: *verified, Received: p.env.Wall()}
 	e := p.entry(twin.Host)
-	key := binary.BigEndian.AppendUint64(nil, uint64(twin.Host))
+	key := alarmKey(twin.Host)
 	if e.twin != nil && e.twin.Key != twin.Key {
 		p.storeAlarm(slices.Concat(key, e.twin.Key[:]), e.twin)
 	}
@@ -153,6 +168,8 @@ func (p *Presence) raise(evidence []byte) {
 	p.env.Log.Warn("twin alarm", siem.Twin.By(p.env.Manifest().Hosts[twin.Host].Name), "alarm", twin.Explain(p.env.Chain))
 	p.Alarmed.Fire(twin)
 }
+
+func alarmKey(host core.HostID) []byte { return binary.BigEndian.AppendUint64(nil, uint64(host)) }
 
 func (p *Presence) storeAlarm(key []byte, twin *Twin) {
 	var value wire.Writer

@@ -31,6 +31,7 @@ func (f *Feed) watchAlarms(proofs *quarantine.Keeper, twins *presence.Presence) 
 		}
 		proofs.Added.Watch(onProof)
 		twins.Alarmed.Watch(onTwin)
+		twins.Recalled.Watch(onTwin)
 	})
 }
 
