@@ -747,7 +747,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [XU18](XU18-pruned-id-is-called-another-question.md) | Pruned id is called another question | fixed |
 | [XU19](XU19-recovered-desk-invents-an-outage.md) | A recovered desk invented an outage | fixed |
 | [XU20](XU20-backup-from-before-a-renumbering-never-connects.md) | Backup from before a renumbering never connects | fixed |
-| [XV2](XV2-frozen-agents-look-well.md) | Frozen agents look well while no round is held | open |
+| [XV2](XV2-frozen-agents-look-well.md) | Frozen agents look well while no round is held | partly fixed |
 | [XV6](XV6-outage-reads-as-ended.md) | A lasting outage read as ended | fixed |
 | [XV7](XV7-spare-beside-no-agents.md) | A host was to spare with no agent left | fixed |
 | [XV9](XV9-banner-covers-the-megawatts.md) | The warning covered the last known MW | fixed |

@@ -42,6 +42,8 @@ type connection struct {
 	knocker
 	// remote says that it is under TLS, and so may cross a network, which can hide that the caller has hung up.
 	remote bool
+	// pinged says that it speaks HTTP/2.
+	pinged atomic.Bool
 	// polled is the socket, once the loop has taken it over. The door's lock guards it.
 	polled socket.Polled
 	door   *door

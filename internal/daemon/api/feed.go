@@ -29,6 +29,9 @@ type feed struct {
 type follower struct {
 	who      caller
 	interest *qmeshv1.FollowRequest
+	// conn carries it, and had brought taken bytes at the last look.
+	conn  *connection
+	taken int64
 	// deliver must not block. It returns false if the follower is too far behind to take more.
 	deliver func(*qmeshv1.Events) bool
 	// end is called once, unless the follower detaches first.
@@ -40,6 +43,7 @@ type follower struct {
 func newFeed(n *node.Node) *feed {
 	f := &feed{node: n, follows: map[caller]map[*follower]bool{}}
 	f.last.messages = map[bool]*qmeshv1.Result{}
+	f.keepNotingListeners()
 	return f
 }
 
@@ -52,6 +56,7 @@ func (f *feed) attach(who *follower) {
 		f.follows[who.who] = map[*follower]bool{}
 	}
 	f.follows[who.who][who] = true
+	f.noteListener(who)
 	i := who.interest
 	who.inner = follow.Follower{
 		Request: follow.Request{

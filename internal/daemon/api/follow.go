@@ -22,7 +22,7 @@ func (s *Server) follow(ctx context.Context, interest *qmeshv1.FollowRequest, vi
 	batches := make(chan *qmeshv1.Events, maxUnsent)
 	var ended error
 	who := &follower{
-		who: callerOf(ctx), interest: interest,
+		who: callerOf(ctx), interest: interest, conn: connectionOf(ctx),
 		deliver: func(events *qmeshv1.Events) bool {
 			select {
 			case batches <- events:

@@ -215,7 +215,7 @@ func (r *readings) addAuthority(a *qmeshv1.AuthorityView, now time.Time) {
 		add("spare_hosts", "How many more voting hosts the authority can lose; negative without a quorum. Absent while this host cannot tell.", float64(a.GetSpare()))
 	}
 	add("quiet", "1 if the authority's rounds came regularly, and have stopped.", oneIf(a.GetQuiet()))
-	add("silent_agents", "Agents that have not voted on the last four motions that their hosts showed them.", float64(len(a.GetSilentAgents())))
+	add("silent_agents", "Agents that have not voted on the last four motions that their hosts showed them, or that no longer listen for motions.", float64(len(a.GetSilentAgents())))
 	for _, last := range a.GetMarks() {
 		add("last_round_age_seconds", "Time since the authority's last round opened.", now.Sub(last.GetOpened().AsTime()).Seconds())
 		add("last_round_saved", "1 if that round was saved.", oneIf(last.GetState() == qmeshv1.State_STATE_SAVED))

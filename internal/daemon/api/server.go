@@ -189,14 +189,20 @@ func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler)
 	// Requests end only once their connections are closed. Their callers would otherwise be told "canceled", which is a refusal.
 	requests, endRequests := context.WithCancel(context.WithoutCancel(ctx))
 	server := &http.Server{
-		Handler:           handler,
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			connectionOf(r.Context()).pinged.Store(r.ProtoMajor == 2)
+			handler.ServeHTTP(w, r)
+		}),
 		BaseContext:       func(net.Listener) context.Context { return requests },
 		ConnContext:       withConnection,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		Protocols:         new(http.Protocols),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReadFrameSize: maxFrame, MaxReceiveBufferPerConnection: receiveWindow},
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 1024, MaxReadFrameSize: maxFrame, MaxReceiveBufferPerConnection: receiveWindow,
+			SendPingTimeout: pingAfter, PingTimeout: pingPatience,
+		},
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)

@@ -227,7 +227,7 @@ func (s *session) follow(id uint64, who caller, interest *qmeshv1.FollowRequest)
 	}
 	release := sync.OnceFunc(func() { who.share.adjust(decodedBytes, -weight) })
 	f := &follower{
-		who: who, interest: interest,
+		who: who, interest: interest, conn: s.conn,
 		deliver: func(events *qmeshv1.Events) bool {
 			if s.full() {
 				return false

@@ -231,7 +231,7 @@ func (j *judge) voters() {
 	})
 	// Agents that are only slow have several motions unanswered too, and their rounds are won.
 	last, _ := j.Last()
-	lastWon := last.State == round.Saved && !last.Undecided
+	lastWon := last.State == round.Saved && !last.Undecided && j.w.env.Wall().Sub(last.Opened) < j.spec().Deadline+goneAfter*tick
 	if j.Spare >= 0 && (!j.electorate.Wins(present) || !j.electorate.Wins(voting) && !lastWon) {
 		j.Spare = 0
 		j.note(Stop, TooFewAgents, voting)

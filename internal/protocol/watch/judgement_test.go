@@ -200,14 +200,28 @@ func TestNoSpareIsCountedOnVotersBehindAConfinedHost(t *testing.T) {
 	}
 }
 
-// TestVotingHasStoppedOnceTooFewAgentsVoteThoughTheirHostsRunOn is the control.
 func TestAgentsThatStopWhileNoRoundIsHeldNeedAttention(t *testing.T) {
-	tooltest.ExpectFailure(t, "XV2", "nothing needs attention")
 	w := newWorld(t, outsider(8, 3))
 	w.rounds(1)
 	for _, h := range w.Hosts {
+		h.Do(func(n *node.Node) { n.Watch.Listens(manifest.AgentID(h.ID)) })
 		w.thinks[h.ID] = time.Hour
 	}
+	if w.Run(time.Minute); len(w.watches[4].Judge(0).Findings) == 0 {
+		t.Error("nothing needs attention, though no agent would vote")
+	}
+	w.wantGrave(4, watch.Stop, watch.TooFewAgents)
+	for _, h := range w.Hosts {
+		h.Crash()
+		h.Start()
+	}
+	w.Run(time.Minute)
+	w.wantGrave(4, watch.Stop, watch.TooFewAgents)
+}
+
+func TestAgentsThatHaveNeverListenedNeedAttention(t *testing.T) {
+	tooltest.ExpectFailure(t, "XV2", "nothing needs attention")
+	w := newWorld(t, outsider(8, 3))
 	if w.Run(time.Minute); len(w.watches[4].Judge(0).Findings) == 0 {
 		t.Error("nothing needs attention, though no agent would vote")
 	}

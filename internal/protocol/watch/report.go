@@ -101,7 +101,7 @@ func byVoter(a, b round.Voter) int {
 
 // Own returns what is wrong with this host now.
 func (w *Watch) Own() *Report {
-	own := &Report{Skewed: w.skewed()}
+	own := &Report{Skewed: w.skewed(), Silent: w.goneVoters()}
 	for _, host := range w.env.Manifest().Neighbours(w.env.Self) {
 		if w.lost(host) {
 			own.Lost = append(own.Lost, host)
@@ -113,6 +113,7 @@ func (w *Watch) Own() *Report {
 		}
 	}
 	slices.SortFunc(own.Silent, byVoter)
+	own.Silent = slices.Compact(own.Silent)
 	for id := range manifest.AuthorityID(len(w.env.Manifest().Authorities)) {
 		if c, found := w.rounds.History.Log(id).Conflict(); found {
 			own.Conflicts = append(own.Conflicts, tally.Slot{Authority: id, Number: c.Slot})
