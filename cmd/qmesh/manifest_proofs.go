@@ -21,16 +21,22 @@ import (
 )
 
 // proofsFlags returns the function that brings the office a running host's proofs against those whose keys a draft rotates.
-// A signed rotation of a convicted key could free the culprit, even if no honest host would publish it.
+// A signed rotation of a convicted key could free the culprit, even if no honest host would publish it. It also checks what a revocation would follow.
 func proofsFlags(command *cobra.Command, office *config.Folder) func(*manifest.Chain, *manifest.Body) error {
-	source := command.Flags().String("proofs-from", "", "for a rotation: the `folder` of a running host, whose proofs the office fetches")
+	source := command.Flags().String("proofs-from", "", "for a rotation or a revocation: the `folder` of a running host, which gives its proofs and says what has been published")
 	host := apiFlags(command, (*config.Folder)(source), "--proofs-from")
-	offline := command.Flags().Bool("offline", false, "for a rotation: ask no host, since the hosts' proofs have been brought to the office's folder \"proofs\"")
+	offline := command.Flags().Bool("offline", false, "ask no host, since all manifests have been published, and the hosts' proofs have been brought to the office's folder \"proofs\"")
 	return func(chain *manifest.Chain, draft *manifest.Body) error {
+		if chain == nil {
+			return nil
+		}
 		rotated := enrol.Rotated(chain, draft)
 		if *source == "" && host.api == "" {
-			if *offline || len(rotated) == 0 {
+			if *offline {
 				return nil
+			}
+			if len(rotated) == 0 {
+				return checkBaseAlone(chain, draft)
 			}
 			return fmt.Errorf("the draft rotates %s, and the office must know whether an old key has been convicted: name a running host with --proofs-from or --api. "+
 				"Or bring the hosts' proofs to %s, as enrol.yml does, and give --offline", draft.HostNames(rotated), office.Proofs())
@@ -45,7 +51,7 @@ func proofsFlags(command *cobra.Command, office *config.Folder) func(*manifest.C
 				return fmt.Errorf("fetching the proofs: %w", err)
 			}
 		}
-		return nil
+		return checkBaseAt(command.Context(), host, chain, draft)
 	}
 }
 

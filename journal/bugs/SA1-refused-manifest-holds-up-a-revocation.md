@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Changing the network): A signed manifest that `publish` refuses holds up a later revocation, until both are withdrawn and the revocation is signed again.
+Known issue (Changing the network): A signed manifest that `publish` refuses can hold up a later revocation that was drafted without asking a host, until both are withdrawn and the revocation is signed again.
 
 Found by a model-run test of the fixes to manifests, on real hosts. The check of [FH1](FH1-moved-authority-leaves-its-history.md) caused it: version 3 published both, and lost the tallies.
 
@@ -19,5 +19,8 @@ Found by a model-run test of the fixes to manifests, on real hosts. The check of
 
 **Second fix.** A retirement is judged before it is signed, and never again, so it holds up nothing. See [one-door](../one-door.md).
 `publish` can still refuse a rotation, a readmission, a move or a forced handover, and the way past those is to withdraw them. `TestSignedRetirementIsNeverRefusedAndHoldsUpNoRevocation` replaces the expected failure, whose manifest can no longer be signed.
+
+**Third fix.** `draft` refuses a revocation behind a manifest that only `publish` can judge, unless a running host has that. So the operator hears of it before anybody signs.
+With no host named, it doubts only the office's newest manifest, and wants a host or `--offline`. That is the cost: one more flag for a revocation that directly follows a rotation, a readmission, a move or a switch. `TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse`.
 
 **Not built.** `draft --revoke` could withdraw refused manifests by itself. But it cannot learn that no host has one, since the stolen host and any that is off give no answer, and a wrong guess forks the chain. `TestRevocationIsPublishedAfterAManifestThatWasRefused` is the expected failure.

@@ -50,6 +50,15 @@ func (j *Judge) FromNewcomer(offer Offer) error {
 	return refuse("its manifest %d retires a host, replaces a key, moves an agent or switches releases, and has not been published: run `qmesh manifest publish`", offer.unjudged)
 }
 
+// HoldsUp returns the first of a chain's manifests after held that Publish may refuse, if a draft behind them revokes a host. Otherwise it returns 0.
+func HoldsUp(chain *manifest.Chain, held uint64, draft *manifest.Body) (uint64, error) {
+	if len(newStep(chain.Latest(), draft).revoked()) == 0 || held >= chain.Latest().Number {
+		return 0, nil
+	}
+	offer, err := NewOffer(chain, max(held, 1))
+	return offer.unjudged, err
+}
+
 // unjudged returns how far past held a chain can be taken without Publish: up to the last manifest that must be, and on until one needs it.
 func unjudged(longer *manifest.Chain, held uint64, must func(*step) bool) (uint64, error) {
 	through := held

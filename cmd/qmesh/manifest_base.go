@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/change"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+)
+
+// Manifests go in order. A revocation that is signed behind one which `publish` refuses must be signed again, and the stolen host stays meanwhile.
+
+// checkBaseAlone is for an office that asks no host. It doubts only its newest manifest.
+func checkBaseAlone(chain *manifest.Chain, draft *manifest.Body) error {
+	number, err := change.HoldsUp(chain, chain.Latest().Number-1, draft)
+	if err != nil || number == 0 {
+		return err
+	}
+	return fmt.Errorf("the revocation can only follow manifest %d, which `publish` may refuse. If that has been published, give --offline. "+
+		"Or name a running host to ask, with --proofs-from or --api", number)
+}
+
+func checkBaseAt(ctx context.Context, host *target, chain *manifest.Chain, draft *manifest.Body) error {
+	if number, err := change.HoldsUp(chain, 1, draft); err != nil || number == 0 {
+		return err
+	}
+	described, err := ask(ctx, host, agentService, agentCalls.Describe, &qmeshv1.DescribeRequest{})
+	if err != nil {
+		return fmt.Errorf("asking which manifests have been published: %w. Name another host, or give --offline in its place", err)
+	}
+	number, err := change.HoldsUp(chain, described.GetManifest(), draft)
+	if err != nil || number == 0 {
+		return err
+	}
+	return fmt.Errorf("that host lacks manifest %d, which would hold up the revocation. Publish it first. "+
+		"If that is refused, delete it and any later ones from the office's manifests, and draft the revocation alone", number)
+}
