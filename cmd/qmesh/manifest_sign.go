@@ -56,7 +56,7 @@ func newManifestSignCommand() *cobra.Command {
 	}
 	folder, all := folderFlag(command), allFlag(command)
 	signer := addSignerFlags(command)
-	command.Flags().StringVar(&withdrawn, "withdrawn", "", "the `hash` of another manifest with this number that the key has signed, and that no host will keep; put commas between several")
+	command.Flags().StringVar(&withdrawn, "withdrawn", "", "the `hash` of another manifest with this number or a later one that the key has signed, and that no host will keep; put commas between several")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		chain, err := officeChain(*folder)
 		if err != nil {

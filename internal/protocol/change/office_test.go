@@ -102,11 +102,27 @@ func TestKeySignsOneManifestOfEachNumber(t *testing.T) {
 	_, err := record[1:].With(rival, "") // Other keys signed the second, and this office has lost it.
 	w.want("already signed manifest 3", err)
 
-	record = tooltest.Must(record.With(rival, second.Hash().String()[:16]))
+	record = tooltest.Must(record.With(rival, second.Hash().String()[:16]+","+third.Hash().String()))
 	_, err = record.With(second, "")
 	if w.want("already signed manifest 2", err); len(record) != 1 {
 		t.Errorf("it still has %v", record)
 	}
+}
+
+func TestWithdrawingOneManifestForgetsNoLaterOne(t *testing.T) {
+	w := newWorld(t)
+	b := &w.draft().Body
+	record := change.Signings{{Network: b.Network, Number: 2, Hash: [32]byte{1}}, {Network: b.Network, Number: 3, Hash: [32]byte{2}}}
+	_, err := record.With(b, record[0].Hash.String())
+	w.want("manifest 3, with the hash "+record[1].Hash.String()[:16], err)
+}
+
+func TestWithdrawnManifestThatAnOldOfficeListsIsNotSignedAgain(t *testing.T) {
+	w := newWorld(t)
+	b := &w.draft().Body
+	record := change.Signings{{Network: b.Network, Number: 2, Hash: b.Hash()}, {Network: b.Network, Number: 2, Hash: [32]byte{2}}}
+	_, err := record.With(b, "")
+	w.want("with the hash "+record[1].Hash.String()[:16], err)
 }
 
 // An office from a backup brings back a signing that the key has since withdrawn.

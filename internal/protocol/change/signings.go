@@ -1,6 +1,7 @@
 package change
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -22,28 +23,35 @@ type Signing struct {
 type Signings []Signing
 
 // With returns the record that must be stored before the key signs a body. It refuses if the key has signed another
-// with that number, or a later one, unless withdrawn has the hash of each with the lowest such number, between commas. It then forgets them all.
+// with that number, or a later one, unless withdrawn has the hash of each, between commas. It then forgets them all.
 func (all Signings) With(b *manifest.Body, withdrawn string) (Signings, error) {
 	if b.Number == 1 { // Each first manifest founds its own network.
 		return all, nil
 	}
 	signing := Signing{b.Network, b.Number, b.Hash()}
-	if slices.Contains(all, signing) {
-		return all, nil
+	again := slices.Contains(all, signing)
+	rival := func(s Signing) bool {
+		return s != signing && s.Network == signing.Network && (s.Number == signing.Number || s.Number > signing.Number && !again)
 	}
-	rival := func(s Signing) bool { return s.Network == signing.Network && s.Number >= signing.Number }
-	var hashes []string
+	var hashes, standing []string
 	for _, s := range all {
-		if !rival(s) || s.Number != all[slices.IndexFunc(all, rival)].Number {
+		if !rival(s) {
 			continue
 		}
 		hashes = append(hashes, s.Hash.String()[:hashDigits])
 		names := func(hash string) bool { return len(hash) >= hashDigits && strings.HasPrefix(s.Hash.String(), hash) }
 		if !slices.ContainsFunc(strings.Split(strings.ToLower(withdrawn), ","), names) {
-			return nil, refuse("this key has already signed manifest %d, with the hash %s, and two with one number would split the mesh. "+
-				"Install that one in this folder, and draft again. Only if no host has it, or its branch is being left, sign with --withdrawn %s",
-				s.Number, hashes[len(hashes)-1], strings.Join(hashes, ","))
+			standing = append(standing, fmt.Sprintf("manifest %d, with the hash %s", s.Number, hashes[len(hashes)-1]))
 		}
 	}
-	return append(slices.DeleteFunc(slices.Clone(all), rival), signing), nil
+	if len(standing) > 0 {
+		return nil, refuse("this key has already signed %s, and two with one number would split the mesh. "+
+			"Install what the hosts have in this folder, and draft again. Only if no host has any that is named here, or its branch is being left, sign with --withdrawn %s",
+			strings.Join(standing, ", and "), strings.Join(hashes, ","))
+	}
+	kept := slices.DeleteFunc(slices.Clone(all), rival)
+	if !again {
+		kept = append(kept, signing)
+	}
+	return kept, nil
 }

@@ -45,30 +45,34 @@ func (h *hearing) handoversCanBegin() error {
 		if h.rounds.Terms.HandoverWaits(id) {
 			return refuse("the manifest changes the voters or rules of %q, whose last handover still waits: try again once `qmesh status` shows none", was.Name)
 		}
-		if old := h.last.Outline(id); old.Spare(func(member int) bool { return !h.outOfReach(old.Members[member].Host) }) < 0 {
+		if old := h.last.Outline(id); old.Spare(func(member int) bool { return !h.cannotVote(old.Members[member].Host) }) < 0 {
 			return refuse("too few voters of %q are running to hand over, and one that starts afterwards may have to wait for all the others: start them first", was.Name)
 		}
 		if absent := h.watch.AwaitedReferees(id); len(absent) > 0 {
 			return refuse("voters of %q have restarted, and cannot hand over without %s: start those first, or revoke them", was.Name, h.last.HostNames(absent))
 		}
 		if absent := h.awaitedVoters(id); len(absent) > 0 {
-			return refuse("the handover of %q would wait for %s: start its new voters first. "+
+			return refuse("the handover of %q would wait for %s: start those first, or give them no vote. "+
 				"If they are new hosts, let one manifest add them, and the next give them votes", was.Name, h.next.HostNames(absent))
 		}
 	}
 	return nil
 }
 
-// awaitedVoters returns an authority's new voters that are not running, if the next term has no quorum without them.
+func (h *hearing) cannotVote(host core.HostID) bool {
+	return h.outOfReach(host) || h.env.Standing.Quarantined(host)
+}
+
+// awaitedVoters returns an authority's next voters that are quarantined or not running, if the next term has no quorum without them.
 // A host that the manifest adds starts only afterwards. The tallies of that wait are no orders, unless the new voters are under four, and one of them stays.
 func (h *hearing) awaitedVoters(id manifest.AuthorityID) (absent []core.HostID) {
 	next := h.next.Outline(id)
 	joins := func(member int) bool { return !h.last.VotesIn(next.Members[member].Host, id) }
 	movesAway := next.Spare(joins) >= 0
-	for member, host := range next.HostIDs() {
+	for _, host := range next.HostIDs() {
 		awaited := movesAway || len(next.Members) >= 4
 		if inMesh := int(host) < len(h.last.Hosts) && h.last.Active(host); inMesh {
-			awaited = joins(member) && h.outOfReach(host)
+			awaited = h.cannotVote(host)
 		}
 		if awaited {
 			absent = append(absent, host)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/format/proof/prooftest"
 	"github.com/quarantine-mesh/qmesh/internal/operator/setup"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
@@ -71,6 +72,20 @@ func TestNoTermChangesWhileItsVotersAreTooFewToHandOver(t *testing.T) {
 	w.want("too few voters", w.timely(voters(0, 1, 2, 3, 4)))
 	w.each((*sim.Host).Start, 1, 2)
 	w.want("", w.timely(voters(0, 1, 2, 3, 4)))
+}
+
+func TestNoElectorateIsTakenWhoseQuorumNeedsVotersThatCannotVote(t *testing.T) {
+	for _, lose := range []func(*world, *sim.Host){
+		func(_ *world, h *sim.Host) { h.Crash() },
+		func(w *world, h *sim.Host) { w.at.Do(func(n *node.Node) { n.Quarantine.Report(prooftest.Guilt(h)) }) },
+	} {
+		w := newWorld(t, voters(0, 1, 2, 3, 4, 5, 6))
+		w.each(func(h *sim.Host) { lose(w, h) }, 5, 6)
+		w.want(`would wait for "h5" "h6"`, w.timely(voters(0, 1, 2, 5, 6)))
+		w.want("", w.timely(voters(0, 1, 2, 3, 4)))
+		w.each(func(h *sim.Host) { lose(w, h) }, 4)
+		w.want("too few voters", w.timely(voters(0, 1, 2, 3)))
+	}
 }
 
 func TestHostsThatAManifestAddsTakeOverNoAuthorityByIt(t *testing.T) {
