@@ -50,3 +50,18 @@ func fromMs(ms uint64) time.Duration { return time.Duration(min(ms, 1<<40)) * ti
 
 // HostAhead returns how far the host's clock is ahead of the voters', if it has said so.
 func (a *Actuator) HostAhead() time.Duration { return time.Duration(a.hostAhead.Load()) }
+
+// checkEnds takes up the orders that only seemed to be over, once the voters have found the clocks to be ahead. It is Run's own, and needs a.mu.
+func (a *Actuator) checkEnds() {
+	ahead := a.HostAhead()
+	if ahead == 0 {
+		return
+	}
+	for _, r := range a.state.Orders {
+		if w := r.unchecked; w != nil {
+			if r.end, r.unchecked = a.clock.LaterEnd(r.end, w.found, w.Opened, w.Expires, ahead), nil; time.Now().Before(r.end) {
+				r.Over, a.waiting[w.Slot], a.unsaved = false, w, true
+			}
+		}
+	}
+}

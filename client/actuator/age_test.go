@@ -59,7 +59,7 @@ func TestOrderInForceComesAfterABriefBlackoutOfAll(t *testing.T) {
 }
 
 // wantOrderOnceClocksAreRight starts an actuator whose clock is an hour ahead.
-func wantOrderOnceClocksAreRight(t *testing.T, hostAhead, votersSay time.Duration) {
+func wantOrderOnceClocksAreRight(t *testing.T, hostAhead, votersSay, votersSayLater time.Duration) {
 	h := loadHistory(t)
 	synctest.Test(t, func(t *testing.T) {
 		s := newTicking(t, h)
@@ -68,7 +68,10 @@ func wantOrderOnceClocksAreRight(t *testing.T, hostAhead, votersSay time.Duratio
 		r := s.start()
 		s.until(h.last)
 		s.send(h.last)
-		r.wantNone(time.Second)
+		if r.wantNone(time.Second); votersSayLater > 0 {
+			s.with(func() { s.aheadMs = uint64(votersSayLater.Milliseconds()) })
+			r.wantNone(6 * time.Second)
+		}
 		s.setClocks(0, 0)
 		select {
 		case <-r.orders:
@@ -79,14 +82,18 @@ func wantOrderOnceClocksAreRight(t *testing.T, hostAhead, votersSay time.Duratio
 }
 
 func TestOrderComesOnceOneClockThatBeganAheadIsRight(t *testing.T) {
-	wantOrderOnceClocksAreRight(t, 0, 0)
+	wantOrderOnceClocksAreRight(t, 0, 0, 0)
 }
 
 func TestOrderComesOnceBothClocksThatBeganAheadAreRight(t *testing.T) {
-	wantOrderOnceClocksAreRight(t, time.Hour, time.Hour)
+	wantOrderOnceClocksAreRight(t, time.Hour, time.Hour, 0)
 }
 
 func TestOrderComesOnceBothClocksAreRightThoughNoVoterHadToldTheTime(t *testing.T) {
 	tooltest.ExpectFailure(t, "K3", "never comes")
-	wantOrderOnceClocksAreRight(t, time.Hour, 0)
+	wantOrderOnceClocksAreRight(t, time.Hour, 0, 0)
+}
+
+func TestOrderComesOnceBothClocksAreRightThoughTheVotersToldTheTimeAfterIt(t *testing.T) {
+	wantOrderOnceClocksAreRight(t, time.Hour, 0, time.Hour)
 }

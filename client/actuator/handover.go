@@ -37,6 +37,7 @@ type waiting struct {
 func (a *Actuator) next() *waiting {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.checkEnds()
 	return a.first()
 }
 

@@ -241,6 +241,9 @@ func (a *Actuator) await(o *verify.Outcome, subject string) {
 	}
 	r.end = end
 	a.waiting[o.Slot] = &waiting{Outcome: o, record: r, subject: subject, found: time.Now()}
+	if a.HostAhead() == 0 && !r.Over && !inRange && r.Begun == nil && time.Now().After(end) {
+		r.unchecked = a.waiting[o.Slot]
+	}
 	if now := a.clock.Own(); now.Before(o.InForceFrom()) {
 		a.config.Log.Error("order is dated ahead of this machine's clock, and must wait", "slot", o.Slot, "id", o.ID, "ahead", o.Opened.Sub(now))
 	}

@@ -40,6 +40,11 @@ func (c *Clock) End(opened, expires time.Time, hostAhead time.Duration) time.Tim
 	return time.Now().Add(min(expires.Sub(opened), expires.Sub(earliest)))
 }
 
+// LaterEnd is End for an order that was seen before the voters had found the host to be ahead. It never gives an earlier one than it had.
+func (c *Clock) LaterEnd(end, seen, opened, expires time.Time, hostAhead time.Duration) time.Time {
+	return end.Add(max(0, min(seen.Add(expires.Sub(opened)).Sub(end), c.End(opened, expires, hostAhead).Sub(end))))
+}
+
 // Left returns how much longer an order lasts, by its date and by what End gave for it.
 func (c *Clock) Left(expires, end time.Time) time.Duration {
 	return min(expires.Sub(c.Latest()), time.Until(end))

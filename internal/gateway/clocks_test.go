@@ -70,3 +70,24 @@ func TestShedComesOnceBothClocksThatBeganAheadAreRight(t *testing.T) {
 		b.want(5*second, "trip=1", "")
 	})
 }
+
+// untold is a host that has had no word of the time from the voters.
+type untold struct{ *site }
+
+func (untold) HostAhead() time.Duration { return 0 }
+
+func TestShedComesThoughTheVotersFindBothClocksAheadOnlyAfterIt(t *testing.T) {
+	for after, want := range map[time.Duration][2]string{5 * second: {"trip=1", ""}, validFor: {"", missed}} {
+		onBench(t, declared, func(b *bench) {
+			b.offsetClocks(time.Hour, time.Hour)
+			b.restart(0)
+			b.g.locked(func() { b.g.sources[0] = untold{b.site} })
+			b.order("shed", "30")
+			time.Sleep(after)
+			b.g.locked(func() { b.g.sources[0] = b.site })
+			time.Sleep(second)
+			b.offsetClocks(5*second-after, 5*second-after)
+			b.want(5*second, want[0], want[1])
+		})
+	}
+}

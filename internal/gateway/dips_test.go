@@ -133,3 +133,18 @@ func TestBlindSpellEndsNoMismatchInASag(t *testing.T) {
 		b.want(5*second, "", mismatched)
 	})
 }
+
+func TestCloseByNameWaitsForTheRestoreOfALocalShedThatOnlyTheVotersMeasure(t *testing.T) {
+	obeys := strings.NewReplacer(shedHead, "\n[question.shed]\nlocal = true\namounts = [0, 100, 10]\n",
+		restoreHead, "\n[question.restore]\nrestores = 'shed'\noptions = ['restore', 'hold']\notherwise = 'hold'\n")
+	onBench(t, obeys.Replace(declared), func(b *bench) {
+		b.shed("trip=1")
+		b.darken("position", second)
+		b.closeByHand("feeder")
+		b.want(time.Minute, "", heldBack)
+		b.order("restore", "restore")
+		b.want(time.Minute, "", heldBack)
+		b.closeByHand("feeder")
+		b.want(5*second, "shut=1", "")
+	})
+}

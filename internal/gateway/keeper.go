@@ -146,8 +146,9 @@ func (a *attempt) run(ctx context.Context, wait time.Duration) error {
 	}
 	to, value := a.o.commandFor(a.Task)
 	var expires time.Time
+	var repeats bool
 	a.locked(func() {
-		expires = a.Expires
+		expires, repeats = a.Expires, a.o.Repeats(a.view(a.o))
 		a.o.Begin(a.Command)
 	})
 	if a.Closes {
@@ -159,7 +160,7 @@ func (a *attempt) run(ctx context.Context, wait time.Duration) error {
 		}
 	}
 	command := field.Command{
-		Value: value, Order: a.ID, Expires: expires, Closes: a.Closes || a.o.Toggles, Repeats: a.o.Sense == switchgear.Contact && !a.o.Once,
+		Value: value, Order: a.ID, Expires: expires, Closes: a.Closes || a.o.Toggles, Repeats: repeats,
 		Sending: func(peer string) error { return a.leave(ctx, to, peer) },
 		Left: func() (left time.Duration) {
 			a.locked(func() { left = a.clocks().Left(a.Order) })

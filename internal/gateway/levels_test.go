@@ -169,3 +169,22 @@ func TestSlowWriteOfASmallerShedGivesWayToANewerOne(t *testing.T) {
 		b.want(5*second, "mw=60", "")
 	})
 }
+
+func TestShedOfALevelThatCannotBeReadMayWaitForItsDevice(t *testing.T) {
+	for dark, want := range map[string]bool{"": true, "mw": false} {
+		onBench(t, level, func(b *bench) {
+			b.with(func() {
+				b.dark, b.witness = dark, func(_ *site, _ string, c field.Command) {
+					if c.Repeats != want {
+						t.Errorf("with %q unread, the command says that it is repeated: %t", dark, c.Repeats)
+					}
+				}
+			})
+			time.Sleep(second)
+			b.automatic("shed", "30")
+			if time.Sleep(10 * second); len(b.sent()) != 1 {
+				t.Errorf("it has sent %q", b.sent())
+			}
+		})
+	}
+}

@@ -159,3 +159,15 @@ func TestLockoutThatWasSetOrUnreadSinceTheShedLeavesTheCloseToAPerson(t *testing
 		})
 	}
 }
+
+func TestOrderForALevelThatALockoutBarredLeavesItToAnOperator(t *testing.T) {
+	onBench(t, level, func(b *bench) {
+		b.shed("mw=30")
+		b.set("lockout", 1)
+		b.order("shed", "0")
+		b.set("lockout", 0)
+		time.Sleep(time.Minute)
+		b.automatic("restore", "restore")
+		b.want(5*second, "", heldBack)
+	})
+}

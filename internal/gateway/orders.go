@@ -54,6 +54,8 @@ type order struct {
 
 	// watchedFrom is when its event was last known to go on, before this process watched it. It is zero if that is long ago.
 	watchedFrom time.Time
+	// unchecked is set if End rests on two clocks of which the voters had said nothing.
+	unchecked bool
 }
 
 // kind is equal for two orders of which the newer says all that the older does.
@@ -173,11 +175,9 @@ func (g *Gateway) add(given *order) (isNew bool) {
 	if found || (q == nil && !given.Step) {
 		return false
 	}
-	var hostAhead time.Duration
-	if len(g.sources) > 0 && slices.Contains(g.authorities, given.Authority) { // The state is read before there are any.
-		hostAhead = g.sourceOf(given.Authority).HostAhead()
-	}
+	hostAhead := g.hostAhead(given.Authority)
 	given.Seen, given.End = time.Now(), g.clock.End(given.Opened, given.Expires, hostAhead)
+	given.unchecked = hostAhead == 0 && !given.Over
 	ours := given.Step || !q.namesBreaker
 	for _, o := range g.outputs {
 		switch t := g.closeTask(o, given); {
@@ -249,6 +249,7 @@ func (g *Gateway) age() {
 		g.refuseForeignCloses(o)
 	}
 	for _, o := range g.state.Orders {
+		g.checkEnd(o)
 		if o.Over = o.Over || time.Now().After(o.End); o.Over || !slices.Contains(g.authorities, o.Authority) {
 			continue
 		}
@@ -257,6 +258,21 @@ func (g *Gateway) age() {
 		if ends.Before(o.Expires) {
 			o.Expires, o.End = ends, o.End.Add(ends.Sub(o.Expires))
 		}
+	}
+}
+
+func (g *Gateway) hostAhead(authority string) time.Duration {
+	if len(g.sources) == 0 || !slices.Contains(g.authorities, authority) { // The state is read before there are any.
+		return 0
+	}
+	return g.sourceOf(authority).HostAhead()
+}
+
+// checkEnd works an order's end out again once the voters have found the clocks to be ahead. It needs the gateway's lock.
+func (g *Gateway) checkEnd(o *order) {
+	if ahead := g.hostAhead(o.Authority); o.unchecked && ahead > 0 {
+		o.End, o.unchecked = g.clock.LaterEnd(o.End, o.Seen, o.Opened, o.Expires, ahead), false
+		o.Over = o.Crossed || time.Now().After(o.End)
 	}
 }
 

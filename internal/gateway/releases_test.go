@@ -122,3 +122,22 @@ func TestGatewayCountsAndReportsAWithdrawnFeederUntilItIsReleased(t *testing.T) 
 		want(step.Switch)
 	})
 }
+
+func TestGatewaysRestoreLeavesOpenWhatAWithdrawnTripHasOpened(t *testing.T) {
+	for stuck, want := range map[bool][2]string{false: {"", "shut=1"}, true: {"shut=1", ""}} {
+		onTable(t, dualUse, func(b *bench) {
+			b.with(func() { b.stuck = stuck })
+			b.rotate(ours)
+			b.want(second, "trip=1", "")
+			b.withdraw()
+			b.renew(ours)
+			time.Sleep(time.Minute)
+			b.with(func() { b.stuck = false })
+			b.shed(map[bool]string{true: "trip=1"}[stuck])
+			b.automatic("restore", "restore")
+			b.want(time.Minute, want[0], map[bool]string{false: heldBack}[stuck])
+			b.releaseAnew(1)
+			b.want(5*second, want[1], "")
+		})
+	}
+}

@@ -71,6 +71,12 @@ func (g *Gateway) gridFor(o *output, t *switchgear.Task, now switchgear.Clocks) 
 		return switchgear.Sagging
 	}
 	grid := switchgear.Calm
+	// The voters of a close by name pass over local questions, so only their restore shows that such a cause has gone.
+	if q := g.questions[o.subject]; t.Kind == switchgear.Close && q != nil && q.local && q.point == nil {
+		if last := g.eventOf(q.subject).newest; last != nil && !g.questions[last.Question].takesBack(last.Winner) {
+			grid = switchgear.Unread
+		}
+	}
 	for _, q := range g.sagQuestions(o.subject) {
 		if o.Level && q.name != o.subject {
 			continue

@@ -50,7 +50,7 @@ func (g *Gateway) confirm(known, given *order) {
 	if q == nil || given.Question != known.Question || (given.Unconfirmed && q.depth(given.Winner) <= q.depth(known.Winner)) {
 		return
 	}
-	given.Seen, given.End = known.Seen, known.End
+	given.Seen, given.End, given.unchecked = known.Seen, known.End, known.unchecked
 	*known = *given
 	for _, o := range g.outputs {
 		q.giveTask(o, known)

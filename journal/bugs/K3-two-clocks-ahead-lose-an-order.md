@@ -2,17 +2,16 @@
 
 State: partly fixed
 
-Known issue (Switching): If an actuator's clock and its host's are both ahead from the start, an order that is seen before the voters have told the time is reported as missed, and does not come when the clocks are put right.
+Known issue (Switching): If an actuator's clock and its host's are both ahead from the start, and are put right before the voters have told the time, an order that was seen meanwhile is reported as missed.
 
 Found by a model's reading of the reference, which called it a limit.
 
 - **Cause.** An order that both clocks call expired is over for good, so that setting them back revives nothing ([FG18](FG18-slow-clock-revives.md)).
 - **Why the actuator cannot fix it.** Two clocks that are put right read the same as two true ones that are set back, and then the order must not come.
 - **Fix.** A host whose neighbours find it ahead asks the voters, and tells its agents by how much a third of them do. That counts only for an order's end by elapsed time, so nothing is obeyed while either clock calls it expired.
+  If the answer comes after the order, its end is worked out again, and stays within its length from when it was seen.
 - **Not chosen.** The neighbours' word alone. A time server that goes back reaches neighbours one by one, and would revive an order.
 - **Cost.** Such a host asks every voter, up to once a minute, while an agent runs on it.
 - **What is left.** Until the voters have answered, the two runs above look the same.
-- **Tests.** `TestOrderComesOnceBothClocksThatBeganAheadAreRight` and `TestShedComesOnceBothClocksThatBeganAheadAreRight` fail without the fix. `TestClockIsCalledAheadOnlyByMoreVotersThanMayLie` is the host's part.
+- **Tests.** `TestOrderComesOnceBothClocksThatBeganAheadAreRight` and `TestShedComesOnceBothClocksThatBeganAheadAreRight` fail without the fix, as do the two in which the voters answer after the order. `TestClockIsCalledAheadOnlyByMoreVotersThanMayLie` is the host's part.
   `TestOrderComesOnceBothClocksAreRightThoughNoVoterHadToldTheTime` is expected to fail.
-
-**Not yet tried.** A second reading names a further fix: to work an order's end out again when the voters' answer comes after it.

@@ -890,6 +890,11 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [EG1](EG1-anothers-control-room-closes.md) | Another authority's control room closed a crew's breaker | fixed |
 | [EG2](EG2-anothers-lost-quorum-stops-closes.md) | Another authority's lost quorum stopped restores and rotations | fixed |
 | [EG6](EG6-unit-under-an-unknown-heading.md) | A Modbus unit under an unknown heading was dropped, and the hospital shed | fixed |
+| [EG4](EG4-restore-lowers-a-locked-out-level.md) | Gateways' restore lowered a level that a lockout had barred | fixed |
+| [EG5](EG5-lockout-with-no-time-is-forgotten.md) | An MQTT lockout with no usable time was forgotten | fixed |
+| [EG7](EG7-close-by-name-passes-a-local-shed.md) | A hot transformer's breaker was closed by name | fixed |
+| [EG8](EG8-restore-closes-under-a-standing-order.md) | Gateways' restore closed feeders that an order held off | fixed |
+| [EG9](EG9-mqtt-level-loses-a-shed-or-a-restore.md) | An MQTT level lost a shed or a restore | partly fixed |
 | [CG1](CG1-converter-takes-a-reserve-for-a-trip.md) | The converter took a reserve's close for a trip | fixed |
 | [CG2](CG2-reserve-closes-though-its-count-has-moved.md) | A reserve was closed though its count had moved | fixed |
 | [CG3](CG3-hint-lets-a-toggle-be-pulsed-again.md) | A hint let a toggling coil be pulsed again | fixed |

@@ -87,7 +87,7 @@ func (o *Output) lacksRight(t *Task, v View) string {
 		return noContact
 	case !t.InPerson() && o.Hold() != nil:
 		return onHold
-	case o.keptOpen(t):
+	case o.keptOpen(t), !t.Step && o.unreleased():
 		return otherShed
 	case !o.permitted() || !t.Opened.After(o.Permit.Shed) || o.Permit.Level <= t.To:
 		return noPermit

@@ -160,6 +160,11 @@ func (o *Output) tripIsDue(t *Task, v View) bool {
 	return !o.Level && (!t.Accepted || o.Relayed)
 }
 
+// Repeats reports whether a trip would be sent again until it shows. A level is not written twice without a reading.
+func (o *Output) Repeats(v View) bool {
+	return o.Sense == Contact && !o.Once && (!o.Level || v.Position.Known)
+}
+
 // Allowed reports whether a command may still leave. It is asked again just before the first byte.
 func (o *Output) Allowed(c Command, v View) bool {
 	if c.Closes {

@@ -29,9 +29,9 @@ func (o *Output) Newest() *Task { return o.newest(func(*Task) bool { return true
 func (o *Output) Hold() *Task { return o.standing((*Task).InPerson) }
 
 // StepHold returns the step that has opened the output, if no later one has released it and no operator has closed it.
-func (o *Output) StepHold() *Task {
-	return o.standing(func(t *Task) bool { return t.Step || t.closesByHand() })
-}
+func (o *Output) StepHold() *Task { return o.standing(setsStepHold) }
+
+func setsStepHold(t *Task) bool { return t.Step || t.closesByHand() }
 
 // keptOpen reports whether a restore leaves the output to a shed of the other kind. One that ended before the permit was earned
 // has been undone by hand.
@@ -41,4 +41,10 @@ func (o *Output) keptOpen(t *Task) bool {
 		other = o.standing(func(t *Task) bool { return !t.Step })
 	}
 	return t.Kind == Restore && other != nil && o.Permit != nil && other.Expires.After(o.Permit.Shed)
+}
+
+// unreleased reports whether a step's trip has opened the output though it was withdrawn, and no step has let go of it since.
+func (o *Output) unreleased() bool {
+	last := o.newest(setsStepHold)
+	return last != nil && last.withdraws() && o.Permit != nil && o.Permit.ByStep
 }

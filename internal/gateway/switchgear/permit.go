@@ -21,6 +21,8 @@ type Permit struct {
 	// Shed is the date of the order that opened it, and Level what that left it with.
 	Shed  time.Time `json:"shed"`
 	Level float64   `json:"level"`
+	// ByStep is set if that order was a dispatcher's step.
+	ByStep bool `json:"byStep,omitempty"`
 	// Seen is a recent time, since the machine's boot, at which it read open.
 	Seen time.Duration `json:"seen"`
 	// Manual is set once a close has been held back for good, and HeldBack is the date of its order. It then takes a newer order by hand.
@@ -57,7 +59,7 @@ func (o *Output) arm(t *Task, v View) {
 	case o.Level && o.Permit != nil:
 		o.Permit.Level, o.Permit.sent = max(o.Permit.Level, t.To), v.Now
 	case atRest && o.Sense == Contact, o.Level && !r.Known && !o.lowers(&Task{Kind: Shed, To: o.Rest}, r):
-		o.armed = &Permit{Shed: t.Opened, Level: t.To, Seen: v.Up, sent: v.Now}
+		o.armed = &Permit{Shed: t.Opened, Level: t.To, ByStep: t.Step, Seen: v.Up, sent: v.Now}
 		if !r.Counted.IsZero() {
 			o.armed.Untripped = &r.Operations
 		}

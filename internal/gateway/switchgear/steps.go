@@ -1,5 +1,10 @@
 package switchgear
 
+import "github.com/quarantine-mesh/qmesh/internal/format/step"
+
+// withdraws reports whether a task only takes a step's trip back.
+func (t *Task) withdraws() bool { return t.Step && t.Kind == Restore && step.NotesIn(t.ID).Withdraws }
+
 // OtherShed reports whether an operator's or an automatic shed would keep the output open though a step released it.
 func (o *Output) OtherShed() bool {
 	return o.Hold() != nil || o.keptOpen(&Task{Order: &Order{Step: true}, Kind: Restore})

@@ -38,3 +38,28 @@ func TestOnlyACloseTellsItsDeviceToTakeItSoonOrNever(t *testing.T) {
 		}
 	})
 }
+
+// wantBothOrNeitherTaken has a device check the expiries of a shed and of its restore after a stall of its link.
+func wantBothOrNeitherTaken(t *testing.T, stall time.Duration) {
+	onStage(t, field.Settings{}, func(*stage) {}, func(s *stage) {
+		var taken [2]bool
+		for i := range taken {
+			tooltest.Must(0, s.trip.Write(s.t.Context(), field.Command{Order: "x", Repeats: true, Closes: i == 1, Expires: time.Now().Add(30 * time.Second)}))
+			taken[i] = slices.ContainsFunc(heardOf[*packets.Publish](s)[i].Properties.User, func(p packets.User) bool {
+				return p.Key == "expires" && p.Value > stamp(time.Now().Add(stall))
+			})
+		}
+		if taken[0] != taken[1] {
+			t.Error("the device takes the shed, and not its restore")
+		}
+	})
+}
+
+func TestDeviceBehindABriefStallTakesAShedAndItsRestore(t *testing.T) {
+	wantBothOrNeitherTaken(t, 3*time.Second)
+}
+
+func TestDeviceBehindALongStallTakesNoShedWithoutItsRestore(t *testing.T) {
+	tooltest.ExpectFailure(t, "EG9", "and not its restore")
+	wantBothOrNeitherTaken(t, 12*time.Second)
+}

@@ -36,6 +36,7 @@ func parse(at field.Address, payload []byte, retained bool, now time.Time) field
 		if sample.Err == nil && sample.Dated.IsZero() { // It would pass for a value that has no date, and so for a new one.
 			sample.Err = fmt.Errorf("field %q holds a time that was never set", at.TimeKey)
 		}
+		sample.Set = sample.Err != nil && sample.Value != 0
 	}
 	return sample
 }

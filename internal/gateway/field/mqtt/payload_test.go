@@ -59,3 +59,11 @@ func TestCommandIsNoReadingButAnAnswerWithItsPropertiesIs(t *testing.T) {
 		t.Errorf("it has readings of %q", heard)
 	}
 }
+
+func TestValueWithNoUsableTimeStillShowsThatALockoutWasSet(t *testing.T) {
+	for payload, set := range map[string]bool{`{"v": 1, "t": null}`: true, `{"v": 1}`: true, `{"v": 0, "t": null}`: false} {
+		if s := parse(field.Address{Key: "v", TimeKey: "t"}, []byte(payload), false, time.Now()); s.Err == nil || s.Set != set {
+			t.Errorf("%s gives %+v", payload, s)
+		}
+	}
+}
