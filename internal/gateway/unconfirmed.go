@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/quarantine-mesh/qmesh/internal/gateway/switchgear"
 	"github.com/quarantine-mesh/qmesh/verify"
 )
@@ -18,17 +20,31 @@ func (g *Gateway) takeUnconfirmed(outcome *verify.Outcome) {
 	if asked == "" || q.takesBack(asked) || q.takesBack(given.Winner) || !q.mayPropose(given.Winner) {
 		return
 	}
-	if asked != given.Winner && q.depth(asked) == q.depth(given.Winner) { // Nothing shows which sheds more.
-		return
-	}
-	if given.Unconfirmed = true; q.depth(asked) < q.depth(given.Winner) {
-		given.Winner = asked
-	}
-	if g.add(given) {
+	if given.Unconfirmed, given.Winner = true, q.milder(asked, given.Winner); given.Winner != "" && g.add(given) {
 		g.prune()
 		g.look()
 		g.disk.ask()
 	}
+}
+
+// milder returns the option that sheds less, or nothing if neither the question nor its rows show which.
+func (q *question) milder(asked, won string) string {
+	within := func(option, other string) bool {
+		return !slices.ContainsFunc(q.switches, func(row *switching) bool {
+			level, switches := row.levels[option]
+			same := q.rowFor(row.output, other)
+			return switches && (same == nil || same.levels[other] < level)
+		})
+	}
+	switch {
+	case q.depth(asked) < q.depth(won):
+		return asked
+	case q.depth(asked) > q.depth(won), within(won, asked):
+		return won
+	case within(asked, won):
+		return asked
+	}
+	return ""
 }
 
 // shedAsked returns the option that the present reading asks for, if it asks for a shed.

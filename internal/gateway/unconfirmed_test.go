@@ -45,3 +45,25 @@ func TestUnconfirmedShedNeedsAMeterAndNoProposeTable(t *testing.T) {
 		b.want(3*second, "trip=1", "")
 	})
 }
+
+func TestUnconfirmedStageShedsWhatTheOwnMetersStageShedsToo(t *testing.T) {
+	for opens, want := range map[string]string{"one two": "trip=1", "one": "", "two": ""} {
+		var rows []string
+		for _, stage := range []string{"one", "two"} {
+			if strings.Contains(opens, stage) {
+				rows = append(rows, `{ breaker = "feeder", when = "`+stage+`" }`)
+			}
+		}
+		onBench(t, tablesBefore(declared, "[question.shed]")+`
+			[question.shed]
+			point = "frequency"
+			options = ["hold", "one", "two"]
+			vote = [{ below = 49.0, choose = "two" }, { below = 49.5, choose = "one" }]
+			otherwise = "hold"
+			open = [`+strings.Join(rows, ",")+"]", func(b *bench) {
+			b.set("frequency", 48.9)
+			b.g.takeUnconfirmed(b.outcome("", "shed", "one"))
+			b.want(3*second, want, "")
+		})
+	}
+}
