@@ -16,3 +16,4 @@ Found by a model-run test of the gateway, on real hosts.
 - **Tests.** `TestOnlyADipThatCouldBeASagOutlastsARestore` and `TestRestoreThatABriefDipHasOutlastedIsProposedAgain`. `TestFeederComesBackAfterASagThatOnlyItsGatewaySaw` is expected to fail.
 
 **Not yet tried.** A second reading names a further fix: to tell a proposer by another channel than its agent's messages.
+A gateway that is no proposer has only its votes and messages, so that needs a further agent for each proposer in the manifest.

@@ -12,3 +12,4 @@ Found by a model-run review of version 5's manual, journal and tests.
 - **Tests.** `TestHostThatHidesANewerOrderLetsNoOlderOneStand` is expected to fail.
 
 **Not yet tried.** A second reading names a further fix: to have the gateway check the voters' signed answer to its own nonce before a close. That would leave only withholding, and forgery with a quorum's old keys.
+It needs a new signed statement, call and check, and adds a signature from each voter to each of [K2](K2-large-order-does-not-settle.md)'s questions.

@@ -25,3 +25,4 @@ The two runs: this host and the voters boot with true clocks, and its neighbours
 `TestOutsiderAmongFastRelaysKeepsItsTrueTimeThoughTheVotersHaveBooted` is expected to fail.
 
 **Not yet tried.** A second reading names a further fix: to obey an order whose slot is above the newest that a quorum has named since the boot.
+No call gives that slot: a host outside the electorate has it from one reporter, and listings end at its present. It needs a new question to the voters, and a clock for each authority in the gateway.
