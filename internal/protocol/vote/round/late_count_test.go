@@ -46,6 +46,31 @@ func TestVoterThatHasHeldAProofForTwoSecondsEndorsesNoTallyThatCountsTheCulprit(
 	}
 }
 
+// The opener's clock is ahead, so the motion's date lies after the proof.
+func TestProofThatComesAfterTheMotionCostsNoRoundWhateverTheMotionsDate(t *testing.T) {
+	r := newWorld(t, 7).rogue()
+	r.Run(300 * time.Millisecond)
+	for _, h := range r.world.Hosts[1:] {
+		h.ClockError = -200 * time.Millisecond
+	}
+	m := r.motion("honest")
+	ballots := r.ballots(m, 0, 1, 2, 3, 4, 5, 6)
+	r.convict(3)
+	if got := len(r.endorsements(r.tally(m, ballots), 1, 2, 4, 5, 6)); got != 5 {
+		t.Errorf("the tally has %d endorsements, want 5", got)
+	}
+}
+
+func TestProofThatComesInTheInstantOfAnOpeningCostsNoRound(t *testing.T) {
+	r := newWorld(t, 7).rogue()
+	m := r.motion("honest")
+	r.convict(3)
+	value := r.tally(m, append(r.ballots(m, 0, 1, 2, 4), r.ballotOf(3, r.Agreement, m.Hash)))
+	if len(r.endorsements(value, 1)) != 1 {
+		t.Error("the host that found the proof endorses nothing")
+	}
+}
+
 func TestProvedCheatGetsNoVoteByARotationUntilItIsReadmitted(t *testing.T) {
 	w := newWorld(t, 4)
 	w.convict(3)
