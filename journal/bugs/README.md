@@ -789,7 +789,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [ZS11](ZS11-unknown-object-blinds.md) | One unknown object blinded the gateway | fixed |
 | [ZS12](ZS12-slow-start-is-killed-by-the-watchdog.md) | Slow start is killed by the watchdog | fixed |
 | [ZS13](ZS13-build-that-runs-out-of-memory-never-goes-back.md) | Build that runs out of memory never goes back | fixed |
-| [ZS14](ZS14-arm-host-cannot-keep-a-large-store.md) | Arm host cannot keep a large store | partly fixed |
+| [ZS14](ZS14-arm-host-cannot-keep-a-large-store.md) | Arm host cannot keep a large store | fixed |
 | [ZS15](ZS15-outstation-shows-feeder-mw-without-a-quorum.md) | The outstation showed feeders' megawatts with no quorum | fixed |
 | [ZS16](ZS16-token-key-from-new-opensc-is-refused.md) | A token's key in DER was refused | fixed |
 | [BC1](BC1-slow-upload-is-taken-for-abandoned.md) | Over TLS, a slow upload was taken for an abandoned one | fixed |

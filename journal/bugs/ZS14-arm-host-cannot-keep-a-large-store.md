@@ -1,8 +1,6 @@
 # ZS14: arm host cannot keep a large store
 
-State: partly fixed
-
-Known issue (Switching): A 32-bit host stops voting once its store reaches 2 GiB. Give an archiver a 64-bit machine, and run `qmesh prune` on a 32-bit voter of a large authority.
+State: fixed
 
 Found by a model-run test of version 5, on real hosts.
 
@@ -10,8 +8,8 @@ Found by a model-run test of version 5, on real hosts.
 - **How it shows.** It votes no more and refuses messages, with "the disk is failing" and "file size too small -2040528896"
 - **What is right.** It votes, as amd64 does with the same file
 - **Cause.** `internal/daemon/store/save.go`, `writer.open`: bbolt maps the whole file, and cannot pass 2 GiB on 32 bits. By the manual, an archiver of 40 authorities gets there in three days. No page names the limit
-- **Fix.** The days of disk that a 32-bit host has left now end at 2 GiB, so it reports its disk a week ahead. The error names the limit and the way out.
-- **What is left.** The limit itself. To lift it takes another writer than bbolt, which was not tried.
-- **Tests.** `TestHeadroomEndsAtTheCeiling`. In a 32-bit build, `TestStoreOfOver2GiBTakesWrites` is expected to fail, and `TestStoreOf100MiBTakesWrites` is its control.
-
-A voter's [share](../shares.md) of one authority of 300 agents reaches that size in about ten months, unless `prune` is run there.
+- **First attempt.** The host reported its disk a week before the limit, and the error named it. It still stopped voting.
+- **Rejected.** Refusing ahead of time. The office does not know a host's word size, and a voter's [share](../shares.md) of one authority of 300 agents reaches the limit in about ten months with no act that could be refused. Cutting off the file's unused end would have passed the case, and helped no real host.
+- **Fix.** The limit is lifted. The store already read the file without bbolt. Past 896 MiB a 32-bit build now writes it without, too: `store/draft.go` changes the nodes in memory, and `store/unmapped.go` writes them in bbolt's format and order. The format is unchanged.
+- **Cost.** There are two writers. The new one could replace bbolt, its map and the pinning everywhere. That was left, so that a fault of the new code can reach only hosts that were near their end. Version 5 on 32 bits still cannot write a file of that size.
+- **Tests.** `TestStoreOfOver2GiBTakesWrites` and `TestStoreOfOver4GiBInUseTakesWrites`, in a 32-bit build. `TestCommitsWithAndWithoutAMapAgree` mixes both writers at random, and has bbolt check each commit's pages.

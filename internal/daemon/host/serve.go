@@ -79,7 +79,7 @@ func (h *incarnation) serveAll(ctx context.Context, noData bool, opened chan<- e
 	}
 	close(opened)
 	if !noData {
-		go server.WatchDisk(ctx, h.roomForStore)
+		go server.WatchDisk(ctx, hostlog.In(h.Folder.Data()).Available)
 	}
 	var serving sync.WaitGroup
 	desks := dispatch.Config{Dir: h.Folder.Path("dispatch"), Now: h.Wall, Log: h.env.Log}
@@ -105,12 +105,6 @@ func (h *incarnation) serveSpare(ctx context.Context, server *api.Server) {
 	if err != nil {
 		h.env.Log.Error("cannot serve the API's spare socket", "error", err)
 	}
-}
-
-// roomForStore returns how much more the store can take.
-func (h *incarnation) roomForStore() (uint64, error) {
-	free, err := hostlog.In(h.Folder.Data()).Available()
-	return min(free, store.Headroom(h.Folder.Data())), err
 }
 
 func (h *incarnation) awaitKeyFile(ctx context.Context) bool {

@@ -87,7 +87,7 @@ func (b *base) open() (err error) {
 	if err := lock(b.file); err != nil {
 		return err
 	}
-	b.writer.file, b.patient.file = b.file, b.file
+	b.writer, b.patient.file = writer{file: b.file, most: mappable}, b.file
 	info, err := b.file.Stat()
 	if err != nil {
 		return err

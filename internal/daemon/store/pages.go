@@ -58,9 +58,8 @@ func newestPages(file *os.File) (pages, error) {
 		if err != nil {
 			return err
 		}
-		sum, found := fnv.New64a(), pages{meta: meta}
-		_, _ = sum.Write(meta[pageHeader:metaChecksum]) // It never fails.
-		if sum.Sum64() != native.Uint64(meta[metaChecksum:]) {
+		found := pages{meta: meta}
+		if metaSum(meta) != native.Uint64(meta[metaChecksum:]) {
 			return nil
 		}
 		if newest.alone = newest.meta == nil; newest.alone || found.tx() > newest.tx() {
@@ -76,6 +75,12 @@ func newestPages(file *os.File) (pages, error) {
 		err = fmt.Errorf("%w: both of its roots are wrong", errDamaged)
 	}
 	return newest, err
+}
+
+func metaSum(meta []byte) uint64 {
+	sum := fnv.New64a()
+	_, _ = sum.Write(meta[pageHeader:metaChecksum]) // It never fails.
+	return sum.Sum64()
 }
 
 func (p pages) readAt(at, length int64) ([]byte, error) {
@@ -138,6 +143,19 @@ func holdsAny(sorted []uint64, first, last uint64) bool {
 	return at < len(sorted) && sorted[at] <= last
 }
 
+// run is some pages in a row.
+type run struct{ first, count uint64 }
+
+func runsOf(sorted []uint64) (runs []run) {
+	for i, id := range sorted {
+		if i == 0 || id != sorted[i-1]+1 {
+			runs = append(runs, run{first: id})
+		}
+		runs[len(runs)-1].count++
+	}
+	return runs
+}
+
 func punch(file *os.File, offset, length int64) error {
 	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 }
@@ -146,15 +164,11 @@ func punch(file *os.File, offset, length int64) error {
 // It needs no room, so it works on a full disk. The file keeps its length, with holes.
 // Only the store's one job may call it, after a checkpoint: bbolt's list also names the pages
 // of the tree before, which neither a read nor a power cut can lead to by then.
-func (b *base) releaseFreePages() (err error) {
-	size := b.tree.size()
-	for free := b.tree.unused; len(free) > 0 && err == nil; {
-		run := 1
-		for run < len(free) && free[run] == free[0]+uint64(run) {
-			run++
+func (b *base) releaseFreePages() error {
+	for _, free := range runsOf(b.tree.unused) {
+		if err := punch(b.file, int64(free.first)*b.tree.size(), int64(free.count)*b.tree.size()); err != nil {
+			return err
 		}
-		err = punch(b.file, int64(free[0])*size, int64(run)*size)
-		free = free[run:]
 	}
-	return err
+	return nil
 }

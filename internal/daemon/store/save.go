@@ -19,12 +19,17 @@ import (
 // releaseBytes is the least free space that is worth giving back. Less is soon used again.
 const releaseBytes = 256 << 10
 
+// pageFill is how full a page is left when its node splits. Most keys come in rising order.
+const pageFill = 0.9
+
 // writer is bbolt. After any failure it is opened anew, since it may have lost its map or be holding its locks.
 type writer struct {
 	file *os.File
 	db   *bolt.DB
 	// twin is bbolt's copy of the file's descriptor.
 	twin *os.File
+	// most is mappable, unless a test has lowered it.
+	most int64
 }
 
 func (w *writer) open() error {
@@ -60,7 +65,7 @@ func (w *writer) guard(use func() error) (err error) {
 			_ = w.twin.Close()
 		}
 		if err != nil {
-			err = errors.Join(w.blameCeiling(err), w.close(), lock(w.file)) // bbolt gives the lock up as it closes.
+			err = errors.Join(err, w.retire())
 		}
 	}()
 	return use()
@@ -72,6 +77,9 @@ func (w *writer) close() (err error) {
 	}
 	return err
 }
+
+// retire keeps the file locked, which bbolt ends as it closes.
+func (w *writer) retire() error { return errors.Join(w.close(), lock(w.file)) }
 
 // plan is what a checkpoint will do.
 type plan struct {
@@ -118,17 +126,28 @@ func (b *base) plan(rows *btree.BTreeG[row]) (p plan, err error) {
 // save writes rows and a new epoch in one transaction.
 func (b *base) save(rows *btree.BTreeG[row], count uint32) error {
 	p, err := b.plan(rows)
-	if err == nil {
-		err = b.writer.open()
-	}
 	if err != nil {
 		return err
 	}
-	defer pin(b.file, p.touched)()
+	info, err := b.file.Stat()
+	if err != nil {
+		return err
+	}
 	next, before := epoch(count)<<32|epoch(rand.Uint32()), b.tree.pages
-	err = b.writer.guard(func() error {
-		return b.writer.db.Update(func(tx *bolt.Tx) error { return b.write(tx, rows, p.counted, next) })
-	})
+	if info.Size() > b.writer.most && b.tree.rows != nil {
+		if err := b.writer.retire(); err != nil {
+			return err
+		}
+		err = b.writeUnmapped(rows, p.counted, next)
+	} else {
+		if err := b.writer.open(); err != nil {
+			return err
+		}
+		defer pin(b.file, p.touched)()
+		err = b.writer.guard(func() error {
+			return b.writer.db.Update(func(tx *bolt.Tx) error { return b.write(tx, rows, p.counted, next) })
+		})
+	}
 	// A commit that failed may be there all the same, and the next goes on from it.
 	if unread := before.confirm(b.follow()); unread != nil {
 		return fmt.Errorf("%w: %w", errAdrift, unread)
@@ -163,7 +182,7 @@ func (b *base) write(tx *bolt.Tx, rows *btree.BTreeG[row], counted census, next 
 	if err != nil {
 		return err
 	}
-	bucket.FillPercent = 0.9 // Most keys come in rising order.
+	bucket.FillPercent = pageFill
 	visited := 0
 	rows.Scan(func(r row) bool {
 		if visited++; visited%128 == 0 {

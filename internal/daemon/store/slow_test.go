@@ -84,11 +84,3 @@ func TestPinnedPagesAreLockedUntilTheyAreReleased(t *testing.T) {
 		t.Errorf("locked is %v, and then %v", during, locked())
 	}
 }
-
-func TestHeadroomEndsAtTheCeiling(t *testing.T) {
-	b := newBench(t)
-	before := headroom(b.dir, 2<<30)
-	if b.fillWithRows(); headroom(b.dir, 2<<30) >= before || headroom(b.dir, pageBytes) != 0 {
-		t.Errorf("it went from %d to %d", before, headroom(b.dir, 2<<30))
-	}
-}

@@ -19,6 +19,8 @@ type tree struct {
 	// rows is the root of the rows' bucket, or nil in a new file.
 	rows  *node
 	epoch epoch
+	// above has the nodes that lead to it.
+	above []*node
 	// earlier says that the file has the layout of an earlier release.
 	earlier bool
 	// unused lists the free pages, none of which may be in the tree.
@@ -58,7 +60,7 @@ func (t *tree) findRows() error {
 	}
 	switch name := top.entries[0].key; {
 	case bytes.Equal(name, layoutBucket) || bytes.Equal(name, fourthLayout):
-		t.earlier = bytes.Equal(name, fourthLayout)
+		t.earlier, t.above = bytes.Equal(name, fourthLayout), []*node{top}
 		if top, _, err = t.bucket(top, name); err != nil {
 			return err
 		}
@@ -67,6 +69,7 @@ func (t *tree) findRows() error {
 	default:
 		t.earlier = true
 	}
+	t.above = append(t.above, top)
 	t.rows, t.epoch, err = t.bucket(top, rowsBucket)
 	return err
 }
