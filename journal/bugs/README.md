@@ -871,6 +871,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [KH4c](KH4c-fourth-trip.md) | A round of 3f+1 voters takes a fourth trip | limit |
 | [KL9](KL9-signed-floods-fill-the-processors.md) | Floods in signed frames fill processors that used to carry them | open |
 | [LS7](LS7-two-archivers-are-fewer-than-the-faults.md) | A pruned tally had fewer copies than its electorate tolerates faults | fixed |
+| [EO4](EO4-shares-are-not-copied-after-a-way-back.md) | Shares were not copied again after a way back | fixed |
 | [XM18](XM18-unwritten-message-repeats-unmarked.md) | A message that left unwritten comes again with no mark | fixed |
 | [XM19](XM19-late-repeat-reorders-an-acknowledged-message.md) | A late repeat took an acknowledged message behind a later one | fixed |
 | [XM20](XM20-bulk-starves-other-receivers.md) | Bulk for one receiver kept a Go sender's other messages from its host | fixed |

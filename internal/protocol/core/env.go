@@ -30,6 +30,8 @@ type Env struct {
 	FirstStart bool
 	// BeganBlank is presence's to set: the store held no earlier start. Cores ask a Blank.
 	BeganBlank bool
+	// AfterVersion5 is presence's too: that release or an earlier one was the last to use the store, so rows that it does not know may be stale.
+	AfterVersion5 bool
 	// NoStore says that the store could not be opened. Disk is an empty stand-in that never syncs, until a Restart.
 	// The files may be whole, so this host must tell nobody that it lacks a thing: it keeps silent, and counts as down.
 	NoStore bool

@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,10 +14,11 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
-// selfTable holds one value, under lastKey: a statement of this host's newest incarnation that it knows, as a rule the announcement.
+// selfTable holds, under lastKey, a statement of this host's newest incarnation that it knows, as a rule the announcement.
 const selfTable core.Table = "incarnation"
 
-var lastKey = []byte("last")
+// Under againKey is the same once more. Version 5 writes only the first, which gives its starts away.
+var lastKey, againKey = []byte("last"), []byte("last-again")
 
 const (
 	// clockJump is the largest step back of the clock that is waited out. After a
@@ -43,6 +45,7 @@ func (p *Presence) begin() {
 	votesFrom := now
 	last := p.lastStart()
 	env.BeganBlank = env.Disk.Get(selfTable, lastKey) == nil
+	env.AfterVersion5 = !bytes.Equal(env.Disk.Get(selfTable, lastKey), env.Disk.Get(selfTable, againKey))
 	if ahead := last.VotesFrom.Sub(now); ahead > 0 && ahead < clockJump {
 		votesFrom = last.VotesFrom
 	}
@@ -108,6 +111,7 @@ func (p *Presence) noteEarlier(a *incarnation.Announcement, afford func() bool) 
 func (p *Presence) noteStart(statement []byte) {
 	p.env.LastStart = statement
 	p.env.Disk.Put(selfTable, lastKey, statement)
+	p.env.Disk.Put(selfTable, againKey, statement)
 }
 
 // MayVote implements core.Presence.

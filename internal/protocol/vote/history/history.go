@@ -126,6 +126,7 @@ func New(env *core.Env, judge Terms) *History {
 	})
 	env.StandingChanged.Watch(func() { h.each(func(l *Log) { l.debt.comparison.judgeSoon() }) })
 	env.StandingChanged.Watch(func() { h.each((*Log).copyShare) })
+	env.Started.Watch(h.doubtShares)
 	env.RowsLost.Watch(h.rowsLost)
 	env.LinkUp.Watch(func(core.HostID) { h.hurry() })
 	env.HostRestarted.Watch(func(host core.HostID) {

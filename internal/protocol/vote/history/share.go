@@ -208,6 +208,15 @@ func (l *Log) copyShareFrom(archiver core.HostID, pass *sharePass, below uint64,
 	}
 }
 
+// doubtShares has them copied again after a way back to version 5, which deletes them.
+func (h *History) doubtShares() {
+	for id := range h.env.Manifest().Authorities {
+		if h.env.AfterVersion5 {
+			h.env.Disk.Delete(stateTable, core.RowKey(manifest.AuthorityID(id), rowShared))
+		}
+	}
+}
+
 // recopyShare is for a disk that has lost rows.
 func (l *Log) recopyShare() {
 	l.env.Disk.Delete(stateTable, l.key(rowShared))

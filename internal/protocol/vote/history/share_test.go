@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/history"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
@@ -99,6 +100,24 @@ func TestNewDiskCopiesItsShare(t *testing.T) {
 	w.replaceDisk(keeper, sim.NewDisk())
 	w.Run(20 * time.Second)
 	w.wantHolders(slot, keeper, 8)
+}
+
+// Version 5 deletes a share, and leaves alone the rows that it does not know.
+func TestShareIsCopiedAgainAfterAWayBackToVersion5(t *testing.T) {
+	w, slot, keeper := sharedOut(t)
+	h := w.Hosts[keeper]
+	h.Crash()
+	before := h.Disk.Copy()
+	h.Start()
+	w.Run(time.Minute)
+	h.Crash()
+	before.Scan("incarnation", []byte("last\x00"), func(key, value []byte) bool { h.Disk.Put("incarnation", key, value); return true })
+	for _, table := range []core.Table{"outcomes", "outcome-blocks"} {
+		h.Disk.Copy().Scan(table, nil, func(key, _ []byte) bool { h.Disk.Delete(table, key); return true })
+	}
+	w.restart(keeper, h.Disk.Copy())
+	w.Run(time.Minute)
+	w.wantHolders(slot, keeper, 7, 8)
 }
 
 func TestShareOfARevokedVoterGoesToAnother(t *testing.T) {
