@@ -35,5 +35,5 @@ func TestOperatorReadsALogRunningOrStoppedAndAuditsOneFromAfar(t *testing.T) {
 	}
 	c.Qmesh("log").Want(1, "no offence", "byte 0 of 0000000001.log")
 	mesh.Start("c")
-	a.Qmesh("audit", "c").Want(1, "2 incarnations", "Damaged in 1 places, which is no offence")
+	a.Qmesh("audit", "c").Want(1, "2 incarnations", "Damaged in 1 places, which is no offence", "The rest shows no offence")
 }

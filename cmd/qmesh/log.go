@@ -159,6 +159,8 @@ func (v *logView) print(r *qmeshv1.LogReport) error {
 			p.line("Offence: %s", r.GetOffence())
 		case r.GetBlocks() == 0:
 			p.line("No block is kept, so nothing was verified.")
+		case r.GetDamaged() > 0:
+			p.line("The rest shows no offence.")
 		default:
 			p.line("These blocks are signed and chained, and all that they claim from neighbours is signed too.")
 		}
