@@ -727,6 +727,8 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [XS3](XS3-hung-disk-fills-the-memory.md) | Hung disk fills the memory | fixed |
 | [XS4](XS4-renewed-certificate-is-never-used.md) | Renewed certificate is never used | fixed |
 | [XS5](XS5-read-only-disk-leaves-no-status.md) | Read only disk leaves no status | fixed |
+| [EA2](EA2-reflection-streams-have-no-bound.md) | Streams of reflection counted against no share | fixed |
+| [EA3](EA3-closed-connections-end-a-greeting.md) | Connections that had closed ended a neighbour's greeting | fixed |
 | [XU1](XU1-converted-file-closes-a-crews-breaker.md) | A converted file closed a crew's breaker | fixed |
 | [XU2](XU2-mended-release-cannot-be-installed.md) | Mended release cannot be installed | fixed |
 | [XU3](XU3-passing-fault-strands-a-host-on-the-old-release.md) | Passing fault strands a host on the old release | fixed |

@@ -53,6 +53,7 @@ type connection struct {
 	reads  atomic.Int64
 	// taken counts the bytes read, and dealtWith those before the latest Read.
 	taken, dealtWith atomic.Int64
+	standardCalls    atomic.Int32
 }
 
 func newDoor(listener net.Listener) *door {

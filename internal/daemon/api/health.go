@@ -19,6 +19,8 @@ const (
 	healthEvery = 500 * time.Millisecond
 	// maxStandardRequest holds the name of a service or a file.
 	maxStandardRequest = 1 << 10
+	// maxStandardCalls bounds those that one connection has open, since no credential's share counts them.
+	maxStandardCalls = 4
 )
 
 var serviceNames = []string{
@@ -31,7 +33,13 @@ var serviceNames = []string{
 func (s *Server) addStandardServices(mux *http.ServeMux) {
 	charged := func(pattern string, next http.Handler) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			connectionOf(r.Context()).payer.Load().charge(requestPrice)
+			conn := connectionOf(r.Context())
+			conn.payer.Load().charge(requestPrice)
+			defer conn.standardCalls.Add(-1)
+			if conn.standardCalls.Add(1) > maxStandardCalls {
+				_ = connect.NewErrorWriter().Write(w, r, refuse(connect.CodeResourceExhausted, "a connection may have %d such calls at once", maxStandardCalls))
+				return
+			}
 			r.Body = http.MaxBytesReader(w, r.Body, 16*maxStandardRequest)
 			next.ServeHTTP(w, r)
 		})

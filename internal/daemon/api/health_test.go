@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
@@ -16,18 +17,49 @@ import (
 	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
+func prober(t *testing.T, socket string) *http.Client {
+	transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return hosttest.Dial(ctx, socket)
+	}}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	t.Cleanup(transport.CloseIdleConnections)
+	return &http.Client{Transport: transport}
+}
+
+func TestAConnectionHoldsFewCallsThatNeedNoCredential(t *testing.T) {
+	t.Parallel()
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := hosttest.New(t, squareBody())
+		mesh.Start("a")
+		reflection := grpcreflect.NewClient(prober(t, mesh.Socket("a")), "http://a", connect.WithGRPC())
+		for range 2 { // Those that have ended count no more.
+			var held []*grpcreflect.ClientStream
+			for range 20 {
+				stream := reflection.NewStream(t.Context())
+				if _, err := stream.ListServices(); err == nil {
+					held = append(held, stream)
+				} else if _, _ = stream.Close(); connect.CodeOf(err) != connect.CodeResourceExhausted {
+					t.Error(err)
+				}
+			}
+			if len(held) != 4 {
+				t.Errorf("it holds %d streams", len(held))
+			}
+			for _, stream := range held {
+				_, _ = stream.Close()
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func TestHealthAndReflectionAnswerProbesWithNoCredential(t *testing.T) {
 	tooltest.Slow(t)
 	t.Parallel()
 	hosttest.Test(t, func(t *testing.T) {
 		mesh := hosttest.New(t, squareBody())
 		mesh.Start("a")
-		transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return hosttest.Dial(ctx, mesh.Socket("a"))
-		}}
-		transport.Protocols.SetUnencryptedHTTP2(true)
-		defer transport.CloseIdleConnections()
-		probe := &http.Client{Transport: transport}
+		probe := prober(t, mesh.Socket("a"))
 		is := func(want grpchealth.Status) func() bool {
 			return func() bool {
 				got, err := grpchealth.NewClient(probe, "http://a", connect.WithGRPC()).Check(t.Context(), &grpchealth.CheckRequest{})

@@ -68,8 +68,12 @@ func newTLSConfig(seed keys.Seed) (*tls.Config, error) {
 }
 
 func (l *Links) accept(listener net.Listener) {
-	var greetings [maxGreetings]context.CancelFunc
-	for i := 0; ; i = (i + 1) % maxGreetings {
+	type underWay struct {
+		ended func() error
+		end   context.CancelFunc
+	}
+	var greetings []underWay
+	for {
 		raw, err := listener.Accept()
 		if l.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
 			if raw != nil {
@@ -81,11 +85,12 @@ func (l *Links) accept(listener net.Listener) {
 			time.Sleep(redialFirst)
 			continue
 		}
-		if greetings[i] != nil {
-			greetings[i]()
+		greetings = slices.DeleteFunc(greetings, func(g underWay) bool { return g.ended() != nil })
+		if len(greetings) == maxGreetings {
+			greetings[0].end()
 		}
 		greeting, cancel := context.WithCancel(l.ctx)
-		greetings[i] = cancel
+		greetings = append(greetings, underWay{greeting.Err, cancel})
 		l.running.Go(func() {
 			defer cancel()
 			if c, err := l.greet(greeting, raw, nil); err != nil {
