@@ -139,6 +139,8 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [FD3](FD3-earlier-release-deletes-messages.md) | Version 2 deleted acknowledged messages from an upgraded folder | fixed |
 | [FD4](FD4-dead-disk-deadlocks-the-host.md) | A dead disk, or an emptied store.db, deadlocked the host | fixed |
 | [FD5](FD5-bad-sector-bars-the-store.md) | One bad sector barred the store for good | fixed |
+| [EN1](EN1-leaf-with-the-census-loses-all-messages.md) | The leaf with the census took all waiting messages with it | fixed |
+| [EN2](EN2-lost-epoch-of-version-5.md) | A file of version 5 lost its messages with the page of its epoch | fixed |
 | [FD6](FD6-deleted-log-at-a-clean-stop.md) | A deleted log was not written again at a clean stop | fixed |
 | [FD7](FD7-dead-disk-exits-with-3.md) | A dead disk ended the host with the status that systemd never restarts | fixed |
 | [FD8](FD8-rotation-on-a-bad-disk.md) | A rotation ended a host whose disk was read-only or full | fixed |

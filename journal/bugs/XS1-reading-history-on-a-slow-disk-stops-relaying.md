@@ -13,6 +13,7 @@ Found by a model-run test of version 5, on real hosts.
 - **Fix.** A listing, a pruning or a page for a peer first reads its rows beside the loop, so only its caller waits for the disk (`store/warm.go`).
 - **Second fix.** The case still failed, with 9 of 20 slots. So an archiver's settling, surveys, lists of what is held, sweeps, the scan for tallies in force, a follower's backlog and reads of old slots now warm their rows too.
   The sample of sizes is read at the start. Then 20 of 20 were saved and no link dropped. The loop waited for the disk 3 times, where it had waited 26.
-- **What is left.** Those three were lookups of one row. The cores read synchronously, so ending that takes cores that can wait for any row, or a relay beside the loop. Neither was tried.
+- **What is left.** A later run traced three waits of 0.3 s in 40 s, and again saved 20 of 20: `lastPending` as a follower attaches, `oldest` in a survey's answer, and `LastDecided` for a receipt. Each was a later page of one large row.
+- **Not built.** Warming those three would leave some sixty other calls that read the store, and the kernel can drop any page. Giving up on the store sooner than 5 s drops every link, which costs more than the wait. Ending it takes cores that can wait for any row, or a relay beside the loop, and either is a redesign.
 - **Cost.** Each listed row is read twice. A scan takes 16 rows at a time, where it took 128. A follower that is behind gets no motion until its page has been read.
 - **Tests.** `TestTheLoopWaitsForNoRunOfOldOutcomes`, `TestTheLoopWaitsForNoRowThatWasWarmed` and `TestTheLoopWaitsForNoneOfTheNewestRowsAfterWarming`. `TestTheLoopWaitsForNoRowAtAll` is expected to fail.

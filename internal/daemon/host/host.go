@@ -177,7 +177,7 @@ type incarnation struct {
 }
 
 func storeOptions(folder config.Folder, fs disk.FS, settings config.Config, log *slog.Logger) store.Options {
-	return store.Options{Dir: folder.Data(), FS: fs, ReserveBytes: settings.ReserveMiB << 20, Secret: mailbox.PayloadTables, Log: log}
+	return store.Options{Dir: folder.Data(), FS: fs, ReserveBytes: settings.ReserveMiB << 20, Secret: mailbox.PayloadTables, Mended: mailbox.MendedTables, Log: log}
 }
 
 // abandoning is the loop for the store. A core whose read has failed must not go on as if the row were absent.

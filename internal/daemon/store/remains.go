@@ -3,8 +3,14 @@ package store
 import (
 	"bytes"
 	"iter"
+	"maps"
 	"os"
 	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 )
 
 // remains is what can be read of a checkpoint's unshared tables, whichever of its pages is lost.
@@ -13,12 +19,40 @@ type remains struct {
 	rows  []row
 	// counted is nil if the census is lost.
 	counted census
-	// holed says that there may have been more rows, and cutOff that sound leaves may lie below a lost branch.
-	holed, cutOff bool
+	// holes says where there may have been more rows, and cutOff that sound leaves may lie below a lost branch.
+	holes  []hole
+	cutOff bool
 }
 
-// remainsOf returns nil unless the file's last checkpoint is the wanted one.
-func remainsOf(path string, wanted func(epoch) bool) *remains {
+// hole is a range of keys, which has no end if below is empty.
+type hole struct{ from, below string }
+
+func (h hole) touches(table string) bool {
+	return h.from < table+"\x01" && (h.below == "" || table+"\x00" < h.below)
+}
+
+// lacking returns the tables that have lost rows. Without a census, those are the given ones that may have.
+func (r *remains) lacking(given []core.Table) (tables []string) {
+	found := census{}
+	for _, row := range r.rows {
+		found[tableOf(row.key)] = found[tableOf(row.key)].with([]byte(row.key), true)
+	}
+	for _, table := range slices.Sorted(maps.Keys(r.counted)) {
+		if strings.HasPrefix(table, unsharedPrefix) && found[table].belies(r.counted[table]) {
+			tables = append(tables, table)
+		}
+	}
+	for _, table := range given {
+		if r.counted == nil && slices.ContainsFunc(r.holes, func(h hole) bool { return h.touches(string(table)) || h.touches(string(sealedTable(table))) }) {
+			tables = append(tables, string(table))
+		}
+	}
+	return tables
+}
+
+// remainsOf returns nil unless the file's last checkpoint is one that the log names. The log was last written at logged.
+func remainsOf(path string, named []epoch, logged time.Time) *remains {
+	wanted := func(e epoch) bool { return slices.Contains(named, e) }
 	file, err := os.Open(path)
 	if err != nil {
 		return nil
@@ -44,10 +78,31 @@ func remainsOf(path string, wanted func(epoch) bool) *remains {
 	if r.epoch == 0 {
 		r.epoch = r.counted.epoch()
 	}
+	if renamed := time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix()); r.epoch == 0 && !renamed.Before(logged) {
+		r.epoch = t.successorAmong(named)
+	}
 	if !wanted(r.epoch) {
 		return nil
 	}
 	return r
+}
+
+// successorAmong is for a file that no longer says its own epoch, and was set aside beside this very log.
+// It returns the one that comes next after the older root's, or 0.
+func (t *tree) successorAmong(named []epoch) epoch {
+	older := tree{pages: t.pages, nodes: map[uint64]*node{}}
+	meta, err := t.readAt(int64(1-t.tx()%2)*t.size(), metaBytes)
+	if err != nil || t.alone {
+		return 0
+	}
+	older.meta = meta
+	_ = older.findRows() // Only its epoch is needed.
+	for _, e := range named {
+		if older.epoch != 0 && e.count() == older.epoch.count()+1 {
+			return e
+		}
+	}
+	return 0
 }
 
 // findCheckpoint is for a file whose newest root may be lost. The page that names a checkpoint also says where its rows begin.
@@ -86,7 +141,7 @@ func (t *tree) sweep(reached *remains) *remains {
 	if t.unused, err = t.free(); err != nil {
 		return reached
 	}
-	r := &remains{epoch: t.epoch, holed: true}
+	r := &remains{epoch: t.epoch, holes: []hole{{}}}
 	for leaf := range t.leaves() {
 		r.take(t, leaf)
 	}
@@ -95,12 +150,13 @@ func (t *tree) sweep(reached *remains) *remains {
 
 // remains returns what the root still leads to.
 func (t *tree) remains() *remains {
-	r := &remains{epoch: t.epoch, holed: t.rows == nil, cutOff: t.rows == nil}
-	if t.rows != nil {
-		listed, _, _ := t.get([]byte(censusKey)) // It is needed only where there are holes.
-		r.count(listed)
-		r.follow(t, place{node: t.rows})
+	if t.rows == nil {
+		return &remains{epoch: t.epoch, holes: []hole{{}}, cutOff: true}
 	}
+	r := &remains{epoch: t.epoch}
+	listed, _, _ := t.get([]byte(censusKey)) // The holes stand in for one that is lost.
+	r.count(listed)
+	r.follow(t, place{node: t.rows})
 	return r
 }
 
@@ -117,7 +173,11 @@ func (r *remains) follow(t *tree, at place) {
 			continue
 		}
 		beside, err := t.child(at, (i+1)%len(at.entries))
-		r.holed, r.cutOff = true, r.cutOff || err != nil || !beside.leaf
+		lost := hole{string(at.entries[i].key), string(at.below)}
+		if i+1 < len(at.entries) {
+			lost.below = string(at.entries[i+1].key)
+		}
+		r.holes, r.cutOff = append(r.holes, lost), r.cutOff || err != nil || !beside.leaf
 	}
 }
 
@@ -131,7 +191,7 @@ func (r *remains) take(t *tree, leaf *node) {
 		case isCensus:
 			r.count(value)
 		case value == nil:
-			r.holed = true
+			r.holes = append(r.holes, hole{string(e.key), string(e.key) + "\x00"})
 		default:
 			r.rows = append(r.rows, row{string(e.key), value})
 		}

@@ -22,8 +22,8 @@ func (s *Store) salvage() {
 }
 
 func (s *Store) salvageFrom(path string) {
-	old := remainsOf(path, s.files.log.names)
-	if old == nil || old.holed && old.counted == nil { // The cores must hear which tables have holes.
+	old := remainsOf(path, s.files.log.named(), s.files.opened[s.files.logPath()].ModTime())
+	if old == nil {
 		return
 	}
 	logged, log := newStore(Options{Log: slog.New(slog.DiscardHandler)}), writeAhead{path: s.files.logPath(), file: s.files.log.file}
@@ -33,9 +33,7 @@ func (s *Store) salvageFrom(path string) {
 	for _, stale := range s.files.base.tree.remains().rows {
 		s.recent.Set(row{key: stale.key})
 	}
-	found := census{}
 	for _, r := range old.rows {
-		found[tableOf(r.key)] = found[tableOf(r.key)].with([]byte(r.key), true)
 		s.recent.Set(r)
 	}
 	logged.recent.Scan(func(r row) bool {
@@ -44,10 +42,8 @@ func (s *Store) salvageFrom(path string) {
 		}
 		return true
 	})
-	for table, set := range old.counted {
-		if strings.HasPrefix(table, unsharedPrefix) && found[table].belies(set) {
-			s.damage.rowsMissing(table)
-		}
+	for _, table := range old.lacking(s.files.Mended) {
+		s.damage.rowsMissing(table)
 	}
 	s.log.Warn("the waiting messages that could be read were taken from the damaged store", "file", path, "rows", len(old.rows))
 }

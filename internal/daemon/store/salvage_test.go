@@ -2,16 +2,20 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
 
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
-const waiting, waitingRows = unsharedPrefix + "outbox", 200
+const waiting, waitingToo, waitingRows = unsharedPrefix + "outbox", unsharedPrefix + "streams", 200
 
 // loseSector returns the waiting rows that are left once a store.db with an unreadable page has been set aside, and the tables reported.
 // The first row has been deleted, and one has been added, since the checkpoint.
@@ -123,4 +127,55 @@ func TestNoPageButItsOwnCostsAMessageOrBringsOneBack(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Some waiting rows share that leaf, and the other table of messages lies well after it.
+func TestALeafWithTheCensusCostsOnlyItsOwnMessages(t *testing.T) {
+	b := newBench(t)
+	for i := range waitingRows {
+		b.Put(waiting, numbered(i), bytes.Repeat(numbered(i), 20))
+		b.Put(waitingToo, numbered(i), numbered(i))
+	}
+	b.checkpoint()
+	b.Put(waitingToo, numbered(waitingRows), []byte("logged"))
+	b.mustSync()
+	leaf, _, _ := b.files.base.tree.find([]byte(censusKey), nil)
+	reported := b.losePage(leaf.start)
+	if left := len(b.rows(waiting, "")) + len(b.rows(waitingToo, "")); left != 2*waitingRows+1-(len(leaf.entries)-1) || !slices.Equal(reported, []core.Table{core.AnyTable, waiting}) {
+		t.Errorf("%d rows are left, and %q are reported", left, reported)
+	}
+}
+
+func TestTheEpochOfAFileOfVersion5CostsNoMessage(t *testing.T) {
+	b := newBench(t)
+	for i := range waitingRows {
+		b.Put(waiting, numbered(i), numbered(i))
+	}
+	b.checkpoint()
+	base := b.files.base
+	next := base.epoch + 1<<32 + 1
+	tooltest.Must(0, base.writer.db.Update(func(tx *bolt.Tx) error {
+		rows, key := tx.Bucket(layoutBucket).Bucket(rowsBucket), []byte(censusKey)
+		return errors.Join(rows.Put(key, withChecksum(key, base.counted.encode(0))), rows.SetSequence(uint64(next)))
+	}))
+	tooltest.Must(0, errors.Join(base.follow(), b.files.log.restart(next)))
+	if reported := b.losePage(base.tree.above[1].start); len(b.rows(waiting, "")) != waitingRows || slices.Contains(reported, waiting) {
+		t.Errorf("%d rows are left, and %q are reported", len(b.rows(waiting, "")), reported)
+	}
+
+	for b.files.base.epoch.count() < next.count() {
+		b.checkpoint()
+	}
+	b.close()
+	tooltest.Must(0, errors.Join(os.Remove(filepath.Join(b.dir, dbName)), os.Chtimes(filepath.Join(b.dir, logName), time.Time{}, time.Now().Add(time.Minute))))
+	if b.open(); len(b.rows(waiting, "")) > 0 {
+		t.Error("the old file was used for a later log with the same count")
+	}
+}
+
+// losePage opens the store again with a page of zeros, and returns the tables that are reported.
+func (b *bench) losePage(at int64) (reported []core.Table) {
+	b.reopen(dbName, func(data []byte) []byte { clear(data[at:][:pageBytes]); return data })
+	b.OnRowsLost(func(table core.Table) { reported = append(reported, table) })
+	return reported
 }

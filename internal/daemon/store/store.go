@@ -64,6 +64,8 @@ type Options struct {
 	ReserveBytes int64
 	// Secret lists the tables whose rows become unreadable within seconds of being deleted or replaced.
 	Secret []core.Table
+	// Mended lists the unshared tables of whose lost rows a core must hear by name, even if the census is lost too.
+	Mended []core.Table
 	Log    *slog.Logger
 }
 

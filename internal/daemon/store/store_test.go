@@ -67,7 +67,7 @@ func newBench(t *testing.T) *bench {
 
 func (b *bench) open() {
 	var err error
-	b.Store, err = Open(b, Options{Dir: b.dir, FS: b, ReserveBytes: 4096, Log: slog.New(slog.DiscardHandler)})
+	b.Store, err = Open(b, Options{Dir: b.dir, FS: b, ReserveBytes: 4096, Mended: []core.Table{waiting, waitingToo}, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		b.t.Fatal(err)
 	}

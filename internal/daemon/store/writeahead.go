@@ -109,13 +109,16 @@ func (w *writeAhead) recover(after epoch, replay func([]byte) error, damage *dam
 	return nil
 }
 
-// names reports whether either copy of the first record has the mark of a checkpoint.
-func (w *writeAhead) names(checkpoint epoch) bool {
-	return slices.ContainsFunc([]int64{0, secondCopy}, func(at int64) bool {
+// named returns the checkpoints whose marks the two copies of the first record have.
+func (w *writeAhead) named() (checkpoints []epoch) {
+	for _, at := range []int64{0, secondCopy} {
 		mark := make([]byte, markBytes)
 		_, err := w.file.ReadAt(mark, at+recordHeader)
-		return err == nil && bytes.Equal(mark, checkpoint.mark())
-	})
+		if number, marked := bytes.CutPrefix(mark, []byte(markPrefix)); err == nil && marked {
+			checkpoints = append(checkpoints, epoch(binary.BigEndian.Uint64(number)))
+		}
+	}
+	return checkpoints
 }
 
 // next returns one copy's record at the end of the log so far, or nil if that is not sound.

@@ -13,6 +13,12 @@ import (
 // The store drops a row that it cannot read, and names only its table. Each entry is in two tables, so one that
 // loses its payloads keeps its place. Only damage to both leaves holes that no old disk has.
 
+// MendedTables are those on whose losses rowsLost acts.
+var MendedTables = []core.Table{
+	rows.Out.Runs, rows.Out.List, rows.Out.Streams, rows.In.Runs, rows.In.List, rows.In.Streams,
+	oldrows.OutRuns, oldrows.Sent, oldrows.InRuns, oldrows.Had,
+}
+
 // rowsLost acts on what a start has found. Later on, memory has all that the rows held.
 func (m *Mailbox) rowsLost(table core.Table) {
 	if !m.starting {
