@@ -34,7 +34,10 @@ func (c *comparison) conclude() {
 	all, busy := c.hearing(c.bottom())
 	whole := !busy && all.enough()
 	c.concludeOwnTerm()
-	c.concludeIDs()
+	hadBulk := c.hasBulk
+	if c.concludeIDs(); c.hasBulk && !hadBulk && c.archives() {
+		c.resumeRefill()
+	}
 	if newest := all.held[0]; c.hasIDs || c.foundUnused || (!busy && len(newest.Members) > 1 && newest.IsQuorum(all.members(newest, anyWord))) {
 		c.arrive()
 	}

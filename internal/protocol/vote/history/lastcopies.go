@@ -35,7 +35,7 @@ func Risks(chain *manifest.Chain, next *manifest.Manifest, displaced ...core.Hos
 	retired := func(host core.HostID) bool {
 		return (leaves(host) && !next.Hosts[host].Revoked) || slices.Contains(displaced, host)
 	}
-	anyRetired := false
+	anyRetired, fewest := false, 0
 	var keepers []core.HostID
 	for host := range now.Hosts {
 		anyRetired = anyRetired || retired(core.HostID(host))
@@ -45,6 +45,7 @@ func Risks(chain *manifest.Chain, next *manifest.Manifest, displaced ...core.Hos
 		if err != nil {
 			return nil, err
 		}
+		fewest = fewestArchivers(fewest, m)
 		for _, host := range m.Archivers {
 			if retired(host) && !slices.Contains(keepers, host) {
 				keepers = append(keepers, host)
@@ -56,7 +57,7 @@ func Risks(chain *manifest.Chain, next *manifest.Manifest, displaced ...core.Hos
 		if len(keepers) > 0 {
 			risks = append(risks, Risk{Authority: id, keepers: keepers})
 		}
-		sharers, err := retiredSharers(chain, id, func(host core.HostID) bool { return leaves(host) && retired(host) }) // A new machine copies its share.
+		sharers, err := retiredSharers(chain, id, fewest, func(host core.HostID) bool { return leaves(host) && retired(host) }) // A new machine copies its share.
 		if err != nil {
 			return nil, err
 		}
@@ -89,14 +90,14 @@ func Risks(chain *manifest.Chain, next *manifest.Manifest, displaced ...core.Hos
 }
 
 // retiredSharers returns the retired hosts that have voted since the archivers were first too few for an electorate.
-func retiredSharers(chain *manifest.Chain, id manifest.AuthorityID, retired func(core.HostID) bool) (hosts []core.HostID, _ error) {
+func retiredSharers(chain *manifest.Chain, id manifest.AuthorityID, fewest int, retired func(core.HostID) bool) (hosts []core.HostID, _ error) {
 	archivers, shared := chain.Latest().Archivers, false
 	for _, term := range chain.Terms(id) {
 		a, err := tally.Of(chain, tally.Slot{Authority: id, Term: term})
 		if err != nil {
 			return nil, err
 		}
-		shared = shared || (len(archivers) >= MinArchivers && VotersCopies(len(a.Members), len(archivers)) > 0)
+		shared = shared || (len(archivers) >= MinArchivers && VotersCopies(len(a.Members), fewest) > 0)
 		for _, host := range a.HostIDs() {
 			if shared && retired(host) && !slices.Contains(archivers, host) && !slices.Contains(hosts, host) {
 				hosts = append(hosts, host)

@@ -139,6 +139,9 @@ func (l *Log) onPage(asker core.HostID, r *wire.Reader, answer func([]byte)) {
 		return
 	}
 	p := &page{reached: q.Below, standing: l.standing(q.seal), refilling: l.refilling(), boundaries: l.judge.Boundaries(l.id)}
+	if slices.Contains(l.env.Manifest().Archivers, asker) && l.mayLackShare() {
+		p.refilling = true
+	}
 	if digestOf(p.boundaries) == q.boundaries {
 		p.boundaries = nil
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/format/tally"
@@ -10,13 +11,23 @@ import (
 )
 
 // formerKey holds formerArchivers, so that a host reads each manifest for them once.
-var formerKey = []byte("archivers")
+var formerKey = []byte("former-archivers")
 
 // formerArchivers is the hosts that any manifest up to a number named as archivers. They keep what they hold until the present ones do.
 type formerArchivers struct {
-	upTo    uint64
-	hosts   wire.Bits
+	upTo  uint64
+	hosts wire.Bits
+	// fewest is as fewestArchivers gives it.
+	fewest  int
 	reading bool
+}
+
+// fewestArchivers lowers to a manifest's the least number of archivers under which rounds may have been pruned. That is 0 while there were none.
+func fewestArchivers(fewest int, m *manifest.Manifest) int {
+	if named := len(m.Archivers); named >= MinArchivers && (fewest == 0 || named < fewest) {
+		return named
+	}
+	return fewest
 }
 
 // keepers returns the other hosts that may hold pruned outcomes, and whether that is all of them.
@@ -24,7 +35,7 @@ func (h *History) keepers() (hosts []core.HostID, all bool) {
 	f, m := &h.former, h.env.Manifest()
 	if f.upTo == 0 && !f.reading {
 		*f, _ = tally.Decode(h.env.Disk.Get(stateTable, formerKey), func(r *wire.Reader) formerArchivers {
-			return formerArchivers{upTo: r.Uint(), hosts: r.Bits(len(m.Hosts))}
+			return formerArchivers{upTo: r.Uint(), hosts: r.Bits(len(m.Hosts)), fewest: r.Below(len(m.Hosts) + 1)}
 		})
 	}
 	h.readFormer()
@@ -64,10 +75,11 @@ func (h *History) readFormer() {
 		for _, host := range old.Archivers {
 			f.hosts.Add(int(host))
 		}
-		f.upTo = number
+		f.upTo, f.fewest = number, fewestArchivers(f.fewest, old)
 		var w wire.Writer
 		w.Uint(f.upTo)
 		w.Bytes(f.hosts)
+		w.Count(f.fewest)
 		h.env.Disk.Put(stateTable, formerKey, w)
 		h.readFormer()
 	})
@@ -93,7 +105,14 @@ type draw struct {
 	Span
 	// unfinished is set if the keeper was refilling too, and last in the pass that follows such a one.
 	unfinished, last bool
+	// blank is set if the keeper had a new disk, and had yet to catch up.
+	blank bool
+	// gaveAt is when it began, or last brought outcomes that this host lacked.
+	gaveAt time.Duration
 }
+
+// drawWait is how long a voter may bring nothing before it counts as silent.
+const drawWait = 15 * time.Second
 
 func (d *draw) ended() bool { return d.Below <= d.From }
 
@@ -110,7 +129,7 @@ func (l *Log) resumeRefill() {
 	}
 	draws := l.archiver.refills
 	begin := func(keeper core.HostID) {
-		d := &draw{Span: Span{From: from, Below: endOfTime}, last: draws[keeper] != nil}
+		d := &draw{Span: Span{From: from, Below: endOfTime}, last: draws[keeper] != nil, gaveAt: l.env.Now()}
 		draws[keeper] = d
 		l.env.After(0, func() { l.refillFrom(keeper, d, 0) })
 	}
@@ -127,23 +146,41 @@ func (l *Log) resumeRefill() {
 	if !done() {
 		return
 	}
-	// With no whole archiver left, the voters' shares may be the last copies. Fewer voters than keep each can hide none.
+	// With no whole archiver left, the voters' shares may be the last copies.
 	whole := func(host core.HostID) bool { return draws[host] != nil && !draws[host].unfinished }
-	copies, silent := l.copiesOf(Span{From: from, Below: endOfTime}), 0
-	if copies > 0 && from < l.archivedBelow() && !slices.ContainsFunc(l.trustedArchivers(), whole) {
+	span := Span{From: from, Below: endOfTime}
+	var shares []*draw
+	needsShares := l.mostCopiesOf(span) > 0 && !slices.ContainsFunc(l.trustedArchivers(), whole)
+	if c := l.debt.comparison; needsShares && from >= l.archivedBelow() && c != nil && !c.hasBulk { // The voters may yet show a mark.
+		return
+	}
+	if needsShares && from < l.archivedBelow() {
 		for _, voter := range l.thoseInMesh(l.allSharers()) {
 			if draws[voter] == nil {
 				begin(voter)
 			}
-			if !draws[voter].ended() {
-				silent++
-			}
+			shares = append(shares, draws[voter])
 		}
 	}
-	if silent < max(copies, 1) {
-		l.archiver.refills = nil
+	if l.heardEveryShare(shares, l.copiesOf(span)) { // The silent are still asked.
 		l.env.Disk.Delete(stateTable, l.key(rowRefill))
 	}
+}
+
+// heardEveryShare reports whether all voters have shown their shares, or else the silent and those that may lack theirs are fewer than keep each outcome.
+func (l *Log) heardEveryShare(draws []*draw, copies int) bool {
+	silent, lacking := 0, 0
+	for _, d := range draws {
+		switch {
+		case !d.ended() && l.env.Now() < d.gaveAt+drawWait:
+			return false
+		case !d.ended():
+			silent++
+		case d.unfinished || d.blank:
+			lacking++
+		}
+	}
+	return silent == 0 || silent+lacking < copies
 }
 
 func (l *Log) refillFrom(keeper core.HostID, r *draw, misses int) {
@@ -154,13 +191,17 @@ func (l *Log) refillFrom(keeper core.HostID, r *draw, misses int) {
 	case r.ended():
 		l.resumeRefill()
 	default:
-		blame := misses >= blameAfter || (misses > 0 && l.peer(keeper).answered)
+		blame := l.refilling() && (misses >= blameAfter || (misses > 0 && l.peer(keeper).answered))
 		l.copyPage(asking{to: keeper, blame: blame, bulk: true}, r.Span, pageStyle{}, func(p *page) {
 			if p == nil || p.unjudged {
 				l.env.After(backoff(misses), func() { l.refillFrom(keeper, r, misses+1) })
+				l.resumeRefill()
 				return
 			}
-			r.Below, r.unfinished = p.reached, r.unfinished || p.refilling
+			r.Below, r.unfinished, r.blank = p.reached, r.unfinished || p.refilling, r.blank || p.standing.intactIn == 0
+			if len(p.records) > 0 {
+				r.gaveAt = l.env.Now()
+			}
 			l.env.After(l.env.UntilSpare(), func() { l.refillFrom(keeper, r, 0) })
 		})
 	}

@@ -38,11 +38,22 @@ func (l *Log) runOf(slot uint64) Span {
 }
 
 // copiesOf returns how many voters must keep each outcome of a span. An electorate that shrinks lowers that for no earlier slot.
-func (l *Log) copiesOf(span Span) (copies int) {
+func (l *Log) copiesOf(span Span) int { return l.copiesBeside(len(l.trustedArchivers()), span) }
+
+// mostCopiesOf returns how many may still keep them. More archivers relieve no voter until they have copied its share.
+func (l *Log) mostCopiesOf(span Span) int {
+	fewest := MinArchivers
+	if _, all := l.keepers(); all {
+		fewest = fewestArchivers(l.former.fewest, l.env.Manifest())
+	}
+	return l.copiesBeside(min(fewest, len(l.trustedArchivers())), span)
+}
+
+func (l *Log) copiesBeside(archivers int, span Span) (copies int) {
 	if !l.hasArchivers() {
 		return 0
 	}
-	first, archivers := l.judge.TermAt(l.id, span.From), len(l.trustedArchivers())
+	first := l.judge.TermAt(l.id, span.From)
 	for _, term := range slices.Backward(l.terms()) {
 		voters := len(l.env.Manifest().Hosts) // Its manifest may be damaged.
 		if a, err := l.term(term); err == nil {
@@ -116,9 +127,9 @@ func (h *History) thoseInMesh(hosts []core.HostID) []core.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(host core.HostID) bool { return !h.inMesh(host) })
 }
 
-// holdersOf returns the voters whose share a slot is in.
+// holdersOf returns the voters whose share a slot is in, or was under fewer archivers.
 func (l *Log) holdersOf(slot uint64) []core.HostID {
-	copies := l.copiesOf(l.runOf(slot))
+	copies := l.mostCopiesOf(l.runOf(slot))
 	if copies == 0 {
 		return nil
 	}
@@ -181,6 +192,11 @@ func (l *Log) copyShare() {
 		pass.waiting++
 		l.env.After(0, func() { l.copyShareFrom(archiver, pass, pass.Below, 0) })
 	}
+}
+
+func (l *Log) mayLackShare() bool {
+	l.copyShare()
+	return l.sharer.pass != nil
 }
 
 func (l *Log) copyShareFrom(archiver core.HostID, pass *sharePass, below uint64, misses int) {
