@@ -83,12 +83,7 @@ func (o openSlots) GoesOn(slot tally.Slot) bool {
 	return o.a.part.TakesPartIn(slot) && !o.a.part.Overridden(slot)
 }
 
-func (o openSlots) SoundFrom() uint64 {
-	if o.a.env.Continues == 0 {
-		return endOfTime
-	}
-	return o.a.soundFrom
-}
+func (o openSlots) SoundFrom() uint64 { return o.a.vouchedFrom() }
 
 func (o openSlots) Forget(slots history.Span) {
 	for number := o.LastOpen(slots.Below); number >= max(slots.From, 1); number = o.LastOpen(number) {

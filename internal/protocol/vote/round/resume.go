@@ -8,14 +8,16 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/term"
 )
 
-// soundRow begins the key of each authority's soundFrom.
-const soundRow = "sound-from"
+// These begin the keys of each authority's soundFrom and doubtedAt.
+const soundRow, doubtRow = "sound-from", "sound-since"
 
-func (a *authority) soundKey() []byte { return append([]byte(soundRow), core.RowPrefix(a.id)...) }
+func (a *authority) keyOf(row string) []byte { return append([]byte(row), core.RowPrefix(a.id)...) }
 
 // loadSoundFrom takes over the last incarnation's doubts, and has no more than those if a voucher speaks for the disk.
 func (a *authority) loadSoundFrom() {
-	if from, left := a.env.Bequest(term.MarkTable, a.soundKey()); left && a.env.Continues != 0 {
+	if from, left := a.env.Bequest(term.MarkTable, a.keyOf(soundRow)); left && a.env.Continues != 0 {
+		uptime, _ := a.env.Bequest(term.MarkTable, a.keyOf(doubtRow))
+		a.doubtedAt = time.Duration(uptime)
 		a.doubtBelow(from)
 	} else {
 		a.doubtDisk()
@@ -24,6 +26,7 @@ func (a *authority) loadSoundFrom() {
 
 // doubtDisk has this host recover in every slot in which an earlier incarnation may have voted.
 func (a *authority) doubtDisk() {
+	a.doubtedAt = a.env.Boot.Uptime + a.env.Now()
 	last := max(a.currentSlot(), a.lastPending(a.id, endOfTime))
 	for _, lease := range a.lease.inherited {
 		last = max(last, a.spec().SlotAt(time.Unix(0, int64(lease.Below))))
@@ -41,11 +44,21 @@ func (a *authority) doubtDisk() {
 
 func (a *authority) doubtBelow(slot uint64) {
 	if a.soundFrom = max(a.soundFrom, slot); a.env.Memory != nil {
-		a.env.Bequeath(term.MarkTable, a.soundKey(), a.soundFrom)
+		a.env.Bequeath(term.MarkTable, a.keyOf(soundRow), a.soundFrom)
+		a.env.Bequeath(term.MarkTable, a.keyOf(doubtRow), uint64(a.doubtedAt))
 	}
+}
+
+// vouchedFrom returns the slot from which vouchers show that restarts have cost this host no promise.
+// The clock may have been behind when the disk was last doubted, so it dates that moment by the present reading too.
+func (a *authority) vouchedFrom() uint64 {
+	if a.env.Continues == 0 {
+		return endOfTime
+	}
+	return max(a.soundFrom, a.spec().SlotAt(a.env.Wall().Add(a.doubtedAt-a.env.Boot.Uptime-a.env.Now()))+1)
 }
 
 // resumes reports whether the disk holds all that earlier incarnations have promised in a slot.
 func (a *authority) resumes(slot uint64) bool {
-	return a.env.Continues != 0 && slot >= a.soundFrom && !a.dropped.Has(slot)
+	return slot >= a.vouchedFrom() && !a.dropped.Has(slot)
 }

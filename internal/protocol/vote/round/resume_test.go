@@ -168,3 +168,19 @@ func TestStartWithNoStorePassesItsVoucherOn(t *testing.T) {
 		t.Error("the slot is overdue")
 	}
 }
+
+func TestVoucherEndsNoDoubtOfADiskThatWasPutBackUnderASlowClock(t *testing.T) {
+	w := poweredWorld(t, 4)
+	h := w.Hosts[1]
+	backup := h.Disk.Copy()
+	w.Run(2 * time.Minute)
+	if closesBesideADeadVoter(w, func(*sim.Disk) {
+		h.ClockError = -time.Minute
+		w.restart(1, backup)
+		w.Run(period / 4)
+		h.ClockError = 0
+		w.restart(1, nil)
+	}) {
+		t.Error("the slot closes with no referees")
+	}
+}
