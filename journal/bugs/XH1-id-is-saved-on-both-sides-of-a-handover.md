@@ -13,5 +13,5 @@ Found by a model-run test of version 5, on real hosts.
 - **Cost.** A retry of an id across such a handover fails until the old slot is certified as failed. If that slot is stranded, the id stays taken.
 - **Tests.** `TestNewVotersLeaveAnIDToTheOldTermsOpenRoundUntilThatFails`. `model/ids.pml` holds, and breaks without any one of the three rules.
 
-**The simulator does not find it yet.** [A drawn ending](../patches/one-id-across-handovers.patch) proposes one id on each side of one or two handovers. Each of 320 draws saved it once.
-But so did each of 30 with `AmongOthers` switched off, so it was not kept. In the four first-draft draws that were read, the honest new opener knew the round and gave it back.
+**The simulator finds it,** as the planted bug `IGNORE_AN_OLD_TERMS_ID`: in 4 of 20 draws of one id across handovers.
+A first form of that ending found it in none of 30. Its openers were voters, and knew the round. They now have no vote.

@@ -140,6 +140,7 @@ func Run(seed uint64, options Options) (report Report) {
 	w.playFleet()
 	w.playSiege()
 	w.retryKeys()
+	w.playRelocation()
 	return w.report
 }
 
