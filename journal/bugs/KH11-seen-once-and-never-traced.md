@@ -10,6 +10,6 @@ Found by earlier runs of CI and of the lab. A gateway's process died of a signal
 Since that fix, each of the two has passed 5 runs of 5 on a busy machine. The other two have not come again, and there is nothing to trace them from. The harness prints a failed process's signal and its last output.
 
 In a [later check](../outside-check-5.md), a paused gateway died of SIGHUP. Its sender is not known.
-Twice there, `publish` refused a sound rotation for want of answers, just after one of the rotated hosts had died. The one that was tried again went through.
+Twice there, `publish` refused a sound rotation for want of answers, just after one of the rotated hosts had died. The one that was tried again went through. [CU2](CU2-publish-asks-through-a-dead-relay.md) fits that, and is fixed.
 
 None of the three has been reproduced, so no test shows them.

@@ -24,4 +24,6 @@ Nor does a voter wait that has no vote in the last term since its restart (seed 
 **Wrong guess.** That the voters of the terms in between waited for ids which they did not need. Excusing them changed nothing, and was undone.
 
 **What is left.** In 2 of those schedules two voters were still copying the ids 6 s after the last fault, and the handover waited for them.
-No test shows that now: each change to a start draws the schedules anew, so the seeds that did were lost.
+Each change to a start draws the schedules anew, so the seeds that did were lost.
+
+`TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.

@@ -106,7 +106,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [FR10](FR10-review-misses-a-lost-handover.md) | The review did not say that a manifest would stop an authority | fixed |
 | [FR11](FR11-export-expires-at-a-handover.md) | Any change of term made an export expire at its deadline | fixed |
 | [FR12](FR12-rounds-in-the-past.md) | A round in 1970 stopped pruning, and one saved years ago hung `archive` and `decisions` | fixed |
-| [XC2](XC2-rotating-a-quorum-loses-slots.md) | Rotating all voters' keys at once loses slots | open |
+| [XC2](XC2-rotating-a-quorum-loses-slots.md) | Rotating all voters' keys at once loses slots | partly fixed |
 
 ## Messages
 

@@ -1,8 +1,8 @@
 # XC2: rotating all voters' keys at once loses slots
 
-State: open
+State: partly fixed
 
-Known issue (Changing the network): One slot is lost when a third of the voters get new keys at once. Rotate fewer at a time.
+Known issue (Changing the network): One slot can be lost when a third of the voters get new keys at once. Rotate fewer at a time, or publish at a voter.
 
 Found by a model-run pilot, on real hosts. Four voters rotated in one manifest, and three slots had no decision. The manual said that none is lost.
 
@@ -24,6 +24,7 @@ A model-run test of real hosts showed it. The store now writes them: `TestRotate
 
 **Test.** `TestRotatingAllVotersAtOnceLosesNoSlot`. As an expected failure it had crashed the hosts, which is a blackout and no rotation.
 
-Not tried: `publish` could release such a manifest just after the running rounds end.
+**`publish` waits for a lull,** for up to 3 s, unless the manifest also revokes or readmits a host: `TestRotationOfAllVotersWaitsForTheRunningRound`.
+That spares only the rounds that its own host has heard of. One that opens while the manifest spreads, or lasts longer, is still lost.
 
 `TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.

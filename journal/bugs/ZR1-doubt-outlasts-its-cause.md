@@ -17,3 +17,6 @@ The real run left no trace of that refusal. The simulator gives the same failure
 
 **The proposer's side.** The same late referees made a host that had just turned ready refuse a proposal as `unavailable`, in one run of CI. For its first 10 s a host now lets such a proposal wait.
 `TestProposalAtANewHostWaitsForRefereesThatAreStillStarting` fails without that. Why the first questions get lost is not traced.
+In 60 simulated starts in random order, all four hosts could judge an id within 1 s of the last one's start.
+
+`TestProposalAtANewHostIsSoonToldOfSilentReferees` is the expected failure.

@@ -16,6 +16,7 @@ import (
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
+	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
 )
 
@@ -140,6 +141,26 @@ func TestProposalAtANewHostWaitsForRefereesThatAreStillStarting(t *testing.T) {
 		if starts && answer != nil || !starts && !errors.Is(answer, round.ErrAwaitsReferees) {
 			t.Errorf("the others start: %v, and the answer is %v", starts, answer)
 		}
+	}
+}
+
+func TestProposalAtANewHostIsSoonToldOfSilentReferees(t *testing.T) {
+	tooltest.ExpectFailure(t, "ZR1", "it still waits")
+	wantWordOfSilentReferees(t, time.Second)
+}
+
+func TestProposalIsSoonToldOfSilentReferees(t *testing.T) { wantWordOfSilentReferees(t, startGrace) }
+
+func wantWordOfSilentReferees(t *testing.T, uptime time.Duration) {
+	mesh := sim.New(sim.Options{Body: sim.Layout("a-b b-c c-d d-a"), Seed: 1})
+	mesh.Hosts[2].Crash()
+	mesh.Hosts[3].Crash()
+	mesh.Run(uptime)
+	p, answer := queued(t, 0, "undated"), errors.New("it still waits")
+	p.done = func(_ *qmeshv1.ProposeResponse, err error) { answer = err }
+	mesh.Hosts[0].Do(func(n *node.Node) { (&proposalQueue{node: n}).add(p) })
+	if mesh.Run(5 * time.Second); !errors.Is(answer, round.ErrAwaitsReferees) {
+		t.Error(answer)
 	}
 }
 

@@ -61,7 +61,7 @@ func inTurn(done func(error), questions ...question) {
 // Publish judges the checked manifest that follows a chain. It calls done once, with nil if the host may take it and pass it on.
 func (j *Judge) Publish(chain *manifest.Chain, next *manifest.Manifest, done func(error)) {
 	h := &hearing{Judge: j, step: newStep(chain.Latest(), &next.Body), chain: chain}
-	inTurn(done, h.ownKnowledge, h.machines, h.inTouch, h.tallies, h.messages, h.handovers, h.releases, h.ownKnowledge)
+	inTurn(done, h.ownKnowledge, h.machines, h.inTouch, h.tallies, h.messages, h.handovers, h.releases, h.lull, h.ownKnowledge)
 }
 
 // Clear judges a draft of the next manifest. Unless it refuses, it has added the ends of retired authorities and its clearance when it calls done.

@@ -37,6 +37,25 @@ func TestRotatingAllVotersAtOnceLosesNoSlot(t *testing.T) {
 	}
 }
 
+func TestRotationOfAllVotersWaitsForTheRunningRound(t *testing.T) {
+	w := newWorld(t)
+	w.at = w.Hosts[1]
+	longer := tooltest.Must(w.sign(w.draft(w.rotate(0, 1, 2, 3, 4))))
+	for _, h := range w.Hosts {
+		h.SyncTime = period / 6
+	}
+	opened := tooltest.Must(w.Hosts[0].Propose(0, tally.Question{ID: "shed", Options: []string{"yes", "no"}}))
+	w.Run(period / 10)
+	w.want("", w.at.Judge(longer))
+	for _, h := range w.Hosts[:5] {
+		h.Rotate(nextSigner(h.ID), longer)
+	}
+	w.Run(10 * period)
+	if record := w.Hosts[0].Node.Rounds.History.Log(0).Record(opened.Motion.Slot.Number); record == nil || !record.Saved() {
+		t.Error("the round is lost")
+	}
+}
+
 // beat wants the next slot saved within a time, and returns the term that did it.
 func (w *world) beat(opener manifest.HostID, within time.Duration) uint64 {
 	w.t.Helper()

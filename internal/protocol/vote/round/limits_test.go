@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
+	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/vote/round"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
@@ -18,7 +19,7 @@ func TestKnownIssuesOfRoundsAndTerms(t *testing.T) {
 		"KH2": oldTermVotesOnAfterAStart, "KH3": termEndsAfterItsRound, "KL4": slotIsSavedAsAPartitionHeals,
 		"XC2": roundOutlastsARotation, "KS3": culpritIsNotCounted, "K13": tallyOutlastsOldDisks, "K16": endorsedTallyHasItsWinner,
 		"K29": idIsSavedBesideADeadVoter, "K32": slotTakesARoundInItsTime, "K33": voterVotesOnInAWait, "K34": voterKnowsByTheDeadline,
-		"K35": roundPassesASilentRelay, "K36": hostIsInformedWhileMostAreDown,
+		"K35": roundPassesASilentRelay, "K36": hostIsInformedWhileMostAreDown, "K27": actingHostGetsItsSlot, "PS4": handoverLosesNoRound,
 	} {
 		t.Run(bug+"-control", func(t *testing.T) {
 			if !story(t, false) {
@@ -242,4 +243,20 @@ func roundPassesASilentRelay(t *testing.T, fault bool) bool {
 	w.want(round.Saved, w.propose(0), period, 0)
 	w.Hosts[4].Pause()
 	return w.savesIn(0) != 0
+}
+
+// The fault is that a standby has claimed the slot for a proposer, which does not come back.
+func actingHostGetsItsSlot(t *testing.T, fault bool) bool {
+	w := worldWithOpeners(t, 0, 1)
+	w.want(round.Saved, w.propose(0), period, 0)
+	if w.nextSlot(); fault {
+		w.Hosts[1].Do(func(n *node.Node) { n.Rounds.ClaimNext(0) })
+	}
+	return w.savesIn(0) != 0
+}
+
+// The fault is that the voters restart while several terms wait.
+func handoverLosesNoRound(t *testing.T, fault bool) bool {
+	tooltest.Slow(t)
+	return roundsLostToAQueue(t, either(fault, 8, 1), fault) == 0
 }

@@ -113,6 +113,13 @@ func TestTallyOfAnAuthorityThatCameBackVerifiesAfterItsKeysAreRotated(t *testing
 // Each of the terms has other voters beside hosts 4 and 5, which are down. The others restart, and so will vote in none but the last.
 func TestLongQueueOfTermsIsPassedInAFewSlots(t *testing.T) {
 	tooltest.Heavy(t)
+	if lost := roundsLostToAQueue(t, 16, true); lost > 3 {
+		t.Errorf("%d rounds in a row were not saved", lost)
+	}
+}
+
+// roundsLostToAQueue has some terms wait for two voters, which then start.
+func roundsLostToAQueue(t *testing.T, terms int, restarts bool) (lost int) {
 	body := sim.Layout(complete(9))
 	a := &body.Authorities[0]
 	a.Voters, a.Openers, a.Proposers = a.Voters[:4], []manifest.HostID{0}, nil
@@ -121,27 +128,26 @@ func TestLongQueueOfTermsIsPassedInAFewSlots(t *testing.T) {
 	w.Hosts[4].Crash()
 	w.Hosts[5].Crash()
 	others := []manifest.AgentID{0, 1, 2, 3, 6, 7, 8}
-	for i := range 16 {
+	for i := range terms {
 		voters := []manifest.AgentID{4, 5, others[i%7], others[(i+3)%7]}
 		slices.Sort(voters)
 		w.publish(0, func(b *manifest.Body) { b.Authorities[0].Voters = voters })
 	}
 	w.Run(period)
 	for _, host := range others {
-		w.restart(int(host), nil)
+		if restarts {
+			w.restart(int(host), nil)
+		}
 		w.Run(4 * period)
 	}
 	w.restart(4, nil)
 	w.restart(5, nil)
-	lost := 0
-	for term := uint64(0); term != 17 && lost < 40; {
+	for term := uint64(0); term != uint64(terms+1) && lost < 40; {
 		if term = w.savesIn(0); term == 0 {
 			lost++
 		}
 	}
-	if lost > 3 {
-		t.Errorf("%d rounds in a row were not saved", lost)
-	}
+	return lost
 }
 
 func TestEvidenceOfAConfirmedTallyNeedsNoOtherBoundariesWhileTermsAreQueued(t *testing.T) {

@@ -63,6 +63,11 @@ func (s *Service) StatusOf(id manifest.AuthorityID) (Status, bool) {
 	return status, true
 }
 
+// Running reports whether this host knows of a round of an authority that has neither an outcome nor passed its deadline.
+func (s *Service) Running(id manifest.AuthorityID) bool {
+	return s.Serves(id) && slices.ContainsFunc(s.authorities[id].live(), func(sl *slot) bool { return sl.inOpenersView(sl.cause.Motion) })
+}
+
 // Serves reports whether this host takes part in an authority's rounds.
 func (s *Service) Serves(id manifest.AuthorityID) bool { return s.authorities[id] != nil }
 
