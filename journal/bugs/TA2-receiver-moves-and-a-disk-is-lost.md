@@ -2,12 +2,24 @@
 
 State: partly fixed
 
-Known issue (Sending messages): If a receiver has moved and its sender's disk is lost, an acknowledged message becomes a gap, which comes late or never if the old host is silent.
+Known issue (Sending messages): If its receiver moves, an acknowledged message can become a gap when its sender's disk is restored, lost before the move, or lost with over 64 KiB waiting. Keep each until its final receipt.
 
-**The fix.** The new host asks the former ones before it hands over a pair's first message, and the gap goes ahead of those that wait. See [mail-counterfoils](../mail-counterfoils.md), with its cost.
+**The fix of the loss.** At the move, the sender's host deposits a signed backup of the pair's outbox with the old host (`mailbox/deposit.go`). That gives it back on each new channel, and erases it once the receiver has confirmed or all has expired.
+A sender's host on a new disk restores it as any backup, so the messages come with `may_repeat` and `may_be_late`, and overtake nothing. The old host cannot alter it, and is given only payloads that it has had.
+Without it, `TestAcknowledgedMessagesOfAMovedReceiverOutliveTheirSendersDisk` fails. It costs one signature, one sync and up to 128 KiB for each pair at a move, and nothing otherwise. Version 5 deletes the row.
+
+Our first form kept the order of lives that the neighbours had named. Two lost disks could then put "open" after "close": `TestDepositOvertakesNothingThatAnotherLostDiskHasSent`. The deposit now brings its own list.
+
+**The fix of the gap.** The new host asks the former ones before it hands over a pair's first message, and the gap goes ahead of those that wait. See [mail-counterfoils](../mail-counterfoils.md), with its cost.
 `TestGapBehindAMovedReceiverComesAheadOfLaterMessages` shows it, and `TestCounterfoilLetsAFormerHostEndOnlyWhatItCovers` guards the other side.
 
-**What remains.** If the old host is silent for 3 s, the gap can still come behind a later message. That message has `after_start`. The payload on the old host's disk is not delivered, since nothing shows it to be authentic.
+**What remains.** The message is still a gap in these cases:
+
+- The sender's disk was lost before the move, which `publish` refuses unless it is forced. Or the old host was out of reach at the move. Only a signature on every run would help, and eight bytes in each broke two limits on cost.
+- Its payload is not among the pair's first 64 KiB, or the sender's host has a new key, or the sender has moved too.
+- The sender's host is on a backup that knows one of the sessions, or has a new message of the pair on its way when the deposit comes. Merging the two in order was not built.
+
+If the old host is silent for 3 s, that gap can come behind a later message, which has `after_start`.
 
 **In version 5.** The sender's next message has `after_start`, so the loss is not silent. See `TestLossBehindAMovedReceiverMarksTheNextMessage`. The rest of this page tells of version 4.
 
@@ -33,7 +45,5 @@ By reading, no gap comes in these cases:
 - The old host is retired, or stays out of reach until it stops telling. That is 24 h after the expiry, or a minute for the Go library and `qmesh send`.
 - The sender is retired too, or the receiver has moved four more times.
 - The sender's host is back on a backup that has only the start of a session that its agent numbers, with a message of it confirmed. To believe a former host there would let a stolen one end a session that is in use. This one has been shown: [TA9](TA9-receiver-moves-and-a-backup-is-restored.md).
-
-**Left to try.** The sender's host could vouch for each run's payloads and deadline, so that the old host can hand the run back to it. Eight bytes in each run already broke two limits on cost, and the rest was not built.
 
 **Expected failure.** `TestKnownIssuesShowOnlyWithTheirFaults` has this story, and its control.

@@ -108,6 +108,26 @@ func (l *Lives) Keep(tag uint32) {
 	l.kept[tag] = true
 }
 
+// Adopt puts the list of another disk of this host first, and keeps those of the runs that are taken over. Neighbours may have named its lives in any order.
+// It reports false if that would change what stands before a life whose runs this disk has.
+func (l *Lives) Adopt(other, keep []uint32) bool {
+	all := slices.Concat(other, without(slices.Clone(l.all), other))
+	for at, tag := range l.all {
+		if l.kept[tag] && !slices.Equal(all[:at+1], l.all[:at+1]) {
+			return false
+		}
+	}
+	if slices.ContainsFunc(other, l.OfThisProcess) {
+		return false
+	}
+	l.all = all
+	for _, tag := range keep {
+		l.Keep(tag)
+	}
+	l.save()
+	return true
+}
+
 func (l *Lives) restore() {
 	for _, key := range []byte(ownKeys) {
 		r := wire.NewReader(l.env.Disk.Get(table, []byte{key}))

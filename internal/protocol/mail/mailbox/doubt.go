@@ -54,9 +54,13 @@ func (m *Mailbox) doubtRestored() {
 		m.doubt(lane)
 	}
 	if m.out.held.Runs > 0 || slices.ContainsFunc(m.in.list, func(l *inLane) bool { return l.restored }) {
-		m.undated = true
-		m.env.After(startGrace, m.endDoubt)
+		m.awaitTime()
 	}
+}
+
+func (m *Mailbox) awaitTime() {
+	m.undated = true
+	m.env.After(startGrace, m.endDoubt)
 }
 
 // doubt holds back messages that their agent may have had from another host, or from another life of this one.

@@ -82,6 +82,7 @@ func (m *Mailbox) tellDropped() {
 			}
 		}
 	}
+	m.sweepDeposits()
 	m.dropOrphans(m.isOver)
 	for _, o := range m.out.orphans {
 		if ready(o.To) && (o.toldOn.current() || o.expires <= now) {
@@ -90,8 +91,10 @@ func (m *Mailbox) tellDropped() {
 	}
 }
 
+func (s *inStream) awaitsConfirm() bool { return s.have > max(s.consumed.Sequence, s.movedOn) }
+
 func (m *Mailbox) owesDropped(s *inStream) bool {
-	return s.have > max(s.consumed.Sequence, s.movedOn) && s.keepUntil > m.age(m.env.Now()) && !m.local(s.To)
+	return s.awaitsConfirm() && s.keepUntil > m.age(m.env.Now()) && !m.local(s.To)
 }
 
 func (p *peer) sayDropped(s *inStream) {
@@ -117,6 +120,7 @@ func (d dropped) put(w *wire.Writer) {
 func (p *peer) takeMovedOn(key Stream, last uint64) {
 	if s := p.m.in.streams[key]; s != nil && p.m.peerOf(s.To) == p {
 		s.movedOn = last
+		p.m.sweepDeposits()
 	}
 	p.confirmOrphan(key, last)
 }

@@ -31,16 +31,21 @@ func moveToAHostThatIsDown(t *testing.T) (mesh *sim.Mesh, a, b, c *sim.Host) {
 
 func TestMessageThatAMovedReceiverLeftBehindComesOrIsAGap(t *testing.T) {
 	for name, each := range map[string]struct {
-		lost, restarts, again bool
-		want                  string
+		lost, newKey, restarts, again bool
+		want                          string
 	}{
 		"the sender's host has it":   {want: "open?"},
-		"that has lost its disk":     {lost: true, want: "gap"},
-		"and the old host restarts":  {lost: true, restarts: true, want: "gap"},
-		"but its agent sends it too": {lost: true, again: true, want: "open"},
+		"that has lost its disk":     {lost: true, want: "open?"},
+		"and its key":                {lost: true, newKey: true, want: "gap"},
+		"and the old host restarts":  {lost: true, newKey: true, restarts: true, want: "gap"},
+		"or only its disk":           {lost: true, restarts: true, want: "open?"},
+		"but its agent sends it too": {lost: true, newKey: true, again: true, want: "open"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			mesh, a, b, c := moveToAHostThatIsDown(t)
+			if each.newKey {
+				rotate(t, mesh, a)
+			}
 			if each.lost {
 				restart(a, sim.NewDisk())
 			}

@@ -25,6 +25,7 @@ type inbox struct {
 	syncing bool
 	// blocking lists the peers that wait for room.
 	blocking []*peer
+	deposits []deposit
 }
 
 // box is what one agent has to receive. It pays for the sessions that only its own cursor tells of.

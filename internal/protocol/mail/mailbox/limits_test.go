@@ -145,12 +145,14 @@ func queueInALifeThatMeetsNobody(t *testing.T, alone bool) {
 	k.wantTexts(t, "hello", "open")
 }
 
-func loseADiskBehindAMovedReceiver(t *testing.T, lost bool) {
+func loseADiskBehindAMovedReceiver(t *testing.T, beforeTheMove bool) {
 	mesh := newTriangle()
 	a, k := mesh.Host("a"), &keeper{host: mesh.Host("b")}
-	postUntil(t, mesh, a, toHere(1), "open", long, mailbox.Acknowledged)
+	if postUntil(t, mesh, a, toHere(1), "open", long, mailbox.Acknowledged); beforeTheMove {
+		restart(a, sim.NewDisk())
+	}
 	k.host.Crash()
-	if move(t, mesh, here, k.host); lost {
+	if move(t, mesh, here, k.host); !beforeTheMove {
 		restart(a, sim.NewDisk())
 	}
 	k.host.Start()

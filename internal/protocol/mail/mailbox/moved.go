@@ -186,8 +186,11 @@ func (p *peer) takeFarewell(agents pair) {
 // followMoves has the outbox go by a new manifest, and doubts what waits for an agent that has been elsewhere meanwhile.
 func (m *Mailbox) followMoves() {
 	for _, lane := range m.out.list {
-		left := !m.local(lane.From)
-		lane.moveTo(m.peerOf(lane.To))
+		left, to := !m.local(lane.From), m.peerOf(lane.To)
+		if from := lane.peer; !left && from != nil && to != nil && from != to && from.channel.Host != m.env.Self {
+			m.sendDeposit(lane)
+		}
+		lane.moveTo(to)
 		if lane.left != left {
 			lane.left = left
 			lane.reopen()

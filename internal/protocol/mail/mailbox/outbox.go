@@ -372,8 +372,12 @@ func (l *outLane) rewind() {
 	for _, s := range l.streams {
 		l.unsent, s.covered = append(l.unsent, s.unheld(s.latestDeadline(l.peer.m))...), 0
 	}
-	slices.SortStableFunc(l.unsent, func(a, b *outRun) int { return cmp.Compare(a.place, b.place) })
+	sortByPlace(l.unsent)
 	l.askTurn()
+}
+
+func sortByPlace(runs []*outRun) {
+	slices.SortStableFunc(runs, func(a, b *outRun) int { return cmp.Compare(a.place, b.place) })
 }
 
 // sendAgainFrom has the lane rewound before the channel takes more of it.

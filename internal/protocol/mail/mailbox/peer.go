@@ -41,6 +41,9 @@ type peer struct {
 	toldAll   bool
 	inquiries pace.Allowance
 	checks    pace.Allowance
+	// deposits wait for the channel, and deposited is the beginning of one that is coming.
+	deposits  []outDeposit
+	deposited []byte
 
 	// As the sender's host.
 	lanes   []*outLane
@@ -88,6 +91,8 @@ func (p *peer) Reset() {
 	p.early, p.blocked, p.waiting, p.owing = nil, nil, nil, nil
 	p.pieces, p.pulse, p.begun, p.taken = pieces{}, pulse{}, 0, nil
 	p.epoch, p.lives, p.toldLives, p.toldAll = p.epoch+1, nil, 0, false
+	p.deposits, p.deposited = nil, nil
+	p.returnDeposits()
 	for _, lane := range p.lanes {
 		lane.rest, lane.credit = nil, credit.Credit{}
 		lane.restart()
@@ -128,7 +133,7 @@ func (p *peer) noteLifetime(lifetime, now time.Duration) {
 // Pending implements channel.End. Statuses can wait for the answers that are due.
 func (p *peer) Pending() bool {
 	p.collect(p.m.env.Now())
-	return len(p.rewinds) > 0 || slices.ContainsFunc(p.turns, (*outLane).hasMore) || !p.due && len(p.statuses)+len(p.early)+len(p.owing) > 0
+	return len(p.rewinds)+len(p.deposits) > 0 || slices.ContainsFunc(p.turns, (*outLane).hasMore) || !p.due && len(p.statuses)+len(p.early)+len(p.owing) > 0
 }
 
 // OwesAck implements channel.End.
@@ -146,6 +151,7 @@ func (p *peer) Fill(w *wire.Writer, size int) {
 		p.rewinds[0].rewind()
 	}
 	p.fillAnswers(w)
+	p.fillDeposits(w, size)
 	now := p.m.env.Now()
 	_, segment := p.channel.Progress()
 	p.collect(now)
@@ -355,6 +361,10 @@ func (p *peer) Record(record []byte) error {
 		if stream, last := readStream(r), rows.ReadNumber(r); r.Finish() == nil {
 			p.takeMovedOn(stream, last)
 		}
+	case kindDeposit:
+		p.receiveDeposit(r, p.keepDeposit)
+	case kindReturned:
+		p.receiveDeposit(r, p.m.redeem)
 	case kindOrphan:
 		p.receiveOrphan(r)
 	default:

@@ -58,6 +58,10 @@ const (
 	kindAllTold
 	// From the receiver's host: the counterfoil of waiting messages that the sender's has not sent again.
 	kindOrphan
+	// From the sender's host, to one that the receiver leaves: a piece of a deposit.
+	kindDeposit
+	// The same on its way back.
+	kindReturned
 )
 
 // The flags of a run's record.

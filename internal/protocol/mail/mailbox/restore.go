@@ -76,7 +76,12 @@ func (m *Mailbox) restoreEntries(box rows.Box, restore func(*rows.Entry, run) bo
 		}
 		return read(key, r)
 	})
-	rows.Scan(disk, box.Runs, read)
+	rows.Scan(disk, box.Runs, func(key, r *wire.Reader) bool {
+		if box == rows.In && key.Left() > len(rows.Key(0)) {
+			return m.restoreDeposit(key, r)
+		}
+		return read(key, r)
+	})
 	byPlace := func(a, b uint64) int {
 		return cmp.Or(cmp.Compare(entries[a].Place, entries[b].Place), cmp.Compare(a, b))
 	}

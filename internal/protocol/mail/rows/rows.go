@@ -159,6 +159,14 @@ func (b Box) Write(disk core.Disk, id uint64, e *Entry) {
 	}
 }
 
+// Encode returns an entry of the outbox, with its payloads, for ReadEntry.
+func (e *Entry) Encode() []byte {
+	var w wire.Writer
+	e.put(&w)
+	w.Bool(false)
+	return append(w, e.Payloads...)
+}
+
 // Delete undoes Write.
 func (b Box) Delete(disk core.Disk, id uint64) {
 	disk.Delete(b.List, Key(id))
