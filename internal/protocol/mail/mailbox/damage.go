@@ -80,6 +80,9 @@ func (m *Mailbox) cutInbox() {
 	}
 }
 
+// retakenBy returns how far a life has had the run from its agent. One start has a new life each time that the agent comes back to its host.
+func (r *outRun) retakenBy(life uint64) uint64 { return bit(r.retakenIn == life, r.retaken) }
+
 // retake takes a repeat of unfinished messages. Those of an earlier life count as of this one too, and those that have lost their payloads get them back.
 func (m *Mailbox) retake(s *outStream, again *outRun, b *Batch) {
 	from := again.first
@@ -87,12 +90,12 @@ func (m *Mailbox) retake(s *outStream, again *outRun, b *Batch) {
 		from = 1
 	}
 	for _, r := range slices.Clone(s.overlapping(again.first, again.last())) {
-		switch {
+		switch retaken := r.retakenBy(again.life); {
 		case r.lost && m.room(s.lane, again) == nil:
 			m.refillOut(r, again)
-		case r.blank == 0 && r.life != again.life && r.retaken < r.last() && from <= max(r.first, r.retaken+1):
+		case r.blank == 0 && r.life != again.life && retaken < r.last() && from <= max(r.first, retaken+1):
 			m.lives.Use()
-			if r.retaken, r.owed = max(r.retaken, again.last()), true; s.lane.lacked || m.leftBehind(r) {
+			if r.retaken, r.retakenIn, r.owed = max(retaken, again.last()), again.life, true; s.lane.lacked || m.leftBehind(r) {
 				s.sendAgainFrom(r.first)
 			}
 		}
@@ -104,7 +107,7 @@ func (m *Mailbox) refillOut(hole, again *outRun) {
 	s, before, part, after := hole.stream, *hole, *again, *hole
 	part.cut(hole.first, hole.last())
 	part.place, part.origin, part.eraless, part.retaken, part.mayRepeat, part.stream = hole.place, hole.origin, hole.eraless, part.last(), true, s
-	part.afterLoss, before.blank = hole.afterLoss, part.first-hole.first
+	part.retakenIn, part.afterLoss, before.blank = again.life, hole.afterLoss, part.first-hole.first
 	after.first, after.blank = part.last()+1, hole.last()-part.last()
 	pieces := slices.DeleteFunc([]*outRun{&before, &part, &after}, func(r *outRun) bool { return r.last() < r.first })
 	m.lives.Use()

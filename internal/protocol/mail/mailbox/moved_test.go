@@ -392,3 +392,22 @@ func TestSkipOfAMovedSenderHoldsNothingUp(t *testing.T) {
 	mesh.Run(4 * time.Second)
 	r.want(t, "gap", "close")
 }
+
+// The first host runs on while its agent is away, and is not heard.
+func TestRepeatFromBeforeAMoveDoesNotCountAfterTheSendersReturn(t *testing.T) {
+	mesh := newTriangle()
+	a, b, k := mesh.Host("a"), mesh.Host("b"), &keeper{host: mesh.Host("c")}
+	mesh.Partition(b.ID)
+	postUntil(t, mesh, b, fromThere(1), "open", long, mailbox.Queued)
+	restart(b, nil)
+	mustPost(t, b, fromThere(1), 1, "open")
+	move(t, mesh, there, a)
+	mustPost(t, a, fromThere(2), 1, "close")
+	k.pollFor(mesh, 10*time.Second)
+	move(t, mesh, there, b)
+	mesh.Heal()
+	k.pollFor(mesh, 10*time.Second)
+	mustPost(t, b, fromThere(3), 1, "more")
+	k.pollFor(mesh, 20*time.Second)
+	k.wantTexts(t, "close", "more")
+}

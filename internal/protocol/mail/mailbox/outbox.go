@@ -112,8 +112,8 @@ type outRun struct {
 	stream *outStream
 	synced bool
 	told   State
-	// held is how far the receiver's host has named its payloads as synced, and retaken how far its agent has repeated it in this life.
-	held, retaken uint64
+	// held is how far the receiver's host has named its payloads as synced, and retaken how far its agent has repeated it in the life retakenIn.
+	held, retaken, retakenIn uint64
 	// owed says that the receiver's host may hold it, and not know of this life's part in it.
 	owed bool
 	// sentTo is the incarnation of the receiver's host that it last went to.

@@ -232,7 +232,7 @@ func (p *peer) fillRun(w *wire.Writer, r *outRun) {
 	if r.done && r.blank == 0 {
 		return
 	}
-	present, retaken := r.life == p.m.lifeOf(s.From), r.retaken >= r.last()
+	present, retaken := r.life == p.m.lifeOf(s.From), r.retakenBy(p.m.lifeOf(s.From)) >= r.last()
 	lifetime := min(r.Deadline-r.takenAt, longLifetime)
 	if r.owed && lifetime == longLifetime {
 		lifetime = r.Deadline - r.takenAt + lifetimeUnit
