@@ -13,6 +13,8 @@ Our first form kept the order of lives that the neighbours had named. Two lost d
 **The fix of the gap.** The new host asks the former ones before it hands over a pair's first message, and the gap goes ahead of those that wait. See [mail-counterfoils](../mail-counterfoils.md), with its cost.
 `TestGapBehindAMovedReceiverComesAheadOfLaterMessages` shows it, and `TestCounterfoilLetsAFormerHostEndOnlyWhatItCovers` guards the other side.
 
+That gap also ended the earlier messages that the new host held, if the old one called them confirmed. A repeat of a consumed message so became `undeliverable`, in 1 of 5,000 schedules with many moves. `TestGapForWhatWasDroppedEndsNoMessageThatTheNewHostHolds` shows the fix.
+
 **What remains.** The message is still a gap in these cases:
 
 - The sender's disk was lost before the move, which `publish` refuses unless it is forced. Or the old host was out of reach at the move. Only a signature on every run would help, and eight bytes in each broke two limits on cost.

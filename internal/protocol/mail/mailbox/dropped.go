@@ -51,7 +51,9 @@ func (m *Mailbox) awaitDropped(s *inStream, said word) {
 // giveUpDropped puts the gap ahead of the other sessions' messages, which may be later.
 func (m *Mailbox) giveUpDropped(s *inStream) {
 	now := m.env.Now()
-	m.confirmKnown(s, Mark{}.Miss(s.dropped.above))
+	if len(s.runs) == 0 { // Only the agent's cursor may end those that their sender's host has brought.
+		m.confirmKnown(s, Mark{}.Miss(s.dropped.above))
+	}
 	s.keepUntil = max(s.keepUntil, m.age(now)+RepeatWithin)
 	gap := run{place: 1, first: s.have + 1, blank: s.dropped.last - s.have, takenAt: now, Expiry: expiry.At(now), mayRepeat: true}
 	if n := len(s.runs); n > 0 {
@@ -127,8 +129,8 @@ func (p *peer) takeMovedOn(key Stream, last uint64) {
 
 // takeDropped takes that word. One that comes before the manifest, or finds no room, comes again.
 func (p *peer) takeDropped(key Stream, claim dropped) {
-	m, last, orphaned := p.m, claim.last, p.maySend(key.pair())
-	if claim.above >= last || !m.local(key.To) || !orphaned && !p.wasHostOf(key.To) && !p.wasHostOf(key.From) || m.peerOf(key.From) == nil {
+	m, last, orphaned := p.m, claim.last, p.maySend(key.pair()) || p.wasLeft(key.pair())
+	if claim.above >= last || !m.local(key.To) || !orphaned && !p.wasHostOf(key.To) || m.peerOf(key.From) == nil {
 		return
 	}
 	switch s := m.admitLeft(p, key, last); {

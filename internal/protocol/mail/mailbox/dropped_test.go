@@ -230,3 +230,21 @@ func TestCounterfoilOutlastsANewKeyAndAMoveOfTheSender(t *testing.T) {
 		})
 	}
 }
+
+// The agent repeats "hello", whose receipt it has missed, and not "open". Its receiver is away for longer than the wait for that.
+func TestGapForWhatWasDroppedEndsNoMessageThatTheNewHostHolds(t *testing.T) {
+	mesh := newTriangle()
+	a, k := mesh.Host("a"), &keeper{host: mesh.Host("c")}
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 2*time.Second)
+	mustPost(t, a, toHere(1), 2, "open")
+	mesh.Run(2 * time.Second)
+	restart(a, sim.NewDisk())
+	k.host = mesh.Host("b")
+	move(t, mesh, here, k.host)
+	mustPost(t, a, toHere(1), 1, "hello")
+	mesh.Run(30 * time.Second)
+	k.pollFor(mesh, 5*time.Second)
+	k.want(t, "hello", "gap")
+	wantConsumed(t, mesh, []uint64{1})
+}

@@ -168,6 +168,9 @@ func (p *peer) sayOfPair(kind recordKind, agents pair) {
 
 // answerLeft tells the receiver's host when it has had all of a pair's runs.
 func (p *peer) answerLeft(agents pair) {
+	if p.m.peerOf(agents.To) == p {
+		p.tellOrphans(Stream{From: agents.From, To: agents.To})
+	}
 	if lane := p.m.out.lanes[agents]; lane != nil && lane.peer == p {
 		lane.farewell = true
 		lane.askTurn()

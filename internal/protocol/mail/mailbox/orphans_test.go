@@ -77,3 +77,17 @@ func TestOrphanThatIsConsumedLeavesNoGap(t *testing.T) {
 	cursorless.wantMarks(t, "^close")
 	wantNoOrphans(t, a)
 }
+
+func TestHostThatTheSenderHasLeftTellsOfItsOrphansAheadOfLaterMessages(t *testing.T) {
+	mesh := newTriangle()
+	a, b, k := mesh.Host("a"), mesh.Host("b"), &keeper{host: mesh.Host("c")}
+	postUntil(t, mesh, b, fromThere(1), "open", long, mailbox.Acknowledged)
+	restart(b, sim.NewDisk())
+	mesh.Run(5 * time.Second)
+	move(t, mesh, there, a)
+	restart(k.host, sim.NewDisk())
+	mustPost(t, a, fromThere(2), 1, "close")
+	k.pollFor(mesh, 30*time.Second)
+	k.wantMarks(t, "gap?", "^close")
+	wantNoOrphans(t, b)
+}
