@@ -10,7 +10,8 @@ That stores it until the receiver confirms. It tells of it as a former host of t
 
 **Cost.** After a lost disk, one record and one row for each such stream, 16 a second. A host keeps 4,096, and 512 of a pair. After both losses the pair's next message waits up to 11 s for a repeat.
 
-A model-run test of that fix, on real hosts, found two holes. A host that the sender had left told of its orphans only at the expiry. It now does so when it is asked what it has: `TestHostThatTheSenderHasLeftTellsOfItsOrphansAheadOfLaterMessages`.
+A model-run test of that fix, on real hosts, found four holes. An orphan outlived a confirm that was given while its host was down, and could become a false gap. The host now asks on each new channel. Each restart put its gap off: `TestRestartsPutOffNoGapOfAnOrphan`.
+A host that the sender had left told of its orphans only at the expiry. It now does so when it is asked what it has: `TestHostThatTheSenderHasLeftTellsOfItsOrphansAheadOfLaterMessages`.
 And a message whose sender's disk was lost under version 5 has no counterfoil, so a second loss still leaves no gap.
 
 **Not built.** Handing the payloads back too: see [TA2](TA2-receiver-moves-and-a-disk-is-lost.md).

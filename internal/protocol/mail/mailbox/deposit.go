@@ -133,8 +133,7 @@ func (p *peer) keepDeposit(d deposit) {
 		return
 	}
 	var w wire.Writer
-	rows.PutMillis(&w, d.until-m.env.Now())
-	rows.PutDate(&w, m.env.DateIn(d.until-m.env.Now()))
+	m.putUntil(&w, d.until)
 	m.env.Disk.Put(rows.In.Runs, d.row(), append(w, d.signed...))
 	m.Sync(func(error) {})
 	m.in.deposits = append(m.in.deposits, d)
@@ -142,7 +141,7 @@ func (p *peer) keepDeposit(d deposit) {
 }
 
 func (m *Mailbox) restoreDeposit(key, r *wire.Reader) bool {
-	d := deposit{pair: readStream(key).pair(), until: m.env.Now() + min(rows.ReadMillis(r), m.env.Until(rows.ReadDate(r)))}
+	d := deposit{pair: readStream(key).pair(), until: m.readUntil(r)}
 	if d.signed = r.Rest(); key.Finish() != nil || r.Finish() != nil {
 		return false
 	}

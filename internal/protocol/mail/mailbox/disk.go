@@ -2,7 +2,9 @@ package mailbox
 
 import (
 	"slices"
+	"time"
 
+	"github.com/quarantine-mesh/qmesh/internal/format/wire"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/core"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/oldrows"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/mail/rows"
@@ -112,4 +114,14 @@ func (m *Mailbox) writeIn(s *inStream) {
 		m.env.Disk.Delete(rows.In.List, s.row())
 	}
 	s.unsaved, s.copied = false, len(row.Blanks) > 0
+}
+
+// putUntil writes a time so that no restart puts it off. A wrong clock can bring it forward.
+func (m *Mailbox) putUntil(w *wire.Writer, until time.Duration) {
+	rows.PutMillis(w, until-m.env.Now())
+	rows.PutDate(w, m.env.DateIn(until-m.env.Now()))
+}
+
+func (m *Mailbox) readUntil(r *wire.Reader) time.Duration {
+	return m.env.Now() + min(rows.ReadMillis(r), m.env.Until(rows.ReadDate(r)))
 }

@@ -23,6 +23,7 @@ func TestKnownIssuesShowOnlyWithTheirFaults(t *testing.T) {
 		{"KW6", `got \["open\?"\]`, expireOverAReboot},
 		{"KW8", `got \["close"\]`, loseTheOnlyDisk},
 		{"PS3", `got \["hello" "gap"\]`, queueInALifeThatMeetsNobody},
+		{"PS3", `got \["hello" "gap"\]`, queueBesideANeighbourThatMissedALife},
 		{"QB11", `got \[\]`, dieBeforeStoring},
 		{"SC4", "are called consumed", confirmWithJoinedGaps},
 		{"TA2", `got \["gap"\]`, loseADiskBehindAMovedReceiver},
@@ -141,6 +142,24 @@ func queueInALifeThatMeetsNobody(t *testing.T, alone bool) {
 	postUntil(t, mesh, a, toHere(2), "open", long, mailbox.Queued)
 	restart(a, nil)
 	mesh.Heal()
+	k.pollFor(mesh, 20*time.Second)
+	k.wantTexts(t, "hello", "open")
+}
+
+func queueBesideANeighbourThatMissedALife(t *testing.T, missed bool) {
+	mesh := newTriangle()
+	a, b, k := mesh.Host("a"), mesh.Host("b"), &keeper{host: mesh.Host("c")}
+	if missed {
+		b.Crash()
+	}
+	mustPost(t, a, toHere(1), 1, "hello")
+	k.pollFor(mesh, 4*time.Second)
+	k.host.Crash()
+	restart(a, sim.NewDisk())
+	restart(b, nil)
+	postUntil(t, mesh, a, toHere(2), "open", long, mailbox.Queued)
+	restart(a, nil)
+	k.host.Start()
 	k.pollFor(mesh, 20*time.Second)
 	k.wantTexts(t, "hello", "open")
 }

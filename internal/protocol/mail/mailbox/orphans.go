@@ -57,23 +57,16 @@ func (p *peer) sayOrphan(s *inStream, now time.Duration) {
 		expires = max(expires, r.expiresBy())
 	}
 	s.handedBackOn = p.spell()
-	p.say(kindOrphan, s.Stream, func(w *wire.Writer) { putOrphan(w, s.unconfirmed(), expires-now) })
-}
-
-func putOrphan(w *wire.Writer, claim dropped, left time.Duration) {
-	claim.put(w)
-	rows.PutMillis(w, left)
-}
-
-func (m *Mailbox) readOrphan(key Stream, r *wire.Reader) *orphan {
-	claim := readDropped(r)
-	claim.last = min(claim.last, claim.shown.last)
-	return &orphan{Stream: key, claim: claim, expires: m.env.Now() + min(rows.ReadMillis(r), MaxExpiry)}
+	p.say(kindOrphan, s.Stream, func(w *wire.Writer) {
+		s.unconfirmed().put(w)
+		rows.PutMillis(w, expires-now)
+	})
 }
 
 func (p *peer) receiveOrphan(r *wire.Reader) {
 	m, ofPair := p.m, 0
-	o := m.readOrphan(readStream(r), r)
+	o := &orphan{Stream: readStream(r), claim: readDropped(r), expires: m.env.Now() + min(rows.ReadMillis(r), MaxExpiry)}
+	o.claim.last = min(o.claim.last, o.claim.shown.last)
 	if r.Finish() != nil || m.peerOf(o.To) != p || m.isOver(o) || !p.mayCheck() || !m.believes(o.Stream, o.claim.shown) {
 		return
 	}
@@ -85,7 +78,8 @@ func (p *peer) receiveOrphan(r *wire.Reader) {
 		return
 	}
 	var w wire.Writer
-	putOrphan(&w, o.claim, o.expires-m.env.Now())
+	o.claim.put(&w)
+	m.putUntil(&w, o.expires)
 	m.env.Disk.Put(rows.Orphans, o.row(), w)
 	m.Sync(func(error) {})
 	m.out.orphans = append(m.out.orphans, o)
@@ -93,12 +87,30 @@ func (p *peer) receiveOrphan(r *wire.Reader) {
 }
 
 func (m *Mailbox) restoreOrphan(key, r *wire.Reader) bool {
-	o := m.readOrphan(readStream(key), r)
+	o := &orphan{Stream: readStream(key), claim: readDropped(r), expires: m.readUntil(r)}
 	if key.Finish() != nil || r.Finish() != nil {
 		return false
 	}
 	m.out.orphans = append(m.out.orphans, o)
+	if p := m.peerOf(o.To); p != nil {
+		p.channel.Wake() // To ask about it.
+	}
 	return true
+}
+
+// askAboutOrphans is for a channel that begins. Word of a confirm may have gone with the last.
+func (p *peer) askAboutOrphans() {
+	for _, o := range p.m.out.orphans {
+		if host, placed := p.m.hostOf(o.To); placed && host == p.channel.Host {
+			p.say(kindConfirmed, o.Stream, func(*wire.Writer) {})
+		}
+	}
+}
+
+func (p *peer) answerConfirmed(r *wire.Reader) {
+	if s := p.m.in.streams[readStream(r)]; r.Finish() == nil && s != nil && (p.m.peerOf(s.From) == p || p.wasHostOf(s.From)) {
+		p.say(kindMovedOn, s.Stream, func(w *wire.Writer) { w.Uint(s.consumed.Sequence) })
+	}
 }
 
 // isOver reports whether the agent has sent or skipped the messages again, or their receiver is retired.

@@ -67,15 +67,33 @@ func TestOrphanWithNothingBehindItIsAGapOnlyAtItsExpiry(t *testing.T) {
 }
 
 func TestOrphanThatIsConsumedLeavesNoGap(t *testing.T) {
-	mesh, a, k := orphanOpen(t, long)
-	k.pollFor(mesh, 2*time.Second)
-	k.want(t, "open")
+	for _, senderDown := range []bool{false, true} {
+		mesh, a, k := orphanOpen(t, long)
+		if senderDown {
+			a.Crash()
+		}
+		k.pollFor(mesh, 2*time.Second)
+		if k.want(t, "open"); senderDown {
+			a.Start()
+			mesh.Run(5 * time.Second)
+		}
+		restart(k.host, sim.NewDisk())
+		cursorless := read(mesh, k.host, here)
+		mustPost(t, a, toHere(2), 1, "close")
+		mesh.Run(5 * time.Second)
+		cursorless.wantMarks(t, "^close")
+		wantNoOrphans(t, a)
+	}
+}
+
+func TestRestartsPutOffNoGapOfAnOrphan(t *testing.T) {
+	mesh, a, k := orphanOpen(t, 40*time.Second)
 	restart(k.host, sim.NewDisk())
-	cursorless := read(mesh, k.host, here)
-	mustPost(t, a, toHere(2), 1, "close")
-	mesh.Run(5 * time.Second)
-	cursorless.wantMarks(t, "^close")
-	wantNoOrphans(t, a)
+	for range 3 {
+		restart(a, nil)
+		k.pollFor(mesh, 30*time.Second)
+	}
+	k.want(t, "gap")
 }
 
 func TestHostThatTheSenderHasLeftTellsOfItsOrphansAheadOfLaterMessages(t *testing.T) {

@@ -93,6 +93,7 @@ func (p *peer) Reset() {
 	p.epoch, p.lives, p.toldLives, p.toldAll = p.epoch+1, nil, 0, false
 	p.deposits, p.deposited = nil, nil
 	p.returnDeposits()
+	p.askAboutOrphans()
 	for _, lane := range p.lanes {
 		lane.rest, lane.credit = nil, credit.Credit{}
 		lane.restart()
@@ -365,6 +366,8 @@ func (p *peer) Record(record []byte) error {
 		p.receiveDeposit(r, p.keepDeposit)
 	case kindReturned:
 		p.receiveDeposit(r, p.m.redeem)
+	case kindConfirmed:
+		p.answerConfirmed(r)
 	case kindOrphan:
 		p.receiveOrphan(r)
 	default:

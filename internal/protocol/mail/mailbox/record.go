@@ -62,6 +62,8 @@ const (
 	kindDeposit
 	// The same on its way back.
 	kindReturned
+	// From a host that keeps an orphan: how far is its stream confirmed? kindMovedOn is the answer.
+	kindConfirmed
 )
 
 // The flags of a run's record.
