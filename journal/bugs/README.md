@@ -959,4 +959,5 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [CU1](CU1-ceded-slot-stops-a-refill.md) | A slot that no term can close keeps a new disk catching up | fixed |
 | [ER1](ER1-refill-cancels-the-last-keeper.md) | A refill left out the one voter that still had the tallies | fixed |
 | [ER2](ER2-more-archivers-hide-the-shares.md) | Naming more archivers hid the voters' shares | fixed |
+| [ER4](ER4-poll-is-aborted-by-a-manifest.md) | A manifest aborted a poll | fixed |
 | [CU2](CU2-publish-asks-through-a-dead-relay.md) | Publish asks a host through a dead relay | fixed |

@@ -53,15 +53,15 @@ func (s *Server) follow(ctx context.Context, interest *qmeshv1.FollowRequest, vi
 	}
 }
 
-// Follow implements the stream. It takes over the library's job of resuming from the cursor.
-func (s agentService) Follow(ctx context.Context, r *connect.Request[qmeshv1.FollowRequest], stream *connect.ServerStream[qmeshv1.Events]) error {
+// followOn is follow, and resumes from the cursor for as long as that is wanted.
+func (s *Server) followOn(ctx context.Context, r *connect.Request[qmeshv1.FollowRequest], wanted func() bool, visit func(*qmeshv1.Events) error) error {
 	for {
 		cursor := r.Msg.GetCursor()
 		err := s.follow(ctx, r.Msg, func(events *qmeshv1.Events) error {
 			cursor = events.GetCursor()
-			return stream.Send(events)
+			return visit(events)
 		})
-		if !errors.Is(err, errResume) {
+		if !errors.Is(err, errResume) || !wanted() {
 			return err
 		}
 		if _, err := s.identify(connectionOf(ctx), bearer(r.Header()), anyRole); err != nil {
@@ -69,6 +69,10 @@ func (s agentService) Follow(ctx context.Context, r *connect.Request[qmeshv1.Fol
 		}
 		r.Msg.Cursor = cursor
 	}
+}
+
+func (s agentService) Follow(ctx context.Context, r *connect.Request[qmeshv1.FollowRequest], stream *connect.ServerStream[qmeshv1.Events]) error {
+	return s.followOn(ctx, r, func() bool { return true }, stream.Send)
 }
 
 func (s agentService) Poll(ctx context.Context, r *connect.Request[qmeshv1.FollowRequest]) (*connect.Response[qmeshv1.Events], error) {
@@ -80,7 +84,7 @@ func (s agentService) Poll(ctx context.Context, r *connect.Request[qmeshv1.Follo
 	defer cancel()
 	var answer *qmeshv1.Events
 	var timer *time.Timer
-	err := s.follow(ctx, r.Msg, func(events *qmeshv1.Events) error {
+	err := s.followOn(ctx, r, func() bool { return answer == nil }, func(events *qmeshv1.Events) error {
 		answer = events
 		if wait == 0 || len(events.GetMotions())+len(events.GetResults())+len(events.GetAlarms()) > 0 {
 			return errResume
