@@ -5,7 +5,8 @@ State: partly fixed
 Known issue (Sending messages): A message that was queued on a new or restored disk becomes a gap if its host restarts before it has heard a neighbour that knew its last start. Both ends are told.
 
 **The fix, for a new disk.** Such a host already refused its agents until a neighbour had answered ([BC4](BC4-booted-host-refuses-the-operator.md)), but the list of its lives could come later, or be lost.
-It now asks for that list each second, and calls no message for another host `queued` until it has stored one. A plain call fails with `unavailable` after 3 s, so its agent repeats it.
+It now asks for that list each second, and calls no message for another host `queued` until it has stored one. A plain `Send` fails with `unavailable` after 3 s, so its agent repeats it.
+`GetReceipts` is the exception. Our first form made it wait too, which held back the session's final receipts, and failed `TestPlainCallsLoseAndRepeatNothingWhenTablesOverflow`.
 `TestNewDiskCallsNoMessageQueuedUntilANeighbourHasNamedItsEarlierLives` failed before. A backup that the host does not notice is left, for the two runs below.
 So is a first neighbour that was down throughout the last life, as a model-run test on real hosts showed. A wait for all neighbours would end that form. It was not built, since one dead neighbour would then fail every plain send for a host that is away.
 

@@ -30,7 +30,8 @@ func (m *Mailbox) Receipts(stream Stream, done func([]Receipt, error)) {
 // BatchReceipts is Receipts for the numbers of a batch that Send has not refused. It leaves out only those that this host
 // does not hold, and whose end it has yet to hear of.
 func (m *Mailbox) BatchReceipts(stream Stream, first, last uint64, done func([]Receipt, error)) {
-	m.answerOnDisk(stream, done, func(s *outStream) []Receipt { return s.describeAll(first, last) })
+	answer := func(receipts []Receipt, err error) { m.answerSend(receipts, err, m.env.Now()+startGrace, done) }
+	m.answerOnDisk(stream, answer, func(s *outStream) []Receipt { return s.describeAll(first, last) })
 }
 
 func (m *Mailbox) answerOnDisk(stream Stream, done func([]Receipt, error), describe func(*outStream) []Receipt) {
@@ -38,19 +39,20 @@ func (m *Mailbox) answerOnDisk(stream Stream, done func([]Receipt, error), descr
 	if s := m.out.streams[stream]; s != nil {
 		receipts = slices.DeleteFunc(describe(s), func(r Receipt) bool { return r.State == unknown })
 	}
-	queued, until := slices.ContainsFunc(receipts, func(r Receipt) bool { return r.State == Queued }), m.env.Now()+startGrace
-	var answer func(error)
-	answer = func(err error) {
-		switch {
-		case err != nil || !queued || m.vouchesForQueued(stream):
-			done(receipts, err)
-		case m.env.Now() >= until:
-			done(nil, errAdrift)
-		default:
-			m.env.After(retryPause, func() { answer(nil) })
-		}
+	m.Sync(func(err error) { done(receipts, err) })
+}
+
+// answerSend fails a send that would be called queued too soon, so that its agent repeats it.
+func (m *Mailbox) answerSend(receipts []Receipt, err error, until time.Duration, done func([]Receipt, error)) {
+	unsure := func(r Receipt) bool { return r.State == Queued && !m.vouchesForQueued(r.Stream) }
+	switch {
+	case err != nil || !slices.ContainsFunc(receipts, unsure):
+		done(receipts, err)
+	case m.env.Now() >= until:
+		done(nil, errAdrift)
+	default:
+		m.env.After(retryPause, func() { m.answerSend(receipts, nil, until, done) })
 	}
-	m.Sync(answer)
 }
 
 // vouchesForQueued reports whether a message on this host's disk would still be delivered after a restart.
