@@ -261,7 +261,7 @@ func (s *fourVoters) archiveRetold(slot uint64, change func(*qmeshv1.ListSlotsRe
 		ctx := hosttest.Context(s.t)
 		writer := tooltest.Must(archive.NewWriter(ctx, s.folder, host))
 		progress := tooltest.Must(writer.Rounds(ctx, "main", 0))
-		tooltest.Must(writer.Finish(ctx))
+		tooltest.Must(writer.Finish(ctx, archive.Hearing{}))
 		return progress.Below > slot
 	})
 }

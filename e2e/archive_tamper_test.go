@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/quarantine-mesh/qmesh/e2e/harness"
+	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
 )
 
@@ -148,7 +149,10 @@ func TestADamagedArchiveGivesTheTrueAnswerOrFails(t *testing.T) {
 	before := tooltest.Must(filepath.Glob(s.folder + "/*"))
 	from := s.save("tuesday").GetMotion().GetOpened().AsTime().Format(time.RFC3339Nano)
 	to := s.save("friday").GetMotion().GetOpened().AsTime().Add(time.Millisecond).Format(time.RFC3339Nano)
-	s.upTo("friday")
+	hosttest.Eventually(t, "a run whose host hears all the others", func() bool {
+		s.upTo("friday")
+		return s.offline(t, "incident", "b", "--archive", s.folder, "--since", from, "--until", to, "--out", t.TempDir()+"/try").Wait() == 0
+	})
 	export := s.qmesh(t, "a", "export", fmt.Sprint("main/", first.GetSlot())).Want(0)
 	for _, host := range theFourVoters {
 		s.Stop(host)

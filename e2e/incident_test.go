@@ -228,7 +228,7 @@ func TestIncidentReadsTheArchivesOfEarlierReleases(t *testing.T) {
 		r := unpackRelease(t, name)
 		report := func(host string) string {
 			p := harness.Qmesh(t, "incident", host, "--since", "2020-01-01", "--archive", r.dir+"/archive", "--network", r.Network, "--out", t.TempDir()+"/out")
-			return regexp.MustCompile(`Of .*`).FindString(p.Want(1, "the archive ends earlier"))
+			return regexp.MustCompile(`Of .*`).FindString(p.Want(1, "the archive ends earlier", "may lack proofs"))
 		}
 		if said := report("g"); !strings.Contains(said, "alarms: 1.") {
 			t.Errorf("of the culprit it says %q", said)

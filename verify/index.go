@@ -77,6 +77,14 @@ func (a *Archive) LastSigned() (date time.Time) {
 	return date
 }
 
+// LastIndex returns the newest signed index, or nil.
+func (a *Archive) LastIndex() (last *qmeshv1.ArchiveIndex) {
+	for _, x := range a.signed() {
+		last = x.ArchiveIndex
+	}
+	return last
+}
+
 // SignedBy reports whether a host has signed any of the indexes.
 func (a *Archive) SignedBy(host string) bool {
 	return slices.ContainsFunc(a.signed(), func(x *index) bool { return x.signer == host })

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,8 +68,9 @@ or this run went past slots that may never be closed, 2 an error.`,
 			}
 			behind = behind || !complete
 		}
-		alarms, err := writer.Finish(command.Context())
-		if err != nil {
+		hearing, _, unasked := askHearing(command.Context(), host)
+		alarms, err := writer.Finish(command.Context(), hearing) // The new files need their index in any case.
+		if err = cmp.Or(err, unasked); err != nil {
 			return inPlainWords(err)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "proofs and twin alarms: %d\n", alarms)

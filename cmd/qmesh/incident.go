@@ -69,8 +69,18 @@ Exit status: 0 the report is whole, 1 it may lack what it names, 2 an error.`,
 	return command
 }
 
-func inquireAtHost(ctx context.Context, host *target, q *incident.Inquiry) error {
+// askHearing has a host ask all the others for an answer, and then takes its status.
+func askHearing(ctx context.Context, host *target) (archive.Hearing, *qmeshv1.StatusResponse, error) {
+	roll, err := ask(ctx, host, operatorService, operatorCalls.Hosts, &qmeshv1.HostsRequest{Releases: true})
+	if err != nil {
+		return archive.Hearing{}, nil, err
+	}
 	status, err := ask(ctx, host, operatorService, operatorCalls.Status, &qmeshv1.StatusRequest{})
+	return archive.HearingOf(roll, status), status, err
+}
+
+func inquireAtHost(ctx context.Context, host *target, q *incident.Inquiry) error {
+	hearing, status, err := askHearing(ctx, host)
 	if err != nil {
 		return err
 	}
@@ -103,7 +113,7 @@ func inquireAtHost(ctx context.Context, host *target, q *incident.Inquiry) error
 	if q.Bundle = manifests.Msg; alarms != nil {
 		q.Bundle.Proofs, q.Bundle.Twins = alarms.Msg.GetProofs(), alarms.Msg.GetTwins()
 	}
-	q.Lacks = unheard(status, q.Host, len(q.Bundle.GetProofs()) > 0)
+	q.Lacks = hearing.Lacks(q.Host, q.Bundle)
 	all, err := agent.Poll(ctx, connect.NewRequest(&qmeshv1.FollowRequest{Alarms: true}))
 	if err != nil {
 		return err
@@ -116,24 +126,6 @@ func inquireAtHost(ctx context.Context, host *target, q *incident.Inquiry) error
 	}
 	q.Read = func() error { return q.Rounds.FromHost(ctx, io.Discard, agent) }
 	return nil
-}
-
-// unheard names what a host may not have been told of another, because it does not reach the rest.
-// One that has the proof, and reaches most hosts, has no more to learn.
-func unheard(status *qmeshv1.StatusResponse, subject string, proved bool) []string {
-	if status.GetLinksUp() == 0 {
-		return []string{fmt.Sprintf("proofs and manifests, since %s has no link", status.GetHost())}
-	}
-	var lost []string
-	for _, view := range status.GetTroubled() {
-		if state := view.GetState(); view.GetName() != subject && (state == qmeshv1.HostView_STATE_DOWN || state == qmeshv1.HostView_STATE_CUT_OFF) {
-			lost = append(lost, view.GetName())
-		}
-	}
-	if len(lost) == 0 || proved && 2*len(lost) < int(status.GetHosts()) {
-		return nil
-	}
-	return []string{fmt.Sprintf("proofs and manifests of the hosts that %s does not reach: %s", status.GetHost(), someNames(lost))}
 }
 
 func writeIncident(command *cobra.Command, q *incident.Inquiry, out string) error {

@@ -961,3 +961,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [ER2](ER2-more-archivers-hide-the-shares.md) | Naming more archivers hid the voters' shares | fixed |
 | [ER4](ER4-poll-is-aborted-by-a-manifest.md) | A manifest aborted a poll | fixed |
 | [CU2](CU2-publish-asks-through-a-dead-relay.md) | Publish asks a host through a dead relay | fixed |
+| [EO3](EO3-cut-off-hosts-archive-clears-a-relay.md) | The archive of a host that was cut off cleared a convicted relay | fixed |
+| [EO6](EO6-host-behind-the-accused-clears-it.md) | A host behind the accused cleared it | fixed |
+| [EO5](EO5-decisions-asks-no-archiver.md) | On a voter, `decisions` left out the rounds that the archivers held | fixed |
+| [EO7](EO7-manuals-install-cannot-read-the-manifests.md) | The manual's install during a recovery could not read the manifests | fixed |

@@ -104,7 +104,9 @@ func (s operatorService) Hosts(ctx context.Context, r *connect.Request[qmeshv1.H
 		answer := &qmeshv1.HostsResponse{Hosts: s.survey(n).views(r.Msg.GetTroubledOnly()), Manifest: m.Number}
 		for _, view := range answer.GetHosts() {
 			host, _ := m.HostByName(view.GetName())
-			view.Releases = releasesView(census[host])
+			if view.Releases = releasesView(census[host]); census[host] != nil {
+				answer.Answered = append(answer.Answered, view.GetName())
+			}
 		}
 		if m.Switch.Named() {
 			answer.Switch = m.Switch.String()

@@ -91,7 +91,7 @@ func (s *Server) hostStatus(hosts survey) *qmeshv1.StatusResponse {
 	for _, link := range s.watch.LinksDown() {
 		status.LinksDown = append(status.LinksDown, &qmeshv1.Link{A: m.Hosts[link.A].Name, B: m.Hosts[link.B].Name})
 	}
-	status.SuspectsUnknown = s.watch.LostLately()
+	status.SuspectsUnknown, status.Informed = s.watch.LostLately(), s.watch.Informed()
 	status.Concerns = s.withTroubles(slices.Concat(hosts.concerns(status.GetTroubled()), historyConcerns(hosts), releaseConcerns(n), credentialConcerns(n)))
 	return status
 }

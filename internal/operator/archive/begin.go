@@ -123,20 +123,8 @@ func (w *Writer) oldest(ctx context.Context, authority string, held *qmeshv1.Res
 		missingBelow = min(previous(held)+1, held.GetSlot())
 	}
 	m := w.chain.Latest()
-	// The voters do not know where the archivers' rounds begin, but each motion names the round before it.
-	for missingBelow > 1 && len(m.Archivers) > 0 {
-		slots, err := w.host.slots(ctx, authority, max(missingBelow, pageSlots+1)-pageSlots)
-		if err != nil {
-			return 0, 0, err
-		}
-		slots = slices.DeleteFunc(slots, func(slot *qmeshv1.Result) bool { return len(slot.GetEvidence()) == 0 || slot.GetSlot() >= missingBelow })
-		if len(slots) == 0 {
-			break
-		}
-		from, missingBelow = min(from, slots[0].GetSlot()), min(previous(slots[0])+1, slots[0].GetSlot())
-	}
-	if missingBelow <= 1 {
-		return from, 0, nil
+	if from, missingBelow, err = w.host.followBack(ctx, m, authority, from, missingBelow, 0); err != nil || missingBelow == 0 {
+		return from, 0, err
 	}
 	self, err := w.host.Agent.Describe(ctx, connect.NewRequest(&qmeshv1.DescribeRequest{}))
 	if err == nil && len(m.Archivers) > 0 && !slices.ContainsFunc(m.Archivers, func(id manifest.HostID) bool { return m.Hosts[id].Name == self.Msg.GetHost() }) {

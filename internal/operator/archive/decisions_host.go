@@ -78,10 +78,13 @@ func (l *hostList) addAll(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	l.lack(l.a, from, min(extent.GetArchivedBelow(), extent.GetOldestSlot()), "the hosts have pruned these rounds, so list them from an archive")
 	if l.overrides, err = l.host.overrides(ctx, l.chain, l.a.Name); err != nil {
 		return err
 	}
+	if err := l.askArchivers(ctx, extent, from, below); err != nil {
+		return err
+	}
+	l.lack(l.a, from, min(extent.GetArchivedBelow(), extent.GetOldestSlot()), "the hosts have pruned these rounds and no archiver gave them, so list them from an archive")
 	l.lack(l.a, from, l.overrides.lostBelow(extent.GetOldestSlot()), "their voters were overridden and have left the mesh, and no other host has a round of that time")
 	l.extent, from = extent, max(from, extent.GetOldestSlot())
 	if from, err = l.addMisdated(ctx, from, extent.GetOldestSlot()); err != nil {
@@ -101,6 +104,29 @@ func (l *hostList) addAll(ctx context.Context) error {
 		l.lack(l.a, from, below, "the host's clock has not reached that time")
 	}
 	return err
+}
+
+// askArchivers widens the voters' extent by what the archivers hold of some slots.
+// It begins at the end of those slots if there is a round near it, since years of rounds may have come after.
+func (l *hostList) askArchivers(ctx context.Context, extent *qmeshv1.ListSlotsResponse, from, below uint64) error {
+	pruned := min(extent.GetArchivedBelow(), extent.GetOldestSlot())
+	for _, start := range slices.Compact([]uint64{min(below, pruned), pruned}) {
+		oldest, missingBelow, err := l.host.followBack(ctx, l.chain.Latest(), l.a.Name, extent.GetOldestSlot(), start, from)
+		if err != nil {
+			return err
+		}
+		if oldest == extent.GetOldestSlot() {
+			continue
+		}
+		if missingBelow > 0 && missingBelow <= from {
+			oldest = min(oldest, from)
+		} else if l.overrides.precede(oldest) { // The motions after an override show nothing of the rounds before it.
+			missingBelow = oldest
+		}
+		extent.OldestSlot, extent.ArchivedBelow = oldest, missingBelow
+		break
+	}
+	return nil
 }
 
 // addMisdated lists the rounds that wrong clocks have put before the authority existed, and returns where the others begin.

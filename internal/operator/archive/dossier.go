@@ -70,16 +70,36 @@ func ReadDossier(dir, host string, until time.Time, open func(manifests [][]byte
 		}
 		d.noteUnlisted(alarms, bundle.GetIndex())
 	}
+	d.doubtIndexes(&indexes, host, until, alarms)
+	return d, nil
+}
+
+// doubtIndexes names what an archive's indexes cannot vouch for.
+func (d *Dossier) doubtIndexes(indexes *verify.Archive, host string, until time.Time, alarms []*verify.Alarm) {
 	d.Lacks = indexes.LostAlarms()
-	if indexes.SignedBy(host) {
-		d.Lacks = append(d.Lacks, fmt.Sprintf("whatever %s has left out of this archive, whose indexes it signed", host))
+	doubted := []string{host}
+	for _, alarm := range alarms {
+		if alarm.Guilty && !slices.Contains(doubted, alarm.Host) {
+			doubted = append(doubted, alarm.Host)
+		}
+	}
+	for _, signer := range doubted {
+		if indexes.SignedBy(signer) {
+			d.Lacks = append(d.Lacks, fmt.Sprintf("whatever %s has left out of this archive, whose indexes it signed", signer))
+		}
 	}
 	if d.Taken.IsZero() {
 		d.Lacks = append(d.Lacks, "proofs, since the archive has no signed index that lists them")
-	} else if d.Taken.Before(until) {
+		return
+	}
+	if d.Taken.Before(until) {
 		d.Lacks = append(d.Lacks, fmt.Sprintf("all that came after the archive's last run, at %s UTC", d.Taken.UTC().Format(timeLayout)))
 	}
-	return d, nil
+	if hearing, found := hearingIn(indexes.LastIndex()); found {
+		d.Lacks = append(d.Lacks, hearing.Lacks(host, d.Bundle)...)
+	} else {
+		d.Lacks = append(d.Lacks, "proofs and manifests, since the archive's last run did not note whom its host heard: run `qmesh archive` again")
+	}
 }
 
 func (d *Dossier) add(host string, alarm *verify.Alarm, evidence []byte) {

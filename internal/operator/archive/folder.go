@@ -33,15 +33,13 @@ func openFolder(dir string, open func(manifests [][]byte) (*verify.Network, erro
 		return nil, err
 	}
 	for _, path := range paths {
-		bundle, report, err := f.judge.File(path)
+		_, report, err := f.judge.File(path)
 		if err != nil {
 			return nil, err
 		}
 		f.files.Add(report)
-		if len(bundle.GetIndex().GetSignature()) > 0 && bundle.GetIndex().GetNumber() >= f.newest.GetNumber() {
-			f.newest = bundle.GetIndex()
-		}
 	}
+	f.newest = f.files.LastIndex()
 	for _, file := range f.files.Listed() {
 		f.listed[f.path(file.GetCovers())] = file
 	}

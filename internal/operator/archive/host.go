@@ -94,6 +94,26 @@ func (h Host) slots(ctx context.Context, authority string, from uint64) ([]*qmes
 	return page.GetSlots(), err
 }
 
+// followBack extends what is known of an authority over the rounds that only archivers hold, until no slot from floor on is missing or they give no more.
+// The voters do not know where those rounds begin, but each motion names the round before it. It returns its arguments oldest and missingBelow anew.
+func (h Host) followBack(ctx context.Context, m *manifest.Manifest, authority string, oldest, missingBelow, floor uint64) (uint64, uint64, error) {
+	for missingBelow > max(floor, 1) && len(m.Archivers) > 0 {
+		slots, err := h.slots(ctx, authority, max(missingBelow, pageSlots+1)-pageSlots)
+		if err != nil {
+			return 0, 0, err
+		}
+		slots = slices.DeleteFunc(slots, func(slot *qmeshv1.Result) bool { return len(slot.GetEvidence()) == 0 || slot.GetSlot() >= missingBelow })
+		if len(slots) == 0 {
+			break
+		}
+		oldest, missingBelow = min(oldest, slots[0].GetSlot()), min(previous(slots[0])+1, slots[0].GetSlot())
+	}
+	if missingBelow <= 1 { // No round has slot 0.
+		missingBelow = 0
+	}
+	return oldest, missingBelow, nil
+}
+
 func (h Host) result(ctx context.Context, authority string, slot uint64) (*qmeshv1.Result, error) {
 	result, err := h.Agent.GetResult(ctx, connect.NewRequest(&qmeshv1.GetResultRequest{Authority: authority, Slot: slot}))
 	if err != nil {

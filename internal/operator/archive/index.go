@@ -55,7 +55,7 @@ func (w *Writer) extend(covers *qmeshv1.SlotRange) {
 
 // Finish archives the host's proofs and twin alarms that the archive lacks, and returns how many the host holds. Then it has
 // the host sign an index, so that whoever checks the archive can name what has been lost or changed since.
-func (w *Writer) Finish(ctx context.Context) (int, error) {
+func (w *Writer) Finish(ctx context.Context, hearing Hearing) (int, error) {
 	events, err := w.host.Agent.Poll(ctx, connect.NewRequest(&qmeshv1.FollowRequest{Alarms: true}))
 	if err != nil {
 		return 0, err
@@ -80,6 +80,9 @@ func (w *Writer) Finish(ctx context.Context) (int, error) {
 		if err := w.save(ctx, name, bundle); err != nil {
 			return 0, err
 		}
+	}
+	if err := hearing.addTo(w.index); err != nil {
+		return 0, err
 	}
 	return len(events.Msg.GetAlarms()), w.saveIndex(ctx)
 }

@@ -482,8 +482,10 @@ type StatusResponse struct {
 	DiskDaysLeft *float64 `protobuf:"fixed64,15,opt,name=disk_days_left,json=diskDaysLeft,proto3,oneof" json:"disk_days_left,omitempty"`
 	// No suspect is named, since a start or an outage would explain what was lately lost.
 	SuspectsUnknown bool `protobuf:"varint,16,opt,name=suspects_unknown,json=suspectsUnknown,proto3" json:"suspects_unknown,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It hears a neighbour, has caught up, and has run for long enough to know which hosts are out of reach.
+	Informed      bool `protobuf:"varint,17,opt,name=informed,proto3" json:"informed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -624,6 +626,13 @@ func (x *StatusResponse) GetDiskDaysLeft() float64 {
 func (x *StatusResponse) GetSuspectsUnknown() bool {
 	if x != nil {
 		return x.SuspectsUnknown
+	}
+	return false
+}
+
+func (x *StatusResponse) GetInformed() bool {
+	if x != nil {
+		return x.Informed
 	}
 	return false
 }
@@ -1102,7 +1111,9 @@ type HostsResponse struct {
 	Links    []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
 	Manifest uint64                 `protobuf:"varint,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// What that manifest says of releases, in words, if anything.
-	Switch        string `protobuf:"bytes,4,opt,name=switch,proto3" json:"switch,omitempty"`
+	Switch string `protobuf:"bytes,4,opt,name=switch,proto3" json:"switch,omitempty"`
+	// If the request asked for releases, the hosts whose answers came, this one among them. They may be some seconds old.
+	Answered      []string `protobuf:"bytes,5,rep,name=answered,proto3" json:"answered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1163,6 +1174,13 @@ func (x *HostsResponse) GetSwitch() string {
 		return x.Switch
 	}
 	return ""
+}
+
+func (x *HostsResponse) GetAnswered() []string {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
 }
 
 type Link struct {
@@ -1985,7 +2003,7 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\faudit_cpu_ns\x18\x05 \x01(\x04R\n" +
 	"auditCpuNs\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06rounds\x18\x01 \x01(\rR\x06rounds\"\xe6\x04\n" +
+	"\x06rounds\x18\x01 \x01(\rR\x06rounds\"\x82\x05\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12\x1a\n" +
@@ -2004,7 +2022,8 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"links_down\x18\x0e \x03(\v2\x0e.qmesh.v1.LinkR\tlinksDown\x12)\n" +
 	"\x0edisk_days_left\x18\x0f \x01(\x01H\x00R\fdiskDaysLeft\x88\x01\x01\x12)\n" +
-	"\x10suspects_unknown\x18\x10 \x01(\bR\x0fsuspectsUnknownB\x11\n" +
+	"\x10suspects_unknown\x18\x10 \x01(\bR\x0fsuspectsUnknown\x12\x1a\n" +
+	"\binformed\x18\x11 \x01(\bR\binformedB\x11\n" +
 	"\x0f_disk_days_left\"\xbd\x05\n" +
 	"\rAuthorityView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2056,12 +2075,13 @@ const file_qmesh_v1_operator_proto_rawDesc = "" +
 	"\fHostsRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x01(\bR\x05links\x12#\n" +
 	"\rtroubled_only\x18\x02 \x01(\bR\ftroubledOnly\x12\x1a\n" +
-	"\breleases\x18\x03 \x01(\bR\breleases\"\x93\x01\n" +
+	"\breleases\x18\x03 \x01(\bR\breleases\"\xaf\x01\n" +
 	"\rHostsResponse\x12(\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x12.qmesh.v1.HostViewR\x05hosts\x12$\n" +
 	"\x05links\x18\x02 \x03(\v2\x0e.qmesh.v1.LinkR\x05links\x12\x1a\n" +
 	"\bmanifest\x18\x03 \x01(\x04R\bmanifest\x12\x16\n" +
-	"\x06switch\x18\x04 \x01(\tR\x06switch\"\"\n" +
+	"\x06switch\x18\x04 \x01(\tR\x06switch\x12\x1a\n" +
+	"\banswered\x18\x05 \x03(\tR\banswered\"\"\n" +
 	"\x04Link\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
 	"\x01b\x18\x02 \x01(\tR\x01b\"\x85\x04\n" +

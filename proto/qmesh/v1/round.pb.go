@@ -877,7 +877,7 @@ type ArchiveIndex struct {
 	Twins  []string `protobuf:"bytes,3,rep,name=twins,proto3" json:"twins,omitempty"`
 	// The slots that it went past, since they were long overdue or stranded: see Result.stranded.
 	Stranded []*SlotRange `protobuf:"bytes,4,rep,name=stranded,proto3" json:"stranded,omitempty"`
-	// The authorities that this run brought up to date.
+	// The authorities that this run brought up to date. An entry that begins with a tab is no name: see spec/history.md.
 	Complete []string `protobuf:"bytes,5,rep,name=complete,proto3" json:"complete,omitempty"`
 	// The files of rounds that the index before this one does not cover.
 	Files []*ArchivedFile `protobuf:"bytes,6,rep,name=files,proto3" json:"files,omitempty"`
