@@ -137,6 +137,18 @@ func (h Host) firstHeld(ctx context.Context, authority string, from uint64) (fir
 	return first, err
 }
 
+// nextOutcome returns the first outcome in the page from a slot on, or else the first that the host holds, or nil.
+func (h Host) nextOutcome(ctx context.Context, authority string, from uint64) (*qmeshv1.Result, error) {
+	slots, err := h.slots(ctx, authority, from)
+	if err != nil {
+		return nil, err
+	}
+	if at := slices.IndexFunc(slots, func(slot *qmeshv1.Result) bool { return len(slot.GetEvidence()) > 0 }); at >= 0 {
+		return slots[at], nil
+	}
+	return h.firstHeld(ctx, authority, from)
+}
+
 // held gives visit the outcomes that the host itself holds in a range, a page at a time, until it returns false.
 func (h Host) held(ctx context.Context, r *qmeshv1.SlotRange, visit func([]*qmeshv1.Result) (bool, error)) error {
 	for from := r.GetFromSlot(); from < r.GetBelowSlot(); {

@@ -81,14 +81,5 @@ func (w *Writer) fill(ctx context.Context, p *Progress, r *qmeshv1.SlotRange, sk
 	}
 	err = w.walk(ctx, &part, start, skip)
 	p.Outcomes, p.Open = p.Outcomes+part.Outcomes, append(p.Open, part.Open...)
-	if err != nil || part.Stuck.GetState() != client.Archived || part.Stuck.GetSlot() != part.Below {
-		return part.Below, err
-	}
-	// Only the next round can show that pruned slots had none, and it lies beyond them.
-	next, err := w.host.slots(ctx, r.GetAuthority(), r.GetBelowSlot())
-	at := slices.IndexFunc(next, func(slot *qmeshv1.Result) bool { return len(slot.GetEvidence()) > 0 })
-	if err != nil || at < 0 || !w.overrides.noRoundSince(part.Stuck, next[at]) {
-		return part.Below, err
-	}
-	return r.GetBelowSlot(), w.saveRounds(ctx, &qmeshv1.Bundle{Covers: &qmeshv1.SlotRange{Authority: r.GetAuthority(), FromSlot: part.Below, BelowSlot: r.GetBelowSlot()}})
+	return part.Below, err
 }

@@ -87,6 +87,18 @@ func (r *reader) addSettled(bundle *qmeshv1.Bundle, slots []*qmeshv1.Result) boo
 	return true
 }
 
+// settleEnd extends a bundle over the reader's last slots, if they may be empty and a round beyond them says that they held none.
+func (r *reader) settleEnd(ctx context.Context, bundle *qmeshv1.Bundle) error {
+	if r.unsure == nil || r.next < r.below {
+		return nil
+	}
+	next, err := r.host.nextOutcome(ctx, r.authority, r.below)
+	if err == nil && r.overrides.noRoundSince(r.unsure, next) {
+		bundle.Covers.BelowSlot, r.unsure = r.below, nil
+	}
+	return err
+}
+
 // skipUnsettled moves on over the slots that may stay open, and returns those of them in which a round is open.
 func (r *reader) skipUnsettled(ctx context.Context) (open []uint64, err error) {
 	for more := true; more && err == nil; {

@@ -216,6 +216,9 @@ func (w *Writer) writeSettled(ctx context.Context, p *Progress, r *reader) error
 			}
 			more = r.addSettled(bundle, slots) && full
 		}
+		if err := r.settleEnd(ctx, bundle); err != nil {
+			return err
+		}
 		if bundle.Covers.BelowSlot == p.Below {
 			break
 		}
