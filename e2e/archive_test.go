@@ -144,7 +144,14 @@ func (a *archived) testDecisions(t *testing.T) {
 		}
 	}
 	a.offline(t, "decisions", "--archive", a.folder, "--from", opened(1)).Want(1, "the archive ends earlier")
-	a.qmesh(t, "b", "decisions", "main").Want(1, "list them from an archive")
+	var onVoter *harness.Process
+	hosttest.Eventually(t, "the archivers to answer a voter in time", func() bool {
+		onVoter = a.qmesh(t, "b", "decisions", "main")
+		return onVoter.Wait() != 1
+	})
+	if got := strings.Join(motionsIn(t, onVoter.Want(0)), " "); got != "'=first() second fourth" {
+		t.Errorf("a voter that has pruned lists %q", got)
+	}
 	a.qmesh(t, "e", "decisions", "--from", "03/01/2027").Want(2, "write the year first")
 	a.qmesh(t, "e", "decisions", "north").Want(2, "no authority")
 }

@@ -1,20 +1,27 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/quarantine-mesh/qmesh/client"
 	"github.com/quarantine-mesh/qmesh/internal/daemon/host/hosttest"
 	"github.com/quarantine-mesh/qmesh/internal/format/manifest"
+	"github.com/quarantine-mesh/qmesh/internal/operator/archive"
 	"github.com/quarantine-mesh/qmesh/internal/protocol/node"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/sim"
 	"github.com/quarantine-mesh/qmesh/internal/testkit/tooltest"
+	qmeshv1 "github.com/quarantine-mesh/qmesh/proto/qmesh/v1"
+	"github.com/quarantine-mesh/qmesh/proto/qmesh/v1/qmeshv1connect"
 )
 
 // pruning is four voters that keep a round for a second, and the archivers e and f.
@@ -85,12 +92,13 @@ func TestVoterListsTheDecisionsThatOnlyArchiversHold(t *testing.T) {
 			time.Sleep(pause)
 		}
 		mesh.awaitPruned("c")
-		want := func(flags, rounds string, verdict error) {
+		want := func(flags, rounds string, verdict error) string {
 			t.Helper()
 			said, err := typed("decisions --dir %s %s", mesh.Folder("c"), flags)
 			if got := strings.Join(regexp.MustCompile(`round\d`).FindAllString(said, -1), " "); got != rounds || !errors.Is(err, verdict) {
 				t.Errorf("with %q: want %q and %v, got %v:\n%s", flags, rounds, verdict, err, said)
 			}
+			return said
 		}
 		want("", "round0 round1 round2 round3", nil)
 		want("--from "+between[1], "round2 round3", nil)
@@ -103,6 +111,39 @@ func TestVoterListsTheDecisionsThatOnlyArchiversHold(t *testing.T) {
 		mesh.Stop("c") // It forgets what it has read.
 		mesh.Start("c")
 		mesh.AwaitReady("c")
-		want("", "", needsAttention)
+		if said := want("", "", needsAttention); !strings.Contains(said, "list them from an archive") {
+			t.Errorf("with the archivers down it says:\n%s", said)
+		}
+	})
+}
+
+// interrupted lets something happen after a host has first given its manifests.
+type interrupted struct {
+	qmeshv1connect.AgentServiceClient
+	meanwhile func()
+}
+
+func (i interrupted) Export(ctx context.Context, r *connect.Request[qmeshv1.ExportRequest]) (*connect.Response[qmeshv1.Bundle], error) {
+	defer i.meanwhile()
+	return i.AgentServiceClient.Export(ctx, r)
+}
+
+func TestListHoldsTheRoundsOfATermThatBeginsWhileItIsRead(t *testing.T) {
+	tooltest.Slow(t)
+	hosttest.Test(t, func(t *testing.T) {
+		mesh := startPruning(t)
+		mesh.save("monday", time.Minute)
+		conn, credential := mesh.Dial("a")
+		agent := interrupted{client.Service(conn, credential, agentService), sync.OnceFunc(func() {
+			next := signedAfter(t, mesh.Mesh, "three", func(d *manifest.Draft) { d.Authorities[0].Voters = d.Authorities[0].Voters[:3] })
+			tooltest.Must(0, manifestCommand(mesh.Folder("a"), "publish", next...))
+			time.Sleep(15 * time.Second)
+			mesh.save("tuesday", time.Minute)
+		})}
+		var said strings.Builder
+		list := &archive.Decisions{From: time.Unix(0, 0), To: archive.Never, Open: new(verifier).orHostsOwn()}
+		if err := list.FromHost(t.Context(), &said, agent); err != nil || !strings.Contains(said.String(), "monday") || !strings.Contains(said.String(), "tuesday") {
+			t.Errorf("it returns %v, and lists:\n%s", err, &said)
+		}
 	})
 }

@@ -34,7 +34,7 @@ func (d *Decisions) FromArchive(out io.Writer, dir string) error {
 	lost := f.lost()
 	for _, a := range authorities {
 		if err := d.addFiles(f, a); err != nil {
-			return err
+			return cmp.Or(err, d.table.Flush())
 		}
 		d.lackAll(a, lost, "their file is gone")
 		d.lackAll(a, f.files.Altered(), "their file was changed after its index was signed")

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -23,13 +24,18 @@ const (
 	clockSlack = time.Minute
 )
 
+// hostSource is a host, and the manifests and boundaries by which its outcomes are judged.
+type hostSource struct {
+	*Decisions
+	host    Host
+	export  *qmeshv1.Bundle
+	chain   *manifest.Chain
+	network *verify.Network
+}
+
 // hostList is one authority's part of a list that is read from a host.
 type hostList struct {
-	*Decisions
-	host      Host
-	export    *qmeshv1.Bundle
-	chain     *manifest.Chain
-	network   *verify.Network
+	*hostSource
 	a         *manifest.Authority
 	extent    *qmeshv1.ListSlotsResponse
 	overrides overrides
@@ -39,33 +45,38 @@ type hostList struct {
 
 // FromHost lists the decisions that a host holds, or can fetch through the mesh.
 func (d *Decisions) FromHost(ctx context.Context, out io.Writer, agent qmeshv1connect.AgentServiceClient) error {
-	exported, err := agent.Export(ctx, connect.NewRequest(&qmeshv1.ExportRequest{}))
-	if err != nil {
+	s := &hostSource{Decisions: d, host: Host{Agent: agent}}
+	if err := s.fetchManifests(ctx); err != nil {
 		return err
 	}
-	network, err := d.Open(exported.Msg.GetManifests())
-	if err == nil {
-		err = network.Learn(exported.Msg.GetBoundaries()...)
-	}
-	if err != nil {
-		return err
-	}
-	chain, err := d.chain(exported.Msg)
-	if err != nil {
-		return err
-	}
-	authorities, err := d.wanted(chain.Latest())
+	authorities, err := d.wanted(s.chain.Latest())
 	if err != nil {
 		return err
 	}
 	d.table = NewTable(out, columns...)
 	for _, a := range authorities {
-		l := hostList{Decisions: d, host: Host{Agent: agent}, export: exported.Msg, chain: chain, network: network, a: a}
-		if err := l.addAll(ctx); err != nil {
-			return err
+		l := hostList{hostSource: s, a: a}
+		if err = l.addAll(ctx); err != nil {
+			break
 		}
 	}
-	return d.table.Flush()
+	return cmp.Or(err, d.table.Flush()) // Even a list that fails ends with a whole row.
+}
+
+func (s *hostSource) fetchManifests(ctx context.Context) error {
+	exported, err := s.host.Agent.Export(ctx, connect.NewRequest(&qmeshv1.ExportRequest{}))
+	if err != nil {
+		return err
+	}
+	s.export = exported.Msg
+	if s.network, err = s.Open(s.export.GetManifests()); err != nil {
+		return err
+	}
+	if err := s.network.Learn(s.export.GetBoundaries()...); err != nil {
+		return err
+	}
+	s.chain, err = s.Decisions.chain(s.export)
+	return err
 }
 
 func (l *hostList) addAll(ctx context.Context) error {
@@ -148,12 +159,12 @@ func (l *hostList) addHeld(ctx context.Context, from, below uint64) (last uint64
 		for _, outcome := range page {
 			last = outcome.GetSlot()
 		}
-		return true, l.addOutcomes(page)
+		return true, l.addOutcomes(ctx, page)
 	})
 	return last, err
 }
 
-func (l *hostList) addOutcomes(slots []*qmeshv1.Result) error {
+func (l *hostList) addOutcomes(ctx context.Context, slots []*qmeshv1.Result) error {
 	page := &qmeshv1.Bundle{}
 	for _, slot := range slots {
 		if len(slot.GetEvidence()) > 0 {
@@ -161,6 +172,11 @@ func (l *hostList) addOutcomes(slots []*qmeshv1.Result) error {
 		}
 	}
 	report, err := l.network.Bundle(page)
+	if errors.Is(err, verify.ErrCannotJudge) && l.Visit == nil { // A term has begun since. A visitor has built on the old manifests.
+		if err = l.fetchManifests(ctx); err == nil {
+			report, err = l.network.Bundle(page)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -179,7 +195,7 @@ func (l *hostList) addSlots(ctx context.Context, from, below uint64) (uint64, er
 		for _, slot := range slots {
 			l.note(slot)
 		}
-		if err := l.addOutcomes(slots); err != nil {
+		if err := l.addOutcomes(ctx, slots); err != nil {
 			return from, err
 		}
 		if from += uint64(len(slots)); len(slots) < pageSlots {
