@@ -167,13 +167,23 @@ func TestWritesCoverWhatDisksWereSeenToTake(t *testing.T) {
 }
 
 func TestPlanCountsTheFourthTripOfFourVoters(t *testing.T) {
-	paths := map[int]int64{}
+	paths, syncs, refused := map[int]int64{}, map[int]int64{}, map[int]bool{}
 	for _, voters := range []int{4, 5} {
 		body := sim.Layout("a-b a-c a-d a-e")
 		body.Authorities[0].Voters = body.Authorities[0].Voters[:voters]
 		g := given(&body, 10_000_000)
-		g.Delay = 50 * time.Millisecond
-		paths[voters] = New(&body, g).Authorities[0].Paths
+		flash := server
+		flash.SlowSync, body.Authorities[0].Deadline = 50_000, 2600*time.Millisecond
+		g.Delay, g.Machines = 50*time.Millisecond, map[string]*Machine{"": &flash}
+		r := New(&body, g)
+		paths[voters], syncs[voters] = r.Authorities[0].Paths, r.Authorities[0].Syncs
+		refused[voters] = strings.Contains(strings.Join(r.Problems, " "), "needs at least")
+	}
+	if syncs[4] != syncs[5]+50 {
+		t.Errorf("four voters' syncs take %d ms, and five voters' %d", syncs[4], syncs[5])
+	}
+	if !refused[4] || refused[5] { // The whole round fits, but not the end of a close vote.
+		t.Errorf("by the number of voters, the deadline is too short: %v", refused)
 	}
 	if paths[4] < paths[5]+100 {
 		t.Errorf("four voters' trips take %d ms, and five voters' %d", paths[4], paths[5])
