@@ -82,7 +82,7 @@ func must(b testing.TB, err error) {
 	}
 }
 
-func asJSON(b *testing.B, request proto.Message) string {
+func asJSON(b testing.TB, request proto.Message) string {
 	text, err := protojson.Marshal(request)
 	must(b, err)
 	return string(text)

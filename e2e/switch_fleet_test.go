@@ -73,6 +73,8 @@ type fleet struct {
 	t        testing.TB
 	names    []string
 	launcher build
+	// convicted is a quarantined host, which is not among the names.
+	convicted string
 	// tool enrols and drafts.
 	tool build
 	// runFlags go to `qmesh run`.
@@ -88,6 +90,13 @@ type electorate struct {
 
 // newFleet enrols hosts as the manual does, and starts none. links is like "a-b b-c".
 func newFleet(t testing.TB, launcher build, links string, authorities ...electorate) *fleet {
+	t.Helper()
+	f := enrolFleet(t, launcher, links, authorities...)
+	f.signFirst()
+	return f
+}
+
+func enrolFleet(t testing.TB, launcher build, links string, authorities ...electorate) *fleet {
 	t.Helper()
 	f := &fleet{Mesh: harness.Empty(t), t: t, launcher: launcher, tool: launcher}
 	tooltest.Must(0, os.MkdirAll(f.office()+"/enrolments", 0o700))
@@ -106,13 +115,17 @@ func newFleet(t testing.TB, launcher build, links string, authorities ...elector
 	}
 	tooltest.Must(0, os.WriteFile(f.office()+"/inventory.csv", []byte(inventory), 0o600))
 	tooltest.Must(0, os.WriteFile(f.office()+"/topology.csv", []byte("a,b\n"+strings.NewReplacer("-", ",", " ", "\n").Replace(links)), 0o600))
-	operator := harness.Qmesh(t, "keygen", f.office()+"/operator.key").Want(0)
+	return f
+}
+
+func (f *fleet) signFirst() {
+	f.t.Helper()
+	operator := harness.Qmesh(f.t, "keygen", f.office()+"/operator.key").Want(0)
 	first, _ := f.sign("--trial", "--operator", strings.TrimSpace(operator))
-	harness.Qmesh(t, "manifest", "install", first, "--dir", f.office()).Want(0)
+	harness.Qmesh(f.t, "manifest", "install", first, "--dir", f.office()).Want(0)
 	for _, name := range f.names {
 		f.Host(name).Qmesh("manifest", "install", first).Want(0)
 	}
-	return f
 }
 
 func (f *fleet) run(args ...string) *harness.Process {

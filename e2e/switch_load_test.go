@@ -152,7 +152,7 @@ func (l *agentLoad) wantNothingLost() {
 		}
 		l.Host(name).Call(l.Host(name).Credential("--viewer"), "OperatorService/Hosts", "{}", &view)
 		for _, host := range view.Hosts {
-			if host.Evidence {
+			if host.Evidence && host.Name != l.convicted {
 				l.t.Errorf("%s blames %s: %s", name, host.Name, host.Reason)
 			}
 		}

@@ -23,3 +23,12 @@ gave its usual answer, and the old `qmesh verify` accepted the new hosts' export
 The second network is written by the same steps, with four more rounds, and takes 336 kB. Its amounts, one saved and one locked, win on three votes
 of seven, which only version 2's median allows. One undecided tally is three to three with a host missing, which a new round would call inconclusive.
 So counting any of them by today's rule fails the test.
+
+## A fleet of version 5
+
+Stored folders cannot show a switch, so `TestFleetOfVersion5SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNothing` builds the released commit.
+Seven hosts and four gateways of that build prune their history, quarantine a voter, and rotate an order. The hosts then switch forth, back and forth, under a round each second and a stream of messages, and each build leaves a message waiting.
+After each switch the same order must go on opening and closing breakers. Last, the gateways are replaced while all their feeders are shed. The test waits only on conditions.
+
+**Wrong guess.** That a permit would outlast the change of a gateway's build, as it does a short restart. This build wants a stamp which shows that the state is no old copy, and version 5 wrote none.
+To honour those permits would also trust ones that version 5 kept by its mistakes. So they end, the manual says so, and the test wants those breakers left open.
