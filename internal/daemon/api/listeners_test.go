@@ -58,7 +58,7 @@ func TestStatusNamesFrozenAndEndedAgentsWhileNoRoundIsHeld(t *testing.T) {
 			t.Helper()
 			time.Sleep(after)
 			view := checked(operatorOn(t, mesh, "a").Status(t.Context(), connect.NewRequest(&qmeshv1.StatusRequest{})))(t).Msg.GetAuthorities()[0]
-			if !slices.Equal(view.GetSilentAgents(), silent) || (view.GetStopped() != "") != stopped {
+			if !slices.Equal(view.GetSilentAgents(), silent) || (view.GetMayHaveStopped() != "") != stopped {
 				t.Errorf("with the agents %v gone, it says %q", silent, view.GetConcerns())
 			}
 		}

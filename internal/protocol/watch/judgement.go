@@ -230,11 +230,16 @@ func (j *judge) voters() {
 		return able
 	})
 	// Agents that are only slow have several motions unanswered too, and their rounds are won.
-	last, _ := j.Last()
-	lastWon := last.State == round.Saved && !last.Undecided && j.w.env.Wall().Sub(last.Opened) < j.spec().Deadline+goneAfter*tick
-	if j.Spare >= 0 && (!j.electorate.Wins(present) || !j.electorate.Wins(voting) && !lastWon) {
+	last, used := j.Last()
+	lastWon := last.State == round.Saved && !last.Undecided
+	switch {
+	case j.Spare < 0 || j.electorate.Wins(voting):
+	case !j.electorate.Wins(present) || used && !lastWon:
 		j.Spare = 0
 		j.note(Stop, TooFewAgents, voting)
+	case !used || j.w.env.Wall().Sub(last.Opened) > j.spec().Deadline+goneAfter*tick: // They may connect only to vote.
+		j.Spare = 0
+		j.note(Doubt, TooFewAgents, voting)
 	}
 	if len(unexplained) > 0 {
 		j.note(Concern, WentWithout, 0, unexplained...)

@@ -210,13 +210,14 @@ func TestAgentsThatStopWhileNoRoundIsHeldNeedAttention(t *testing.T) {
 	if w.Run(time.Minute); len(w.watches[4].Judge(0).Findings) == 0 {
 		t.Error("nothing needs attention, though no agent would vote")
 	}
-	w.wantGrave(4, watch.Stop, watch.TooFewAgents)
+	w.wantGrave(4, watch.Doubt, watch.TooFewAgents)
 	for _, h := range w.Hosts {
 		h.Crash()
 		h.Start()
 	}
 	w.Run(time.Minute)
-	w.wantGrave(4, watch.Stop, watch.TooFewAgents)
+	w.wantGrave(4, watch.Doubt, watch.TooFewAgents)
+	w.wantGrave(4, watch.Stop)
 }
 
 func TestAgentsThatHaveNeverListenedNeedAttention(t *testing.T) {
