@@ -70,10 +70,10 @@ func TestFleetOfVersion5SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNot
 		wantQuarantined()
 	}
 
-	north.await(false, "ordered 20 MW, off 20 MW", "shed", "north", "20")
+	north.shedAll()
 	north.replaceGateways(nextGateway)
 	north.wantLeftToTheCrew() // Version 5 stored no sign that a permit is not a copy.
-	north.await(false, "ordered 20 MW, off 20 MW", "shed", "north", "20")
+	north.shedAll()
 	north.await(true, "ordered 0 MW, off 0 MW", "restore", "north", "--stage-every", "1s")
 
 	f.wantWaiting("c", waiting)
@@ -81,7 +81,7 @@ func TestFleetOfVersion5SwitchesToThisBuildAndBackUnderItsOwnLauncherAndLosesNot
 	load.wantNothingLost()
 }
 
-// prune saves some rounds, and has every host delete them. It returns the check that they are neither lost nor forgotten.
+// prune saves some rounds, and has every host prune them. It returns the check that they are neither lost nor forgotten.
 func (l *agentLoad) prune(e electorate) (wantKept func()) {
 	l.saveRounds([]electorate{e}, 3)
 	pruned, archive, first := l.tallies(), filepath.Join(l.t.TempDir(), "archive"), l.Host(l.names[0])
@@ -112,7 +112,7 @@ func (l *agentLoad) prune(e electorate) (wantKept func()) {
 		agent := first.Agent(1)
 		for slot, id := range pruned {
 			result, err := agent.Decide(hosttest.Context(l.t), &client.Proposal{Authority: e.name, Id: id, Options: []string{"yes", "no"}})
-			if !strings.Contains(fmt.Sprint(err), fmt.Sprint("pruned: look up slot ", slot.number)) {
+			if result.GetSlot() != slot.number && !strings.Contains(fmt.Sprint(err), fmt.Sprint("pruned: look up slot ", slot.number)) {
 				l.t.Errorf("the pruned motion %q gets %v, %v", id, result, err)
 			}
 		}

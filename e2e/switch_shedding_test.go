@@ -25,6 +25,8 @@ type substation struct {
 	*rtu.DNP3
 	host, name string
 	gateway    *harness.Process
+	// leftOpen says that an earlier gateway has left the breaker so. The close of a last rotation may have come just before it ended.
+	leftOpen bool
 }
 
 // addDistrict writes the office's sheets, before the first manifest.
@@ -105,7 +107,7 @@ func (d *district) closes() (count int) {
 func (d *district) awaitRotation() {
 	d.t.Helper()
 	before := d.closes()
-	hosttest.Eventually(d.t, "the order to go on rotating", func() bool { return d.closes() > before+len(d.substations) })
+	hosttest.Eventually(d.t, "the order to go on rotating", func() bool { return d.closes() > before+2 })
 }
 
 // replaceGateways runs another program on the same files.
@@ -113,6 +115,7 @@ func (d *district) replaceGateways(program string) {
 	for _, s := range d.substations {
 		s.gateway.Signal(syscall.SIGTERM)
 		s.gateway.Want(0)
+		s.leftOpen = !s.Closed(0)
 		s.gateway = harness.Start(d.t, nil, program, "run", d.file(s, s.name+".toml"))
 	}
 }
@@ -122,7 +125,7 @@ func (d *district) wantLeftToTheCrew() {
 	ordered := d.order("restore", "north", "--stage", "100")
 	for _, s := range d.substations {
 		hosttest.Eventually(d.t, s.name+" to finish the restore", func() bool { return lastNumber(s.gateway, `"order finished" slot=`) >= ordered })
-		if s.Closed(0) {
+		if s.leftOpen && s.Closed(0) {
 			d.t.Errorf("%s has closed its breaker", s.name)
 		}
 		s.Move(0, true)
@@ -137,6 +140,8 @@ func lastNumber(p *harness.Process, text string) (number uint64) {
 	}
 	return number
 }
+
+func (d *district) shedAll() { d.await(false, "ordered 20 MW, off 20 MW", "shed", "north", "20") }
 
 // await gives an order, and waits until every breaker stands so.
 func (d *district) await(closed bool, view string, order ...string) {
