@@ -38,6 +38,10 @@ func TestPersonAtAShellVotesExportsAndVerifies(t *testing.T) {
 	a.Qmesh("propose", "main", "m", "--as", "b.1").Want(2, `no agent "b.1"`)
 	a.Qmesh("propose", "main", "m", "--as", "a.1", "--options", "only").Want(2, "2 to 16 options")
 
+	for _, name := range fourHosts { // Agents that stop listening soon need attention.
+		motions := mesh.Host(name).Agent(1).Motions(t.Context())
+		go motions(func(*client.Motion, error) bool { return true })
+	}
 	var voters []*harness.Process
 	for _, name := range []string{"a", "b", "c"} {
 		voters = append(voters, mesh.Host(name).Qmesh("vote", "shed-7", "yes", "--as", name+".1", "--body", "feeder 7"))

@@ -153,11 +153,17 @@ func TestIncidentAgreesWithACountOfTheBallotsFromAHostAndFromAnArchiveAlone(t *t
 	a.wantTamperingNoticed(t, a.folder, func(dir string) []string {
 		return []string{"incident", "c", since, until, "--archive", dir, "--out", t.TempDir() + "/out"}
 	})
-	path := out + "/archive/evidence/rounds/000001.json"
-	altered := tooltest.Must(verify.ReadFile(path))
-	altered.Outcomes[1] = bytes.Replace(altered.GetOutcomes()[1], []byte("script"), []byte("scrupt"), 1)
-	must(t, os.WriteFile(path, tooltest.Must(protojson.Marshal(altered)), 0o600))
-	a.offline(t, "verify", out+"/archive").Want(1, "NOT GENUINE", "outcomes[1]")
+	at := 1 // The second round, in whichever file the slots have put it.
+	for _, path := range tooltest.Must(filepath.Glob(out + "/archive/evidence/rounds/*.json")) {
+		altered := tooltest.Must(verify.ReadFile(path))
+		if at < len(altered.GetOutcomes()) {
+			altered.Outcomes[at] = bytes.Replace(altered.GetOutcomes()[at], []byte("script"), []byte("scrupt"), 1)
+			must(t, os.WriteFile(path, tooltest.Must(protojson.Marshal(altered)), 0o600))
+			break
+		}
+		at -= len(altered.GetOutcomes())
+	}
+	a.offline(t, "verify", out+"/archive").Want(1, "NOT GENUINE", fmt.Sprintf("outcomes[%d]", at))
 
 	must(t, os.Remove(tooltest.Must(filepath.Glob(a.folder + "/rounds-main-*"))[0]))
 	must(t, os.Remove(tooltest.Must(filepath.Glob(a.folder + "/alarm-*"))[0]))
