@@ -134,10 +134,12 @@ func TestBlindSpellEndsNoMismatchInASag(t *testing.T) {
 	})
 }
 
+// obeysLocal makes the shed a local question for which the gateway has no point.
+var obeysLocal = strings.NewReplacer(shedHead, "\n[question.shed]\nlocal = true\namounts = [0, 100, 10]\n",
+	restoreHead, "\n[question.restore]\nrestores = 'shed'\noptions = ['restore', 'hold']\notherwise = 'hold'\n")
+
 func TestCloseByNameWaitsForTheRestoreOfALocalShedThatOnlyTheVotersMeasure(t *testing.T) {
-	obeys := strings.NewReplacer(shedHead, "\n[question.shed]\nlocal = true\namounts = [0, 100, 10]\n",
-		restoreHead, "\n[question.restore]\nrestores = 'shed'\noptions = ['restore', 'hold']\notherwise = 'hold'\n")
-	onBench(t, obeys.Replace(declared), func(b *bench) {
+	onBench(t, obeysLocal.Replace(declared), func(b *bench) {
 		b.shed("trip=1")
 		b.darken("position", second)
 		b.closeByHand("feeder")
@@ -146,5 +148,24 @@ func TestCloseByNameWaitsForTheRestoreOfALocalShedThatOnlyTheVotersMeasure(t *te
 		b.want(time.Minute, "", heldBack)
 		b.closeByHand("feeder")
 		b.want(5*second, "shut=1", "")
+	})
+}
+
+func TestCloseByNameWaitsForALocalRestoreOfAnyAuthorityIfTheFileHasOne(t *testing.T) {
+	whole := obeysLocal.Replace(declared)
+	t.Run("another authority", func(t *testing.T) {
+		onBench(t, whole, func(b *bench) {
+			b.orderInTheSouth("", "shed", "30")
+			b.want(time.Minute, "trip=1", "")
+			b.closeByHand("feeder")
+			b.want(5*second, "", heldBack)
+		})
+	})
+	t.Run("no restore", func(t *testing.T) {
+		onBench(t, tablesBefore(whole, "[question.restore]"), func(b *bench) {
+			b.shed("trip=1")
+			b.closeByHand("feeder")
+			b.want(5*second, "shut=1", "")
+		})
 	})
 }

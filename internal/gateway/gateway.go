@@ -154,6 +154,7 @@ func (g *Gateway) addSwitching() error {
 		g.measureLevels()
 		g.doubtContacts()
 		g.doubtRestores()
+		g.gatherLockouts()
 	}
 	return err
 }

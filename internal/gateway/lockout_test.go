@@ -171,3 +171,25 @@ func TestOrderForALevelThatALockoutBarredLeavesItToAnOperator(t *testing.T) {
 		b.want(5*second, "", heldBack)
 	})
 }
+
+func TestLockoutOfARestoresRowCountsSinceTheShedToo(t *testing.T) {
+	tables := strings.Replace(level, `when = "restore",`, `when = "restore", lockout = "a",`, 1)
+	for name, c := range map[string]struct {
+		meanwhile        func(*bench)
+		commands, alarms string
+	}{
+		"a restart":            {func(b *bench) { b.restart(second) }, "mw=0", ""},
+		"unread":               {func(b *bench) { b.darken("a", 25*second) }, "", heldBack},
+		"set before a restart": {func(b *bench) { b.set("a", 1); b.set("a", 0); time.Sleep(5 * second); b.restart(second) }, "", heldBack},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, tables, func(b *bench) {
+				b.shed("mw=30")
+				c.meanwhile(b)
+				time.Sleep(20 * second)
+				b.automatic("restore", "restore")
+				b.want(5*second, c.commands, c.alarms)
+			})
+		})
+	}
+}

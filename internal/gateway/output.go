@@ -25,6 +25,8 @@ type output struct {
 	// levelOf returns the level that a value of its position stands for.
 	levelOf                   func(value float64) (level float64, known bool)
 	lockout, operations, load *point
+	// restoreLockouts holds that lockout, and those of the rows that restore it.
+	restoreLockouts []*point
 	// needs says what its table must add, since it is of an earlier release.
 	needs []string
 	// unshed holds those for want of which it obeys no proposal.
@@ -140,9 +142,7 @@ func (g *Gateway) view(o *output) switchgear.View {
 	if q := g.questions[o.subject]; q != nil {
 		v.Meter, v.Recovered = q.meter, slices.ContainsFunc(q.restoredBy, func(restore *question) bool { return restore.overdueFor(o) })
 	}
-	if o.lockout != nil {
-		v.Lockout = &switchgear.Lockout{Set: o.lockout.lastSet(), Read: o.lockout.seen().read}
-	}
+	v.Lockout = sightOfAll(o.restoreLockouts)
 	v.Grid = func(t *switchgear.Task) switchgear.Grid { return g.gridFor(o, t, v.Clocks) }
 	v.Lock = func(t *switchgear.Task) switchgear.Lock { return g.lockOf(o, t, v) }
 	return v

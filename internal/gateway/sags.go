@@ -71,11 +71,8 @@ func (g *Gateway) gridFor(o *output, t *switchgear.Task, now switchgear.Clocks) 
 		return switchgear.Sagging
 	}
 	grid := switchgear.Calm
-	// The voters of a close by name pass over local questions, so only their restore shows that such a cause has gone.
-	if q := g.questions[o.subject]; t.Kind == switchgear.Close && q != nil && q.local && q.point == nil {
-		if last := g.eventOf(q.subject).newest; last != nil && !g.questions[last.Question].takesBack(last.Winner) {
-			grid = switchgear.Unread
-		}
+	if t.Kind == switchgear.Close && g.awaitsLocalRestore(g.questions[o.subject]) {
+		grid = switchgear.Unread
 	}
 	for _, q := range g.sagQuestions(o.subject) {
 		if o.Level && q.name != o.subject {
@@ -95,6 +92,20 @@ func (g *Gateway) gridFor(o *output, t *switchgear.Task, now switchgear.Clocks) 
 		return switchgear.Sagging
 	}
 	return grid
+}
+
+// awaitsLocalRestore reports whether a question, which may be nil, has shed for a local cause that only the voters measure.
+// They pass over that for a close by name, so only their restore shows that it has gone. With none, that is left to a person.
+func (g *Gateway) awaitsLocalRestore(shed *question) bool {
+	if shed == nil || !shed.local || shed.point != nil || len(shed.restoredBy) == 0 {
+		return false
+	}
+	for _, o := range slices.Backward(g.state.Orders) {
+		if q := g.questions[o.Question]; q != nil && q.subject == shed.subject && !o.Void && (!o.Stranger || !q.takesBack(o.Winner)) {
+			return !q.takesBack(o.Winner)
+		}
+	}
+	return false
 }
 
 // asksMoreOf reports whether a reading in a sag asks for more than a task leaves shed. An operator may bring a level down to that.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -56,6 +57,36 @@ func (p *point) lastSet() time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return slices.MaxFunc([]time.Time{p.nonZero, p.sight.setUntil}, time.Time.Compare)
+}
+
+func (g *Gateway) gatherLockouts() {
+	for _, o := range g.outputs {
+		if o.lockout != nil {
+			o.restoreLockouts = []*point{o.lockout}
+		}
+	}
+	for _, q := range g.questions {
+		for _, row := range q.switches {
+			if row.lockout != nil && slices.ContainsFunc(slices.Collect(maps.Keys(row.levels)), q.takesBack) {
+				row.output.restoreLockouts = append(row.output.restoreLockouts, row.lockout)
+			}
+		}
+	}
+}
+
+// sightOfAll takes some lockouts as one, which is set when any is, and read only when all are. It returns nil for none.
+func sightOfAll(lockouts []*point) (all *switchgear.Lockout) {
+	for _, p := range lockouts {
+		set, read := p.lastSet(), p.seen().read
+		all = cmp.Or(all, &switchgear.Lockout{Read: read})
+		if set.After(all.Set) {
+			all.Set = set
+		}
+		if read.Before(all.Read) {
+			all.Read = read
+		}
+	}
+	return all
 }
 
 // barsClose adds what a lockout says of a close.

@@ -902,6 +902,10 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [EG8](EG8-restore-closes-under-a-standing-order.md) | Gateways' restore closed feeders that an order held off | fixed |
 | [EG9](EG9-mqtt-level-loses-a-shed-or-a-restore.md) | An MQTT level lost a shed or a restore | partly fixed |
 | [ER3](ER3-unconfirmed-stage-sheds-nothing.md) | An unconfirmed stage shed nothing where the sag was deepest | fixed |
+| [ES1](ES1-rows-lockout-is-forgotten.md) | A restore closed after its row's lockout had gone unread | fixed |
+| [ES2](ES2-old-stuck-trip-halves-an-order.md) | One old stuck trip halved a later order in a sag | fixed |
+| [ES3](ES3-local-shed-with-no-restore-stays.md) | A local shed with no restore could never be closed by name | fixed |
+| [ES4](ES4-anothers-local-shed-is-closed-by-name.md) | Another authority's local shed was closed by name | fixed |
 | [CG1](CG1-converter-takes-a-reserve-for-a-trip.md) | The converter took a reserve's close for a trip | fixed |
 | [CG2](CG2-reserve-closes-though-its-count-has-moved.md) | A reserve was closed though its count had moved | fixed |
 | [CG3](CG3-hint-lets-a-toggle-be-pulsed-again.md) | A hint let a toggling coil be pulsed again | fixed |

@@ -39,7 +39,7 @@ func (d *Desk) unreleased() map[int]bool {
 func (d *Desk) releaseIsIdle(at int, now time.Time) bool {
 	t := d.turn(at)
 	if s, seen := d.sight(at, now); seen {
-		return !t.Held && (s.Position == report.Closed || !s.Permit)
+		return !t.Held && (s.Position == report.Closed || !s.Permit || s.OtherShed)
 	}
 	return !t.Held && t.Withdrawn
 }

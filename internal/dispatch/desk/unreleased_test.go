@@ -103,3 +103,21 @@ func TestGatewayThatCallsAllFeedersUnreleasedStopsNoShed(t *testing.T) {
 	w.run(2 * time.Second)
 	w.wantOff("f0")
 }
+
+func TestUnreleasedFeederThatASagHasShedTakesNoRoomFromAnOrder(t *testing.T) {
+	for _, sags := range []bool{false, true} {
+		w := newWorld(t, 20, tens(4)...)
+		w.breakers[0].stuck = true
+		w.order(0, 10, 0)
+		w.run(time.Minute)
+		w.order(0, 0, 0)
+		w.run(2 * time.Minute)
+		b := w.breakers[0]
+		w.sag, b.Position, b.Permit, b.OtherShed, b.Order = sags, report.Open, true, true, nil
+		w.report()
+		w.order(0, 20, 0)
+		w.run(5 * time.Second)
+		w.run(time.Minute, w.within(30, 30))
+		w.wantMoves(0, 0)
+	}
+}
