@@ -1,20 +1,20 @@
 # A second reading of the limits
 
-A model that wrote none of them read each at ce2fd801. No fix below was built or run.
+A model that wrote none of them read each at ce2fd801, and another read the second table at 669465b1. Where a row says "has a fix", the reader did not build or run it.
 
 | ID | Verdict | The reason or the fix |
 | --- | --- | --- |
 | K10 | has a fix | The gateway can check the voters' signed answer to its own nonce before a close, so that a host which hides a newer order gets a refusal; only withholding, and forgery with a quorum's old keys, stay. |
-| K9 | has a fix | Voters that see no sag can refuse a step that only withdraws, since a true release passes then, which restores version 5's bound outside sags; blocked closes and withdrawals in a sag stay. |
-| KW6 | has a fix | A receiver's host whose own clock calls a message expired can ask the sender's host for it again, as it does at an even split, so that slow neighbours alone make nothing late; its own slow clock among them stays. |
-| UA10 | has a fix | The downtime is only in memory, so a second restart forgets it though every clock is right, and storing it ends that form; a slow clock or a backup stays. |
-| K3 | has a fix | The two runs differ once the voters answer, so an order that was seen earlier can have its end worked out again then; only clocks that are put right before any answer stay. |
+| K9 | partly fixed | Voters now count a dropped feeder until it is released; blocked closes, twice the limit in a sag, and drops that most voters forget at a restart stay. |
+| KW6 | tried | Asking the sender's host again was built, and withheld an acknowledged message under one fast clock; with no such host in reach the two runs stand. |
+| UA10 | partly fixed | The downtime is now stored and read by the neighbours' clocks too; only clocks that go back together stay. |
+| K3 | partly fixed | An order's end is now worked out again when the voters answer; only clocks that are put right before any answer stay. |
 | PF7 | has a fix | The two runs concern only orders from before the boot: one in a slot above the newest that a quorum has named since is new by elapsed time, whatever the neighbours' clocks say. |
-| PS3 | has a fix | A host knows that its store began empty, so it can refuse messages for other hosts until it has met a neighbour, at no cost to a plain start; an unnoticed backup stays. |
-| BS1 | has a fix | The two runs differ in what the operator knows, so a setting can mark a question as local, with today's rule as the default. |
+| PS3 | partly fixed | A new disk now calls no message queued until a neighbour has named its lives; an unnoticed backup stays, and so does a neighbour that missed a life, which a wait for all would end. |
+| BS1 | holds | A question can now be marked `local`; without that mark, nothing tells oil from frequency, and the voter already refuses. |
 | BG4 | has a fix | The gateway knows that its feeder is off and can tell a proposer; that an agent has one receiver calls for another agent or channel, and is no pair of runs. |
-| DP3 | has a fix | The wait comes from each gateway asking every voter, which one flooded statement for each step would end. |
-| K2 | has a fix | Its cause is that of DP3, and only a run that was starved on purpose was traced to a lack of CPU. |
+| DP3 | fixed | A trip that waits is now ordered again, and not replaced; the slow answers are K2. |
+| K2 | has a fix | The wait comes from each gateway asking every voter, which one flooded statement for each step would end. |
 | K11 | has a fix | DNP3 has secure authentication, so this is a feature that was not built, with no two runs and no test. |
 | BC4 | holds | A boot and a booted image have the same disk, and to serve both would revive a replaced credential. |
 | BS3 | holds | A lost pulse and a stuck contact read alike, and the gateway already takes the refusal. |
@@ -51,5 +51,28 @@ A model that wrote none of them read each at ce2fd801. No fix below was built or
 | UH7 | holds | It takes more hosts than the voters tolerate, and a wait would let a thief block his own revocation. |
 | YM1 | holds | A receiver that does not name what it holds sends the same as one that holds nothing. |
 
+A wrong answer that a wait or a refusal would end counts as having a fix, whatever that costs.
+
+| ID | Verdict | The reason or the fix |
+| --- | --- | --- |
+| K12 | has a fix | A voter that restarts with no voucher can wait for its referees whatever the id's date; rounds then stop after a reboot beside f dead voters, as in RS1. |
+| K13 | has a fix | Voters that restarted with no voucher can say `catching up` of earlier slots until each silent voter is heard or revoked; only a tally that all its honest holders have lost stays. |
+| OV1 | has a fix | A host can refuse a retry once it has opened a later proposal of that agent, so that nothing waits and nothing is saved out of order. |
+| KS3 | has a fix | A voter can refuse any tally that counts a host whose proof it holds, which may cost an honest round at each conviction; only a proof that is still on its way stays. |
+| K16 | has a fix | The runs look alike only because ballots go to the opener alone: voters can pass them to each other, and want in the tally all that a quorum lists, at the price of another trip; the opener can still fail the round. |
+| KL4 | has a fix | An opener can wait for a quorum of voters to grant it the slot, which [claims.md](claims.md) prices at one more round trip. |
+| KH2 | has a fix | A voter can carry its count of elapsed time over a restart, and so promise as far as one that stayed up; only the time that its machine was off stays unknown. |
+| KH3 | has a fix | Both runs take one answer if the far slot stays with the old term and its tally is never in force; that is a redesign, whose first attempt failed. |
+| KH6 | has a fix | Slots that the old term keeps would give both runs one answer, as for KH3. |
+| BO6 | holds | A late contact and a crew's opening read alike, as in K1, and the gateway already refuses. |
+| K29 | holds | A new id and one that a liar hides look alike, and the voters already wait. |
+| K32 | holds | Nothing shows a quorum that all its clocks are ahead, and the second round is already refused. |
+| K33 | holds | An empty disk cannot show that it signed no stop, and the voter already refuses. |
+| K34 | holds | A voter that is cut off hears nothing in either run, and `overdue` says that it does not know. |
+| K35 | holds | No rule carries a packet where there is no honest path. Its rogue standby is KL4. |
+| K36 | holds | One neighbour's word may be a culprit's, and the host already waits. |
+| PA2 | holds | A thief of the former voters gives the same bytes, and `unconfirmed` is already a refusal. |
+| RS1 | holds | A reboot looks like a restore from before a stop, and the voter already waits. |
+
 An earlier review found these impossible, and they were not argued again: FM3, GV1, GW6, GW7, KH4, KH5, KS7's false shares, KW4, KW8, KW13, QB11 and WA2.
-WA2's account adds that the receiver's host does not refill the sender's. That could be built, and would leave only two losses that are close together.
+In WA2 the receiver's host now tells the sender's what it has lost, so two losses that are some seconds apart leave a gap. It could hand the payloads back too.

@@ -1,6 +1,6 @@
 # K12: an id is saved twice after clocks and a disk go back
 
-State: limit
+State: open
 
 Known issue (Voting): An id can get a second tally if a quorum's clocks go back, a voter gets an old disk beside a liar, and the other holders are cut off.
 
@@ -10,3 +10,5 @@ Found by a model-run review of version 5's manual, journal and tests.
 B and D see the same bytes. [referees.md](../referees.md#what-a-second-reader-broke) has three cures that fail. It takes 3f+1 voters.
 
 **Tests.** `TestClocksThatGoBackBeforeARestoreFreeNoDatedID` is an expected failure, and `TestClocksThatGoBackBeforeARestoreFreeNoDatedIDAmongFive` its control.
+
+**A fix, by [a second reading](../limits.md).** A voter that restarts with no voucher can wait for its referees whatever the id's date; rounds then stop after a reboot beside f dead voters, as in RS1. It is not built.

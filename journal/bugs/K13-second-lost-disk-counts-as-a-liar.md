@@ -1,6 +1,6 @@
 # K13: a second lost disk counts as a liar
 
-State: limit
+State: open
 
 Known issue (Voting): A second voter with a lost or old disk counts as a liar in the open rounds. Recover one host at a time.
 
@@ -10,3 +10,5 @@ Found by a model-run review of version 5's manual, journal and tests.
 In the other A to D saved a tally that E missed, B and C were restored, and A hides it. B, C and E see the same. Were restarted voters not each other's referees, no mesh would come back from a blackout with one voter dead.
 
 **Tests.** `TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.
+
+**A fix, by [a second reading](../limits.md).** Voters that restarted with no voucher can say `catching up` of earlier slots until each silent voter is heard or revoked; only a tally that all its honest holders have lost stays. It is not built.

@@ -1,6 +1,6 @@
 # K16: an opener leaves ballots out
 
-State: limit
+State: open
 
 Known issue (Dealing with an intruder): A compromised opener can leave ballots out, to lower an amount or make a round inconclusive.
 
@@ -10,3 +10,5 @@ Found by a model-run review of version 5's manual, journal and tests.
 D's complaint would not tell them apart, since a lying D could withhold each ballot and then complain, and so fail every round. A missing ballot never makes a winner, and a voter's status names an opener that keeps doing this.
 
 **Tests.** `TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.
+
+**A fix, by [a second reading](../limits.md).** The runs look alike only because ballots go to the opener alone: voters can pass them to each other, and want in the tally all that a quorum lists, at the price of another trip; the opener can still fail the round. It is not built.

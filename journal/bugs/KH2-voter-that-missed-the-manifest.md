@@ -1,6 +1,6 @@
 # KH2: a voter that was down when the manifest came never voted in the waiting term again
 
-State: limit
+State: open
 
 Known issue (Changing the network): No round is saved while a handover waits, if half of the voters started with clocks minutes behind. Set the clocks, and restart those hosts.
 
@@ -15,3 +15,5 @@ Known from [what-rounds-cannot-have.md](../what-rounds-cannot-have.md). A restar
 **Tried again.** See [waits-of-terms.md](../waits-of-terms.md).
 
 `TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.
+
+**A fix, by [a second reading](../limits.md).** A voter can carry its count of elapsed time over a restart, and so promise as far as one that stayed up; only the time that its machine was off stays unknown. It is not built.

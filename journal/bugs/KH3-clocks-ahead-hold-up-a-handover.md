@@ -1,6 +1,6 @@
 # KH3: a round under clocks that were hours ahead keeps its term from ending
 
-State: limit
+State: open
 
 Known issue (Changing the network): A handover waits for hours, after a round under clocks that were that far ahead. Forcing it voids that round.
 
@@ -19,3 +19,5 @@ The old term's orders are obeyed during the wait ([FR1](FR1-no-order-while-a-han
 **The two runs.** The far tally is saved, on hosts that are now silent, and an earlier stop would void it. Or nobody saved it. Its endorser sees the same. [The attempt](../patches/kept-slots.patch) to leave such slots to the old term failed.
 
 `TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.
+
+**A fix, by [a second reading](../limits.md).** Both runs take one answer if the far slot stays with the old term and its tally is never in force; that is a redesign, whose first attempt failed. It is not built.

@@ -1,6 +1,6 @@
 # KH6: a liar that withholds its stop halts an authority while a voter has a far slot
 
-State: limit
+State: open
 
 Known issue (Changing the network): One liar can stop the rounds while a handover waits for a round that is dated ahead.
 
@@ -11,3 +11,5 @@ Since [XQ4](XQ4-one-fast-clock-and-a-liar-stop-voting.md)'s fix it takes a true 
 
 In the first run a stop before that slot would void a saved tally, and in the second only that stop lets the rounds go on. [The attempt](../patches/kept-slots.patch) that failed leaves such slots to the old term.
 That test is the expected failure, and `TestOneFastClockAndAnInventedTallyHaltNoAuthority` its control.
+
+**A fix, by [a second reading](../limits.md).** Slots that the old term keeps would give both runs one answer, as for KH3. It is not built.

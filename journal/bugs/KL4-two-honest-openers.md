@@ -1,6 +1,6 @@
 # KL4: two honest hosts open one slot when a partition heals just as it begins
 
-State: limit
+State: open
 
 Known issue (Voting): A slot fails if a partition heals just as two hosts open it.
 
@@ -25,3 +25,5 @@ In `TestHiddenClaimsCannotSpoilEveryRetry` it then saved nothing in 6 slots, sin
 Once both have opened, each side has shown its agents one motion, and a second would let an agent vote twice in a slot.
 
 `TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.
+
+**A fix, by [a second reading](../limits.md).** An opener can wait for a quorum of voters to grant it the slot, which [claims.md](../claims.md) prices at one more round trip. It is not built.

@@ -1,6 +1,6 @@
 # KS3: a rogue opener could count a quarantined host for 10 s
 
-State: limit
+State: open
 
 Known issue (Dealing with an intruder): A compromised opener can count a culprit's votes while the proof spreads.
 
@@ -14,3 +14,5 @@ Found by reading the manual against itself. A proof takes up to 5 s to reach a v
 For 2 s after a proof has come, an opener that ignores it also looks like an honest one that has yet to get it.
 
 `TestKnownIssuesOfRoundsAndTerms` has an expected failure and a control under this id.
+
+**A fix, by [a second reading](../limits.md).** A voter can refuse any tally that counts a host whose proof it holds, which may cost an honest round at each conviction; only a proof that is still on its way stays. It is not built.

@@ -1,6 +1,6 @@
 # OV1: the oldest of several decisions was saved last
 
-State: limit
+State: open
 
 Known issue (Voting): A proposal whose round is overdue is overtaken by the same agent's later ones.
 
@@ -17,3 +17,5 @@ Found by a model-run stress test of version 4. Twelve decisions waited on one ho
 
 **The two runs.** The slot closes a second later, and the next proposal should have waited. Or it [never closes](KH4-open-slot-stops-pruning.md), and the next must go on, since a quorum can save it. The opener sees the same until it must choose.
 A program that needs the order proposes each decision once the last has its outcome.
+
+**A fix, by [a second reading](../limits.md).** A host can refuse a retry once it has opened a later proposal of that agent, so that nothing waits and nothing is saved out of order. It is not built.

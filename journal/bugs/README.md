@@ -205,7 +205,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | --- | --- | --- |
 | [KS1](KS1-thief-of-a-retired-key.md) | The thief of a retired key shut out its honest successor | fixed |
 | [KS2](KS2-rotated-cheat-votes.md) | A proved cheat voted again under a rotated key | limit |
-| [KS3](KS3-quarantined-host-counted.md) | A rogue opener could count a quarantined host for 10 s | limit |
+| [KS3](KS3-quarantined-host-counted.md) | A rogue opener could count a quarantined host for 10 s | open |
 | [KS4](KS4-restored-key-file.md) | Restoring a copy of the key file revived a credential that was replaced | partly fixed |
 | [KS5](KS5-connecting-without-pause.md) | A process that connected without pause kept the operator out | fixed |
 | [KS6](KS6-seat-keys-in-variable-time.md) | Seat keys signed in variable time | fixed |
@@ -220,15 +220,15 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | --- | --- | --- |
 | [KH1](KH1-rotation-while-a-handover-waits.md) | A host that was rotated during a waiting handover neither opened nor voted | fixed |
 | [RS1](RS1-restart-in-a-handover-beside-a-dead-voter.md) | With one of four voters dead, a restart during a handover stops all rounds | limit |
-| [KH2](KH2-voter-that-missed-the-manifest.md) | A voter that was down when the manifest came never voted in the waiting term again | limit |
-| [KH3](KH3-clocks-ahead-hold-up-a-handover.md) | A round under clocks that were hours ahead keeps its term from ending | limit |
+| [KH2](KH2-voter-that-missed-the-manifest.md) | A voter that was down when the manifest came never voted in the waiting term again | open |
+| [KH3](KH3-clocks-ahead-hold-up-a-handover.md) | A round under clocks that were hours ahead keeps its term from ending | open |
 | [KH4](KH4-open-slot-stops-pruning.md) | A slot that stays overdue stops archiving and pruning | limit |
 | [KH5](KH5-renounced-slots.md) | After a blackout a slot was neither saved nor failed | limit |
-| [KH6](KH6-liar-withholds-its-stop.md) | A liar that withholds its stop halts an authority while a voter has a far slot | limit |
+| [KH6](KH6-liar-withholds-its-stop.md) | A liar that withholds its stop halts an authority while a voter has a far slot | open |
 | [KH7](KH7-large-voter-never-recovers.md) | Pruning stalled although every voter was shown the archive | fixed |
 | [KH8](KH8-loop-of-pages.md) | A loop among the store's pages could end the process at every start | fixed |
 | [KH9](KH9-collapse-with-too-little-cpu.md) | With too little CPU the mesh collapses | partly fixed |
-| [OV1](OV1-retry-goes-to-the-back.md) | The oldest of several decisions was saved last | limit |
+| [OV1](OV1-retry-goes-to-the-back.md) | The oldest of several decisions was saved last | open |
 | [OV2](OV2-refusal-waits-for-the-slot.md) | A proposer that named a slot was refused only when that slot ended | fixed |
 | [KH10](KH10-slow-refill-and-reads.md) | An archiver refilled slowly, and reads took over 5 s after a machine failed | partly fixed |
 | [KH11](KH11-seen-once-and-never-traced.md) | Three failures that were each seen once | open |
@@ -240,7 +240,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [KL1](KL1-slow-steps.md) | Where a step takes over 0.3 s, owed rounds are late | partly fixed |
 | [KL2](KL2-messages-refused-with-room.md) | Messages are refused, or expire, although a path has room | partly fixed |
 | [KL3](KL3-slow-past-droppers.md) | A flow needs over 5 s to get past droppers that pass floods | partly fixed |
-| [KL4](KL4-two-honest-openers.md) | Two honest hosts open one slot when a partition heals just as it begins | limit |
+| [KL4](KL4-two-honest-openers.md) | Two honest hosts open one slot when a partition heals just as it begins | open |
 | [KL5](KL5-missed-rounds-at-full-size.md) | Owed rounds are missed under attack at 800 hosts | open |
 | [KL6](KL6-record-comes-late.md) | A relay that dropped only records made voters learn a tally late | limit |
 | [KL7](KL7-plan-accepts-too-little.md) | `plan` accepted a network that missed a round | fixed |
@@ -844,11 +844,11 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [K9](K9-blocked-closes-pass-the-limit.md) | A thief whose dropped feeders stay open passes the limit | partly fixed |
 | [K10](K10-gateway-knows-manifests-only-from-its-host.md) | A gateway knows manifests only from its host | open |
 | [K11](K11-field-commands-are-not-authenticated.md) | Field commands are not authenticated | open |
-| [K12](K12-id-is-saved-twice-after-clocks-and-a-disk-go-back.md) | An id is saved twice after clocks and a disk go back | limit |
-| [K13](K13-second-lost-disk-counts-as-a-liar.md) | A second lost disk counts as a liar | limit |
+| [K12](K12-id-is-saved-twice-after-clocks-and-a-disk-go-back.md) | An id is saved twice after clocks and a disk go back | open |
+| [K13](K13-second-lost-disk-counts-as-a-liar.md) | A second lost disk counts as a liar | open |
 | [K14](K14-stolen-old-keys-forge-old-tallies.md) | Stolen old keys forge old tallies | limit |
 | [K15](K15-stolen-archivers-have-history-deleted.md) | Stolen archivers had history deleted | fixed |
-| [K16](K16-opener-leaves-ballots-out.md) | An opener leaves ballots out | limit |
+| [K16](K16-opener-leaves-ballots-out.md) | An opener leaves ballots out | open |
 | [K17](K17-resumed-snapshot-is-quarantined.md) | A host that is resumed from a snapshot is quarantined | limit |
 | [K18](K18-colluding-junctions-forge-bundles.md) | Colluding junctions pass off forged bundles | fixed |
 | [K20](K20-cheat-with-full-links-is-proved-late.md) | A cheat with full links is proved late | limit |
