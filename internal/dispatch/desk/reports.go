@@ -219,6 +219,9 @@ func (d *Desk) noteLoad(at int, s sight) {
 func (d *Desk) adopt(at int, s sight, now time.Time) {
 	o, t := d.stepOrder(s), d.turn(at)
 	stillShed := o.Wants == report.Open && !o.Undone || o.Stage != report.Done && !s.OtherShed
+	if o.Wants == report.Closed && !s.Permit && o.Slot <= t.IdleRelease {
+		return // That release was only for the voters' count.
+	}
 	if t.Held || !stillShed || o.Slot <= t.Changed || o.Slot > s.step || d.live(now) && o.Slot > max(d.Standing.Slot, d.ledger.Newest().Slot) {
 		return
 	}

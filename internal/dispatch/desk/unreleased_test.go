@@ -121,3 +121,25 @@ func TestUnreleasedFeederThatASagHasShedTakesNoRoomFromAnOrder(t *testing.T) {
 		w.wantMoves(0, 0)
 	}
 }
+
+func TestUnreleasedFeederThatACrewHasOpenedIsNoPartOfALaterOrder(t *testing.T) {
+	remembered := newWorld(t, 10, tens(4)...)
+	remembered.breakers[0].stuck = true
+	for _, s := range []*step.Step{{Order: step.Order{KW: 10_000}, Open: []int{0}}, {Order: step.Order{Given: 1}, Notes: step.Notes{Withdraws: true}}} {
+		s.After = remembered.ledger.Newest().Slot
+		remembered.propose(0, s)
+		remembered.tick()
+	}
+	newDisk := withdrawnLongAgo(t)
+	newDisk.start(0, desk.Memory{})
+	for _, w := range []*world{remembered, newDisk} {
+		w.run(2 * time.Minute)
+		w.byHand(0, report.Open)
+		w.order(0, 10, 0)
+		w.run(time.Minute)
+		w.start(0, w.desks[0].Memory)
+		w.run(time.Minute)
+		w.wantOff("f0 f1")
+		w.wantView(0, 10, 10)
+	}
+}
