@@ -13,6 +13,7 @@ Found by a model's reading of the manual and the journal.
 - **Fix.** A voter counts a dropped feeder against the limit until a step that is free to close it has released it, however old the drop. No release passes in a sag, so there the bound is twice the limit.
   A desk that needs the room keeps the feeder once more, and releases it. Gateways report what they count, so a desk on a new disk can do that too.
 - **Cost.** A stuck breaker that fills the limit is made up for two steps later, and in a sag after one held step, which adds 5 s.
+  So is a later order at its limit, once. On real hosts with slots of 2 s its last trip came 6 s after its first, and 10 s in a sag.
   While neither the voters that see a sag nor the others can pass a step alone, the order stays short and says so, as in version 5.
 - **What is left.** Blocked closes, as in version 5. Twice the limit in a sag, where the two runs above cannot be parted by a release.
   A voter that restarts reads only the last hour's steps, so if most restart, older drops count no more.
