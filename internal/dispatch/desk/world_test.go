@@ -35,7 +35,7 @@ type world struct {
 	mostNamed int
 	// split is set while so few voters are up that a step needs both those that see a sag and those that do not.
 	split bool
-	// held is set if a step has been held since the last was saved.
+	// held is set if a step has been held in a sag since the last was saved.
 	held bool
 }
 
@@ -162,7 +162,7 @@ func (w *world) propose(i int, s *step.Step) {
 	if err := w.table.Vote(m, &w.ledger, false); err != nil && !allowsForASag {
 		w.Fatalf("an honest desk's step was refused: %v", err)
 	} else if w.table.Vote(m, &w.ledger, w.sag) != nil || w.split && err != nil || w.mostNamed > 0 && len(m.Off()) > w.mostNamed {
-		w.held = true
+		w.held = w.held || w.sag || w.split
 		w.desks[i].Held()
 		return
 	}
