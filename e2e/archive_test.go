@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -147,7 +148,15 @@ func (a *archived) testDecisions(t *testing.T) {
 	var onVoter *harness.Process
 	hosttest.Eventually(t, "the archivers to answer a voter in time", func() bool {
 		onVoter = a.qmesh(t, "b", "decisions", "main")
-		return onVoter.Wait() != 1
+		if onVoter.Wait() != 1 {
+			return true
+		}
+		for line := range strings.Lines(onVoter.Want(1, "may lack")) {
+			if strings.Contains(line, "may lack") && !regexp.MustCompile(`has answered|no archiver gave them|has not sent it yet`).MatchString(line) {
+				t.Fatalf("no late answer explains this: %s", line)
+			}
+		}
+		return false
 	})
 	if got := strings.Join(motionsIn(t, onVoter.Want(0)), " "); got != "'=first() second fourth" {
 		t.Errorf("a voter that has pruned lists %q", got)
