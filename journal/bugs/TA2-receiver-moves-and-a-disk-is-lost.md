@@ -10,6 +10,8 @@ Without it, `TestAcknowledgedMessagesOfAMovedReceiverOutliveTheirSendersDisk` fa
 
 Our first form kept the order of lives that the neighbours had named. Two lost disks could then put "open" after "close": `TestDepositOvertakesNothingThatAnotherLostDiskHasSent`. The deposit now brings its own list.
 
+A model-run test on real hosts found that a deposit from before a second move brought consumed messages back to a receiver with no cursor, and shut out the newer deposit. Such a one is now void: `TestDepositFromBeforeAnotherMoveBringsNothingConsumedBack`. If the new host's disk is lost too, that receiver can still get marked repeats, as from any backup ([K24](K24-receiver-with-no-cursor-gets-repeats.md)).
+
 **The fix of the gap.** The new host asks the former ones before it hands over a pair's first message, and the gap goes ahead of those that wait. See [mail-counterfoils](../mail-counterfoils.md), with its cost.
 `TestGapBehindAMovedReceiverComesAheadOfLaterMessages` shows it, and `TestCounterfoilLetsAFormerHostEndOnlyWhatItCovers` guards the other side.
 
@@ -18,7 +20,7 @@ That gap also ended the earlier messages that the new host held, if the old one 
 **What remains.** The message is still a gap in these cases:
 
 - The sender's disk was lost before the move, which `publish` refuses unless it is forced. Or the old host was out of reach at the move. Only a signature on every run would help, and eight bytes in each broke two limits on cost.
-- Its payload is not among the pair's first 64 KiB, or the sender's host has a new key, or the sender has moved too.
+- Its payload is not among the pair's first 64 KiB, or the sender's host has a new key, or the sender has moved too, or the receiver has moved on from a host that is down.
 - The sender's host is on a backup that knows one of the sessions, or has a new message of the pair on its way when the deposit comes. Merging the two in order was not built.
 
 If the old host is silent for 3 s, that gap can come behind a later message, which has `after_start`.

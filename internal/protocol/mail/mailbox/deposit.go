@@ -50,6 +50,7 @@ func (m *Mailbox) sendDeposit(lane *outLane) {
 	}
 	sortByPlace(runs)
 	var w wire.Writer
+	w.Uint(m.env.Chain.AgentSince(lane.To))
 	rows.PutDate(&w, m.env.DateIn(latest-m.env.Now()))
 	rows.PutTags(&w, m.lives.All())
 	wire.PutList(&w, streams, func(w *wire.Writer, s *outStream) {
@@ -192,6 +193,9 @@ func (m *Mailbox) restoreLane(agents pair, r *wire.Reader) {
 	type streamRow struct {
 		Stream
 		sent []byte
+	}
+	if r.Uint() < m.env.Chain.AgentSince(agents.To) { // The receiver has moved again, away from the host that knows what it has confirmed.
+		return
 	}
 	expires, earlier := rows.ReadDate(r), rows.ReadTags(r)
 	streams := wire.List(r, r.Left(), func(r *wire.Reader) streamRow { return streamRow{readStream(r), r.Bytes(maxDeposit)} })

@@ -99,3 +99,18 @@ func TestDepositOvertakesNothingThatAnotherLostDiskHasSent(t *testing.T) {
 	k.pollFor(mesh, 30*time.Second)
 	k.want(t, "close", "gap")
 }
+
+func TestDepositFromBeforeAnotherMoveBringsNothingConsumedBack(t *testing.T) {
+	mesh, a, c, k := depositAtC(t, long, "open")
+	c.Crash()
+	k.host.Start()
+	k.pollFor(mesh, 6*time.Second)
+	k.want(t, "open?")
+	restart(a, sim.NewDisk())
+	move(t, mesh, here, a)
+	c.Start()
+	cursorless := read(mesh, a, here)
+	if mesh.Run(30 * time.Second); len(cursorless.texts) > 0 {
+		t.Errorf("the agent got %q again", cursorless.texts)
+	}
+}

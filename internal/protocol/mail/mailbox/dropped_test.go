@@ -34,12 +34,13 @@ func TestMessageThatAMovedReceiverLeftBehindComesOrIsAGap(t *testing.T) {
 		lost, newKey, restarts, again bool
 		want                          string
 	}{
-		"the sender's host has it":   {want: "open?"},
-		"that has lost its disk":     {lost: true, want: "open?"},
-		"and its key":                {lost: true, newKey: true, want: "gap"},
-		"and the old host restarts":  {lost: true, newKey: true, restarts: true, want: "gap"},
-		"or only its disk":           {lost: true, restarts: true, want: "open?"},
-		"but its agent sends it too": {lost: true, newKey: true, again: true, want: "open"},
+		"the sender's host has it":                {want: "open?"},
+		"that has lost its disk":                  {lost: true, want: "open?"},
+		"and its key":                             {lost: true, newKey: true, want: "gap"},
+		"and the old host restarts":               {lost: true, newKey: true, restarts: true, want: "gap"},
+		"or only its disk":                        {lost: true, restarts: true, want: "open?"},
+		"and its key, but its agent sends it too": {lost: true, newKey: true, again: true, want: "open"},
+		"but its agent sends it too":              {lost: true, again: true, want: "open?"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			mesh, a, b, c := moveToAHostThatIsDown(t)
@@ -60,7 +61,7 @@ func TestMessageThatAMovedReceiverLeftBehindComesOrIsAGap(t *testing.T) {
 				mustPost(t, a, toThere, 2, "open")
 			}
 			mesh.Run(40 * time.Second)
-			if each.again {
+			if each.again && each.newKey {
 				r.want(t, "first", each.want)
 			} else {
 				r.want(t, each.want)

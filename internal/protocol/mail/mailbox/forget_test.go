@@ -141,6 +141,11 @@ func TestOldHostRemembersItsDowntimeOverAnotherRestart(t *testing.T) {
 
 func TestOldHostWhoseClockAloneMissedItsDowntimeMakesNoGap(t *testing.T) {
 	bringTheOldHostBack(t, "b").want(t)
+	mesh, b, r := consumeWhileTheOldHostIsDown(t)
+	b.ClockError = -time.Hour
+	b.Start()
+	mesh.Run(40 * time.Second)
+	r.want(t)
 }
 
 // bringTheOldHostBack starts it once the clocks of some hosts have gone back by nearly all of its downtime.
