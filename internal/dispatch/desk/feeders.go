@@ -116,7 +116,7 @@ func (d *Desk) look(at int, drill bool, now time.Time) *feeder {
 	if t.isOff() || f.mayOpen {
 		f.load = cmp.Or(t.Load, d.load(at, nil))
 	}
-	f.counts = t.isOff() && (t.wanted() || seen && s.knows(t.Changed, t) && !f.mayClose) && (drill || !t.WatchOnly)
+	f.counts = t.isOff() && (t.wanted() || seen && (t.Withdrawn || s.knows(t.Changed, t)) && !f.mayClose) && (drill || !t.WatchOnly)
 	return f
 }
 

@@ -82,3 +82,14 @@ func TestOrderIsMetWithinItsFirstStepThoughTheVotersWordIsTooSlow(t *testing.T) 
 	tooltest.ExpectFailure(t, "K2", `"" are open`)
 	wantOrderMetInTime(t, 2)
 }
+
+func TestFeederWhoseOpeningCrossesItsWithdrawalIsNotMadeUpFor(t *testing.T) {
+	w := newWorld(t, 100, 10, 0, 10)
+	w.breakers[0].lag = 4 * time.Second
+	w.order(0, 10, 0)
+	first := w.ledger.Newest()
+	w.run(5 * time.Second)
+	w.gateways[0].cut = true
+	w.propose(0, &step.Step{Order: first.Order, Since: first.Began().UnixMilli(), After: first.Slot, Notes: step.Notes{Withdraws: true}})
+	w.run(3*time.Second, w.within(10, 10))
+}
