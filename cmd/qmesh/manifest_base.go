@@ -22,17 +22,16 @@ func checkBaseAlone(chain *manifest.Chain, draft *manifest.Body) error {
 }
 
 func checkBaseAt(ctx context.Context, host *target, chain *manifest.Chain, draft *manifest.Body) error {
-	if number, err := change.HoldsUp(chain, 1, draft); err != nil || number == 0 {
-		return err
+	if !change.Revokes(chain, draft) {
+		return nil
 	}
 	described, err := ask(ctx, host, agentService, agentCalls.Describe, &qmeshv1.DescribeRequest{})
 	if err != nil {
 		return fmt.Errorf("asking which manifests have been published: %w. Name another host, or give --offline in its place", err)
 	}
-	number, err := change.HoldsUp(chain, described.GetManifest(), draft)
-	if err != nil || number == 0 {
-		return err
+	if described.GetManifest() >= chain.Latest().Number {
+		return nil
 	}
 	return fmt.Errorf("that host lacks manifest %d, which would hold up the revocation. Publish it first. "+
-		"If that is refused, delete it and any later ones from the office's manifests, and draft the revocation alone", number)
+		"If that is refused, delete it and any later ones from the office's manifests, and draft the revocation alone", described.GetManifest()+1)
 }

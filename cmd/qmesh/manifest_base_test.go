@@ -36,5 +36,11 @@ func TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse(t *testing.T)
 		mesh.Start("a")
 		hosttest.Eventually(t, "its socket", serves)
 		tooltest.Must(typed(revoke, "third", "--proofs-from", mesh.Folder("a")))
+
+		tooltest.Must(0, os.WriteFile("office/inventory.csv", []byte("agent,host,authority,role\na1,a,main,both\nb1,b,main,both\nc1,c,main,both\n"), 0o600))
+		for _, line := range []string{"draft fewer", "sign fewer --key op.key", "install fewer"} {
+			tooltest.Must(typed("manifest %s --dir office", line))
+		}
+		wantFailure(t, refusalOf(revoke, "fourth", "--proofs-from", mesh.Folder("a")), "lacks manifest 3")
 	})
 }

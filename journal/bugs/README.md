@@ -925,6 +925,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [CH1](CH1-old-archiver-skips-its-unsettled-slots.md) | An archiver with an old disk ended its refill without a tally | fixed |
 | [CO1](CO1-withdrawing-one-manifest-forgot-another.md) | Withdrawing one manifest forgot another with its number | fixed |
 | [EO1](EO1-publish-counts-on-dead-voters.md) | `publish` took an electorate whose running voters were no quorum | fixed |
+| [EW3](EW3-revocation-behind-a-change-of-voters.md) | A revocation was drafted behind a refused change of voters | fixed |
 | [EO2](EO2-withdrawal-forgets-a-later-manifest.md) | Withdrawing one manifest made a key forget a later one that was published | fixed |
 | [CO2](CO2-stale-archive-clears-a-relay.md) | A stale archive cleared a host that was then a relay | fixed |
 | [CO3](CO3-cut-off-host-clears-a-relay.md) | A host that was cut off cleared a relay | fixed |

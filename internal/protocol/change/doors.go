@@ -50,9 +50,14 @@ func (j *Judge) FromNewcomer(offer Offer) error {
 	return refuse("its manifest %d retires a host, replaces a key, moves an agent or switches releases, and has not been published: run `qmesh manifest publish`", offer.unjudged)
 }
 
+// Revokes reports whether a draft that follows a chain revokes a host.
+func Revokes(chain *manifest.Chain, draft *manifest.Body) bool {
+	return len(newStep(chain.Latest(), draft).revoked()) > 0
+}
+
 // HoldsUp returns the first of a chain's manifests after held that Publish may refuse, if a draft behind them revokes a host. Otherwise it returns 0.
 func HoldsUp(chain *manifest.Chain, held uint64, draft *manifest.Body) (uint64, error) {
-	if len(newStep(chain.Latest(), draft).revoked()) == 0 || held >= chain.Latest().Number {
+	if !Revokes(chain, draft) || held >= chain.Latest().Number {
 		return 0, nil
 	}
 	offer, err := NewOffer(chain, max(held, 1))
