@@ -66,7 +66,7 @@ func writeStatus(p *page, s *qmeshv1.StatusResponse) {
 		p.line("VOTING HAS STOPPED, as far as this host can see, in: %s", someNames(stopped))
 	}
 	if len(doubted) > 0 {
-		p.line("VOTING MAY HAVE STOPPED, which only a voting host can tell, in: %s", someNames(doubted))
+		p.line("VOTING MAY HAVE STOPPED, though this host cannot be sure, in: %s", someNames(doubted))
 	}
 	p.line("host %s: %s", s.GetHost(), ready)
 	p.line("network %s, manifest %d, %d hosts", s.GetNetwork(), s.GetManifest(), s.GetHosts())
