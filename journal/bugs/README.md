@@ -893,6 +893,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [CD1](CD1-slow-write-lowers-a-level.md) | A slow write lowered a level that a second gateway had raised | fixed |
 | [CD2](CD2-plain-coil-confirms-anothers-shed.md) | A plain coil confirmed another agent's shed | fixed |
 | [CD3](CD3-rotation-closes-after-an-unread-lockout.md) | A rotation closed a breaker whose lockout had gone unread | fixed |
+| [CD4](CD4-command-given-up-before-its-reset.md) | An MQTT command was given up just before its connection was reset | fixed |
 | [EG1](EG1-anothers-control-room-closes.md) | Another authority's control room closed a crew's breaker | fixed |
 | [EG2](EG2-anothers-lost-quorum-stops-closes.md) | Another authority's lost quorum stopped restores and rotations | fixed |
 | [EG6](EG6-unit-under-an-unknown-heading.md) | A Modbus unit under an unknown heading was dropped, and the hospital shed | fixed |

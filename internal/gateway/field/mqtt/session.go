@@ -34,8 +34,9 @@ var errSilent = errors.New("the broker does not answer")
 // session is one connection to a broker. It uses the library's packets and not its client,
 // which reads a packet of any size, and panics in goroutines of its own on an answer that it does not expect.
 type session struct {
-	life context.Context
-	stop context.CancelCauseFunc
+	life    context.Context
+	stop    context.CancelCauseFunc
+	closing sync.Once
 	// conn is socket, or TLS over it.
 	socket, conn net.Conn
 	incoming     *bufio.Reader
@@ -119,7 +120,8 @@ func within[T cmp.Ordered](limit *T, least, most T) T {
 // end drops the connection, with all that it has not delivered. The first cause stands.
 func (s *session) end(cause error) {
 	s.stop(cause)
-	_ = s.socket.Close() // It may be closed already.
+	// A second Close would return while the first has yet to reset the connection.
+	s.closing.Do(func() { _ = s.socket.Close() })
 }
 
 func (s *session) next(limit time.Duration) (*packets.ControlPacket, error) {
