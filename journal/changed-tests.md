@@ -3,6 +3,25 @@
 A test that its own author loosens after a failure proves little. So each change to a test, checker, scenario or limit was read again, apart from
 the work that made it, and where possible the old form was run. A change stood only if it was as strict, or the old test was wrong.
 
+## From 14a9bb73 to a908ce39
+
+A model that wrote none of these changes read each change to an existing test, checker or CI step. No recorded seed was changed. It ran the forms in the first three rows, and judged the rest by reading.
+
+| Change | Verdict |
+| --- | --- |
+| The desk's tests excuse a refused step after a held one, for [K9](bugs/K9-blocked-closes-pass-the-limit.md) | **Was too wide:** any held step counted. Now only one in a sag does. It is still a new excuse, and three tests fail without it, since the fix has another limit in a sag |
+| A moved receiver's case with a repeat got a new key under its old name | **The old fault was dropped.** It is back, and the message comes once |
+| UA10's old host was 220 s behind, not an hour | **The old fault was dropped.** It is back, and makes no gap |
+| `testDecisions` ran the command again after any exit 1 | **Was too wide.** Now only a late answer allows that. It wants the exact rows, where it had demanded EO5 |
+| A test of [EL3](bugs/EL3-proof-at-an-opening-costs-the-round.md) became an expected failure | Its fix broke a promise, and was undone. The story and the assertion are the same |
+| `TestHostThatRestartsWhileCutOffServesItsAgents` restarts on its own disk, not an image | An easier fault, but the old test demanded KS4. The image is still run, with the opposite verdict |
+| A permit over a long gap takes an operator's restore, or no lockout | The old test demanded a wrong close. That case now wants it held back |
+| XV2's agents have listened, TA2's disk is lost before the move, and the shell's test keeps its agents listening | They stand. What is left of each bug has an expected failure |
+| Two tests of archives wait for a whole run, and one of status passes over a disclaimer | They stand. Each waits past a true answer, and ends with the same demand |
+| KT8's story moved from the core to the API | Each read of the slot must say `overdue`. It has no standby now, which the opener could not see anyway |
+| `TestHeadroomEndsAtTheCeiling` went | So did the ceiling |
+| The outside check's denials, KL9's symptom, withdrawn signings, the fleet of version 5, and expected failures that now pass | Stricter |
+
 ## Since e5688a2
 
 165 of version 4's tests are gone or renamed. A model that wrote none of their successors audited them at cd91a6be. An earlier reading had sorted 137:
