@@ -907,7 +907,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [ES2](ES2-old-stuck-trip-halves-an-order.md) | One old stuck trip halved a later order in a sag | fixed |
 | [ES3](ES3-local-shed-with-no-restore-stays.md) | A local shed with no restore could never be closed by name | fixed |
 | [ES4](ES4-anothers-local-shed-is-closed-by-name.md) | Another authority's local shed was closed by name | fixed |
-| [ES5](ES5-crews-breaker-counts-as-shed.md) | A crew's open breaker was counted towards an order | fixed |
+| [ES5](ES5-crews-breaker-counts-as-shed.md) | A crew's open breaker was counted towards an order | partly fixed |
 | [EG10](EG10-opening-crosses-its-withdrawal.md) | An order shed twice its amount when an opening crossed its withdrawal | fixed |
 | [CG1](CG1-converter-takes-a-reserve-for-a-trip.md) | The converter took a reserve's close for a trip | fixed |
 | [CG2](CG2-reserve-closes-though-its-count-has-moved.md) | A reserve was closed though its count had moved | fixed |

@@ -143,3 +143,31 @@ func TestUnreleasedFeederThatACrewHasOpenedIsNoPartOfALaterOrder(t *testing.T) {
 		w.wantView(0, 10, 10)
 	}
 }
+
+func otherDeskBesideACrewsFeeder(t *testing.T, down bool) {
+	w := withdrawnLongAgo(t)
+	w.start(0, desk.Memory{})
+	w.start(1, desk.Memory{})
+	w.run(2 * time.Minute)
+	w.byHand(0, report.Open)
+	memory := w.desks[1].Memory
+	if down {
+		w.desks[1] = nil
+	}
+	w.order(0, 10, 0)
+	w.run(time.Minute)
+	if down {
+		w.start(1, memory)
+	}
+	w.run(time.Minute)
+	w.wantView(1, 10, 10)
+}
+
+func TestOtherDeskCountsNoCrewsFeederThatWasReleasedForTheVoters(t *testing.T) {
+	otherDeskBesideACrewsFeeder(t, false)
+}
+
+func TestDeskThatWasDownCountsNoCrewsFeederThatWasReleasedForTheVoters(t *testing.T) {
+	tooltest.ExpectFailure(t, "ES5", "failed to close")
+	otherDeskBesideACrewsFeeder(t, true)
+}
