@@ -11,16 +11,6 @@ import (
 
 // Manifests go in order. A revocation that is signed behind one which `publish` refuses must be signed again, and the stolen host stays meanwhile.
 
-// checkBaseAlone is for an office that asks no host. It doubts only its newest manifest.
-func checkBaseAlone(chain *manifest.Chain, draft *manifest.Body) error {
-	number, err := change.HoldsUp(chain, chain.Latest().Number-1, draft)
-	if err != nil || number == 0 {
-		return err
-	}
-	return fmt.Errorf("the revocation can only follow manifest %d, which `publish` may refuse. If that has been published, give --offline. "+
-		"Or name a running host to ask, with --proofs-from or --api", number)
-}
-
 func checkBaseAt(ctx context.Context, host *target, chain *manifest.Chain, draft *manifest.Body) error {
 	if !change.Revokes(chain, draft) {
 		return nil

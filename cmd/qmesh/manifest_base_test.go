@@ -24,7 +24,7 @@ func TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse(t *testing.T)
 			return status != 0
 		}
 		const revoke = "manifest draft %s --dir office --revoke d %s %s"
-		wantFailure(t, refusalOf(revoke, "third", "", ""), "--offline")
+		tooltest.Must(typed(revoke, "unasked", "", ""))
 		wantFailure(t, refusalOf(revoke, "third", "--proofs-from", mesh.Folder("a")), "--offline")
 		mesh.Start("a")
 		hosttest.Eventually(t, "its socket", serves)

@@ -25,18 +25,15 @@ import (
 func proofsFlags(command *cobra.Command, office *config.Folder) func(*manifest.Chain, *manifest.Body) error {
 	source := command.Flags().String("proofs-from", "", "for a rotation or a revocation: the `folder` of a running host, which gives its proofs and says what has been published")
 	host := apiFlags(command, (*config.Folder)(source), "--proofs-from")
-	offline := command.Flags().Bool("offline", false, "ask no host, since all manifests have been published, and the hosts' proofs have been brought to the office's folder \"proofs\"")
+	offline := command.Flags().Bool("offline", false, "for a rotation: ask no host, since the hosts' proofs have been brought to the office's folder \"proofs\"")
 	return func(chain *manifest.Chain, draft *manifest.Body) error {
 		if chain == nil {
 			return nil
 		}
 		rotated := enrol.Rotated(chain, draft)
 		if *source == "" && host.api == "" {
-			if *offline {
+			if *offline || len(rotated) == 0 {
 				return nil
-			}
-			if len(rotated) == 0 {
-				return checkBaseAlone(chain, draft)
 			}
 			return fmt.Errorf("the draft rotates %s, and the office must know whether an old key has been convicted: name a running host with --proofs-from or --api. "+
 				"Or bring the hosts' proofs to %s, as enrol.yml does, and give --offline", draft.HostNames(rotated), office.Proofs())

@@ -20,7 +20,7 @@ Found by a model-run test of the fixes to manifests, on real hosts. The check of
 **Second fix.** A retirement is judged before it is signed, and never again, so it holds up nothing. See [one-door](../one-door.md).
 `publish` can still refuse a rotation, a readmission, a move or a forced handover, and the way past those is to withdraw them. `TestSignedRetirementIsNeverRefusedAndHoldsUpNoRevocation` replaces the expected failure, whose manifest can no longer be signed.
 
-**Third fix.** `draft` refuses a revocation behind a manifest that only `publish` can judge, unless a running host has that. So the operator hears of it before anybody signs.
-With no host named, it doubts only the office's newest manifest, and wants a host or `--offline`. That is the cost: one more flag for a revocation that directly follows a rotation, a readmission, a move or a switch. `TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse`.
+**Third fix.** `draft` refuses a revocation behind a manifest that the host which it asks lacks. So the operator hears of it before anybody signs.
+With no host named it checks nothing. At first it then wanted `--offline` after each rotation, readmission, move or switch. That refused sound revocations by version 5's runbook, in an emergency, so it was undone. `TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse`.
 
 **Not built.** `draft --revoke` could withdraw refused manifests by itself. But it cannot learn that no host has one, since the stolen host and any that is off give no answer, and a wrong guess forks the chain. `TestRevocationIsPublishedAfterAManifestThatWasRefused` is the expected failure.

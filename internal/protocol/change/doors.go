@@ -55,15 +55,6 @@ func Revokes(chain *manifest.Chain, draft *manifest.Body) bool {
 	return len(newStep(chain.Latest(), draft).revoked()) > 0
 }
 
-// HoldsUp returns the first of a chain's manifests after held that Publish may refuse, if a draft behind them revokes a host. Otherwise it returns 0.
-func HoldsUp(chain *manifest.Chain, held uint64, draft *manifest.Body) (uint64, error) {
-	if !Revokes(chain, draft) || held >= chain.Latest().Number {
-		return 0, nil
-	}
-	offer, err := NewOffer(chain, max(held, 1))
-	return offer.unjudged, err
-}
-
 // unjudged returns how far past held a chain can be taken without Publish: up to the last manifest that must be, and on until one needs it.
 func unjudged(longer *manifest.Chain, held uint64, must func(*step) bool) (uint64, error) {
 	through := held
