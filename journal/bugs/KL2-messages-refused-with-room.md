@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue (Sending messages): Messages are refused or expire in bursts on thin links, though a path has room. The sender is told.
+Known issue (Sending messages): Messages are refused or expire in bursts on thin links, though a path has room, and expire on the way to a host that lacks CPU. The sender is told.
 
 Found by the lab: in `unsolved/messages-under-an-exhauster`, in about 2,400 messages a run of `radio-bursts`, and once in three runs of `silent-relays`. Each sender is told.
 The outside check sees it on hosts that are short of CPU: with messages taking 5 to 15 s, a path carried under 1 kB a second and was called full.
@@ -56,3 +56,5 @@ Its tries got no answer for 9 s, and its messages live for 10. Only the relays c
 **Cause.** The burst's first packet outlasted the timeout. That time counted as an outage, but its bytes counted towards the rate, which leapt from 28 to 49 kB/s.
 
 **Fix.** Bytes that are acknowledged as an outage ends do not count either. `TestBurstGainsNoCreditByAFalseOutage` shows it.
+
+**A receiver's host that lacks CPU** (EZ2). A model-run check gave it a tenth of the time, and 13 to 26% of the messages that were taken for it expired, in 4 runs of 4. Version 5 did the same. That is not traced, and has no test.

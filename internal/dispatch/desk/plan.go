@@ -150,7 +150,10 @@ func (p *planner) retries() []*feeder {
 		return nil
 	}
 	gateway := p.Table.Gateways(unsent[0].at)[0]
-	alone := !slices.ContainsFunc(p.feeders, func(f *feeder) bool { return f.turn.inLine() && p.Table.Gateways(f.at)[0] != gateway })
+	alone := !slices.ContainsFunc(p.feeders, func(f *feeder) bool {
+		waitedUntilNow := f.turn.waits && f.turn.isOff() && p.now.Sub(f.turn.Off) < confirmWithin
+		return (f.turn.inLine() || waitedUntilNow) && p.Table.Gateways(f.at)[0] != gateway
+	})
 	if spare := p.tripsLeftKW() >= 2*usualKW(unsent...); alone {
 		unsent = where(unsent, func(f *feeder) bool { return spare && !f.turn.retried })
 	}

@@ -93,3 +93,40 @@ func TestFeederWhoseOpeningCrossesItsWithdrawalIsNotMadeUpFor(t *testing.T) {
 	w.propose(0, &step.Step{Order: first.Order, Since: first.Began().UnixMilli(), After: first.Slot, Notes: step.Notes{Withdraws: true}})
 	w.run(3*time.Second, w.within(10, 10))
 }
+
+func TestGatewayThatIsOnlyTheLastToGetTheVotersWordIsNotMadeUpFor(t *testing.T) {
+	w := newWorld(t, 100, tens(8)...)
+	feed := w.starve(2)
+	w.order(0, 40, 0)
+	w.run(step.ValidFor+5*time.Second, w.report)
+	w.run(w.ledger.Newest().Opened.Add(step.ValidFor-time.Second).Sub(w.now), w.report)
+	feed()
+	for _, b := range w.breakers[:perGateway] {
+		w.trip(b)
+	}
+	w.run(time.Minute, w.report)
+	w.wantOff("f0 f1 f2 f3")
+}
+
+func crewOpensAFeederOfTheOrder(t *testing.T, whileItsTripWaits bool) {
+	w := newWorld(t, 100, tens(4)...)
+	feed := w.starve(1)
+	if !whileItsTripWaits {
+		w.byHand(0, report.Open)
+	}
+	w.order(0, 10, 0)
+	w.run(5*time.Second, w.report)
+	w.byHand(0, report.Open)
+	feed()
+	w.run(2*time.Minute, w.report)
+	w.wantOff("f0 f1")
+}
+
+func TestFeederThatACrewOpensBeforeAnOrderIsNoPartOfIt(t *testing.T) {
+	crewOpensAFeederOfTheOrder(t, false)
+}
+
+func TestFeederThatACrewOpensWhileItsTripWaitsIsNoPartOfTheOrder(t *testing.T) {
+	tooltest.ExpectFailure(t, "EY1", `"f0" are open`)
+	crewOpensAFeederOfTheOrder(t, true)
+}
