@@ -537,4 +537,4 @@ An independent reading found those two as strict as before. It did not accept th
 The rule went, and so two tests of it were replaced. `TestOverloadedHostSlowsItsAgentsAndRefusesNothingThatItCanCarry` wants every message consumed, where its forerunner wanted 30 to 50% refused.
 `TestRefusalHoldsUpNoLaterBatch` gets its refusals from a full path, and now also checks that there were some.
 
-`TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse` wants a draft that asks no host to pass, since that refusal was undone ([SA1](bugs/SA1-refused-manifest-holds-up-a-revocation.md)). That change has had no second reading.
+`TestRevocationIsNotDraftedBehindAManifestThatPublishMayRefuse` wants a draft that asks no host to pass, since that refusal was undone ([SA1](bugs/SA1-refused-manifest-holds-up-a-revocation.md)). A second reading found it weaker by just that guard.

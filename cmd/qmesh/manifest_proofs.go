@@ -25,7 +25,7 @@ import (
 func proofsFlags(command *cobra.Command, office *config.Folder) func(*manifest.Chain, *manifest.Body) error {
 	source := command.Flags().String("proofs-from", "", "for a rotation or a revocation: the `folder` of a running host, which gives its proofs and says what has been published")
 	host := apiFlags(command, (*config.Folder)(source), "--proofs-from")
-	offline := command.Flags().Bool("offline", false, "for a rotation: ask no host, since the hosts' proofs have been brought to the office's folder \"proofs\"")
+	offline := command.Flags().Bool("offline", false, "ask no host. For a rotation, the hosts' proofs must have been brought to the office's folder \"proofs\"")
 	return func(chain *manifest.Chain, draft *manifest.Body) error {
 		if chain == nil {
 			return nil

@@ -8,6 +8,8 @@ Found by a model-run test of the fix of [DP3](DP3-large-order-asks-all-voters.md
 
 **Fix.** A gateway waits alone only if no other has been waiting until just now.
 
+**Wrong guess.** We took that for the whole cause. The script went on failing, in 1 run of 3 and then 5 of 8, because of [EV1](EV1-trip-fails-as-it-leaves.md).
+
 **Cost.** One that really is stuck may get a third try, of 30 s.
 
 **Test.** `TestGatewayThatIsOnlyTheLastToGetTheVotersWordIsNotMadeUpFor`.

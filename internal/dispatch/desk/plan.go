@@ -151,8 +151,8 @@ func (p *planner) retries() []*feeder {
 	}
 	gateway := p.Table.Gateways(unsent[0].at)[0]
 	alone := !slices.ContainsFunc(p.feeders, func(f *feeder) bool {
-		waitedUntilNow := f.turn.waits && f.turn.isOff() && p.now.Sub(f.turn.Off) < confirmWithin
-		return (f.turn.inLine() || waitedUntilNow) && p.Table.Gateways(f.at)[0] != gateway
+		waitedUntilNow := (f.turn.waits || f.turn.waited) && f.turn.wanted() && (f.turn.undecided() || p.now.Sub(f.turn.Off) < confirmWithin)
+		return waitedUntilNow && p.Table.Gateways(f.at)[0] != gateway
 	})
 	if spare := p.tripsLeftKW() >= 2*usualKW(unsent...); alone {
 		unsent = where(unsent, func(f *feeder) bool { return spare && !f.turn.retried })

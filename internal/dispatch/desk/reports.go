@@ -319,7 +319,11 @@ func (d *Desk) seenClosed(at int, s sight, now time.Time) {
 		}
 	}
 	if o.Slot == t.Slot {
-		t.waits = o.Waits || t.waits && o.Stage == report.Due && s.sent.Sub(t.Tripped) >= step.ValidFor
+		waits := o.Waits || t.waits && o.Stage == report.Due && s.sent.Sub(t.Tripped) >= step.ValidFor
+		if t.waits && !waits && !t.waited { // Its time to show begins only now, and no liar can begin it again.
+			t.learned, t.waited = now, true
+		}
+		t.waits = waits
 	}
 	switch {
 	case !s.knows(t.Changed, t):

@@ -44,7 +44,7 @@ type Turn struct {
 	// Retripped is set if it has opened again after its close, as protection would make it, and has not been seen closed since.
 	Retripped bool `json:"retripped,omitempty"`
 
-	// learned is when the desk learned of the step in Changed, and ended when it recorded the outage.
+	// learned is when the desk learned of the step in Changed, or that its trip waits no more, and ended when it recorded the outage.
 	learned, ended time.Time
 	// bounced is set if it has read open again, with its permit, just after that.
 	bounced bool
@@ -53,6 +53,8 @@ type Turn struct {
 	doubt string
 	// waits is set while its gateway has the trip in line, and if its step has expired so. retried is set if the one before had.
 	waits, retried bool
+	// waited is set once such a wait has ended.
+	waited bool
 }
 
 const (

@@ -95,17 +95,21 @@ func TestFeederWhoseOpeningCrossesItsWithdrawalIsNotMadeUpFor(t *testing.T) {
 }
 
 func TestGatewayThatIsOnlyTheLastToGetTheVotersWordIsNotMadeUpFor(t *testing.T) {
-	w := newWorld(t, 100, tens(8)...)
-	feed := w.starve(2)
-	w.order(0, 40, 0)
-	w.run(step.ValidFor+5*time.Second, w.report)
-	w.run(w.ledger.Newest().Opened.Add(step.ValidFor-time.Second).Sub(w.now), w.report)
-	feed()
-	for _, b := range w.breakers[:perGateway] {
-		w.trip(b)
+	for _, lag := range []time.Duration{0, 4 * time.Second} {
+		w := newWorld(t, 100, tens(8)...)
+		feed := w.starve(2)
+		w.order(0, 40, 0)
+		w.run(step.ValidFor+5*time.Second, w.report)
+		w.run(w.ledger.Newest().Opened.Add(step.ValidFor-time.Second).Sub(w.now), w.report)
+		feed()
+		w.gateways[0].lie = nil
+		for _, b := range w.breakers[:perGateway] {
+			b.lag, b.Alarm = lag, ""
+			w.trip(b)
+		}
+		w.run(time.Minute, w.report)
+		w.wantOff("f0 f1 f2 f3")
 	}
-	w.run(time.Minute, w.report)
-	w.wantOff("f0 f1 f2 f3")
 }
 
 func crewOpensAFeederOfTheOrder(t *testing.T, whileItsTripWaits bool) {
@@ -129,4 +133,17 @@ func TestFeederThatACrewOpensBeforeAnOrderIsNoPartOfIt(t *testing.T) {
 func TestFeederThatACrewOpensWhileItsTripWaitsIsNoPartOfTheOrder(t *testing.T) {
 	tooltest.ExpectFailure(t, "EY1", `"f0" are open`)
 	crewOpensAFeederOfTheOrder(t, true)
+}
+
+func TestTripThatHasWaitedGetsItsWholeTimeToShow(t *testing.T) {
+	w := newWorld(t, 100, 10, 0, 10)
+	feed := w.starve(1)
+	w.order(0, 10, 0)
+	w.run(18*time.Second, w.report)
+	feed()
+	w.gateways[0].lie, w.breakers[0].lag, w.breakers[0].Alarm = nil, 3*time.Second, ""
+	w.trip(w.breakers[0])
+	w.run(time.Minute, w.report, w.within(0, 10))
+	w.wantOff("f0")
+	w.wantMoves(2, 0)
 }
