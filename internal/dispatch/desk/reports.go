@@ -364,5 +364,5 @@ func (d *Desk) missedTrip(t *Turn, s sight) bool {
 	alarmed := s.Alarm != "" && o.Slot == t.Slot && (s.Alarm != "mismatched" || o.Stage == report.Done) // Until then it is an older shed's.
 	overdue := s.at.Sub(t.learned) >= confirmWithin && s.sent.Sub(t.Tripped) >= confirmWithin
 	onlyKept := t.Changed != t.Slot && o.Wants != report.Open
-	return s.refused != "" || onlyKept || !o.Waits && !t.waits && (alarmed || overdue)
+	return s.refused != "" || onlyKept || !o.Waits && !t.waits && (alarmed && !t.waited || overdue) // The alarm may be that of the wait.
 }

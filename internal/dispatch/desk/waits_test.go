@@ -104,7 +104,7 @@ func TestGatewayThatIsOnlyTheLastToGetTheVotersWordIsNotMadeUpFor(t *testing.T) 
 		feed()
 		w.gateways[0].lie = nil
 		for _, b := range w.breakers[:perGateway] {
-			b.lag, b.Alarm = lag, ""
+			b.lag = lag
 			w.trip(b)
 		}
 		w.run(time.Minute, w.report)
@@ -141,9 +141,20 @@ func TestTripThatHasWaitedGetsItsWholeTimeToShow(t *testing.T) {
 	w.order(0, 10, 0)
 	w.run(18*time.Second, w.report)
 	feed()
-	w.gateways[0].lie, w.breakers[0].lag, w.breakers[0].Alarm = nil, 3*time.Second, ""
+	w.gateways[0].lie, w.breakers[0].lag = nil, 3*time.Second // The alarm of the wait still stands.
 	w.trip(w.breakers[0])
 	w.run(time.Minute, w.report, w.within(0, 10))
 	w.wantOff("f0")
 	w.wantMoves(2, 0)
+}
+
+func TestStuckBreakerWhoseTripHasWaitedIsMadeUpFor(t *testing.T) {
+	w := newWorld(t, 100, 10, 0, 10)
+	w.starve(1)
+	w.order(0, 10, 0)
+	w.run(18*time.Second, w.report)
+	w.gateways[0].lie = nil
+	w.report()
+	w.run(15 * time.Second)
+	w.wantOff("f2")
 }
