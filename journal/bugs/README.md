@@ -965,6 +965,7 @@ The [known issues](../../README.md#known-issues) say what those that are left me
 | [EY3](EY3-last-gateway-to-hear-is-replaced.md) | The last gateway to get the voters' word was replaced | fixed |
 | [EY1](EY1-crew-opens-a-waiting-feeder.md) | A crew's opening counts as the trip that was waiting | open |
 | [EV1](EV1-trip-fails-as-it-leaves.md) | A trip that had waited was called failed as it left | fixed |
+| [EL6](EL6-rounds-refused-after-many-faults.md) | A healthy quorum refuses a round after many faults | open |
 | [XQ15](XQ15-false-record-steers-the-budget.md) | A false record steered the budget | fixed |
 | [CT1](CT1-rotation-in-a-wait-stops-sheds.md) | No gateway shed in a wait whose manifest also replaced keys | fixed |
 | [CT3](CT3-unconfirmed-shed-needs-a-propose-table.md) | An unconfirmed shed needed a propose table | fixed |

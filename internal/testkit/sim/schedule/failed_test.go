@@ -47,3 +47,14 @@ func TestSchedulesThatOnceFailedKeepEveryPromise(t *testing.T) {
 		})
 	}
 }
+
+// The seeds above are the control.
+func TestSchedulesThatStillFailKeepEveryPromise(t *testing.T) {
+	tooltest.Heavy(t)
+	tooltest.ExpectFailure(t, "EL6", "L1 broken")
+	for _, seed := range []uint64{91038428, 91054435, 91055770} {
+		if v := schedule.Run(seed, schedule.Options{}).Violation; v != nil {
+			t.Error(v)
+		}
+	}
+}
